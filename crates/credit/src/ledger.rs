@@ -1,0 +1,191 @@
+use std::collections::BTreeMap;
+use std::mem;
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::{AccountId, BankId, Issuer, Share};
+
+/// One bank's books: the credit that is out in its name, and the credit that it owes to others.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Ledger {
+    bank: BankId,
+    note_units: u32,
+    opened: u64,
+    books: FxHashMap<(AccountId, Issuer), Book>,
+    /// Credit given back here since the last [`Ledger::take_returns`], added up.
+    returns: FxHashMap<(AccountId, Issuer), u128>,
+    /// Books whose credit was all back at some moment since the last [`Ledger::settle`].
+    emptied: Vec<(AccountId, Issuer)>,
+}
+
+/// Credit that is out. An account and an issue of notes differ only in what follows when it is back.
+#[derive(Debug, Serialize, Deserialize)]
+struct Book {
+    units_out: u128,
+    /// The share that backs an issue. An account's own credit needs none.
+    pledge: Option<Share>,
+}
+
+/// The sum of many shares on their way back to their issuer.
+#[derive(Debug, Serialize, Deserialize)]
+#[must_use = "a dropped return keeps its account open for ever"]
+pub struct Return {
+    account: AccountId,
+    issuer: Issuer,
+    units: u128,
+}
+
+impl Return {
+    /// Whose credit this is, and how much.
+    pub fn credit(&self) -> (AccountId, Issuer, u128) {
+        (self.account, self.issuer, self.units)
+    }
+}
+
+impl Ledger {
+    /// Empty books. Accounts open with `note_units` of credit, and notes are as large.
+    pub fn new(bank: BankId, note_units: u32) -> Self {
+        assert!(note_units > 0, "a note must carry credit");
+        let (books, returns, emptied) = Default::default();
+        Ledger { bank, note_units, opened: 0, books, returns, emptied }
+    }
+
+    /// Opens an account at this bank, and hands out all of its credit.
+    pub fn open(&mut self) -> Share {
+        let account = AccountId::new(self.bank, self.opened);
+        self.opened += 1;
+        let book = Book { units_out: self.note_units.into(), pledge: None };
+        self.books.insert((account, Issuer::Account), book);
+        Share { account, issuer: Issuer::Account, units: self.note_units }
+    }
+
+    /// Makes two shares of one. It never fails and never waits for another bank.
+    pub fn split(&mut self, share: &mut Share) -> Share {
+        self.split_among(share, 2)
+    }
+
+    /// Splits off the part of one holder, out of `holders` who are to have `share` between them.
+    pub(crate) fn split_among(&mut self, share: &mut Share, holders: u32) -> Share {
+        if share.units == 1 {
+            self.reissue(share);
+        }
+        if share.units == 1 {
+            // Even a whole note is too small to split.
+            return self.issue_note(share.account);
+        }
+        let units = (share.units / holders).max(1);
+        share.units -= units;
+        Share { account: share.account, issuer: share.issuer, units }
+    }
+
+    /// Swaps a share that is too small to split for a full note of this bank's.
+    ///
+    /// The first such share becomes the pledge and later ones are given back. So a pledge is always
+    /// older than its issue, and no ring of pledges can form.
+    fn reissue(&mut self, share: &mut Share) {
+        let issue = (share.account, Issuer::Bank(self.bank));
+        let book = self.books.entry(issue).or_insert(Book { units_out: 0, pledge: None });
+        let has_pledge = book.pledge.is_some();
+        let note = self.issue_note(share.account);
+        let small = mem::replace(share, note);
+        if has_pledge {
+            self.give_back(small);
+        } else {
+            self.book(issue).pledge = Some(small);
+        }
+    }
+
+    fn issue_note(&mut self, account: AccountId) -> Share {
+        let (issuer, units) = (Issuer::Bank(self.bank), self.note_units);
+        self.book((account, issuer)).units_out += u128::from(units);
+        Share { account, issuer, units }
+    }
+
+    /// Takes a share that its holder no longer needs.
+    pub fn give_back(&mut self, share: Share) {
+        let Share { account, issuer, units } = share;
+        self.accept(Return { account, issuer, units: units.into() });
+    }
+
+    /// Takes credit that another bank returned.
+    ///
+    /// # Panics
+    /// If more comes back than went out: the books are then wrong, and so could a verdict be.
+    pub fn accept(&mut self, credit: Return) {
+        let key = (credit.account, credit.issuer);
+        if credit.issuer.bank(credit.account) != self.bank {
+            *self.returns.entry(key).or_default() += credit.units;
+            return;
+        }
+        let book = self.book(key);
+        book.units_out =
+            book.units_out.checked_sub(credit.units).expect("more credit came back than went out");
+        if book.units_out == 0 {
+            self.emptied.push(key);
+        }
+    }
+
+    /// Whether this bank has at least as much credit out as `credit` would return.
+    pub fn expects(&self, credit: &Return) -> bool {
+        let book = self.books.get(&(credit.account, credit.issuer));
+        book.is_some_and(|book| book.units_out >= credit.units)
+    }
+
+    /// Ends the issues whose notes are all back, and names the accounts that have closed.
+    pub fn settle(&mut self) -> Vec<AccountId> {
+        let mut closed = Vec::new();
+        while let Some(key) = self.emptied.pop() {
+            // An issue that emptied may have issued again since.
+            if self.books.get(&key).is_some_and(|book| book.units_out == 0) {
+                match self.books.remove(&key).and_then(|book| book.pledge) {
+                    Some(pledge) => self.give_back(pledge),
+                    None => closed.push(key.0),
+                }
+            }
+        }
+        closed
+    }
+
+    /// Whether [`Ledger::take_returns`] would give anything.
+    pub fn has_returns(&self) -> bool {
+        !self.returns.is_empty()
+    }
+
+    /// The credit owed to other banks, for each of them. The caller must deliver it exactly once.
+    pub fn take_returns(&mut self) -> BTreeMap<BankId, Vec<Return>> {
+        // Sorted, so that every replica of a bank sends the same bytes.
+        let mut sums: Vec<_> = self.returns.drain().collect();
+        sums.sort_unstable();
+        let mut returns = BTreeMap::<_, Vec<_>>::new();
+        for ((account, issuer), units) in sums {
+            returns.entry(issuer.bank(account)).or_default().push(Return {
+                account,
+                issuer,
+                units,
+            });
+        }
+        returns
+    }
+
+    /// How many accounts have been opened here.
+    pub fn opened(&self) -> u64 {
+        self.opened
+    }
+
+    /// The credit that is out in this bank's name, in no order.
+    pub fn credit_out(&self) -> impl Iterator<Item = (AccountId, Issuer, u128)> {
+        self.books.iter().map(|(&(account, issuer), book)| (account, issuer, book.units_out))
+    }
+
+    /// The credit that the ledger itself holds, as pledges and unsent returns, in no order.
+    pub fn credit_held(&self) -> impl Iterator<Item = (AccountId, Issuer, u128)> {
+        let pledges = self.books.values().filter_map(|book| book.pledge.as_ref());
+        let returns = self.returns.iter().map(|(&(account, issuer), &sum)| (account, issuer, sum));
+        pledges.map(|share| (share.account, share.issuer, share.units.into())).chain(returns)
+    }
+
+    fn book(&mut self, key: (AccountId, Issuer)) -> &mut Book {
+        self.books.get_mut(&key).expect("credit is out that no book records")
+    }
+}

@@ -1,0 +1,40 @@
+//! Credit recovery: how allback knows that a job is done or a table is free.
+//!
+//! An **account** opens with a fixed credit. Whatever must keep it open holds a [`Share`] of that
+//! credit. Shares are split and given back, never copied, so when all the credit is back nothing
+//! holds the account and it **closes**. This crate does not know what an account stands for: a job
+//! is just an object to which every one of its tasks holds a reference.
+//!
+//! Each bank keeps one [`Ledger`]. It has no sockets, threads or clocks.
+//!
+//! ```
+//! use allback_credit::{BankId, Ledger};
+//!
+//! let mut ledger = Ledger::new(BankId::FIRST, u32::MAX);
+//! let mut parent = ledger.open();
+//! let account = parent.account();
+//! let child = ledger.split(&mut parent);
+//!
+//! ledger.give_back(parent);
+//! assert_eq!(ledger.settle(), []);
+//! ledger.give_back(child);
+//! assert_eq!(ledger.settle(), [account]);
+//! ```
+//!
+//! A share cannot be spent twice:
+//!
+//! ```compile_fail,E0382
+//! # use allback_credit::{BankId, Ledger};
+//! let mut ledger = Ledger::new(BankId::FIRST, u32::MAX);
+//! let share = ledger.open();
+//! ledger.give_back(share);
+//! ledger.give_back(share);
+//! ```
+
+mod ledger;
+mod pool;
+mod share;
+
+pub use ledger::{Ledger, Return};
+pub use pool::Pool;
+pub use share::{AccountId, BankId, Issuer, Share};

@@ -1,0 +1,98 @@
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// Names a bank.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BankId(pub u16);
+
+impl BankId {
+    /// The bank that keeps the directory of banks, and the names of jobs and pins.
+    pub const FIRST: BankId = BankId(0);
+}
+
+/// Names an account and its home. Never reused.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct AccountId(u64);
+
+impl AccountId {
+    /// The `serial`th account opened at `home`.
+    pub const fn new(home: BankId, serial: u64) -> Self {
+        AccountId(serial << 16 | home.0 as u64)
+    }
+
+    /// The bank where the account was opened, and where it will close.
+    pub const fn home(self) -> BankId {
+        BankId(self.0 as u16)
+    }
+
+    /// How many accounts its home had opened before it.
+    pub const fn serial(self) -> u64 {
+        self.0 >> 16
+    }
+}
+
+/// Whom a share must be given back to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Issuer {
+    /// The share is part of the credit that the account opened with.
+    Account,
+    /// The share is part of a note that this bank issued against its pledge.
+    Bank(BankId),
+}
+
+impl Issuer {
+    /// The bank that counts this issuer's credit for `account`.
+    pub fn bank(self, account: AccountId) -> BankId {
+        match self {
+            Issuer::Account => account.home(),
+            Issuer::Bank(bank) => bank,
+        }
+    }
+}
+
+/// Part of an account's credit. While it exists, the account stays open.
+///
+/// It is neither `Copy` nor `Clone`, and has the same size however often it was split.
+#[derive(Debug, Serialize, Deserialize)]
+#[must_use = "a dropped share keeps its account open for ever"]
+pub struct Share {
+    pub(crate) account: AccountId,
+    pub(crate) issuer: Issuer,
+    pub(crate) units: u32,
+}
+
+impl Share {
+    /// The account that this share keeps open.
+    pub fn account(&self) -> AccountId {
+        self.account
+    }
+
+    /// Whom it goes back to.
+    pub fn issuer(&self) -> Issuer {
+        self.issuer
+    }
+
+    /// How much credit it is: at least one unit.
+    pub fn units(&self) -> u32 {
+        self.units
+    }
+}
+
+impl fmt::Display for BankId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl fmt::Display for AccountId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{}", self.home(), self.serial())
+    }
+}
+
+impl fmt::Debug for AccountId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}

@@ -1,0 +1,41 @@
+//! One encoding for messages, log entries and snapshots.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// Bytes that are not what they were expected to be. Retrying cannot help.
+#[derive(Debug, thiserror::Error)]
+#[error("malformed message: {0}")]
+pub struct Malformed(#[from] postcard::Error);
+
+/// Encodes one of the runtime's own types.
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
+    let mut bytes = Vec::with_capacity(64);
+    append(&mut bytes, value);
+    bytes.into()
+}
+
+/// Encodes one of the runtime's own types at the end of `bytes`.
+pub fn append<T: Serialize + ?Sized>(bytes: &mut Vec<u8>, value: &T) {
+    *bytes =
+        postcard::to_extend(value, std::mem::take(bytes)).expect("our own types always encode");
+}
+
+/// Decodes what [`encode`] made.
+pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {
+    Ok(postcard::from_bytes(bytes)?)
+}
+
+/// Decodes a run of values that [`append`] made. It stops after the first malformed one.
+pub fn decode_each<'a, T: Deserialize<'a>>(
+    mut bytes: &'a [u8],
+) -> impl Iterator<Item = Result<T, Malformed>> {
+    std::iter::from_fn(move || {
+        let rest = std::mem::take(&mut bytes);
+        (!rest.is_empty()).then(|| {
+            let (value, rest) = postcard::take_from_bytes(rest)?;
+            bytes = rest;
+            Ok(value)
+        })
+    })
+}

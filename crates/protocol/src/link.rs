@@ -1,0 +1,45 @@
+//! How the I/O-free cores see the network and the clock.
+//!
+//! A **link** is one connection: it carries whole frames in order until it closes, and may lose any
+//! suffix of them. A core is fed [`LinkEvent`]s and asked for [`LinkCommand`]s, by real sockets or
+//! by the simulator.
+
+use bytes::Bytes;
+
+/// A moment, as the time since some start on the node's own monotonic clock.
+pub type Time = std::time::Duration;
+
+/// Where a node listens, as `host:port`.
+pub type Address = String;
+
+/// The largest frame that a link carries.
+pub const MAX_FRAME_BYTES: usize = 32 << 20;
+
+/// Names a link to one core. Never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum LinkId {
+    /// The core asked for it, and chose the number.
+    Dialed(u64),
+    /// Another node opened it. The core learns of it from its first frame.
+    Accepted(u64),
+}
+
+/// What the network tells a core.
+#[derive(Clone, Debug)]
+pub enum LinkEvent {
+    /// A frame arrived.
+    Frame(LinkId, Bytes),
+    /// The link broke, or could not be made. A silent link may never say so: time it out.
+    Closed(LinkId),
+}
+
+/// What a core asks of the network. Commands for a link that has closed are ignored.
+#[derive(Clone, Debug)]
+pub enum LinkCommand {
+    /// Opens a link. Frames may be sent on it at once.
+    Dial(LinkId, Address),
+    /// Sends a frame.
+    Send(LinkId, Bytes),
+    /// Closes a link, after a brief attempt to send what is queued on it.
+    Close(LinkId),
+}
