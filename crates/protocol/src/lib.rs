@@ -3,6 +3,7 @@
 pub mod codec;
 mod ids;
 pub mod link;
+pub mod tables;
 
 pub use allback_credit::{AccountId, BankId};
 pub use ids::{ClusterId, JobId, TableId, TaskId, WorkerId};

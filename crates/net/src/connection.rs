@@ -1,0 +1,83 @@
+use std::io;
+use std::time::Duration;
+
+use allback_protocol::link::Address;
+use bytes::Bytes;
+use tokio::io::{AsyncRead, AsyncWrite, ReadHalf, WriteHalf};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use crate::frame::write_frames;
+use crate::{FrameReader, NetError, Security, Service, handshake};
+
+/// Carries frames to and from one peer of the same cluster and version.
+pub struct Connection {
+    pub(crate) reader: FrameReader<ReadHalf<Box<dyn Stream>>>,
+    pub(crate) writer: WriteHalf<Box<dyn Stream>>,
+    pub(crate) peer: Address,
+}
+
+/// Connects to the node that listens at `address`. It gives up within a few seconds.
+pub async fn connect(
+    address: &str,
+    service: Service,
+    security: &Security,
+) -> Result<Connection, NetError> {
+    let late = |_| NetError::Io(io::ErrorKind::TimedOut.into());
+    let attempt = async {
+        let found = security.resolve(address).await?;
+        let stream =
+            timeout(CONNECT_TIMEOUT, TcpStream::connect(&found[..])).await.map_err(late)??;
+        // Dialing a free port of one's own machine now and then connects the socket to itself.
+        if stream.local_addr()? == stream.peer_addr()? {
+            return Err(NetError::Io(io::ErrorKind::ConnectionRefused.into()));
+        }
+        let handshake = handshake::dial(stream, address, service, security);
+        timeout(handshake::TIMEOUT, handshake).await.map_err(late)?
+    };
+    attempt.await.map_err(|error| match error {
+        NetError::Io(cause) => NetError::Unreachable { address: address.into(), cause },
+        error => error,
+    })
+}
+
+impl Connection {
+    /// The other side's address.
+    pub fn peer(&self) -> &str {
+        &self.peer
+    }
+
+    /// Sends a frame. If this is cancelled, the connection must be dropped.
+    pub async fn send(&mut self, frame: &[u8]) -> Result<(), NetError> {
+        self.send_all(&[frame]).await
+    }
+
+    /// Sends several frames in as few system calls as possible.
+    pub async fn send_all(&mut self, frames: &[impl AsRef<[u8]>]) -> Result<(), NetError> {
+        write_frames(&mut self.writer, frames).await
+    }
+
+    /// Waits for the next frame. Cancel-safe.
+    pub async fn recv(&mut self) -> Result<Bytes, NetError> {
+        self.reader.recv().await
+    }
+
+    pub(crate) fn new(stream: impl Stream + 'static, peer: &str) -> Connection {
+        let (reader, writer) = tokio::io::split(Box::new(stream) as Box<dyn Stream>);
+        Connection { reader: FrameReader::new(reader), writer, peer: peer.into() }
+    }
+}
+
+/// TCP sends its first packet again after one second, and then backs off. Giving up here lets the
+/// caller start afresh, so a healed network is noticed within a second.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(1900);
+
+pub(crate) trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+
+impl std::fmt::Debug for Connection {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "connection to {}", self.peer)
+    }
+}

@@ -1,0 +1,150 @@
+//! What happens on a new connection before its first frame.
+//!
+//! Both sides first say [`Hello`] in plain text, so that each can explain a mismatch that TLS would
+//! report as garbage. TLS follows, and the dialer repeats its hello inside it, where nobody can
+//! have altered it.
+
+use std::io;
+use std::time::Duration;
+
+use allback_protocol::VERSION;
+use rustls::pki_types::ServerName;
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+
+use crate::security::NODE_NAME;
+use crate::{Connection, NetError, Security};
+
+/// What a connection is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Service {
+    /// Raft, between the replicas of one bank.
+    Consensus,
+    /// A bank's business with workers, clients and other banks.
+    Bank,
+    /// Table bytes, between workers.
+    Tables,
+}
+
+/// The first bytes that each side sends. Its layout must stay the same in every version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Hello {
+    /// The sender's protocol version.
+    pub version: u32,
+    /// Whether the sender has credentials.
+    pub tls: bool,
+    /// The [`Service`] that the dialer wants, by number.
+    pub service: u8,
+}
+
+impl Hello {
+    /// Its length on the wire.
+    pub const BYTES: usize = 13;
+    const MAGIC: &[u8; 7] = b"allback";
+
+    /// Encodes it.
+    pub fn encode(self) -> [u8; Self::BYTES] {
+        let mut bytes = [0; Self::BYTES];
+        bytes[..7].copy_from_slice(Self::MAGIC);
+        bytes[7..11].copy_from_slice(&self.version.to_le_bytes());
+        bytes[11..].copy_from_slice(&[self.tls.into(), self.service]);
+        bytes
+    }
+
+    /// Decodes it, if it is a hello.
+    pub fn decode(bytes: &[u8]) -> Option<Hello> {
+        let &[a, b, c, d, tls @ (0 | 1), service] = bytes.strip_prefix(Self::MAGIC)? else {
+            return None;
+        };
+        Some(Hello { version: u32::from_le_bytes([a, b, c, d]), tls: tls == 1, service })
+    }
+
+    async fn read(stream: &mut (impl AsyncRead + Unpin), peer: &str) -> Result<Hello, NetError> {
+        let mut bytes = [0; Self::BYTES];
+        stream.read_exact(&mut bytes).await?;
+        Hello::decode(&bytes).ok_or_else(|| NetError::NotAllback(peer.into()))
+    }
+
+    fn check(self, theirs: Hello, peer: &str) -> Result<(), NetError> {
+        if theirs.version != self.version {
+            return Err(NetError::OtherVersion { peer: peer.into(), version: theirs.version });
+        }
+        match (self.tls, theirs.tls) {
+            (false, true) => Err(NetError::PeerHasCredentials(peer.into())),
+            (true, false) => Err(NetError::PeerLacksCredentials(peer.into())),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// How long a peer may take over the handshake.
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(5);
+
+/// rustls reads 4 KiB at a time, which would be a system call each.
+const TLS_READ_BYTES: usize = 32 << 10;
+
+pub(crate) async fn dial(
+    mut stream: TcpStream,
+    peer: &str,
+    service: Service,
+    security: &Security,
+) -> Result<Connection, NetError> {
+    tune(&stream)?;
+    let ours = Hello { version: VERSION, tls: security.has_credentials(), service: service as u8 };
+    stream.write_all(&ours.encode()).await?;
+    ours.check(Hello::read(&mut stream, peer).await?, peer)?;
+    let Some(tls) = &security.tls else { return Ok(Connection::new(stream, peer)) };
+
+    let name = ServerName::try_from(NODE_NAME).expect("the name is valid");
+    let stream = BufReader::with_capacity(TLS_READ_BYTES, stream);
+    let mut stream = tls.connector.connect(name, stream).await.map_err(|e| explain(e, peer))?;
+    stream.write_all(&ours.encode()).await?;
+    stream.flush().await?;
+    Ok(Connection::new(stream, peer))
+}
+
+pub(crate) async fn answer(
+    mut stream: TcpStream,
+    peer: &str,
+    security: &Security,
+) -> Result<(Service, Connection), NetError> {
+    tune(&stream)?;
+    let theirs = Hello::read(&mut stream, peer).await?;
+    let ours = Hello { version: VERSION, tls: security.has_credentials(), ..theirs };
+    stream.write_all(&ours.encode()).await?;
+    ours.check(theirs, peer)?;
+    let service = [Service::Consensus, Service::Bank, Service::Tables]
+        .into_iter()
+        .find(|&service| service as u8 == theirs.service)
+        .ok_or_else(|| NetError::NotAllback(peer.into()))?;
+    let Some(tls) = &security.tls else { return Ok((service, Connection::new(stream, peer))) };
+
+    let stream = BufReader::with_capacity(TLS_READ_BYTES, stream);
+    let mut stream = tls.acceptor.accept(stream).await.map_err(|e| explain(e, peer))?;
+    if Hello::read(&mut stream, peer).await? != theirs {
+        return Err(NetError::NotAllback(peer.into()));
+    }
+    Ok((service, Connection::new(stream, peer)))
+}
+
+fn tune(stream: &TcpStream) -> io::Result<()> {
+    stream.set_nodelay(true)?;
+    // Only to reclaim the sockets of machines that vanished: the cores time out links far sooner.
+    let period = Duration::from_secs(30);
+    SockRef::from(stream)
+        .set_tcp_keepalive(&TcpKeepalive::new().with_time(period).with_interval(period))
+}
+
+/// Tells a certificate that either side rejected from a connection that merely broke.
+fn explain(error: io::Error, peer: &str) -> NetError {
+    use rustls::AlertDescription::{BadCertificate, DecryptError, UnknownCA};
+    use rustls::Error::{AlertReceived, InvalidCertificate, NoCertificatesPresented};
+    match error.get_ref().and_then(|inner| inner.downcast_ref()) {
+        Some(InvalidCertificate(_) | AlertReceived(BadCertificate | DecryptError | UnknownCA)) => {
+            NetError::OtherCluster(peer.into())
+        }
+        Some(NoCertificatesPresented) => NetError::PeerLacksCredentials(peer.into()),
+        _ => error.into(),
+    }
+}

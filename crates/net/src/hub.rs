@@ -1,0 +1,219 @@
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use allback_protocol::link::{LinkCommand, LinkEvent, LinkId, MAX_FRAME_BYTES};
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use tokio::io::AsyncWriteExt;
+use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::task::AbortHandle;
+
+use crate::frame::write_frames;
+use crate::{Connection, NetError, Security, Service, connect};
+
+/// Runs one core's links on real sockets.
+///
+/// Each link is a task on the current runtime, so frames move only while the caller awaits, and
+/// all that it sent on a link since it last awaited leaves together.
+pub struct Hub {
+    service: Service,
+    security: Security,
+    links: FxHashMap<LinkId, Link>,
+    accepted: u64,
+    inbox: Inbox,
+    reports: mpsc::UnboundedReceiver<Report>,
+    refusal: Option<NetError>,
+}
+
+impl Hub {
+    /// A hub that dials `service`.
+    pub fn new(service: Service, security: Security) -> Hub {
+        let (sender, reports) = mpsc::unbounded_channel();
+        let inbox = Inbox { reports: sender, room: Arc::new(Semaphore::new(MAX_UNREAD_BYTES)) };
+        let links = FxHashMap::default();
+        Hub { service, security, links, accepted: 0, inbox, reports, refusal: None }
+    }
+
+    /// Carries out a command without waiting. A link whose peer falls too far behind is closed.
+    pub fn execute(&mut self, command: LinkCommand) {
+        match command {
+            LinkCommand::Dial(id, address) => {
+                let (service, security) = (self.service, self.security.clone());
+                // Boxed, so that the handshake's memory goes once it is over.
+                self.start(
+                    id,
+                    Box::pin(async move { connect(&address, service, &security).await }),
+                );
+            }
+            LinkCommand::Send(id, frame) => {
+                let Some(link) = self.links.get(&id) else { return };
+                if link.unsent.fetch_add(cost(&frame), Relaxed) < MAX_UNSENT_BYTES {
+                    let _ = link.frames.send(frame);
+                } else if link.unsent.swap(GIVEN_UP, Relaxed) < GIVEN_UP {
+                    tracing::warn!("closing a link whose peer does not keep up");
+                    link.task.abort();
+                    let _ = self.inbox.reports.send(Report::Closed(id, None));
+                }
+            }
+            LinkCommand::Close(id) => drop(self.links.remove(&id)),
+        }
+    }
+
+    /// Takes over a connection that a [`Listener`](crate::Listener) accepted.
+    pub fn adopt(&mut self, connection: Connection) {
+        self.accepted += 1;
+        self.start(LinkId::Accepted(self.accepted), async { Ok(connection) });
+    }
+
+    /// Waits for the next event. Cancel-safe. A link that the core closed has no more events.
+    pub async fn next(&mut self) -> LinkEvent {
+        loop {
+            let report = self.reports.recv().await.expect("the hub holds a sender");
+            if let Some(event) = self.accept(report) {
+                return event;
+            }
+        }
+    }
+
+    /// The next event, if one has been read from its socket already.
+    pub fn try_next(&mut self) -> Option<LinkEvent> {
+        loop {
+            let report = self.reports.try_recv().ok()?;
+            if let Some(event) = self.accept(report) {
+                return Some(event);
+            }
+        }
+    }
+
+    /// Why a dial was last turned away for good, if one was since the last call.
+    pub fn take_refusal(&mut self) -> Option<NetError> {
+        self.refusal.take()
+    }
+
+    fn start(
+        &mut self,
+        id: LinkId,
+        connecting: impl Future<Output = Result<Connection, NetError>> + Send + 'static,
+    ) {
+        let (frames, queue) = mpsc::unbounded_channel();
+        let (_open, closed) = oneshot::channel::<()>();
+        let unsent = Arc::new(AtomicUsize::new(0));
+        let (outbox, inbox) = (Outbox { queue, unsent: unsent.clone() }, self.inbox.clone());
+        let task = tokio::spawn(async move {
+            let run = async { carry(id, connecting.await?, outbox, &inbox).await };
+            let linger = async {
+                let _ = closed.await;
+                tokio::time::sleep(LINGER).await;
+            };
+            tokio::select! {
+                biased;
+                Err(error) = run => drop(inbox.reports.send(Report::Closed(id, Some(error)))),
+                () = linger => {}
+            }
+        });
+        let known = matches!(id, LinkId::Dialed(_));
+        self.links.insert(id, Link { frames, unsent, known, task: task.abort_handle(), _open });
+    }
+
+    fn accept(&mut self, report: Report) -> Option<LinkEvent> {
+        match report {
+            Report::Frame(id, frame) => {
+                self.inbox.room.add_permits(cost(&frame));
+                self.links.get_mut(&id)?.known = true;
+                Some(LinkEvent::Frame(id, frame))
+            }
+            Report::Closed(id, error) => {
+                match error {
+                    Some(error) if error.is_refusal() => self.refusal = Some(error),
+                    Some(error @ NetError::FrameTooLarge(_)) => {
+                        tracing::warn!("closed a link: {error}");
+                    }
+                    Some(error) => tracing::debug!("link {id:?} closed: {error}"),
+                    None => {}
+                }
+                self.links.remove(&id)?.known.then_some(LinkEvent::Closed(id))
+            }
+        }
+    }
+}
+
+/// When this much waits for the core, links stop reading.
+const MAX_UNREAD_BYTES: usize = 2 * MAX_FRAME_BYTES;
+/// When this much waits for a peer, its link is closed.
+const MAX_UNSENT_BYTES: usize = 4 * MAX_FRAME_BYTES;
+/// Stands for the unsent bytes of a link that was closed for that reason.
+const GIVEN_UP: usize = usize::MAX / 2;
+/// How long a link that the core closed may take to send the rest.
+const LINGER: Duration = Duration::from_millis(500);
+
+/// The hub's end of a link. Dropping it closes the link.
+struct Link {
+    frames: mpsc::UnboundedSender<Bytes>,
+    unsent: Arc<AtomicUsize>,
+    /// Whether the core has heard of it.
+    known: bool,
+    task: AbortHandle,
+    _open: oneshot::Sender<()>,
+}
+
+struct Outbox {
+    queue: mpsc::UnboundedReceiver<Bytes>,
+    unsent: Arc<AtomicUsize>,
+}
+
+#[derive(Clone)]
+struct Inbox {
+    reports: mpsc::UnboundedSender<Report>,
+    room: Arc<Semaphore>,
+}
+
+enum Report {
+    Frame(LinkId, Bytes),
+    Closed(LinkId, Option<NetError>),
+}
+
+/// The memory that a queued frame takes: even an empty one is not free.
+fn cost(frame: &Bytes) -> usize {
+    frame.len() + 64
+}
+
+/// Moves frames both ways, and returns why it stopped.
+///
+/// It reads on after the writing has ended. Closing a socket with unread bytes would reset the
+/// connection, and the peer might lose our last frames.
+async fn carry(
+    id: LinkId,
+    connection: Connection,
+    mut outbox: Outbox,
+    inbox: &Inbox,
+) -> Result<(), NetError> {
+    let Connection { mut reader, mut writer, .. } = connection;
+    let read = async {
+        loop {
+            let frame = reader.recv().await?;
+            let room = inbox.room.acquire_many(cost(&frame) as u32).await;
+            room.expect("the semaphore is never closed").forget();
+            let _ = inbox.reports.send(Report::Frame(id, frame));
+        }
+    };
+    let write = async {
+        let mut frames = Vec::new();
+        while outbox.queue.recv_many(&mut frames, 256).await > 0 {
+            match write_frames(&mut writer, &frames).await {
+                Ok(()) => {}
+                Err(NetError::Io(_)) => break,
+                Err(error) => return Err(error),
+            }
+            outbox.unsent.fetch_sub(frames.drain(..).map(|frame| cost(&frame)).sum(), Relaxed);
+        }
+        let _ = writer.shutdown().await;
+        std::future::pending().await
+    };
+    tokio::select! {
+        biased;
+        outcome = write => outcome,
+        outcome = read => outcome,
+    }
+}

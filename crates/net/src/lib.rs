@@ -1,0 +1,20 @@
+//! Connections between nodes: mutual TLS, a handshake, and frames.
+//!
+//! [`connect`] and [`Listener`] make [`Connection`]s. A [`Hub`] runs the link commands of an
+//! I/O-free core on them.
+
+mod connection;
+mod error;
+mod frame;
+mod handshake;
+mod hub;
+mod listener;
+mod security;
+
+pub use connection::{Connection, connect};
+pub use error::NetError;
+pub use frame::FrameReader;
+pub use handshake::{Hello, Service};
+pub use hub::Hub;
+pub use listener::Listener;
+pub use security::{Security, make_credentials};

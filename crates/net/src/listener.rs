@@ -1,0 +1,84 @@
+use std::io;
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use crate::{Connection, NetError, Security, Service, handshake};
+
+/// Accepts connections from nodes of the same cluster and version, and turns away the rest.
+pub struct Listener {
+    socket: TcpListener,
+    address: SocketAddr,
+    security: Security,
+    handshakes: JoinSet<Result<(Service, Connection), NetError>>,
+    last_warning: Option<Instant>,
+}
+
+impl Listener {
+    /// Listens at `address`, which must be loopback unless `security` has credentials.
+    pub async fn bind(address: &str, security: Security) -> Result<Listener, NetError> {
+        let found = security.resolve(address).await?[0];
+        let failed = |cause| NetError::Listen { address: address.into(), cause };
+        let socket = listen(found).map_err(failed)?;
+        let address = socket.local_addr().map_err(failed)?;
+        Ok(Listener { socket, address, security, handshakes: JoinSet::new(), last_warning: None })
+    }
+
+    /// Where it listens.
+    pub fn local_addr(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Waits for the next peer to finish its handshake. Cancel-safe.
+    pub async fn accept(&mut self) -> (Service, Connection) {
+        loop {
+            tokio::select! {
+                Some(Ok(outcome)) = self.handshakes.join_next() => match outcome {
+                    Ok(accepted) => return accepted,
+                    Err(error) if error.is_refusal() => self.warn("turned a peer away", error),
+                    Err(error) => tracing::debug!("a handshake broke off: {error}"),
+                },
+                accepted = self.socket.accept(), if self.handshakes.len() < MAX_HANDSHAKES => {
+                    match accepted {
+                        Ok((stream, peer)) => self.answer(stream, peer),
+                        Err(error) => {
+                            // Probably out of file descriptors, which trying at once cannot cure.
+                            self.warn("cannot accept a connection", error.into());
+                            sleep(Duration::from_millis(50)).await;
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    fn answer(&mut self, stream: tokio::net::TcpStream, peer: SocketAddr) {
+        let security = self.security.clone();
+        self.handshakes.spawn(async move {
+            let peer = peer.to_string();
+            let handshake = handshake::answer(stream, &peer, &security);
+            timeout(handshake::TIMEOUT, handshake).await.map_err(io::Error::from)?
+        });
+    }
+
+    /// A peer that is turned away usually keeps trying, and must not fill the log.
+    fn warn(&mut self, what: &str, error: NetError) {
+        if self.last_warning.is_none_or(|last| last.elapsed() > Duration::from_secs(5)) {
+            self.last_warning = Some(Instant::now());
+            tracing::warn!("{what}: {error}");
+        }
+    }
+}
+
+/// Bounds the memory that strangers can take up.
+const MAX_HANDSHAKES: usize = 1024;
+
+fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(4096)
+}

@@ -1,0 +1,131 @@
+//! Real sockets on loopback, with and without TLS.
+
+use std::time::Duration;
+
+use allback_net::*;
+use allback_protocol::VERSION;
+use allback_protocol::link::{LinkCommand, LinkEvent, LinkId, MAX_FRAME_BYTES};
+use bytes::Bytes;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::timeout;
+
+const LINK: LinkId = LinkId::Dialed(1);
+
+fn new_cluster() -> Security {
+    let dir = tempfile::tempdir().unwrap();
+    make_credentials(dir.path()).unwrap();
+    assert!(make_credentials(dir.path()).is_err(), "credentials are never overwritten");
+    Security::load(Some(dir.path())).unwrap()
+}
+
+/// Starts a node that echoes frames, and closes a link after echoing "bye".
+async fn echo(security: Security) -> String {
+    let mut listener = Listener::bind("127.0.0.1:0", security.clone()).await.unwrap();
+    let address = listener.local_addr().to_string();
+    tokio::spawn(async move {
+        let mut hub = Hub::new(Service::Bank, security);
+        loop {
+            tokio::select! {
+                (service, connection) = listener.accept() => {
+                    assert_eq!(service, Service::Bank);
+                    hub.adopt(connection);
+                }
+                event = hub.next() => if let LinkEvent::Frame(link, frame) = event {
+                    hub.execute(LinkCommand::Send(link, frame.clone()));
+                    if frame == "bye" {
+                        hub.execute(LinkCommand::Close(link));
+                    }
+                }
+            }
+        }
+    });
+    address
+}
+
+#[tokio::test]
+async fn frames_of_every_size_arrive_in_order_and_before_the_close() {
+    for security in [Security::default(), new_cluster()] {
+        let mut hub = Hub::new(Service::Bank, security.clone());
+        hub.execute(LinkCommand::Dial(LINK, echo(security).await));
+        let sizes = (0..3000).chain([65_535, 65_536, 0, 1 << 20, 3, MAX_FRAME_BYTES, 1]);
+        let mut frames: Vec<Bytes> = sizes.map(|len| vec![len as u8; len].into()).collect();
+        frames.push("bye".into());
+        for frame in &frames {
+            hub.execute(LinkCommand::Send(LINK, frame.clone()));
+        }
+        hub.execute(LinkCommand::Send(LINK, "too late".into()));
+        for frame in &frames {
+            assert!(matches!(hub.next().await, LinkEvent::Frame(LINK, got) if got == frame));
+        }
+        assert!(matches!(hub.next().await, LinkEvent::Closed(LINK)));
+    }
+}
+
+#[tokio::test]
+async fn strangers_are_turned_away_with_the_reason() {
+    let (ours, theirs, plain) = (new_cluster(), new_cluster(), Security::default());
+    let (secure_node, plain_node) = (echo(ours.clone()).await, echo(plain.clone()).await);
+    let dial = async |address, security| connect(address, Service::Bank, security).await;
+    assert!(matches!(dial(&secure_node, &theirs).await, Err(NetError::OtherCluster(_))));
+    assert!(matches!(dial(&secure_node, &plain).await, Err(NetError::PeerHasCredentials(_))));
+    assert!(matches!(dial(&plain_node, &ours).await, Err(NetError::PeerLacksCredentials(_))));
+    assert!(matches!(dial("nonsense", &ours).await, Err(NetError::BadAddress(_))));
+
+    let mut hub = Hub::new(Service::Bank, theirs.clone());
+    hub.execute(LinkCommand::Dial(LINK, secure_node.clone()));
+    assert!(matches!(hub.next().await, LinkEvent::Closed(LINK)));
+    assert!(matches!(hub.take_refusal(), Some(NetError::OtherCluster(_))));
+}
+
+#[tokio::test]
+async fn another_version_is_turned_away_by_both_sides() {
+    let newer = Hello { version: VERSION + 1, tls: false, service: Service::Bank as u8 }.encode();
+    let mut stream = TcpStream::connect(echo(Security::default()).await).await.unwrap();
+    stream.write_all(&newer).await.unwrap();
+    let mut reply = Vec::new();
+    stream.read_to_end(&mut reply).await.unwrap();
+    assert_eq!(Hello::decode(&reply).unwrap().version, VERSION);
+
+    let node = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, plain) = (node.local_addr().unwrap().to_string(), Security::default());
+    let (outcome, _stream) = tokio::join!(connect(&address, Service::Bank, &plain), async {
+        let (mut stream, _) = node.accept().await.unwrap();
+        stream.write_all(&newer).await.unwrap();
+        stream
+    });
+    assert!(matches!(outcome, Err(NetError::OtherVersion { .. })));
+}
+
+#[tokio::test]
+async fn other_machines_need_credentials() {
+    let plain = Security::default();
+    let listening = Listener::bind("0.0.0.0:0", plain.clone()).await;
+    assert!(matches!(listening, Err(NetError::NeedsCredentials(_))));
+    let dialing = connect("192.0.2.1:7000", Service::Bank, &plain).await;
+    assert!(matches!(dialing, Err(NetError::NeedsCredentials(_))));
+}
+
+#[tokio::test]
+async fn a_silent_stranger_holds_up_nobody() {
+    let security = new_cluster();
+    let address = echo(security.clone()).await;
+    let _silent = TcpStream::connect(&address).await.unwrap();
+    let dialing = connect(&address, Service::Bank, &security);
+    timeout(Duration::from_secs(3), dialing).await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn a_link_whose_peer_does_not_drain_is_closed() {
+    let mut listener = Listener::bind("127.0.0.1:0", Security::default()).await.unwrap();
+    let mut hub = Hub::new(Service::Bank, Security::default());
+    hub.execute(LinkCommand::Dial(LINK, listener.local_addr().to_string()));
+    let _never_read = listener.accept().await;
+    let frame = Bytes::from(vec![0; 1 << 20]);
+    for _ in 0..200 {
+        hub.execute(LinkCommand::Send(LINK, frame.clone()));
+        tokio::task::yield_now().await;
+    }
+    assert!(matches!(hub.try_next(), Some(LinkEvent::Closed(LINK))));
+    assert!(hub.try_next().is_none());
+}
