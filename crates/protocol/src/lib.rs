@@ -1,9 +1,16 @@
 //! The ids and messages that allback's nodes exchange, and how they are encoded.
 
 pub mod codec;
+pub mod commit;
+pub mod dialer;
 mod ids;
 pub mod link;
+pub mod message;
+pub mod pace;
+pub mod queue;
+pub mod status;
 pub mod tables;
+pub mod task;
 
 pub use allback_credit::{AccountId, BankId};
 pub use ids::{ClusterId, JobId, TableId, TaskId, WorkerId};

@@ -1,0 +1,133 @@
+//! The commit: how a worker tells its bank what changed.
+
+use serde::{Deserialize, Serialize};
+
+use crate::task::{Counters, Kind, Output, Spawn, TableIds, Tally};
+use crate::{JobId, TableId, TaskId};
+
+/// One consistent cut through a worker's work. The bank applies it whole and once.
+///
+/// It names accounts but carries no credit: the bank holds the worker's shares.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Commit<'a> {
+    /// Logged tasks that ended for good. What they staged is released.
+    pub finished: Vec<TaskId>,
+    /// New tasks that stay on this worker. They take the next [`TaskId::local`] numbers.
+    #[serde(borrow)]
+    pub logged: Vec<Spawn<'a>>,
+    /// New tasks for the bank to place.
+    #[serde(borrow)]
+    pub sent: Vec<Spawn<'a>>,
+    /// What the finished tasks counted and emitted.
+    pub reports: Vec<Report>,
+    /// What unfinished tasks have made, for the bank to set aside.
+    #[serde(borrow)]
+    pub staged: Vec<Part<'a>>,
+    /// Running tasks whose staged children are released now, unless that name was flushed before.
+    pub flushed: Vec<(TaskId, u64)>,
+    /// Logged tasks whose run ended in this error.
+    pub erred: Vec<(TaskId, String)>,
+    /// Logged tasks for others to run.
+    pub given_up: Vec<TaskId>,
+    /// Tables to which the worker keeps a handle, though none of its tasks carries them.
+    pub kept: Vec<TableId>,
+    /// Kept tables whose last handle is gone.
+    pub dropped: Vec<TableId>,
+    /// Each gets a [`Reply`] in the receipt.
+    pub requests: Vec<Request>,
+    /// How much work the worker can use.
+    pub appetite: Appetite,
+    /// Whether this is the identity's last commit.
+    pub leaving: bool,
+}
+
+/// What the tasks of one job counted and emitted.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Report {
+    /// Whose it is.
+    pub job: JobId,
+    /// The runtime's counts.
+    pub tally: Tally,
+    /// The user's counts.
+    pub counters: Counters,
+    /// The results.
+    pub outputs: Vec<Output>,
+}
+
+/// Some of what an unfinished task has made. It counts once the task flushes or finishes.
+///
+/// This is how a task with ten million children is applied whole without one huge commit.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Part<'a> {
+    /// The task that made it.
+    pub parent: TaskId,
+    /// That task's job.
+    pub job: JobId,
+    /// Its children.
+    #[serde(borrow)]
+    pub children: Vec<Spawn<'a>>,
+    /// Its results.
+    pub outputs: Vec<Output>,
+}
+
+/// How much work a worker can use.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Appetite {
+    /// How many tasks it runs at once.
+    pub width: u32,
+    /// How many it should hold so as not to run dry between two commits.
+    pub want: u32,
+}
+
+/// Something that a worker or client asks of its bank. Jobs and pins are asked of the first bank.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the variants say what their fields are")]
+pub enum Request {
+    /// Opens a table's account, and keeps a handle to it.
+    OpenTable,
+    /// Starts a job, unless the same was submitted under this name before.
+    Submit { name: String, type_name: String, kind: Kind, tables: TableIds, payload: Vec<u8> },
+    /// Ends a job early.
+    Cancel(JobId),
+    /// Forgets a finished job and its results.
+    Delete(JobId),
+    /// Keeps a table under a name, in place of any other of that name.
+    Pin { name: String, table: TableId, len: u64 },
+    /// Forgets a pin.
+    Unpin { name: String },
+    /// Keeps a handle to a pinned table.
+    KeepPinned { name: String },
+    /// Keeps a handle to a table that one of a job's results refers to.
+    KeepOutput { job: JobId, table: TableId },
+}
+
+/// The answer to a [`Request`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    /// It is done.
+    Ok,
+    /// The job that was submitted.
+    Job(JobId),
+    /// The table of which a handle is now kept, and its length if it is pinned.
+    Table(TableId, u64),
+    /// Nothing was changed.
+    Refused(Refusal),
+}
+
+/// Why a bank did not do what was asked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Refusal {
+    #[error("there is no such job")]
+    NoSuchJob,
+    #[error("no such table is pinned or held")]
+    NoSuchTable,
+    #[error("a different job was already submitted under that name")]
+    NameTaken,
+    #[error("the job is still running: wait for it or cancel it first")]
+    StillRunning,
+    #[error("the cluster keeps too many jobs and results: delete some and try again")]
+    JobsFull,
+    #[error("jobs and pins are kept by the first bank")]
+    NotFirstBank,
+}

@@ -1,0 +1,203 @@
+//! The frames on a link to a bank. Workers, readers and other banks all dial; banks answer.
+
+use serde::{Deserialize, Serialize};
+
+use crate::commit::Reply;
+use crate::link::Address;
+use crate::status::{BankStatus, Event, JobStatus};
+use crate::tables::{Disk, DiskId, FromCatalog, ToCatalog, Usage};
+use crate::task::{Delivery, Output};
+use crate::{BankId, ClusterId, JobId, WorkerId};
+
+/// What a caller sends to a bank.
+#[derive(Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the variants say what their fields are")]
+pub enum ToBank<'a> {
+    /// The first frame of every link.
+    Hello(Hello),
+    /// Asks for a sign of life, and gives one.
+    Ping,
+    /// An encoded [`Commit`](crate::commit::Commit). They count from 1, and one is in flight.
+    Commit {
+        seq: u64,
+        #[serde(with = "serde_bytes")]
+        commit: &'a [u8],
+    },
+    /// A worker's table bytes, for the status.
+    Usage(Usage),
+    /// From a worker, to be passed on to the catalog of `home`.
+    ForCatalog { home: BankId, message: ToCatalog },
+    /// A reader's question, answered under the same id.
+    Query { id: u64, query: Query },
+    /// Another bank's next batch in a lane. They count from 1.
+    Batch {
+        lane: Lane,
+        seq: u64,
+        #[serde(with = "serde_bytes")]
+        items: &'a [u8],
+    },
+    /// How much work another bank has.
+    Load(Load),
+    /// The banks that another bank knows.
+    Directory(Vec<BankInfo>),
+    /// The disks of another bank's live workers.
+    Roster(Vec<(WorkerId, Disk)>),
+    /// Passed on by another bank, from one of its workers to this catalog.
+    FromWorker(WorkerId, ToCatalog),
+    /// Passed on by another bank, from its catalog to one of these workers.
+    ToWorker(WorkerId, FromCatalog),
+}
+
+/// What a bank sends to a caller.
+#[derive(Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the variants say what their fields are")]
+pub enum FromBank<'a> {
+    /// Where the bank's replicas are. Any of them may say so.
+    Replicas(Vec<Address>),
+    /// A sign of life.
+    Pong,
+    /// The leader's answer to a hello. Other replicas keep the hello until they lead.
+    Welcome { cluster: ClusterId, position: u64, worker: Option<WorkerId> },
+    /// The caller does not belong here, and this is why.
+    TurnedAway(String),
+    /// The caller's identity no longer stands.
+    Fenced,
+    /// Commit `seq` is replicated. The next should wait `pace_us` unless commits were rare.
+    Receipt { seq: u64, position: u64, pace_us: u32, replies: Vec<Reply> },
+    /// Tasks for the worker, numbered from `first`.
+    Deliveries {
+        first: u64,
+        #[serde(borrow)]
+        tasks: Vec<Delivery<'a>>,
+    },
+    /// Others are short of work: give up about this many tasks.
+    Shed(u32),
+    /// Every job that is ending early and not over yet.
+    Cancelled(Vec<JobId>),
+    /// From a catalog.
+    Catalog(FromCatalog),
+    /// The answer to a query.
+    Answer { id: u64, answer: Answer },
+    /// How many batches of each lane are replicated here.
+    Received { batches: PerLane<u64>, position: u64 },
+}
+
+/// Who is calling, and whom they expect.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Hello {
+    /// The caller's cluster, once it knows.
+    pub cluster: Option<ClusterId>,
+    /// The bank that it means to call.
+    pub bank: BankId,
+    /// The highest position that this bank ever acknowledged to it. A bank behind that has lost data.
+    pub position: u64,
+    /// Who it is.
+    pub caller: Caller,
+}
+
+/// The kinds of caller.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the variants say what their fields are")]
+pub enum Caller {
+    /// A worker or client that wants an identity.
+    Joining(Profile),
+    /// One that has an identity, and has seen so many receipts and deliveries.
+    Returning { worker: WorkerId, nonce: u64, commits: u64, deliveries: u64 },
+    /// Another bank, which knows so many of its batches to be replicated here.
+    Bank { info: BankInfo, batches: PerLane<u64> },
+    /// Someone with only queries.
+    Reader,
+}
+
+/// What a worker says of itself when it joins. A client is a worker without slots or a disk.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Profile {
+    /// Drawn anew for each identity, so that a repeated hello joins only once.
+    pub nonce: u64,
+    /// The machine that it runs on.
+    pub host: String,
+    /// Its process there.
+    pub pid: u32,
+    /// How many tasks it may run at once.
+    pub slots: u32,
+    /// Where it saves tables.
+    pub disk: Option<Disk>,
+}
+
+/// A bank's entry in the directory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BankInfo {
+    /// Which bank it is.
+    pub id: BankId,
+    /// Drawn when it was created, so that a second bank of the same number is noticed.
+    pub nonce: u64,
+    /// Rises whenever the replicas change.
+    pub version: u64,
+    /// Where its replicas listen.
+    pub replicas: Vec<Address>,
+}
+
+/// A channel between banks has two lanes, so that credit never queues behind tasks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Lane {
+    /// Returns, counters and cancellations.
+    Credit,
+    /// Tasks and results.
+    Work,
+}
+
+impl Lane {
+    /// Both lanes, in the order of a [`PerLane`].
+    pub const ALL: [Lane; 2] = [Lane::Credit, Lane::Work];
+}
+
+/// One `T` for each lane, indexed by `lane as usize`.
+pub type PerLane<T> = [T; 2];
+
+/// How much work a bank has. It is a hint, and no promise rests on it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Load {
+    /// How many tasks its workers run at once.
+    pub width: u32,
+    /// How many tasks it has.
+    pub tasks: u32,
+    /// How many it could spare, or if negative, could use.
+    pub spare: i32,
+}
+
+/// A question that changes nothing. The answer reflects all that was acknowledged before it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the variants say what their fields are")]
+pub enum Query {
+    /// Which bank a worker should join: the one that it wishes for, once that exists.
+    Referral { wish: Option<BankId>, disk: Option<DiskId> },
+    /// Which banks there are.
+    Directory,
+    /// How this bank is.
+    Status,
+    /// A page of the jobs, from this id on.
+    Jobs { from: Option<JobId> },
+    /// The job with this name.
+    JobNamed(String),
+    /// This job, now or once it has a verdict.
+    Job { job: JobId, wait: bool },
+    /// A page of a job's results, once there is one or the job has a verdict.
+    Outputs { job: JobId, from: u64 },
+    /// A page of events, now or once there is one.
+    Events { from: u64, wait: bool },
+}
+
+/// The answer to a [`Query`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Answer {
+    /// The banks asked for.
+    Banks(Vec<BankInfo>),
+    /// How this bank is.
+    Status(Box<BankStatus>),
+    /// The jobs asked for that exist.
+    Jobs(Vec<JobStatus>),
+    /// Results, which are empty only when all have been read.
+    Outputs(Vec<Output>),
+    /// Events, in order.
+    Events(Vec<Event>),
+}

@@ -1,0 +1,189 @@
+//! What a cluster tells of itself.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::link::Address;
+use crate::tables::Usage;
+pub use crate::task::Tally;
+use crate::{BankId, JobId, TableId, WorkerId};
+
+/// How a job ended. It never changes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    /// Every task ran to completion.
+    Done,
+    /// A client cancelled it.
+    Cancelled,
+    /// One of its tasks kept erring.
+    Failed {
+        /// Names the task and its error.
+        reason: String,
+    },
+}
+
+/// A job as its home sees it. Until there is a verdict, the counts lag a little behind the work.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JobStatus {
+    /// Its account.
+    pub id: JobId,
+    /// The name that it was submitted under.
+    pub name: String,
+    /// How it ended, once it has.
+    pub verdict: Option<Verdict>,
+    /// The runtime's counts.
+    pub tally: Tally,
+    /// The tasks' own counts.
+    pub counters: BTreeMap<String, u64>,
+    /// How many results can be read.
+    pub results: u64,
+}
+
+/// Every bank of a cluster.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    /// The banks that answered.
+    pub banks: Vec<BankStatus>,
+    /// The banks that did not answer in time.
+    pub unreachable: Vec<BankId>,
+}
+
+/// A bank as its leader sees it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BankStatus {
+    /// Which bank it is.
+    pub id: BankId,
+    /// The replica that answered.
+    pub leader: Option<Address>,
+    /// All of its replicas.
+    pub replicas: Vec<ReplicaStatus>,
+    /// How many log entries it has applied.
+    pub position: u64,
+    /// Its live workers, without clients.
+    pub workers: Vec<WorkerStatus>,
+    /// Tasks that wait for a worker.
+    pub tasks_surplus: u64,
+    /// Logged tasks that its workers hold.
+    pub tasks_held: u64,
+    /// Open tables whose home it is.
+    pub tables_live: u64,
+    /// The size of those tables, each counted once.
+    pub table_bytes: u64,
+    /// The names of its pins.
+    pub pins: Vec<String>,
+    /// What it has done since it was created.
+    pub totals: Totals,
+}
+
+/// One replica of a bank.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    /// Where it listens.
+    pub address: Address,
+    /// Its failure domain.
+    pub domain: String,
+    /// Whether it votes. If not, it is catching up or spare.
+    pub voter: bool,
+    /// Whether the leader hears from it.
+    pub healthy: bool,
+}
+
+/// One live worker.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WorkerStatus {
+    /// Its identity.
+    pub id: WorkerId,
+    /// The machine that it runs on.
+    pub host: String,
+    /// Its process there.
+    pub pid: u32,
+    /// How many tasks it may run at once.
+    pub slots: u32,
+    /// The logged tasks that it holds.
+    pub tasks: u64,
+    /// The tables to which it keeps a handle.
+    pub handles: u64,
+    /// The table bytes that it holds.
+    pub usage: Usage,
+}
+
+/// What a bank has done since it was created.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Totals {
+    /// Tasks accepted from its workers.
+    pub tasks_logged: u64,
+    /// Commits applied.
+    pub commits: u64,
+    /// Tables opened here.
+    pub tables_created: u64,
+    /// Tables closed here.
+    pub tables_freed: u64,
+    /// Identities fenced.
+    pub fenced: u64,
+    /// Shares that finished tasks and dropped handles gave up here.
+    pub shares_returned: u64,
+    /// Batches of credit received from other banks.
+    pub credit_messages: u64,
+}
+
+/// Something that happened at a bank.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Event {
+    /// Where it happened.
+    pub bank: BankId,
+    /// Its number there, without gaps. A bank remembers only its latest events.
+    pub seq: u64,
+    /// When, by the clock of the bank's leader. Nothing depends on it.
+    pub unix_ms: u64,
+    /// What happened.
+    pub kind: EventKind,
+}
+
+/// What happened.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the variants say what their fields are")]
+pub enum EventKind {
+    /// A worker or client got an identity.
+    Joined { worker: WorkerId, host: String, pid: u32 },
+    /// It gave its identity up.
+    Left { worker: WorkerId },
+    /// Its identity was taken from it.
+    Fenced { worker: WorkerId, reason: String },
+    /// The tasks of a fenced identity were requeued, and its handles' shares taken back.
+    Reclaimed { worker: WorkerId, tasks: u64, handles: u64 },
+    /// A table's credit is all back, and its copies are being deleted.
+    TableFreed { table: TableId },
+    /// A job's credit is all back.
+    Verdict { job: JobId, name: String, verdict: Verdict },
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Verdict::Done => f.write_str("done"),
+            Verdict::Cancelled => f.write_str("cancelled"),
+            Verdict::Failed { reason } => write!(f, "failed: {reason}"),
+        }
+    }
+}
+
+impl fmt::Display for Event {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.kind {
+            EventKind::Joined { worker, host, pid } => {
+                write!(f, "joined {worker} (process {pid} on {host})")
+            }
+            EventKind::Left { worker } => write!(f, "left {worker}"),
+            EventKind::Fenced { worker, reason } => write!(f, "fenced {worker}: {reason}"),
+            EventKind::Reclaimed { worker, tasks, handles } => {
+                write!(f, "reclaimed {tasks} tasks and {handles} handles from {worker}")
+            }
+            EventKind::TableFreed { table } => write!(f, "table {table} freed"),
+            EventKind::Verdict { name, verdict, .. } => write!(f, "job {name}: {verdict}"),
+        }
+    }
+}

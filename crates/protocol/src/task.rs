@@ -1,0 +1,163 @@
+//! Tasks and what they produce, as a worker and its bank tell each other of them.
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::{JobId, TableId};
+
+/// The largest encoded task or result. Anything larger belongs in a table.
+pub const MAX_PAYLOAD_BYTES: usize = 1 << 20;
+
+/// The tables that a task or result refers to. Its payload names them by their index here.
+pub type TableIds = SmallVec<[TableId; 2]>;
+
+/// Says which handler runs a task: a hash of the name of its type.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Kind(pub u32);
+
+impl Kind {
+    /// The kind of the task type called `name` (FNV-1a).
+    pub const fn of(name: &str) -> Kind {
+        let (mut hash, mut i) = (0x811c_9dc5_u32, 0);
+        while i < name.len() {
+            hash = (hash ^ name.as_bytes()[i] as u32).wrapping_mul(0x0100_0193);
+            i += 1;
+        }
+        Kind(hash)
+    }
+}
+
+/// All that the runtime knows of a task besides its payload and its tables.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Label {
+    /// The job that it belongs to.
+    pub job: JobId,
+    /// Its type.
+    pub kind: Kind,
+    /// How many ancestors it has.
+    pub depth: u32,
+    /// Within a job, higher runs first.
+    pub priority: i32,
+}
+
+/// Where a task should run. It is a wish: if that worker is gone or swamped, another runs it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Place {
+    /// On its parent's worker, unless others are short of work.
+    Anywhere,
+    /// On the worker that the key maps to. Equal keys meet while the same workers are up.
+    Key(u64),
+    /// Like `Key`, but on another worker if the key maps to the parent's.
+    Away(u64),
+}
+
+/// A task on its way to the bank.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Spawn<'a> {
+    /// What it is.
+    pub label: Label,
+    /// Where it should run.
+    pub place: Place,
+    /// The tables of which it needs a share.
+    pub tables: TableIds,
+    /// The user's value, encoded.
+    #[serde(with = "serde_bytes")]
+    pub payload: &'a [u8],
+}
+
+/// A task on its way from the bank to a worker. Its shares stay at the bank.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Delivery<'a> {
+    /// What it is.
+    pub label: Label,
+    /// Whether it came here for its key.
+    pub keyed: bool,
+    /// Whether its parent ran on another worker.
+    pub moved: bool,
+    /// The tables of which it holds a share.
+    pub tables: TableIds,
+    /// The user's value, encoded.
+    #[serde(with = "serde_bytes")]
+    pub payload: &'a [u8],
+}
+
+/// One result of a job.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Output {
+    /// The tables that it refers to.
+    pub tables: TableIds,
+    /// The user's value, encoded.
+    #[serde(with = "serde_bytes")]
+    pub payload: Vec<u8>,
+}
+
+/// What the runtime counts for every job.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    /// Tasks finished, each once however often it ran.
+    pub finished: u64,
+    /// Those of them that a bank logged. The rest began and ended between two commits.
+    pub logged: u64,
+    /// Those of them that ran on another worker than their parent.
+    pub moved: u64,
+    /// How often a task was taken back from a fenced worker, or retried after an error.
+    pub requeued: u64,
+    /// The depth of the deepest finished task. The first task has depth 0.
+    pub max_depth: u32,
+}
+
+impl Tally {
+    /// Adds `other` to this.
+    pub fn merge(&mut self, other: Tally) {
+        self.finished = self.finished.saturating_add(other.finished);
+        self.logged = self.logged.saturating_add(other.logged);
+        self.moved = self.moved.saturating_add(other.moved);
+        self.requeued = self.requeued.saturating_add(other.requeued);
+        self.max_depth = self.max_depth.max(other.max_depth);
+    }
+}
+
+/// A value that tasks build up in any order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Counter {
+    /// Values add up, wrapping.
+    Sum(u64),
+    /// The largest value stays.
+    Max(u64),
+}
+
+impl Counter {
+    /// Its present value.
+    pub fn value(self) -> u64 {
+        let (Counter::Sum(value) | Counter::Max(value)) = self;
+        value
+    }
+}
+
+/// A job's named counters. Jobs have few, so a list beats a map.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Counters(Vec<(Box<str>, Counter)>);
+
+impl Counters {
+    /// Folds `change` into the counter called `name`.
+    #[inline]
+    pub fn count(&mut self, name: &str, change: Counter) {
+        match self.0.iter_mut().find(|(known, _)| **known == *name) {
+            Some((_, Counter::Sum(sum))) => *sum = sum.wrapping_add(change.value()),
+            Some((_, Counter::Max(max))) => *max = change.value().max(*max),
+            None => self.0.push((name.into(), change)),
+        }
+    }
+
+    /// Folds every counter of `other` into these.
+    pub fn merge(&mut self, other: &Counters) {
+        for (name, change) in &other.0 {
+            self.count(name, *change);
+        }
+    }
+
+    /// Every counter's name and value.
+    pub fn iter(&self) -> impl Iterator<Item = (&str, u64)> {
+        self.0.iter().map(|(name, counter)| (&**name, counter.value()))
+    }
+}
