@@ -1,0 +1,100 @@
+//! Particular schedules, and the misuse that must not pass in silence.
+
+use allback_credit::{BankId, Ledger, Pool, Return};
+
+#[test]
+fn a_chain_of_a_million_keeps_one_book_at_each_bank() {
+    let mut ledgers = [0, 1, 2].map(|bank| Ledger::new(BankId(bank), 3));
+    let mut share = ledgers[0].open();
+    let account = share.account();
+    for depth in 0..1_000_000 {
+        let ledger = &mut ledgers[depth % 3];
+        let leaf = ledger.split(&mut share);
+        ledger.give_back(leaf);
+        assert_eq!(ledger.settle(), []);
+        deliver_returns(&mut ledgers, depth % 3);
+    }
+    let books: usize = ledgers.iter().map(|ledger| ledger.credit_out().count()).sum();
+    assert!(books <= 1 + 3, "{books} books: more than the account and an issue at each bank");
+
+    ledgers[0].give_back(share);
+    let mut closed = Vec::new();
+    for bank in (0..3).cycle().take(15) {
+        closed.extend(ledgers[bank].settle());
+        deliver_returns(&mut ledgers, bank);
+    }
+    assert_eq!(closed, [account]);
+}
+
+#[test]
+fn returns_are_added_up_before_they_travel() {
+    let (mut home, mut away) = (Ledger::new(BankId(0), u32::MAX), Ledger::new(BankId(1), u32::MAX));
+    let mut share = home.open();
+    for _ in 0..10 {
+        let part = away.split(&mut share);
+        away.give_back(part);
+    }
+    let returns = away.take_returns().remove(&BankId(0)).unwrap();
+    let returns: Vec<_> = returns.iter().map(Return::credit).collect();
+    assert_eq!(returns, [(share.account(), share.issuer(), (u32::MAX - share.units()).into())]);
+}
+
+#[test]
+#[should_panic(expected = "more credit came back than went out")]
+fn a_return_that_arrives_twice_panics() {
+    let (mut home, credit, repeat) = home_and_a_repeated_return();
+    home.accept(credit);
+    home.accept(repeat);
+}
+
+#[test]
+#[should_panic(expected = "credit is out that no book records")]
+fn a_return_to_a_closed_account_panics() {
+    let (mut home, credit, repeat) = home_and_a_repeated_return();
+    home.accept(credit);
+    home.settle();
+    home.accept(repeat);
+}
+
+#[test]
+fn a_return_that_would_panic_is_not_expected() {
+    let (mut home, credit, repeat) = home_and_a_repeated_return();
+    assert!(home.expects(&repeat));
+    home.accept(credit);
+    assert!(!home.expects(&repeat));
+}
+
+#[test]
+fn a_pool_names_the_accounts_that_nothing_covers() {
+    let mut ledger = Ledger::new(BankId::FIRST, 3);
+    let accounts = [(); 3].map(|()| ledger.open().account());
+    let mut pool = Pool::default();
+    accounts.into_iter().rev().for_each(|account| pool.want(account));
+    pool.promise(accounts[1]);
+    assert_eq!(pool.uncovered(), [accounts[0], accounts[2]]);
+}
+
+#[test]
+#[should_panic(expected = "was left in the pool")]
+fn credit_left_in_a_pool_panics() {
+    let mut ledger = Ledger::new(BankId::FIRST, 3);
+    let share = ledger.open();
+    let mut pool = Pool::default();
+    pool.want(share.account());
+    pool.deposit(&mut ledger, share);
+    pool.clear();
+}
+
+fn deliver_returns(ledgers: &mut [Ledger], from: usize) {
+    for (to, returns) in ledgers[from].take_returns() {
+        returns.into_iter().for_each(|credit| ledgers[usize::from(to.0)].accept(credit));
+    }
+}
+
+/// All the credit of an account on its way home, as a channel that repeats would deliver it.
+fn home_and_a_repeated_return() -> (Ledger, Return, Return) {
+    let (mut home, mut away) = (Ledger::new(BankId(0), 3), Ledger::new(BankId(1), 3));
+    away.give_back(home.open());
+    let bytes = postcard::to_stdvec(&away.take_returns()[&BankId(0)][0]).unwrap();
+    (home, postcard::from_bytes(&bytes).unwrap(), postcard::from_bytes(&bytes).unwrap())
+}
