@@ -44,14 +44,14 @@ impl Return {
 }
 
 impl Ledger {
-    /// Empty books. Accounts open with `note_units` of credit, and notes are as large.
+    /// Empty books. An account's first share has `note_units` of credit, and so has each note.
     pub fn new(bank: BankId, note_units: u32) -> Self {
         assert!(note_units > 0, "a note must carry credit");
         let (books, returns, emptied) = Default::default();
         Ledger { bank, note_units, opened: 0, books, returns, emptied }
     }
 
-    /// Opens an account at this bank, and hands out all of its credit.
+    /// Opens an account at this bank, and hands out its credit but for home's reserve.
     pub fn open(&mut self) -> Share {
         let account = AccountId::new(self.bank, self.opened);
         self.opened += 1;
@@ -67,7 +67,10 @@ impl Ledger {
 
     /// Splits off the part of one holder, out of `holders` who are to have `share` between them.
     pub(crate) fn split_among(&mut self, share: &mut Share, holders: u32) -> Share {
-        if share.units == 1 {
+        // Home passes on no other bank's notes. Most credit then returns straight to it, and few
+        // pledges stand between the last share and the closing (journal/unsplittable-credit.md).
+        let is_home = share.account.home() == self.bank;
+        if share.units == 1 || (is_home && share.issuer.bank(share.account) != self.bank) {
             self.reissue(share);
         }
         if share.units == 1 {
@@ -79,7 +82,7 @@ impl Ledger {
         Share { account: share.account, issuer: share.issuer, units }
     }
 
-    /// Swaps a share that is too small to split for a full note of this bank's.
+    /// Swaps a share for a full note of this bank's.
     ///
     /// The first such share becomes the pledge and later ones are given back. So a pledge is always
     /// older than its issue, and no ring of pledges can form.
@@ -88,12 +91,21 @@ impl Ledger {
         let book = self.books.entry(issue).or_insert(Book { units_out: 0, pledge: None });
         let has_pledge = book.pledge.is_some();
         let note = self.issue_note(share.account);
-        let small = mem::replace(share, note);
+        let old = mem::replace(share, note);
         if has_pledge {
-            self.give_back(small);
+            self.give_back(old);
+        } else if share.account.home() == self.bank {
+            self.book(issue).pledge = Some(self.take_reserve(share.account));
+            self.give_back(old);
         } else {
-            self.book(issue).pledge = Some(small);
+            self.book(issue).pledge = Some(old);
         }
+    }
+
+    /// One unit of every account's credit stays at home, so that home's pledge waits for no one.
+    fn take_reserve(&mut self, account: AccountId) -> Share {
+        self.book((account, Issuer::Account)).units_out += 1;
+        Share { account, issuer: Issuer::Account, units: 1 }
     }
 
     fn issue_note(&mut self, account: AccountId) -> Share {

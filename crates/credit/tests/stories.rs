@@ -1,6 +1,6 @@
 //! Particular schedules, and the misuse that must not pass in silence.
 
-use allback_credit::{BankId, Ledger, Pool, Return};
+use allback_credit::{BankId, Issuer, Ledger, Pool, Return};
 
 #[test]
 fn a_chain_of_a_million_keeps_one_book_at_each_bank() {
@@ -24,6 +24,22 @@ fn a_chain_of_a_million_keeps_one_book_at_each_bank() {
         deliver_returns(&mut ledgers, bank);
     }
     assert_eq!(closed, [account]);
+}
+
+#[test]
+fn home_passes_on_no_other_banks_notes() {
+    let mut ledgers = [0, 1].map(|bank| Ledger::new(BankId(bank), 8));
+    let mut share = ledgers[0].open();
+    while share.issuer() == Issuer::Account {
+        let leaf = ledgers[1].split(&mut share);
+        ledgers[1].give_back(leaf);
+    }
+    let leaf = ledgers[0].split(&mut share);
+    assert_eq!([share.issuer(), leaf.issuer()], [Issuer::Bank(BankId(0)); 2]);
+
+    deliver_returns(&mut ledgers, 0);
+    assert_eq!(ledgers[1].settle(), []);
+    assert_eq!(ledgers[1].credit_out().count(), 0, "home's pledge keeps no other issue open");
 }
 
 #[test]

@@ -29,6 +29,7 @@ pub enum Summing {
 #[derive(Debug, Default)]
 pub struct Figures {
     pub tasks: usize,
+    pub rounds: usize,
     /// Of all tasks' shares, encoded, without the account's id.
     pub share_bytes: usize,
     /// Books, cells or fractions in all banks at once.
@@ -93,7 +94,6 @@ struct Fleet<S: Scheme> {
     setup: Setup,
     banks: Vec<Bank<S>>,
     mail: Vec<Letter<S>>,
-    round: usize,
     unfinished: usize,
     figures: Figures,
 }
@@ -140,13 +140,13 @@ impl<S: Scheme> Fleet<S> {
         banks[HOME].push(Task::root(setup.seed), share, 0);
         let figures =
             Figures { received: vec![Load::default(); setup.banks], ..Figures::default() };
-        Fleet { setup, banks, mail: vec![], round: 0, unfinished: 1, figures }
+        Fleet { setup, banks, mail: vec![], unfinished: 1, figures }
     }
 
     /// Tells whether the account closed.
     fn next_round(&mut self) -> Result<bool, Exhausted> {
-        self.round += 1;
-        let round = self.round;
+        self.figures.rounds += 1;
+        let round = self.figures.rounds;
         self.deliver_mail();
         let mut closed = false;
         for bank in 0..self.banks.len() {
@@ -181,7 +181,7 @@ impl<S: Scheme> Fleet<S> {
             match content {
                 Content::Task { task, share } => {
                     bank.scheme.share_arrived(from);
-                    bank.push(task, share, self.round);
+                    bank.push(task, share, self.figures.rounds);
                 }
                 Content::Credit(message) => {
                     let load = &mut self.figures.received[to];
@@ -228,7 +228,7 @@ impl<S: Scheme> Fleet<S> {
         for (task, share) in mem::take(&mut worker.began).into_iter().zip(shares) {
             let to = task.key.map_or(from, |key| key as usize % self.banks.len());
             if to == from {
-                self.banks[to].push(task, share, self.round);
+                self.banks[to].push(task, share, self.figures.rounds);
             } else {
                 self.mail.push(Letter { from, to, content: Content::Task { task, share } });
             }

@@ -13,7 +13,7 @@ mod tree;
 use clap::{Parser, ValueEnum};
 
 use crate::fleet::{Exhausted, Figures, Setup, Summing};
-use crate::schemes::{BORROWING, Entrant, FRACTIONS, PLEDGES};
+use crate::schemes::{BORROWING, Entrant, FIRST_PLEDGES, FRACTIONS, PLEDGES};
 use crate::tree::Tree;
 
 #[derive(Parser)]
@@ -99,20 +99,20 @@ fn collector(args: &Args, tree: Tree) {
         "sums there",
         "bytes there",
         "messages at all banks",
-        "hops to unwind",
+        "tasks a round",
     ]);
-    for entrant in [BORROWING, FRACTIONS, PLEDGES] {
+    for entrant in [BORROWING, FRACTIONS, FIRST_PLEDGES, PLEDGES] {
         for summing in [Summing::Never, Summing::Every(1), Summing::Every(10)] {
             let runs = measure(args, entrant, tree, summing).expect("these never run out");
             let thousands = mean(&runs, |run| run.tasks) / 1000.0;
             println!(
-                "| {} | {summing} | {:.2} | {:.2} | {:.1} | {:.1} | {:.1} |",
+                "| {} | {summing} | {:.2} | {:.2} | {:.1} | {:.1} | {:.0} |",
                 entrant.name,
                 mean(&runs, |run| run.busiest().messages) / thousands,
                 mean(&runs, |run| run.busiest().sums) / thousands,
                 mean(&runs, |run| run.busiest().bytes) / thousands,
                 mean(&runs, |run| run.received.iter().map(|load| load.messages).sum()) / thousands,
-                mean(&runs, |run| run.unwind_hops),
+                1000.0 * thousands / mean(&runs, |run| run.rounds),
             );
         }
     }
