@@ -3,6 +3,8 @@
 //! These messages may be lost, repeated or late. Each is safe to handle twice, and whoever wants
 //! an answer asks again.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 
 use crate::TableId;
@@ -38,16 +40,94 @@ pub struct Usage {
     pub budget_bytes: u64,
 }
 
+/// Tells a table's bytes from any others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digest {
+    /// How many bytes it has.
+    pub len: u64,
+    /// The BLAKE3 hash of its id, its length and the hashes of its chunks.
+    pub checksum: [u8; 32],
+}
+
 /// From a worker or client to a table's home.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToCatalog {
-    /// Asks which of these tables have closed.
-    Audit(Vec<TableId>),
+    /// Asks where to save copies. Answered by [`Answer::Placement`].
+    Place {
+        /// The table being put.
+        table: TableId,
+        /// The failure domains that have a copy already.
+        covered: Vec<String>,
+        /// Disks that have just failed or refused.
+        avoid: Vec<DiskId>,
+    },
+    /// Reports copies that are safe on disk. Answered by [`Answer::Recorded`].
+    Saved(Copies),
+    /// Asks where to fetch a table from. Answered by [`Answer::Sources`].
+    Locate(TableId),
+    /// Lists what the sender holds of this home's tables. Answered by [`FromCatalog::Free`], if any
+    /// of them has closed.
+    Audit {
+        /// Those on its disk.
+        saved: Vec<TableId>,
+        /// Those only in its memory.
+        cached: Vec<TableId>,
+    },
+    /// This disk has no sound copy of these tables.
+    Lost(DiskId, Vec<TableId>),
 }
 
 /// From a table's home to a worker or client.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FromCatalog {
-    /// These tables' accounts have closed: delete every copy.
+    /// Answers a question about a table.
+    Answer(TableId, Answer),
+    /// These tables' accounts have closed: delete every copy. Also answers any question about them.
     Free(Vec<TableId>),
+    /// Home counts on the receiver's disk for these tables. Answered by [`ToCatalog::Lost`], if any
+    /// is missing.
+    Expect(Vec<TableId>),
+    /// Copy this table from the receiver's disk to that one, and report it as saved.
+    Repair(TableId, Disk),
+}
+
+/// What a home says about an open table when asked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    /// Where to save.
+    Placement {
+        /// Disks in further failure domains: too few, if there are no more.
+        disks: Vec<Disk>,
+        /// How many copies a table needs in all.
+        copies: usize,
+    },
+    /// The copies are in the bank's replicated state, so the put may return.
+    Recorded,
+    /// Where to fetch from.
+    Sources {
+        /// What the bytes must match.
+        digest: Digest,
+        /// Whom to try, in order. None, if no saved copy is on a live worker.
+        sources: Vec<Disk>,
+    },
+}
+
+/// Saved copies of one table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Copies {
+    /// Which table.
+    pub table: TableId,
+    /// What its bytes match.
+    pub digest: Digest,
+    /// Where they are.
+    pub disks: Vec<DiskId>,
+}
+
+/// The most tables that one message lists.
+pub const MAX_LISTED: usize = 8192;
+
+impl fmt::Display for DiskId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
 }

@@ -1,0 +1,131 @@
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use allback_protocol::TableId;
+use allback_protocol::tables::{Copies, Digest, DiskId};
+use serde::{Deserialize, Serialize};
+
+/// The open tables of one home, and where their saved copies are.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Catalog {
+    records: BTreeMap<TableId, Record>,
+    /// The last table opened. Serials ascend, so an earlier one that has no record has closed.
+    newest: Option<TableId>,
+    bytes: u64,
+}
+
+/// What is known about one open table.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    /// What its bytes match, once its put has saved them.
+    pub digest: Option<Digest>,
+    /// The disks that have a copy, whether or not their workers are running.
+    pub disks: Vec<DiskId>,
+}
+
+/// A change to the catalog, on its way through the bank's log. Applying it twice is harmless.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// A put or a repair saved these copies.
+    Saved(Copies),
+    /// This disk turned out to have these tables.
+    Found(DiskId, Vec<TableId>),
+    /// This disk no longer has these tables.
+    Lost(DiskId, Vec<TableId>),
+}
+
+impl Catalog {
+    /// Notes that a table's account has opened.
+    pub fn open(&mut self, table: TableId) {
+        self.records.entry(table).or_default();
+        self.newest = self.newest.max(Some(table));
+    }
+
+    /// Notes that an account has closed, and returns its record if it was a table's.
+    pub fn close(&mut self, table: TableId) -> Option<Record> {
+        let record = self.records.remove(&table)?;
+        self.bytes = self.bytes.wrapping_sub(record.bytes());
+        Some(record)
+    }
+
+    /// Applies a change, except to tables that have closed meanwhile.
+    pub fn apply(&mut self, change: Change) {
+        match change {
+            Change::Saved(Copies { table, digest, disks }) => {
+                let Some(record) = self.records.get_mut(&table) else { return };
+                if record.digest.is_none() {
+                    record.digest = Some(digest);
+                    self.bytes = self.bytes.wrapping_add(digest.len);
+                }
+                if record.digest == Some(digest) {
+                    disks.into_iter().for_each(|disk| record.add(disk));
+                }
+            }
+            Change::Found(disk, tables) => self.update(tables, |record| record.add(disk)),
+            Change::Lost(disk, tables) => {
+                self.update(tables, |record| record.disks.retain(|&other| other != disk));
+            }
+        }
+    }
+
+    /// The record of an open table.
+    pub fn get(&self, table: TableId) -> Option<&Record> {
+        self.records.get(&table)
+    }
+
+    /// Whether `table` is open.
+    pub fn contains(&self, table: TableId) -> bool {
+        self.records.contains_key(&table)
+    }
+
+    /// Whether `table` has certainly closed. A catalog that lags may not have seen it open yet, so
+    /// this is not the opposite of [`Catalog::contains`].
+    pub fn has_closed(&self, table: TableId) -> bool {
+        let seen = |newest: TableId| newest.home() == table.home() && table <= newest;
+        self.newest.is_some_and(seen) && !self.contains(table)
+    }
+
+    /// How many tables are open.
+    pub fn len(&self) -> usize {
+        self.records.len()
+    }
+
+    /// Whether no table is open.
+    pub fn is_empty(&self) -> bool {
+        self.records.is_empty()
+    }
+
+    /// The size of the open tables, counting each once.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// The open tables after `table`, or all of them, oldest first.
+    pub fn after(&self, table: Option<TableId>) -> impl Iterator<Item = (TableId, &Record)> {
+        let start = table.map_or(Bound::Unbounded, Bound::Excluded);
+        self.records.range((start, Bound::Unbounded)).map(|(&table, record)| (table, record))
+    }
+
+    fn update(&mut self, tables: Vec<TableId>, mut update: impl FnMut(&mut Record)) {
+        for table in tables {
+            self.records.get_mut(&table).map(&mut update);
+        }
+    }
+}
+
+impl Record {
+    /// The table's size: zero until it is saved.
+    pub fn bytes(&self) -> u64 {
+        self.digest.map_or(0, |digest| digest.len)
+    }
+
+    pub(crate) fn covers(&self, copies: &Copies) -> bool {
+        self.digest == Some(copies.digest) && copies.disks.iter().all(|d| self.disks.contains(d))
+    }
+
+    fn add(&mut self, disk: DiskId) {
+        if !self.disks.contains(&disk) {
+            self.disks.push(disk);
+        }
+    }
+}

@@ -1,0 +1,326 @@
+use std::collections::{BTreeMap, VecDeque};
+
+use allback_protocol::link::Time;
+use allback_protocol::tables::{Answer, Copies, Disk, DiskId, FromCatalog, MAX_LISTED, ToCatalog};
+use allback_protocol::{BankId, TableId, WorkerId};
+use fastrand::Rng;
+
+use crate::repair::Repairs;
+use crate::roster::Roster;
+use crate::tree::Tree;
+use crate::{Catalog, Change, Record};
+
+/// What a bank's leader does about tables. Make a new one for each term.
+pub struct Librarian {
+    bank: BankId,
+    copies: usize,
+    rng: Rng,
+    roster: Roster,
+    repairs: Repairs,
+    /// Who may hold bytes of each open table that its record does not show, and since when.
+    /// They are told of the free at once, where others find out at their next audit.
+    holders: BTreeMap<TableId, BTreeMap<WorkerId, Time>>,
+    trees: BTreeMap<TableId, Tree>,
+    /// Who waits to hear that each table's copies are recorded.
+    savers: BTreeMap<TableId, WorkerId>,
+    /// Frees that leave together at the next timeout.
+    frees: BTreeMap<WorkerId, Vec<TableId>>,
+    sweep: Sweep,
+    actions: VecDeque<Action>,
+}
+
+/// What the librarian asks of its bank.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Send this to a worker or client of any bank. It may be lost.
+    Send(WorkerId, FromCatalog),
+    /// Replicate this, apply it, and call [`Librarian::handle_applied`].
+    Propose(Change),
+}
+
+/// A walk through the catalog, a little at each timeout.
+#[derive(Default)]
+struct Sweep {
+    starts: Time,
+    reached: Option<TableId>,
+    /// What each live disk should have.
+    expected: BTreeMap<WorkerId, Vec<TableId>>,
+}
+
+const SWEEP_PAUSE: Time = Time::from_secs(4);
+const RECORDS_PER_TIMEOUT: usize = 1024;
+/// Several audits, each of which renews a holder.
+const HOLDER_MEMORY: Time = Time::from_secs(30);
+/// After this long without a new reader, the old ones may well have evicted the table.
+const TREE_MEMORY: Time = Time::from_secs(3);
+
+impl Librarian {
+    /// A librarian that keeps `copies` copies of each table whose home is `bank`.
+    pub fn new(bank: BankId, copies: usize, seed: u64, now: Time) -> Self {
+        let copies = copies.max(1);
+        Librarian {
+            bank,
+            copies,
+            rng: Rng::with_seed(seed),
+            roster: Roster::default(),
+            repairs: Repairs::new(copies, now),
+            holders: BTreeMap::new(),
+            trees: BTreeMap::new(),
+            savers: BTreeMap::new(),
+            frees: BTreeMap::new(),
+            sweep: Sweep { starts: now + SWEEP_PAUSE, ..Sweep::default() },
+            actions: VecDeque::new(),
+        }
+    }
+
+    /// Handles a message from a worker or client of any bank.
+    pub fn handle_message(
+        &mut self,
+        from: WorkerId,
+        message: ToCatalog,
+        catalog: &Catalog,
+        now: Time,
+    ) {
+        match message {
+            ToCatalog::Place { table, covered, avoid } => {
+                if self.look_up(from, table, catalog).is_some() {
+                    self.place(from, table, covered, &avoid, now);
+                }
+            }
+            ToCatalog::Saved(copies) => {
+                if let Some(record) = self.look_up(from, copies.table, catalog) {
+                    self.record(from, copies, record);
+                }
+            }
+            ToCatalog::Locate(table) => {
+                if let Some(record) = self.look_up(from, table, catalog) {
+                    self.locate(from, table, record, now);
+                }
+            }
+            ToCatalog::Audit { saved, cached } => self.audit(from, saved, cached, catalog, now),
+            ToCatalog::Lost(disk, mut tables) => {
+                tables.retain(|&table| catalog.get(table).is_some_and(|r| r.disks.contains(&disk)));
+                if !tables.is_empty() {
+                    self.actions.push_back(Action::Propose(Change::Lost(disk, tables)));
+                }
+            }
+        }
+    }
+
+    /// Learns which workers with disks are now live at `bank`, which may be its own.
+    pub fn handle_roster(&mut self, bank: BankId, workers: Vec<(WorkerId, Disk)>, _now: Time) {
+        self.roster.replace(bank, workers);
+    }
+
+    /// Learns that `change` has been applied to `catalog`.
+    pub fn handle_applied(&mut self, change: &Change, catalog: &Catalog, now: Time) {
+        let changed = match change {
+            Change::Saved(copies) => {
+                self.repairs.finish(copies.table);
+                if catalog.get(copies.table).is_some_and(|record| record.covers(copies))
+                    && let Some(saver) = self.savers.remove(&copies.table)
+                {
+                    self.answer(saver, copies.table, Answer::Recorded);
+                }
+                std::slice::from_ref(&copies.table)
+            }
+            Change::Found(_, tables) | Change::Lost(_, tables) => tables,
+        };
+        for &table in changed {
+            if let Some(record) = catalog.get(table) {
+                self.repairs.inspect(table, record, &self.roster, now);
+            }
+        }
+    }
+
+    /// Learns that a table's account has closed.
+    pub fn handle_closed(&mut self, table: TableId, record: Record, now: Time) {
+        let mut holders = self.holders.remove(&table).unwrap_or_default();
+        let keepers = record.disks.iter().filter_map(|&disk| self.roster.by_disk(disk));
+        holders.extend(keepers.map(|&(worker, _)| (worker, now)));
+        for worker in holders.into_keys() {
+            self.frees.entry(worker).or_default().push(table);
+        }
+        self.trees.remove(&table);
+        self.savers.remove(&table);
+    }
+
+    /// Does the regular work. Call it about every 50 ms.
+    pub fn handle_timeout(&mut self, catalog: &Catalog, now: Time) {
+        let frees = std::mem::take(&mut self.frees);
+        self.send_lists(frees, FromCatalog::Free);
+        if now >= self.sweep.starts {
+            self.sweep(catalog, now);
+        }
+        self.repair(catalog, now);
+    }
+
+    /// The next thing to do.
+    pub fn poll(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    /// The record of a table that `from` mentioned. If the table has closed, `from` is told.
+    fn look_up<'a>(
+        &mut self,
+        from: WorkerId,
+        table: TableId,
+        catalog: &'a Catalog,
+    ) -> Option<&'a Record> {
+        let record = catalog.get(table);
+        if record.is_none() && catalog.has_closed(table) {
+            self.frees.entry(from).or_default().push(table);
+        }
+        record
+    }
+
+    fn place(
+        &mut self,
+        from: WorkerId,
+        table: TableId,
+        mut covered: Vec<String>,
+        avoid: &[DiskId],
+        now: Time,
+    ) {
+        let mut disks = Vec::new();
+        while covered.len() < self.copies {
+            let suits = |disk: &Disk| !covered.contains(&disk.domain) && !avoid.contains(&disk.id);
+            // The sender's own disk costs no network, and is where the first readers will be.
+            let own = self.roster.by_worker(from).filter(|(_, disk)| suits(disk));
+            let Some((worker, disk)) =
+                own.or_else(|| self.roster.draw(self.bank, &mut self.rng, suits))
+            else {
+                break;
+            };
+            self.holders.entry(table).or_default().insert(*worker, now);
+            covered.push(disk.domain.clone());
+            disks.push(disk.clone());
+        }
+        self.answer(from, table, Answer::Placement { disks, copies: self.copies });
+    }
+
+    fn record(&mut self, from: WorkerId, copies: Copies, record: &Record) {
+        if record.covers(&copies) {
+            self.answer(from, copies.table, Answer::Recorded);
+        } else {
+            self.savers.insert(copies.table, from);
+            self.actions.push_back(Action::Propose(Change::Saved(copies)));
+        }
+    }
+
+    fn locate(&mut self, from: WorkerId, table: TableId, record: &Record, now: Time) {
+        let Some(digest) = record.digest else { return };
+        self.holders.entry(table).or_default().insert(from, now);
+        let mut sources: Vec<_> =
+            record.disks.iter().filter_map(|&disk| self.roster.by_disk(disk)).collect();
+        self.rng.shuffle(&mut sources);
+        // Only a worker with a disk serves chunks, so only it joins the tree.
+        if let Some((_, reader)) = self.roster.by_worker(from)
+            && !sources.is_empty()
+        {
+            let roots = sources.iter().map(|(worker, disk)| (*worker, disk.domain.as_str()));
+            let tree = self.trees.entry(table).or_insert_with(|| Tree::new(roots, now));
+            let parent = tree.join(from, &reader.domain, now);
+            if let Some(parent) = parent.and_then(|parent| self.roster.by_worker(parent)) {
+                sources.retain(|&source| source != parent);
+                sources.insert(0, parent);
+            }
+        }
+        let sources = sources.into_iter().map(|(_, disk)| disk.clone()).collect();
+        self.answer(from, table, Answer::Sources { digest, sources });
+    }
+
+    fn audit(
+        &mut self,
+        from: WorkerId,
+        saved: Vec<TableId>,
+        cached: Vec<TableId>,
+        catalog: &Catalog,
+        now: Time,
+    ) {
+        let disk = self.roster.by_worker(from).map(|(_, disk)| disk.id);
+        let mut found = Vec::new();
+        for table in saved {
+            if let (Some(record), Some(disk)) = (self.look_up(from, table, catalog), disk)
+                && !record.disks.contains(&disk)
+            {
+                found.push(table);
+            }
+        }
+        if let Some(disk) = disk.filter(|_| !found.is_empty()) {
+            self.actions.push_back(Action::Propose(Change::Found(disk, found)));
+        }
+        for table in cached {
+            if self.look_up(from, table, catalog).is_some() {
+                self.holders.entry(table).or_default().insert(from, now);
+            }
+        }
+    }
+
+    fn sweep(&mut self, catalog: &Catalog, now: Time) {
+        let mut records = catalog.after(self.sweep.reached);
+        for (table, record) in records.by_ref().take(RECORDS_PER_TIMEOUT) {
+            self.sweep.reached = Some(table);
+            self.repairs.inspect(table, record, &self.roster, now);
+            self.review_disks(table, record);
+            if let Some(holders) = self.holders.get_mut(&table) {
+                holders.retain(|_, since| now < *since + HOLDER_MEMORY);
+                if holders.is_empty() {
+                    self.holders.remove(&table);
+                }
+            }
+        }
+        if records.next().is_none() {
+            let next = Sweep { starts: now + SWEEP_PAUSE, ..Sweep::default() };
+            let finished = std::mem::replace(&mut self.sweep, next);
+            self.send_lists(finished.expected, FromCatalog::Expect);
+            self.repairs.end_sweep(&self.roster, now);
+            self.trees.retain(|_, tree| now < tree.last_joined + TREE_MEMORY);
+        }
+    }
+
+    /// Notes what to expect of each live disk, and drops absent ones from a record that has
+    /// outlived many. Should one come back after all, its audit puts it on the record again.
+    fn review_disks(&mut self, table: TableId, record: &Record) {
+        let mut absent = Vec::new();
+        for &disk in &record.disks {
+            match self.roster.by_disk(disk) {
+                Some(&(worker, _)) => self.sweep.expected.entry(worker).or_default().push(table),
+                None => absent.push(disk),
+            }
+        }
+        if absent.len() > self.copies && record.disks.len() - absent.len() >= self.copies {
+            self.actions.push_back(Action::Propose(Change::Lost(absent[0], vec![table])));
+        }
+    }
+
+    fn repair(&mut self, catalog: &Catalog, now: Time) {
+        while let Some((table, live)) = self.repairs.next(catalog, &self.roster, now) {
+            let suits = |disk: &Disk| live.iter().all(|(_, taken)| taken.domain != disk.domain);
+            let Some((keeper, disk)) = self.roster.draw(self.bank, &mut self.rng, suits) else {
+                // Looking in vain takes a turn too, or a cluster short of domains would do little else.
+                self.repairs.order(table, 0, now);
+                continue;
+            };
+            let (source, _) = live[self.rng.usize(..live.len())];
+            self.holders.entry(table).or_default().insert(*keeper, now);
+            self.repairs.order(table, catalog.get(table).map_or(0, Record::bytes), now);
+            self.actions.push_back(Action::Send(*source, FromCatalog::Repair(table, disk.clone())));
+        }
+    }
+
+    fn answer(&mut self, to: WorkerId, table: TableId, answer: Answer) {
+        self.actions.push_back(Action::Send(to, FromCatalog::Answer(table, answer)));
+    }
+
+    fn send_lists(
+        &mut self,
+        lists: BTreeMap<WorkerId, Vec<TableId>>,
+        message: fn(Vec<TableId>) -> FromCatalog,
+    ) {
+        for (worker, tables) in lists {
+            let parts = tables.chunks(MAX_LISTED);
+            self.actions.extend(parts.map(|part| Action::Send(worker, message(part.to_vec()))));
+        }
+    }
+}
