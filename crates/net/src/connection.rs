@@ -3,19 +3,24 @@ use std::time::Duration;
 
 use allback_protocol::link::Address;
 use bytes::Bytes;
-use tokio::io::{AsyncRead, AsyncWrite, ReadHalf, WriteHalf};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use crate::frame::write_frames;
-use crate::{FrameReader, NetError, Security, Service, handshake};
+use crate::{FrameReader, FrameWriter, NetError, Security, Service, handshake};
 
 /// Carries frames to and from one peer of the same cluster and version.
 pub struct Connection {
-    pub(crate) reader: FrameReader<ReadHalf<Box<dyn Stream>>>,
-    pub(crate) writer: WriteHalf<Box<dyn Stream>>,
-    pub(crate) peer: Address,
+    pub(crate) incoming: Incoming,
+    pub(crate) outgoing: Outgoing,
+    peer: Address,
 }
+
+/// The receiving half of a [`Connection`].
+pub type Incoming = FrameReader<Box<dyn AsyncRead + Send + Unpin>>;
+
+/// The sending half of a [`Connection`].
+pub type Outgoing = FrameWriter<Box<dyn AsyncWrite + Send + Unpin>>;
 
 /// Connects to the node that listens at `address`. It gives up within a few seconds.
 pub async fn connect(
@@ -49,32 +54,35 @@ impl Connection {
 
     /// Sends a frame. If this is cancelled, the connection must be dropped.
     pub async fn send(&mut self, frame: &[u8]) -> Result<(), NetError> {
-        self.send_all(&[frame]).await
+        self.outgoing.send(&[frame]).await
     }
 
-    /// Sends several frames in as few system calls as possible.
-    pub async fn send_all(&mut self, frames: &[impl AsRef<[u8]>]) -> Result<(), NetError> {
-        write_frames(&mut self.writer, frames).await
+    /// Lends both halves, to send and receive at the same time.
+    pub fn split(&mut self) -> (&mut Incoming, &mut Outgoing) {
+        (&mut self.incoming, &mut self.outgoing)
     }
 
     /// Waits for the next frame. Cancel-safe.
     pub async fn recv(&mut self) -> Result<Bytes, NetError> {
-        self.reader.recv().await
+        self.incoming.recv().await
     }
 
-    pub(crate) fn new(stream: impl Stream + 'static, peer: &str) -> Connection {
-        let (reader, writer) = tokio::io::split(Box::new(stream) as Box<dyn Stream>);
-        Connection { reader: FrameReader::new(reader), writer, peer: peer.into() }
+    pub(crate) fn new(
+        stream: impl AsyncRead + AsyncWrite + Send + 'static,
+        peer: &str,
+    ) -> Connection {
+        let (reader, writer) = tokio::io::split(stream);
+        Connection {
+            incoming: Incoming::new(Box::new(reader)),
+            outgoing: Outgoing::new(Box::new(writer)),
+            peer: peer.into(),
+        }
     }
 }
 
 /// TCP sends its first packet again after one second, and then backs off. Giving up here lets the
 /// caller start afresh, so a healed network is noticed within a second.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1900);
-
-pub(crate) trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
-
-impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 
 impl std::fmt::Debug for Connection {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {

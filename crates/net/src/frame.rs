@@ -44,6 +44,11 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         }
     }
 
+    /// How much has arrived of the next frames, which tells a slow peer from a silent one.
+    pub fn buffered(&self) -> usize {
+        self.buffer.len()
+    }
+
     fn make_room(&mut self, missing: usize) {
         let (have, spare) = (self.buffer.len(), self.buffer.capacity() - self.buffer.len());
         if missing > self.room {
@@ -57,29 +62,43 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
     }
 }
 
-/// Writes `frames`, small ones together in one system call and large ones without a copy.
-pub(crate) async fn write_frames(
-    stream: &mut (impl AsyncWrite + Unpin),
-    frames: &[impl AsRef<[u8]>],
-) -> Result<(), NetError> {
-    let small = frames.iter().map(|frame| frame.as_ref().len()).filter(|&len| len < MAX_ROOM);
-    let total = small.sum::<usize>() + HEADER_BYTES * frames.len();
-    let mut batch = Vec::with_capacity(total.min(2 * MAX_ROOM));
-    for frame in frames.iter().map(AsRef::as_ref) {
-        batch.extend((check_len(frame.len())? as u32).to_le_bytes());
-        if frame.len() >= MAX_ROOM {
-            stream.write_all_buf(&mut Buf::chain(&batch[..], frame)).await?;
-            batch.clear();
-        } else {
-            batch.extend(frame);
-            if batch.len() >= MAX_ROOM {
-                stream.write_all(&batch).await?;
+/// Writes frames to a stream.
+pub struct FrameWriter<W>(W);
+
+impl<W: AsyncWrite + Unpin> FrameWriter<W> {
+    /// Writes to `stream`.
+    pub fn new(stream: W) -> Self {
+        FrameWriter(stream)
+    }
+
+    /// Sends `frames`, small ones together in one system call and large ones without a copy.
+    /// If this is cancelled, the stream must be dropped.
+    pub async fn send(&mut self, frames: &[impl AsRef<[u8]>]) -> Result<(), NetError> {
+        let stream = &mut self.0;
+        let small = frames.iter().map(|frame| frame.as_ref().len()).filter(|&len| len < MAX_ROOM);
+        let total = small.sum::<usize>() + HEADER_BYTES * frames.len();
+        let mut batch = Vec::with_capacity(total.min(2 * MAX_ROOM));
+        for frame in frames.iter().map(AsRef::as_ref) {
+            batch.extend((check_len(frame.len())? as u32).to_le_bytes());
+            if frame.len() >= MAX_ROOM {
+                stream.write_all_buf(&mut Buf::chain(&batch[..], frame)).await?;
                 batch.clear();
+            } else {
+                batch.extend(frame);
+                if batch.len() >= MAX_ROOM {
+                    stream.write_all(&batch).await?;
+                    batch.clear();
+                }
             }
         }
+        stream.write_all(&batch).await?;
+        Ok(stream.flush().await?)
     }
-    stream.write_all(&batch).await?;
-    Ok(stream.flush().await?)
+
+    /// Tells the peer that no more frames will come, if it still listens.
+    pub async fn close(&mut self) {
+        let _ = self.0.shutdown().await;
+    }
 }
 
 const HEADER_BYTES: usize = 4;

@@ -6,11 +6,9 @@ use std::time::Duration;
 use allback_protocol::link::{LinkCommand, LinkEvent, LinkId, MAX_FRAME_BYTES};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use tokio::io::AsyncWriteExt;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::task::AbortHandle;
 
-use crate::frame::write_frames;
 use crate::{Connection, NetError, Security, Service, connect};
 
 /// Runs one core's links on real sockets.
@@ -189,10 +187,10 @@ async fn carry(
     mut outbox: Outbox,
     inbox: &Inbox,
 ) -> Result<(), NetError> {
-    let Connection { mut reader, mut writer, .. } = connection;
+    let Connection { mut incoming, mut outgoing, .. } = connection;
     let read = async {
         loop {
-            let frame = reader.recv().await?;
+            let frame = incoming.recv().await?;
             let room = inbox.room.acquire_many(cost(&frame) as u32).await;
             room.expect("the semaphore is never closed").forget();
             let _ = inbox.reports.send(Report::Frame(id, frame));
@@ -201,14 +199,14 @@ async fn carry(
     let write = async {
         let mut frames = Vec::new();
         while outbox.queue.recv_many(&mut frames, 256).await > 0 {
-            match write_frames(&mut writer, &frames).await {
+            match outgoing.send(&frames).await {
                 Ok(()) => {}
                 Err(NetError::Io(_)) => break,
                 Err(error) => return Err(error),
             }
             outbox.unsent.fetch_sub(frames.drain(..).map(|frame| cost(&frame)).sum(), Relaxed);
         }
-        let _ = writer.shutdown().await;
+        outgoing.close().await;
         std::future::pending().await
     };
     tokio::select! {

@@ -11,9 +11,9 @@ mod hub;
 mod listener;
 mod security;
 
-pub use connection::{Connection, connect};
+pub use connection::{Connection, Incoming, Outgoing, connect};
 pub use error::NetError;
-pub use frame::FrameReader;
+pub use frame::{FrameReader, FrameWriter};
 pub use handshake::{Hello, Service};
 pub use hub::Hub;
 pub use listener::Listener;

@@ -1,0 +1,84 @@
+use std::time::Duration;
+
+use allback_protocol::tables::{Answer, ToCatalog};
+use allback_protocol::{BankId, TableId};
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout_at};
+
+use crate::StoreError;
+
+/// Sends a message towards a bank's catalog, without blocking. It may lose it.
+pub type SendHome = Box<dyn Fn(BankId, ToCatalog) + Send + Sync>;
+
+/// Talks to tables' homes over a route that may lose messages.
+pub(crate) struct Homes {
+    pub send: SendHome,
+    /// Questions in progress: about one for each slot at most. `None` tells one of a free.
+    askers: Mutex<Vec<(TableId, mpsc::UnboundedSender<Option<Answer>>)>>,
+}
+
+/// Warns, now and then, that something is taking long.
+pub(crate) struct Patience {
+    next_warning: Instant,
+}
+
+const FIRST_RETRY: Duration = Duration::from_millis(250);
+const LAST_RETRY: Duration = Duration::from_millis(750);
+
+impl Homes {
+    pub fn new(send: SendHome) -> Homes {
+        Homes { send, askers: Mutex::default() }
+    }
+
+    /// Asks until there is an answer that `pick` takes. It may be one to an earlier question.
+    pub async fn ask<T>(
+        &self,
+        table: TableId,
+        question: ToCatalog,
+        pick: impl Fn(Answer) -> Option<T>,
+    ) -> Result<T, StoreError> {
+        let (asker, mut answers) = mpsc::unbounded_channel();
+        {
+            let mut askers = self.askers.lock();
+            askers.retain(|(_, asker)| !asker.is_closed());
+            askers.push((table, asker));
+        }
+        let (mut pause, mut patience) = (FIRST_RETRY, Patience::new());
+        loop {
+            (self.send)(table.home(), question.clone());
+            let deadline = Instant::now() + pause;
+            while let Ok(answer) = timeout_at(deadline, answers.recv()).await {
+                if let Some(picked) = pick(answer.flatten().ok_or(StoreError::Freed(table))?) {
+                    return Ok(picked);
+                }
+            }
+            pause = LAST_RETRY.min(2 * pause);
+            if patience.wears_thin() {
+                tracing::warn!("waiting for bank {}, the home of table {table}", table.home());
+            }
+        }
+    }
+
+    /// Passes on an answer about `table`, or `None` if it was freed.
+    pub fn answer(&self, table: TableId, answer: Option<Answer>) {
+        for (_, asker) in self.askers.lock().iter().filter(|(about, _)| *about == table) {
+            let _ = asker.send(answer.clone());
+        }
+    }
+}
+
+impl Patience {
+    pub fn new() -> Patience {
+        Patience { next_warning: Instant::now() + Duration::from_secs(4) }
+    }
+
+    /// Whether it is time for a warning.
+    pub fn wears_thin(&mut self) -> bool {
+        let due = Instant::now() >= self.next_warning;
+        if due {
+            self.next_warning = Instant::now() + Duration::from_secs(30);
+        }
+        due
+    }
+}

@@ -1,0 +1,80 @@
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use allback_protocol::link::Address;
+use bytesize::ByteSize;
+
+/// Where a node keeps tables, and how much of them.
+#[derive(Clone, Debug, clap::Args)]
+#[group(id = "tables")]
+pub struct Options {
+    /// The data folder for saved copies of tables. Without one, this worker saves none
+    #[arg(long, env = "ALLBACK_DIR")]
+    pub dir: Option<PathBuf>,
+    /// Where to serve tables to other workers
+    #[arg(long, env = "ALLBACK_LISTEN", value_name = "HOST:PORT", default_value = LISTEN)]
+    pub listen: Address,
+    /// How other workers reach this one [default: --listen, or the host's name if that is 0.0.0.0]
+    #[arg(long, env = "ALLBACK_ADVERTISE", value_name = "HOST[:PORT]")]
+    pub advertise: Option<Address>,
+    /// The failure domain: nodes that may be lost together [default: the host's name]
+    #[arg(long, env = "ALLBACK_DOMAIN")]
+    pub domain: Option<String>,
+    /// The most table bytes to hold in memory, such as 500MB or 4GiB
+    #[arg(long, env = "ALLBACK_MEMORY_BUDGET", value_name = "SIZE")]
+    #[arg(value_parser = parse_size, default_value = "2GiB")]
+    pub memory_budget: u64,
+    /// The most table bytes to save on disk [default: until the disk is nearly full]
+    #[arg(long, env = "ALLBACK_DISK_BUDGET", value_name = "SIZE", value_parser = parse_size)]
+    pub disk_budget: Option<u64>,
+}
+
+/// Whether a node keeps saved copies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// A worker: it saves copies in its data folder, if it has one, and serves them.
+    Disk,
+    /// A client: it has only a cache in memory, and does not listen.
+    Client,
+}
+
+const LISTEN: &str = "127.0.0.1:0";
+
+impl Default for Options {
+    fn default() -> Self {
+        Options {
+            dir: None,
+            listen: LISTEN.into(),
+            advertise: None,
+            domain: None,
+            memory_budget: 2 << 30,
+            disk_budget: None,
+        }
+    }
+}
+
+impl Options {
+    pub(crate) fn failure_domain(&self) -> String {
+        self.domain.clone().unwrap_or_else(host_name)
+    }
+
+    pub(crate) fn address(&self, bound: SocketAddr) -> Address {
+        let has_port = |address: &str| {
+            address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok())
+        };
+        match &self.advertise {
+            Some(address) if has_port(address) && !address.ends_with(":0") => address.clone(),
+            Some(host) => format!("{}:{}", host.trim_end_matches(":0"), bound.port()),
+            None if bound.ip().is_unspecified() => format!("{}:{}", host_name(), bound.port()),
+            None => bound.to_string(),
+        }
+    }
+}
+
+fn host_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into_owned()
+}
+
+fn parse_size(text: &str) -> Result<u64, String> {
+    text.parse::<ByteSize>().map(|size| size.0)
+}

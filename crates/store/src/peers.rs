@@ -1,0 +1,90 @@
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use allback_net::{Connection, Security, Service, connect};
+use allback_protocol::tables::{Disk, DiskId};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::time::{Instant, timeout};
+
+use crate::wire::{CLIENT_SILENCE, Failure, SERVER_SILENCE};
+
+/// Connections to other workers, kept a while for reuse, and which workers have just failed.
+pub(crate) struct Peers {
+    security: Security,
+    /// Oldest first.
+    idle: Mutex<VecDeque<(Instant, Connection)>>,
+    suspects: Mutex<FxHashMap<DiskId, Instant>>,
+}
+
+/// One request and its reply.
+pub(crate) trait Exchange {
+    /// Runs it. After a failure it may be run again, on another connection.
+    fn run(&mut self, on: &mut Connection) -> impl Future<Output = Result<(), Failure>> + Send;
+}
+
+const MAX_IDLE: usize = 32;
+/// A little less than servers wait.
+const IDLE_TIME: Duration = CLIENT_SILENCE.saturating_sub(Duration::from_secs(2));
+/// By then a dead worker has been fenced, and homes no longer name it.
+const SUSPICION: Duration = Duration::from_secs(4);
+
+impl Peers {
+    pub fn new(security: Security) -> Peers {
+        Peers { security, idle: Mutex::default(), suspects: Mutex::default() }
+    }
+
+    pub async fn call(&self, disk: &Disk, exchange: &mut impl Exchange) -> Result<(), Failure> {
+        let outcome = self.attempt(&disk.address, exchange).await;
+        match outcome {
+            Ok(()) => drop(self.suspects.lock().remove(&disk.id)),
+            Err(Failure::Refused(_)) => {}
+            Err(_) => {
+                self.suspects.lock().insert(disk.id, Instant::now());
+                self.idle.lock().retain(|(_, idle)| idle.peer() != disk.address);
+            }
+        }
+        outcome
+    }
+
+    /// The disks that are best tried last.
+    pub fn suspects(&self) -> Vec<DiskId> {
+        self.tidy();
+        self.suspects.lock().keys().copied().collect()
+    }
+
+    /// Forgets what has grown old.
+    pub fn tidy(&self) {
+        let now = Instant::now();
+        self.suspects.lock().retain(|_, since| now < *since + SUSPICION);
+        self.idle.lock().retain(|(since, _)| now < *since + IDLE_TIME);
+    }
+
+    async fn attempt(&self, address: &str, exchange: &mut impl Exchange) -> Result<(), Failure> {
+        if let Some(connection) = self.take_idle(address) {
+            match self.run(connection, exchange).await {
+                // The peer may only have closed a connection that it thought idle.
+                Err(Failure::Net(_)) => {}
+                outcome => return outcome,
+            }
+        }
+        let connecting = Box::pin(connect(address, Service::Tables, &self.security));
+        self.run(timeout(SERVER_SILENCE, connecting).await??, exchange).await
+    }
+
+    async fn run(&self, mut on: Connection, exchange: &mut impl Exchange) -> Result<(), Failure> {
+        exchange.run(&mut on).await?;
+        let mut idle = self.idle.lock();
+        if idle.len() == MAX_IDLE {
+            idle.pop_front();
+        }
+        idle.push_back((Instant::now(), on));
+        Ok(())
+    }
+
+    fn take_idle(&self, address: &str) -> Option<Connection> {
+        let mut idle = self.idle.lock();
+        let newest = idle.iter().rposition(|(_, connection)| connection.peer() == address)?;
+        idle.remove(newest).map(|(_, connection)| connection)
+    }
+}

@@ -1,0 +1,92 @@
+//! Answering other nodes.
+
+use std::sync::Arc;
+
+use allback_net::{Connection, Incoming, Listener, Outgoing, Service};
+use allback_protocol::TableId;
+use allback_protocol::codec::{decode, encode};
+use allback_protocol::tables::Digest;
+use tokio::sync::Semaphore;
+
+use crate::manifest::Manifest;
+use crate::node::Node;
+use crate::put::Writer;
+use crate::source::Source;
+use crate::wire::{
+    CLIENT_SILENCE, Failure, Refusal, Reply, Request, Wish, busy, recv, recv_chunk, send,
+};
+
+const MAX_CONNECTIONS: usize = 1024;
+/// With more connections than this, none is kept for reuse.
+const MAX_IDLE: usize = 128;
+
+pub(crate) async fn serve(node: Arc<Node>, mut listener: Listener) {
+    let room = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+    loop {
+        let (Service::Tables, mut connection) = listener.accept().await else { continue };
+        let Ok(permit) = room.clone().try_acquire_owned() else { continue };
+        let node = node.clone();
+        tokio::spawn(async move {
+            while answer(&node, &mut connection).await.is_ok()
+                && MAX_CONNECTIONS - permit.semaphore().available_permits() <= MAX_IDLE
+            {
+            }
+        });
+    }
+}
+
+async fn answer(node: &Node, connection: &mut Connection) -> Result<(), Failure> {
+    let (incoming, outgoing) = connection.split();
+    let Request { to, table, wish } = decode(&recv(incoming, CLIENT_SILENCE).await?)?;
+    let outcome = match wish {
+        _ if !node.owns(to.1) || node.name(to.1) != to => Err(Refusal::WrongNode.into()),
+        Wish::Get { digest, first_chunk } => {
+            match busy(outgoing, find(node, table, digest)).await {
+                Ok(source) => return send_chunks(outgoing, &source, first_chunk).await,
+                Err(failure) => Err(failure),
+            }
+        }
+        Wish::Save(manifest) => busy(outgoing, save(node, table, manifest, incoming)).await,
+    };
+    match outcome {
+        Ok(()) => send(outgoing, &encode(&Reply::Saved)).await,
+        Err(Failure::Refused(refusal)) => {
+            send(outgoing, &encode(&Reply::Refused(refusal))).await?;
+            // Closing with chunks unread would reset the connection, and could lose the reason.
+            loop {
+                recv(incoming, CLIENT_SILENCE).await?;
+            }
+        }
+        Err(failure) => Err(failure),
+    }
+}
+
+async fn find(node: &Node, table: TableId, digest: Digest) -> Result<Source, Failure> {
+    let source = Source::any(node, table).await?;
+    if source.manifest.digest(table) == digest { Ok(source) } else { Err(Refusal::NoCopy.into()) }
+}
+
+async fn send_chunks(to: &mut Outgoing, source: &Source, first: usize) -> Result<(), Failure> {
+    send(to, &encode(&Reply::Sending(source.manifest.clone()))).await?;
+    for index in first..source.manifest.chunks() {
+        let chunk = busy(to, source.chunk(index)).await?;
+        send(to, &chunk).await?;
+        // One fast reader must not starve the others.
+        tokio::task::yield_now().await;
+    }
+    Ok(())
+}
+
+async fn save(
+    node: &Node,
+    table: TableId,
+    manifest: Arc<Manifest>,
+    incoming: &mut Incoming,
+) -> Result<(), Failure> {
+    let mut writer = Writer::new(node, table, &manifest).await?;
+    for index in 0..manifest.chunks() {
+        let chunk = recv_chunk(incoming, &manifest, index, CLIENT_SILENCE).await?;
+        writer = writer.append(chunk).await?;
+    }
+    writer.save().await
+}

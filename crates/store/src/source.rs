@@ -1,0 +1,68 @@
+use std::sync::Arc;
+use std::time::Duration;
+
+use allback_protocol::TableId;
+use bytes::Bytes;
+use tokio::time::timeout;
+
+use crate::cache::Cached;
+use crate::folder::SavedCopy;
+use crate::manifest::Manifest;
+use crate::node::{Node, blocking};
+use crate::wire::{Failure, Refusal};
+
+/// Somewhere on this node that a table's chunks can be read from.
+#[derive(Clone)]
+pub(crate) struct Source {
+    pub manifest: Arc<Manifest>,
+    place: Place,
+}
+
+#[derive(Clone)]
+enum Place {
+    Given(Bytes),
+    Saved(Arc<SavedCopy>),
+    Cached(Arc<Cached>),
+}
+
+/// How long to wait for a chunk that this node is itself fetching: long enough for it to give up
+/// on one silent peer. It also breaks the circle that the trees of two leaders could form.
+const STALL: Duration = Duration::from_millis(2500);
+
+impl Source {
+    /// The bytes of a put.
+    pub async fn given(bytes: Bytes) -> Source {
+        blocking(|| Source { manifest: Manifest::of(&bytes).into(), place: Place::Given(bytes) })
+            .await
+    }
+
+    /// This node's saved copy.
+    pub async fn saved(node: &Node, table: TableId) -> Result<Source, Failure> {
+        let folder = node.folder.clone().filter(|folder| folder.contains(table));
+        let folder = folder.ok_or(Refusal::NoCopy)?;
+        let copy = blocking(move || folder.read(table)).await?;
+        Ok(Source { manifest: copy.manifest.clone(), place: Place::Saved(copy.into()) })
+    }
+
+    /// This node's copy in memory, even if it is still filling, or else its saved copy.
+    pub async fn any(node: &Node, table: TableId) -> Result<Source, Failure> {
+        if let Some(copy) = node.cache.get(table)
+            && let Ok(Some(manifest)) = timeout(STALL, copy.manifest()).await
+        {
+            return Ok(Source { manifest, place: Place::Cached(copy) });
+        }
+        Source::saved(node, table).await
+    }
+
+    /// A chunk that matches the manifest.
+    pub async fn chunk(&self, index: usize) -> Result<Bytes, Failure> {
+        let range = self.manifest.range(index);
+        Ok(match self.place.clone() {
+            Place::Given(bytes) => bytes.slice(range),
+            Place::Saved(copy) => blocking(move || copy.chunk(index)).await?.into(),
+            Place::Cached(copy) => {
+                timeout(STALL, copy.chunk(range)).await?.ok_or(Refusal::NoCopy)?
+            }
+        })
+    }
+}

@@ -1,0 +1,148 @@
+//! What workers say to each other. A connection carries one exchange after another:
+//!
+//! ```text
+//! get:   Request  ->      <- Reply::Sending, chunks
+//! save:  Request, chunks  ->      <- Reply::Saved
+//! ```
+//!
+//! Each chunk is a frame of its own. A server that is busy sends empty frames, so a client can
+//! give up on silence quickly, however slow a disk or a parent in the tree may be.
+
+use std::io;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use allback_net::{Incoming, NetError, Outgoing};
+use allback_protocol::codec::{Malformed, decode};
+use allback_protocol::tables::{Digest, DiskId};
+use allback_protocol::{BankId, ClusterId, TableId};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tokio::time::{error::Elapsed, timeout};
+
+use crate::manifest::Manifest;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Request {
+    /// Who is meant: another worker may have taken over the address.
+    pub to: (Option<ClusterId>, DiskId),
+    pub table: TableId,
+    pub wish: Wish,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Wish {
+    Get { digest: Digest, first_chunk: usize },
+    Save(Arc<Manifest>),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Reply {
+    Sending(Arc<Manifest>),
+    Saved,
+    Refused(Refusal),
+}
+
+#[derive(Debug, Serialize, Deserialize, thiserror::Error)]
+pub(crate) enum Refusal {
+    #[error("another node answers at its address")]
+    WrongNode,
+    #[error("it has no sound copy")]
+    NoCopy,
+    #[error("{0}")]
+    Disk(String),
+}
+
+/// Why a transfer failed. Another peer, or another attempt, may do better.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Failure {
+    #[error(transparent)]
+    Net(#[from] NetError),
+    #[error("it does not answer")]
+    Silent(#[from] Elapsed),
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error(transparent)]
+    Malformed(#[from] Malformed),
+    #[error("it sent the wrong bytes")]
+    WrongBytes,
+}
+
+/// How long a client bears with a silent server.
+pub(crate) const SERVER_SILENCE: Duration = Duration::from_millis(1500);
+/// How long a server bears with a client, which has no other server's time to waste.
+pub(crate) const CLIENT_SILENCE: Duration = Duration::from_secs(10);
+const SIGN_OF_LIFE: Duration = Duration::from_millis(300);
+
+/// The next frame that is not empty, unless no byte at all arrives for `silence`.
+pub(crate) async fn recv(incoming: &mut Incoming, silence: Duration) -> Result<Bytes, Failure> {
+    loop {
+        let before = incoming.buffered();
+        match timeout(silence, incoming.recv()).await {
+            Ok(Ok(frame)) if frame.is_empty() => {}
+            Ok(frame) => return Ok(frame?),
+            Err(_) if incoming.buffered() > before => {}
+            Err(elapsed) => return Err(elapsed.into()),
+        }
+    }
+}
+
+pub(crate) async fn recv_reply(incoming: &mut Incoming) -> Result<Reply, Failure> {
+    match decode(&recv(incoming, SERVER_SILENCE).await?)? {
+        Reply::Refused(refusal) => Err(refusal.into()),
+        reply => Ok(reply),
+    }
+}
+
+pub(crate) async fn recv_chunk(
+    incoming: &mut Incoming,
+    manifest: &Manifest,
+    index: usize,
+    silence: Duration,
+) -> Result<Bytes, Failure> {
+    let chunk = recv(incoming, silence).await?;
+    if manifest.matches(index, &chunk) { Ok(chunk) } else { Err(Failure::WrongBytes) }
+}
+
+/// Sends a frame to a client, unless it has stopped reading.
+pub(crate) async fn send(outgoing: &mut Outgoing, frame: &[u8]) -> Result<(), Failure> {
+    Ok(timeout(CLIENT_SILENCE, outgoing.send(&[frame])).await??)
+}
+
+/// Does `work`, and shows the client meanwhile that this node is alive.
+pub(crate) async fn busy<T>(
+    outgoing: &mut Outgoing,
+    work: impl Future<Output = Result<T, Failure>>,
+) -> Result<T, Failure> {
+    let mut work = pin!(work);
+    loop {
+        match timeout(SIGN_OF_LIFE, &mut work).await {
+            Ok(outcome) => return outcome,
+            Err(_) => send(outgoing, &[]).await?,
+        }
+    }
+}
+
+impl From<io::Error> for Failure {
+    fn from(error: io::Error) -> Failure {
+        Refusal::Disk(error.to_string()).into()
+    }
+}
+
+/// Runs `bytes` through every decoder of what a peer or a disk may say about a table.
+pub fn decode_for_fuzzing(bytes: &[u8]) {
+    let table = TableId::new(BankId::FIRST, 0);
+    let manifest = match (decode(bytes), decode(bytes)) {
+        (Ok(Request { wish: Wish::Save(manifest), .. }), _) | (_, Ok(Reply::Sending(manifest))) => {
+            Some(manifest)
+        }
+        _ => Manifest::from_trailer(table, bytes).map(Arc::new),
+    };
+    if let Some(manifest) = manifest {
+        let covered: usize = (0..manifest.chunks()).map(|index| manifest.range(index).len()).sum();
+        assert_eq!(covered as u64, manifest.len());
+        let reread = Manifest::from_trailer(table, &manifest.trailer(table));
+        assert_eq!(reread.map(|reread| reread.digest(table)), Some(manifest.digest(table)));
+    }
+}
