@@ -81,6 +81,22 @@ fn a_return_that_would_panic_is_not_expected() {
 }
 
 #[test]
+fn a_pool_loses_nothing_when_its_sum_is_too_large_for_a_share() {
+    let mut ledger = Ledger::new(BankId::FIRST, u32::MAX);
+    let mut share = ledger.open();
+    let account = share.account();
+    let parts: Vec<_> = (0..100).map(|_| ledger.split(&mut share)).collect();
+
+    let mut pool = Pool::default();
+    pool.want(account);
+    parts.into_iter().chain([share]).for_each(|share| pool.deposit(&mut ledger, share));
+    let share = pool.withdraw(&mut ledger, account);
+    assert_eq!(ledger.settle(), []);
+    ledger.give_back(share);
+    assert_eq!(ledger.settle(), [account]);
+}
+
+#[test]
 fn a_pool_names_the_accounts_that_nothing_covers() {
     let mut ledger = Ledger::new(BankId::FIRST, 3);
     let accounts = [(); 3].map(|()| ledger.open().account());
