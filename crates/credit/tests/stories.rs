@@ -89,7 +89,7 @@ fn a_pool_loses_nothing_when_its_sum_is_too_large_for_a_share() {
 
     let mut pool = Pool::default();
     pool.want(account);
-    parts.into_iter().chain([share]).for_each(|share| pool.deposit(&mut ledger, share));
+    parts.into_iter().chain([share]).rev().for_each(|share| pool.deposit(&mut ledger, share));
     let share = pool.withdraw(&mut ledger, account);
     assert_eq!(ledger.settle(), []);
     ledger.give_back(share);

@@ -1,0 +1,5 @@
+//! Models of allback's protocols, checked exhaustively at small size by `cargo test`.
+//!
+//! Each comes with deliberately broken variants, which show that the check can fail.
+
+pub mod credit;
