@@ -12,6 +12,7 @@ use rustls::pki_types::ServerName;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
+use tokio::runtime::Handle;
 
 use crate::security::NODE_NAME;
 use crate::{Connection, NetError, Security};
@@ -108,6 +109,7 @@ pub(crate) async fn answer(
     mut stream: TcpStream,
     peer: &str,
     security: &Security,
+    elsewhere: Option<(Service, Handle)>,
 ) -> Result<(Service, Connection), NetError> {
     tune(&stream)?;
     let theirs = Hello::read(&mut stream, peer).await?;
@@ -118,6 +120,10 @@ pub(crate) async fn answer(
         .into_iter()
         .find(|&service| service as u8 == theirs.service)
         .ok_or_else(|| NetError::NotAllback(peer.into()))?;
+    if let Some((_, runtime)) = elsewhere.filter(|(moved, _)| *moved == service) {
+        let _inside = runtime.enter();
+        stream = TcpStream::from_std(stream.into_std()?)?;
+    }
     let Some(tls) = &security.tls else { return Ok((service, Connection::new(stream, peer))) };
 
     let stream = BufReader::with_capacity(TLS_READ_BYTES, stream);

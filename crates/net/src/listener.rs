@@ -3,6 +3,7 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use tokio::net::{TcpListener, TcpSocket};
+use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -15,6 +16,7 @@ pub struct Listener {
     security: Security,
     handshakes: JoinSet<Result<(Service, Connection), NetError>>,
     last_warning: Option<Instant>,
+    elsewhere: Option<(Service, Handle)>,
 }
 
 impl Listener {
@@ -24,7 +26,20 @@ impl Listener {
         let failed = |cause| NetError::Listen { address: address.into(), cause };
         let socket = listen(found).map_err(failed)?;
         let address = socket.local_addr().map_err(failed)?;
-        Ok(Listener { socket, address, security, handshakes: JoinSet::new(), last_warning: None })
+        Ok(Listener {
+            socket,
+            address,
+            security,
+            handshakes: JoinSet::new(),
+            last_warning: None,
+            elsewhere: None,
+        })
+    }
+
+    /// Ties connections for `service` to another thread's runtime, where they are going to be
+    /// used, so that their traffic never wakes this one.
+    pub fn serve_on(&mut self, service: Service, runtime: Handle) {
+        self.elsewhere = Some((service, runtime));
     }
 
     /// Where it listens.
@@ -56,10 +71,10 @@ impl Listener {
     }
 
     fn answer(&mut self, stream: tokio::net::TcpStream, peer: SocketAddr) {
-        let security = self.security.clone();
+        let (security, elsewhere) = (self.security.clone(), self.elsewhere.clone());
         self.handshakes.spawn(async move {
             let peer = peer.to_string();
-            let handshake = handshake::answer(stream, &peer, &security);
+            let handshake = handshake::answer(stream, &peer, &security, elsewhere);
             timeout(handshake::TIMEOUT, handshake).await.map_err(io::Error::from)?
         });
     }

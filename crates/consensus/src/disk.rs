@@ -1,0 +1,204 @@
+//! What a replica keeps on disk, and the writes that change it.
+
+use std::collections::VecDeque;
+
+use allback_protocol::codec;
+use allback_protocol::link::Address;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::Term;
+use crate::members::{BadSeats, Members};
+
+/// All that is on a replica's disk. The default is a blank disk.
+///
+/// It holds neither an id nor a vote: both end with the process.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Saved {
+    /// The highest term seen.
+    pub term: Term,
+    /// An index that is known to be committed. It may lag.
+    pub commit: u64,
+    /// The latest snapshot.
+    pub snapshot: Option<Snapshot>,
+    /// The entries that follow the snapshot, without gaps.
+    pub entries: Vec<Entry>,
+}
+
+/// A change to the disk. Writes must become durable in order, each whole or not at all.
+#[derive(Clone, Debug)]
+pub enum Write {
+    /// Extends the log.
+    Append(Append),
+    /// Replaces the whole log with a snapshot from the leader.
+    Install(Snapshot),
+    /// Replaces the start of the log with this replica's own snapshot. Nothing depends on it, so
+    /// it may be reported as written at once and carried out at leisure.
+    Compact(Snapshot),
+}
+
+/// New entries, and the state that goes with them.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Append {
+    /// The highest term seen.
+    pub term: Term,
+    /// An index that is known to be committed.
+    pub commit: u64,
+    /// They replace whatever the log holds from the first one's index on.
+    pub entries: Vec<Entry>,
+}
+
+/// A place in the log. Of two logs, the one that ends at the greater position is the better.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position {
+    /// The term in which the entry was made.
+    pub term: Term,
+    /// The entry's number, from 1.
+    pub index: u64,
+}
+
+/// One entry of the log.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Entry {
+    /// Its place.
+    pub position: Position,
+    /// Whether `data` is a change of members, not something for the state machine.
+    pub(crate) is_members: bool,
+    /// Its contents.
+    pub data: Bytes,
+}
+
+/// The state after some entry.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Snapshot {
+    /// The last entry that it covers.
+    pub position: Position,
+    pub(crate) members: Members,
+    /// The state machine's bytes. They may be huge, so serde skips them: store them separately.
+    #[serde(skip)]
+    pub data: Bytes,
+}
+
+/// A disk for simulations. A clone of [`saved`](Self::saved), put back later, is an old disk.
+#[derive(Clone, Debug, Default)]
+pub struct MemoryDisk {
+    /// What would survive a power loss.
+    pub saved: Saved,
+    unsynced: VecDeque<Write>,
+}
+
+impl Saved {
+    /// The disk of **one** replica of a new bank with seats at `addresses`. The others start blank.
+    ///
+    /// `lineage` must be random: it tells this bank from any other created at the same addresses.
+    pub fn new_bank(lineage: u64, addresses: &[Address]) -> Result<Saved, BadSeats> {
+        let entries = vec![Entry::founding(&Members::founding(lineage, addresses)?)];
+        Ok(Saved { term: 1, commit: 1, snapshot: None, entries })
+    }
+
+    /// Whether it holds no part of any bank's log.
+    pub fn is_blank(&self) -> bool {
+        self.snapshot.is_none() && self.entries.is_empty()
+    }
+
+    /// Whether the entries follow the snapshot without a gap, and reach the commit index.
+    pub fn is_whole(&self) -> bool {
+        let start = self.snapshot_index();
+        self.entries.iter().zip(start + 1..).all(|(entry, index)| entry.position.index == index)
+            && self.commit <= start + self.entries.len() as u64
+    }
+
+    /// Carries out a write.
+    pub fn apply(&mut self, write: Write) {
+        match write {
+            Write::Append(Append { term, commit, entries }) => {
+                (self.term, self.commit) = (term, commit);
+                replace_from(&mut self.entries, entries);
+            }
+            Write::Install(snapshot) => {
+                self.entries.clear();
+                self.snapshot = Some(snapshot);
+            }
+            Write::Compact(snapshot) if snapshot.position.index > self.snapshot_index() => {
+                self.entries.drain(..count_before(&self.entries, snapshot.position.index + 1));
+                self.snapshot = Some(snapshot);
+            }
+            Write::Compact(_) => {}
+        }
+    }
+
+    fn snapshot_index(&self) -> u64 {
+        self.snapshot.as_ref().map_or(0, |snapshot| snapshot.position.index)
+    }
+}
+
+impl Append {
+    /// Makes this stand for both itself and the append that follows it.
+    pub fn extend(&mut self, next: Append) {
+        (self.term, self.commit) = (next.term, next.commit);
+        replace_from(&mut self.entries, next.entries);
+    }
+}
+
+impl MemoryDisk {
+    /// A disk that holds `saved`.
+    pub fn new(saved: Saved) -> Self {
+        MemoryDisk { saved, unsynced: VecDeque::new() }
+    }
+
+    /// Takes a write, which is not durable yet.
+    pub fn write(&mut self, write: Write) {
+        self.unsynced.push_back(write);
+    }
+
+    /// How many writes are not durable yet.
+    pub fn unsynced(&self) -> usize {
+        self.unsynced.len()
+    }
+
+    /// Makes up to `count` of the oldest writes durable, and returns how many it did, for
+    /// [`Consensus::handle_written`](crate::Consensus::handle_written).
+    pub fn sync(&mut self, count: usize) -> usize {
+        let count = count.min(self.unsynced.len());
+        self.unsynced.drain(..count).for_each(|write| self.saved.apply(write));
+        count
+    }
+
+    /// Drops the writes that are not durable, and returns what the next start will find.
+    pub fn crash(&mut self) -> Saved {
+        self.unsynced.clear();
+        self.saved.clone()
+    }
+}
+
+impl Entry {
+    /// The first entry of a bank's log.
+    pub(crate) fn founding(members: &Members) -> Entry {
+        Entry::of_members(Position { term: 1, index: 1 }, members)
+    }
+
+    pub(crate) fn of_members(position: Position, members: &Members) -> Entry {
+        Entry { position, is_members: true, data: codec::encode(members) }
+    }
+
+    /// The members that it installs, if it is a well-formed change of members.
+    pub(crate) fn members(&self) -> Option<Members> {
+        self.is_members.then(|| codec::decode(&self.data).ok().filter(Members::is_valid))?
+    }
+
+    /// Roughly what it takes up, in memory or on disk.
+    pub(crate) fn bytes(&self) -> usize {
+        self.data.len() + 64
+    }
+}
+
+fn replace_from(log: &mut Vec<Entry>, entries: Vec<Entry>) {
+    if let Some(first) = entries.first() {
+        log.truncate(count_before(log, first.position.index));
+    }
+    log.extend(entries);
+}
+
+fn count_before(log: &[Entry], index: u64) -> usize {
+    log.partition_point(|entry| entry.position.index < index)
+}

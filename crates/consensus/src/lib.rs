@@ -1,0 +1,158 @@
+//! One replica's part in keeping a bank's log: Raft, and the rule for replicas that come back.
+//!
+//! [`Consensus`] has no sockets, threads or clocks, and is deterministic given its seed. It is fed
+//! link events and the time, and asked what to send, to [`Write`] and to tell the state machine
+//! ([`Output`]). Entries and snapshots are opaque bytes.
+//!
+//! # Every start is suspect
+//!
+//! Raft is safe only if no member ever forgets, and a replica cannot tell that its disk is old. So
+//! **a Raft id lives no longer than its process**. A bank has a fixed number of *seats*, each an
+//! address, and every start draws a new id that holds no seat. It gets one in either of two ways:
+//!
+//! - While the bank has a leader, that leader adds the new id as a learner, lets it catch up, and
+//!   swaps it in by joint consensus (`node/seats.rs`). Spares replace dead replicas in the same way.
+//! - When too many have restarted for any leader to be elected, the replica with the best log holds
+//!   a **roll call**: an election that needs every seat's vote (`node/roll_call.rs`).
+//!
+//! Nothing that was committed is lost as long as only a minority of the disks are old, blank or
+//! damaged at once.
+
+mod disk;
+mod log;
+mod members;
+mod node;
+mod peers;
+mod wire;
+
+use std::time::Duration;
+
+use allback_protocol::BankId;
+use allback_protocol::link::Address;
+use bytes::Bytes;
+
+pub use disk::{Append, Entry, MemoryDisk, Position, Saved, Snapshot, Write};
+pub use members::BadSeats;
+pub use node::Consensus;
+
+/// Who a replica is.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The bank that it serves.
+    pub bank: BankId,
+    /// Where the other replicas reach it, spelled as it was when the bank was created.
+    pub address: Address,
+    /// Its failure domain.
+    pub domain: String,
+    /// Replicas to introduce itself to. Only a spare needs any: those with seats are sought out.
+    pub peers: Vec<Address>,
+    /// Decides its id and its timeouts. **It must differ at every start of every replica.**
+    pub seed: u64,
+    /// Sizes and delays.
+    pub settings: Settings,
+}
+
+/// Sizes and delays that tests make small.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// A snapshot is due once the log has grown by this much, or by twice the last snapshot.
+    pub snapshot_after_bytes: usize,
+    /// The size of the pieces in which snapshots and runs of entries are sent.
+    pub chunk_bytes: usize,
+    /// How long a replica may be silent before a spare takes its seat.
+    pub replace_after: Duration,
+}
+
+/// What the state machine must do, in order.
+#[derive(Clone, Debug)]
+pub enum Output {
+    /// Apply a committed entry.
+    Apply(Bytes),
+    /// Replace the state with a snapshot.
+    Restore(Bytes),
+    /// Take a snapshot, and hand it to [`Consensus::handle_snapshot`] with this ticket.
+    Snapshot(Ticket),
+    /// This replica leads, and every earlier entry has been applied. Each proposal made for this
+    /// term is applied once and in order, unless [`Output::Follow`] comes first.
+    Lead(Term),
+    /// This replica does not lead. The one at this address may.
+    Follow(Option<Address>),
+    /// The replicas, as the leader sees them now.
+    Replicas(Vec<ReplicaStatus>),
+}
+
+/// A Raft term.
+pub type Term = u64;
+
+/// Remembers where in the log a snapshot was asked for.
+#[derive(Clone, Debug)]
+pub struct Ticket {
+    position: Position,
+    members: members::Members,
+}
+
+/// One replica, as its leader sees it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ReplicaStatus {
+    /// Where it listens.
+    pub address: Address,
+    /// Its failure domain.
+    pub domain: String,
+    /// Whether it has a seat, or is a spare.
+    pub voter: bool,
+    /// Whether it answers and, if it has a seat, has caught up since it last started.
+    pub healthy: bool,
+}
+
+/// Why a replica knows of no leader. It keeps trying, but may need an operator's help.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Waiting {
+    /// The data folder holds no bank.
+    #[error(
+        "this replica holds no data, and no leader has brought it any: either the bank was never \
+         created, or its other replicas are out of reach, or its data is lost"
+    )]
+    Blank,
+    /// Some replicas do not answer.
+    #[error(
+        "waiting for {}: start it, or a replica with an empty folder at that address",
+        .0.join(" and ")
+    )]
+    Absent(Vec<Address>),
+    /// What answers at this address belongs elsewhere.
+    #[error("the replica at {0} belongs to another bank, or to one that was created separately")]
+    Foreign(Address),
+    /// Most of the disks are blank, so that confirmed entries may be on none of the rest.
+    #[error(
+        "confirmed data may be lost, so the bank stays stopped: {} have no data, and they are a \
+         majority",
+        .0.join(" and ")
+    )]
+    Lost(Vec<Address>),
+    /// Nothing is known to be wrong.
+    #[error("an election is under way")]
+    Election,
+}
+
+/// Proof that committed entries were lost. The replica has stopped for good.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "confirmed data is lost: the replica at {witness} saw entry {index} committed, and the bank's \
+     log no longer has it"
+)]
+pub struct Diverged {
+    /// The replica that still has the entry.
+    pub witness: Address,
+    /// The entry's index.
+    pub index: u64,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Settings {
+            snapshot_after_bytes: 64 << 20,
+            chunk_bytes: 512 << 10,
+            replace_after: Duration::from_secs(10),
+        }
+    }
+}

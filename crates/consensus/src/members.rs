@@ -1,0 +1,79 @@
+//! Who holds a bank's seats. Each change is a log entry that spells out the whole new state.
+
+use std::collections::BTreeSet;
+
+use allback_protocol::link::Address;
+use serde::{Deserialize, Serialize};
+
+/// Addresses that a bank cannot be created with.
+#[derive(Debug, thiserror::Error)]
+#[error("a bank needs 1, 3 or 5 different replica addresses, not [{}]", .0.join(", "))]
+pub struct BadSeats(Vec<Address>);
+
+/// A Raft id. It names one run of one process, and is never used again.
+pub type Id = u64;
+
+/// Ids below this fill the seats of a bank that has never run. No process draws one.
+pub const FIRST_REAL_ID: Id = 1 << 8;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub id: Id,
+    pub address: Address,
+    pub domain: String,
+}
+
+/// The default is what a blank replica knows: nobody.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Members {
+    /// Drawn when the bank was created, so that the logs of two creations are never mixed.
+    pub lineage: u64,
+    pub voters: Vec<Member>,
+    /// During joint consensus, the voters from before the change. Otherwise empty.
+    pub outgoing: Vec<Member>,
+    pub learners: Vec<Member>,
+}
+
+impl Members {
+    pub fn founding(lineage: u64, addresses: &[Address]) -> Result<Members, BadSeats> {
+        let distinct: BTreeSet<_> = addresses.iter().collect();
+        if distinct.len() != addresses.len() || ![1, 3, 5].contains(&addresses.len()) {
+            return Err(BadSeats(addresses.to_vec()));
+        }
+        let seat = |(address, id): (&Address, Id)| Member {
+            id,
+            address: address.clone(),
+            domain: String::new(),
+        };
+        let voters = addresses.iter().zip(1..).map(seat).collect();
+        Ok(Members { lineage, voters, ..Members::default() })
+    }
+
+    pub fn is_joint(&self) -> bool {
+        !self.outgoing.is_empty()
+    }
+
+    /// Everyone whose vote counts. During joint consensus, some appear twice.
+    pub fn seated(&self) -> impl Iterator<Item = &Member> {
+        self.voters.iter().chain(&self.outgoing)
+    }
+
+    pub fn is_seated(&self, id: Id) -> bool {
+        self.seated().any(|member| member.id == id)
+    }
+
+    /// Whether those who pass the test are a majority, on both sides of a joint consensus.
+    pub fn has_quorum(&self, test: impl Fn(&Member) -> bool) -> bool {
+        let majority = |side: &[Member]| 2 * side.iter().filter(|m| test(m)).count() > side.len();
+        majority(&self.voters) && (!self.is_joint() || majority(&self.outgoing))
+    }
+
+    /// Whether Raft can be configured so. Anything read from outside is checked first.
+    pub fn is_valid(&self) -> bool {
+        let everyone = || self.seated().chain(&self.learners);
+        !self.voters.is_empty()
+            && everyone().count() <= 32
+            && everyone().all(|member| member.id != 0)
+            && self.learners.iter().all(|learner| !self.is_seated(learner.id))
+    }
+}

@@ -1,0 +1,118 @@
+//! When to give up on a leader, and when to stand. No safety rests on any of these times.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use allback_protocol::link::{Address, Time};
+use raft::INVALID_ID;
+
+use super::Consensus;
+use crate::Term;
+use crate::wire::Name;
+
+/// How long a follower stands by a silent leader, and refuses to vote for another.
+const PATIENCE: Duration = Duration::from_millis(500);
+/// How long after losing its leader a follower stands for election. All lose it at about the same
+/// moment, so they take turns by seat: random delays alone split the vote too often.
+const FIRST_TRY_MS: Range<u64> = 15..25;
+const TURN_MS: u64 = 50;
+/// How long an election may take. It doubles with each that fails, in case the disks are slow.
+const NEXT_TRY_MS: Range<u64> = 150..300;
+const MAX_DOUBLINGS: u32 = 4;
+
+#[derive(Default)]
+pub struct Election {
+    /// The last leader that was heard from.
+    leader: Option<Name>,
+    /// When to give up on the leader or, without one, to try the next election.
+    pub retry_at: Time,
+    /// The term that `retry_at` was set in, and how many have begun since there was a leader.
+    term: Term,
+    terms_without_leader: u32,
+}
+
+impl Consensus {
+    pub(super) fn leader_address(&self) -> Option<&Address> {
+        if self.is_leader() {
+            return Some(&self.config.address);
+        }
+        let leader = self.election.leader.as_ref()?;
+        (leader.id == self.node.raft.leader_id).then_some(&leader.address)
+    }
+
+    pub(super) fn heard_from_leader(&mut self, leader: Name) {
+        self.election = Election {
+            leader: Some(leader),
+            retry_at: self.clock.now + PATIENCE,
+            term: self.term(),
+            terms_without_leader: 0,
+        };
+    }
+
+    /// A leader that was killed need not be waited for: its links close, or its successor answers.
+    pub(super) fn check_leader_is_there(&mut self, address: &Address) {
+        if !self.is_leader()
+            && self.leader_address() == Some(address)
+            && self.peers.at(address).is_none_or(|there| there.name.id != self.node.raft.leader_id)
+        {
+            self.forget_leader();
+        }
+    }
+
+    pub(super) fn step_down(&mut self) {
+        self.node.raft.become_follower(self.term(), INVALID_ID);
+        self.forget_leader();
+    }
+
+    /// Does whatever is due in order that the bank may have a leader.
+    pub(super) fn seek_leader(&mut self) {
+        let now = self.clock.now;
+        if self.is_leader() {
+            (self.election.term, self.election.terms_without_leader) = (self.term(), 0);
+            if self.has_taken_seats() && !(self.is_seated() && self.may_have_quorum(&self.members))
+            {
+                self.step_down();
+            }
+        } else if self.node.raft.leader_id != INVALID_ID && now >= self.election.retry_at {
+            self.forget_leader();
+        }
+        if self.node.raft.leader_id != INVALID_ID {
+            return self.roll_call.cancel();
+        }
+        self.copy_founding();
+        if self.election.term != self.term() {
+            self.election.term = self.term();
+            self.election.terms_without_leader += 1;
+            self.wait_for_election();
+        }
+        // Raft insists that a candidate's log is on disk.
+        if !self.disk.is_idle() {
+            return;
+        }
+        let is_due = now >= self.election.retry_at;
+        if is_due {
+            self.wait_for_election();
+        }
+        let is_calling = self.tend_roll_call(is_due);
+        if is_due && !is_calling && self.is_seated() && self.may_elect(self.applied) {
+            // After a roll call that came to nothing, Raft may still count by its members.
+            self.configure_raft(&self.members.clone());
+            self.node.campaign().expect("a local message is never refused");
+        }
+    }
+
+    fn forget_leader(&mut self) {
+        let leader = std::mem::replace(&mut self.node.raft.leader_id, INVALID_ID);
+        let followers = self.members.voters.iter().filter(|voter| voter.id != leader);
+        let turn = followers.take_while(|voter| voter.id != self.id()).count() as u64;
+        let wait = Duration::from_millis(turn * TURN_MS + self.rng.u64(FIRST_TRY_MS));
+        self.election.retry_at = self.clock.now + wait;
+        self.is_stirred = true;
+    }
+
+    fn wait_for_election(&mut self) {
+        let doublings = self.election.terms_without_leader.saturating_sub(1).min(MAX_DOUBLINGS);
+        let wait = Duration::from_millis(self.rng.u64(NEXT_TRY_MS) << doublings);
+        self.election.retry_at = self.clock.now + wait;
+    }
+}

@@ -1,0 +1,236 @@
+//! How a bank gets a leader when most of its replicas have restarted.
+//!
+//! A restarted replica may have forgotten what it acknowledged, so a majority of them proves
+//! nothing. But a committed entry was on a majority of the disks, and only a minority go bad, so
+//! *some* replica still has it. A **roll call** is therefore an election that needs every seat:
+//!
+//! 1. The caller learns which process is at each seat, and addresses the call to those very ids.
+//!    So all were alive at one moment, and no answer comes from a process that had been succeeded.
+//! 2. Each answers only if the term is new to it and the caller's log is at least as good as its
+//!    own. It saves the term first.
+//! 3. Having answered, it takes no part in electing anyone who has not seen an entry of that term
+//!    or a later one committed. That ends the old membership, whose ids may be partly alive.
+//! 4. With every answer in, the caller leads. Its first entry gives the seats to those who
+//!    answered, and is committed by a majority of them.
+//!
+//! `models/src/restart.rs` checks this rule, and shows what goes wrong without each part.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use allback_protocol::link::{Address, Time};
+use raft::INVALID_ID;
+
+use super::{Consensus, Held};
+use crate::members::{Id, Member, Members};
+use crate::wire::{Message, Presence};
+use crate::{Entry, Position, Term, Waiting};
+
+/// How long an ordinary election gets, if it looks possible, before a roll call is held anyway.
+const LAST_RESORT: Duration = Duration::from_millis(1500);
+
+#[derive(Default)]
+pub struct RollCall {
+    /// The term of the last roll call that this process answered or held.
+    promised: Term,
+    /// Since when every seat has been present and without a leader.
+    possible_since: Option<Time>,
+    call: Option<Call>,
+}
+
+struct Call {
+    term: Term,
+    /// The members if it succeeds.
+    members: Members,
+    unanswered: BTreeSet<Id>,
+}
+
+impl Consensus {
+    /// Why this replica knows of no leader, if it does not.
+    pub fn waiting(&self) -> Option<Waiting> {
+        if self.leader_address().is_some() || self.peers.present().any(|p| p.leader.is_some()) {
+            return None;
+        }
+        let roll = self.roll();
+        let seats = |test: &dyn Fn(&Address) -> bool| -> Vec<Address> {
+            let addresses: BTreeSet<_> = roll.seated().map(|seat| &seat.address).collect();
+            addresses.into_iter().filter(|address| test(address)).cloned().collect()
+        };
+        let is_blank = |address: &Address| self.peers.at(address).is_some_and(|there| there.blank);
+        let absent = seats(&|address| self.peers.at(address).is_none());
+        Some(if roll.voters.is_empty() {
+            Waiting::Blank
+        } else if let Some(address) = absent.iter().find(|address| self.peers.is_foreign(address)) {
+            Waiting::Foreign(address.clone())
+        } else if self.term() > 1 && !roll.has_quorum(|seat| !is_blank(&seat.address)) {
+            Waiting::Lost(seats(&is_blank))
+        } else if !absent.is_empty() {
+            Waiting::Absent(absent)
+        } else {
+            Waiting::Election
+        })
+    }
+
+    /// The seats that a roll call must hear from.
+    ///
+    /// The last change of members in our log may or may not have been committed, so the roll must
+    /// cover the members from before it and after it. If they differ, one of the two is joint and
+    /// includes the other.
+    pub(super) fn roll(&self) -> Members {
+        let changes = self.node.store().after(self.applied.index).filter_map(Entry::members);
+        changes.fold(self.members.clone(), |roll, next| {
+            if roll.is_joint() && !next.is_joint() { roll } else { next }
+        })
+    }
+
+    /// Whether we may help to elect a candidate that has seen `committed` committed.
+    pub(super) fn may_elect(&self, committed: Position) -> bool {
+        committed.term >= self.roll_call.promised
+    }
+
+    /// False from winning a roll call until the entry that hands out the seats is committed.
+    pub(super) fn has_taken_seats(&self) -> bool {
+        self.may_elect(self.applied)
+    }
+
+    /// False if so many of these ids have been succeeded that the rest can never be a majority.
+    pub(super) fn may_have_quorum(&self, members: &Members) -> bool {
+        members.has_quorum(|m| self.peers.at(&m.address).is_none_or(|there| there.name.id == m.id))
+    }
+
+    /// Begins, ends or abandons a roll call, as needed. Returns whether one is under way.
+    pub(super) fn tend_roll_call(&mut self, is_overdue: bool) -> bool {
+        let is_there = |m: &Member| self.peers.at(&m.address).is_some_and(|p| p.name.id == m.id);
+        let call = self.roll_call.call.take().filter(|call| call.term == self.term());
+        match call {
+            Some(call) if call.unanswered.is_empty() => self.win_roll_call(&call.members),
+            Some(call) if !is_overdue && call.members.seated().all(is_there) => {
+                self.roll_call.call = Some(call);
+            }
+            _ => return self.consider_roll_call(),
+        }
+        true
+    }
+
+    /// Asks again those who have not answered. Not before our own term is on disk, though.
+    pub(super) fn repeat_roll_call(&mut self) {
+        let Some(call) = &self.roll_call.call else { return };
+        for &id in &call.unanswered {
+            let message = Message::RollCall { term: call.term, last: self.last() };
+            self.disk.hold(Held::Letter(id, message));
+        }
+    }
+
+    pub(super) fn answer_roll_call(&mut self, caller: Id, term: Term, last: Position) {
+        let is_repeat = term == self.term() && term == self.roll_call.promised;
+        if term > self.term() && last >= self.last() && self.leader_address().is_none() {
+            self.promise(term, caller);
+        } else if !(is_repeat && self.node.raft.vote == caller) {
+            return;
+        }
+        self.disk.hold(Held::Letter(caller, Message::Present { term }));
+    }
+
+    pub(super) fn count_present(&mut self, id: Id, term: Term) {
+        if let Some(call) = self.roll_call.call.as_mut().filter(|call| call.term == term) {
+            call.unanswered.remove(&id);
+        }
+    }
+
+    /// A bank is created on one replica. The others copy its first entry, until any has voted.
+    pub(super) fn copy_founding(&mut self) {
+        if self.last().index > 0 || self.term() > 1 {
+            return;
+        }
+        let has_our_seat = |members: &&Members| {
+            members.is_valid() && members.seated().any(|seat| seat.address == self.config.address)
+        };
+        let offered = self.peers.present().filter_map(|p| p.founding.as_ref()).find(has_our_seat);
+        if let Some(entry) = offered.map(Entry::founding) {
+            self.node.raft.become_follower(1, INVALID_ID);
+            self.node.raft.raft_log.append(&[entry.into()]);
+            self.node.raft.raft_log.commit_to(1);
+            self.drain_raft();
+        }
+    }
+
+    /// Holds a roll call if it can succeed, is needed, and is ours to hold.
+    fn consider_roll_call(&mut self) -> bool {
+        let roll = self.roll();
+        let Some(present) = self.all_present(&roll) else {
+            self.roll_call.possible_since = None;
+            return false;
+        };
+        let rank = |p: &Presence| (p.last, p.name.id);
+        let has_seat = present.iter().any(|p| p.name.id == self.id());
+        let is_best = present.iter().all(|p| rank(p) <= (self.last(), self.id()))
+            && self.peers.present().all(|anyone| anyone.committed <= self.last());
+        let term = present.iter().map(|p| p.term).fold(self.term(), Term::max).saturating_add(1);
+        let is_needed = !self.may_have_quorum(&roll) || !self.has_taken_seats();
+        let since = *self.roll_call.possible_since.get_or_insert(self.clock.now);
+        // A replica without a seat calls only as a last resort: it may have the best log of all.
+        if !(is_best && (has_seat && is_needed || self.clock.now >= since + LAST_RESORT)) {
+            return false;
+        }
+        let members = self.reseat(roll);
+        let unanswered = members.seated().map(|m| m.id).filter(|&id| id != self.id()).collect();
+        tracing::info!(term, "holding a roll call");
+        self.promise(term, self.id());
+        self.roll_call.call = Some(Call { term, members, unanswered });
+        self.is_stirred = true;
+        self.repeat_roll_call();
+        self.release_held();
+        true
+    }
+
+    /// Who is at each seat, if all answer, none has a leader and enough of them have data.
+    fn all_present(&self, roll: &Members) -> Option<Vec<&Presence>> {
+        let present: Vec<_> =
+            roll.seated().map(|m| self.peers.at(&m.address)).collect::<Option<_>>()?;
+        let has_data = |m: &Member| self.peers.at(&m.address).is_some_and(|there| !there.blank);
+        // In a new bank, wait until all have the first entry: they cannot copy it once we vote.
+        let enough_data =
+            if self.term() == 1 { roll.seated().all(has_data) } else { roll.has_quorum(has_data) };
+        (!present.is_empty() && enough_data && present.iter().all(|p| p.leader.is_none()))
+            .then_some(present)
+    }
+
+    /// Gives each seat to the process that is there now.
+    fn reseat(&self, mut members: Members) -> Members {
+        for seat in members.voters.iter_mut().chain(&mut members.outgoing) {
+            *seat = self.peers.at(&seat.address).expect("all are present").into();
+        }
+        members.learners.clear();
+        if !members.is_seated(self.id()) {
+            members.learners.push((&self.presence()).into());
+        }
+        members
+    }
+
+    fn promise(&mut self, term: Term, caller: Id) {
+        self.roll_call.promised = term;
+        self.node.raft.become_follower(term, INVALID_ID);
+        self.node.raft.vote = caller;
+        // This issues the write of the term, for which the answer or the call is then held.
+        self.drain_raft();
+    }
+
+    fn win_roll_call(&mut self, members: &Members) {
+        self.configure_raft(members);
+        let raft = &mut self.node.raft;
+        raft.state = raft::StateRole::Candidate;
+        raft.become_leader();
+        // The change takes the place of Raft's empty first entry, so that no entry of this term can
+        // be committed without it.
+        let position = Position { term: raft.term, index: raft.raft_log.last_index() };
+        raft.raft_log.append(&[Entry::of_members(position, members).into()]);
+        raft.pending_conf_index = position.index;
+        raft.bcast_append();
+    }
+}
+
+impl RollCall {
+    pub fn cancel(&mut self) {
+        (self.call, self.possible_since) = (None, None);
+    }
+}

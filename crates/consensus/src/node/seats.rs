@@ -1,0 +1,221 @@
+//! How a leader keeps the bank's seats filled.
+//!
+//! A seat needs a *successor* when another process answers at its address, or when nothing has for
+//! a long time and there is a spare. The successor becomes a learner, catches up, and takes the seat
+//! by joint consensus. Each of these steps needs a majority of the old voters, so a deposed leader
+//! cannot take any.
+
+use std::collections::BTreeSet;
+
+use allback_protocol::link::Time;
+use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2};
+
+use super::{Consensus, Role};
+use crate::members::{Id, Member, Members};
+use crate::wire::Presence;
+use crate::{Entry, Output, Position, ReplicaStatus};
+
+#[derive(Default)]
+pub struct Seats {
+    leading_since: Time,
+    /// A learner has caught up once it has this entry, which was committed within the last tick.
+    catch_up_to: u64,
+    reported: Vec<ReplicaStatus>,
+}
+
+impl Seats {
+    pub fn take_office(&mut self, now: Time) {
+        self.leading_since = now;
+        self.reported.clear();
+    }
+
+    pub fn tick(&mut self, committed: u64) {
+        self.catch_up_to = committed;
+    }
+}
+
+impl Consensus {
+    pub(super) fn has_learners(&self) -> bool {
+        !self.members.learners.is_empty()
+    }
+
+    /// Adopts the members of an entry or a snapshot that is being applied.
+    pub(super) fn set_members(&mut self, members: Members) {
+        // The winner of a roll call counts by its own first entry already, not by earlier ones.
+        if !self.is_leader() || self.has_taken_seats() {
+            self.configure_raft(&members);
+        }
+        self.members = members;
+        self.seats.catch_up_to = self.applied.index;
+        self.is_stirred = true;
+        if self.is_leader() && self.has_taken_seats() && !self.is_seated() {
+            self.step_down();
+        }
+    }
+
+    /// Proposes the next change of members, if we lead and one is due.
+    pub(super) fn fill_seats(&mut self) {
+        if self.role != Role::Leader(self.term()) || !self.is_leader() {
+            return;
+        }
+        self.report_replicas();
+        if self.node.raft.has_pending_conf() {
+            return;
+        }
+        let next = self.next_members();
+        if next != self.members && next.is_valid() {
+            let addresses = |side: &[Member]| side.iter().map(|m| m.address.clone()).collect();
+            let [voters, learners]: [Vec<_>; 2] =
+                [&next.voters, &next.learners].map(|s| addresses(s));
+            tracing::info!(?voters, ?learners, joint = next.is_joint(), "changing the members");
+            self.node.raft.pending_conf_index = self.last().index + 1;
+            self.append(Entry::of_members(Position::default(), &next));
+        }
+    }
+
+    /// Makes Raft count by `members`. Raft only takes differences, so this goes by way of joint
+    /// consensus. On a leader, whose members change one step at a time, it comes to that one step.
+    pub(super) fn configure_raft(&mut self, members: &Members) {
+        let ids = |side: &[Member]| side.iter().map(|member| member.id).collect::<BTreeSet<_>>();
+        let (voters, outgoing) = (ids(&members.voters), ids(&members.outgoing));
+        let before = self.node.raft.prs().conf().to_conf_state();
+        if members.is_joint()
+            && voters == before.voters.iter().copied().collect()
+            && outgoing == before.voters_outgoing.iter().copied().collect()
+            && members.learners.iter().map(|learner| &learner.id).eq(&before.learners)
+        {
+            // The winner of a roll call has these already, and must not leave them even briefly.
+            return;
+        }
+        if before.voters.is_empty() {
+            let first = [(ConfChangeType::AddNode, members.voters[0].id)];
+            self.change_raft(ConfChangeTransition::Auto, first);
+        } else if !before.voters_outgoing.is_empty() {
+            self.change_raft(ConfChangeTransition::Auto, []);
+        }
+        if self.enter_joint(if members.is_joint() { &outgoing } else { &voters }) {
+            self.change_raft(ConfChangeTransition::Auto, []);
+        }
+        let learners = ids(&members.learners);
+        for id in self.node.raft.prs().conf().to_conf_state().learners {
+            if !learners.contains(&id) && !voters.contains(&id) {
+                self.change_raft(ConfChangeTransition::Auto, [(ConfChangeType::RemoveNode, id)]);
+            }
+        }
+        for id in learners {
+            self.change_raft(ConfChangeTransition::Auto, [(ConfChangeType::AddLearnerNode, id)]);
+        }
+        self.enter_joint(&voters);
+    }
+
+    /// Starts a change to `voters`, unless they are the voters already.
+    fn enter_joint(&mut self, voters: &BTreeSet<Id>) -> bool {
+        let now: BTreeSet<_> =
+            self.node.raft.prs().conf().to_conf_state().voters.into_iter().collect();
+        if now != *voters {
+            let added = voters.difference(&now).map(|&id| (ConfChangeType::AddNode, id));
+            let removed = now.difference(voters).map(|&id| (ConfChangeType::RemoveNode, id));
+            self.change_raft(ConfChangeTransition::Explicit, added.chain(removed));
+        }
+        now != *voters
+    }
+
+    /// An empty change leaves joint consensus.
+    fn change_raft(
+        &mut self,
+        transition: ConfChangeTransition,
+        changes: impl IntoIterator<Item = (ConfChangeType, Id)>,
+    ) {
+        let single = |(change_type, node_id)| ConfChangeSingle {
+            change_type,
+            node_id,
+            ..Default::default()
+        };
+        let changes = changes.into_iter().map(single).collect();
+        let change = ConfChangeV2 { transition, changes, ..Default::default() };
+        self.node.apply_conf_change(&change).expect("the members were checked to be valid");
+    }
+
+    fn next_members(&self) -> Members {
+        let mut next = Members { outgoing: Vec::new(), ..self.members.clone() };
+        if self.members.is_joint() {
+            return next;
+        }
+        next.learners.clear();
+        // The voters as they will be once every successor has its seat.
+        let mut planned = next.voters.clone();
+        for seat in 0..planned.len() {
+            let Some(successor) = self.successor(&planned, seat) else { continue };
+            planned[seat] = successor.clone();
+            if self.has_caught_up(&successor) {
+                next.outgoing.clone_from(&self.members.voters);
+                next.voters[seat] = successor;
+            } else {
+                next.learners.push(successor);
+            }
+        }
+        next
+    }
+
+    fn successor(&self, voters: &[Member], seat: usize) -> Option<Member> {
+        let holder = &voters[seat];
+        if let Some(there) = self.peers.at(&holder.address) {
+            return (there.name.id != holder.id).then(|| there.into());
+        }
+        let silent_since = self.peers.seen_at(&holder.address).max(self.seats.leading_since);
+        if self.clock.now < silent_since + self.config.settings.replace_after {
+            return None;
+        }
+        // A spare must not leave the bank in fewer failure domains than before.
+        let is_shared = |domain: &str| {
+            voters.iter().any(|other| other.id != holder.id && other.domain == domain)
+        };
+        let spares = self.spares().filter(|spare| {
+            voters.iter().all(|voter| voter.address != spare.name.address)
+                && (!is_shared(&spare.domain) || is_shared(&holder.domain))
+        });
+        let is_learner = |id| self.members.learners.iter().any(|learner| learner.id == id);
+        spares
+            .max_by_key(|spare| (is_learner(spare.name.id), !is_shared(&spare.domain)))
+            .map(Into::into)
+    }
+
+    fn spares(&self) -> impl Iterator<Item = &Presence> {
+        let has_seat =
+            |p: &Presence| self.members.voters.iter().any(|m| m.address == p.name.address);
+        self.peers.present().filter(move |presence| !has_seat(presence))
+    }
+
+    fn has_caught_up(&self, learner: &Member) -> bool {
+        let progress = self.node.raft.prs().get(learner.id);
+        progress.is_some_and(|progress| progress.matched >= self.seats.catch_up_to)
+    }
+
+    fn report_replicas(&mut self) {
+        let voters = self.members.voters.iter().map(|voter| ReplicaStatus {
+            address: voter.address.clone(),
+            domain: voter.domain.clone(),
+            voter: true,
+            healthy: self.peers.at(&voter.address).is_some_and(|there| there.name.id == voter.id)
+                && (!self.members.is_joint() || self.members.outgoing.contains(voter)),
+        });
+        let spares = self.spares().map(|spare| ReplicaStatus {
+            address: spare.name.address.clone(),
+            domain: spare.domain.clone(),
+            voter: false,
+            healthy: true,
+        });
+        let replicas: Vec<_> = voters.chain(spares).collect();
+        if replicas != self.seats.reported {
+            self.seats.reported.clone_from(&replicas);
+            self.outputs.push_back(Output::Replicas(replicas));
+        }
+    }
+}
+
+impl From<&Presence> for Member {
+    fn from(presence: &Presence) -> Member {
+        let Presence { name, domain, .. } = presence;
+        Member { id: name.id, address: name.address.clone(), domain: domain.clone() }
+    }
+}

@@ -1,0 +1,320 @@
+//! Links to the other replicas, and who is at the end of each.
+//!
+//! A replica sends only on links that it dialed, and learns who is at an address only from the
+//! answers on those. So a late frame from a dead process can never pass for its successor.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use allback_protocol::codec;
+use allback_protocol::link::{Address, LinkCommand, LinkEvent, LinkId, Time};
+
+use crate::members::Id;
+use crate::wire::{Answer, Frame, Lane, Message, Name, Presence};
+
+const HELLO_EVERY: Duration = Duration::from_millis(200);
+/// A link that is silent for this long is given up, since TCP's own backoff is far too patient.
+const SILENCE: Duration = Duration::from_secs(1);
+/// Answers to a bulk link wait behind its data, so it gets this much longer per queued byte.
+const SILENCE_PER_BYTE: Duration = Duration::from_nanos(500);
+/// The dialer is the one to give up. This only clears away links that it left behind.
+const CALLER_SILENCE: Duration = Duration::from_secs(60);
+const MIN_BACKOFF: Duration = Duration::from_millis(20);
+const MAX_BACKOFF: Duration = Duration::from_millis(250);
+/// A bulk link reports what has arrived at least this often.
+const RECEIPT_BYTES: u64 = 256 << 10;
+/// Nothing is queued behind more than this. Raft sends it again.
+const MAX_BACKLOG_BYTES: u64 = 64 << 20;
+
+pub struct Peers {
+    me: Presence,
+    peers: BTreeMap<Address, Peer>,
+    callers: BTreeMap<LinkId, Caller>,
+    commands: VecDeque<LinkCommand>,
+    links_dialed: u64,
+    hello_at: Time,
+}
+
+/// What a link event amounts to.
+#[expect(clippy::large_enum_variant, reason = "never stored")]
+pub enum News {
+    Letter(Name, Message),
+    /// The replica at this address said who it is, or its links broke.
+    About(Address),
+}
+
+/// An address that we keep dialed.
+#[derive(Default)]
+struct Peer {
+    /// One for each [`Lane`]. They are opened and closed together.
+    links: Option<[Dialed; 2]>,
+    /// Its latest answer on the present links.
+    presence: Option<Presence>,
+    seen_at: Time,
+    redial_at: Time,
+    backoff: Duration,
+}
+
+struct Dialed {
+    id: LinkId,
+    sent: u64,
+    received: u64,
+    heard_at: Time,
+}
+
+/// A link that another replica dialed.
+struct Caller {
+    name: Name,
+    lane: Lane,
+    received: u64,
+    reported: u64,
+    heard_at: Time,
+}
+
+impl Peers {
+    pub fn new(me: Presence) -> Peers {
+        Peers {
+            me,
+            peers: BTreeMap::new(),
+            callers: BTreeMap::new(),
+            commands: VecDeque::new(),
+            links_dialed: 0,
+            hello_at: Time::ZERO,
+        }
+    }
+
+    /// The replica of our bank that answers at `address`, which may be our own.
+    pub fn at(&self, address: &str) -> Option<&Presence> {
+        if address == self.me.name.address {
+            return Some(&self.me);
+        }
+        let presence = self.peers.get(address)?.presence.as_ref()?;
+        (presence.name.address == address && presence.name.is_kin(&self.me.name))
+            .then_some(presence)
+    }
+
+    /// The other replicas of our bank that answer.
+    pub fn present(&self) -> impl Iterator<Item = &Presence> {
+        self.peers.keys().filter_map(|address| self.at(address))
+    }
+
+    /// Whether something answers at `address` that is not of our bank.
+    pub fn is_foreign(&self, address: &str) -> bool {
+        let presence = self.peers.get(address).and_then(|peer| peer.presence.as_ref());
+        presence.is_some_and(|presence| !presence.name.is_kin(&self.me.name))
+    }
+
+    /// When a replica of our bank last answered at `address`.
+    pub fn seen_at(&self, address: &str) -> Time {
+        self.peers.get(address).map_or(Time::ZERO, |peer| peer.seen_at)
+    }
+
+    /// The bulk link to a process, and how many bytes are on their way through it.
+    pub fn backlog(&self, id: Id) -> Option<(LinkId, u64)> {
+        let [_, bulk] = self.peers.get(self.address_of(id)?)?.links.as_ref()?;
+        Some((bulk.id, bulk.backlog()))
+    }
+
+    /// Sets what we say about ourselves, and says it at once if anyone may be waiting for it.
+    pub fn announce(&mut self, me: Presence) {
+        let urgent = me != self.me && (me.leader.is_none() || me.leader != self.me.leader);
+        self.me = me;
+        if urgent {
+            let frame = codec::encode(&Answer::Presence(self.me.clone()));
+            let links = self.callers.iter().filter(|(_, caller)| caller.lane == Lane::Control);
+            self.commands.extend(links.map(|(&link, _)| LinkCommand::Send(link, frame.clone())));
+        }
+    }
+
+    /// Keeps links to `wanted`, to whoever calls us and to whoever they follow, and to no others.
+    pub fn keep(&mut self, mut wanted: BTreeSet<Address>, now: Time) {
+        let callers = self.callers.values().filter(|caller| caller.name.is_kin(&self.me.name));
+        wanted.extend(callers.map(|caller| caller.name.address.clone()));
+        wanted.extend(self.present().filter_map(|presence| presence.leader.clone()));
+        wanted.remove(&self.me.name.address);
+        for (_, peer) in self.peers.extract_if(.., |address, _| !wanted.contains(address)) {
+            self.commands.extend(peer.links.iter().flatten().map(|l| LinkCommand::Close(l.id)));
+        }
+        for address in wanted {
+            let peer = self.peers.entry(address.clone());
+            let peer = peer.or_insert(Peer { seen_at: now, ..Peer::default() });
+            if peer.links.is_none() && peer.redial_at <= now {
+                self.dial(&address, now);
+            }
+        }
+    }
+
+    /// Sends a message, unless there is no way to that process or the way is clogged.
+    pub fn send(&mut self, to: Id, message: Message) -> bool {
+        let Some(address) = self.address_of(to).cloned() else { return false };
+        let links = self.peers.get_mut(&address).and_then(|peer| peer.links.as_mut());
+        let link = links.map(|links| &mut links[message.lane() as usize]);
+        let Some(link) = link.filter(|link| link.backlog() < MAX_BACKLOG_BYTES) else {
+            return false;
+        };
+        self.commands.push_back(link.send(&Frame::Letter { to, message }));
+        true
+    }
+
+    pub fn handle_link(&mut self, event: LinkEvent, now: Time) -> Option<News> {
+        match event {
+            LinkEvent::Frame(link @ LinkId::Accepted(_), bytes) => {
+                self.handle_frame(link, &bytes, now)
+            }
+            LinkEvent::Closed(link @ LinkId::Accepted(_)) => {
+                self.callers.remove(&link);
+                None
+            }
+            LinkEvent::Frame(link, bytes) => {
+                self.handle_answer(link, codec::decode(&bytes).ok(), now)
+            }
+            LinkEvent::Closed(link) => self.handle_answer(link, None, now),
+        }
+    }
+
+    /// Says hello when it is due, and gives up silent links.
+    pub fn tick(&mut self, now: Time) {
+        let silent = |_: &LinkId, caller: &mut Caller| now > caller.heard_at + CALLER_SILENCE;
+        let closed = self.callers.extract_if(.., silent).map(|(link, _)| LinkCommand::Close(link));
+        self.commands.extend(closed);
+
+        let hello_is_due = now >= self.hello_at;
+        if hello_is_due {
+            self.hello_at = now + HELLO_EVERY * 3 / 4;
+        }
+        for peer in self.peers.values_mut() {
+            let Some(links) = &mut peer.links else { continue };
+            if links.iter().any(|link| link.is_silent(now)) {
+                self.commands.extend(peer.hang_up(now));
+                peer.redial_at = now;
+            } else if hello_is_due {
+                self.commands.extend(say_hello(links, &self.me.name));
+            }
+        }
+    }
+
+    /// When [`keep`](Self::keep) should next be called in order to redial.
+    pub fn redial_at(&self) -> Option<Time> {
+        self.peers.values().filter(|peer| peer.links.is_none()).map(|peer| peer.redial_at).min()
+    }
+
+    pub fn poll_link(&mut self) -> Option<LinkCommand> {
+        self.commands.pop_front()
+    }
+
+    fn address_of(&self, id: Id) -> Option<&Address> {
+        let answering = self.peers.values().filter_map(|peer| Some(&peer.presence.as_ref()?.name));
+        let mut names = answering.chain(self.callers.values().map(|caller| &caller.name));
+        names.find(|name| name.id == id).map(|name| &name.address)
+    }
+
+    fn dial(&mut self, address: &Address, now: Time) {
+        let mut links = [(); 2].map(|()| {
+            self.links_dialed += 1;
+            let id = LinkId::Dialed(self.links_dialed);
+            self.commands.push_back(LinkCommand::Dial(id, address.clone()));
+            Dialed { id, sent: 0, received: 0, heard_at: now }
+        });
+        self.commands.extend(say_hello(&mut links, &self.me.name));
+        self.peers.entry(address.clone()).or_default().links = Some(links);
+    }
+
+    fn handle_frame(&mut self, link: LinkId, bytes: &[u8], now: Time) -> Option<News> {
+        match (codec::decode(bytes), self.callers.get_mut(&link)) {
+            (Ok(Frame::Hello { from, lane }), known) => {
+                let is_new = known.is_none();
+                let received = known.map_or(0, |caller| caller.received) + bytes.len() as u64;
+                self.answer(link, &Answer::Received(received));
+                if lane == Lane::Control {
+                    self.answer(link, &Answer::Presence(self.me.clone()));
+                }
+                let address = from.address.clone();
+                let caller =
+                    Caller { name: from, lane, received, reported: received, heard_at: now };
+                self.callers.insert(link, caller);
+                // It is up, so there is no point in backing off. (A stranger would redial in turn.)
+                if is_new
+                    && self.callers[&link].name.is_kin(&self.me.name)
+                    && let Some(peer) = self.peers.get_mut(&address)
+                {
+                    peer.redial_at = peer.redial_at.min(now + MIN_BACKOFF / 4);
+                }
+                is_new.then_some(News::About(address))
+            }
+            (Ok(Frame::Letter { to, message }), Some(caller)) if message.is_well_formed() => {
+                caller.heard_at = now;
+                caller.received += bytes.len() as u64;
+                let (from, received) = (caller.name.clone(), caller.received);
+                if received - caller.reported >= RECEIPT_BYTES {
+                    caller.reported = received;
+                    self.answer(link, &Answer::Received(received));
+                }
+                let me = &self.me.name;
+                let is_ours = to == me.id && ![0, me.id].contains(&from.id) && from.is_kin(me);
+                is_ours.then_some(News::Letter(from, message))
+            }
+            _ => {
+                self.callers.remove(&link);
+                self.commands.push_back(LinkCommand::Close(link));
+                None
+            }
+        }
+    }
+
+    /// Handles an answer on a link that we dialed, or its end.
+    fn handle_answer(&mut self, id: LinkId, answer: Option<Answer>, now: Time) -> Option<News> {
+        let has_link = |peer: &Peer| peer.links.iter().flatten().any(|link| link.id == id);
+        let (address, peer) = self.peers.iter_mut().find(|(_, peer)| has_link(peer))?;
+        let link = peer.links.iter_mut().flatten().find(|link| link.id == id)?;
+        link.heard_at = now;
+        match answer {
+            Some(Answer::Received(bytes)) => {
+                link.received = bytes.min(link.sent);
+                return None;
+            }
+            Some(Answer::Presence(presence)) if presence.name.id != 0 => {
+                if presence.name.is_kin(&self.me.name) {
+                    peer.seen_at = now;
+                }
+                peer.presence = Some(presence);
+                peer.backoff = Duration::ZERO;
+            }
+            _ => self.commands.extend(peer.hang_up(now)),
+        }
+        Some(News::About(address.clone()))
+    }
+
+    fn answer(&mut self, link: LinkId, answer: &Answer) {
+        self.commands.push_back(LinkCommand::Send(link, codec::encode(answer)));
+    }
+}
+
+impl Peer {
+    fn hang_up(&mut self, now: Time) -> impl Iterator<Item = LinkCommand> + use<> {
+        self.presence = None;
+        self.backoff = (self.backoff * 2).clamp(MIN_BACKOFF, MAX_BACKOFF);
+        self.redial_at = now + self.backoff;
+        self.links.take().into_iter().flatten().map(|link| LinkCommand::Close(link.id))
+    }
+}
+
+impl Dialed {
+    fn send(&mut self, frame: &Frame) -> LinkCommand {
+        let bytes = codec::encode(frame);
+        self.sent += bytes.len() as u64;
+        LinkCommand::Send(self.id, bytes)
+    }
+
+    fn backlog(&self) -> u64 {
+        self.sent - self.received
+    }
+
+    fn is_silent(&self, now: Time) -> bool {
+        now >= self.heard_at + SILENCE + SILENCE_PER_BYTE * self.backlog() as u32
+    }
+}
+
+fn say_hello([control, bulk]: &mut [Dialed; 2], me: &Name) -> [LinkCommand; 2] {
+    let hello = |lane| Frame::Hello { from: me.clone(), lane };
+    [control.send(&hello(Lane::Control)), bulk.send(&hello(Lane::Bulk))]
+}

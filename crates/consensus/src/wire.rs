@@ -1,0 +1,205 @@
+//! What replicas send each other. Raft's messages are translated, so that protobuf never parses
+//! anything from the network, and only the kinds that we use can arrive.
+
+use allback_protocol::BankId;
+use allback_protocol::link::Address;
+use bytes::Bytes;
+use raft::eraftpb::{self, MessageType};
+use serde::{Deserialize, Serialize};
+
+use crate::members::{Id, Members};
+use crate::{Entry, Position, Snapshot, Term};
+
+/// A frame from the replica that dialed the link.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Frame {
+    /// Opens a link, and is repeated to keep it open.
+    Hello { from: Name, lane: Lane },
+    /// A message for one run of one process. Any other that finds it drops it.
+    Letter { to: Id, message: Message },
+}
+
+/// A frame to the replica that dialed the link.
+#[derive(Debug, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "never stored")]
+pub enum Answer {
+    /// How many bytes have arrived on this link.
+    Received(u64),
+    /// Who listens at the address that was dialed.
+    Presence(Presence),
+}
+
+/// Each replica dials each other one twice, so that nothing urgent waits behind anything large.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Lane {
+    Control,
+    Bulk,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Name {
+    pub bank: BankId,
+    /// None while the replica is blank.
+    pub lineage: Option<u64>,
+    pub address: Address,
+    pub id: Id,
+}
+
+/// What a replica tells everyone about itself.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Presence {
+    pub name: Name,
+    pub domain: String,
+    pub term: Term,
+    pub leader: Option<Address>,
+    /// Whether its disk holds nothing of the log.
+    pub blank: bool,
+    pub last: Position,
+    pub committed: Position,
+    /// The seats of a bank that has been created and has never voted, for blank replicas to copy.
+    pub founding: Option<Members>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Message {
+    Raft(RaftMessage),
+    /// Asks for a promise to follow the sender, whose log ends at `last`, in `term`.
+    RollCall {
+        term: Term,
+        last: Position,
+    },
+    /// Gives that promise.
+    Present {
+        term: Term,
+    },
+    /// Part of a snapshot, from the leader of `term`.
+    Chunk {
+        term: Term,
+        of: Snapshot,
+        total_bytes: u64,
+        offset: u64,
+        bytes: Bytes,
+    },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RaftMessage {
+    pub kind: Kind,
+    pub term: Term,
+    /// The entry before `entries`, the end of a candidate's log, or what an answer refers to.
+    pub at: Position,
+    pub commit: Position,
+    pub entries: Vec<Entry>,
+    /// Set on a refusal. For an append, it hints at where the logs may agree.
+    pub refusal: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Kind {
+    Append,
+    Appended,
+    Heartbeat,
+    Alive,
+    AskPreVote,
+    PreVote,
+    AskVote,
+    Vote,
+}
+
+/// No real term or index comes near this, so arithmetic on those below it cannot overflow.
+const MAX_NUMBER: u64 = 1 << 60;
+
+const KINDS: [(Kind, MessageType); 8] = [
+    (Kind::Append, MessageType::MsgAppend),
+    (Kind::Appended, MessageType::MsgAppendResponse),
+    (Kind::Heartbeat, MessageType::MsgHeartbeat),
+    (Kind::Alive, MessageType::MsgHeartbeatResponse),
+    (Kind::AskPreVote, MessageType::MsgRequestPreVote),
+    (Kind::PreVote, MessageType::MsgRequestPreVoteResponse),
+    (Kind::AskVote, MessageType::MsgRequestVote),
+    (Kind::Vote, MessageType::MsgRequestVoteResponse),
+];
+
+impl Name {
+    /// Whether both serve the same creation of the same bank, as far as either knows.
+    pub fn is_kin(&self, other: &Name) -> bool {
+        self.bank == other.bank && self.lineage.zip(other.lineage).is_none_or(|(a, b)| a == b)
+    }
+}
+
+impl Message {
+    pub fn lane(&self) -> Lane {
+        match self {
+            Message::Raft(RaftMessage { kind: Kind::Append, .. }) | Message::Chunk { .. } => {
+                Lane::Bulk
+            }
+            _ => Lane::Control,
+        }
+    }
+
+    /// Whether a sound replica could have sent it. Raft panics on some that could not.
+    pub fn is_well_formed(&self) -> bool {
+        let is_number = |number: u64| (1..MAX_NUMBER).contains(&number);
+        match self {
+            Message::Raft(raft) => {
+                let numbers = [raft.at.index, raft.commit.index, raft.refusal.unwrap_or(0)];
+                is_number(raft.term)
+                    && numbers.iter().all(|&number| number < MAX_NUMBER)
+                    && (raft.kind != Kind::Append || raft.entries_follow())
+            }
+            Message::RollCall { term, .. } | Message::Present { term } => is_number(*term),
+            Message::Chunk { term, of, .. } => {
+                is_number(*term)
+                    && is_number(of.position.index)
+                    && (1..=*term).contains(&of.position.term)
+                    && of.members.is_valid()
+            }
+        }
+    }
+}
+
+impl RaftMessage {
+    pub fn from_raft(message: eraftpb::Message) -> RaftMessage {
+        let kind = KINDS.iter().find(|(_, raft)| *raft == message.msg_type);
+        RaftMessage {
+            kind: kind.expect("we use no part of Raft that sends anything else").0,
+            term: message.term,
+            at: Position { term: message.log_term, index: message.index },
+            commit: Position { term: message.commit_term, index: message.commit },
+            entries: message.entries.into_iter().map(Into::into).collect(),
+            refusal: message.reject.then_some(message.reject_hint),
+        }
+    }
+
+    pub fn into_raft(self, from: Id, to: Id) -> eraftpb::Message {
+        let kind = KINDS.iter().find(|(kind, _)| *kind == self.kind);
+        eraftpb::Message {
+            msg_type: kind.expect("every kind is listed").1,
+            from,
+            to,
+            term: self.term,
+            log_term: self.at.term,
+            index: self.at.index,
+            commit_term: self.commit.term,
+            commit: self.commit.index,
+            entries: self.entries.into_iter().map(Into::into).collect(),
+            reject: self.refusal.is_some(),
+            reject_hint: self.refusal.unwrap_or(0),
+            ..Default::default()
+        }
+    }
+
+    /// The places in the sender's log that an append vouches for.
+    pub fn positions(&self) -> impl Iterator<Item = Position> {
+        std::iter::once(self.at).chain(self.entries.iter().map(|entry| entry.position))
+    }
+
+    fn entries_follow(&self) -> bool {
+        (self.at.index == 0) == (self.at.term == 0)
+            && self.positions().zip(&self.entries).all(|(before, entry)| {
+                entry.position.index == before.index + 1
+                    && (before.term.max(1)..=self.term).contains(&entry.position.term)
+                    && entry.is_members == entry.members().is_some()
+            })
+    }
+}

@@ -1,0 +1,395 @@
+//! A simulated bank whose state machine is a list of numbers, and the checks that always hold.
+
+#![allow(dead_code, reason = "each test file uses a part")]
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use allback_consensus::{Config, Consensus, MemoryDisk, Output, Saved, Settings, Term};
+use allback_protocol::link::{LinkCommand, LinkEvent, LinkId, Time};
+use allback_protocol::{BankId, codec};
+use bytes::Bytes;
+
+pub const fn ms(ms: u64) -> Duration {
+    Duration::from_millis(ms)
+}
+
+pub struct Cluster {
+    pub now: Time,
+    pub rng: fastrand::Rng,
+    pub machines: Vec<Machine>,
+    /// Pairs `(from, to)` between which nothing moves.
+    pub cuts: BTreeSet<(usize, usize)>,
+    pub settings: Settings,
+    pub max_delay: Duration,
+    /// Whether leaders propose.
+    pub busy: bool,
+    /// Whether a replica may halt, because the test destroys more than a bank can bear.
+    pub may_halt: bool,
+    /// The longest list that any replica has applied. Every other must be a prefix of it.
+    pub history: Vec<u64>,
+    /// How often a replica has been told that it leads, or to restore a snapshot.
+    pub leads: usize,
+    pub restores: usize,
+    /// Alters frames on their way.
+    pub tamper: Option<fn(&mut fastrand::Rng, Bytes) -> Bytes>,
+    links: Vec<Link>,
+    proposed: u64,
+}
+
+#[derive(Default)]
+pub struct Machine {
+    pub disk: MemoryDisk,
+    pub process: Option<Process>,
+    pub domain: String,
+    pub paused: bool,
+    pub sync_time: Duration,
+    synced_at: Time,
+    starts: u64,
+}
+
+pub struct Process {
+    pub consensus: Consensus,
+    pub state: Vec<u64>,
+    pub leads: Option<Term>,
+    pub healthy_voters: Vec<String>,
+    proposals: VecDeque<u64>,
+}
+
+struct Link {
+    ends: [End; 2],
+}
+
+/// One end of a link, and the frames on their way to it. None is the end of the stream.
+struct End {
+    machine: usize,
+    /// Which start of the machine has it. None until the dial arrives.
+    start: Option<u64>,
+    id: LinkId,
+    closed: bool,
+    arriving: VecDeque<(Time, Option<Bytes>)>,
+}
+
+pub fn address(machine: usize) -> String {
+    format!("m{machine}")
+}
+
+impl Cluster {
+    /// Creates a bank on the first machine, and starts them all.
+    pub fn new(seed: u64, seats: usize, spares: usize) -> Cluster {
+        let machine =
+            |n| Machine { domain: format!("d{n}"), sync_time: ms(1), ..Machine::default() };
+        let mut cluster = Cluster {
+            now: Time::ZERO,
+            rng: fastrand::Rng::with_seed(seed),
+            machines: (0..seats + spares).map(machine).collect(),
+            cuts: BTreeSet::new(),
+            settings: Settings {
+                snapshot_after_bytes: 4000,
+                chunk_bytes: 500,
+                replace_after: ms(3000),
+            },
+            max_delay: ms(2),
+            busy: true,
+            may_halt: false,
+            history: Vec::new(),
+            leads: 0,
+            restores: 0,
+            tamper: None,
+            links: Vec::new(),
+            proposed: 0,
+        };
+        let addresses: Vec<_> = (0..seats).map(address).collect();
+        cluster.machines[0].disk = MemoryDisk::new(Saved::new_bank(seed, &addresses).unwrap());
+        cluster.start_all();
+        cluster
+    }
+
+    pub fn start_all(&mut self) {
+        (0..self.machines.len()).for_each(|machine| self.start(machine));
+    }
+
+    /// Starts a replica, unless one is running there.
+    pub fn start(&mut self, n: usize) {
+        let peers = (0..self.machines.len()).map(address).collect();
+        let machine = &mut self.machines[n];
+        if machine.process.is_some() {
+            return;
+        }
+        let config = Config {
+            bank: BankId(0),
+            address: address(n),
+            domain: machine.domain.clone(),
+            peers,
+            seed: self.rng.u64(..),
+            settings: self.settings.clone(),
+        };
+        (machine.starts, machine.paused) = (machine.starts + 1, false);
+        machine.process = Some(Process {
+            consensus: Consensus::new(config, machine.disk.crash(), self.now),
+            state: Vec::new(),
+            leads: None,
+            healthy_voters: Vec::new(),
+            proposals: VecDeque::new(),
+        });
+        self.drain(n);
+    }
+
+    /// Ends a process. Its links close.
+    pub fn kill(&mut self, n: usize) {
+        self.power_off(n);
+        for link in &mut self.links {
+            for side in (0..2).filter(|&side| link.ends[side].machine == n).collect::<Vec<_>>() {
+                link.close(side, self.now);
+            }
+        }
+    }
+
+    /// Ends a process without a word to its peers. Some of its last writes are lost.
+    pub fn power_off(&mut self, n: usize) {
+        let machine = &mut self.machines[n];
+        machine.process = None;
+        machine.disk.sync(self.rng.usize(..=machine.disk.unsynced()));
+        machine.disk.crash();
+    }
+
+    /// Kills a replica and starts it again on another disk.
+    pub fn restart_on(&mut self, n: usize, saved: Saved) {
+        self.kill(n);
+        self.machines[n].disk = MemoryDisk::new(saved);
+        self.start(n);
+    }
+
+    pub fn isolate(&mut self, n: usize) {
+        self.cuts.extend((0..self.machines.len()).flat_map(|other| [(n, other), (other, n)]));
+    }
+
+    pub fn process(&self, n: usize) -> &Process {
+        self.machines[n].process.as_ref().expect("it runs")
+    }
+
+    /// The running replica that leads in the highest term.
+    pub fn leader(&self) -> Option<usize> {
+        let running = self.machines.iter().enumerate().filter(|(_, machine)| !machine.paused);
+        let terms = running.filter_map(|(n, m)| Some((m.process.as_ref()?.leads?, n)));
+        terms.max().map(|(_, n)| n)
+    }
+
+    pub fn run(&mut self, time: Duration) {
+        self.run_until(time, |_| false);
+    }
+
+    /// Runs until the condition holds, and returns how long that took.
+    pub fn run_until(
+        &mut self,
+        limit: Duration,
+        done: impl Fn(&Cluster) -> bool,
+    ) -> Option<Duration> {
+        let start = self.now;
+        while self.now < start + limit {
+            self.step();
+            if done(self) {
+                return Some(self.now - start);
+            }
+        }
+        None
+    }
+
+    /// Runs until something that is proposed from now on has been applied.
+    #[track_caller]
+    pub fn expect_progress(&mut self, limit: Duration) -> Duration {
+        let proposed = self.proposed;
+        let took = self.run_until(limit, |c| c.history.last().is_some_and(|&last| last > proposed));
+        took.unwrap_or_else(|| panic!("no progress in {limit:?}: {}", self.describe()))
+    }
+
+    /// Runs until `seats` replicas hold their seats and have applied all that is known now.
+    #[track_caller]
+    pub fn expect_health(&mut self, seats: usize, limit: Duration) -> Duration {
+        let known = self.history.len();
+        let took = self.run_until(limit, |c| {
+            let Some(leader) = c.leader() else { return false };
+            let is_well = |&n: &usize| {
+                c.process(leader).healthy_voters.contains(&address(n))
+                    && c.machines[n].process.as_ref().is_some_and(|process| {
+                        process.consensus.is_seated() && process.state.len() >= known
+                    })
+            };
+            (0..c.machines.len()).filter(is_well).count() == seats
+        });
+        took.unwrap_or_else(|| panic!("not healthy in {limit:?}: {}", self.describe()))
+    }
+
+    fn describe(&self) -> String {
+        let describe = |p: &Process| {
+            let seated = p.consensus.is_seated();
+            format!("{:?} {seated} {} {:?}", p.leads, p.state.len(), p.consensus.waiting())
+        };
+        let machines = self.machines.iter().map(|machine| machine.process.as_ref().map(describe));
+        format!("{:#?}", machines.collect::<Vec<_>>())
+    }
+
+    fn step(&mut self) {
+        self.now += ms(1);
+        for link in 0..self.links.len() {
+            self.deliver(link, 0);
+            self.deliver(link, 1);
+        }
+        self.links.retain(|link| !link.ends.iter().all(|end| end.closed));
+        for (n, now) in (0..self.machines.len()).zip(std::iter::repeat(self.now)) {
+            let machine = &mut self.machines[n];
+            let Some(process) = machine.process.as_mut().filter(|_| !machine.paused) else {
+                continue;
+            };
+            if machine.disk.unsynced() == 0 {
+                machine.synced_at = now;
+            } else if now >= machine.synced_at + machine.sync_time {
+                machine.synced_at = now;
+                let count = if self.rng.u8(..8) == 0 { 1 } else { usize::MAX };
+                process.consensus.handle_written(machine.disk.sync(count), now);
+            }
+            if now >= process.consensus.poll_timeout() {
+                process.consensus.handle_timeout(now);
+            }
+            if let Some(term) = process.leads
+                && self.busy
+                && process.proposals.len() < 8
+                && self.rng.u8(..10) == 0
+            {
+                self.proposed += 1;
+                process.proposals.push_back(self.proposed);
+                process.consensus.propose(term, codec::encode(&self.proposed));
+            }
+            self.drain(n);
+        }
+    }
+
+    fn deliver(&mut self, link: usize, side: usize) {
+        loop {
+            let from = self.links[link].ends[1 - side].machine;
+            let end = &mut self.links[link].ends[side];
+            let n = end.machine;
+            let machine = &mut self.machines[n];
+            if end.closed
+                || end.arriving.front().is_none_or(|(at, _)| *at > self.now)
+                || (machine.paused && machine.process.is_some())
+                || self.cuts.contains(&(from, n))
+            {
+                return;
+            }
+            let is_ours = *end.start.get_or_insert(machine.starts) == machine.starts;
+            let Some(process) = machine.process.as_mut().filter(|_| is_ours) else {
+                return self.links[link].close(side, self.now);
+            };
+            let event = match (end.arriving.pop_front().unwrap().1, self.tamper) {
+                (Some(frame), Some(tamper)) => {
+                    LinkEvent::Frame(end.id, tamper(&mut self.rng, frame))
+                }
+                (Some(frame), None) => LinkEvent::Frame(end.id, frame),
+                (None, _) => {
+                    end.closed = true;
+                    LinkEvent::Closed(end.id)
+                }
+            };
+            process.consensus.handle_link(event, self.now);
+            // Sometimes several events are handled before anything is taken out.
+            if self.rng.bool() {
+                self.drain(n);
+            }
+        }
+    }
+
+    fn drain(&mut self, n: usize) {
+        let machine = &mut self.machines[n];
+        let process = machine.process.as_mut().unwrap();
+        while let Some(output) = process.consensus.poll_output() {
+            match output {
+                Output::Apply(entry) if self.tamper.is_none() => {
+                    let number = codec::decode(&entry).unwrap();
+                    if process.leads.is_some() {
+                        assert_eq!(process.proposals.pop_front(), Some(number), "a foreign entry");
+                    }
+                    if process.state.len() == self.history.len() {
+                        self.history.push(number);
+                    }
+                    let agrees = self.history[process.state.len()] == number;
+                    assert!(agrees || self.may_halt, "m{n} applied another entry than the rest");
+                    process.state.push(number);
+                }
+                Output::Restore(state) if self.tamper.is_none() => {
+                    process.state = codec::decode(&state).unwrap();
+                    assert!(self.history.starts_with(&process.state) || self.may_halt);
+                    self.restores += 1;
+                }
+                Output::Apply(_) | Output::Restore(_) => process.proposals.clear(),
+                Output::Snapshot(ticket) => {
+                    process.consensus.handle_snapshot(ticket, codec::encode(&process.state));
+                }
+                Output::Lead(term) => {
+                    assert_eq!(process.leads.replace(term), None, "led twice without following");
+                    self.leads += 1;
+                }
+                Output::Follow(_) => (process.leads, process.proposals) = (None, VecDeque::new()),
+                Output::Replicas(replicas) => {
+                    let healthy = replicas.into_iter().filter(|r| r.voter && r.healthy);
+                    process.healthy_voters = healthy.map(|replica| replica.address).collect();
+                }
+            }
+        }
+        assert!(self.may_halt || process.consensus.halted().is_none(), "m{n} halted");
+        while let Some(write) = process.consensus.poll_write() {
+            machine.disk.write(write);
+        }
+        let start = Some(machine.starts);
+        let commands: Vec<_> = std::iter::from_fn(|| process.consensus.poll_link()).collect();
+        let machines: BTreeMap<_, _> =
+            match commands.iter().any(|c| matches!(c, LinkCommand::Dial(..))) {
+                true => (0..self.machines.len()).map(|n| (address(n), n)).collect(),
+                false => BTreeMap::new(),
+            };
+        for command in commands {
+            let (LinkCommand::Dial(id, _) | LinkCommand::Send(id, _) | LinkCommand::Close(id)) =
+                command;
+            let is_it =
+                |end: &End| (end.machine, end.start, end.id) == (n, start, id) && !end.closed;
+            let found =
+                self.links.iter_mut().find_map(|l| Some((l.ends.iter().position(is_it)?, l)));
+            let at = self.now + self.max_delay.mul_f64(self.rng.f64());
+            match (command, found) {
+                (LinkCommand::Dial(_, address), _) => {
+                    let Some(&to) = machines.get(&address) else { continue };
+                    let end = |machine, start, id| End {
+                        machine,
+                        start,
+                        id,
+                        closed: false,
+                        arriving: VecDeque::new(),
+                    };
+                    let accepted = LinkId::Accepted(self.rng.u64(..));
+                    self.links.push(Link { ends: [end(n, start, id), end(to, None, accepted)] });
+                }
+                (LinkCommand::Send(_, frame), Some((side, link))) => {
+                    link.ends[1 - side].arriving.push_back((at, Some(frame)));
+                }
+                (LinkCommand::Close(_), Some((side, link))) => link.close(side, at),
+                _ => {}
+            }
+        }
+    }
+
+    /// Breaks one link, and loses what was on its way.
+    pub fn break_a_link(&mut self) {
+        if let Some(link) = self.rng.choice(0..self.links.len()) {
+            for end in &mut self.links[link].ends {
+                end.arriving = [(self.now, None)].into();
+            }
+        }
+    }
+}
+
+impl Link {
+    fn close(&mut self, side: usize, at: Time) {
+        self.ends[side].closed = true;
+        self.ends[1 - side].arriving.push_back((at, None));
+    }
+}

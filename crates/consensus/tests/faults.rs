@@ -1,0 +1,122 @@
+//! Random faults, then calm. `SEEDS=100000` runs more, and `SEED=7` replays one.
+
+mod cluster;
+
+use allback_consensus::{MemoryDisk, Saved};
+use bytes::Bytes;
+use cluster::{Cluster, ms};
+
+#[test]
+fn nothing_committed_is_lost_and_the_bank_recovers() {
+    for_each_seed(250, |seed| drop(storm(seed)));
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..10 {
+        assert_eq!(storm(seed), storm(seed));
+    }
+}
+
+#[test]
+fn garbled_frames_crash_no_replica() {
+    for_each_seed(100, |seed| {
+        let mut cluster = Cluster::new(seed, 3, 1);
+        cluster.may_halt = true;
+        cluster.tamper = Some(|rng, frame| {
+            let mut frame = frame.to_vec();
+            if let Some(at) = rng.choice(0..frame.len()).filter(|_| rng.u8(..20) == 0) {
+                frame[at] = if rng.bool() { rng.u8(..) } else { frame[at] ^ 1 << rng.u8(..3) };
+            }
+            Bytes::from(frame)
+        });
+        for _ in 0..10 {
+            cluster.run(ms(500));
+            let n = cluster.rng.usize(..4);
+            cluster.kill(n);
+            cluster.start(n);
+        }
+    });
+}
+
+/// Returns what was committed.
+fn storm(seed: u64) -> Vec<u64> {
+    let mut rng = fastrand::Rng::with_seed(!seed);
+    let seats = [1, 3, 3, 3, 5, 5][rng.usize(..6)];
+    let count = seats + rng.usize(..3);
+    let mut cluster = Cluster::new(seed, seats, count - seats);
+    cluster.settings.replace_after = ms(rng.u64(200..3000));
+    cluster.settings.snapshot_after_bytes = [300, 4000, 1 << 20][rng.usize(..3)];
+    cluster.max_delay = ms([1, 5, 40][rng.usize(..3)]);
+    let mean_gap_ms = [10, 100, 700][rng.usize(..3)];
+    let mut backups = vec![vec![Saved::default()]; count];
+    // A disk is bad from being rolled back until its replica has a seat again.
+    let mut bad = vec![false; count];
+
+    for _ in 0..60 {
+        cluster.run(ms(rng.u64(1..2 * mean_gap_ms)));
+        for (machine, bad) in cluster.machines.iter().zip(&mut bad) {
+            let is_seated = machine.process.as_ref().is_some_and(|p| p.consensus.is_seated());
+            *bad &= !(is_seated && machine.disk.unsynced() == 0);
+        }
+        let n = cluster.leader().filter(|_| rng.u8(..3) == 0).unwrap_or(rng.usize(..count));
+        match rng.u8(..20) {
+            0 => cluster.kill(n),
+            1 => cluster.power_off(n),
+            2 => (0..count).for_each(|n| cluster.power_off(n)),
+            3 | 4 => {
+                cluster.kill(n);
+                cluster.start(n);
+            }
+            5..=7 => {
+                let others_bad = (0..count).filter(|&other| other != n && bad[other]).count();
+                // Before the first entry, the creation itself is on one disk only.
+                if others_bad < seats / 2 && !cluster.history.is_empty() {
+                    bad[n] = true;
+                    cluster.power_off(n);
+                    cluster.machines[n].disk =
+                        MemoryDisk::new(rng.choice(&backups[n]).unwrap().clone());
+                    cluster.start(n);
+                }
+            }
+            8 => backups[n].push(cluster.machines[n].disk.saved.clone()),
+            9 => cluster.machines[n].paused = true,
+            10 => cluster.isolate(n),
+            11 => _ = cluster.cuts.insert((n, rng.usize(..count))),
+            12 => cluster.machines[n].sync_time = ms([1, 10, 300][rng.usize(..3)]),
+            13 => cluster.break_a_link(),
+            14 | 15 => cluster.cuts.clear(),
+            16 => cluster.machines.iter_mut().for_each(|machine| machine.paused = false),
+            _ => cluster.start_all(),
+        }
+    }
+
+    cluster.cuts.clear();
+    cluster.max_delay = ms(2);
+    for machine in &mut cluster.machines {
+        (machine.paused, machine.sync_time) = (false, ms(1));
+    }
+    cluster.start_all();
+    cluster.expect_progress(ms(3000));
+    cluster.expect_health(seats, ms(3000));
+    cluster.history
+}
+
+/// Runs seeds on every core, and names the first that fails.
+fn for_each_seed(per_core: u64, test: fn(u64)) {
+    let number = |name| std::env::var(name).ok().map(|value: String| value.parse::<u64>().unwrap());
+    if let Some(seed) = number("SEED") {
+        return test(seed);
+    }
+    let cores = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    let seeds = number("SEEDS").unwrap_or(per_core * cores as u64);
+    std::thread::scope(|scope| {
+        for first in 0..cores as u64 {
+            scope.spawn(move || {
+                for seed in (first..seeds).step_by(cores) {
+                    assert!(std::panic::catch_unwind(|| test(seed)).is_ok(), "SEED={seed} failed");
+                }
+            });
+        }
+    });
+}

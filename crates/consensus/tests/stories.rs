@@ -1,0 +1,212 @@
+//! One fault at a time, with the outcome that an operator would expect.
+
+mod cluster;
+
+use allback_consensus::{MemoryDisk, Saved, Waiting};
+use cluster::{Cluster, address, ms};
+
+#[test]
+fn a_killed_leader_is_succeeded_at_once_and_rejoins_on_its_own_log() {
+    for_many_banks(|mut cluster, seats| {
+        let leader = cluster.leader().unwrap();
+        cluster.kill(leader);
+        cluster.expect_progress(ms(600));
+        cluster.start(leader);
+        cluster.expect_health(seats, ms(300));
+        assert_eq!(cluster.restores, 0);
+    });
+}
+
+#[test]
+fn a_leader_that_falls_silent_is_succeeded_within_a_second() {
+    for_many_banks(|mut cluster, _| {
+        cluster.isolate(cluster.leader().unwrap());
+        cluster.expect_progress(ms(1000));
+    });
+}
+
+#[test]
+fn a_bank_comes_back_from_a_power_loss_with_one_old_disk() {
+    for_many_banks(|mut cluster, seats| {
+        let n = cluster.rng.usize(..seats);
+        let old = if cluster.rng.bool() {
+            cluster.machines[n].disk.saved.clone()
+        } else {
+            Saved::default()
+        };
+        cluster.run(ms(300));
+        (0..seats).for_each(|n| cluster.power_off(n));
+        cluster.machines[n].disk = MemoryDisk::new(old);
+        (1..seats).for_each(|n| cluster.start(n));
+        assert_eq!(cluster.run_until(ms(3000), |c| c.leader().is_some()), None);
+        let witness = if n == 1 { 2 } else { 1 };
+        assert_eq!(
+            cluster.process(witness).consensus.waiting(),
+            Some(Waiting::Absent(vec![address(0)]))
+        );
+        cluster.start(0);
+        cluster.expect_progress(ms(400));
+        cluster.expect_health(seats, ms(300));
+    });
+}
+
+#[test]
+fn an_old_disk_cannot_help_a_paused_ex_leader() {
+    for seed in 0..50 {
+        let mut cluster = healthy(seed, 3, 0);
+        let zombie = cluster.leader().unwrap();
+        let (forgetful, witness) = ((zombie + 1) % 3, (zombie + 2) % 3);
+        let old = cluster.machines[forgetful].disk.saved.clone();
+        cluster.machines[zombie].paused = true;
+        cluster.isolate(zombie);
+        cluster.expect_progress(ms(1500));
+
+        cluster.cuts.clear();
+        cluster.isolate(witness);
+        cluster.run(ms(50));
+        cluster.restart_on(forgetful, old);
+        cluster.machines[zombie].paused = false;
+        let committed = cluster.history.len();
+        cluster.run(ms(5000));
+        assert_eq!((cluster.history.len(), cluster.leader()), (committed, None));
+
+        cluster.cuts.clear();
+        cluster.expect_health(3, ms(2000));
+    }
+}
+
+#[test]
+fn a_second_restart_during_a_rejoin_only_costs_time() {
+    for gap_ms in 1..60 {
+        let mut cluster = healthy(gap_ms, 3, 0);
+        let leader = cluster.leader().unwrap();
+        cluster.restart_on((leader + 1) % 3, Saved::default());
+        cluster.run(ms(gap_ms));
+        let second = (leader + 2 * (gap_ms as usize % 2)) % 3;
+        cluster.kill(second);
+        cluster.start(second);
+        cluster.expect_progress(ms(2000));
+        cluster.expect_health(3, ms(1000));
+    }
+}
+
+#[test]
+fn a_majority_of_blank_disks_stops_the_bank_until_one_is_restored() {
+    let mut cluster = healthy(1, 3, 0);
+    (0..3).for_each(|n| cluster.kill(n));
+    let backup = cluster.machines[1].disk.saved.clone();
+    (1..3).for_each(|n| cluster.restart_on(n, Saved::default()));
+    cluster.start(0);
+    assert_eq!(cluster.run_until(ms(10_000), |c| c.leader().is_some()), None);
+    let lost = Waiting::Lost(vec![address(1), address(2)]);
+    assert_eq!(cluster.process(0).consensus.waiting(), Some(lost));
+    cluster.restart_on(1, backup);
+    cluster.expect_health(3, ms(1000));
+}
+
+#[test]
+fn empty_disks_never_make_a_bank() {
+    for seats in [1, 3] {
+        let mut cluster = healthy(1, seats, 0);
+        (0..seats).for_each(|n| cluster.restart_on(n, Saved::default()));
+        assert_eq!(cluster.run_until(ms(10_000), |c| c.leader().is_some()), None);
+        assert_eq!(cluster.process(0).consensus.waiting(), Some(Waiting::Blank));
+    }
+}
+
+#[test]
+fn a_bank_that_is_created_again_does_not_mix_with_the_first() {
+    let mut cluster = healthy(1, 3, 0);
+    cluster.restart_on(0, Saved::new_bank(99, &[0, 1, 2].map(address)).unwrap());
+    cluster.expect_progress(ms(1000));
+    cluster.run(ms(5000));
+    assert!(cluster.process(0).state.is_empty());
+    assert_eq!(cluster.process(0).consensus.waiting(), Some(Waiting::Foreign(address(1))));
+}
+
+#[test]
+fn a_leader_halts_when_shown_a_committed_entry_that_it_lacks() {
+    let mut cluster = healthy(1, 3, 1);
+    cluster.may_halt = true;
+    let old = cluster.machines[0].disk.saved.clone();
+    cluster.run(ms(2000));
+    (0..4).for_each(|n| cluster.kill(n));
+    cluster.machines[3].disk = cluster.machines[0].disk.clone();
+    cluster.busy = false;
+    (0..3).for_each(|n| cluster.restart_on(n, old.clone()));
+    cluster.run(ms(1000));
+    let leader = cluster.leader().unwrap();
+    cluster.start(3);
+    cluster.run(ms(500));
+    assert_eq!(cluster.process(leader).consensus.halted().unwrap().witness, address(3));
+    assert_eq!(cluster.process(leader).leads, None);
+}
+
+#[test]
+fn a_spare_in_a_free_domain_replaces_a_dead_replica() {
+    let mut cluster = healthy(1, 3, 2);
+    cluster.machines[4].domain = cluster.machines[1].domain.clone();
+    cluster.restart_on(4, Saved::default());
+    cluster.kill(3);
+    cluster.power_off(0);
+    cluster.run(ms(10_000));
+    assert!(!cluster.process(4).consensus.is_seated());
+    cluster.start(3);
+    cluster.expect_health(3, ms(1000));
+    assert!(cluster.process(3).consensus.is_seated());
+
+    // The bank no longer needs the dead one, not even after a power loss.
+    cluster.run(ms(200));
+    (1..4).for_each(|n| cluster.power_off(n));
+    (1..4).for_each(|n| cluster.start(n));
+    cluster.expect_progress(ms(500));
+}
+
+#[test]
+fn slow_disks_and_short_pauses_cause_no_election() {
+    let mut cluster = healthy(1, 3, 0);
+    cluster.machines.iter_mut().for_each(|machine| machine.sync_time = ms(2000));
+    for round in 0..100 {
+        cluster.machines[round % 3].paused = true;
+        cluster.run(ms(300));
+        cluster.machines[round % 3].paused = false;
+        cluster.run(ms(100));
+    }
+    // The whole machine stalls.
+    cluster.machines.iter_mut().for_each(|machine| machine.paused = true);
+    cluster.run(ms(5000));
+    cluster.machines.iter_mut().for_each(|machine| machine.paused = false);
+    cluster.expect_progress(ms(10_000));
+    assert_eq!(cluster.leads, 1);
+}
+
+#[test]
+fn the_log_on_disk_stays_short_and_a_blank_replica_gets_a_snapshot() {
+    let mut cluster = healthy(1, 3, 0);
+    cluster.run(ms(20_000));
+    assert!(cluster.history.len() > 1500);
+    assert!(cluster.machines.iter().all(|machine| machine.disk.saved.entries.len() < 200));
+    cluster.restart_on((cluster.leader().unwrap() + 1) % 3, Saved::default());
+    cluster.expect_health(3, ms(500));
+    assert_eq!(cluster.restores, 1);
+}
+
+fn for_many_banks(story: fn(Cluster, usize)) {
+    for seed in 0..100 {
+        let seats = if seed % 2 == 0 { 3 } else { 5 };
+        let mut cluster = Cluster::new(seed, seats, 0);
+        cluster.settings.snapshot_after_bytes = 1 << 20;
+        (0..seats).for_each(|n| cluster.kill(n));
+        cluster.start_all();
+        cluster.expect_health(seats, ms(500));
+        cluster.run(ms(300 + seed));
+        story(cluster, seats);
+    }
+}
+
+fn healthy(seed: u64, seats: usize, spares: usize) -> Cluster {
+    let mut cluster = Cluster::new(seed, seats, spares);
+    cluster.expect_health(seats, ms(500));
+    cluster.run(ms(500));
+    cluster
+}

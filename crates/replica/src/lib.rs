@@ -1,0 +1,45 @@
+//! One replica of a bank, as a process: consensus and the bank on a real disk and network.
+//!
+//! It has three threads, so that neither a long entry, a snapshot nor a slow disk delays a
+//! heartbeat:
+//!
+//! ```text
+//!  workers, banks        other replicas
+//!        │                     │
+//!    ┌───┴────┐  Request  ┌────┴──────┐   Write   ┌────────┐
+//!    │ teller │ ────────► │ consensus │ ────────► │ folder │
+//!    └────────┘ ◄──────── └───────────┘ ◄──────── └────────┘
+//!                 Output                 written
+//! ```
+
+mod error;
+mod folder;
+mod options;
+mod replication;
+
+use allback_consensus::{Append, Saved, Write};
+use allback_protocol::BankId;
+
+pub use error::Error;
+pub use folder::Folder;
+pub use options::{CreateOptions, Options};
+pub use replication::{Replication, Request};
+
+/// Creates a bank in the folder of **one** of its replicas. The others start on empty folders.
+///
+/// Nothing else ever creates a bank: a replica with an empty folder waits to be given the log.
+pub fn create(options: &CreateOptions) -> Result<(), Error> {
+    let Saved { term, commit, entries, .. } = Saved::new_bank(random(), &options.peers)?;
+    let (mut folder, found) = Folder::open(&options.dir, BankId(options.bank))?;
+    if !found.is_blank() || folder.has_set_aside()? {
+        return Err(Error::Exists(options.dir.clone()));
+    }
+    folder.write([Write::Append(Append { term, commit, entries })])
+}
+
+/// A number from the operating system, which differs even between clones of one machine.
+fn random() -> u64 {
+    let mut bytes = [0; 8];
+    getrandom::getrandom(&mut bytes).expect("the operating system has random numbers");
+    u64::from_le_bytes(bytes)
+}

@@ -1,0 +1,56 @@
+use std::path::PathBuf;
+
+use allback_protocol::link::Address;
+
+/// How to run one replica of a bank.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// The folder for this replica's log and snapshots
+    #[arg(long, env = "ALLBACK_DIR")]
+    pub dir: PathBuf,
+    /// Where to listen, for workers and for other replicas
+    #[arg(long, env = "ALLBACK_LISTEN", default_value = "127.0.0.1:7400", value_name = "ADDR")]
+    pub listen: Address,
+    /// Where others reach this replica, spelled as when the bank was created [default: --listen]
+    #[arg(long, env = "ALLBACK_ADVERTISE", value_name = "ADDR")]
+    pub advertise: Option<Address>,
+    /// Which bank this is. The first is 0
+    #[arg(long, env = "ALLBACK_BANK", default_value_t = 0, value_name = "N")]
+    pub bank: u16,
+    /// The replicas of the first bank. Every other bank needs them
+    #[arg(long, env = "ALLBACK_JOIN", value_delimiter = ',', value_name = "ADDRS")]
+    pub join: Vec<Address>,
+    /// The replicas of this bank. Only a spare needs them
+    #[arg(long, env = "ALLBACK_PEERS", value_delimiter = ',', value_name = "ADDRS")]
+    pub peers: Vec<Address>,
+    /// What this replica may fail together with, such as a rack or a zone [default: the host name]
+    #[arg(long, env = "ALLBACK_DOMAIN", value_name = "LABEL")]
+    pub domain: Option<String>,
+    /// The folder with the cluster's credentials. Without it, only loopback is allowed
+    #[arg(long, env = "ALLBACK_CREDENTIALS", value_name = "DIR")]
+    pub credentials: Option<PathBuf>,
+    /// How long another replica may be silent before a spare takes its seat
+    #[arg(long, env = "ALLBACK_REPLACE_AFTER_MS", default_value_t = 10_000, value_name = "MS")]
+    pub replace_after_ms: u64,
+}
+
+/// What a new bank consists of.
+#[derive(Clone, Debug, clap::Args)]
+#[group(id = "create")]
+pub struct CreateOptions {
+    /// The data folder of one of the bank's replicas
+    #[arg(long, env = "ALLBACK_DIR")]
+    pub dir: PathBuf,
+    /// Which bank this is. The first is 0
+    #[arg(long, env = "ALLBACK_BANK", default_value_t = 0, value_name = "N")]
+    pub bank: u16,
+    /// The addresses of all its 1, 3 or 5 replicas, this one included
+    #[arg(
+        long,
+        env = "ALLBACK_PEERS",
+        value_delimiter = ',',
+        required = true,
+        value_name = "ADDRS"
+    )]
+    pub peers: Vec<Address>,
+}

@@ -1,0 +1,260 @@
+//! The consensus thread and the disk thread, and the teller's handle to them.
+
+use std::net::SocketAddr;
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use allback_consensus::{Config, Consensus, Output, Settings, Term, Ticket, Waiting, Write};
+use allback_net::{Connection, Hub, Listener, Security, Service};
+use allback_protocol::BankId;
+use bytes::Bytes;
+use tokio::runtime::{Handle, Runtime};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+
+use crate::{Error, Folder, Options, random};
+
+/// A replicated log that runs on threads of its own. Dropping it stops them.
+pub struct Replication {
+    /// What the state machine must do. An error is the last.
+    pub outputs: UnboundedReceiver<Result<Output, Error>>,
+    /// Connections from workers and other banks, which arrive at the same port as other replicas'.
+    pub callers: UnboundedReceiver<Connection>,
+    requests: Option<UnboundedSender<Request>>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+/// What the state machine asks of consensus.
+#[derive(Debug)]
+pub enum Request {
+    /// Add an entry to the log, if this replica still leads in that term.
+    Propose(Term, Bytes),
+    /// Here is the snapshot that was asked for.
+    Snapshot(Ticket, Bytes),
+}
+
+/// How long a replica is without a leader before it says why, and how often it says it again.
+const FIRST_COMPLAINT: Duration = Duration::from_secs(3);
+const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
+
+/// The consensus thread.
+struct Driver {
+    consensus: Consensus,
+    started: Instant,
+    listener: Listener,
+    hub: Hub,
+    requests: UnboundedReceiver<Request>,
+    outputs: UnboundedSender<Result<Output, Error>>,
+    callers: UnboundedSender<Connection>,
+    writes: std::sync::mpsc::Sender<Vec<Write>>,
+    written: UnboundedReceiver<Result<usize, Error>>,
+    complain_at: Instant,
+}
+
+impl Replication {
+    /// Opens the data folder and starts to listen. Call it inside the runtime that is going to use
+    /// the [`callers`](Self::callers).
+    pub async fn start(options: &Options, security: Security) -> Result<Replication, Error> {
+        let address = options.advertise.as_ref().unwrap_or(&options.listen).clone();
+        if address.parse::<SocketAddr>().is_ok_and(|a| a.ip().is_unspecified() || a.port() == 0) {
+            return Err(Error::NeedsAdvertise(address));
+        }
+        let host = || gethostname::gethostname().to_string_lossy().into_owned();
+        let replace_after = Duration::from_millis(options.replace_after_ms);
+        let config = Config {
+            bank: BankId(options.bank),
+            address,
+            domain: options.domain.clone().unwrap_or_else(host),
+            peers: options.peers.clone(),
+            seed: random(),
+            settings: Settings { replace_after, ..Settings::default() },
+        };
+        let (folder, saved) = Folder::open(&options.dir, config.bank)?;
+
+        let (requests, requests_in) = unbounded_channel();
+        let (outputs_out, outputs) = unbounded_channel();
+        let (callers_out, callers) = unbounded_channel();
+        let (written_out, written) = unbounded_channel();
+        let (writes, writes_in) = std::sync::mpsc::channel();
+        let (listening_out, listening) = tokio::sync::oneshot::channel();
+        let (listen, tellers_runtime) = (options.listen.clone(), Handle::current());
+        let drive = async move {
+            let mut listener = match Listener::bind(&listen, security.clone()).await {
+                Ok(listener) => listener,
+                Err(error) => return drop(listening_out.send(Err(error))),
+            };
+            let _ = listening_out.send(Ok(()));
+            listener.serve_on(Service::Bank, tellers_runtime);
+            let driver = Driver {
+                consensus: Consensus::new(config, saved, Duration::ZERO),
+                started: Instant::now(),
+                listener,
+                hub: Hub::new(Service::Consensus, security),
+                requests: requests_in,
+                outputs: outputs_out.clone(),
+                callers: callers_out,
+                writes,
+                written,
+                complain_at: Instant::now() + FIRST_COMPLAINT,
+            };
+            if let Err(error) = driver.run().await {
+                let _ = outputs_out.send(Err(error));
+            }
+        };
+        let threads = vec![
+            spawn("disk", move || write_all(folder, &writes_in, &written_out))?,
+            spawn("consensus", move || runtime().expect("it has just worked").block_on(drive))?,
+        ];
+        let replication = Replication { outputs, callers, requests: Some(requests), threads };
+        listening.await.expect("the consensus thread says whether it listens")?;
+        Ok(replication)
+    }
+
+    /// Passes on a request. If consensus has stopped, [`outputs`](Self::outputs) says why.
+    pub fn request(&self, request: Request) {
+        if let Some(requests) = &self.requests {
+            let _ = requests.send(request);
+        }
+    }
+}
+
+impl Drop for Replication {
+    fn drop(&mut self) {
+        self.requests = None;
+        self.threads.drain(..).for_each(|thread| _ = thread.join());
+    }
+}
+
+impl Request {
+    /// Hands the request to consensus.
+    pub fn give_to(self, consensus: &mut Consensus) {
+        match self {
+            Request::Propose(term, entry) => consensus.propose(term, entry),
+            Request::Snapshot(ticket, state) => consensus.handle_snapshot(ticket, state),
+        }
+    }
+}
+
+impl Driver {
+    async fn run(mut self) -> Result<(), Error> {
+        let mut alarm = Alarm::new(self.started);
+        loop {
+            self.carry_out()?;
+            tokio::select! {
+                event = self.hub.next() => self.consensus.handle_link(event, self.started.elapsed()),
+                Some(count) = self.written.recv() => {
+                    self.consensus.handle_written(count?, self.started.elapsed());
+                }
+                request = self.requests.recv() => match request {
+                    Some(request) => request.give_to(&mut self.consensus),
+                    None => return Ok(()),
+                },
+                accepted = self.listener.accept() => match accepted {
+                    (Service::Consensus, connection) => self.hub.adopt(connection),
+                    (Service::Bank, connection) => _ = self.callers.send(connection),
+                    (Service::Tables, _) => {}
+                },
+                () = alarm.at(self.consensus.poll_timeout()) => {
+                    // What has already arrived may be what the timeout was waiting for.
+                    self.take_arrivals();
+                    self.consensus.handle_timeout(self.started.elapsed());
+                    self.complain();
+                }
+            }
+            self.take_arrivals();
+        }
+    }
+
+    /// Takes all that is ready, so that it shares one write and one packet.
+    fn take_arrivals(&mut self) {
+        let now = self.started.elapsed();
+        while let Some(event) = self.hub.try_next() {
+            self.consensus.handle_link(event, now);
+        }
+        while let Ok(request) = self.requests.try_recv() {
+            request.give_to(&mut self.consensus);
+        }
+    }
+
+    fn carry_out(&mut self) -> Result<(), Error> {
+        let writes: Vec<_> = std::iter::from_fn(|| self.consensus.poll_write()).collect();
+        if !writes.is_empty() {
+            // If the disk thread has stopped, its error is on its way here.
+            let _ = self.writes.send(writes);
+        }
+        while let Some(output) = self.consensus.poll_output() {
+            let _ = self.outputs.send(Ok(output));
+        }
+        while let Some(command) = self.consensus.poll_link() {
+            self.hub.execute(command);
+        }
+        self.consensus.halted().map_or(Ok(()), |diverged| Err(diverged.clone().into()))
+    }
+
+    fn complain(&mut self) {
+        let now = Instant::now();
+        let Some(waiting) = self.consensus.waiting() else {
+            self.complain_at = now + FIRST_COMPLAINT;
+            return;
+        };
+        if now >= self.complain_at {
+            self.complain_at = now + COMPLAIN_EVERY;
+            if let Some(refusal) = self.hub.take_refusal() {
+                tracing::error!("{refusal}");
+            }
+            match waiting {
+                Waiting::Lost(_) | Waiting::Foreign(_) => tracing::error!("no leader: {waiting}"),
+                _ => tracing::warn!("no leader: {waiting}"),
+            }
+        }
+    }
+}
+
+/// A timer for the timeouts of an I/O-free core.
+pub(crate) struct Alarm {
+    started: Instant,
+    sleep: std::pin::Pin<Box<tokio::time::Sleep>>,
+}
+
+impl Alarm {
+    pub(crate) fn new(started: Instant) -> Alarm {
+        Alarm { started, sleep: Box::pin(tokio::time::sleep_until(started.into())) }
+    }
+
+    /// Waits until `time` after the start. Tokio's timers round up to a millisecond, which a time
+    /// that has come already must not pay.
+    pub(crate) async fn at(&mut self, time: Duration) {
+        let deadline = self.started + time.min(self.started.elapsed() + Duration::from_secs(3600));
+        if deadline <= Instant::now() {
+            return tokio::task::yield_now().await;
+        }
+        if self.sleep.deadline() != deadline.into() {
+            self.sleep.as_mut().reset(deadline.into());
+        }
+        self.sleep.as_mut().await;
+    }
+}
+
+pub(crate) fn runtime() -> Result<Runtime, Error> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(Error::System)
+}
+
+fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> Result<JoinHandle<()>, Error> {
+    thread::Builder::new().name(name.into()).spawn(work).map_err(Error::System)
+}
+
+/// The disk thread. All that queues up during one sync shares the next.
+fn write_all(
+    mut folder: Folder,
+    queue: &std::sync::mpsc::Receiver<Vec<Write>>,
+    written: &UnboundedSender<Result<usize, Error>>,
+) {
+    while let Ok(mut writes) = queue.recv() {
+        writes.extend(queue.try_iter().flatten());
+        let count = writes.len();
+        let outcome = folder.write(writes).map(|()| count);
+        let failed = outcome.is_err();
+        if written.send(outcome).is_err() || failed {
+            return;
+        }
+    }
+}
