@@ -35,7 +35,7 @@ impl Peers {
     }
 
     pub async fn call(&self, disk: &Disk, exchange: &mut impl Exchange) -> Result<(), Failure> {
-        let outcome = self.attempt(&disk.address, exchange).await;
+        let outcome = self.attempt(disk, exchange).await;
         match outcome {
             Ok(()) => drop(self.suspects.lock().remove(&disk.id)),
             Err(Failure::Refused(_)) => {}
@@ -60,16 +60,19 @@ impl Peers {
         self.idle.lock().retain(|(since, _)| now < *since + IDLE_TIME);
     }
 
-    async fn attempt(&self, address: &str, exchange: &mut impl Exchange) -> Result<(), Failure> {
-        if let Some(connection) = self.take_idle(address) {
+    async fn attempt(&self, disk: &Disk, exchange: &mut impl Exchange) -> Result<(), Failure> {
+        if let Some(connection) = self.take_idle(&disk.address) {
             match self.run(connection, exchange).await {
                 // The peer may only have closed a connection that it thought idle.
                 Err(Failure::Net(_)) => {}
                 outcome => return outcome,
             }
         }
-        let connecting = Box::pin(connect(address, Service::Tables, &self.security));
-        self.run(timeout(SERVER_SILENCE, connecting).await??, exchange).await
+        // A suspect is tried when nobody else is left, and may only be far away or overloaded.
+        let is_suspect = self.suspects.lock().contains_key(&disk.id);
+        let patience = if is_suspect { CLIENT_SILENCE } else { SERVER_SILENCE };
+        let connecting = Box::pin(connect(&disk.address, Service::Tables, &self.security));
+        self.run(timeout(patience, connecting).await??, exchange).await
     }
 
     async fn run(&self, mut on: Connection, exchange: &mut impl Exchange) -> Result<(), Failure> {

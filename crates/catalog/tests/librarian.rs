@@ -1,0 +1,158 @@
+//! The librarian's decisions, on a clock that the tests hold.
+
+use std::collections::BTreeSet;
+use std::time::Instant;
+
+use allback_catalog::{Action, Catalog, Change, Librarian};
+use allback_protocol::link::Time;
+use allback_protocol::tables::{Answer, Copies, Digest, Disk, DiskId, FromCatalog, ToCatalog};
+use allback_protocol::{BankId, TableId, WorkerId};
+
+const HOME: BankId = BankId::FIRST;
+
+struct Bank {
+    catalog: Catalog,
+    librarian: Librarian,
+    now: Time,
+}
+
+/// Worker `n` has disk `n`, and is at bank `n / 1000`.
+fn worker(n: u64) -> WorkerId {
+    WorkerId { bank: BankId((n / 1000) as u16), serial: n as u32 }
+}
+
+fn table(serial: u64) -> TableId {
+    TableId::new(HOME, serial)
+}
+
+impl Bank {
+    fn new() -> Bank {
+        let librarian = Librarian::new(HOME, 3, 1, Time::ZERO);
+        Bank { catalog: Catalog::default(), librarian, now: Time::ZERO }
+    }
+
+    fn roster(&mut self, workers: impl IntoIterator<Item = u64>, domain: fn(u64) -> u64) {
+        let disk =
+            |n| Disk { id: DiskId(n), address: String::new(), domain: domain(n).to_string() };
+        let roster: Vec<_> = workers.into_iter().map(|n| (worker(n), disk(n))).collect();
+        self.librarian.handle_roster(roster[0].0.bank, roster, self.now);
+    }
+
+    fn save(&mut self, table: TableId, len: u64, disks: [u64; 3]) {
+        self.catalog.open(table);
+        let (digest, disks) = (Digest { len, checksum: [0; 32] }, disks.map(DiskId).into());
+        self.catalog.apply(Change::Saved(Copies { table, digest, disks }));
+    }
+
+    fn tell(&mut self, from: u64, message: ToCatalog) -> Vec<Action> {
+        self.librarian.handle_message(worker(from), message, &self.catalog, self.now);
+        self.wait(Time::ZERO)
+    }
+
+    fn wait(&mut self, time: Time) -> Vec<Action> {
+        let end = self.now + time;
+        loop {
+            self.librarian.handle_timeout(&self.catalog, self.now);
+            if self.now >= end {
+                return std::iter::from_fn(|| self.librarian.poll()).collect();
+            }
+            self.now += Time::from_millis(50);
+        }
+    }
+
+    fn repairs_in(&mut self, seconds: u64) -> usize {
+        let actions = self.wait(Time::from_secs(seconds));
+        actions.iter().filter(|a| matches!(a, Action::Send(_, FromCatalog::Repair(..)))).count()
+    }
+}
+
+#[test]
+fn a_lagging_leader_frees_only_what_it_saw_open() {
+    let mut bank = Bank::new();
+    bank.catalog.open(table(3));
+    bank.catalog.open(table(5));
+    bank.catalog.close(table(5));
+    let cached = vec![table(3), table(5), table(6), TableId::new(BankId(1), 4)];
+    let actions = bank.tell(1, ToCatalog::Audit { saved: vec![], cached });
+    assert_eq!(actions, [Action::Send(worker(1), FromCatalog::Free(vec![table(5)]))]);
+}
+
+#[test]
+fn copies_go_to_other_banks_only_for_want_of_domains() {
+    let mut bank = Bank::new();
+    bank.roster(0..50, |n| n % 2);
+    bank.roster(1000..1050, |n| n % 3);
+    bank.catalog.open(table(0));
+    for from in 0..50 {
+        let place = ToCatalog::Place { table: table(0), covered: vec![], avoid: vec![] };
+        let [Action::Send(_, FromCatalog::Answer(_, Answer::Placement { disks, .. }))] =
+            &bank.tell(from, place)[..]
+        else {
+            panic!("no placement");
+        };
+        assert_eq!(disks.iter().map(|disk| &disk.domain).collect::<BTreeSet<_>>().len(), 3);
+        assert_eq!(disks[0].id, DiskId(from));
+        assert_eq!(disks.iter().filter(|disk| disk.id.0 >= 1000).count(), 1);
+    }
+}
+
+#[test]
+fn a_put_is_recorded_only_once_its_change_is_applied() {
+    let mut bank = Bank::new();
+    bank.catalog.open(table(0));
+    let digest = Digest { len: 9, checksum: [0; 32] };
+    let copies = Copies { table: table(0), digest, disks: vec![DiskId(1)] };
+    let change = Change::Saved(copies.clone());
+    for _ in 0..2 {
+        let actions = bank.tell(1, ToCatalog::Saved(copies.clone()));
+        assert_eq!(actions, [Action::Propose(change.clone())]);
+    }
+    for _ in 0..2 {
+        bank.catalog.apply(change.clone());
+        bank.librarian.handle_applied(&change, &bank.catalog, bank.now);
+    }
+    let recorded = Action::Send(worker(1), FromCatalog::Answer(table(0), Answer::Recorded));
+    assert_eq!(bank.wait(Time::ZERO), [recorded]);
+    assert_eq!(bank.catalog.bytes(), 9);
+}
+
+#[test]
+fn repair_waits_out_a_cut_and_then_keeps_to_its_rate() {
+    let mut bank = Bank::new();
+    bank.roster(0..10, |n| n);
+    (0..1000).for_each(|serial| bank.save(table(serial), 100_000_000, [0, 1, 2]));
+    for _ in 0..2 {
+        bank.roster(1..10, |n| n);
+        assert_eq!(bank.repairs_in(35), 0);
+        bank.roster(0..10, |n| n);
+        assert_eq!(bank.repairs_in(10), 0);
+    }
+    bank.roster(1..10, |n| n);
+    assert!(bank.repairs_in(55) > 0);
+    assert!((19..=21).contains(&bank.repairs_in(20)), "100 MB a second");
+}
+
+#[test]
+fn a_last_copy_gets_little_grace() {
+    let mut bank = Bank::new();
+    bank.roster(2..10, |n| n);
+    bank.save(table(0), 1000, [0, 1, 2]);
+    assert!(bank.repairs_in(13) > 0);
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn what_a_large_catalog_costs_its_leader() {
+    let mut bank = Bank::new();
+    (0..16).for_each(|b| bank.roster(b * 1000..b * 1000 + 250, |n| n % 100));
+    (0..300_000).for_each(|n| bank.save(table(n), 1000, [n, n + 1, n + 2].map(|n| n % 250)));
+    let started = Instant::now();
+    bank.wait(Time::from_secs(100));
+    println!("100 s of sweeping 300,000 tables took {:.2?}", started.elapsed());
+    let started = Instant::now();
+    for n in (0..4000).map(|n| n / 250 * 1000 + n % 250) {
+        let locate = ToCatalog::Locate(table(0));
+        bank.librarian.handle_message(worker(n), locate, &bank.catalog, bank.now);
+    }
+    println!("4,000 readers of one table took {:.2?}", started.elapsed());
+}

@@ -1,0 +1,259 @@
+//! Real stores, disks and sockets around one catalog, on a route that loses, repeats and delays.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use allback_catalog::{Action, Catalog, Change, Librarian};
+use allback_net::{Security, make_credentials};
+use allback_protocol::link::Time;
+use allback_protocol::tables::{Disk, FromCatalog, ToCatalog};
+use allback_protocol::{BankId, ClusterId, TableId, WorkerId};
+use allback_store::{Options, Role, Store, StoreError};
+use bytes::Bytes;
+use fastrand::Rng;
+use parking_lot::Mutex;
+use tempfile::TempDir;
+use tokio::time::sleep;
+
+pub const CLUSTER: ClusterId = ClusterId(7);
+
+pub struct Cluster {
+    pub dir: TempDir,
+    pub security: Security,
+    pub home: Arc<Mutex<Home>>,
+}
+
+/// A bank, as far as tables can tell.
+pub struct Home {
+    pub catalog: Catalog,
+    /// The share of messages that are lost, and of those that are late and repeated.
+    pub loss: f32,
+    /// How far the librarian's clock has been put forward.
+    pub skipped: Time,
+    librarian: Librarian,
+    stores: BTreeMap<WorkerId, Store>,
+    roster: BTreeMap<WorkerId, Disk>,
+    inbox: Arc<Mutex<Vec<(WorkerId, ToCatalog)>>>,
+    late: Vec<(WorkerId, FromCatalog)>,
+    log: VecDeque<Change>,
+    serial: u32,
+    started: Instant,
+    rng: Rng,
+}
+
+/// A running worker or client.
+pub struct Node {
+    pub id: WorkerId,
+    pub store: Store,
+    pub options: Options,
+}
+
+impl Cluster {
+    pub fn new() -> Cluster {
+        let dir = tempfile::tempdir().unwrap();
+        make_credentials(dir.path()).unwrap();
+        let home = Arc::new(Mutex::new(Home {
+            catalog: Catalog::default(),
+            loss: 0.0,
+            skipped: Time::ZERO,
+            librarian: Librarian::new(BankId::FIRST, 3, 1, Time::ZERO),
+            stores: BTreeMap::new(),
+            roster: BTreeMap::new(),
+            inbox: Arc::default(),
+            late: Vec::new(),
+            log: VecDeque::new(),
+            serial: 0,
+            started: Instant::now(),
+            rng: Rng::with_seed(1),
+        }));
+        let weak = Arc::downgrade(&home);
+        tokio::spawn(async move {
+            while weak.upgrade().map(|home| home.lock().step()).is_some() {
+                sleep(Duration::from_millis(1)).await;
+            }
+        });
+        Cluster { security: Security::load(Some(dir.path())).unwrap(), dir, home }
+    }
+
+    /// The options of a worker with a folder and a failure domain of its own.
+    pub fn options(&self, name: impl ToString) -> Options {
+        let name = name.to_string();
+        Options { dir: Some(self.dir.path().join(&name)), domain: Some(name), ..Options::default() }
+    }
+
+    pub async fn workers(&self, count: usize) -> Vec<Node> {
+        let mut nodes = Vec::new();
+        for name in 0..count {
+            nodes.push(self.start(self.options(name)).await);
+        }
+        nodes
+    }
+
+    /// A node without a disk.
+    pub async fn client(&self) -> Node {
+        self.start(Options::default()).await
+    }
+
+    pub async fn start(&self, options: Options) -> Node {
+        self.try_start(options).await.unwrap()
+    }
+
+    pub async fn try_start(&self, options: Options) -> Result<Node, StoreError> {
+        let (id, inbox) = {
+            let mut home = self.home.lock();
+            home.serial += 1;
+            (WorkerId { bank: BankId::FIRST, serial: home.serial }, home.inbox.clone())
+        };
+        let send = Box::new(move |_, message| inbox.lock().push((id, message)));
+        let role = if options.dir.is_some() { Role::Disk } else { Role::Client };
+        let store = Store::start(options.clone(), self.security.clone(), role, send).await?;
+        self.home.lock().stores.insert(id, store.clone());
+        self.list(id, store.disk());
+        store.joined(CLUSTER, id)?;
+        Ok(Node { id, store, options })
+    }
+
+    /// Puts a disk on the roster, or takes it off as a fence would.
+    pub fn list(&self, id: WorkerId, disk: Option<Disk>) {
+        let mut home = self.home.lock();
+        home.roster.remove(&id);
+        home.roster.extend(disk.map(|disk| (id, disk)));
+        home.tell_roster();
+    }
+
+    /// Stops a node without fencing it.
+    pub fn kill(&self, node: Node) -> Options {
+        self.home.lock().stores.remove(&node.id);
+        node.options
+    }
+
+    pub fn kill_and_fence(&self, node: Node) -> Options {
+        self.list(node.id, None);
+        self.kill(node)
+    }
+
+    /// A new leader, which knows only the catalog. Changes that were not applied are lost.
+    pub fn change_leader(&self) {
+        let mut home = self.home.lock();
+        home.librarian = Librarian::new(BankId::FIRST, 3, home.rng.u64(..), home.now());
+        home.log.clear();
+        home.tell_roster();
+    }
+
+    pub fn open(&self) -> TableId {
+        let mut home = self.home.lock();
+        home.serial += 1;
+        let table = TableId::new(BankId::FIRST, home.serial.into());
+        home.catalog.open(table);
+        table
+    }
+
+    pub fn close(&self, table: TableId) {
+        let mut home = self.home.lock();
+        let (record, now) = (home.catalog.close(table).unwrap(), home.now());
+        home.librarian.handle_closed(table, record, now);
+    }
+
+    pub async fn put(&self, by: &Node, len: usize) -> Table {
+        let table = Table::new(self.open(), len);
+        by.store.save(table.id, table.bytes.clone()).await.unwrap();
+        table
+    }
+
+    /// Every saved copy and draft of `table`, as the operating system sees them.
+    pub fn files(&self, table: TableId) -> Vec<PathBuf> {
+        let folders = std::fs::read_dir(self.dir.path()).unwrap().flatten();
+        let files = folders.flat_map(|folder| std::fs::read_dir(folder.path().join("tables")));
+        let is_copy = |name: &str| name.split(".draft").next() == Some(&table.to_string());
+        let copies = files.flatten().flatten().filter(|f| is_copy(f.file_name().to_str().unwrap()));
+        copies.map(|file| file.path()).collect()
+    }
+
+    /// How many of those files begin with the table's bytes.
+    pub fn sound_copies(&self, table: &Table) -> usize {
+        let saved = self.files(table.id).into_iter().filter(|f| f.ends_with(table.id.to_string()));
+        saved.flat_map(std::fs::read).filter(|file| file.starts_with(&table.bytes)).count()
+    }
+}
+
+impl Home {
+    fn now(&self) -> Time {
+        self.started.elapsed() + self.skipped
+    }
+
+    fn tell_roster(&mut self) {
+        let roster = self.roster.clone().into_iter().collect();
+        self.librarian.handle_roster(BankId::FIRST, roster, self.now());
+    }
+
+    fn step(&mut self) {
+        let now = self.now();
+        while let Some(change) = self.log.pop_front() {
+            self.catalog.apply(change.clone());
+            self.librarian.handle_applied(&change, &self.catalog, now);
+        }
+        for (from, message) in std::mem::take(&mut *self.inbox.clone().lock()) {
+            if self.rng.f32() >= self.loss {
+                self.librarian.handle_message(from, message, &self.catalog, now);
+            }
+        }
+        self.librarian.handle_timeout(&self.catalog, now);
+        let mut due: Vec<_> = self.late.extract_if(.., |_| self.rng.f32() < 0.01).collect();
+        while let Some(action) = self.librarian.poll() {
+            match action {
+                Action::Propose(change) => self.log.push_back(change),
+                Action::Send(_, _) if self.rng.f32() < self.loss => {}
+                Action::Send(to, message) => {
+                    if self.rng.f32() < self.loss {
+                        self.late.push((to, message.clone()));
+                    }
+                    due.push((to, message));
+                }
+            }
+        }
+        for (to, message) in due {
+            self.stores.get(&to).inspect(|store| store.handle(message));
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct Table {
+    pub id: TableId,
+    pub bytes: Bytes,
+}
+
+impl Table {
+    pub fn new(id: TableId, len: usize) -> Table {
+        let mut bytes = vec![0; len];
+        Rng::with_seed(id.serial()).fill(&mut bytes);
+        Table { id, bytes: bytes.into() }
+    }
+
+    pub async fn map(&self, store: &Store) -> Result<allback_store::Mapped, StoreError> {
+        let mapped = store.map(self.id, self.bytes.len() as u64).await?;
+        assert!(*mapped == *self.bytes, "table {} has the wrong bytes", self.id);
+        Ok(mapped)
+    }
+
+    pub async fn read(&self, on: &Node) {
+        let reading = tokio::time::timeout(Duration::from_secs(30), self.map(&on.store));
+        reading.await.expect("a fetch hung").unwrap();
+    }
+}
+
+/// Waits until `holds`, for at most `seconds`.
+pub async fn within(seconds: u64, what: &str, mut holds: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(seconds);
+    while !holds() {
+        assert!(Instant::now() < deadline, "not within {seconds} s: {what}");
+        sleep(Duration::from_millis(20)).await;
+    }
+}
+
+/// Checks that `work` does not end for a while, and leaves it ready to go on.
+pub async fn still_waiting(work: impl Future + Unpin) {
+    assert!(tokio::time::timeout(Duration::from_secs(1), work).await.is_err(), "it did not wait");
+}

@@ -1,0 +1,205 @@
+//! Dead, paused and forgetful peers, damaged files, and a home whose messages go astray.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use allback_protocol::tables::{Disk, DiskId};
+use allback_protocol::{BankId, TableId, WorkerId};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use crate::MB;
+use crate::cluster::{Cluster, Table, still_waiting, within};
+
+fn flip_a_bit(file: &Path, at: usize) {
+    let byte = fs::read(file).unwrap()[at] ^ 1;
+    fs::File::options().write(true).open(file).unwrap().write_all_at(&[byte], at as u64).unwrap();
+}
+
+#[tokio::test]
+async fn a_fetch_waits_for_a_copy_and_copies_outlive_restarts() {
+    let cluster = Cluster::new();
+    let (nodes, client) = (cluster.workers(3).await, cluster.client().await);
+    let table = cluster.put(&nodes[0], MB).await;
+    let mut options: Vec<_> = nodes.into_iter().map(|node| cluster.kill_and_fence(node)).collect();
+    let mut read = pin!(table.read(&client));
+    still_waiting(&mut read).await;
+    let _back = cluster.start(options.remove(2)).await;
+    timeout(Duration::from_secs(2), read).await.unwrap();
+}
+
+#[tokio::test]
+async fn paused_peers_cost_only_time() {
+    let cluster = Cluster::new();
+    let (nodes, client) = (cluster.workers(3).await, cluster.client().await);
+    let before = cluster.put(&nodes[0], MB).await;
+    // The kernel accepts connections for a paused process, and nothing more happens.
+    let paused = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = paused.local_addr().unwrap().to_string();
+    for node in &nodes[..2] {
+        cluster
+            .list(node.id, Some(Disk { address: address.clone(), ..node.store.disk().unwrap() }));
+    }
+    before.read(&client).await;
+    let _more = (cluster.start(cluster.options(3)).await, cluster.start(cluster.options(4)).await);
+    let after = cluster.put(&client, MB).await;
+    assert_eq!(cluster.sound_copies(&after), 3);
+}
+
+#[tokio::test]
+async fn a_worker_at_a_dead_one_s_address_does_not_count_as_it() {
+    let cluster = Cluster::new();
+    let nodes = cluster.workers(2).await;
+    let ghost = Disk { id: DiskId(1), domain: "ghost".into(), ..nodes[1].store.disk().unwrap() };
+    cluster.list(WorkerId { bank: BankId::FIRST, serial: 999 }, Some(ghost));
+    still_waiting(pin!(cluster.put(&nodes[0], 1000))).await;
+}
+
+#[tokio::test]
+async fn damaged_copies_are_never_read_and_are_replaced() {
+    let cluster = Cluster::new();
+    let nodes = cluster.workers(3).await;
+    let other = cluster.put(&nodes[0], MB).await;
+    let others_file = &cluster.files(other.id)[0];
+    let damages: [&dyn Fn(&Path); 6] = [
+        &|file| flip_a_bit(file, MB - 1),
+        &|file| flip_a_bit(file, MB + 3),
+        &|file| flip_a_bit(file, fs::read(file).unwrap().len() - 1),
+        &|file| fs::write(file, "short").unwrap(),
+        &|file| fs::remove_file(file).unwrap(),
+        &|file| _ = fs::copy(others_file, file).unwrap(),
+    ];
+    let mut tables = Vec::new();
+    for damage in damages {
+        let table = cluster.put(&nodes[0], MB).await;
+        let file = |node| cluster.dir.path().join(format!("{node}/tables/{}", table.id));
+        let sound = fs::read(file(0)).unwrap();
+        (0..2).for_each(|node| damage(&file(node)));
+        for node in &nodes[..2] {
+            table.read(node).await;
+        }
+        tables.push((table, sound));
+    }
+    within(30, "the repair", || {
+        tables.iter().all(|(table, sound)| {
+            let files = cluster.files(table.id).into_iter().flat_map(fs::read);
+            files.filter(|file| file == sound).count() == 3
+        })
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_disk_that_comes_back_old_gets_what_it_lacks_and_drops_what_was_freed() {
+    let cluster = Cluster::new();
+    let mut nodes = cluster.workers(3).await;
+    let freed = cluster.put(&nodes[0], 1000).await;
+    let folder = cluster.dir.path().join("2/tables");
+    let old_file = fs::read(folder.join(freed.id.to_string())).unwrap();
+    cluster.close(freed.id);
+    let newer = cluster.put(&nodes[0], 1000).await;
+
+    let options = cluster.kill_and_fence(nodes.remove(2));
+    fs::remove_file(folder.join(newer.id.to_string())).unwrap();
+    fs::write(folder.join(freed.id.to_string()), &old_file).unwrap();
+    fs::write(folder.join(format!("{}.draft-1", freed.id)), "half").unwrap();
+    let unheard_of = TableId::new(BankId::FIRST, 1_000_000);
+    fs::write(folder.join(unheard_of.to_string()), &old_file).unwrap();
+    let _back = cluster.start(options).await;
+
+    within(2, "the sweep", || cluster.files(freed.id).is_empty()).await;
+    within(15, "the repair", || cluster.sound_copies(&newer) == 3).await;
+    assert_eq!(cluster.files(unheard_of).len(), 1, "a lagging home must not free it");
+}
+
+#[tokio::test]
+async fn a_destroyed_disk_is_replaced_only_after_the_grace() {
+    let cluster = Cluster::new();
+    let mut nodes = cluster.workers(4).await;
+    let table = cluster.put(&nodes[0], MB).await;
+    fs::remove_dir_all(cluster.kill_and_fence(nodes.remove(0)).dir.unwrap()).unwrap();
+    for _ in 0..8 {
+        cluster.home.lock().skipped += Duration::from_secs(5);
+        sleep(Duration::from_millis(50)).await;
+    }
+    assert_eq!(cluster.files(table.id).len(), 2);
+    cluster.home.lock().skipped += Duration::from_secs(15);
+    within(10, "the repair", || cluster.sound_copies(&table) == 3).await;
+}
+
+#[tokio::test]
+async fn the_audit_catches_a_missed_free_and_an_abandoned_put() {
+    let cluster = Cluster::new();
+    let (mut nodes, client) = (cluster.workers(3).await, cluster.client().await);
+    let missed = cluster.put(&nodes[0], MB).await;
+    missed.read(&client).await;
+    let _options = cluster.kill_and_fence(nodes.remove(2));
+    let abandoned = Table::new(cluster.open(), MB);
+    let put = client.store.save(abandoned.id, abandoned.bytes.clone());
+    let begun = within(10, "two copies", || cluster.sound_copies(&abandoned) == 2);
+    tokio::select! {
+        _ = put => panic!("two copies are too few"),
+        () = begun => {}
+    }
+    cluster.close(missed.id);
+    cluster.close(abandoned.id);
+    cluster.change_leader();
+    assert_eq!(cluster.files(missed.id).len(), 3);
+    within(10, "the audit", || {
+        let on_disk = cluster.files(missed.id).len() + cluster.files(abandoned.id).len();
+        on_disk == 1 && client.store.usage().memory_bytes == 0
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn tables_come_and_go_while_messages_are_lost_and_workers_and_leaders_die() {
+    let cluster = Arc::new(Cluster::new());
+    let mut nodes = cluster.workers(8).await;
+    let mut victims = nodes.split_off(3);
+    nodes.push(cluster.client().await);
+    let nodes = Arc::new(nodes);
+    cluster.home.lock().loss = 0.1;
+
+    let end = Instant::now() + Duration::from_secs(6);
+    let mut users = JoinSet::new();
+    for seed in 0..8 {
+        let (cluster, nodes) = (cluster.clone(), nodes.clone());
+        users.spawn(async move {
+            let (mut rng, mut tables) = (fastrand::Rng::with_seed(seed), Vec::new());
+            while Instant::now() < end {
+                let table = cluster.put(rng.choice(&*nodes).unwrap(), rng.usize(..2 * MB)).await;
+                assert!(cluster.sound_copies(&table) >= 3);
+                for node in nodes.iter() {
+                    table.read(node).await;
+                }
+                cluster.close(table.id);
+                tables.push(table.id);
+            }
+            tables
+        });
+    }
+    while Instant::now() < end {
+        let victim = victims.remove(0);
+        let id = victim.id;
+        let options = cluster.kill(victim);
+        sleep(Duration::from_millis(150)).await;
+        victims.push(cluster.start(options).await);
+        sleep(Duration::from_millis(150)).await;
+        cluster.list(id, None);
+        cluster.change_leader();
+    }
+    cluster.home.lock().loss = 0.0;
+    let tables = users.join_all().await.concat();
+    assert!(tables.len() >= 8);
+    within(30, "every free", || {
+        let mut usages = nodes.iter().chain(&victims).map(|node| node.store.usage());
+        usages.all(|usage| usage.saved_bytes + usage.memory_bytes == 0)
+            && tables.iter().all(|&table| cluster.files(table).is_empty())
+    })
+    .await;
+}
