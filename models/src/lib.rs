@@ -3,3 +3,4 @@
 //! Each comes with deliberately broken variants, which show that the check can fail.
 
 pub mod credit;
+pub mod restart;

@@ -31,6 +31,8 @@ pub enum Error {
     Net(#[from] NetError),
     #[error(transparent)]
     Diverged(#[from] Diverged),
+    #[error("one of the replica's threads panicked")]
+    Panicked,
     #[error("cannot start: {0}")]
     System(#[source] io::Error),
 }

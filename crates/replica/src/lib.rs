@@ -16,6 +16,7 @@ mod error;
 mod folder;
 mod options;
 mod replication;
+mod turns;
 
 use allback_consensus::{Append, Saved, Write};
 use allback_protocol::BankId;

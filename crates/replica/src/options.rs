@@ -29,6 +29,13 @@ pub struct Options {
     /// The folder with the cluster's credentials. Without it, only loopback is allowed
     #[arg(long, env = "ALLBACK_CREDENTIALS", value_name = "DIR")]
     pub credentials: Option<PathBuf>,
+    /// In how many failure domains each table is saved
+    #[arg(long, env = "ALLBACK_COPIES", default_value_t = 3, value_name = "N",
+          value_parser = clap::value_parser!(u8).range(1..))]
+    pub copies: u8,
+    /// How long a worker may be silent before it is fenced
+    #[arg(long, env = "ALLBACK_LEASE_MS", default_value_t = 2500, value_name = "MS")]
+    pub lease_ms: u64,
     /// How long another replica may be silent before a spare takes its seat
     #[arg(long, env = "ALLBACK_REPLACE_AFTER_MS", default_value_t = 10_000, value_name = "MS")]
     pub replace_after_ms: u64,

@@ -8,9 +8,10 @@ use allback_consensus::{Config, Consensus, Output, Settings, Term, Ticket, Waiti
 use allback_net::{Connection, Hub, Listener, Security, Service};
 use allback_protocol::BankId;
 use bytes::Bytes;
-use tokio::runtime::{Handle, Runtime};
+use tokio::runtime::Handle;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
+use crate::turns::{self, Alarm};
 use crate::{Error, Folder, Options, random};
 
 /// A replicated log that runs on threads of its own. Dropping it stops them.
@@ -102,7 +103,7 @@ impl Replication {
         };
         let threads = vec![
             spawn("disk", move || write_all(folder, &writes_in, &written_out))?,
-            spawn("consensus", move || runtime().expect("it has just worked").block_on(drive))?,
+            spawn("consensus", move || turns::runtime().expect("no runtime").block_on(drive))?,
         ];
         let replication = Replication { outputs, callers, requests: Some(requests), threads };
         listening.await.expect("the consensus thread says whether it listens")?;
@@ -138,11 +139,14 @@ impl Driver {
     async fn run(mut self) -> Result<(), Error> {
         let mut alarm = Alarm::new(self.started);
         loop {
+            let turn = Instant::now();
+            self.take_arrivals();
             self.carry_out()?;
+            turns::end(turn).await;
             tokio::select! {
                 event = self.hub.next() => self.consensus.handle_link(event, self.started.elapsed()),
-                Some(count) = self.written.recv() => {
-                    self.consensus.handle_written(count?, self.started.elapsed());
+                count = self.written.recv() => {
+                    self.consensus.handle_written(count.ok_or(Error::Panicked)??, self.started.elapsed());
                 }
                 request = self.requests.recv() => match request {
                     Some(request) => request.give_to(&mut self.consensus),
@@ -160,7 +164,6 @@ impl Driver {
                     self.complain();
                 }
             }
-            self.take_arrivals();
         }
     }
 
@@ -207,35 +210,6 @@ impl Driver {
             }
         }
     }
-}
-
-/// A timer for the timeouts of an I/O-free core.
-pub(crate) struct Alarm {
-    started: Instant,
-    sleep: std::pin::Pin<Box<tokio::time::Sleep>>,
-}
-
-impl Alarm {
-    pub(crate) fn new(started: Instant) -> Alarm {
-        Alarm { started, sleep: Box::pin(tokio::time::sleep_until(started.into())) }
-    }
-
-    /// Waits until `time` after the start. Tokio's timers round up to a millisecond, which a time
-    /// that has come already must not pay.
-    pub(crate) async fn at(&mut self, time: Duration) {
-        let deadline = self.started + time.min(self.started.elapsed() + Duration::from_secs(3600));
-        if deadline <= Instant::now() {
-            return tokio::task::yield_now().await;
-        }
-        if self.sleep.deadline() != deadline.into() {
-            self.sleep.as_mut().reset(deadline.into());
-        }
-        self.sleep.as_mut().await;
-    }
-}
-
-pub(crate) fn runtime() -> Result<Runtime, Error> {
-    tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(Error::System)
 }
 
 fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> Result<JoinHandle<()>, Error> {

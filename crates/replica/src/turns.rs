@@ -1,0 +1,45 @@
+//! What the teller's thread and the consensus thread share: each runs an I/O-free core in turns.
+
+use std::pin::Pin;
+use std::time::{Duration, Instant};
+
+use tokio::runtime::Runtime;
+use tokio::time::Sleep;
+
+use crate::Error;
+
+/// A timer for the timeouts of an I/O-free core.
+pub struct Alarm {
+    started: Instant,
+    sleep: Pin<Box<Sleep>>,
+}
+
+impl Alarm {
+    pub fn new(started: Instant) -> Alarm {
+        Alarm { started, sleep: Box::pin(tokio::time::sleep_until(started.into())) }
+    }
+
+    /// Waits until `time` after the start. Tokio's timers round up to a millisecond, which a time
+    /// that has come already must not pay.
+    pub async fn at(&mut self, time: Duration) {
+        let deadline = self.started + time.min(self.started.elapsed() + Duration::from_secs(3600));
+        if deadline <= Instant::now() {
+            return tokio::task::yield_now().await;
+        }
+        if self.sleep.deadline() != deadline.into() {
+            self.sleep.as_mut().reset(deadline.into());
+        }
+        self.sleep.as_mut().await;
+    }
+}
+
+pub fn runtime() -> Result<Runtime, Error> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(Error::System)
+}
+
+/// Ends a turn. After a long one the links must get theirs, even if more work is waiting.
+pub async fn end(began: Instant) {
+    if began.elapsed() > Duration::from_micros(100) {
+        tokio::task::yield_now().await;
+    }
+}

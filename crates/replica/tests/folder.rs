@@ -1,0 +1,201 @@
+//! The data folder on a real disk: what survives, and what is refused.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use allback_consensus::{Append, Entry, Position, Saved, Snapshot, Write};
+use allback_protocol::{BankId, codec};
+use allback_replica::{CreateOptions, Error, Folder, create};
+use tempfile::tempdir;
+
+const BANK: BankId = BankId(0);
+const BLOCK: u64 = 4096;
+
+#[test]
+fn random_writes_read_back_as_written_and_old_files_go() {
+    for seed in 0..4 {
+        let (dir, mut rng) = (tempdir().unwrap(), fastrand::Rng::with_seed(seed));
+        let (mut folder, mut expected) = Folder::open(dir.path(), BANK).unwrap();
+        // Compaction is done at leisure, so the folder may hold more of the log than `expected`.
+        let mut compacted = None;
+        for term in 1..150 {
+            let base = expected.snapshot.as_ref().map_or(0, |snapshot| snapshot.position.index);
+            let (commit, last) = (expected.commit.max(base), base + expected.entries.len() as u64);
+            let write = match rng.u8(..20) {
+                0 => Write::Install(snapshot(last + rng.u64(1..5), rng.usize(..3 << 20))),
+                1 | 2 if commit > base => {
+                    Write::Compact(compacted.insert(snapshot(commit, rng.usize(..3 << 20))).clone())
+                }
+                _ => {
+                    let first = rng.u64(commit + 1..=last + 1);
+                    let bytes = [1, 5000, 600_000][rng.usize(..3)];
+                    let entries =
+                        (first..first + 3).map(|index| entry(term, index, bytes)).collect();
+                    Write::Append(Append { term, commit: rng.u64(commit..first + 3), entries })
+                }
+            };
+            expected.apply(write.clone());
+            folder.write([write]).unwrap();
+            if rng.u8(..25) == 0 {
+                drop(folder);
+                let (reopened, found) = Folder::open(dir.path(), BANK).unwrap();
+                let mut caught_up = found.clone();
+                compacted.take().into_iter().for_each(|s| caught_up.apply(Write::Compact(s)));
+                assert!(caught_up == expected, "seed {seed}, term {term}");
+                (folder, expected) = (reopened, found);
+            }
+        }
+        folder.write([Write::Install(snapshot(10_000, 10))]).unwrap();
+        drop(folder);
+        drop(Folder::open(dir.path(), BANK).unwrap());
+        assert_eq!(files(dir.path(), "snapshot-").len(), 1);
+        assert!(files(dir.path(), "log-").len() <= 2);
+    }
+}
+
+#[test]
+fn a_torn_last_record_is_dropped_and_nothing_else() {
+    let tears: [fn(&fs::File, u64); 3] = [
+        |file, start| file.set_len(start + 100).unwrap(),
+        |file, start| file.write_all_at(&[0; 512], start).unwrap(),
+        |file, start| file.write_all_at(&[0; 512], start + BLOCK).unwrap(),
+    ];
+    for tear in tears {
+        let dir = tempdir().unwrap();
+        fill(dir.path(), 1..=3, 6000);
+        // The first record is a block without entries, and each of the others takes two.
+        tear(&open_file(&files(dir.path(), "log-")[0]), 5 * BLOCK);
+        assert_eq!(indices(dir.path()), [1, 2]);
+        fill(dir.path(), 3..=4, 10);
+        assert_eq!(indices(dir.path()), [1, 2, 3, 4]);
+    }
+}
+
+#[test]
+fn a_flipped_bit_before_the_last_record_is_never_skipped() {
+    // Headers and payloads, in an old segment (its last record too) and in the newest.
+    for (segment, block) in [(0, 0), (0, 1), (0, 2), (1, 0), (1, 1)] {
+        for byte in 0..16 {
+            let dir = tempdir().unwrap();
+            fill(dir.path(), 1..=2, 100);
+            fill(dir.path(), 3..=4, 100);
+            flip(&files(dir.path(), "log-")[segment], block * BLOCK + byte);
+            assert_refused(dir.path());
+        }
+    }
+}
+
+#[test]
+fn a_missing_or_damaged_file_is_refused() {
+    let harms: [fn(&Path); 6] = [
+        |dir| fs::remove_file(&files(dir, "log-")[0]).unwrap(),
+        |dir| fs::remove_file(&files(dir, "log-")[1]).unwrap(),
+        |dir| files(dir, "log-").iter().for_each(|file| fs::remove_file(file).unwrap()),
+        |dir| open_file(&files(dir, "log-")[1]).set_len(2 * BLOCK).unwrap(),
+        |dir| fs::remove_file(&files(dir, "snapshot-")[0]).unwrap(),
+        |dir| flip(&files(dir, "snapshot-")[0], 500),
+    ];
+    for harm in harms {
+        let dir = tempdir().unwrap();
+        let (mut folder, _) = Folder::open(dir.path(), BANK).unwrap();
+        folder.write([Write::Install(snapshot(10, 1000)), append(11, 100)]).unwrap();
+        drop(folder);
+        fill(dir.path(), 12..=13, 100);
+        fill(dir.path(), 14..=15, 100);
+        harm(dir.path());
+        assert_refused(dir.path());
+    }
+}
+
+#[test]
+fn a_folder_in_use_or_of_another_bank_is_refused_and_no_bank_is_created_twice() {
+    let dir = tempdir().unwrap();
+    let options = CreateOptions { dir: dir.path().into(), bank: 0, peers: vec!["a:1".into()] };
+    create(&options).unwrap();
+    assert!(matches!(create(&options), Err(Error::Exists(_))));
+    assert!(matches!(Folder::open(dir.path(), BankId(1)), Err(Error::OtherBank { .. })));
+    let _open = Folder::open(dir.path(), BANK).unwrap();
+    assert!(matches!(Folder::open(dir.path(), BANK), Err(Error::InUse(_))));
+}
+
+/// The limit on file size holds for a whole process, so this test runs itself in another.
+#[test]
+fn a_full_disk_is_an_error_that_loses_nothing_confirmed() {
+    if let Some(dir) = std::env::var_os("FULL_DISK") {
+        let (mut folder, _) = Folder::open(dir.as_ref(), BANK).unwrap();
+        for index in 1.. {
+            if let Err(error) = folder.write([append(index, 100_000)]) {
+                assert!(matches!(error, Error::Disk { .. }));
+                return println!("confirmed={} {error}", index - 1);
+            }
+        }
+    }
+    let dir = tempdir().unwrap();
+    let output = std::process::Command::new("sh")
+        .args(["-c", r#"trap "" XFSZ; ulimit -f 2048; exec "$0" a_full_disk --nocapture"#])
+        .arg(std::env::current_exe().unwrap())
+        .env("FULL_DISK", dir.path())
+        .output()
+        .unwrap();
+    let stdout = String::from_utf8(output.stdout).unwrap();
+    let said = stdout.split_once("confirmed=").expect(&stdout).1;
+    assert!(said.contains("log-") && said.contains("make room"), "{said}");
+    let confirmed: u64 = said.split(' ').next().unwrap().parse().unwrap();
+    assert!(confirmed > 5);
+    assert_eq!(indices(dir.path()), Vec::from_iter(1..=confirmed));
+}
+
+#[track_caller]
+fn assert_refused(dir: &Path) {
+    let before = files(dir, "log-").len() + files(dir, "snapshot-").len();
+    assert_eq!(Folder::open(dir, BANK).unwrap().1, Saved::default());
+    assert_eq!(files(&files(dir, "damaged-")[0], "").len(), before, "every file is kept");
+}
+
+/// Starts a segment, and gives each entry a record.
+fn fill(dir: &Path, indices: impl Iterator<Item = u64>, bytes: usize) {
+    let (mut folder, _) = Folder::open(dir, BANK).unwrap();
+    indices.for_each(|index| folder.write([append(index, bytes)]).unwrap());
+}
+
+fn indices(dir: &Path) -> Vec<u64> {
+    Folder::open(dir, BANK).unwrap().1.entries.iter().map(|entry| entry.position.index).collect()
+}
+
+fn append(index: u64, bytes: usize) -> Write {
+    Write::Append(Append { term: 1, commit: index - 1, entries: vec![entry(1, index, bytes)] })
+}
+
+fn entry(term: u64, index: u64, bytes: usize) -> Entry {
+    let mut entry = Saved::new_bank(0, &["a:1".into()]).unwrap().entries.remove(0);
+    (entry.position, entry.data) = (Position { term, index }, vec![index as u8 | 1; bytes].into());
+    entry
+}
+
+/// Only consensus makes snapshots. Their encoding begins with the position, and zeros will do for
+/// the rest.
+fn snapshot(index: u64, bytes: usize) -> Snapshot {
+    let encoded = codec::encode(&(Position { term: 1, index }, [0u8; 16]));
+    let mut snapshot: Snapshot = codec::decode(&encoded).unwrap();
+    snapshot.data = vec![index as u8; bytes].into();
+    snapshot
+}
+
+fn files(dir: &Path, prefix: &str) -> Vec<PathBuf> {
+    let entries = fs::read_dir(dir).unwrap().map(Result::unwrap);
+    let named = entries.filter(|entry| entry.file_name().to_str().unwrap().starts_with(prefix));
+    let mut paths: Vec<_> = named.map(|entry| entry.path()).collect();
+    paths.sort();
+    paths
+}
+
+fn open_file(path: &Path) -> fs::File {
+    fs::File::options().read(true).write(true).open(path).unwrap()
+}
+
+fn flip(path: &Path, offset: u64) {
+    let (file, mut byte) = (open_file(path), [0]);
+    file.read_exact_at(&mut byte, offset).unwrap();
+    file.write_all_at(&[byte[0] ^ 0x10], offset).unwrap();
+}
