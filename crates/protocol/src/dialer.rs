@@ -66,6 +66,11 @@ impl Dialer {
         self.replicas.iter().map(|replica| replica.address.clone()).collect()
     }
 
+    /// Every link that is open.
+    pub fn links(&self) -> impl Iterator<Item = LinkId> {
+        self.replicas.iter().filter_map(Replica::link)
+    }
+
     /// The leader's address, while there is a link to it.
     pub fn leader(&self) -> Option<&Address> {
         self.leading().map(|replica| &replica.address)

@@ -23,6 +23,8 @@ pub enum ToBank<'a> {
         #[serde(with = "serde_bytes")]
         commit: &'a [u8],
     },
+    /// A worker has read so many more bytes of deliveries, which makes room for others.
+    Read(u32),
     /// A worker's table bytes, for the status.
     Usage(Usage),
     /// From a worker, to be passed on to the catalog of `home`.

@@ -1,0 +1,203 @@
+//! Applies a commit: pools the shares of what ended, and divides them among what began.
+
+use allback_credit::{Ledger, Pool, Share};
+use allback_protocol::commit::{Commit, Part, Report};
+use allback_protocol::task::{MAX_PAYLOAD_BYTES, Output, Place, Spawn};
+use allback_protocol::{AccountId, TaskId, WorkerId, codec};
+
+use super::Bank;
+use super::members::Member;
+use super::parcel::Parcel;
+use super::task::{Placed, Task};
+
+/// Why a commit is refused and its sender fenced. A correct worker never causes one.
+#[derive(Debug, thiserror::Error)]
+enum Breach {
+    #[error(transparent)]
+    Malformed(#[from] codec::Malformed),
+    #[error("it spoke for a task that it does not hold")]
+    UnknownTask,
+    #[error("it named account {0}, of which it holds no share")]
+    NoShare(AccountId),
+    #[error("it spawned a task that is too large to deliver")]
+    Oversized,
+}
+
+impl Bank {
+    /// Applies a worker's next commit. Repeats, and commits of the fenced, change nothing.
+    pub(super) fn commit(&mut self, worker: WorkerId, seq: u64, commit: &[u8]) {
+        if self.members.live.get(&worker).is_none_or(|member| seq != member.commits + 1) {
+            return;
+        }
+        let checked = codec::decode(commit).map_err(Breach::from).and_then(|commit| {
+            let lenders = check(&self.members.live[&worker], &commit, &mut self.pool)?;
+            Ok((commit, lenders))
+        });
+        match checked {
+            Ok((commit, lenders)) => self.apply_commit(worker, commit, lenders),
+            Err(breach) => self.fence(worker, format!("its commit was refused: {breach}")),
+        }
+        self.pool.clear();
+    }
+
+    fn apply_commit(&mut self, worker: WorkerId, commit: Commit, lenders: Vec<(AccountId, Lender)>) {
+        let Bank { members, pool, ledger, totals, backlog, .. } = self;
+        let member = members.live.get_mut(&worker).expect("the caller found it");
+        member.commits += 1;
+        member.appetite = commit.appetite;
+        totals.commits += 1;
+        totals.tasks_logged += spawns(&commit).count() as u64;
+
+        // Credit in.
+        for (account, lender) in lenders {
+            let share = ledger.split(lender.share(member, account));
+            pool.deposit(ledger, share);
+        }
+        let mut parcels = Vec::new();
+        for id in commit.finished {
+            for share in member.remove(id).into_iter().flat_map(Task::into_shares) {
+                totals.shares_returned += 1;
+                pool.deposit(ledger, share);
+            }
+            if let Some(staged) = member.staged.remove(&id) {
+                backlog.extend(staged.children);
+                parcels.extend(staged.parcels);
+            }
+        }
+        for share in commit.dropped.iter().filter_map(|table| member.handles.remove(table)) {
+            totals.shares_returned += 1;
+            pool.deposit(ledger, share);
+        }
+
+        // Credit out.
+        for spawn in &commit.logged {
+            member.log(Task::accept(spawn, worker, pool, ledger));
+        }
+        let sent = accept_all(&commit.sent, worker, pool, ledger);
+        parcels.extend(commit.reports.into_iter().map(|report| Parcel::pack(report, pool, ledger)));
+        for table in commit.kept {
+            member.keep(pool.withdraw(ledger, table), ledger);
+        }
+        for part in commit.staged {
+            stage(member, part, worker, pool, ledger);
+        }
+
+        // Shares that only move.
+        for (parent, name) in commit.flushed {
+            backlog.extend(flush(member, parent, name, ledger));
+        }
+        let mut take_back = |id| member.take_back(id, ledger);
+        let given_up: Vec<_> = commit.given_up.into_iter().filter_map(&mut take_back).collect();
+        let erred = commit.erred.into_iter().filter_map(|(id, error)| Some((take_back(id)?, error)));
+        for (task, error) in erred.collect::<Vec<_>>() {
+            self.retry(task, error);
+        }
+        given_up.into_iter().for_each(|task| self.place_here(Place::Anywhere, task));
+        sent.into_iter().for_each(|(place, task)| self.place(place, task));
+        parcels.into_iter().for_each(|parcel| self.send_home(parcel));
+
+        self.serve(worker, commit.requests);
+        if commit.leaving {
+            self.leave(worker);
+        }
+    }
+}
+
+/// Something that the worker still holds after the commit, and from which a share can be split.
+#[derive(Clone, Copy)]
+enum Lender {
+    Handle,
+    Task(TaskId),
+}
+
+impl Lender {
+    fn share(self, member: &mut Member, account: AccountId) -> &mut Share {
+        let share = match self {
+            Lender::Handle => member.handles.get_mut(&account),
+            Lender::Task(id) => (member.tasks.get_mut(&id))
+                .and_then(|task| task.shares_mut().find(|share| share.account() == account)),
+        };
+        share.expect("the lender was checked")
+    }
+}
+
+/// Tells `pool` what the commit wants, and finds a source for all of it. It moves no credit.
+fn check(member: &Member, commit: &Commit, pool: &mut Pool) -> Result<Vec<(AccountId, Lender)>, Breach> {
+    let too_large = |payload: &[u8], tables: &[_]| payload.len().max(tables.len()) > MAX_PAYLOAD_BYTES;
+    for spawn in spawns(commit) {
+        if too_large(spawn.payload, &spawn.tables) {
+            return Err(Breach::Oversized);
+        }
+        pool.want(spawn.label.job);
+        spawn.tables.iter().for_each(|&table| pool.want(table));
+    }
+    let reports = commit.reports.iter().map(|report| (report.job, &report.outputs));
+    let parts = commit.staged.iter().map(|part| (part.job, &part.outputs));
+    for (job, outputs) in reports.chain(parts.filter(|(_, outputs)| !outputs.is_empty())) {
+        pool.want(job);
+        for Output { tables, payload } in outputs {
+            if too_large(payload, tables) {
+                return Err(Breach::Oversized);
+            }
+            tables.iter().for_each(|&table| pool.want(table));
+        }
+    }
+    commit.kept.iter().for_each(|&table| pool.want(table));
+
+    for id in &commit.finished {
+        let task = member.tasks.get(id).ok_or(Breach::UnknownTask)?;
+        task.shares().for_each(|share| pool.promise(share.account()));
+    }
+    for Part { parent, .. } in &commit.staged {
+        let mut logged_now = (member.logged..).map(TaskId::local).take(commit.logged.len());
+        let held = member.tasks.contains_key(parent) || logged_now.any(|id| id == *parent);
+        if !held || commit.finished.contains(parent) {
+            return Err(Breach::UnknownTask);
+        }
+    }
+    let dropped = commit.dropped.iter().filter(|table| member.handles.contains_key(table));
+    dropped.for_each(|&table| pool.promise(table));
+
+    // Rarely, what ended does not cover what began: a task flushed, or passed on a kept handle.
+    let mut task_ids = None;
+    let mut find_lender = |account| {
+        if member.handles.contains_key(&account) {
+            return Some(Lender::Handle);
+        }
+        let holds = |id: &&TaskId| member.tasks[*id].shares().any(|share| share.account() == account);
+        task_ids.get_or_insert_with(|| member.task_ids()).iter().find(holds).map(|&id| Lender::Task(id))
+    };
+    let lend = |account| Ok((account, find_lender(account).ok_or(Breach::NoShare(account))?));
+    pool.uncovered().into_iter().map(lend).collect()
+}
+
+fn spawns<'a>(commit: &'a Commit) -> impl Iterator<Item = &'a Spawn<'a>> {
+    let staged = commit.staged.iter().flat_map(|part| &part.children);
+    commit.logged.iter().chain(&commit.sent).chain(staged)
+}
+
+fn accept_all(spawns: &[Spawn], born: WorkerId, pool: &mut Pool, ledger: &mut Ledger) -> Vec<Placed> {
+    spawns.iter().map(|spawn| (spawn.place, Task::accept(spawn, born, pool, ledger))).collect()
+}
+
+fn stage(member: &mut Member, part: Part, born: WorkerId, pool: &mut Pool, ledger: &mut Ledger) {
+    let Part { parent, job, children, outputs } = part;
+    let staged = member.staged.entry(parent).or_default();
+    staged.children.push(accept_all(&children, born, pool, ledger));
+    if !outputs.is_empty() {
+        let report = Report { job, tally: Default::default(), counters: Default::default(), outputs };
+        staged.parcels.push(Parcel::pack(report, pool, ledger));
+    }
+}
+
+/// Releases the children that `parent` has staged, unless an earlier run flushed this name.
+fn flush(member: &mut Member, parent: TaskId, name: u64, ledger: &mut Ledger) -> Vec<Vec<Placed>> {
+    let Some(task) = member.tasks.get_mut(&parent) else { return Vec::new() };
+    let staged = member.staged.get_mut(&parent);
+    let children = staged.map(|staged| std::mem::take(&mut staged.children)).unwrap_or_default();
+    if task.history.get_or_insert_default().flushed.insert(name) {
+        return children;
+    }
+    children.into_iter().flatten().for_each(|(_, child)| child.discard(ledger));
+    Vec::new()
+}

@@ -1,0 +1,68 @@
+//! The banks of the cluster. The first bank admits them, and every bank keeps a copy.
+
+use allback_protocol::BankId;
+use allback_protocol::message::BankInfo;
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Directory {
+    /// In order of id, this bank included.
+    routes: Vec<Route>,
+    /// Rises whenever a [`BankInfo`] changes.
+    pub version: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Route {
+    pub info: BankInfo,
+    /// Whether keyed tasks are sent there. Never so for this bank.
+    pub open: bool,
+}
+
+impl Directory {
+    pub fn routes(&self) -> &[Route] {
+        &self.routes
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = BankId> {
+        self.routes.iter().map(|route| route.info.id)
+    }
+
+    pub fn infos(&self) -> Vec<BankInfo> {
+        self.routes.iter().map(|route| route.info.clone()).collect()
+    }
+
+    pub fn get(&self, bank: BankId) -> Option<&Route> {
+        self.find(bank).ok().map(|index| &self.routes[index])
+    }
+
+    /// Whether learning `info` would change anything.
+    pub fn is_news(&self, info: &BankInfo) -> bool {
+        let newer = |known: &BankInfo| known.nonce == info.nonce && known.version < info.version;
+        self.get(info.id).is_none_or(|route| newer(&route.info))
+    }
+
+    /// Says whether the bank was unknown.
+    pub(super) fn learn(&mut self, info: BankInfo) -> bool {
+        if !self.is_news(&info) {
+            return false;
+        }
+        self.version += 1;
+        let found = self.find(info.id);
+        match found {
+            Ok(index) => self.routes[index].info = info,
+            Err(index) => self.routes.insert(index, Route { info, open: false }),
+        }
+        found.is_err()
+    }
+
+    pub(super) fn route(&mut self, bank: BankId, open: bool) {
+        if let Ok(index) = self.find(bank) {
+            self.routes[index].open = open;
+        }
+    }
+
+    fn find(&self, bank: BankId) -> Result<usize, usize> {
+        self.routes.binary_search_by_key(&bank, |route| route.info.id)
+    }
+}

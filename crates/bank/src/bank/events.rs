@@ -1,0 +1,36 @@
+use std::collections::VecDeque;
+
+use allback_protocol::BankId;
+use allback_protocol::status::{Event, EventKind};
+use serde::{Deserialize, Serialize};
+
+const REMEMBERED: usize = 20_000;
+
+/// A bank's latest events.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Events {
+    bank: BankId,
+    pub(super) unix_ms: u64,
+    forgotten: u64,
+    latest: VecDeque<Event>,
+}
+
+impl Events {
+    pub(super) fn new(bank: BankId) -> Self {
+        Events { bank, unix_ms: 0, forgotten: 0, latest: VecDeque::new() }
+    }
+
+    pub(super) fn push(&mut self, kind: EventKind) {
+        let seq = self.forgotten + self.latest.len() as u64;
+        self.latest.push_back(Event { bank: self.bank, seq, unix_ms: self.unix_ms, kind });
+        if self.latest.len() > REMEMBERED {
+            self.latest.pop_front();
+            self.forgotten += 1;
+        }
+    }
+
+    /// The remembered events from `seq` on.
+    pub fn since(&self, seq: u64) -> impl Iterator<Item = &Event> {
+        self.latest.iter().skip(seq.saturating_sub(self.forgotten) as usize)
+    }
+}

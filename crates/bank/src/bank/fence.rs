@@ -1,0 +1,72 @@
+//! How an identity begins and ends, and what becomes of the tasks that it did not finish.
+
+use allback_protocol::WorkerId;
+use allback_protocol::message::Profile;
+use allback_protocol::status::EventKind;
+use allback_protocol::task::Place;
+
+use super::Bank;
+use super::parcel::{Failure, Parcel};
+use super::task::Task;
+
+impl Bank {
+    pub(super) fn join(&mut self, profile: Profile) {
+        if self.members.with_nonce(profile.nonce).is_some() {
+            return;
+        }
+        // A data folder has one worker at a time, so the last one is gone: why wait for its lease?
+        let disk_of = |profile: &Profile| profile.disk.as_ref().map(|disk| disk.id);
+        let same_disk = |other: &Profile| disk_of(other).is_some() && disk_of(other) == disk_of(&profile);
+        if let Some((&last, _)) = self.members.live.iter().find(|(_, last)| same_disk(&last.profile)) {
+            self.fence(last, "it was restarted".into());
+        }
+        let worker = WorkerId { bank: self.id, serial: self.members.joined };
+        self.events.push(EventKind::Joined { worker, host: profile.host.clone(), pid: profile.pid });
+        self.members.add(worker, profile);
+    }
+
+    /// Retires an identity against its will. Its credit is reclaimed in the same step, never before.
+    pub(super) fn fence(&mut self, worker: WorkerId, reason: String) {
+        if let Some((tasks, handles)) = self.retire(worker) {
+            self.totals.fenced += 1;
+            self.events.push(EventKind::Fenced { worker, reason });
+            self.events.push(EventKind::Reclaimed { worker, tasks, handles });
+        }
+    }
+
+    pub(super) fn leave(&mut self, worker: WorkerId) {
+        self.retire(worker);
+        self.events.push(EventKind::Left { worker });
+    }
+
+    /// Runs a task again after an error, or fails its job if it keeps erring.
+    pub(super) fn retry(&mut self, mut task: Task, error: String) {
+        let errors = &mut task.history.get_or_insert_default().errors;
+        *errors += 1;
+        if *errors < self.rules.max_attempts {
+            return self.requeue(task);
+        }
+        let failure = Failure { kind: task.kind, errors: *errors, error };
+        task.tables.into_iter().for_each(|share| self.ledger.give_back(share));
+        self.send_home(Parcel { failure: Some(failure), ..Parcel::empty(task.job) });
+    }
+
+    /// Says how many tasks and handles the identity held.
+    fn retire(&mut self, worker: WorkerId) -> Option<(u64, u64)> {
+        let mut member = self.members.remove(worker)?;
+        let held = (member.tasks.len() as u64, member.handles.len() as u64);
+        for id in member.task_ids() {
+            let task = member.take_back(id, &mut self.ledger).expect("it was just listed");
+            self.requeue(task);
+        }
+        member.handles.into_values().for_each(|share| self.ledger.give_back(share));
+        Some(held)
+    }
+
+    fn requeue(&mut self, mut task: Task) {
+        let mut parcel = Parcel::empty(self.ledger.split(&mut task.job));
+        parcel.tally.requeued = 1;
+        self.send_home(parcel);
+        self.place_here(Place::Anywhere, task);
+    }
+}

@@ -1,0 +1,138 @@
+//! The live workers and clients of a bank, and the shares that each of them holds.
+
+use std::collections::BTreeMap;
+
+use allback_credit::{Ledger, Share};
+use allback_protocol::commit::{Appetite, Reply};
+use allback_protocol::message::Profile;
+use allback_protocol::{TableId, TaskId, WorkerId};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::parcel::Parcel;
+use super::task::{Placed, Task};
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Members {
+    /// How many identities there have been.
+    pub joined: u32,
+    pub live: BTreeMap<WorkerId, Member>,
+    /// Keys map to seats. A newcomer takes a vacant one, so other workers keep their keys.
+    pub(super) seats: Vec<Option<WorkerId>>,
+}
+
+/// One live identity.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Member {
+    pub profile: Profile,
+    pub appetite: Appetite,
+    /// How many of its commits have been applied.
+    pub commits: u64,
+    /// The replies to its last commit, for as long as the receipt may have to be sent again.
+    pub replies: Vec<Reply>,
+    /// How many tasks have been delivered to it.
+    pub delivered: u64,
+    /// How many tasks it has logged for itself.
+    pub(super) logged: u64,
+    pub tasks: FxHashMap<TaskId, Task>,
+    /// How many of `tasks` are here for their key.
+    pub(super) keyed: u32,
+    pub handles: BTreeMap<TableId, Share>,
+    pub(super) staged: BTreeMap<TaskId, Staged>,
+}
+
+/// What an unfinished task has made. It is undone if the task has to run again.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Staged {
+    pub children: Vec<Vec<Placed>>,
+    pub parcels: Vec<Parcel>,
+}
+
+impl Members {
+    pub fn with_nonce(&self, nonce: u64) -> Option<WorkerId> {
+        self.live.iter().find(|(_, member)| member.profile.nonce == nonce).map(|(&id, _)| id)
+    }
+
+    /// Changes whenever someone joins or goes.
+    pub fn version(&self) -> (u32, usize) {
+        (self.joined, self.live.len())
+    }
+
+    pub(super) fn add(&mut self, id: WorkerId, profile: Profile) {
+        self.joined += 1;
+        if profile.slots > 0 {
+            match self.seats.iter_mut().find(|seat| seat.is_none()) {
+                Some(vacant) => *vacant = Some(id),
+                None => self.seats.push(Some(id)),
+            }
+        }
+        let member = Member {
+            appetite: Appetite { width: profile.slots, want: profile.slots },
+            profile,
+            commits: 0,
+            replies: Vec::new(),
+            delivered: 0,
+            logged: 0,
+            tasks: FxHashMap::default(),
+            keyed: 0,
+            handles: BTreeMap::new(),
+            staged: BTreeMap::new(),
+        };
+        self.live.insert(id, member);
+    }
+
+    pub(super) fn remove(&mut self, id: WorkerId) -> Option<Member> {
+        self.seats.iter_mut().for_each(|seat| _ = seat.take_if(|seated| *seated == id));
+        while self.seats.pop_if(|seat| seat.is_none()).is_some() {}
+        self.live.remove(&id)
+    }
+}
+
+impl Member {
+    /// How many logged tasks it holds, running or not.
+    pub fn held(&self) -> u32 {
+        self.tasks.len() as u32
+    }
+
+    /// Hands it a task. The teller sends it, and sends it again until the worker has it.
+    pub(super) fn deliver(&mut self, mut task: Task, keyed: bool) {
+        task.keyed = keyed;
+        self.keyed += u32::from(keyed);
+        self.tasks.insert(TaskId::delivered(self.delivered), task);
+        self.delivered += 1;
+    }
+
+    pub(super) fn log(&mut self, task: Task) {
+        self.tasks.insert(TaskId::local(self.logged), task);
+        self.logged += 1;
+    }
+
+    pub(super) fn remove(&mut self, id: TaskId) -> Option<Task> {
+        let task = self.tasks.remove(&id)?;
+        self.keyed -= u32::from(task.keyed);
+        Some(task)
+    }
+
+    /// Takes a task back unfinished, and undoes what its run staged.
+    pub(super) fn take_back(&mut self, id: TaskId, ledger: &mut Ledger) -> Option<Task> {
+        if let Some(Staged { children, parcels }) = self.staged.remove(&id) {
+            children.into_iter().flatten().for_each(|(_, child)| child.discard(ledger));
+            parcels.into_iter().for_each(|parcel| parcel.discard(ledger));
+        }
+        self.remove(id)
+    }
+
+    /// The ids of its tasks, in the same order on every replica.
+    pub(super) fn task_ids(&self) -> Vec<TaskId> {
+        let mut ids: Vec<_> = self.tasks.keys().copied().collect();
+        ids.sort_unstable();
+        ids
+    }
+
+    /// Records a handle. One share is enough however many handles there are.
+    pub(super) fn keep(&mut self, share: Share, ledger: &mut Ledger) {
+        if let Some(spare) = self.handles.insert(share.account(), share) {
+            ledger.give_back(spare);
+        }
+    }
+}

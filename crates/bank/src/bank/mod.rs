@@ -1,0 +1,231 @@
+//! The replicated state machine.
+//!
+//! Everything here must be deterministic, and must not depend on the order of a hash map: a replica
+//! that was restored from a snapshot has the same contents in another order.
+
+mod audit;
+pub(crate) mod channel;
+mod commit;
+pub(crate) mod directory;
+mod events;
+mod fence;
+mod jobs;
+pub(crate) mod members;
+mod parcel;
+mod placement;
+mod requests;
+mod task;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use allback_catalog::{Catalog, Change, Record};
+use allback_credit::{Ledger, Pool, Share};
+use allback_protocol::message::{BankInfo, Lane, PerLane};
+use allback_protocol::queue::Queue;
+use allback_protocol::status::{EventKind, Totals};
+use allback_protocol::{AccountId, BankId, ClusterId, JobId, TableId, codec};
+use serde::{Deserialize, Serialize};
+
+use self::channel::{Channels, Item};
+use self::directory::Directory;
+use self::events::Events;
+use self::jobs::Jobs;
+use self::members::Members;
+use self::parcel::Parcel;
+use self::task::{Placed, Task};
+use crate::command::{Command, Rules};
+
+/// A bank's books: its workers, their tasks and handles, and the accounts that it is home to.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Bank {
+    pub(crate) id: BankId,
+    /// How many entries have been applied.
+    pub(crate) position: u64,
+    pub(crate) nonce: Option<u64>,
+    pub(crate) cluster: Option<ClusterId>,
+    pub(crate) halt: Option<Halt>,
+    rules: Rules,
+    ledger: Ledger,
+
+    pub(crate) members: Members,
+    /// Tasks that no worker holds.
+    pub(crate) surplus: Queue<Task>,
+    /// The children of a very wide task, which are placed a part at a time.
+    pub(crate) backlog: VecDeque<Vec<Placed>>,
+    /// Jobs that are ending early, wherever their home is.
+    pub(crate) cancelled: BTreeSet<JobId>,
+    /// Counts on their way home, added up until the credit lane is sealed.
+    parcels: BTreeMap<JobId, Parcel>,
+
+    pub(crate) jobs: Jobs,
+    pub(crate) catalog: Catalog,
+    /// Named tables, with their lengths.
+    pub(crate) pins: BTreeMap<String, (Share, u64)>,
+
+    pub(crate) directory: Directory,
+    pub(crate) channels: Channels,
+    pub(crate) events: Events,
+    pub(crate) totals: Totals,
+
+    /// Empty between commits, and kept only for its memory.
+    #[serde(skip)]
+    pool: Pool,
+}
+
+/// A bank has lost state that it once acknowledged, or cannot be part of its cluster.
+///
+/// It stops for good: to carry on could give a wrong verdict.
+#[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
+#[error("the bank has halted: {0}")]
+pub struct Halt(pub(crate) String);
+
+/// What an entry did to the catalog.
+pub(crate) enum Effect {
+    Changed(Change),
+    Closed(TableId, Record),
+}
+
+impl Bank {
+    pub(crate) fn new(id: BankId) -> Self {
+        let rules = Rules::default();
+        Bank {
+            id,
+            position: 0,
+            nonce: None,
+            cluster: None,
+            halt: None,
+            rules,
+            ledger: Ledger::new(id, rules.note_units),
+            members: Members::default(),
+            surplus: Queue::default(),
+            backlog: VecDeque::new(),
+            cancelled: BTreeSet::new(),
+            parcels: BTreeMap::new(),
+            jobs: Jobs::default(),
+            catalog: Catalog::default(),
+            pins: BTreeMap::new(),
+            directory: Directory::default(),
+            channels: Channels::default(),
+            events: Events::new(id),
+            totals: Totals::default(),
+            pool: Pool::default(),
+        }
+    }
+
+    /// Applies one log entry.
+    pub(crate) fn apply(&mut self, entry: &[u8]) -> Vec<Effect> {
+        self.position += 1;
+        let mut effects = Vec::new();
+        let mut seal: PerLane<bool> = [false; 2];
+        for command in codec::decode_each(entry) {
+            match command.expect("the log holds only what a teller encoded") {
+                _ if self.halt.is_some() => return effects,
+                Command::Clock { unix_ms } => self.events.unix_ms = unix_ms,
+                Command::Found { nonce, rules } => self.found(nonce, rules),
+                Command::Enroll(cluster) => _ = self.cluster.get_or_insert(cluster),
+                Command::Learn(info) => self.learn(info),
+                Command::Route { bank, open } => self.directory.route(bank, open),
+                Command::Join(profile) => self.join(profile),
+                Command::Commit { worker, seq, commit } => self.commit(worker, seq, commit),
+                Command::Fence(worker) => self.fence(worker, "it missed its lease".into()),
+                Command::Batch { from, lane, seq, items } => self.receive(from, lane, seq, items),
+                Command::Trim { to, batches } => self.channels.with(to).trim(batches),
+                Command::Seal(lane) => seal[lane as usize] = true,
+                Command::Owe { to, tasks } => self.channels.with(to).owed = tasks,
+                Command::Catalog(change) => {
+                    self.catalog.apply(change.clone());
+                    effects.push(Effect::Changed(change));
+                }
+                Command::Halt(reason) => self.halt = Some(Halt(reason)),
+            }
+        }
+        self.place_backlog();
+        self.share_surplus();
+        for account in self.ledger.settle() {
+            effects.extend(self.close(account));
+        }
+        for lane in Lane::ALL.into_iter().filter(|&lane| seal[lane as usize]) {
+            self.seal(lane);
+        }
+        effects
+    }
+
+    /// Whether [`Command::Seal`] would make a batch.
+    pub(crate) fn has_unsealed(&self, lane: Lane) -> bool {
+        self.channels.has_unsealed(lane)
+            || lane == Lane::Credit && (self.ledger.has_returns() || !self.parcels.is_empty())
+    }
+
+    /// All of an account's credit is back. Here, and only here, a job differs from a table.
+    fn close(&mut self, account: AccountId) -> Option<Effect> {
+        if let Some(record) = self.catalog.close(account) {
+            self.totals.tables_freed += 1;
+            self.events.push(EventKind::TableFreed { table: account });
+            return Some(Effect::Closed(account, record));
+        }
+        self.announce_verdict(account);
+        None
+    }
+
+    fn found(&mut self, nonce: u64, rules: Rules) {
+        if self.nonce.is_none() {
+            (self.nonce, self.rules) = (Some(nonce), rules);
+            self.ledger = Ledger::new(self.id, rules.note_units);
+            self.cluster = (self.id == BankId::FIRST).then_some(ClusterId(nonce));
+        }
+    }
+
+    fn learn(&mut self, info: BankInfo) {
+        let bank = info.id;
+        if self.directory.learn(info) && bank != self.id {
+            for &job in self.cancelled.iter().filter(|job| job.home() == self.id) {
+                self.channels.with(bank).push(Lane::Credit, &Item::Cancel(job));
+            }
+        }
+    }
+
+    fn seal(&mut self, lane: Lane) {
+        if lane == Lane::Credit {
+            for (job, parcel) in std::mem::take(&mut self.parcels) {
+                self.channels.with(job.home()).push(lane, &Item::Parcel(Box::new(parcel)));
+            }
+            for (issuer, returns) in self.ledger.take_returns() {
+                let channel = self.channels.with(issuer);
+                returns.into_iter().for_each(|credit| channel.push(lane, &Item::Return(credit)));
+            }
+        }
+        self.channels.seal(lane);
+    }
+
+    /// Applies another bank's batch, unless it is a repeat or came too early.
+    fn receive(&mut self, from: BankId, lane: Lane, seq: u64, items: &[u8]) {
+        let received = &mut self.channels.with(from).received[lane as usize];
+        if seq != *received + 1 {
+            return;
+        }
+        *received = seq;
+        self.totals.credit_messages += u64::from(lane == Lane::Credit);
+        for item in codec::decode_each(items) {
+            match item {
+                Ok(Item::Task(place, task)) => self.place_here(place, task),
+                Ok(Item::Parcel(parcel)) => self.send_home(*parcel),
+                Ok(Item::Return(credit)) if self.ledger.expects(&credit) => self.ledger.accept(credit),
+                Ok(Item::Cancel(job)) => self.drop_tasks_of(job),
+                Ok(Item::Forget(job)) => _ = self.cancelled.remove(&job),
+                Ok(Item::Return(credit)) => {
+                    let (account, ..) = credit.credit();
+                    let reason = format!("bank {from} returned credit of {account} that is not out");
+                    self.halt = Some(Halt(reason));
+                }
+                Err(error) => self.halt = Some(Halt(format!("bank {from} sent a {error}"))),
+            }
+        }
+    }
+
+    /// Tells every other bank.
+    fn broadcast(&mut self, item: &Item) {
+        for bank in self.directory.ids().filter(|&bank| bank != self.id) {
+            self.channels.with(bank).push(Lane::Credit, item);
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! Decides who runs a task. No promise depends on any choice made here.
+
+use allback_protocol::message::Lane;
+use allback_protocol::task::Place;
+use allback_protocol::{BankId, WorkerId};
+
+use super::Bank;
+use super::channel::Item;
+use super::members::Member;
+use super::task::Task;
+
+/// How much of the backlog one entry places, so that no entry takes long.
+const BACKLOG_TASKS_PER_ENTRY: usize = 32_000;
+/// How many swamped workers a keyed task passes before it joins the surplus.
+const MAX_SWAMPED: usize = 4;
+
+impl Bank {
+    /// Sends a new task to the bank that its key maps to.
+    pub(super) fn place(&mut self, place: Place, task: Task) {
+        let (Place::Key(key) | Place::Away(key)) = place else { return self.place_here(place, task) };
+        match self.bank_for(key, matches!(place, Place::Away(_))) {
+            Some(bank) => self.channels.with(bank).push(Lane::Work, &Item::Task(place, task)),
+            None => self.place_here(place, task),
+        }
+    }
+
+    /// Gives a task to the worker that its key maps to, or else to the surplus.
+    pub(super) fn place_here(&mut self, place: Place, task: Task) {
+        if self.cancelled.contains(&task.job()) {
+            return task.discard(&mut self.ledger);
+        }
+        let worker = match place {
+            Place::Anywhere => None,
+            Place::Key(key) => self.worker_for(key, None),
+            Place::Away(key) => self.worker_for(key, Some(task.born)),
+        };
+        match worker.and_then(|worker| self.members.live.get_mut(&worker)) {
+            Some(member) => member.deliver(task, true),
+            None => self.surplus.push(&task.label(), task),
+        }
+    }
+
+    pub(super) fn place_backlog(&mut self) {
+        let mut placed = 0;
+        while placed < BACKLOG_TASKS_PER_ENTRY
+            && let Some(part) = self.backlog.pop_front()
+        {
+            placed += part.len();
+            part.into_iter().for_each(|(place, task)| self.place(place, task));
+        }
+    }
+
+    /// Hands out the surplus: to idle slots here, to banks that are owed, then to fill queues here.
+    pub(super) fn share_surplus(&mut self) {
+        self.feed(|member| member.appetite.width);
+        for channel in self.channels.by_bank.values_mut() {
+            while channel.owed > 0
+                && let Some(task) = self.surplus.pop_last()
+            {
+                channel.owed -= 1;
+                channel.push(Lane::Work, &Item::Task(Place::Anywhere, task));
+            }
+        }
+        self.feed(|member| member.appetite.want);
+    }
+
+    /// Fills workers up to `limit`, evenly and the emptiest first.
+    fn feed(&mut self, limit: impl Fn(&Member) -> u32) {
+        while !self.surplus.is_empty() {
+            let members = self.members.live.values_mut();
+            let mut hungry: Vec<_> = members.filter(|member| member.held() < limit(member)).collect();
+            if hungry.is_empty() {
+                return;
+            }
+            // Among equals, whoever was given least so far, so that short jobs spread out.
+            hungry.sort_by_key(|member| (member.held(), member.delivered));
+            let held: usize = hungry.iter().map(|member| member.tasks.len()).sum();
+            let level = (self.surplus.len() + held).div_ceil(hungry.len());
+            for member in hungry {
+                while member.tasks.len() < level.min(limit(member) as usize)
+                    && let Some(task) = self.surplus.pop_next()
+                {
+                    member.deliver(task, false);
+                }
+            }
+        }
+    }
+
+    /// The other bank that a key maps to, if tasks can go there.
+    fn bank_for(&self, key: u64, away: bool) -> Option<BankId> {
+        let routes = self.directory.routes();
+        let first = bucket(mix(key), routes.len());
+        let alone = away && self.members.seats.len() < 2;
+        let tried = routes.iter().cycle().skip(first).take(if alone { routes.len() } else { 1 });
+        tried.into_iter().find(|route| route.open).map(|route| route.info.id)
+    }
+
+    fn worker_for(&self, key: u64, avoid: Option<WorkerId>) -> Option<WorkerId> {
+        let seats = &self.members.seats;
+        let key = mix(mix(key));
+        let taking = |seat: usize| {
+            let worker = seats[seat % seats.len()].filter(|&worker| Some(worker) != avoid)?;
+            let member = &self.members.live[&worker];
+            (member.appetite.want > 0).then_some((worker, member))
+        };
+        let first = bucket(key, seats.len());
+        let (worker, member) = (first..first + seats.len()).find_map(taking)?;
+        if !is_swamped(member) {
+            return Some(worker);
+        }
+        // A hot key spills over everyone, not only over its neighbours.
+        let start = mix(key ^ self.totals.tasks_logged ^ self.surplus.len() as u64) as usize % seats.len();
+        let mut others = (start..start + seats.len()).filter_map(taking).take(MAX_SWAMPED);
+        others.find(|(_, member)| !is_swamped(member)).map(|(worker, _)| worker)
+    }
+}
+
+fn is_swamped(member: &Member) -> bool {
+    member.keyed >= member.appetite.want.saturating_mul(2).max(32)
+}
+
+/// Spreads similar keys far apart (the finaliser of SplitMix64).
+fn mix(key: u64) -> u64 {
+    let key = key.wrapping_add(0x9e37_79b9_7f4a_7c15);
+    let key = (key ^ key >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let key = (key ^ key >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    key ^ key >> 31
+}
+
+/// Lamping and Veach's jump hash: when a bucket is added, only the keys that it takes over move.
+fn bucket(mut key: u64, buckets: usize) -> usize {
+    let (mut bucket, mut next) = (0, 0);
+    while next < buckets as u64 {
+        bucket = next;
+        key = key.wrapping_mul(2_862_933_555_777_941_757).wrapping_add(1);
+        next = ((bucket + 1) << 31) / ((key >> 33) + 1);
+    }
+    bucket as usize
+}

@@ -1,0 +1,135 @@
+//! What a worker or client can ask for in a commit.
+
+use allback_credit::Share;
+use allback_protocol::commit::{Refusal, Reply, Request};
+use allback_protocol::status::Verdict;
+use allback_protocol::task::Place;
+use allback_protocol::{BankId, JobId, TableId, WorkerId};
+
+use super::Bank;
+use super::jobs::{FirstTask, Job, Stage};
+use super::members::Member;
+use super::task::Task;
+
+/// Past this, new jobs are refused. Running ones never are: that would deadlock them.
+const MAX_JOB_BYTES: usize = 2 << 30;
+
+impl Bank {
+    pub(super) fn serve(&mut self, worker: WorkerId, requests: Vec<Request>) {
+        let replies = requests.into_iter().map(|request| self.reply(worker, request));
+        let replies = replies.map(|reply| reply.unwrap_or_else(Reply::Refused)).collect();
+        self.member(worker).replies = replies;
+    }
+
+    fn reply(&mut self, worker: WorkerId, request: Request) -> Result<Reply, Refusal> {
+        match request {
+            Request::OpenTable => {
+                let share = self.ledger.open();
+                self.catalog.open(share.account());
+                self.totals.tables_created += 1;
+                Ok(self.hand_out(worker, share, 0))
+            }
+            _ if self.id != BankId::FIRST => Err(Refusal::NotFirstBank),
+            Request::Submit { name, type_name, kind, tables, payload } => {
+                self.submit(worker, name, FirstTask { type_name, kind, payload }, &tables)
+            }
+            Request::Cancel(job) => {
+                self.jobs.by_id.get(&job).ok_or(Refusal::NoSuchJob)?;
+                self.end_early(job, Verdict::Cancelled);
+                Ok(Reply::Ok)
+            }
+            Request::Delete(job) => self.delete(job),
+            Request::Pin { name, table, len } => {
+                let share = self.split_handle(worker, table)?;
+                if let Some((replaced, _)) = self.pins.insert(name, (share, len)) {
+                    self.ledger.give_back(replaced);
+                }
+                Ok(Reply::Ok)
+            }
+            Request::Unpin { name } => {
+                if let Some((share, _)) = self.pins.remove(&name) {
+                    self.ledger.give_back(share);
+                }
+                Ok(Reply::Ok)
+            }
+            Request::KeepPinned { name } => {
+                let (pin, len) = self.pins.get_mut(&name).ok_or(Refusal::NoSuchTable)?;
+                let (share, len) = (self.ledger.split(pin), *len);
+                Ok(self.hand_out(worker, share, len))
+            }
+            Request::KeepOutput { job, table } => {
+                let job = self.jobs.by_id.get_mut(&job).ok_or(Refusal::NoSuchJob)?;
+                let share = self.ledger.split(job.tables.get_mut(&table).ok_or(Refusal::NoSuchTable)?);
+                Ok(self.hand_out(worker, share, 0))
+            }
+        }
+    }
+
+    fn submit(
+        &mut self,
+        client: WorkerId,
+        name: String,
+        first_task: FirstTask,
+        tables: &[TableId],
+    ) -> Result<Reply, Refusal> {
+        if let Some(&id) = self.jobs.by_name.get(&name) {
+            let same = self.jobs.by_id[&id].first_task == first_task;
+            return if same { Ok(Reply::Job(id)) } else { Err(Refusal::NameTaken) };
+        }
+        if self.jobs.bytes > MAX_JOB_BYTES {
+            return Err(Refusal::JobsFull);
+        }
+        if !tables.iter().all(|table| self.member(client).handles.contains_key(table)) {
+            return Err(Refusal::NoSuchTable);
+        }
+        let task = Task {
+            tables: tables.iter().flat_map(|&table| self.split_handle(client, table)).collect(),
+            job: self.ledger.open(),
+            kind: first_task.kind,
+            depth: 0,
+            priority: 0,
+            born: client,
+            keyed: false,
+            payload: first_task.payload.as_slice().into(),
+            history: None,
+        };
+        let id = task.job();
+        let (tally, counters, outputs, tables) = Default::default();
+        let stage = Stage::Running;
+        let job = Job { name: name.clone(), first_task, stage, tally, counters, outputs, tables };
+        self.jobs.bytes += job.bytes();
+        self.jobs.by_id.insert(id, job);
+        self.jobs.by_name.insert(name, id);
+        self.totals.tasks_logged += 1;
+        self.place_here(Place::Anywhere, task);
+        Ok(Reply::Job(id))
+    }
+
+    fn delete(&mut self, id: JobId) -> Result<Reply, Refusal> {
+        if self.jobs.by_id.get(&id).is_some_and(|job| job.verdict().is_none()) {
+            return Err(Refusal::StillRunning);
+        }
+        if let Some(job) = self.jobs.by_id.remove(&id) {
+            self.jobs.by_name.remove(&job.name);
+            self.jobs.bytes -= job.bytes();
+            job.tables.into_values().for_each(|share| self.ledger.give_back(share));
+        }
+        Ok(Reply::Ok)
+    }
+
+    fn split_handle(&mut self, worker: WorkerId, table: TableId) -> Result<Share, Refusal> {
+        let handle = self.members.live.get_mut(&worker).and_then(|member| member.handles.get_mut(&table));
+        Ok(self.ledger.split(handle.ok_or(Refusal::NoSuchTable)?))
+    }
+
+    fn hand_out(&mut self, worker: WorkerId, share: Share, len: u64) -> Reply {
+        let table = share.account();
+        let member = self.members.live.get_mut(&worker).expect("its commit is being applied");
+        member.keep(share, &mut self.ledger);
+        Reply::Table(table, len)
+    }
+
+    fn member(&mut self, worker: WorkerId) -> &mut Member {
+        self.members.live.get_mut(&worker).expect("its commit is being applied")
+    }
+}

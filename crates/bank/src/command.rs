@@ -1,0 +1,61 @@
+//! What goes into a bank's log. An entry is a run of commands.
+
+use allback_catalog::Change;
+use allback_protocol::message::{BankInfo, Lane, PerLane, Profile};
+use allback_protocol::{BankId, ClusterId, WorkerId};
+use serde::{Deserialize, Serialize};
+
+/// What all replicas of a bank must agree on. It is fixed when the bank is created.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Rules {
+    /// The credit of a new account or note.
+    pub note_units: u32,
+    /// After this many errors, a task fails its job.
+    pub max_attempts: u32,
+}
+
+impl Default for Rules {
+    fn default() -> Self {
+        Rules { note_units: u32::MAX, max_attempts: 3 }
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Command<'a> {
+    /// The leader's wall clock, for events.
+    Clock { unix_ms: u64 },
+    /// The first command that counts.
+    Found { nonce: u64, rules: Rules },
+    /// The first bank has admitted this one.
+    Enroll(ClusterId),
+    /// News for the directory.
+    Learn(BankInfo),
+    /// Whether keyed tasks should go to `bank`: it can be reached and has workers.
+    Route { bank: BankId, open: bool },
+    Join(Profile),
+    Commit {
+        worker: WorkerId,
+        seq: u64,
+        #[serde(with = "serde_bytes")]
+        commit: &'a [u8],
+    },
+    /// The worker missed its lease.
+    Fence(WorkerId),
+    /// Another bank's batch.
+    Batch {
+        from: BankId,
+        lane: Lane,
+        seq: u64,
+        #[serde(with = "serde_bytes")]
+        items: &'a [u8],
+    },
+    /// Another bank has replicated so many of ours.
+    Trim { to: BankId, batches: PerLane<u64> },
+    /// At the end of this entry, what waits in the lane becomes batches.
+    Seal(Lane),
+    /// Another bank is short of work, and is to have this many tasks as they become spare.
+    Owe { to: BankId, tasks: u32 },
+    Catalog(Change),
+    /// A caller has proved that the bank forgot something.
+    Halt(String),
+}

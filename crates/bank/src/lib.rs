@@ -1,0 +1,14 @@
+//! A bank, without sockets, threads or clocks.
+//!
+//! The [`Bank`] is the replicated state machine: every replica applies the same log entries to it
+//! and gets the same books. The [`Teller`] stands in front of it. On the leader it turns frames and
+//! the passing of time into log entries, and what the bank has applied into frames. Nothing that a
+//! teller knows needs to survive, so no promise rests on it.
+
+mod bank;
+mod command;
+mod teller;
+
+pub use bank::{Bank, Halt};
+pub use command::Rules;
+pub use teller::{Role, Settings, Teller, TellerConfig};

@@ -1,0 +1,123 @@
+//! Answers a hello: welcomes the caller, turns it away, or learns from it that data was lost.
+
+use allback_protocol::link::{LinkId, Time};
+use allback_protocol::message::{Caller, FromBank, Hello};
+use allback_protocol::{BankId, ClusterId, WorkerId};
+
+use super::Desk;
+use super::lead::Lead;
+use super::links::Standing;
+use super::proposals::Waiter;
+use crate::Bank;
+use crate::command::Command;
+
+/// Why a caller is not welcomed.
+enum Denial {
+    Stranger(String),
+    Fenced,
+    /// The caller remembers something that this bank acknowledged and no longer knows.
+    Amnesia(String),
+}
+
+impl Lead {
+    /// Sends a hello through the log, if the bank is ready for callers.
+    pub fn consider(&mut self, desk: &mut Desk, link: LinkId) {
+        let bank = &desk.bank;
+        let (Some(cluster), Some(hello)) = (bank.cluster, desk.links.hello(link)) else { return };
+        if bank.directory.get(bank.id).is_none() {
+            return;
+        }
+        if let Some(reason) = wrong_address(bank.id, cluster, hello) {
+            return desk.links.dismiss(link, &FromBank::TurnedAway(reason));
+        }
+        match &hello.caller {
+            Caller::Joining(profile) => self.proposals.push(&Command::Join(profile.clone())),
+            Caller::Bank { info, .. } if info.id != bank.id && bank.directory.is_news(info) => {
+                self.proposals.push(&Command::Learn(info.clone()));
+            }
+            Caller::Returning { worker, .. } => self.renew_lease(*worker),
+            Caller::Bank { .. } | Caller::Reader => {}
+        }
+        self.proposals.wait(Waiter::Hello(link));
+        desk.links.promote(link, Standing::Considered);
+    }
+
+    /// Answers a hello that has been through the log.
+    pub fn admit(&mut self, desk: &mut Desk, link: LinkId, now: Time) {
+        let (Some(cluster), Some(hello)) = (desk.bank.cluster, desk.links.hello(link)) else { return };
+        let standing = match judge(&desk.bank, hello) {
+            Ok(standing) => standing,
+            Err(Denial::Stranger(reason)) => return desk.links.dismiss(link, &FromBank::TurnedAway(reason)),
+            Err(Denial::Fenced) => return desk.links.dismiss(link, &FromBank::Fenced),
+            Err(Denial::Amnesia(proof)) => return self.halt_for_amnesia(&proof),
+        };
+        let (commits, deliveries) = match hello.caller {
+            Caller::Returning { commits, deliveries, .. } => (commits, deliveries),
+            _ => (0, 0),
+        };
+        let worker = if let Standing::Worker(worker) = standing { Some(worker) } else { None };
+        desk.links.promote(link, standing);
+        desk.links.send(link, &FromBank::Welcome { cluster, position: desk.bank.position, worker });
+        desk.links.send(link, &FromBank::Replicas(desk.addresses()));
+        match standing {
+            Standing::Worker(worker) => self.connect_worker(desk, worker, link, commits, deliveries),
+            Standing::Bank(bank) => self.connect_peer(desk, bank, link, now),
+            _ => {}
+        }
+    }
+
+    pub fn halt_for_amnesia(&mut self, proof: &str) {
+        let reason = format!("it has lost state that it acknowledged ({proof})");
+        self.proposals.push(&Command::Halt(reason));
+    }
+}
+
+fn wrong_address(bank: BankId, cluster: ClusterId, hello: &Hello) -> Option<String> {
+    if hello.bank != bank {
+        return Some(format!("this is bank {bank}, not bank {}", hello.bank));
+    }
+    let may_be_new = match hello.caller {
+        Caller::Joining(_) | Caller::Reader => true,
+        Caller::Bank { .. } => bank == BankId::FIRST,
+        Caller::Returning { .. } => false,
+    };
+    match hello.cluster {
+        Some(theirs) if theirs != cluster => Some(format!("this is cluster {cluster}, not cluster {theirs}")),
+        None if !may_be_new || hello.position > 0 => Some("the caller did not name its cluster".into()),
+        _ => None,
+    }
+}
+
+fn judge(bank: &Bank, hello: &Hello) -> Result<Standing, Denial> {
+    let remembers = |what: &str, theirs: u64, ours: u64| match theirs > ours {
+        true => Err(Denial::Amnesia(format!("a caller saw {theirs} {what}, and it knows of {ours}"))),
+        false => Ok(()),
+    };
+    remembers("log entries", hello.position, bank.position)?;
+    match &hello.caller {
+        Caller::Joining(profile) => {
+            bank.members.with_nonce(profile.nonce).map(Standing::Worker).ok_or(Denial::Fenced)
+        }
+        &Caller::Returning { worker, nonce, commits, deliveries } => {
+            let WorkerId { serial, .. } = worker;
+            remembers("identities", u64::from(serial) + 1, bank.members.joined.into())?;
+            let member = bank.members.live.get(&worker).ok_or(Denial::Fenced)?;
+            if member.profile.nonce != nonce {
+                return Err(Denial::Amnesia(format!("it gave identity {worker} out twice")));
+            }
+            remembers("commits", commits, member.commits)?;
+            remembers("deliveries", deliveries, member.delivered)?;
+            Ok(Standing::Worker(worker))
+        }
+        Caller::Bank { info, batches } => {
+            let listed = bank.directory.get(info.id).is_some_and(|route| route.info.nonce == info.nonce);
+            if !listed || info.id == bank.id {
+                return Err(Denial::Stranger(format!("another bank {} was created before", info.id)));
+            }
+            let received = bank.channels.by_bank.get(&info.id).map_or([0; 2], |channel| channel.received);
+            batches.iter().zip(received).try_for_each(|(&theirs, ours)| remembers("batches", theirs, ours))?;
+            Ok(Standing::Bank(info.id))
+        }
+        Caller::Reader => Ok(Standing::Reader),
+    }
+}

@@ -1,0 +1,113 @@
+//! The links that callers have opened to this replica.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use allback_protocol::link::{LinkCommand, LinkId, Time};
+use allback_protocol::message::{FromBank, Hello};
+use allback_protocol::{BankId, WorkerId, codec};
+
+/// A caller redials long before this, so such a link is only half open.
+const ABANDONED: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(super) struct Links {
+    open: BTreeMap<LinkId, Link>,
+    commands: VecDeque<LinkCommand>,
+    /// The number of the next link that may be dialed.
+    dialed: u64,
+}
+
+struct Link {
+    hello: Hello,
+    standing: Standing,
+    heard_at: Time,
+}
+
+/// How far a caller has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Standing {
+    /// It has said hello, and waits for this replica to lead.
+    Waiting,
+    /// It waits for the log to confirm that this replica still leads.
+    Considered,
+    Worker(WorkerId),
+    Bank(BankId),
+    Reader,
+}
+
+impl Links {
+    pub fn open(&mut self, link: LinkId, hello: Hello, now: Time) {
+        self.open.insert(link, Link { hello, standing: Standing::Waiting, heard_at: now });
+    }
+
+    pub fn hear(&mut self, link: LinkId, now: Time) -> Option<Standing> {
+        let link = self.open.get_mut(&link)?;
+        link.heard_at = now;
+        Some(link.standing)
+    }
+
+    pub fn hello(&self, link: LinkId) -> Option<&Hello> {
+        self.open.get(&link).map(|link| &link.hello)
+    }
+
+    pub fn is_open(&self, link: LinkId) -> bool {
+        self.open.contains_key(&link)
+    }
+
+    pub fn waiting(&self) -> Vec<LinkId> {
+        self.select(|link| link.standing == Standing::Waiting)
+    }
+
+    pub fn promote(&mut self, link: LinkId, standing: Standing) {
+        if let Some(link) = self.open.get_mut(&link) {
+            link.standing = standing;
+        }
+    }
+
+    /// Says how many bytes that was.
+    pub fn send(&mut self, link: LinkId, message: &FromBank) -> usize {
+        let frame = codec::encode(message);
+        let bytes = frame.len();
+        self.commands.push_back(LinkCommand::Send(link, frame));
+        bytes
+    }
+
+    pub fn broadcast(&mut self, message: &FromBank) {
+        let frame = codec::encode(message);
+        self.commands.extend(self.open.keys().map(|&link| LinkCommand::Send(link, frame.clone())));
+    }
+
+    /// Sends a last message.
+    pub fn dismiss(&mut self, link: LinkId, message: &FromBank) {
+        self.send(link, message);
+        self.close(link);
+    }
+
+    pub fn close(&mut self, link: LinkId) {
+        self.open.remove(&link);
+        self.commands.push_back(LinkCommand::Close(link));
+    }
+
+    pub fn close_all(&mut self, which: impl Fn(Standing) -> bool) {
+        self.select(|link| which(link.standing)).into_iter().for_each(|link| self.close(link));
+    }
+
+    pub fn close_silent(&mut self, now: Time) {
+        self.select(|link| now > link.heard_at + ABANDONED).into_iter().for_each(|link| self.close(link));
+    }
+
+    /// Sets aside link numbers for one dialer, and gives the first.
+    pub fn reserve_dialed(&mut self) -> u64 {
+        self.dialed += 1 << 32;
+        self.dialed
+    }
+
+    pub fn poll(&mut self) -> Option<LinkCommand> {
+        self.commands.pop_front()
+    }
+
+    fn select(&self, which: impl Fn(&Link) -> bool) -> Vec<LinkId> {
+        self.open.iter().filter(|(_, link)| which(link)).map(|(&id, _)| id).collect()
+    }
+}

@@ -1,0 +1,232 @@
+//! What a replica does with links and time. Only the leader does more than keep callers waiting.
+
+mod admission;
+mod balance;
+mod lead;
+mod links;
+mod peers;
+mod proposals;
+mod queries;
+mod workers;
+
+use std::time::Duration;
+
+use allback_protocol::BankId;
+use allback_protocol::codec::{self, Malformed};
+use allback_protocol::link::{Address, LinkCommand, LinkEvent, LinkId, Time};
+use allback_protocol::message::{FromBank, ToBank};
+use allback_protocol::status::ReplicaStatus;
+use bytes::Bytes;
+
+use self::lead::Lead;
+use self::links::{Links, Standing};
+use crate::{Bank, Halt, Rules};
+
+/// How often leases are counted and other chores done.
+const TICK: Duration = Duration::from_millis(50);
+
+/// One replica's bank, and its dealings with callers and with the log.
+pub struct Teller {
+    desk: Desk,
+    lead: Option<Lead>,
+    ticked_at: Time,
+}
+
+/// What a teller starts with.
+#[derive(Clone, Debug)]
+pub struct TellerConfig {
+    /// Which bank this is a replica of.
+    pub bank: BankId,
+    /// Where to find the first bank, if this is another.
+    pub first_bank: Vec<Address>,
+    /// The source of all its randomness. It must differ from start to start.
+    pub seed: u64,
+    /// The rest.
+    pub settings: Settings,
+}
+
+/// What an operator or a test may change.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// A worker that is silent for this long, while the leader listens, is fenced.
+    pub lease: Duration,
+    /// In how many failure domains a table is saved.
+    pub copies: usize,
+    /// The wall clock at `Time::ZERO`, for the time stamps of events.
+    pub epoch_unix_ms: u64,
+    /// Used if this replica is the one that founds the bank.
+    pub rules: Rules,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        let lease = Duration::from_millis(2500);
+        Settings { lease, copies: 3, epoch_unix_ms: 0, rules: Rules::default() }
+    }
+}
+
+/// What consensus says that this replica is.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// It leads, and has applied every earlier entry. Its proposals are applied in order, each
+    /// once, until it is told that it follows.
+    Leader,
+    /// It does not lead.
+    Follower {
+        /// Who does, if that is known.
+        leader: Option<Address>,
+    },
+}
+
+/// What a teller has whether it leads or not.
+struct Desk {
+    config: TellerConfig,
+    bank: Bank,
+    links: Links,
+    replicas: Vec<ReplicaStatus>,
+    random: fastrand::Rng,
+}
+
+impl Teller {
+    /// A follower with empty books.
+    pub fn new(config: TellerConfig) -> Self {
+        let (bank, random) = (Bank::new(config.bank), fastrand::Rng::with_seed(config.seed));
+        let desk = Desk { config, bank, links: Links::default(), replicas: Vec::new(), random };
+        Teller { desk, lead: None, ticked_at: Time::ZERO }
+    }
+
+    /// The books, as of the last entry applied.
+    pub fn bank(&self) -> &Bank {
+        &self.desk.bank
+    }
+
+    /// Why the bank has stopped for good, if it has.
+    pub fn halted(&self) -> Option<&Halt> {
+        self.desk.bank.halt.as_ref()
+    }
+
+    /// Applies the next entry of the log.
+    pub fn apply(&mut self, entry: &[u8], now: Time) {
+        let effects = self.desk.bank.apply(entry);
+        if self.halted().is_some() {
+            self.step_down();
+        }
+        if let Some(lead) = &mut self.lead {
+            lead.handle_applied(&mut self.desk, effects, now);
+        }
+    }
+
+    /// The books, encoded.
+    pub fn snapshot(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        codec::append(&mut bytes, &self.desk.bank);
+        bytes
+    }
+
+    /// Replaces the books with a snapshot.
+    pub fn restore(&mut self, snapshot: &[u8]) -> Result<(), Malformed> {
+        self.step_down();
+        self.desk.bank = codec::decode(snapshot)?;
+        Ok(())
+    }
+
+    /// Takes a change of role.
+    pub fn handle_role(&mut self, role: Role, now: Time) {
+        if role != Role::Leader {
+            self.step_down();
+        } else if self.lead.is_none() && self.halted().is_none() {
+            self.ticked_at = now;
+            self.lead = Some(Lead::new(&mut self.desk, now));
+        }
+    }
+
+    /// Takes a change in the bank's replicas.
+    pub fn handle_replicas(&mut self, replicas: Vec<ReplicaStatus>) {
+        let before = self.desk.addresses();
+        self.desk.replicas = replicas;
+        if self.desk.addresses() != before {
+            self.desk.links.broadcast(&FromBank::Replicas(self.desk.addresses()));
+        }
+    }
+
+    /// Takes what happened on a link.
+    pub fn handle_link(&mut self, event: LinkEvent, now: Time) {
+        match (&event, &mut self.lead) {
+            (LinkEvent::Frame(link @ LinkId::Accepted(_), frame), _) => self.handle_frame(*link, frame, now),
+            (LinkEvent::Closed(link @ LinkId::Accepted(_)), _) => self.desk.links.close(*link),
+            (_, Some(lead)) => lead.handle_dialed(&mut self.desk, &event, now),
+            (_, None) => {}
+        }
+    }
+
+    fn handle_frame(&mut self, link: LinkId, frame: &[u8], now: Time) {
+        let desk = &mut self.desk;
+        match (desk.links.hear(link, now), codec::decode(frame), &mut self.lead) {
+            (None, Ok(ToBank::Hello(hello)), lead) => {
+                desk.links.open(link, hello, now);
+                desk.links.send(link, &FromBank::Replicas(desk.addresses()));
+                if let Some(lead) = lead {
+                    lead.consider(desk, link);
+                }
+            }
+            (Some(standing), Ok(message), lead) => {
+                if let ToBank::Ping = message {
+                    desk.links.send(link, &FromBank::Pong);
+                }
+                if let Some(lead) = lead {
+                    lead.handle_message(desk, link, standing, message, now);
+                }
+            }
+            _ => desk.links.close(link),
+        }
+    }
+
+    /// Does what has fallen due. It is cheap to call early.
+    pub fn handle_timeout(&mut self, now: Time) {
+        // A leader that was paused or busy did not listen, and must not hold that against anyone.
+        let listened = (now >= self.ticked_at + TICK).then(|| (now - self.ticked_at).min(2 * TICK));
+        if listened.is_some() {
+            self.ticked_at = now;
+            self.desk.links.close_silent(now);
+        }
+        if let Some(lead) = &mut self.lead {
+            lead.handle_timeout(&mut self.desk, listened, now);
+        }
+    }
+
+    /// When [`Teller::handle_timeout`] and [`Teller::poll_proposal`] should next be called.
+    pub fn poll_timeout(&self) -> Time {
+        match &self.lead {
+            Some(lead) => lead.poll_timeout(&self.desk.bank).min(self.ticked_at + TICK),
+            None => self.ticked_at + 10 * TICK,
+        }
+    }
+
+    /// What to ask of the network.
+    pub fn poll_link(&mut self) -> Option<LinkCommand> {
+        self.desk.links.poll().or_else(|| self.lead.as_mut()?.poll_dialers())
+    }
+
+    /// The next entry for the log.
+    pub fn poll_proposal(&mut self, now: Time) -> Option<Bytes> {
+        let unix_ms = self.desk.config.settings.epoch_unix_ms + now.as_millis() as u64;
+        self.lead.as_mut()?.proposals.poll(&self.desk.bank, unix_ms, now)
+    }
+
+    /// Proposals may now be lost, so every caller must start over with the next leader.
+    fn step_down(&mut self) {
+        if let Some(lead) = self.lead.take() {
+            lead.hang_up(&mut self.desk.links);
+            self.desk.links.close_all(|standing| standing != Standing::Waiting);
+        }
+    }
+}
+
+impl Desk {
+    fn addresses(&self) -> Vec<Address> {
+        let mut addresses: Vec<_> = self.replicas.iter().map(|replica| replica.address.clone()).collect();
+        addresses.sort();
+        addresses.dedup();
+        addresses
+    }
+}

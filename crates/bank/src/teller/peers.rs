@@ -1,0 +1,260 @@
+//! The leader's side of each other bank. Each of two banks dials the other, and sends on that link.
+
+use std::time::Duration;
+
+use allback_protocol::BankId;
+use allback_protocol::dialer::Dialer;
+use allback_protocol::link::{Address, LinkCommand, LinkEvent, LinkId, Time};
+use allback_protocol::message::{Caller, FromBank, Hello, Lane, Load, PerLane, ToBank};
+
+use super::Desk;
+use super::lead::Lead;
+use super::links::Links;
+use crate::Bank;
+use crate::bank::channel::Channel;
+use crate::command::Command;
+
+/// No more is sent in a lane while this much is unacknowledged.
+const WINDOW_BYTES: usize = 4 << 20;
+/// Batches are acknowledged once a tick, or after this much.
+const ACK_BYTES: usize = WINDOW_BYTES / 4;
+/// Keyed tasks are not sent to a bank that has been quiet for this long.
+const UNREACHABLE: Duration = Duration::from_millis(700);
+
+pub(super) struct Peer {
+    pub dialer: Dialer,
+    /// The highest position that it has shown.
+    position: u64,
+    /// How far our batches have come, once it has said where to begin on this link.
+    outgoing: Option<PerLane<Outgoing>>,
+    incoming: Option<Incoming>,
+    pub load: Load,
+    /// What it was last told of our load, and when.
+    pub told_load: Option<(Load, Time)>,
+    pub has_roster: bool,
+    told_directory: Option<u64>,
+}
+
+#[derive(Clone, Copy)]
+struct Outgoing {
+    sent: u64,
+    replicated: u64,
+    unacked_bytes: usize,
+}
+
+/// The link on which its batches come.
+struct Incoming {
+    link: LinkId,
+    proposed: PerLane<u64>,
+    acked: PerLane<u64>,
+    unacked_bytes: usize,
+}
+
+impl Lead {
+    pub fn connect_peer(&mut self, desk: &mut Desk, bank: BankId, link: LinkId, now: Time) {
+        self.meet_peers(desk);
+        let Some(peer) = self.peers.get_mut(&bank) else { return };
+        let received = received(&desk.bank, bank);
+        let incoming = Incoming { link, proposed: received, acked: received, unacked_bytes: 0 };
+        if let Some(old) = peer.incoming.replace(incoming) {
+            desk.links.close(old.link);
+        }
+        desk.links.send(link, &FromBank::Received { batches: received, position: desk.bank.position });
+        self.dial_peers(desk, now);
+    }
+
+    /// Takes what another bank sent on the link that it dialed.
+    pub fn handle_peer(&mut self, desk: &mut Desk, from: BankId, link: LinkId, message: ToBank, now: Time) {
+        let Some(peer) = self.peers.get_mut(&from) else { return };
+        let Some(incoming) = peer.incoming.as_mut().filter(|incoming| incoming.link == link) else { return };
+        match message {
+            ToBank::Ping => {}
+            ToBank::Batch { lane, seq, items } if items.len() <= 2 * WINDOW_BYTES => {
+                if seq == incoming.proposed[lane as usize] + 1 {
+                    incoming.proposed[lane as usize] = seq;
+                    incoming.unacked_bytes += items.len();
+                    self.proposals.push(&Command::Batch { from, lane, seq, items });
+                }
+            }
+            ToBank::Load(load) => self.handle_load(desk, from, load, now),
+            ToBank::Directory(banks) => {
+                let news = |info: &_| desk.bank.directory.is_news(info);
+                for info in banks.into_iter().filter(news).filter(|info| info.id != desk.bank.id) {
+                    self.proposals.push(&Command::Learn(info));
+                }
+            }
+            ToBank::Roster(roster) => self.handle_roster(from, roster, now),
+            ToBank::FromWorker(worker, message) => self.pass_to_catalog(desk, worker, desk.bank.id, message, now),
+            ToBank::ToWorker(worker, message) if worker.bank == desk.bank.id => {
+                self.pass_to_worker(desk, worker, message, now);
+            }
+            _ => desk.links.close(link),
+        }
+    }
+
+    /// Takes what happened on a link that this bank dialed.
+    pub fn handle_dialed(&mut self, desk: &mut Desk, event: &LinkEvent, now: Time) {
+        let mut peers = self.peers.iter_mut();
+        let Some((id, message, peer)) = peers.find_map(|(&id, peer)| Some((id, peer.dialer.handle_link(event, now)?, peer)))
+        else {
+            return;
+        };
+        let bank = &desk.bank;
+        match message {
+            FromBank::Welcome { cluster, .. } => {
+                (peer.outgoing, peer.told_load, peer.told_directory) = (None, None, None);
+                peer.has_roster = false;
+                if bank.cluster.is_none() {
+                    self.proposals.push(&Command::Enroll(cluster));
+                }
+            }
+            FromBank::Received { batches, position } => {
+                peer.position = peer.position.max(position);
+                if peer.handle_received(bank.channels.by_bank.get(&id), batches, now).is_none() {
+                    self.halt_for_amnesia(&format!("bank {id} has batches that it does not know of"));
+                }
+            }
+            FromBank::TurnedAway(reason) => tracing::error!(%reason, "bank {id} turned this bank away"),
+            _ => {}
+        }
+    }
+
+    /// Sends new batches, and acknowledges those that fill a window.
+    pub fn update_peers(&mut self, desk: &mut Desk, now: Time) {
+        for (id, peer) in &mut self.peers {
+            let Some(channel) = desk.bank.channels.by_bank.get(id) else { continue };
+            peer.send_batches(channel, now);
+            if peer.incoming.as_ref().is_some_and(|incoming| incoming.unacked_bytes >= ACK_BYTES) {
+                peer.acknowledge(channel, desk.bank.position, &mut desk.links);
+            }
+        }
+    }
+
+    /// The chores of each tick.
+    pub fn tend_peers(&mut self, desk: &mut Desk, now: Time) {
+        self.meet_peers(desk);
+        let Desk { bank, links, .. } = desk;
+        for (&id, peer) in &mut self.peers {
+            if let Some(channel) = bank.channels.by_bank.get(&id) {
+                peer.acknowledge(channel, bank.position, links);
+                let replicated = peer.outgoing.map_or([0; 2], |lanes| lanes.map(|lane| lane.replicated));
+                if channel.outboxes.iter().zip(replicated).any(|(outbox, upto)| outbox.trimmed < upto) {
+                    self.proposals.push(&Command::Trim { to: id, batches: replicated });
+                }
+            }
+            let open = peer.is_open(now);
+            if bank.directory.get(id).is_some_and(|route| route.open != open) {
+                self.proposals.push(&Command::Route { bank: id, open });
+            }
+            if peer.told_directory.replace(bank.directory.version) != Some(bank.directory.version) {
+                peer.dialer.send(&ToBank::Directory(bank.directory.infos()), now);
+            }
+            if let (false, Some(roster)) = (peer.has_roster, self.rosters.get(&bank.id)) {
+                peer.dialer.send(&ToBank::Roster(roster.clone()), now);
+                peer.has_roster = true;
+            }
+        }
+    }
+
+    pub fn dial_peers(&mut self, desk: &Desk, now: Time) {
+        let bank = &desk.bank;
+        let Some(own) = bank.directory.get(bank.id) else { return };
+        for (&id, peer) in &mut self.peers {
+            peer.dialer.handle_timeout(now, || {
+                let outboxes = bank.channels.by_bank.get(&id).map(|channel| &channel.outboxes);
+                let batches = outboxes.map_or([0; 2], |outboxes| outboxes.each_ref().map(|outbox| outbox.trimmed));
+                let position = if bank.cluster.is_some() { peer.position } else { 0 };
+                let caller = Caller::Bank { info: own.info.clone(), batches };
+                Hello { cluster: bank.cluster, bank: id, position, caller }
+            });
+        }
+    }
+
+    pub fn poll_dialers(&mut self) -> Option<LinkCommand> {
+        self.peers.values_mut().find_map(|peer| peer.dialer.poll_link())
+    }
+
+    /// Closes every link that this term dialed.
+    pub fn hang_up(self, links: &mut Links) {
+        self.peers.values().flat_map(|peer| peer.dialer.links()).for_each(|link| links.close(link));
+    }
+
+    /// Makes sure that there is a peer for every bank known, with its latest addresses.
+    fn meet_peers(&mut self, desk: &mut Desk) {
+        let Desk { bank, links, config, .. } = desk;
+        if bank.directory.get(bank.id).is_none() {
+            return;
+        }
+        let listed = bank.directory.routes().iter().map(|route| (route.info.id, &route.info.replicas));
+        for (id, addresses) in listed.chain([(BankId::FIRST, &config.first_bank)]).filter(|(id, _)| *id != bank.id) {
+            let peer = self.peers.entry(id).or_insert_with(|| Peer::new(addresses, links.reserve_dialed()));
+            if peer.dialer.leader().is_none() {
+                peer.dialer.learn(addresses);
+            }
+        }
+    }
+}
+
+impl Peer {
+    fn new(addresses: &[Address], first_link: u64) -> Peer {
+        Peer {
+            dialer: Dialer::new(addresses, first_link),
+            position: 0,
+            outgoing: None,
+            incoming: None,
+            load: Load::default(),
+            told_load: None,
+            has_roster: false,
+            told_directory: None,
+        }
+    }
+
+    /// Whether tasks sent there would be run soon.
+    pub fn is_open(&self, now: Time) -> bool {
+        self.load.width > 0 && self.dialer.heard_at().is_some_and(|heard_at| now < heard_at + UNREACHABLE)
+    }
+
+    /// Gives nothing if the other bank has more batches than this one remembers sealing.
+    fn handle_received(&mut self, channel: Option<&Channel>, batches: PerLane<u64>, now: Time) -> Option<()> {
+        let start = |replicated| Outgoing { sent: replicated, replicated, unacked_bytes: 0 };
+        let outgoing = self.outgoing.get_or_insert(batches.map(start));
+        let Some(channel) = channel else { return (batches == [0; 2]).then_some(()) };
+        for ((lane, outbox), replicated) in outgoing.iter_mut().zip(&channel.outboxes).zip(batches) {
+            if replicated > outbox.sealed() {
+                return None;
+            }
+            (lane.replicated, lane.sent) = (replicated, lane.sent.max(replicated));
+            let unacked = (replicated + 1..=lane.sent).filter_map(|seq| outbox.batch(seq));
+            lane.unacked_bytes = unacked.map(<[u8]>::len).sum();
+        }
+        self.send_batches(channel, now);
+        Some(())
+    }
+
+    fn send_batches(&mut self, channel: &Channel, now: Time) {
+        let Some(outgoing) = &mut self.outgoing else { return };
+        for ((progress, outbox), lane) in outgoing.iter_mut().zip(&channel.outboxes).zip(Lane::ALL) {
+            // What was trimmed has arrived, perhaps on an earlier link.
+            progress.sent = progress.sent.max(outbox.trimmed);
+            while progress.unacked_bytes < WINDOW_BYTES
+                && let Some(items) = outbox.batch(progress.sent + 1)
+            {
+                progress.sent += 1;
+                progress.unacked_bytes += items.len();
+                self.dialer.send(&ToBank::Batch { lane, seq: progress.sent, items }, now);
+            }
+        }
+    }
+
+    /// Says what has been applied here, and so replicated.
+    fn acknowledge(&mut self, channel: &Channel, position: u64, links: &mut Links) {
+        if let Some(incoming) = self.incoming.as_mut().filter(|incoming| incoming.acked != channel.received) {
+            (incoming.acked, incoming.unacked_bytes) = (channel.received, 0);
+            links.send(incoming.link, &FromBank::Received { batches: channel.received, position });
+        }
+    }
+}
+
+fn received(bank: &Bank, from: BankId) -> PerLane<u64> {
+    Lane::ALL.map(|lane| bank.received(from, lane))
+}

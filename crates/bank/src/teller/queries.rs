@@ -1,0 +1,134 @@
+//! Answers readers from the books. Some queries wait until there is something to say.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use allback_protocol::BankId;
+use allback_protocol::link::{LinkId, Time};
+use allback_protocol::message::{Answer, FromBank, Query};
+use allback_protocol::status::{BankStatus, WorkerStatus};
+use allback_protocol::tables::DiskId;
+
+use super::Desk;
+use super::lead::Lead;
+
+const PAGE_ITEMS: usize = 1000;
+const PAGE_BYTES: usize = 1 << 20;
+/// More queries than this cannot be from well-behaved readers.
+const MAX_WAITING: usize = 100_000;
+/// By now a referred worker shows in its bank's roster.
+const REFERRAL_MEMORY: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Queries {
+    waiting: Vec<(LinkId, u64, Query)>,
+    referrals: VecDeque<(Time, BankId)>,
+}
+
+impl Queries {
+    pub fn push(&mut self, link: LinkId, id: u64, query: Query) {
+        self.waiting.push((link, id, query));
+    }
+}
+
+impl Lead {
+    pub fn answer_queries(&mut self, desk: &mut Desk, now: Time) {
+        let mut waiting = std::mem::take(&mut self.queries.waiting);
+        for (link, ..) in waiting.iter().skip(MAX_WAITING) {
+            desk.links.close(*link);
+        }
+        waiting.retain(|&(link, id, ref query)| {
+            if !desk.links.is_open(link) {
+                return false;
+            }
+            let Some(answer) = self.answer(desk, query, now) else { return true };
+            desk.links.send(link, &FromBank::Answer { id, answer });
+            false
+        });
+        self.queries.waiting = waiting;
+    }
+
+    fn answer(&mut self, desk: &Desk, query: &Query, now: Time) -> Option<Answer> {
+        let bank = &desk.bank;
+        let jobs = &bank.jobs.by_id;
+        let status = |id| jobs.get(id).map(|job| job.status(*id));
+        Some(match query {
+            &Query::Referral { wish, disk } => {
+                let referred = wish.unwrap_or_else(|| self.refer(desk, disk, now));
+                Answer::Banks(vec![bank.directory.get(referred)?.info.clone()])
+            }
+            Query::Directory => Answer::Banks(bank.directory.infos()),
+            Query::Status => Answer::Status(Box::new(self.status(desk))),
+            Query::Jobs { from } => {
+                let page = from.map_or(jobs.range(..), |from| jobs.range(from..)).take(PAGE_ITEMS);
+                Answer::Jobs(page.map(|(&id, job)| job.status(id)).collect())
+            }
+            Query::JobNamed(name) => Answer::Jobs(bank.jobs.by_name.get(name).and_then(status).into_iter().collect()),
+            Query::Job { job, wait: true } if jobs.get(job).is_some_and(|job| job.verdict().is_none()) => return None,
+            Query::Job { job, .. } => Answer::Jobs(status(job).into_iter().collect()),
+            Query::Outputs { job, from } => {
+                let Some(job) = jobs.get(job) else { return Some(Answer::Jobs(Vec::new())) };
+                let unread = job.outputs.get(*from as usize..).unwrap_or_default();
+                if unread.is_empty() && job.verdict().is_none() {
+                    return None;
+                }
+                let mut bytes = 0;
+                let page = unread.iter().take_while(|output| {
+                    let fits = bytes < PAGE_BYTES;
+                    bytes += output.payload.len() + 8 * (1 + output.tables.len());
+                    fits
+                });
+                Answer::Outputs(page.cloned().collect())
+            }
+            Query::Events { from, wait: true } if bank.events.since(*from).next().is_none() => return None,
+            Query::Events { from, .. } => Answer::Events(bank.events.since(*from).take(PAGE_ITEMS).cloned().collect()),
+        })
+    }
+
+    /// The bank that the disk was last seen at, or else the one with the fewest workers.
+    fn refer(&mut self, desk: &Desk, disk: Option<DiskId>, now: Time) -> BankId {
+        let mut rosters = self.rosters.iter();
+        if let Some((&bank, _)) = rosters.find(|(_, roster)| roster.iter().any(|(_, known)| Some(known.id) == disk)) {
+            return bank;
+        }
+        let referrals = &mut self.queries.referrals;
+        while referrals.pop_front_if(|(at, _)| now > *at + REFERRAL_MEMORY).is_some() {}
+        let reachable = |bank: &BankId| self.peers.get(bank).is_none_or(|peer| peer.dialer.leader().is_some());
+        let workers = |bank: &BankId| {
+            let referred = referrals.iter().filter(|(_, referred)| referred == bank).count();
+            self.rosters.get(bank).map_or(0, Vec::len) + referred
+        };
+        let bank = desk.bank.directory.ids().filter(reachable).min_by_key(workers).unwrap_or(desk.bank.id);
+        referrals.push_back((now, bank));
+        bank
+    }
+
+    fn status(&self, desk: &Desk) -> BankStatus {
+        let bank = &desk.bank;
+        let workers = bank.members.live.iter().filter(|(_, member)| member.profile.slots > 0);
+        let workers = workers.map(|(&id, member)| WorkerStatus {
+            id,
+            host: member.profile.host.clone(),
+            pid: member.profile.pid,
+            slots: member.profile.slots,
+            tasks: member.held().into(),
+            handles: member.handles.len() as u64,
+            usage: self.workers.get(&id).map(|attendance| attendance.usage).unwrap_or_default(),
+        });
+        let workers: Vec<_> = workers.collect();
+        BankStatus {
+            id: bank.id,
+            // The reader knows best by which address it reached this replica.
+            leader: None,
+            replicas: desk.replicas.clone(),
+            position: bank.position,
+            tasks_surplus: (bank.surplus.len() + bank.backlog.iter().map(Vec::len).sum::<usize>()) as u64,
+            tasks_held: workers.iter().map(|worker| worker.tasks).sum(),
+            workers,
+            tables_live: bank.catalog.len() as u64,
+            table_bytes: bank.catalog.bytes(),
+            pins: bank.pins.keys().take(PAGE_ITEMS).cloned().collect(),
+            totals: bank.totals,
+        }
+    }
+}

@@ -1,0 +1,167 @@
+//! The leader's side of each worker: its lease, and what it has yet to be told.
+
+use std::time::Duration;
+
+use allback_protocol::link::{LinkId, Time};
+use allback_protocol::message::{FromBank, ToBank};
+use allback_protocol::tables::{FromCatalog, Usage};
+use allback_protocol::{JobId, TaskId, WorkerId};
+
+use super::Desk;
+use super::lead::Lead;
+use super::links::Links;
+use crate::Bank;
+use crate::bank::members::Member;
+use crate::command::Command;
+
+/// What one commit costs the bank. Its workers are told to pace themselves so that they share it.
+const COMMIT_INTERVAL_US: u32 = 125;
+const MAX_PACE_US: u32 = 100_000;
+/// A frame of deliveries this large takes no more.
+const FRAME_BYTES: usize = 256 << 10;
+/// No more is delivered while this much is unread.
+const WINDOW_BYTES: usize = 4 << 20;
+/// The commit of a correct worker is well below this, and a log entry must hold it.
+const MAX_COMMIT_BYTES: usize = 14 << 20;
+
+/// What the leader has heard from a live identity during this term.
+#[derive(Default)]
+pub(super) struct Attendance {
+    silent_for: Duration,
+    line: Option<Line>,
+    pub usage: Usage,
+    /// How many tasks it was asked to shed, and until when they are expected.
+    pub shedding: (u32, Time),
+}
+
+/// A worker's link, and how far what was sent on it has come.
+struct Line {
+    link: LinkId,
+    proposed: u64,
+    receipts: u64,
+    deliveries: u64,
+    unread_bytes: usize,
+    cancelled: Vec<JobId>,
+}
+
+impl Lead {
+    pub fn connect_worker(&mut self, desk: &mut Desk, worker: WorkerId, link: LinkId, receipts: u64, deliveries: u64) {
+        let line = Line { link, proposed: 0, receipts, deliveries, unread_bytes: 0, cancelled: Vec::new() };
+        let attendance = self.workers.entry(worker).or_default();
+        attendance.silent_for = Duration::ZERO;
+        if let Some(old) = attendance.line.replace(line) {
+            desk.links.close(old.link);
+        }
+    }
+
+    pub fn renew_lease(&mut self, worker: WorkerId) {
+        if let Some(attendance) = self.workers.get_mut(&worker) {
+            attendance.silent_for = Duration::ZERO;
+        }
+    }
+
+    pub fn handle_worker(&mut self, desk: &mut Desk, worker: WorkerId, link: LinkId, message: ToBank, now: Time) {
+        let (Some(attendance), Some(member)) = (self.workers.get_mut(&worker), desk.bank.members.live.get(&worker))
+        else {
+            return;
+        };
+        let Some(line) = attendance.line.as_mut().filter(|line| line.link == link) else { return };
+        attendance.silent_for = Duration::ZERO;
+        match message {
+            ToBank::Ping => {}
+            ToBank::Commit { seq, commit } if commit.len() <= MAX_COMMIT_BYTES => {
+                if seq == member.commits + 1 && seq > line.proposed {
+                    line.proposed = seq;
+                    self.proposals.push(&Command::Commit { worker, seq, commit });
+                }
+            }
+            ToBank::Read(bytes) => {
+                line.unread_bytes = line.unread_bytes.saturating_sub(bytes as usize);
+                line.send_deliveries(&mut desk.links, worker, member);
+            }
+            ToBank::Usage(usage) => attendance.usage = usage,
+            ToBank::ForCatalog { home, message } => self.pass_to_catalog(desk, worker, home, message, now),
+            _ => desk.links.close(link),
+        }
+    }
+
+    /// Fences those whose lease has run out. Only the log entry does it; this merely proposes.
+    pub fn count_leases(&mut self, desk: &Desk, listened: Duration) {
+        for &worker in desk.bank.members.live.keys() {
+            let attendance = self.workers.entry(worker).or_default();
+            attendance.silent_for += listened;
+            if attendance.silent_for > desk.config.settings.lease {
+                attendance.silent_for = Duration::ZERO;
+                self.proposals.push(&Command::Fence(worker));
+            }
+        }
+    }
+
+    /// Sends each worker whatever the books hold for it that it has not been sent.
+    pub fn update_workers(&mut self, desk: &mut Desk) {
+        let Desk { bank, links, .. } = desk;
+        self.workers.retain(|&worker, attendance| {
+            let member = bank.members.live.get(&worker);
+            match (member, &mut attendance.line) {
+                (Some(member), Some(line)) => {
+                    line.send_deliveries(links, worker, member);
+                    line.send_cancelled(links, bank);
+                    if line.send_receipt(links, bank, member) {
+                        attendance.shedding.0 = 0;
+                    }
+                }
+                (None, Some(line)) => links.dismiss(line.link, &FromBank::Fenced),
+                (_, None) => {}
+            }
+            member.is_some()
+        });
+    }
+}
+
+impl Attendance {
+    pub fn link(&self) -> Option<LinkId> {
+        self.line.as_ref().map(|line| line.link)
+    }
+
+    pub fn send_from_catalog(&self, links: &mut Links, message: FromCatalog) {
+        if let Some(link) = self.link() {
+            links.send(link, &FromBank::Catalog(message));
+        }
+    }
+}
+
+impl Line {
+    fn send_receipt(&mut self, links: &mut Links, bank: &Bank, member: &Member) -> bool {
+        if self.receipts == member.commits {
+            return false;
+        }
+        self.receipts = member.commits;
+        let pace_us = (bank.members.live.len() as u32).saturating_mul(COMMIT_INTERVAL_US).min(MAX_PACE_US);
+        let (seq, position, replies) = (member.commits, bank.position, member.replies.clone());
+        links.send(self.link, &FromBank::Receipt { seq, position, pace_us, replies });
+        true
+    }
+
+    fn send_deliveries(&mut self, links: &mut Links, worker: WorkerId, member: &Member) {
+        while self.deliveries < member.delivered && self.unread_bytes < WINDOW_BYTES {
+            let (first, mut tasks, mut bytes) = (self.deliveries, Vec::new(), 0);
+            while self.deliveries < member.delivered && bytes < FRAME_BYTES {
+                // A worker cannot have finished what it never received, unless it lied.
+                let Some(task) = member.tasks.get(&TaskId::delivered(self.deliveries)) else {
+                    return links.close(self.link);
+                };
+                bytes += 16 + task.payload.len() + 8 * task.tables.len();
+                tasks.push(task.delivery(worker));
+                self.deliveries += 1;
+            }
+            self.unread_bytes += links.send(self.link, &FromBank::Deliveries { first, tasks });
+        }
+    }
+
+    fn send_cancelled(&mut self, links: &mut Links, bank: &Bank) {
+        if !self.cancelled.iter().eq(&bank.cancelled) {
+            self.cancelled = bank.cancelled.iter().copied().collect();
+            links.send(self.link, &FromBank::Cancelled(self.cancelled.clone()));
+        }
+    }
+}
