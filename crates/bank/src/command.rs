@@ -23,15 +23,23 @@ impl Default for Rules {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Command<'a> {
     /// The leader's wall clock, for events.
-    Clock { unix_ms: u64 },
+    Clock {
+        unix_ms: u64,
+    },
     /// The first command that counts.
-    Found { nonce: u64, rules: Rules },
+    Found {
+        nonce: u64,
+        rules: Rules,
+    },
     /// The first bank has admitted this one.
     Enroll(ClusterId),
     /// News for the directory.
     Learn(BankInfo),
     /// Whether keyed tasks should go to `bank`: it can be reached and has workers.
-    Route { bank: BankId, open: bool },
+    Route {
+        bank: BankId,
+        open: bool,
+    },
     Join(Profile),
     Commit {
         worker: WorkerId,
@@ -50,11 +58,17 @@ pub(crate) enum Command<'a> {
         items: &'a [u8],
     },
     /// Another bank has replicated so many of ours.
-    Trim { to: BankId, batches: PerLane<u64> },
+    Trim {
+        to: BankId,
+        batches: PerLane<u64>,
+    },
     /// At the end of this entry, what waits in the lane becomes batches.
     Seal(Lane),
     /// Another bank is short of work, and is to have this many tasks as they become spare.
-    Owe { to: BankId, tasks: u32 },
+    Owe {
+        to: BankId,
+        tasks: u32,
+    },
     Catalog(Change),
     /// A caller has proved that the bank forgot something.
     Halt(String),

@@ -135,29 +135,45 @@ impl Counter {
 }
 
 /// A job's named counters. Jobs have few, so a list beats a map.
+///
+/// A cleared counter keeps its name, so that counting allocates nothing in the long run.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Counters(Vec<(Box<str>, Counter)>);
+pub struct Counters(Vec<(Box<str>, Option<Counter>)>);
 
 impl Counters {
     /// Folds `change` into the counter called `name`.
     #[inline]
     pub fn count(&mut self, name: &str, change: Counter) {
         match self.0.iter_mut().find(|(known, _)| **known == *name) {
-            Some((_, Counter::Sum(sum))) => *sum = sum.wrapping_add(change.value()),
-            Some((_, Counter::Max(max))) => *max = change.value().max(*max),
-            None => self.0.push((name.into(), change)),
+            Some((_, Some(Counter::Sum(sum)))) => *sum = sum.wrapping_add(change.value()),
+            Some((_, Some(Counter::Max(max)))) => *max = change.value().max(*max),
+            Some((_, cleared)) => *cleared = Some(change),
+            None => self.0.push((name.into(), Some(change))),
         }
     }
 
     /// Folds every counter of `other` into these.
+    #[inline]
     pub fn merge(&mut self, other: &Counters) {
         for (name, change) in &other.0 {
-            self.count(name, *change);
+            if let Some(change) = change {
+                self.count(name, *change);
+            }
         }
+    }
+
+    /// Forgets every value.
+    #[inline]
+    pub fn clear(&mut self) {
+        const NAMES_KEPT: usize = 16;
+        if self.0.len() > NAMES_KEPT {
+            self.0.clear();
+        }
+        self.0.iter_mut().for_each(|(_, counter)| *counter = None);
     }
 
     /// Every counter's name and value.
     pub fn iter(&self) -> impl Iterator<Item = (&str, u64)> {
-        self.0.iter().map(|(name, counter)| (&**name, counter.value()))
+        self.0.iter().filter_map(|(name, counter)| Some((&**name, counter.as_ref()?.value())))
     }
 }

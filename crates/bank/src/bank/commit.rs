@@ -40,7 +40,12 @@ impl Bank {
         self.pool.clear();
     }
 
-    fn apply_commit(&mut self, worker: WorkerId, commit: Commit, lenders: Vec<(AccountId, Lender)>) {
+    fn apply_commit(
+        &mut self,
+        worker: WorkerId,
+        commit: Commit,
+        lenders: Vec<(AccountId, Lender)>,
+    ) {
         let Bank { members, pool, ledger, totals, backlog, .. } = self;
         let member = members.live.get_mut(&worker).expect("the caller found it");
         member.commits += 1;
@@ -88,7 +93,8 @@ impl Bank {
         }
         let mut take_back = |id| member.take_back(id, ledger);
         let given_up: Vec<_> = commit.given_up.into_iter().filter_map(&mut take_back).collect();
-        let erred = commit.erred.into_iter().filter_map(|(id, error)| Some((take_back(id)?, error)));
+        let erred =
+            commit.erred.into_iter().filter_map(|(id, error)| Some((take_back(id)?, error)));
         for (task, error) in erred.collect::<Vec<_>>() {
             self.retry(task, error);
         }
@@ -122,8 +128,13 @@ impl Lender {
 }
 
 /// Tells `pool` what the commit wants, and finds a source for all of it. It moves no credit.
-fn check(member: &Member, commit: &Commit, pool: &mut Pool) -> Result<Vec<(AccountId, Lender)>, Breach> {
-    let too_large = |payload: &[u8], tables: &[_]| payload.len().max(tables.len()) > MAX_PAYLOAD_BYTES;
+fn check(
+    member: &Member,
+    commit: &Commit,
+    pool: &mut Pool,
+) -> Result<Vec<(AccountId, Lender)>, Breach> {
+    let too_large =
+        |payload: &[u8], tables: &[_]| payload.len().max(tables.len()) > MAX_PAYLOAD_BYTES;
     for spawn in spawns(commit) {
         if too_large(spawn.payload, &spawn.tables) {
             return Err(Breach::Oversized);
@@ -164,8 +175,13 @@ fn check(member: &Member, commit: &Commit, pool: &mut Pool) -> Result<Vec<(Accou
         if member.handles.contains_key(&account) {
             return Some(Lender::Handle);
         }
-        let holds = |id: &&TaskId| member.tasks[*id].shares().any(|share| share.account() == account);
-        task_ids.get_or_insert_with(|| member.task_ids()).iter().find(holds).map(|&id| Lender::Task(id))
+        let holds =
+            |id: &&TaskId| member.tasks[*id].shares().any(|share| share.account() == account);
+        task_ids
+            .get_or_insert_with(|| member.task_ids())
+            .iter()
+            .find(holds)
+            .map(|&id| Lender::Task(id))
     };
     let lend = |account| Ok((account, find_lender(account).ok_or(Breach::NoShare(account))?));
     pool.uncovered().into_iter().map(lend).collect()
@@ -176,7 +192,12 @@ fn spawns<'a>(commit: &'a Commit) -> impl Iterator<Item = &'a Spawn<'a>> {
     commit.logged.iter().chain(&commit.sent).chain(staged)
 }
 
-fn accept_all(spawns: &[Spawn], born: WorkerId, pool: &mut Pool, ledger: &mut Ledger) -> Vec<Placed> {
+fn accept_all(
+    spawns: &[Spawn],
+    born: WorkerId,
+    pool: &mut Pool,
+    ledger: &mut Ledger,
+) -> Vec<Placed> {
     spawns.iter().map(|spawn| (spawn.place, Task::accept(spawn, born, pool, ledger))).collect()
 }
 
@@ -185,7 +206,8 @@ fn stage(member: &mut Member, part: Part, born: WorkerId, pool: &mut Pool, ledge
     let staged = member.staged.entry(parent).or_default();
     staged.children.push(accept_all(&children, born, pool, ledger));
     if !outputs.is_empty() {
-        let report = Report { job, tally: Default::default(), counters: Default::default(), outputs };
+        let report =
+            Report { job, tally: Default::default(), counters: Default::default(), outputs };
         staged.parcels.push(Parcel::pack(report, pool, ledger));
     }
 }

@@ -16,12 +16,19 @@ impl Bank {
         }
         // A data folder has one worker at a time, so the last one is gone: why wait for its lease?
         let disk_of = |profile: &Profile| profile.disk.as_ref().map(|disk| disk.id);
-        let same_disk = |other: &Profile| disk_of(other).is_some() && disk_of(other) == disk_of(&profile);
-        if let Some((&last, _)) = self.members.live.iter().find(|(_, last)| same_disk(&last.profile)) {
+        let same_disk =
+            |other: &Profile| disk_of(other).is_some() && disk_of(other) == disk_of(&profile);
+        if let Some((&last, _)) =
+            self.members.live.iter().find(|(_, last)| same_disk(&last.profile))
+        {
             self.fence(last, "it was restarted".into());
         }
         let worker = WorkerId { bank: self.id, serial: self.members.joined };
-        self.events.push(EventKind::Joined { worker, host: profile.host.clone(), pid: profile.pid });
+        self.events.push(EventKind::Joined {
+            worker,
+            host: profile.host.clone(),
+            pid: profile.pid,
+        });
         self.members.add(worker, profile);
     }
 

@@ -92,7 +92,9 @@ impl Bank {
     /// Files a parcel's contents, and only then takes its share back.
     pub(super) fn unpack(&mut self, parcel: Parcel) {
         let id = parcel.job.account();
-        let Some(job) = self.jobs.by_id.get_mut(&id) else { return parcel.discard(&mut self.ledger) };
+        let Some(job) = self.jobs.by_id.get_mut(&id) else {
+            return parcel.discard(&mut self.ledger);
+        };
         job.tally.merge(parcel.tally);
         job.counters.merge(&parcel.counters);
         self.jobs.bytes += output_bytes(&parcel.outputs);

@@ -209,12 +209,15 @@ impl Bank {
             match item {
                 Ok(Item::Task(place, task)) => self.place_here(place, task),
                 Ok(Item::Parcel(parcel)) => self.send_home(*parcel),
-                Ok(Item::Return(credit)) if self.ledger.expects(&credit) => self.ledger.accept(credit),
+                Ok(Item::Return(credit)) if self.ledger.expects(&credit) => {
+                    self.ledger.accept(credit)
+                }
                 Ok(Item::Cancel(job)) => self.drop_tasks_of(job),
                 Ok(Item::Forget(job)) => _ = self.cancelled.remove(&job),
                 Ok(Item::Return(credit)) => {
                     let (account, ..) = credit.credit();
-                    let reason = format!("bank {from} returned credit of {account} that is not out");
+                    let reason =
+                        format!("bank {from} returned credit of {account} that is not out");
                     self.halt = Some(Halt(reason));
                 }
                 Err(error) => self.halt = Some(Halt(format!("bank {from} sent a {error}"))),

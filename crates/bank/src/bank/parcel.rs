@@ -62,7 +62,10 @@ impl Bank {
             return self.unpack(parcel);
         }
         if !parcel.outputs.is_empty() || parcel.failure.is_some() {
-            return self.channels.with(job.home()).push(Lane::Work, &Item::Parcel(Box::new(parcel)));
+            return self
+                .channels
+                .with(job.home())
+                .push(Lane::Work, &Item::Parcel(Box::new(parcel)));
         }
         match self.parcels.entry(job) {
             Entry::Vacant(entry) => _ = entry.insert(parcel),

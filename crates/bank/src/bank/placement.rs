@@ -17,7 +17,9 @@ const MAX_SWAMPED: usize = 4;
 impl Bank {
     /// Sends a new task to the bank that its key maps to.
     pub(super) fn place(&mut self, place: Place, task: Task) {
-        let (Place::Key(key) | Place::Away(key)) = place else { return self.place_here(place, task) };
+        let (Place::Key(key) | Place::Away(key)) = place else {
+            return self.place_here(place, task);
+        };
         match self.bank_for(key, matches!(place, Place::Away(_))) {
             Some(bank) => self.channels.with(bank).push(Lane::Work, &Item::Task(place, task)),
             None => self.place_here(place, task),
@@ -68,7 +70,8 @@ impl Bank {
     fn feed(&mut self, limit: impl Fn(&Member) -> u32) {
         while !self.surplus.is_empty() {
             let members = self.members.live.values_mut();
-            let mut hungry: Vec<_> = members.filter(|member| member.held() < limit(member)).collect();
+            let mut hungry: Vec<_> =
+                members.filter(|member| member.held() < limit(member)).collect();
             if hungry.is_empty() {
                 return;
             }
@@ -109,7 +112,8 @@ impl Bank {
             return Some(worker);
         }
         // A hot key spills over everyone, not only over its neighbours.
-        let start = mix(key ^ self.totals.tasks_logged ^ self.surplus.len() as u64) as usize % seats.len();
+        let start =
+            mix(key ^ self.totals.tasks_logged ^ self.surplus.len() as u64) as usize % seats.len();
         let mut others = (start..start + seats.len()).filter_map(taking).take(MAX_SWAMPED);
         others.find(|(_, member)| !is_swamped(member)).map(|(worker, _)| worker)
     }

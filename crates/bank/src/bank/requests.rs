@@ -59,7 +59,8 @@ impl Bank {
             }
             Request::KeepOutput { job, table } => {
                 let job = self.jobs.by_id.get_mut(&job).ok_or(Refusal::NoSuchJob)?;
-                let share = self.ledger.split(job.tables.get_mut(&table).ok_or(Refusal::NoSuchTable)?);
+                let share =
+                    self.ledger.split(job.tables.get_mut(&table).ok_or(Refusal::NoSuchTable)?);
                 Ok(self.hand_out(worker, share, 0))
             }
         }
@@ -118,7 +119,8 @@ impl Bank {
     }
 
     fn split_handle(&mut self, worker: WorkerId, table: TableId) -> Result<Share, Refusal> {
-        let handle = self.members.live.get_mut(&worker).and_then(|member| member.handles.get_mut(&table));
+        let handle =
+            self.members.live.get_mut(&worker).and_then(|member| member.handles.get_mut(&table));
         Ok(self.ledger.split(handle.ok_or(Refusal::NoSuchTable)?))
     }
 

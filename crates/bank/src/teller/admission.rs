@@ -44,10 +44,14 @@ impl Lead {
 
     /// Answers a hello that has been through the log.
     pub fn admit(&mut self, desk: &mut Desk, link: LinkId, now: Time) {
-        let (Some(cluster), Some(hello)) = (desk.bank.cluster, desk.links.hello(link)) else { return };
+        let (Some(cluster), Some(hello)) = (desk.bank.cluster, desk.links.hello(link)) else {
+            return;
+        };
         let standing = match judge(&desk.bank, hello) {
             Ok(standing) => standing,
-            Err(Denial::Stranger(reason)) => return desk.links.dismiss(link, &FromBank::TurnedAway(reason)),
+            Err(Denial::Stranger(reason)) => {
+                return desk.links.dismiss(link, &FromBank::TurnedAway(reason));
+            }
             Err(Denial::Fenced) => return desk.links.dismiss(link, &FromBank::Fenced),
             Err(Denial::Amnesia(proof)) => return self.halt_for_amnesia(&proof),
         };
@@ -60,7 +64,9 @@ impl Lead {
         desk.links.send(link, &FromBank::Welcome { cluster, position: desk.bank.position, worker });
         desk.links.send(link, &FromBank::Replicas(desk.addresses()));
         match standing {
-            Standing::Worker(worker) => self.connect_worker(desk, worker, link, commits, deliveries),
+            Standing::Worker(worker) => {
+                self.connect_worker(desk, worker, link, commits, deliveries)
+            }
             Standing::Bank(bank) => self.connect_peer(desk, bank, link, now),
             _ => {}
         }
@@ -82,15 +88,21 @@ fn wrong_address(bank: BankId, cluster: ClusterId, hello: &Hello) -> Option<Stri
         Caller::Returning { .. } => false,
     };
     match hello.cluster {
-        Some(theirs) if theirs != cluster => Some(format!("this is cluster {cluster}, not cluster {theirs}")),
-        None if !may_be_new || hello.position > 0 => Some("the caller did not name its cluster".into()),
+        Some(theirs) if theirs != cluster => {
+            Some(format!("this is cluster {cluster}, not cluster {theirs}"))
+        }
+        None if !may_be_new || hello.position > 0 => {
+            Some("the caller did not name its cluster".into())
+        }
         _ => None,
     }
 }
 
 fn judge(bank: &Bank, hello: &Hello) -> Result<Standing, Denial> {
     let remembers = |what: &str, theirs: u64, ours: u64| match theirs > ours {
-        true => Err(Denial::Amnesia(format!("a caller saw {theirs} {what}, and it knows of {ours}"))),
+        true => {
+            Err(Denial::Amnesia(format!("a caller saw {theirs} {what}, and it knows of {ours}")))
+        }
         false => Ok(()),
     };
     remembers("log entries", hello.position, bank.position)?;
@@ -110,12 +122,20 @@ fn judge(bank: &Bank, hello: &Hello) -> Result<Standing, Denial> {
             Ok(Standing::Worker(worker))
         }
         Caller::Bank { info, batches } => {
-            let listed = bank.directory.get(info.id).is_some_and(|route| route.info.nonce == info.nonce);
+            let listed =
+                bank.directory.get(info.id).is_some_and(|route| route.info.nonce == info.nonce);
             if !listed || info.id == bank.id {
-                return Err(Denial::Stranger(format!("another bank {} was created before", info.id)));
+                return Err(Denial::Stranger(format!(
+                    "another bank {} was created before",
+                    info.id
+                )));
             }
-            let received = bank.channels.by_bank.get(&info.id).map_or([0; 2], |channel| channel.received);
-            batches.iter().zip(received).try_for_each(|(&theirs, ours)| remembers("batches", theirs, ours))?;
+            let received =
+                bank.channels.by_bank.get(&info.id).map_or([0; 2], |channel| channel.received);
+            batches
+                .iter()
+                .zip(received)
+                .try_for_each(|(&theirs, ours)| remembers("batches", theirs, ours))?;
             Ok(Standing::Bank(info.id))
         }
         Caller::Reader => Ok(Standing::Reader),

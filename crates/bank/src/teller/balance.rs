@@ -84,18 +84,25 @@ impl Lead {
         let others = || self.peers.values().filter(|peer| peer.is_open(now)).map(|peer| peer.load);
         let fleet_width = width + others().map(|load| u64::from(load.width)).sum::<u64>();
         let fleet_tasks = tasks + others().map(|load| u64::from(load.tasks)).sum::<u64>();
-        let queue_per_slot = fleet_tasks.saturating_sub(fleet_width) as f64 / fleet_width.max(1) as f64;
+        let queue_per_slot =
+            fleet_tasks.saturating_sub(fleet_width) as f64 / fleet_width.max(1) as f64;
 
         let (mut lack, mut excess) = (0, Vec::new());
         for (&worker, member) in members {
             let (width, held) = (f64::from(member.appetite.width), u64::from(member.held()));
-            let target = ((width * (1.0 + queue_per_slot / 2.0)) as u64).min(member.appetite.want.into());
+            let target =
+                ((width * (1.0 + queue_per_slot / 2.0)) as u64).min(member.appetite.want.into());
             lack += target.saturating_sub(held);
             excess.extend((held > target).then(|| (worker, held - target)));
         }
-        let spare = (surplus + excess.iter().map(|(_, tasks)| tasks).sum::<u64>()) as f64 - lack as f64;
+        let spare =
+            (surplus + excess.iter().map(|(_, tasks)| tasks).sum::<u64>()) as f64 - lack as f64;
         let clamp = |count: u64| count.try_into().unwrap_or(u32::MAX);
-        Survey { load: Load { width: clamp(width), tasks: clamp(tasks), spare: spare as i32 }, lack, excess }
+        Survey {
+            load: Load { width: clamp(width), tasks: clamp(tasks), spare: spare as i32 },
+            lack,
+            excess,
+        }
     }
 
     /// Takes this bank's part in what other banks lack, and says how much it now owes in all.
@@ -106,7 +113,8 @@ impl Lead {
         let fleet_lack = open().map(|peer| -f64::from(peer.load.spare.min(0))).sum::<f64>();
         // Each gives in proportion to what it can spare, and keeps half unless it has no workers.
         let kept = if own.width > 0 { 0.5 } else { 0.0 };
-        let fraction = (spare / fleet_spare.max(1.0)).min(spare * (1.0 - kept) / fleet_lack.max(1.0));
+        let fraction =
+            (spare / fleet_spare.max(1.0)).min(spare * (1.0 - kept) / fleet_lack.max(1.0));
 
         let (mut total, mut left) = (0, spare as u32);
         for (&to, peer) in &mut self.peers {
@@ -142,12 +150,20 @@ impl Lead {
         told
     }
 
-    fn ask_to_shed(&mut self, desk: &mut Desk, mut excess: Vec<(WorkerId, u64)>, mut short: u64, now: Time) {
+    fn ask_to_shed(
+        &mut self,
+        desk: &mut Desk,
+        mut excess: Vec<(WorkerId, u64)>,
+        mut short: u64,
+        now: Time,
+    ) {
         if short == 0 {
             return;
         }
-        let expected = |shedding: (u32, Time)| if now < shedding.1 { u64::from(shedding.0) } else { 0 };
-        short = short.saturating_sub(self.workers.values().map(|worker| expected(worker.shedding)).sum());
+        let expected =
+            |shedding: (u32, Time)| if now < shedding.1 { u64::from(shedding.0) } else { 0 };
+        short = short
+            .saturating_sub(self.workers.values().map(|worker| expected(worker.shedding)).sum());
         excess.sort_unstable_by_key(|&(worker, tasks)| (Reverse(tasks), worker));
         for (worker, tasks) in excess {
             let Some(attendance) = self.workers.get_mut(&worker) else { continue };

@@ -47,15 +47,25 @@ impl Lead {
             roster_version: None,
         };
         if bank.nonce.is_none() {
-            lead.proposals.push(&Command::Found { nonce: random.u64(..), rules: config.settings.rules });
+            lead.proposals
+                .push(&Command::Found { nonce: random.u64(..), rules: config.settings.rules });
         }
         lead.handle_timeout(desk, Some(Duration::ZERO), now);
         lead
     }
 
-    pub fn handle_message(&mut self, desk: &mut Desk, link: LinkId, from: Standing, message: ToBank, now: Time) {
+    pub fn handle_message(
+        &mut self,
+        desk: &mut Desk,
+        link: LinkId,
+        from: Standing,
+        message: ToBank,
+        now: Time,
+    ) {
         match (from, message) {
-            (Standing::Worker(worker), message) => self.handle_worker(desk, worker, link, message, now),
+            (Standing::Worker(worker), message) => {
+                self.handle_worker(desk, worker, link, message, now)
+            }
             (Standing::Bank(bank), message) => self.handle_peer(desk, bank, link, message, now),
             (Standing::Reader, ToBank::Query { id, query }) => {
                 self.proposals.wait(Waiter::Query(link, id, query));
@@ -78,7 +88,9 @@ impl Lead {
         self.answer_queries(desk, now);
         for effect in effects {
             match effect {
-                Effect::Changed(change) => self.librarian.handle_applied(&change, &desk.bank.catalog, now),
+                Effect::Changed(change) => {
+                    self.librarian.handle_applied(&change, &desk.bank.catalog, now)
+                }
                 Effect::Closed(table, record) => self.librarian.handle_closed(table, record, now),
             }
         }
@@ -117,14 +129,22 @@ impl Lead {
             && listed.is_none_or(|info| info.replicas != replicas)
         {
             let version = listed.map_or(0, |info| info.version + 1);
-            self.proposals.push(&Command::Learn(BankInfo { id: bank.id, nonce, version, replicas }));
+            self.proposals.push(&Command::Learn(BankInfo {
+                id: bank.id,
+                nonce,
+                version,
+                replicas,
+            }));
         }
     }
 
     fn update_roster(&mut self, desk: &Desk, now: Time) {
         let members = &desk.bank.members;
         if self.roster_version.replace(members.version()) != Some(members.version()) {
-            let disks = members.live.iter().filter_map(|(&id, member)| Some((id, member.profile.disk.clone()?)));
+            let disks = members
+                .live
+                .iter()
+                .filter_map(|(&id, member)| Some((id, member.profile.disk.clone()?)));
             let roster: Vec<_> = disks.collect();
             if self.rosters.get(&desk.bank.id) != Some(&roster) {
                 self.peers.values_mut().for_each(|peer| peer.has_roster = false);
@@ -139,7 +159,14 @@ impl Lead {
     }
 
     /// Passes a worker's message on to the catalog of `home`.
-    pub fn pass_to_catalog(&mut self, desk: &mut Desk, from: WorkerId, home: BankId, message: ToCatalog, now: Time) {
+    pub fn pass_to_catalog(
+        &mut self,
+        desk: &mut Desk,
+        from: WorkerId,
+        home: BankId,
+        message: ToCatalog,
+        now: Time,
+    ) {
         if home == desk.bank.id {
             self.librarian.handle_message(from, message, &desk.bank.catalog, now);
             self.serve_librarian(desk, now);
@@ -149,7 +176,13 @@ impl Lead {
     }
 
     /// Passes a catalog's message on to a worker of any bank.
-    pub fn pass_to_worker(&mut self, desk: &mut Desk, to: WorkerId, message: FromCatalog, now: Time) {
+    pub fn pass_to_worker(
+        &mut self,
+        desk: &mut Desk,
+        to: WorkerId,
+        message: FromCatalog,
+        now: Time,
+    ) {
         if let Some(attendance) = self.workers.get(&to) {
             attendance.send_from_catalog(&mut desk.links, message);
         } else if let Some(peer) = self.peers.get_mut(&to.bank) {

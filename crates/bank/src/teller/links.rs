@@ -94,7 +94,9 @@ impl Links {
     }
 
     pub fn close_silent(&mut self, now: Time) {
-        self.select(|link| now > link.heard_at + ABANDONED).into_iter().for_each(|link| self.close(link));
+        self.select(|link| now > link.heard_at + ABANDONED)
+            .into_iter()
+            .for_each(|link| self.close(link));
     }
 
     /// Sets aside link numbers for one dialer, and gives the first.

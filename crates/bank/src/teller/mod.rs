@@ -152,7 +152,9 @@ impl Teller {
     /// Takes what happened on a link.
     pub fn handle_link(&mut self, event: LinkEvent, now: Time) {
         match (&event, &mut self.lead) {
-            (LinkEvent::Frame(link @ LinkId::Accepted(_), frame), _) => self.handle_frame(*link, frame, now),
+            (LinkEvent::Frame(link @ LinkId::Accepted(_), frame), _) => {
+                self.handle_frame(*link, frame, now)
+            }
             (LinkEvent::Closed(link @ LinkId::Accepted(_)), _) => self.desk.links.close(*link),
             (_, Some(lead)) => lead.handle_dialed(&mut self.desk, &event, now),
             (_, None) => {}
@@ -224,7 +226,8 @@ impl Teller {
 
 impl Desk {
     fn addresses(&self) -> Vec<Address> {
-        let mut addresses: Vec<_> = self.replicas.iter().map(|replica| replica.address.clone()).collect();
+        let mut addresses: Vec<_> =
+            self.replicas.iter().map(|replica| replica.address.clone()).collect();
         addresses.sort();
         addresses.dedup();
         addresses

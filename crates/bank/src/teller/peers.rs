@@ -59,14 +59,24 @@ impl Lead {
         if let Some(old) = peer.incoming.replace(incoming) {
             desk.links.close(old.link);
         }
-        desk.links.send(link, &FromBank::Received { batches: received, position: desk.bank.position });
+        desk.links
+            .send(link, &FromBank::Received { batches: received, position: desk.bank.position });
         self.dial_peers(desk, now);
     }
 
     /// Takes what another bank sent on the link that it dialed.
-    pub fn handle_peer(&mut self, desk: &mut Desk, from: BankId, link: LinkId, message: ToBank, now: Time) {
+    pub fn handle_peer(
+        &mut self,
+        desk: &mut Desk,
+        from: BankId,
+        link: LinkId,
+        message: ToBank,
+        now: Time,
+    ) {
         let Some(peer) = self.peers.get_mut(&from) else { return };
-        let Some(incoming) = peer.incoming.as_mut().filter(|incoming| incoming.link == link) else { return };
+        let Some(incoming) = peer.incoming.as_mut().filter(|incoming| incoming.link == link) else {
+            return;
+        };
         match message {
             ToBank::Ping => {}
             ToBank::Batch { lane, seq, items } if items.len() <= 2 * WINDOW_BYTES => {
@@ -84,7 +94,9 @@ impl Lead {
                 }
             }
             ToBank::Roster(roster) => self.handle_roster(from, roster, now),
-            ToBank::FromWorker(worker, message) => self.pass_to_catalog(desk, worker, desk.bank.id, message, now),
+            ToBank::FromWorker(worker, message) => {
+                self.pass_to_catalog(desk, worker, desk.bank.id, message, now)
+            }
             ToBank::ToWorker(worker, message) if worker.bank == desk.bank.id => {
                 self.pass_to_worker(desk, worker, message, now);
             }
@@ -95,7 +107,8 @@ impl Lead {
     /// Takes what happened on a link that this bank dialed.
     pub fn handle_dialed(&mut self, desk: &mut Desk, event: &LinkEvent, now: Time) {
         let mut peers = self.peers.iter_mut();
-        let Some((id, message, peer)) = peers.find_map(|(&id, peer)| Some((id, peer.dialer.handle_link(event, now)?, peer)))
+        let Some((id, message, peer)) =
+            peers.find_map(|(&id, peer)| Some((id, peer.dialer.handle_link(event, now)?, peer)))
         else {
             return;
         };
@@ -111,10 +124,14 @@ impl Lead {
             FromBank::Received { batches, position } => {
                 peer.position = peer.position.max(position);
                 if peer.handle_received(bank.channels.by_bank.get(&id), batches, now).is_none() {
-                    self.halt_for_amnesia(&format!("bank {id} has batches that it does not know of"));
+                    self.halt_for_amnesia(&format!(
+                        "bank {id} has batches that it does not know of"
+                    ));
                 }
             }
-            FromBank::TurnedAway(reason) => tracing::error!(%reason, "bank {id} turned this bank away"),
+            FromBank::TurnedAway(reason) => {
+                tracing::error!(%reason, "bank {id} turned this bank away")
+            }
             _ => {}
         }
     }
@@ -137,8 +154,14 @@ impl Lead {
         for (&id, peer) in &mut self.peers {
             if let Some(channel) = bank.channels.by_bank.get(&id) {
                 peer.acknowledge(channel, bank.position, links);
-                let replicated = peer.outgoing.map_or([0; 2], |lanes| lanes.map(|lane| lane.replicated));
-                if channel.outboxes.iter().zip(replicated).any(|(outbox, upto)| outbox.trimmed < upto) {
+                let replicated =
+                    peer.outgoing.map_or([0; 2], |lanes| lanes.map(|lane| lane.replicated));
+                if channel
+                    .outboxes
+                    .iter()
+                    .zip(replicated)
+                    .any(|(outbox, upto)| outbox.trimmed < upto)
+                {
                     self.proposals.push(&Command::Trim { to: id, batches: replicated });
                 }
             }
@@ -162,7 +185,8 @@ impl Lead {
         for (&id, peer) in &mut self.peers {
             peer.dialer.handle_timeout(now, || {
                 let outboxes = bank.channels.by_bank.get(&id).map(|channel| &channel.outboxes);
-                let batches = outboxes.map_or([0; 2], |outboxes| outboxes.each_ref().map(|outbox| outbox.trimmed));
+                let batches = outboxes
+                    .map_or([0; 2], |outboxes| outboxes.each_ref().map(|outbox| outbox.trimmed));
                 let position = if bank.cluster.is_some() { peer.position } else { 0 };
                 let caller = Caller::Bank { info: own.info.clone(), batches };
                 Hello { cluster: bank.cluster, bank: id, position, caller }
@@ -185,9 +209,15 @@ impl Lead {
         if bank.directory.get(bank.id).is_none() {
             return;
         }
-        let listed = bank.directory.routes().iter().map(|route| (route.info.id, &route.info.replicas));
-        for (id, addresses) in listed.chain([(BankId::FIRST, &config.first_bank)]).filter(|(id, _)| *id != bank.id) {
-            let peer = self.peers.entry(id).or_insert_with(|| Peer::new(addresses, links.reserve_dialed()));
+        let listed =
+            bank.directory.routes().iter().map(|route| (route.info.id, &route.info.replicas));
+        for (id, addresses) in
+            listed.chain([(BankId::FIRST, &config.first_bank)]).filter(|(id, _)| *id != bank.id)
+        {
+            let peer = self
+                .peers
+                .entry(id)
+                .or_insert_with(|| Peer::new(addresses, links.reserve_dialed()));
             if peer.dialer.leader().is_none() {
                 peer.dialer.learn(addresses);
             }
@@ -211,15 +241,22 @@ impl Peer {
 
     /// Whether tasks sent there would be run soon.
     pub fn is_open(&self, now: Time) -> bool {
-        self.load.width > 0 && self.dialer.heard_at().is_some_and(|heard_at| now < heard_at + UNREACHABLE)
+        self.load.width > 0
+            && self.dialer.heard_at().is_some_and(|heard_at| now < heard_at + UNREACHABLE)
     }
 
     /// Gives nothing if the other bank has more batches than this one remembers sealing.
-    fn handle_received(&mut self, channel: Option<&Channel>, batches: PerLane<u64>, now: Time) -> Option<()> {
+    fn handle_received(
+        &mut self,
+        channel: Option<&Channel>,
+        batches: PerLane<u64>,
+        now: Time,
+    ) -> Option<()> {
         let start = |replicated| Outgoing { sent: replicated, replicated, unacked_bytes: 0 };
         let outgoing = self.outgoing.get_or_insert(batches.map(start));
         let Some(channel) = channel else { return (batches == [0; 2]).then_some(()) };
-        for ((lane, outbox), replicated) in outgoing.iter_mut().zip(&channel.outboxes).zip(batches) {
+        for ((lane, outbox), replicated) in outgoing.iter_mut().zip(&channel.outboxes).zip(batches)
+        {
             if replicated > outbox.sealed() {
                 return None;
             }
@@ -233,7 +270,8 @@ impl Peer {
 
     fn send_batches(&mut self, channel: &Channel, now: Time) {
         let Some(outgoing) = &mut self.outgoing else { return };
-        for ((progress, outbox), lane) in outgoing.iter_mut().zip(&channel.outboxes).zip(Lane::ALL) {
+        for ((progress, outbox), lane) in outgoing.iter_mut().zip(&channel.outboxes).zip(Lane::ALL)
+        {
             // What was trimmed has arrived, perhaps on an earlier link.
             progress.sent = progress.sent.max(outbox.trimmed);
             while progress.unacked_bytes < WINDOW_BYTES
@@ -248,7 +286,9 @@ impl Peer {
 
     /// Says what has been applied here, and so replicated.
     fn acknowledge(&mut self, channel: &Channel, position: u64, links: &mut Links) {
-        if let Some(incoming) = self.incoming.as_mut().filter(|incoming| incoming.acked != channel.received) {
+        if let Some(incoming) =
+            self.incoming.as_mut().filter(|incoming| incoming.acked != channel.received)
+        {
             (incoming.acked, incoming.unacked_bytes) = (channel.received, 0);
             links.send(incoming.link, &FromBank::Received { batches: channel.received, position });
         }

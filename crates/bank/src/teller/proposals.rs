@@ -62,11 +62,14 @@ impl Proposals {
             return None;
         }
         let unprompted = || (self.poll_timeout(bank) <= now).then(Draft::default);
-        let mut draft = if self.gathering.is_empty() { unprompted() } else { self.gathering.pop_front() }?;
+        let mut draft =
+            if self.gathering.is_empty() { unprompted() } else { self.gathering.pop_front() }?;
         let mut entry = Vec::with_capacity(draft.commands.len() + 16);
         codec::append(&mut entry, &Command::Clock { unix_ms });
         entry.append(&mut draft.commands);
-        for lane in Lane::ALL.into_iter().filter(|&lane| self.paces[lane as usize].ready_at() <= now) {
+        for lane in
+            Lane::ALL.into_iter().filter(|&lane| self.paces[lane as usize].ready_at() <= now)
+        {
             codec::append(&mut entry, &Command::Seal(lane));
         }
         self.in_flight.push_back(draft.waiters);

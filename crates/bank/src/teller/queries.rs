@@ -63,8 +63,14 @@ impl Lead {
                 let page = from.map_or(jobs.range(..), |from| jobs.range(from..)).take(PAGE_ITEMS);
                 Answer::Jobs(page.map(|(&id, job)| job.status(id)).collect())
             }
-            Query::JobNamed(name) => Answer::Jobs(bank.jobs.by_name.get(name).and_then(status).into_iter().collect()),
-            Query::Job { job, wait: true } if jobs.get(job).is_some_and(|job| job.verdict().is_none()) => return None,
+            Query::JobNamed(name) => {
+                Answer::Jobs(bank.jobs.by_name.get(name).and_then(status).into_iter().collect())
+            }
+            Query::Job { job, wait: true }
+                if jobs.get(job).is_some_and(|job| job.verdict().is_none()) =>
+            {
+                return None;
+            }
             Query::Job { job, .. } => Answer::Jobs(status(job).into_iter().collect()),
             Query::Outputs { job, from } => {
                 let Some(job) = jobs.get(job) else { return Some(Answer::Jobs(Vec::new())) };
@@ -80,25 +86,33 @@ impl Lead {
                 });
                 Answer::Outputs(page.cloned().collect())
             }
-            Query::Events { from, wait: true } if bank.events.since(*from).next().is_none() => return None,
-            Query::Events { from, .. } => Answer::Events(bank.events.since(*from).take(PAGE_ITEMS).cloned().collect()),
+            Query::Events { from, wait: true } if bank.events.since(*from).next().is_none() => {
+                return None;
+            }
+            Query::Events { from, .. } => {
+                Answer::Events(bank.events.since(*from).take(PAGE_ITEMS).cloned().collect())
+            }
         })
     }
 
     /// The bank that the disk was last seen at, or else the one with the fewest workers.
     fn refer(&mut self, desk: &Desk, disk: Option<DiskId>, now: Time) -> BankId {
         let mut rosters = self.rosters.iter();
-        if let Some((&bank, _)) = rosters.find(|(_, roster)| roster.iter().any(|(_, known)| Some(known.id) == disk)) {
+        if let Some((&bank, _)) =
+            rosters.find(|(_, roster)| roster.iter().any(|(_, known)| Some(known.id) == disk))
+        {
             return bank;
         }
         let referrals = &mut self.queries.referrals;
         while referrals.pop_front_if(|(at, _)| now > *at + REFERRAL_MEMORY).is_some() {}
-        let reachable = |bank: &BankId| self.peers.get(bank).is_none_or(|peer| peer.dialer.leader().is_some());
+        let reachable =
+            |bank: &BankId| self.peers.get(bank).is_none_or(|peer| peer.dialer.leader().is_some());
         let workers = |bank: &BankId| {
             let referred = referrals.iter().filter(|(_, referred)| referred == bank).count();
             self.rosters.get(bank).map_or(0, Vec::len) + referred
         };
-        let bank = desk.bank.directory.ids().filter(reachable).min_by_key(workers).unwrap_or(desk.bank.id);
+        let bank =
+            desk.bank.directory.ids().filter(reachable).min_by_key(workers).unwrap_or(desk.bank.id);
         referrals.push_back((now, bank));
         bank
     }
@@ -122,7 +136,8 @@ impl Lead {
             leader: None,
             replicas: desk.replicas.clone(),
             position: bank.position,
-            tasks_surplus: (bank.surplus.len() + bank.backlog.iter().map(Vec::len).sum::<usize>()) as u64,
+            tasks_surplus: (bank.surplus.len() + bank.backlog.iter().map(Vec::len).sum::<usize>())
+                as u64,
             tasks_held: workers.iter().map(|worker| worker.tasks).sum(),
             workers,
             tables_live: bank.catalog.len() as u64,

@@ -45,8 +45,22 @@ struct Line {
 }
 
 impl Lead {
-    pub fn connect_worker(&mut self, desk: &mut Desk, worker: WorkerId, link: LinkId, receipts: u64, deliveries: u64) {
-        let line = Line { link, proposed: 0, receipts, deliveries, unread_bytes: 0, cancelled: Vec::new() };
+    pub fn connect_worker(
+        &mut self,
+        desk: &mut Desk,
+        worker: WorkerId,
+        link: LinkId,
+        receipts: u64,
+        deliveries: u64,
+    ) {
+        let line = Line {
+            link,
+            proposed: 0,
+            receipts,
+            deliveries,
+            unread_bytes: 0,
+            cancelled: Vec::new(),
+        };
         let attendance = self.workers.entry(worker).or_default();
         attendance.silent_for = Duration::ZERO;
         if let Some(old) = attendance.line.replace(line) {
@@ -60,8 +74,16 @@ impl Lead {
         }
     }
 
-    pub fn handle_worker(&mut self, desk: &mut Desk, worker: WorkerId, link: LinkId, message: ToBank, now: Time) {
-        let (Some(attendance), Some(member)) = (self.workers.get_mut(&worker), desk.bank.members.live.get(&worker))
+    pub fn handle_worker(
+        &mut self,
+        desk: &mut Desk,
+        worker: WorkerId,
+        link: LinkId,
+        message: ToBank,
+        now: Time,
+    ) {
+        let (Some(attendance), Some(member)) =
+            (self.workers.get_mut(&worker), desk.bank.members.live.get(&worker))
         else {
             return;
         };
@@ -80,7 +102,9 @@ impl Lead {
                 line.send_deliveries(&mut desk.links, worker, member);
             }
             ToBank::Usage(usage) => attendance.usage = usage,
-            ToBank::ForCatalog { home, message } => self.pass_to_catalog(desk, worker, home, message, now),
+            ToBank::ForCatalog { home, message } => {
+                self.pass_to_catalog(desk, worker, home, message, now)
+            }
             _ => desk.links.close(link),
         }
     }
@@ -136,7 +160,8 @@ impl Line {
             return false;
         }
         self.receipts = member.commits;
-        let pace_us = (bank.members.live.len() as u32).saturating_mul(COMMIT_INTERVAL_US).min(MAX_PACE_US);
+        let pace_us =
+            (bank.members.live.len() as u32).saturating_mul(COMMIT_INTERVAL_US).min(MAX_PACE_US);
         let (seq, position, replies) = (member.commits, bank.position, member.replies.clone());
         links.send(self.link, &FromBank::Receipt { seq, position, pace_us, replies });
         true

@@ -1,0 +1,103 @@
+//! Tasks and their effects as a worker holds them: with handles, where the wire has table ids.
+
+use allback_protocol::task::{Counters, Label, Output, Place, Spawn, TableIds, Tally};
+use smallvec::SmallVec;
+
+use crate::Handle;
+
+/// The tables that a payload refers to.
+pub type Handles = SmallVec<[Handle; 2]>;
+
+/// Everything needed to run a task.
+#[derive(Clone, Debug)]
+pub struct Call {
+    /// What it is.
+    pub label: Label,
+    /// Where it should run.
+    pub place: Place,
+    /// The tables that it refers to.
+    pub tables: Handles,
+    /// The user's value, encoded. A small one needs no allocation.
+    pub payload: SmallVec<[u8; 56]>,
+}
+
+/// A result.
+#[derive(Debug)]
+pub struct Emitted {
+    /// The tables that it refers to.
+    pub tables: Handles,
+    /// The user's value, encoded.
+    pub payload: Vec<u8>,
+}
+
+/// What a run has made. It counts if the run finishes, and is dropped otherwise.
+#[derive(Debug, Default)]
+pub struct Effects {
+    /// Its children.
+    pub children: Vec<Call>,
+    /// Its results.
+    pub emitted: Vec<Emitted>,
+    /// What it counted.
+    pub counters: Counters,
+    /// How many tasks it finished, and how deep. A slot may run several as one.
+    pub tally: Tally,
+}
+
+impl Call {
+    /// Roughly its size in a commit.
+    #[inline]
+    pub fn bytes(&self) -> usize {
+        encoded_bytes(&self.payload, &self.tables)
+    }
+
+    pub(crate) fn spawn(&self) -> Spawn<'_> {
+        Spawn {
+            label: self.label,
+            place: self.place,
+            tables: ids(&self.tables),
+            payload: &self.payload,
+        }
+    }
+}
+
+impl Emitted {
+    /// Roughly its size in a commit.
+    pub fn bytes(&self) -> usize {
+        encoded_bytes(&self.payload, &self.tables)
+    }
+
+    pub(crate) fn into_output(self) -> Output {
+        Output { tables: ids(&self.tables), payload: self.payload }
+    }
+}
+
+impl Effects {
+    /// Roughly their size in a commit.
+    pub fn bytes(&self) -> usize {
+        self.children.iter().map(Call::bytes).chain(self.emitted.iter().map(Emitted::bytes)).sum()
+    }
+
+    /// Counts one more task, of this depth, as finished.
+    #[inline]
+    pub fn count_task(&mut self, depth: u32) {
+        self.tally.finished += 1;
+        self.tally.max_depth = self.tally.max_depth.max(depth);
+    }
+
+    /// Empties them, and keeps their memory.
+    pub fn clear(&mut self) {
+        self.children.clear();
+        self.emitted.clear();
+        self.counters.clear();
+        self.tally = Tally::default();
+    }
+}
+
+pub(crate) fn ids(handles: &[Handle]) -> TableIds {
+    handles.iter().map(Handle::table).collect()
+}
+
+#[inline]
+fn encoded_bytes(payload: &[u8], tables: &[Handle]) -> usize {
+    32 + payload.len() + 10 * tables.len()
+}

@@ -1,0 +1,22 @@
+//! A worker's books, without sockets, threads or clocks.
+//!
+//! A [`Worker`] is one identity at one bank. Slots [start](Worker::start) its tasks and
+//! [finish](Worker::finish) them; it tells the bank in commits. It holds no credit itself: the bank
+//! keeps a share for each task and handle that the worker has told it of.
+//!
+//! A client is a worker without slots. A [`Reader`] only asks questions, and needs no identity.
+
+mod appetite;
+mod call;
+mod cut;
+mod handles;
+mod reader;
+mod tasks;
+mod uplink;
+mod worker;
+
+pub use call::{Call, Effects, Emitted, Handles};
+pub use handles::Handle;
+pub use reader::Reader;
+pub use tasks::Run;
+pub use worker::{Event, Outcome, Ticket, Worker, WorkerConfig};

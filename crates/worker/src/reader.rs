@@ -1,0 +1,91 @@
+use std::collections::BTreeMap;
+
+use allback_protocol::dialer::Dialer;
+use allback_protocol::link::{Address, LinkCommand, LinkEvent, Time};
+use allback_protocol::message::{Answer, Caller, FromBank, Hello, Query, ToBank};
+use allback_protocol::{BankId, ClusterId};
+
+/// Puts queries to one bank, and puts them again to each new leader until they are answered.
+///
+/// Each query carries a `T` of the caller's, which comes back with the answer.
+pub struct Reader<T> {
+    dialer: Dialer,
+    bank: BankId,
+    cluster: Option<ClusterId>,
+    position: u64,
+    asked: u64,
+    unanswered: BTreeMap<u64, (Query, T)>,
+    turned_away: Option<String>,
+}
+
+impl<T> Reader<T> {
+    /// A reader of `bank`, which must belong to `cluster` if that is given.
+    pub fn new(bank: BankId, replicas: &[Address], cluster: Option<ClusterId>) -> Self {
+        let (dialer, unanswered) = (Dialer::new(replicas, 0), BTreeMap::new());
+        Reader { dialer, bank, cluster, position: 0, asked: 0, unanswered, turned_away: None }
+    }
+
+    /// Asks a question.
+    pub fn ask(&mut self, query: Query, asker: T, now: Time) {
+        self.asked += 1;
+        self.dialer.send(&ToBank::Query { id: self.asked, query: query.clone() }, now);
+        self.unanswered.insert(self.asked, (query, asker));
+    }
+
+    /// Forgets the questions whose askers no longer care.
+    pub fn forget(&mut self, is_gone: impl Fn(&T) -> bool) {
+        self.unanswered.retain(|_, (_, asker)| !is_gone(asker));
+    }
+
+    /// Takes what happened on a link, and gives the answer in it, if any.
+    pub fn handle_link(&mut self, event: &LinkEvent, now: Time) -> Option<(T, Answer)> {
+        match self.dialer.handle_link(event, now)? {
+            FromBank::Welcome { cluster, position, .. } => {
+                (self.cluster, self.position) = (Some(cluster), self.position.max(position));
+                for (&id, (query, _)) in &self.unanswered {
+                    self.dialer.send(&ToBank::Query { id, query: query.clone() }, now);
+                }
+            }
+            FromBank::Answer { id, mut answer } => {
+                if let Answer::Status(status) = &mut answer {
+                    status.leader = self.dialer.leader().cloned();
+                }
+                return Some((self.unanswered.remove(&id)?.1, answer));
+            }
+            FromBank::TurnedAway(reason) => self.turned_away = Some(reason),
+            _ => {}
+        }
+        None
+    }
+
+    /// Does what has fallen due.
+    pub fn handle_timeout(&mut self, now: Time) {
+        let Reader { bank, cluster, position, .. } = *self;
+        self.dialer.handle_timeout(now, || Hello {
+            cluster,
+            bank,
+            position,
+            caller: Caller::Reader,
+        });
+    }
+
+    /// When [`Reader::handle_timeout`] should next be called.
+    pub fn poll_timeout(&self) -> Time {
+        self.dialer.poll_timeout()
+    }
+
+    /// What to ask of the network.
+    pub fn poll_link(&mut self) -> Option<LinkCommand> {
+        self.dialer.poll_link()
+    }
+
+    /// The bank's cluster, once it has answered.
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.cluster
+    }
+
+    /// Why a replica last turned this reader away.
+    pub fn take_turned_away(&mut self) -> Option<String> {
+        self.turned_away.take()
+    }
+}

@@ -1,0 +1,285 @@
+//! The tasks on a worker, and what has happened to them since the last commit.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use allback_protocol::commit::Report;
+use allback_protocol::link::Time;
+use allback_protocol::queue::Queue;
+use allback_protocol::task::{Delivery, Place, TableIds};
+use allback_protocol::{JobId, TaskId};
+use slab::Slab;
+
+use crate::call::{self, Call, Effects, Emitted};
+use crate::handles::Tables;
+use crate::worker::Ticket;
+
+/// Effects larger than this are staged at the bank in parts.
+const STAGE_BYTES: usize = 512 << 10;
+/// While the next commit is this large, no task starts and all effects are staged.
+pub(crate) const FULL_BYTES: usize = 4 << 20;
+
+/// A task that a slot is running. Dropping it finishes nothing: only [`Worker::finish`] does.
+///
+/// [`Worker::finish`]: crate::Worker::finish
+#[derive(Debug)]
+#[must_use = "the task stays unfinished until its worker is fenced"]
+pub struct Run(pub(crate) usize);
+
+pub(crate) struct Tasks {
+    pub held: Slab<Held>,
+    pub queue: Queue<usize>,
+    pub tables: Tables,
+    /// How many slots are taken, and how many of those by abandoned tasks.
+    pub running: u32,
+    pub abandoned: u32,
+    /// How many tasks the worker has logged for itself.
+    pub logged: u64,
+    pub staging: VecDeque<Staging>,
+    pub changes: Changes,
+}
+
+pub(crate) struct Held {
+    pub call: Call,
+    /// Given once the bank knows of the task. Until then an ancestor's shares cover it.
+    pub id: Option<TaskId>,
+    pub state: State,
+    keyed: bool,
+    moved: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum State {
+    Waiting,
+    Running {
+        since: Time,
+    },
+    /// Its run is over, but the bank must be told more before it is gone.
+    Ending,
+    /// Its job was cancelled while it ran. The bank has it back, but it still takes up a slot.
+    Abandoned,
+}
+
+/// What the next commit will say.
+#[derive(Default)]
+pub(crate) struct Changes {
+    pub finished: Vec<TaskId>,
+    /// Where in `held` tasks were born. Many have ended since.
+    pub born: Vec<usize>,
+    /// With their tables' ids in place of handles: this commit's shares cover them.
+    pub sent: Vec<(Call, TableIds)>,
+    pub reports: BTreeMap<JobId, Report>,
+    pub erred: Vec<(usize, String)>,
+    pub given_up: Vec<TaskId>,
+    pub bytes: usize,
+}
+
+/// Effects that go to the bank over several commits.
+pub(crate) struct Staging {
+    pub parent: usize,
+    pub children: VecDeque<Call>,
+    pub emitted: VecDeque<Emitted>,
+    pub then: Then,
+}
+
+/// What follows the last part.
+pub(crate) enum Then {
+    Flush(u64, Ticket),
+    Finish(Effects),
+}
+
+impl Tasks {
+    pub fn new(nonce: u64) -> Self {
+        let (held, queue, staging, changes) = Default::default();
+        Tasks {
+            held,
+            queue,
+            tables: Tables::new(nonce),
+            running: 0,
+            abandoned: 0,
+            logged: 0,
+            staging,
+            changes,
+        }
+    }
+
+    pub fn deliver(&mut self, id: TaskId, delivery: Delivery) {
+        let Delivery { label, keyed, moved, tables, payload } = delivery;
+        let tables = tables.into_iter().map(|table| self.tables.handle(table)).collect();
+        let call = Call {
+            label,
+            place: Place::Anywhere,
+            tables,
+            payload: smallvec::SmallVec::from_slice(payload),
+        };
+        self.tables.carry(&call.tables);
+        let key =
+            self.held.insert(Held { call, id: Some(id), state: State::Waiting, keyed, moved });
+        self.queue.push(&label, key);
+    }
+
+    pub fn start(&mut self, now: Time) -> Option<Run> {
+        let key = self.queue.pop_next()?;
+        self.held[key].state = State::Running { since: now };
+        self.running += 1;
+        Some(Run(key))
+    }
+
+    /// Takes on a child that a slot is running already.
+    pub fn adopt(&mut self, call: Call, now: Time) -> Run {
+        self.running += 1;
+        Run(self.bear(call, State::Running { since: now }))
+    }
+
+    /// Frees the run's slot. Gives the task and when it started, unless it was abandoned.
+    pub fn stop(&mut self, Run(key): Run) -> Option<(usize, Time)> {
+        self.running -= 1;
+        if let State::Running { since } =
+            std::mem::replace(&mut self.held[key].state, State::Ending)
+        {
+            return Some((key, since));
+        }
+        self.abandoned -= 1;
+        self.held.remove(key);
+        None
+    }
+
+    /// Finishes a task in the next commit, or in a later one if its effects are large.
+    pub fn finish_or_stage(&mut self, key: usize, effects: &mut Effects) {
+        let bytes = effects.bytes();
+        if bytes == 0 || bytes <= STAGE_BYTES && self.changes.bytes < FULL_BYTES {
+            return self.finish(key, effects);
+        }
+        let mut rest = std::mem::take(effects);
+        let (children, emitted) =
+            (std::mem::take(&mut rest.children), std::mem::take(&mut rest.emitted));
+        let (children, emitted) = (children.into(), emitted.into());
+        self.staging.push_back(Staging {
+            parent: key,
+            children,
+            emitted,
+            then: Then::Finish(rest),
+        });
+    }
+
+    /// A task and its effects go into the same commit. That is what makes counts exact.
+    pub fn finish(&mut self, key: usize, effects: &mut Effects) {
+        let task = self.remove(key);
+        self.changes.finished.extend(task.id);
+        for child in effects.children.drain(..) {
+            if child.place == Place::Anywhere {
+                let label = child.label;
+                let key = self.bear(child, State::Waiting);
+                self.queue.push(&label, key);
+            } else {
+                self.send(child);
+            }
+        }
+        let job = task.call.label.job;
+        let report = self.changes.reports.entry(job).or_insert_with(|| {
+            let (tally, counters, outputs) = Default::default();
+            Report { job, tally, counters, outputs }
+        });
+        report.tally.merge(effects.tally);
+        report.tally.logged += u64::from(task.id.is_some());
+        report.tally.moved += u64::from(task.moved);
+        report.counters.merge(&effects.counters);
+        for emitted in effects.emitted.drain(..) {
+            self.changes.bytes += emitted.bytes();
+            report.outputs.push(emitted.into_output());
+        }
+    }
+
+    /// Hands a task that is not running or queued back to the bank.
+    pub fn give_up(&mut self, key: usize) {
+        let task = self.remove(key);
+        match task.id {
+            Some(id) => self.changes.given_up.push(id),
+            None => self.send(task.call),
+        }
+    }
+
+    /// Gives up at most `tasks` waiting tasks. Those here for their key go only if `swamped`.
+    pub fn shed(&mut self, tasks: usize, swamped: bool) {
+        for _ in 0..tasks {
+            let Some(key) = self.queue.pop_last() else { return };
+            if self.held[key].keyed && !swamped {
+                return self.queue.push(&self.held[key].call.label, key);
+            }
+            self.give_up(key);
+        }
+    }
+
+    /// Gives the bank back every task of a cancelled job, and names the flushes that were waiting.
+    pub fn drop_job(&mut self, job: JobId) -> Vec<Ticket> {
+        self.queue.remove_job(job).for_each(drop);
+        let of_job = |key: usize| self.held[key].call.label.job == job;
+        self.changes.erred.retain(|&(key, _)| !of_job(key));
+        let mut flushes = Vec::new();
+        self.staging.retain(|staging| {
+            if let (true, Then::Flush(_, ticket)) = (of_job(staging.parent), &staging.then) {
+                flushes.push(*ticket);
+            }
+            !of_job(staging.parent)
+        });
+        for key in
+            self.held.iter().map(|(key, _)| key).filter(|&key| of_job(key)).collect::<Vec<_>>()
+        {
+            let task = &mut self.held[key];
+            if task.state == State::Abandoned {
+                continue;
+            }
+            match task.id.take() {
+                Some(id) => {
+                    self.tables.uncarry(&task.call.tables);
+                    self.changes.given_up.push(id);
+                }
+                None => self.changes.bytes -= task.call.bytes(),
+            }
+            if let State::Running { .. } = task.state {
+                task.state = State::Abandoned;
+                self.abandoned += 1;
+            } else {
+                self.held.remove(key);
+            }
+        }
+        flushes
+    }
+
+    pub fn remove(&mut self, key: usize) -> Held {
+        let task = self.held.remove(key);
+        match task.id {
+            Some(_) => self.tables.uncarry(&task.call.tables),
+            None => self.changes.bytes -= task.call.bytes(),
+        }
+        task
+    }
+
+    fn bear(&mut self, call: Call, state: State) -> usize {
+        self.changes.bytes += call.bytes();
+        let key = self.held.insert(Held { call, id: None, state, keyed: false, moved: false });
+        self.changes.born.push(key);
+        key
+    }
+
+    fn send(&mut self, mut call: Call) {
+        self.changes.bytes += call.bytes();
+        let tables = call::ids(&call.tables);
+        call.tables.clear();
+        self.changes.sent.push((call, tables));
+    }
+}
+
+impl Changes {
+    pub fn is_empty(&self) -> bool {
+        self.finished.is_empty()
+            && self.born.is_empty()
+            && self.reports.is_empty()
+            && !self.is_awaited()
+    }
+
+    /// Whether some task cannot run until this is committed.
+    pub fn is_awaited(&self) -> bool {
+        !(self.sent.is_empty() && self.erred.is_empty() && self.given_up.is_empty())
+            || self.bytes >= FULL_BYTES / 4
+    }
+}
