@@ -31,6 +31,8 @@ pub enum ToBank<'a> {
     ForCatalog { home: BankId, message: ToCatalog },
     /// A reader's question, answered under the same id.
     Query { id: u64, query: Query },
+    /// The reader no longer wants the answer to this query.
+    Withdraw(u64),
     /// Another bank's next batch in a lane. They count from 1.
     Batch {
         lane: Lane,

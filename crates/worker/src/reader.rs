@@ -33,8 +33,15 @@ impl<T> Reader<T> {
     }
 
     /// Forgets the questions whose askers no longer care.
-    pub fn forget(&mut self, is_gone: impl Fn(&T) -> bool) {
-        self.unanswered.retain(|_, (_, asker)| !is_gone(asker));
+    pub fn withdraw(&mut self, is_gone: impl Fn(&T) -> bool, now: Time) {
+        for (id, _) in self.unanswered.extract_if(.., |_, (_, asker)| is_gone(asker)) {
+            self.dialer.send(&ToBank::Withdraw(id), now);
+        }
+    }
+
+    /// Adds replicas to try.
+    pub fn learn_replicas(&mut self, addresses: &[Address]) {
+        self.dialer.learn(addresses);
     }
 
     /// Takes what happened on a link, and gives the answer in it, if any.

@@ -275,7 +275,8 @@ impl Worker {
                 self.handle_deliveries(tasks);
             }
             Some(FromBank::Receipt { seq, position, pace_us, replies }) => {
-                if self.uplink.handle_receipt(seq, position, pace_us) {
+                let is_awaited = self.uplink.handle_receipt(seq, position, pace_us);
+                if is_awaited {
                     self.handle_replies(replies);
                 }
             }

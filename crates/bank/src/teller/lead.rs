@@ -70,6 +70,7 @@ impl Lead {
             (Standing::Reader, ToBank::Query { id, query }) => {
                 self.proposals.wait(Waiter::Query(link, id, query));
             }
+            (Standing::Reader, ToBank::Withdraw(id)) => self.queries.withdraw(link, id),
             (_, ToBank::Ping) => {}
             _ => desk.links.close(link),
         }

@@ -29,6 +29,10 @@ impl Queries {
     pub fn push(&mut self, link: LinkId, id: u64, query: Query) {
         self.waiting.push((link, id, query));
     }
+
+    pub fn withdraw(&mut self, link: LinkId, id: u64) {
+        self.waiting.retain(|waiting| (waiting.0, waiting.1) != (link, id));
+    }
 }
 
 impl Lead {
