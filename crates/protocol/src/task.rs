@@ -108,6 +108,7 @@ pub struct Tally {
 
 impl Tally {
     /// Adds `other` to this.
+    #[inline]
     pub fn merge(&mut self, other: Tally) {
         self.finished = self.finished.saturating_add(other.finished);
         self.logged = self.logged.saturating_add(other.logged);

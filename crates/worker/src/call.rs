@@ -8,6 +8,9 @@ use crate::Handle;
 /// The tables that a payload refers to.
 pub type Handles = SmallVec<[Handle; 2]>;
 
+/// A user's value, encoded. A small one needs no allocation.
+pub type Payload = SmallVec<[u8; 56]>;
+
 /// Everything needed to run a task.
 #[derive(Clone, Debug)]
 pub struct Call {
@@ -17,8 +20,8 @@ pub struct Call {
     pub place: Place,
     /// The tables that it refers to.
     pub tables: Handles,
-    /// The user's value, encoded. A small one needs no allocation.
-    pub payload: SmallVec<[u8; 56]>,
+    /// The user's value.
+    pub payload: Payload,
 }
 
 /// A result.
@@ -73,6 +76,7 @@ impl Emitted {
 
 impl Effects {
     /// Roughly their size in a commit.
+    #[inline]
     pub fn bytes(&self) -> usize {
         self.children.iter().map(Call::bytes).chain(self.emitted.iter().map(Emitted::bytes)).sum()
     }
@@ -84,7 +88,18 @@ impl Effects {
         self.tally.max_depth = self.tally.max_depth.max(depth);
     }
 
+    /// Moves all of `later` into these.
+    #[inline]
+    pub fn absorb(&mut self, later: &mut Effects) {
+        self.children.append(&mut later.children);
+        self.emitted.append(&mut later.emitted);
+        self.counters.merge(&later.counters);
+        self.tally.merge(later.tally);
+        later.clear();
+    }
+
     /// Empties them, and keeps their memory.
+    #[inline]
     pub fn clear(&mut self) {
         self.children.clear();
         self.emitted.clear();

@@ -15,7 +15,7 @@ mod tasks;
 mod uplink;
 mod worker;
 
-pub use call::{Call, Effects, Emitted, Handles};
+pub use call::{Call, Effects, Emitted, Handles, Payload};
 pub use handles::Handle;
 pub use reader::Reader;
 pub use tasks::Run;

@@ -86,9 +86,9 @@ impl<T> Reader<T> {
         self.dialer.poll_link()
     }
 
-    /// The bank's cluster, once it has answered.
+    /// The bank's cluster, while its leader answers.
     pub fn cluster(&self) -> Option<ClusterId> {
-        self.cluster
+        self.dialer.leader().and(self.cluster)
     }
 
     /// Why a replica last turned this reader away.

@@ -9,7 +9,7 @@ use allback_protocol::task::{Delivery, Place, TableIds};
 use allback_protocol::{JobId, TaskId};
 use slab::Slab;
 
-use crate::call::{self, Call, Effects, Emitted};
+use crate::call::{self, Call, Effects, Emitted, Payload};
 use crate::handles::Tables;
 use crate::worker::Ticket;
 
@@ -105,12 +105,8 @@ impl Tasks {
     pub fn deliver(&mut self, id: TaskId, delivery: Delivery) {
         let Delivery { label, keyed, moved, tables, payload } = delivery;
         let tables = tables.into_iter().map(|table| self.tables.handle(table)).collect();
-        let call = Call {
-            label,
-            place: Place::Anywhere,
-            tables,
-            payload: smallvec::SmallVec::from_slice(payload),
-        };
+        let call =
+            Call { label, place: Place::Anywhere, tables, payload: Payload::from_slice(payload) };
         self.tables.carry(&call.tables);
         let key =
             self.held.insert(Held { call, id: Some(id), state: State::Waiting, keyed, moved });

@@ -1,0 +1,101 @@
+use std::time::Duration;
+
+use allback_protocol::JobId;
+use allback_protocol::commit::{Refusal, Request};
+use allback_protocol::message::{Answer, Query};
+use allback_protocol::status::JobStatus;
+use allback_protocol::task::Output;
+use allback_worker::Handles;
+use serde::de::DeserializeOwned;
+
+use super::{Client, one_job};
+use crate::{Error, payload};
+
+/// A submitted job. The job runs whether or not anyone holds this, and is kept until it is deleted.
+#[derive(Clone)]
+pub struct Job {
+    pub(super) client: Client,
+    pub(super) id: JobId,
+    pub(super) name: String,
+}
+
+impl Job {
+    /// Its id, which is never reused.
+    pub fn id(&self) -> JobId {
+        self.id
+    }
+
+    /// The name that it was submitted under.
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// How it is now.
+    pub fn status(&self) -> Result<JobStatus, Error> {
+        one_job(self.client.ask(Query::Job { job: self.id, wait: false }))
+    }
+
+    /// Waits for the verdict. By then the counters are final, and every result can be read.
+    pub fn wait(&self) -> Result<JobStatus, Error> {
+        one_job(self.client.ask(Query::Job { job: self.id, wait: true }))
+    }
+
+    /// Waits for the verdict, but after `timeout` settles for the [status](Job::status).
+    pub fn wait_timeout(&self, timeout: Duration) -> Result<JobStatus, Error> {
+        let (first_bank, query) =
+            (self.client.0.first_bank.clone(), Query::Job { job: self.id, wait: true });
+        let verdict = async move { tokio::time::timeout(timeout, first_bank.ask(query)).await };
+        self.client.0.background.run(verdict).map_or_else(|_| self.status(), one_job)
+    }
+
+    /// Ends it early, unless it has ended. The verdict follows once every node has dropped its tasks.
+    pub fn cancel(&self) -> Result<(), Error> {
+        self.client.request(Request::Cancel(self.id), Handles::new()).map(drop)
+    }
+
+    /// Forgets it and its results, and frees its name. It must have a verdict.
+    pub fn delete(&self) -> Result<(), Error> {
+        self.client.request(Request::Delete(self.id), Handles::new()).map(drop)
+    }
+
+    /// Its results from the first on, as they arrive. The stream ends when the job has.
+    pub fn results<T: DeserializeOwned>(&self) -> impl Iterator<Item = Result<T, Error>> + use<T> {
+        let job = self.clone();
+        self.outputs().map(move |output| {
+            let Output { tables, payload } = output?;
+            if tables.is_empty() {
+                return payload::decode_result(&payload, Handles::new());
+            }
+            let handles = job.client.through_fences(|identity| {
+                let keep =
+                    |&table| identity.request_table(Request::KeepOutput { job: job.id, table });
+                tables.iter().map(|table| Ok(keep(table)?.handle)).collect()
+            })?;
+            payload::decode_result(&payload, handles)
+        })
+    }
+
+    /// Like [`Job::results`], for a program that does not know their type.
+    pub fn results_json(&self) -> impl Iterator<Item = Result<serde_json::Value, Error>> + use<> {
+        self.outputs().map(|output| {
+            let value: ciborium::Value = payload::decode_result(&output?.payload, Handles::new())?;
+            serde_json::to_value(value).map_err(payload::encoding)
+        })
+    }
+
+    fn outputs(&self) -> impl Iterator<Item = Result<Output, Error>> + use<> {
+        let (client, job, mut read) = (self.client.clone(), self.id, Some(0));
+        let pages = std::iter::from_fn(move || {
+            let from = read.take()?;
+            match client.ask(Query::Outputs { job, from }) {
+                Answer::Outputs(page) if page.is_empty() => None,
+                Answer::Outputs(page) => {
+                    read = Some(from + page.len() as u64);
+                    Some(page.into_iter().map(Ok).collect())
+                }
+                _ => Some(vec![Err(Refusal::NoSuchJob.into())]),
+            }
+        });
+        pages.flatten()
+    }
+}

@@ -1,0 +1,65 @@
+//! A client's identity at the first bank, which holds the shares of its table references.
+
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver};
+use std::time::Duration;
+
+use allback_protocol::BankId;
+use allback_store::Role;
+use parking_lot::Mutex;
+
+use super::Shared;
+use crate::node::{Identity, Node, Post};
+use crate::{Error, TableOptions};
+
+/// A bank that does not hear the goodbye in this time will fence the client instead.
+const GOODBYE: Duration = Duration::from_secs(1);
+
+/// One identity after another, for as long as the client lives.
+pub(super) struct Membership {
+    /// Emptied when the client leaves.
+    current: Arc<Mutex<Option<Arc<Identity>>>>,
+    /// Disconnects once it has left.
+    left: Receiver<()>,
+}
+
+impl Membership {
+    pub fn start(client: &Shared) -> Result<Membership, Error> {
+        // A client maps what its user asks for, and nothing competes with that.
+        let options = TableOptions { memory_budget: 16 << 30, ..TableOptions::default() };
+        let mut node =
+            client.background.run(Node::start(options, client.security.clone(), Role::Client))?;
+        let (join, cluster) = (client.options.join.clone(), client.cluster);
+        let mut post =
+            Post { cluster, bank: BankId::FIRST, replicas: join.clone(), first_bank: join };
+
+        let mut identity = node.new_identity(&post, None, 0, 0);
+        let (current, (leaving, left)) =
+            (Arc::new(Mutex::new(Some(identity.clone()))), mpsc::channel());
+        let membership = Membership { current: current.clone(), left };
+        client.background.runtime.spawn(async move {
+            loop {
+                if let Err(error) = node.drive(&identity, &mut post).await {
+                    tracing::error!("{error}");
+                }
+                let mut current = current.lock();
+                let Some(current) = current.as_mut() else { return drop(leaving) };
+                *current = node.new_identity(&post, None, 0, 0);
+                std::mem::replace(&mut identity, current.clone()).end();
+            }
+        });
+        Ok(membership)
+    }
+
+    pub fn identity(&self) -> Arc<Identity> {
+        self.current.lock().clone().expect("it is emptied only on drop")
+    }
+}
+
+impl Drop for Membership {
+    fn drop(&mut self) {
+        let identity = self.current.lock().take();
+        identity.inspect(|identity| identity.with(|state, _| state.worker.leave()));
+        let _ = self.left.recv_timeout(GOODBYE);
+    }
+}

@@ -1,0 +1,226 @@
+//! Submits jobs, and watches them and the cluster.
+
+mod job;
+mod membership;
+mod watch;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::thread;
+
+use allback_net::Security;
+use allback_protocol::commit::{Refusal, Request};
+use allback_protocol::message::{Answer, Query};
+use allback_protocol::status::JobStatus;
+use allback_protocol::task::Kind;
+use allback_protocol::{BankId, ClusterId, JobId};
+use allback_store::Mapped;
+use allback_worker::{Handle, Handles, Outcome, Payload};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::runtime;
+use tokio::sync::oneshot;
+
+pub use self::job::Job;
+use self::membership::Membership;
+use crate::error::check_name;
+use crate::node::{Identity, Queries};
+use crate::{ClientOptions, Error, TableRef, Task, payload};
+
+/// A connection to a cluster. Clones share it.
+///
+/// Its calls block, and wait out changes of leader and restarts of the cluster. Jobs and pins outlive
+/// it. Its own table references do not, and also end if the cluster does not hear from it for a
+/// few seconds: see [`Error::Fenced`].
+#[derive(Clone)]
+pub struct Client(Arc<Shared>);
+
+struct Shared {
+    /// Made when first needed: a client that only asks questions needs no identity.
+    membership: Mutex<Option<Membership>>,
+    first_bank: Queries,
+    other_banks: Mutex<BTreeMap<BankId, Queries>>,
+    options: ClientOptions,
+    security: Security,
+    cluster: ClusterId,
+    /// Last, so that the others can still use it as they are dropped.
+    background: Background,
+}
+
+impl Client {
+    /// Connects, or says why it cannot.
+    pub fn connect(options: ClientOptions) -> Result<Client, Error> {
+        let security = Security::load(options.credentials.as_deref())?;
+        let background = Background::start()?;
+        let (first_bank, cluster) = background.run({
+            let (options, security) = (options.clone(), security.clone());
+            async move { Queries::connect(&options, None, &security).await }
+        })?;
+        let (membership, other_banks) = Default::default();
+        Ok(Client(Arc::new(Shared {
+            membership,
+            first_bank,
+            other_banks,
+            options,
+            security,
+            cluster,
+            background,
+        })))
+    }
+
+    /// Starts a job with `task` as its first task. When this returns, the job is saved.
+    ///
+    /// Repeating it is harmless: while a job of this name exists, you get that job, or an error if
+    /// it began with a different task.
+    pub fn submit<T: Task>(&self, name: &str, task: &T) -> Result<Job, Error> {
+        let mut payload = Payload::new();
+        let tables = payload::encode_task(task, &mut payload)?;
+        self.submit_encoded(name, T::NAME, Kind::of(T::NAME), &payload, tables)
+    }
+
+    /// Like [`Client::submit`], for a task type that this program knows only by name.
+    pub fn submit_json(&self, name: &str, type_name: &str, json: &str) -> Result<Job, Error> {
+        serde_json::from_str::<serde::de::IgnoredAny>(json).map_err(payload::encoding)?;
+        payload::check_size(json.as_bytes(), &Handles::new())?;
+        self.submit_encoded(
+            name,
+            type_name,
+            payload::json_kind(type_name),
+            json.as_bytes(),
+            Handles::new(),
+        )
+    }
+
+    /// The job that was submitted under `name`, by any client.
+    pub fn job(&self, name: &str) -> Result<Job, Error> {
+        check_name(name)?;
+        let JobStatus { id, name, .. } = one_job(self.ask(Query::JobNamed(name.into())))?;
+        Ok(Job { client: self.clone(), id, name })
+    }
+
+    /// Every job that has not been deleted, oldest first.
+    pub fn jobs(&self) -> Result<Vec<JobStatus>, Error> {
+        let mut jobs = Vec::<JobStatus>::new();
+        loop {
+            let from = jobs.last().map(|last| JobId::new(last.id.home(), last.id.serial() + 1));
+            match self.ask(Query::Jobs { from }) {
+                Answer::Jobs(page) if page.is_empty() => return Ok(jobs),
+                Answer::Jobs(page) => jobs.extend(page),
+                _ => return Err(Error::Protocol),
+            }
+        }
+    }
+
+    /// Makes a table. It returns once the bytes are on workers' disks in several failure domains.
+    pub fn put(&self, bytes: impl Into<Bytes>) -> Result<TableRef, Error> {
+        let bytes = bytes.into();
+        self.through_fences(|identity| identity.put(bytes.clone(), || false))
+    }
+
+    /// A table's bytes, fetched if need be.
+    pub fn map(&self, table: &TableRef) -> Result<Mapped, Error> {
+        self.identity()?.map(table, || false)
+    }
+
+    /// Keeps a table under a name until it is unpinned, in place of any other of that name.
+    pub fn pin(&self, name: &str, table: &TableRef) -> Result<(), Error> {
+        check_name(name)?;
+        let request = Request::Pin { name: name.into(), table: table.id(), len: table.len };
+        self.request(request, [table.handle.clone()].into_iter().collect()).map(drop)
+    }
+
+    /// Forgets a pin, if it exists. The table is freed once nothing else refers to it.
+    pub fn unpin(&self, name: &str) -> Result<(), Error> {
+        check_name(name)?;
+        self.request(Request::Unpin { name: name.into() }, Handles::new()).map(drop)
+    }
+
+    /// The table that is pinned under `name`.
+    pub fn pinned(&self, name: &str) -> Result<TableRef, Error> {
+        check_name(name)?;
+        self.through_fences(|identity| {
+            identity.request_table(Request::KeepPinned { name: name.into() })
+        })
+    }
+
+    fn submit_encoded(
+        &self,
+        name: &str,
+        type_name: &str,
+        kind: Kind,
+        payload: &[u8],
+        tables: Handles,
+    ) -> Result<Job, Error> {
+        check_name(name).and(check_name(type_name))?;
+        let (type_name, payload) = (type_name.into(), payload.into());
+        let ids = tables.iter().map(Handle::table).collect();
+        match self.request(
+            Request::Submit { name: name.into(), type_name, kind, tables: ids, payload },
+            tables,
+        )? {
+            Outcome::Job(id) => Ok(Job { client: self.clone(), id, name: name.into() }),
+            _ => Err(Error::Protocol),
+        }
+    }
+
+    /// Every request is harmless to repeat, but one that names tables cannot outlive its identity.
+    fn request(&self, request: Request, tables: Handles) -> Result<Outcome, Error> {
+        if tables.is_empty() {
+            self.through_fences(|identity| identity.request(request.clone(), Handles::new()))
+        } else {
+            self.identity()?.request(request, tables)
+        }
+    }
+
+    /// Starts over under the next identity whenever the present one is fenced.
+    fn through_fences<T>(
+        &self,
+        attempt: impl Fn(&Arc<Identity>) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        loop {
+            match attempt(&self.identity()?) {
+                Err(Error::Fenced) => {}
+                result => return result,
+            }
+        }
+    }
+
+    fn identity(&self) -> Result<Arc<Identity>, Error> {
+        let mut membership = self.0.membership.lock();
+        match &*membership {
+            Some(membership) => Ok(membership.identity()),
+            None => Ok(membership.insert(Membership::start(&self.0)?).identity()),
+        }
+    }
+
+    fn ask(&self, query: Query) -> Answer {
+        pollster::block_on(self.0.first_bank.ask(query))
+    }
+}
+
+fn one_job(answer: Answer) -> Result<JobStatus, Error> {
+    let Answer::Jobs(mut jobs) = answer else { return Err(Error::Protocol) };
+    Ok(jobs.pop().ok_or(Refusal::NoSuchJob)?)
+}
+
+/// The thread that keeps a client's links alive, whatever its own threads are doing.
+struct Background {
+    runtime: runtime::Handle,
+    _stop: oneshot::Sender<()>,
+}
+
+impl Background {
+    fn start() -> std::io::Result<Background> {
+        let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
+        let (handle, (_stop, stopped)) = (runtime.handle().clone(), oneshot::channel());
+        thread::Builder::new()
+            .name("client".into())
+            .spawn(move || _ = runtime.block_on(stopped))?;
+        Ok(Background { runtime: handle, _stop })
+    }
+
+    fn run<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> T {
+        let result = pollster::block_on(self.runtime.spawn(work));
+        result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+    }
+}

@@ -1,0 +1,141 @@
+//! What a client can see of the whole cluster. It asks every bank.
+
+use std::collections::BTreeSet;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
+
+use allback_protocol::BankId;
+use allback_protocol::message::{Answer, Query};
+use allback_protocol::status::{ClusterStatus, Event};
+use tokio::task::JoinSet;
+
+use super::Client;
+use crate::Error;
+use crate::node::Queries;
+
+/// A bank that does not answer in this time is left out.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+impl Client {
+    /// How every bank and worker is. It waits for the first bank, but not long for the others.
+    pub fn status(&self) -> Result<ClusterStatus, Error> {
+        let answers = self.ask_every_bank(|bank| async move { bank.ask(Query::Status).await })?;
+        let mut status = ClusterStatus { banks: Vec::new(), unreachable: Vec::new() };
+        for (bank, answer) in answers {
+            match answer {
+                Some(Answer::Status(bank)) => status.banks.push(*bank),
+                _ => status.unreachable.push(bank),
+            }
+        }
+        Ok(status)
+    }
+
+    /// The events that the banks remember and, if `follow`, each new one as it happens.
+    ///
+    /// One bank's events are in order. Those of different banks are only roughly so.
+    pub fn events(&self, follow: bool) -> Box<dyn Iterator<Item = Result<Event, Error>> + Send> {
+        if follow {
+            return Box::new(self.follow_events());
+        }
+        let remembered = self.ask_every_bank(|bank| async move {
+            let mut events = Vec::new();
+            while let Some(page) = next_events(&bank, events.last(), false).await {
+                events.extend(page);
+            }
+            events
+        });
+        match remembered {
+            Ok(banks) => {
+                let mut events: Vec<_> =
+                    banks.into_iter().filter_map(|(_, events)| events).flatten().collect();
+                events.sort_by_key(|event| event.unix_ms);
+                Box::new(events.into_iter().map(Ok))
+            }
+            Err(error) => Box::new(std::iter::once(Err(error))),
+        }
+    }
+
+    fn follow_events(&self) -> impl Iterator<Item = Result<Event, Error>> + Send + use<> {
+        let (client, (sender, pages)) = (self.clone(), mpsc::channel());
+        // Dropping the set stops the followers.
+        let (mut followed, mut followers) = (BTreeSet::new(), JoinSet::new());
+        let mut look_at = std::time::Instant::now();
+        let pages = std::iter::from_fn(move || {
+            loop {
+                if look_at <= std::time::Instant::now() {
+                    // Banks may be added at any time.
+                    let Ok(banks) = client.banks() else { return Some(vec![Err(Error::Protocol)]) };
+                    for (_, bank) in banks.into_iter().filter(|(id, _)| followed.insert(*id)) {
+                        followers
+                            .spawn_on(follow(bank, sender.clone()), &client.0.background.runtime);
+                    }
+                    look_at = std::time::Instant::now() + PATIENCE;
+                }
+                match pages.recv_timeout(PATIENCE) {
+                    Ok(page) => return Some(page.into_iter().map(Ok).collect()),
+                    Err(RecvTimeoutError::Timeout) => {}
+                    Err(RecvTimeoutError::Disconnected) => return None,
+                }
+            }
+        });
+        pages.flatten()
+    }
+
+    /// Each bank's answer, if it gave one in time.
+    fn ask_every_bank<T, F>(
+        &self,
+        ask: impl Fn(Queries) -> F,
+    ) -> Result<Vec<(BankId, Option<T>)>, Error>
+    where
+        T: Send + 'static,
+        F: Future<Output = T> + Send + 'static,
+    {
+        let start = |(id, bank)| {
+            let answer = ask(bank);
+            (
+                id,
+                self.0
+                    .background
+                    .runtime
+                    .spawn(async move { tokio::time::timeout(PATIENCE, answer).await.ok() }),
+            )
+        };
+        let asked: Vec<_> = self.banks()?.into_iter().map(start).collect();
+        Ok(asked
+            .into_iter()
+            .map(|(id, answer)| (id, pollster::block_on(answer).ok().flatten()))
+            .collect())
+    }
+
+    fn banks(&self) -> Result<Vec<(BankId, Queries)>, Error> {
+        let Answer::Banks(banks) = self.ask(Query::Directory) else { return Err(Error::Protocol) };
+        let (client, mut lines) = (&self.0, self.0.other_banks.lock());
+        let _runtime = client.background.runtime.enter();
+        let line = |bank: allback_protocol::message::BankInfo| {
+            if bank.id == BankId::FIRST {
+                return (bank.id, client.first_bank.clone());
+            }
+            let start =
+                || Queries::start(bank.id, &bank.replicas, Some(client.cluster), &client.security);
+            let line = lines.entry(bank.id).or_insert_with(start).clone();
+            line.learn_replicas(bank.replicas);
+            (bank.id, line)
+        };
+        Ok(banks.into_iter().map(line).collect())
+    }
+}
+
+async fn follow(bank: Queries, pages: mpsc::Sender<Vec<Event>>) {
+    let mut last = None;
+    while let Some(page) = next_events(&bank, last.as_ref(), true).await {
+        last = page.last().cloned();
+        let _ = pages.send(page);
+    }
+}
+
+async fn next_events(bank: &Queries, last: Option<&Event>, wait: bool) -> Option<Vec<Event>> {
+    match bank.ask(Query::Events { from: last.map_or(0, |last| last.seq + 1), wait }).await {
+        Answer::Events(page) if !page.is_empty() => Some(page),
+        _ => None,
+    }
+}

@@ -1,0 +1,61 @@
+use std::time::Duration;
+
+use allback_net::NetError;
+use allback_protocol::commit::Refusal;
+use allback_protocol::task::MAX_PAYLOAD_BYTES;
+use allback_store::StoreError;
+
+/// Why a call failed. A task can pass any of these on with `?`.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// This node was silent for too long and lost its identity, so the table references that it
+    /// had are worthless. A task should stop: it runs again elsewhere, and is not blamed. A client
+    /// can carry on, but must put or look up its tables again.
+    #[error("this node was fenced, and its table references from before then are void")]
+    Fenced,
+    /// The task's job is ending early. The task should stop.
+    #[error("the job is ending early")]
+    Cancelled,
+    /// The reference was made by another client or worker in this process. Pin the table instead.
+    #[error("the table reference belongs to another client or worker")]
+    ForeignTable,
+    /// A task or result is too large. Retrying cannot help.
+    #[error("a payload of {0} bytes is over the limit of {MAX_PAYLOAD_BYTES}: put it in a table")]
+    Oversized(usize),
+    /// A job, pin or counter has an empty or overlong name.
+    #[error("a name must have 1 to 256 bytes, not {0}")]
+    BadName(usize),
+    /// A value's `Serialize` or `Deserialize` failed.
+    #[error("cannot encode or decode a value: {0}")]
+    Encoding(String),
+    /// The cluster refused a request, and changed nothing.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// A table could not be saved or mapped.
+    #[error(transparent)]
+    Table(#[from] StoreError),
+    /// No leader of the first bank answered in time.
+    #[error("no allback cluster answered at {} within {timeout:.0?}", addresses.join(","))]
+    Unreachable {
+        /// The addresses that were tried.
+        addresses: Vec<String>,
+        /// For how long.
+        timeout: Duration,
+    },
+    /// The addresses lead to another bank or cluster than was meant.
+    #[error("turned away: {0}")]
+    TurnedAway(String),
+    /// The credentials or addresses cannot work.
+    #[error(transparent)]
+    Net(#[from] NetError),
+    /// A bank gave an answer that does not fit the question.
+    #[error("a bank gave an answer that does not fit the question")]
+    Protocol,
+    /// The operating system refused a thread or a signal handler.
+    #[error("cannot start: {0}")]
+    Start(#[from] std::io::Error),
+}
+
+pub(crate) fn check_name(name: &str) -> Result<(), Error> {
+    if (1..=256).contains(&name.len()) { Ok(()) } else { Err(Error::BadName(name.len())) }
+}

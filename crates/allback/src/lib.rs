@@ -1,0 +1,62 @@
+//! allback runs a tree of tasks on a fleet of machines, says exactly when all of it is done, and
+//! frees shared tables as soon as nothing refers to them.
+//!
+//! A program has two sides. A [`Worker`] runs [`Task`]s, which spawn more tasks through their
+//! [`Context`]. A [`Client`] submits the first task and waits for the [`Job`]'s verdict.
+//!
+//! ```no_run
+//! use allback::{Client, ClientOptions, Context, Task, TaskError, Worker};
+//! use serde::{Deserialize, Serialize};
+//!
+//! #[derive(Serialize, Deserialize)]
+//! struct Halve(u64);
+//!
+//! impl Task for Halve {
+//!     const NAME: &'static str = "halve";
+//!
+//!     fn run(self, cx: &mut Context) -> Result<(), TaskError> {
+//!         if self.0 == 1 {
+//!             cx.add("leaves", 1);
+//!         } else {
+//!             cx.spawn(&Halve(self.0 / 2))?;
+//!             cx.spawn(&Halve(self.0 - self.0 / 2))?;
+//!         }
+//!         Ok(())
+//!     }
+//! }
+//!
+//! // On every worker:
+//! Worker::new().task::<Halve>().main();
+//!
+//! // Anywhere:
+//! let client = Client::connect(ClientOptions::new(["127.0.0.1:7100"]))?;
+//! let status = client.submit("first", &Halve(1_000_000))?.wait()?;
+//! assert_eq!(status.counters["leaves"], 1_000_000);
+//! # Ok::<(), allback::Error>(())
+//! ```
+//!
+//! **A task may run more than once**, because its worker may fail. What it does through its
+//! [`Context`] counts exactly once all the same. What it does to the outside world does not.
+
+mod client;
+mod error;
+mod node;
+mod options;
+mod payload;
+mod table;
+mod task;
+mod worker;
+
+pub use allback_protocol::commit::Refusal;
+pub use allback_protocol::status;
+pub use allback_protocol::status::{JobStatus, Verdict};
+pub use allback_protocol::task::{MAX_PAYLOAD_BYTES, Place};
+pub use allback_protocol::{BankId, JobId, TableId, WorkerId};
+pub use allback_store::{Mapped, Options as TableOptions, StoreError};
+pub use bytes::Bytes;
+pub use client::{Client, Job};
+pub use error::Error;
+pub use options::{ClientOptions, WorkerOptions};
+pub use table::TableRef;
+pub use task::{Task, TaskError};
+pub use worker::{Context, Worker};

@@ -1,0 +1,231 @@
+//! One identity's books, shared by the thread that drives them and the threads that use them.
+
+use std::ops::RangeInclusive;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use allback_protocol::WorkerId;
+use allback_protocol::commit::Request;
+use allback_protocol::link::Time;
+use allback_store::{Mapped, Store, StoreError};
+use allback_worker::{Handle, Handles, Outcome, Ticket, Worker, WorkerConfig};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::{Notify, oneshot, watch};
+
+use crate::{Error, TableRef};
+
+pub(crate) struct Identity {
+    state: Mutex<State>,
+    born: Instant,
+    /// Those of this node's identities so far, of which this is the last.
+    nonces: RangeInclusive<u64>,
+    id: OnceLock<WorkerId>,
+    store: Store,
+    crew: Option<Box<dyn Crew>>,
+    stir: Notify,
+    ended: watch::Sender<bool>,
+}
+
+pub(crate) struct State {
+    pub worker: Worker,
+    waiting: FxHashMap<Ticket, oneshot::Sender<Outcome>>,
+    /// When the driver will look next if nobody stirs it.
+    wake_at: Time,
+}
+
+/// The threads that run a worker's tasks.
+pub(crate) trait Crew: Send + Sync {
+    /// Brings into the books whatever the threads have done by themselves.
+    fn harvest(&self, worker: &mut Worker, now: Time);
+    /// So many tasks could start.
+    fn rouse(&self, identity: &Arc<Identity>, startable: usize);
+    /// The identity has ended.
+    fn dismiss(&self);
+}
+
+impl Identity {
+    pub(super) fn new(
+        config: WorkerConfig,
+        first_nonce: u64,
+        store: Store,
+        crew: Option<Box<dyn Crew>>,
+    ) -> Arc<Self> {
+        Arc::new(Identity {
+            nonces: first_nonce..=config.profile.nonce,
+            state: Mutex::new(State {
+                worker: Worker::new(config),
+                waiting: FxHashMap::default(),
+                wake_at: Time::ZERO,
+            }),
+            born: Instant::now(),
+            id: OnceLock::new(),
+            store,
+            crew,
+            stir: Notify::new(),
+            ended: watch::Sender::new(false),
+        })
+    }
+
+    /// Uses the books, then wakes whoever has something to do as a result.
+    pub fn with<R>(self: &Arc<Self>, work: impl FnOnce(&mut State, Time) -> R) -> R {
+        let mut state = self.state.lock();
+        let now = self.born.elapsed();
+        let result = work(&mut state, now);
+        let (due_at, startable) = (state.worker.poll_timeout(), state.worker.startable(now));
+        let is_sooner = due_at < state.wake_at;
+        state.wake_at = state.wake_at.min(due_at);
+        drop(state);
+        if is_sooner {
+            self.stir.notify_one();
+        }
+        if let Some(crew) = self.crew.as_ref().filter(|_| startable > 0) {
+            crew.rouse(self, startable);
+        }
+        result
+    }
+
+    /// The driver's turn with the books. Says when the next is due.
+    pub(super) fn step(self: &Arc<Self>, work: impl FnOnce(&mut State, Time)) -> Instant {
+        self.with(|state, now| {
+            if let Some(crew) = &self.crew {
+                crew.harvest(&mut state.worker, now);
+            }
+            work(state, now);
+            state.wake_at = state.worker.poll_timeout().min(now + Duration::from_secs(1));
+            self.born + state.wake_at
+        })
+    }
+
+    /// Has the driver take its turn now.
+    pub fn stir(&self) {
+        self.stir.notify_one();
+    }
+
+    pub(super) async fn stirred(&self) {
+        self.stir.notified().await;
+    }
+
+    pub(super) fn joined(&self, id: WorkerId) {
+        let _ = self.id.set(id);
+    }
+
+    /// Its name at its bank, once it has joined.
+    pub fn id(&self) -> WorkerId {
+        *self.id.wait()
+    }
+
+    pub(super) fn answer(&self, ticket: Ticket, outcome: Outcome) {
+        if let Some(asker) = self.state.lock().waiting.remove(&ticket) {
+            let _ = asker.send(outcome);
+        }
+    }
+
+    /// Fails whatever waits on this identity, now and from now on.
+    pub fn end(&self) {
+        self.ended.send_replace(true);
+        if let Some(crew) = &self.crew {
+            crew.dismiss();
+        }
+    }
+
+    pub fn has_ended(&self) -> bool {
+        *self.ended.borrow()
+    }
+
+    /// Starts a flush or a request, and waits until the bank has replicated it.
+    pub fn ask(
+        self: &Arc<Self>,
+        start: impl FnOnce(&mut Worker, Time) -> Ticket,
+    ) -> Result<Outcome, Error> {
+        let (asker, answer) = oneshot::channel();
+        self.with(|state, now| state.waiting.insert(start(&mut state.worker, now), asker));
+        self.stir();
+        match self.wait_for(answer)?.map_err(|_| Error::Fenced)? {
+            Outcome::Refused(refusal) => Err(refusal.into()),
+            Outcome::Cancelled => Err(Error::Cancelled),
+            outcome => Ok(outcome),
+        }
+    }
+
+    pub fn request(self: &Arc<Self>, request: Request, tables: Handles) -> Result<Outcome, Error> {
+        self.check(&tables)?;
+        self.ask(|worker, _| worker.request(request, tables))
+    }
+
+    /// A request whose answer is a table.
+    pub fn request_table(self: &Arc<Self>, request: Request) -> Result<TableRef, Error> {
+        match self.request(request, Handles::new())? {
+            Outcome::Table(handle, len) => Ok(TableRef { handle, len }),
+            _ => Err(Error::Protocol),
+        }
+    }
+
+    /// Opens a table's account, then saves its bytes. In that order, a crash leaves no orphan.
+    pub fn put(
+        self: &Arc<Self>,
+        bytes: Bytes,
+        mut is_patient: impl FnMut() -> bool,
+    ) -> Result<TableRef, Error> {
+        let len = bytes.len() as u64;
+        self.store.check_len(len)?;
+        let table = TableRef { len, ..self.request_table(Request::OpenTable)? };
+        self.with_room(&mut is_patient, || self.store.save(table.id(), bytes.clone()))?;
+        Ok(table)
+    }
+
+    pub fn map(
+        &self,
+        table: &TableRef,
+        mut is_patient: impl FnMut() -> bool,
+    ) -> Result<Mapped, Error> {
+        self.check(std::slice::from_ref(&table.handle))?;
+        match self.store.try_map(table.id()) {
+            Some(mapped) => Ok(mapped),
+            None => self.with_room(&mut is_patient, || self.store.map(table.id(), table.len)),
+        }
+    }
+
+    /// Refuses handles for which the bank holds no share in this identity's name.
+    #[inline]
+    pub fn check(&self, handles: &[Handle]) -> Result<(), Error> {
+        match handles.iter().map(Handle::nonce).find(|nonce| nonce != self.nonces.end()) {
+            None => Ok(()),
+            Some(nonce) if self.nonces.contains(&nonce) => Err(Error::Fenced),
+            Some(_) => Err(Error::ForeignTable),
+        }
+    }
+
+    /// Tries again while the store has no room and the caller `is_patient`.
+    fn with_room<T, F>(
+        &self,
+        is_patient: &mut dyn FnMut() -> bool,
+        attempt: impl Fn() -> F,
+    ) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, StoreError>>,
+    {
+        loop {
+            match self.wait_for(attempt())? {
+                Err(full @ StoreError::TablesFull { .. }) if is_patient() => {
+                    tracing::warn!("{full}; waiting")
+                }
+                // Our share was taken back, so the fence has happened even if we have not heard.
+                Err(StoreError::Freed(_)) => return Err(Error::Fenced),
+                result => return Ok(result?),
+            }
+        }
+    }
+
+    fn wait_for<T>(&self, work: impl Future<Output = T>) -> Result<T, Error> {
+        let mut ended = self.ended.subscribe();
+        pollster::block_on(async {
+            tokio::select! {
+                biased;
+                result = work => Ok(result),
+                _ = ended.wait_for(|&ended| ended) => Err(Error::Fenced),
+            }
+        })
+    }
+}

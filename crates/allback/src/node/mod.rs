@@ -1,0 +1,187 @@
+//! What workers and clients have in common: a table store, and one identity after another.
+
+mod identity;
+mod queries;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use allback_net::{Hub, Security, Service};
+use allback_protocol::link::Address;
+use allback_protocol::message::{Answer, Profile, Query};
+use allback_protocol::tables::{ToCatalog, Usage};
+use allback_protocol::{BankId, ClusterId};
+use allback_store::{Role, Store};
+use allback_worker::{Event, WorkerConfig};
+use tokio::sync::mpsc;
+
+pub(crate) use self::identity::{Crew, Identity};
+pub(crate) use self::queries::Queries;
+use crate::{Error, TableOptions};
+
+/// How often the bank is told of a change in the table bytes held.
+const USAGE_INTERVAL: Duration = Duration::from_millis(500);
+/// How often a node that cannot reach its bank asks the first bank whether it has moved.
+const LOST_INTERVAL: Duration = Duration::from_secs(3);
+
+pub(crate) struct Node {
+    pub store: Store,
+    security: Security,
+    to_catalogs: mpsc::UnboundedReceiver<(BankId, ToCatalog)>,
+    /// The nonce of its first identity. The later ones count on from it.
+    first_nonce: u64,
+    identities: u64,
+}
+
+/// Where a node belongs.
+pub(crate) struct Post {
+    pub cluster: ClusterId,
+    pub bank: BankId,
+    pub replicas: Vec<Address>,
+    pub first_bank: Vec<Address>,
+}
+
+impl Node {
+    pub async fn start(
+        options: TableOptions,
+        security: Security,
+        role: Role,
+    ) -> Result<Node, Error> {
+        let (sender, to_catalogs) = mpsc::unbounded_channel();
+        let send = Box::new(move |home, message| _ = sender.send((home, message)));
+        let store = Store::start(options, security.clone(), role, send).await?;
+        let first_nonce =
+            getrandom::u64().map_err(|error| std::io::Error::other(error.to_string()))? >> 1;
+        Ok(Node { store, security, to_catalogs, first_nonce, identities: 0 })
+    }
+
+    /// A new identity, which joins once it is driven. A client's has no crew.
+    pub fn new_identity(
+        &mut self,
+        post: &Post,
+        crew: Option<Box<dyn Crew>>,
+        slots: u32,
+        cores: u32,
+    ) -> Arc<Identity> {
+        let nonce = self.first_nonce + self.identities;
+        self.identities += 1;
+        let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
+        let profile =
+            Profile { nonce, host, pid: std::process::id(), slots, disk: self.store.disk() };
+        let Post { cluster, bank, .. } = *post;
+        let config = WorkerConfig {
+            bank,
+            replicas: post.replicas.clone(),
+            cluster: Some(cluster),
+            profile,
+            cores,
+        };
+        Identity::new(config, self.first_nonce, self.store.clone(), crew)
+    }
+
+    /// Carries an identity's frames and keeps its time, until it has ended.
+    pub async fn drive(&mut self, identity: &Arc<Identity>, post: &mut Post) -> Result<(), Error> {
+        let mut hub = Hub::new(Service::Bank, self.security.clone());
+        let (mut arrived, mut happened) = (Vec::new(), Vec::new());
+        let mut chores = Chores::new();
+        let mut alarm = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
+        loop {
+            let wake_at = identity.step(|state, now| {
+                arrived.drain(..).for_each(|event| state.worker.handle_link(&event, now));
+                state.worker.handle_timeout(now);
+                std::iter::from_fn(|| state.worker.poll_link())
+                    .for_each(|command| hub.execute(command));
+                happened.extend(std::iter::from_fn(|| state.worker.poll_event()));
+            });
+            for event in happened.drain(..) {
+                match event {
+                    Event::Joined(cluster, worker) => {
+                        tracing::info!("joined as {worker}");
+                        self.store.joined(cluster, worker)?;
+                        identity.joined(worker);
+                    }
+                    Event::Answered(ticket, outcome) => identity.answer(ticket, outcome),
+                    Event::Catalog(message) => self.store.handle(message),
+                    Event::TurnedAway(reason) => tracing::warn!("turned away: {reason}"),
+                    Event::Fenced => {
+                        post.replicas = identity.with(|state, _| state.worker.replicas());
+                        return Ok(());
+                    }
+                }
+            }
+            if let Some(refusal) = hub.take_refusal() {
+                tracing::warn!("{refusal}");
+            }
+            chores.run(self, identity, post);
+
+            if alarm.deadline() != wake_at.into() {
+                alarm.as_mut().reset(wake_at.into());
+            }
+            tokio::select! {
+                biased;
+                event = hub.next() => {
+                    arrived.push(event);
+                    arrived.extend(std::iter::from_fn(|| hub.try_next()));
+                }
+                () = identity.stirred() => {}
+                Some((home, message)) = self.to_catalogs.recv() => {
+                    identity.with(|state, now| state.worker.send_to_catalog(home, message, now));
+                }
+                () = &mut alarm => {}
+            }
+        }
+    }
+}
+
+/// What a node does now and then.
+struct Chores {
+    usage: Option<Usage>,
+    looked_at: Instant,
+    in_touch_at: Instant,
+}
+
+impl Chores {
+    fn new() -> Self {
+        Chores { usage: None, looked_at: Instant::now(), in_touch_at: Instant::now() }
+    }
+
+    fn run(&mut self, node: &Node, identity: &Arc<Identity>, post: &Post) {
+        let since = self.looked_at.elapsed();
+        if since < USAGE_INTERVAL {
+            return;
+        }
+        self.looked_at += since;
+        let usage = node.store.usage();
+        let has_lease = identity.with(|state, now| {
+            // Now and then even without a change, for the sake of a new leader.
+            let is_stale =
+                usage.peak_memory_bytes + usage.saved_bytes > 0 && now.as_secs() % 4 == 0;
+            if self.usage.replace(usage) != Some(usage) || is_stale {
+                state.worker.send_usage(usage, now);
+            }
+            state.worker.has_lease(now)
+        });
+        if has_lease {
+            self.in_touch_at = self.looked_at;
+        } else if self.looked_at > self.in_touch_at + LOST_INTERVAL {
+            self.in_touch_at = self.looked_at;
+            tracing::warn!("cannot reach the leader of bank {}; still trying", post.bank);
+            let first_bank =
+                Queries::start(BankId::FIRST, &post.first_bank, Some(post.cluster), &node.security);
+            tokio::spawn(tokio::time::timeout(
+                LOST_INTERVAL,
+                find_bank(first_bank, post.bank, identity.clone()),
+            ));
+        }
+    }
+}
+
+async fn find_bank(first_bank: Queries, bank: BankId, identity: Arc<Identity>) {
+    if let Answer::Banks(banks) =
+        first_bank.ask(Query::Referral { wish: Some(bank), disk: None }).await
+    {
+        identity.with(|state, _| {
+            banks.iter().for_each(|bank| state.worker.learn_replicas(&bank.replicas))
+        });
+    }
+}

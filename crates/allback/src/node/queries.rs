@@ -1,0 +1,126 @@
+//! Asks one bank questions, through restarts and changes of leader.
+
+use std::time::{Duration, Instant};
+
+use allback_net::{Hub, Security, Service};
+use allback_protocol::link::Address;
+use allback_protocol::message::{Answer, Query};
+use allback_protocol::{BankId, ClusterId};
+use allback_worker::Reader;
+use tokio::sync::{mpsc, oneshot};
+
+use crate::{ClientOptions, Error};
+
+/// A line to one bank. It closes when the last clone is dropped.
+#[derive(Clone)]
+pub(crate) struct Queries {
+    orders: mpsc::UnboundedSender<Order>,
+}
+
+enum Order {
+    Ask(Query, oneshot::Sender<Answer>),
+    Learn(Vec<Address>),
+    /// Asks for the cluster's id once a leader has answered, or the first sign that none will.
+    Greet(oneshot::Sender<Result<ClusterId, Error>>),
+}
+
+impl Queries {
+    /// Starts a line on the current runtime.
+    pub fn start(
+        bank: BankId,
+        replicas: &[Address],
+        cluster: Option<ClusterId>,
+        security: &Security,
+    ) -> Queries {
+        let (orders, inbox) = mpsc::unbounded_channel();
+        tokio::spawn(serve(
+            Reader::new(bank, replicas, cluster),
+            Hub::new(Service::Bank, security.clone()),
+            inbox,
+        ));
+        Queries { orders }
+    }
+
+    /// Starts a line to the first bank, and makes sure that it works.
+    ///
+    /// A node that has been in `cluster` before knows that its addresses are right, so it waits.
+    pub async fn connect(
+        options: &ClientOptions,
+        cluster: Option<ClusterId>,
+        security: &Security,
+    ) -> Result<(Queries, ClusterId), Error> {
+        let queries = Queries::start(BankId::FIRST, &options.join, cluster, security);
+        let (asker, mut greeting) = oneshot::channel();
+        let _ = queries.orders.send(Order::Greet(asker));
+        loop {
+            if let Ok(greeting) = tokio::time::timeout(options.connect_timeout, &mut greeting).await
+            {
+                return Ok((queries, greeting.map_err(|_| Error::Protocol)??));
+            }
+            let error = Error::Unreachable {
+                addresses: options.join.clone(),
+                timeout: options.connect_timeout,
+            };
+            if cluster.is_none() {
+                return Err(error);
+            }
+            tracing::warn!("{error}; still trying");
+        }
+    }
+
+    /// Waits for the answer for as long as it takes. Dropping the future withdraws the question.
+    pub async fn ask(&self, query: Query) -> Answer {
+        let (asker, answer) = oneshot::channel();
+        let _ = self.orders.send(Order::Ask(query, asker));
+        match answer.await {
+            Ok(answer) => answer,
+            // The runtime is shutting down, and will drop this future too.
+            Err(_) => std::future::pending().await,
+        }
+    }
+
+    pub fn learn_replicas(&self, replicas: Vec<Address>) {
+        let _ = self.orders.send(Order::Learn(replicas));
+    }
+}
+
+async fn serve(
+    mut reader: Reader<oneshot::Sender<Answer>>,
+    mut hub: Hub,
+    mut orders: mpsc::UnboundedReceiver<Order>,
+) {
+    let (born, mut greeter) = (Instant::now(), None::<oneshot::Sender<_>>);
+    loop {
+        let now = born.elapsed();
+        reader.withdraw(oneshot::Sender::is_closed, now);
+        reader.handle_timeout(now);
+        std::iter::from_fn(|| reader.poll_link()).for_each(|command| hub.execute(command));
+
+        let wake_at = born + reader.poll_timeout().min(now + Duration::from_secs(1));
+        tokio::select! {
+            biased;
+            order = orders.recv() => match order {
+                Some(Order::Ask(query, asker)) => reader.ask(query, asker, born.elapsed()),
+                Some(Order::Learn(replicas)) => reader.learn_replicas(&replicas),
+                Some(Order::Greet(asker)) => greeter = Some(asker),
+                None => return,
+            },
+            event = hub.next() => {
+                if let Some((asker, answer)) = reader.handle_link(&event, born.elapsed()) {
+                    let _ = asker.send(answer);
+                }
+            }
+            () = tokio::time::sleep_until(wake_at.into()) => {}
+        }
+
+        let refusal = hub
+            .take_refusal()
+            .map(Error::from)
+            .or(reader.take_turned_away().map(Error::TurnedAway));
+        match (refusal.map(Err).or(reader.cluster().map(Ok)), greeter.take()) {
+            (Some(greeting), Some(asker)) => _ = asker.send(greeting),
+            (Some(Err(error)), None) => tracing::warn!("{error}"),
+            (_, waiting) => greeter = waiting,
+        }
+    }
+}

@@ -1,0 +1,61 @@
+use std::path::PathBuf;
+use std::time::Duration;
+
+use crate::TableOptions;
+
+/// How to reach a cluster.
+#[derive(Clone, Debug, clap::Args)]
+pub struct ClientOptions {
+    /// The replicas of the cluster's first bank
+    #[arg(long, env = "ALLBACK_JOIN", value_name = "HOST:PORT,...")]
+    #[arg(value_delimiter = ',', required = true)]
+    pub join: Vec<String>,
+    /// The folder with the cluster's credentials. Without it, only loopback addresses work
+    #[arg(long, env = "ALLBACK_CREDENTIALS", value_name = "DIR")]
+    pub credentials: Option<PathBuf>,
+    /// How long to try at first. Once connected, a node waits out any outage
+    #[arg(long, env = "ALLBACK_CONNECT_TIMEOUT", value_name = "TIME")]
+    #[arg(value_parser = humantime::parse_duration, default_value = "15s")]
+    pub connect_timeout: Duration,
+}
+
+/// How a worker runs.
+#[derive(Clone, Debug, clap::Args)]
+pub struct WorkerOptions {
+    /// How to reach the cluster.
+    #[command(flatten)]
+    pub cluster: ClientOptions,
+    /// The bank to join [default: the one with the fewest workers]
+    #[arg(long, env = "ALLBACK_BANK")]
+    pub bank: Option<u16>,
+    /// How many tasks may run at once, each on a thread. Raise it for tasks that mostly wait
+    /// [default: --cores]
+    #[arg(long, env = "ALLBACK_SLOTS", value_parser = clap::value_parser!(u32).range(1..=65_536))]
+    pub slots: Option<u32>,
+    /// How many slots run at once while tasks take only microseconds [default: the machine's cores]
+    #[arg(long, env = "ALLBACK_CORES", value_parser = clap::value_parser!(u32).range(1..=1024))]
+    pub cores: Option<u32>,
+    /// How long running tasks may take to finish after SIGTERM. The rest run again elsewhere
+    #[arg(long, env = "ALLBACK_DRAIN_TIMEOUT", value_name = "TIME")]
+    #[arg(value_parser = humantime::parse_duration, default_value = "30s")]
+    pub drain_timeout: Duration,
+    /// Where it keeps tables.
+    #[command(flatten)]
+    pub tables: TableOptions,
+}
+
+impl ClientOptions {
+    /// The defaults, for the cluster whose first bank is at `join`.
+    pub fn new(join: impl IntoIterator<Item = impl Into<String>>) -> Self {
+        let join = join.into_iter().map(Into::into).collect();
+        ClientOptions { join, credentials: None, connect_timeout: Duration::from_secs(15) }
+    }
+}
+
+impl WorkerOptions {
+    /// The defaults, for this cluster.
+    pub fn new(cluster: ClientOptions) -> Self {
+        let (drain_timeout, tables) = (Duration::from_secs(30), TableOptions::default());
+        WorkerOptions { cluster, bank: None, slots: None, cores: None, drain_timeout, tables }
+    }
+}

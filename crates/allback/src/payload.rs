@@ -1,0 +1,88 @@
+//! How the user's values are encoded.
+//!
+//! Tasks are many and read by code that knows their type, so they use postcard. Results are few and
+//! read by anyone, the command line included, so they use CBOR, which describes itself.
+
+use allback_protocol::task::{Kind, MAX_PAYLOAD_BYTES};
+use allback_worker::{Emitted, Handles, Payload};
+use postcard::ser_flavors::Flavor;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::Error;
+use crate::table::with_tables;
+
+/// What a reference counts for toward the size of a payload.
+const REFERENCE_BYTES: usize = 10;
+
+/// The kind of a first task that is written in JSON.
+pub(crate) fn json_kind(type_name: &str) -> Kind {
+    Kind::of(&format!("{type_name} as JSON"))
+}
+
+#[inline]
+pub(crate) fn encode_task(task: &impl Serialize, payload: &mut Payload) -> Result<Handles, Error> {
+    let (result, tables) =
+        with_tables(Handles::new(), || postcard::serialize_with_flavor(task, Append(payload)));
+    result.map_err(encoding)?;
+    check_size(payload, &tables)?;
+    Ok(tables)
+}
+
+#[inline]
+pub(crate) fn decode_task<T: DeserializeOwned>(
+    payload: &[u8],
+    tables: Handles,
+) -> Result<T, Error> {
+    with_tables(tables, || postcard::from_bytes(payload)).0.map_err(encoding)
+}
+
+pub(crate) fn encode_result(result: &impl Serialize) -> Result<Emitted, Error> {
+    let mut payload = Vec::new();
+    let (result, tables) =
+        with_tables(Handles::new(), || ciborium::into_writer(result, &mut payload));
+    result.map_err(encoding)?;
+    check_size(&payload, &tables)?;
+    Ok(Emitted { tables, payload })
+}
+
+pub(crate) fn decode_result<T: DeserializeOwned>(
+    payload: &[u8],
+    tables: Handles,
+) -> Result<T, Error> {
+    with_tables(tables, || ciborium::from_reader(payload)).0.map_err(encoding)
+}
+
+#[inline]
+pub(crate) fn check_size(payload: &[u8], tables: &Handles) -> Result<(), Error> {
+    let bytes = payload.len() + REFERENCE_BYTES * tables.len();
+    if bytes > MAX_PAYLOAD_BYTES { Err(Error::Oversized(bytes)) } else { Ok(()) }
+}
+
+#[cold]
+pub(crate) fn encoding(error: impl ToString) -> Error {
+    Error::Encoding(error.to_string())
+}
+
+/// Has postcard write straight into a task's payload.
+struct Append<'a>(&'a mut Payload);
+
+impl Flavor for Append<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        self.0.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
+}

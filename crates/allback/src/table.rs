@@ -1,0 +1,101 @@
+//! Table references, and the only way for one to leave its node.
+
+use std::cell::RefCell;
+use std::fmt;
+
+use allback_protocol::TableId;
+use allback_worker::{Handle, Handles};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
+
+/// A reference to a table: immutable bytes, saved in the cluster.
+///
+/// It is cloned and dropped like an `Arc`, and can be a field of a task or a result. The table is
+/// freed when no task, result, pin or live node holds a reference any more.
+///
+/// Serializing it anywhere else is an error, since nothing would count that copy:
+///
+/// ```no_run
+/// # fn check(table: allback::TableRef) {
+/// assert!(serde_json::to_string(&table).is_err());
+/// # }
+/// ```
+#[derive(Clone)]
+pub struct TableRef {
+    pub(crate) handle: Handle,
+    pub(crate) len: u64,
+}
+
+impl TableRef {
+    /// The table's id, as events and file names give it. An id keeps nothing alive.
+    pub fn id(&self) -> TableId {
+        self.handle.table()
+    }
+
+    /// The table's size in bytes.
+    pub fn len(&self) -> u64 {
+        self.len
+    }
+
+    /// Whether the table has no bytes.
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+}
+
+/// What stands for a reference inside a payload. The handles travel beside it, where the runtime
+/// sees them.
+#[derive(Serialize, Deserialize)]
+struct Mention {
+    table_index: usize,
+    len: u64,
+}
+
+thread_local! {
+    /// The handles of the payload that this thread is encoding or decoding, if it is.
+    static BESIDE: RefCell<Option<Handles>> = const { RefCell::new(None) };
+}
+
+/// Lets references be encoded and decoded during `work`, with `tables` beside the payload.
+#[inline]
+pub(crate) fn with_tables<R>(tables: Handles, work: impl FnOnce() -> R) -> (R, Handles) {
+    /// Closes the way again even if the user's serde code panics.
+    struct Open;
+    impl Drop for Open {
+        fn drop(&mut self) {
+            BESIDE.take();
+        }
+    }
+    let open = Open;
+    BESIDE.set(Some(tables));
+    let result = work();
+    std::mem::forget(open);
+    (result, BESIDE.take().unwrap_or_default())
+}
+
+const UNCOUNTED: &str = "a table reference can only travel in a task or a result";
+
+impl Serialize for TableRef {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let table_index = BESIDE.with_borrow_mut(|tables| {
+            let tables = tables.as_mut()?;
+            tables.push(self.handle.clone());
+            Some(tables.len() - 1)
+        });
+        let table_index = table_index.ok_or_else(|| ser::Error::custom(UNCOUNTED))?;
+        Mention { table_index, len: self.len }.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for TableRef {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let Mention { table_index, len } = Mention::deserialize(deserializer)?;
+        let handle = BESIDE.with_borrow(|tables| tables.as_ref()?.get(table_index).cloned());
+        Ok(TableRef { handle: handle.ok_or_else(|| de::Error::custom(UNCOUNTED))?, len })
+    }
+}
+
+impl fmt::Debug for TableRef {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "TableRef({}, {} bytes)", self.id(), self.len)
+    }
+}

@@ -1,0 +1,188 @@
+use std::any::TypeId;
+use std::sync::Arc;
+
+use allback_protocol::task::{Counter, Kind, Label, Place};
+use allback_protocol::{BankId, JobId, WorkerId};
+use allback_store::{Mapped, StoreError};
+use allback_worker::{Call, Effects, Payload};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::Serialize;
+
+use super::slot::Burst;
+use super::slots::Slots;
+use crate::error::check_name;
+use crate::node::Identity;
+use crate::{Error, TableRef, Task, payload};
+
+/// What a running task can do.
+///
+/// Children, results and counts take effect together, and exactly once, when the task returns `Ok`.
+/// If it errs or its worker fails, they are dropped and the task runs again.
+pub struct Context {
+    identity: Arc<Identity>,
+    slots: Arc<Slots>,
+    burst: Arc<Mutex<Burst>>,
+    label: Label,
+    pub(super) effects: Effects,
+    /// Whether a call failed for a reason that is not the task's fault.
+    pub(super) was_hindered: bool,
+    has_mapped: bool,
+}
+
+impl Context {
+    /// Adds a child. It starts after this task has returned, on this worker unless others are idle.
+    #[inline]
+    pub fn spawn<T: Task>(&mut self, task: &T) -> Result<(), Error> {
+        self.spawn_at(Place::Anywhere, task)
+    }
+
+    /// Adds a child that should run in a certain place.
+    #[inline]
+    pub fn spawn_at<T: Task>(&mut self, place: Place, task: &T) -> Result<(), Error> {
+        let mut payload = Payload::new();
+        let tables = payload::encode_task(task, &mut payload)?;
+        self.note(self.identity.check(&tables))?;
+        let (kind, depth) = (const { Kind::of(T::NAME) }, self.label.depth.saturating_add(1));
+        let label = Label { job: self.label.job, kind, depth, priority: task.priority() };
+        self.effects.children.push(Call { label, place, tables, payload });
+        Ok(())
+    }
+
+    /// Starts the children spawned so far, and waits until the cluster has accepted them.
+    ///
+    /// They run even if this task then fails. The first flush of each `name` wins: when a rerun of
+    /// this task flushes the same name, its children are dropped instead. So give the same name to
+    /// the same children in every run, and never use one twice in a run.
+    pub fn flush(&mut self, name: u64) -> Result<(), Error> {
+        let children = std::mem::take(&mut self.effects.children);
+        let outcome = self.identity.ask(|worker, now| {
+            let mut burst = self.burst.lock();
+            burst.harvest(worker, now);
+            worker.flush(
+                burst.run.as_ref().expect("a context is lent only to a run"),
+                name,
+                children,
+            )
+        });
+        self.note(outcome).map(drop)
+    }
+
+    /// Makes a table. It returns once the bytes are on disks in several failure domains, and waits
+    /// for as long as there are too few or they are full.
+    pub fn put(&mut self, bytes: impl Into<Bytes>) -> Result<TableRef, Error> {
+        let table = self.identity.put(bytes.into(), || !self.is_cancelled());
+        self.note(table)
+    }
+
+    /// A table's bytes, fetched if need be. All tasks on a worker share one read-only copy.
+    ///
+    /// It waits while no copy can be reached, or while other tasks' tables fill the memory budget.
+    /// A task that has mapped something already might be waiting for itself, so it gets
+    /// [`StoreError::TablesFull`] instead; if it passes that on, it runs again without blame.
+    pub fn map(&mut self, table: &TableRef) -> Result<Mapped, Error> {
+        let mapped = self.identity.map(table, || !self.has_mapped && !self.is_cancelled());
+        self.has_mapped |= mapped.is_ok();
+        self.note(mapped)
+    }
+
+    /// Adds a result to the job. It may contain table references, which last until the job is deleted.
+    pub fn emit(&mut self, result: &impl Serialize) -> Result<(), Error> {
+        let emitted = payload::encode_result(result)?;
+        self.note(self.identity.check(&emitted.tables))?;
+        self.effects.emitted.push(emitted);
+        Ok(())
+    }
+
+    /// Adds to one of the job's counters. The sum wraps, so it can serve as a checksum.
+    ///
+    /// # Panics
+    /// If the name is empty or over 256 bytes.
+    #[inline]
+    pub fn add(&mut self, name: &str, amount: u64) {
+        self.count(name, Counter::Sum(amount));
+    }
+
+    /// Raises one of the job's counters to at least `value`. Do not also [add](Context::add) to it.
+    ///
+    /// # Panics
+    /// If the name is empty or over 256 bytes.
+    #[inline]
+    pub fn max(&mut self, name: &str, value: u64) {
+        self.count(name, Counter::Max(value));
+    }
+
+    /// This worker's one value of type `T`, for what tasks keep between them.
+    ///
+    /// Table references belong here and not in a `static`: this starts afresh when the worker is
+    /// fenced, which is when they become void.
+    pub fn kept<T: Default + Send + Sync + 'static>(&self) -> Arc<T> {
+        let mut kept = self.slots.kept.lock();
+        let value = kept.entry(TypeId::of::<T>()).or_insert_with(|| Arc::new(T::default()));
+        value.clone().downcast().expect("it is filed under its type")
+    }
+
+    /// Whether nothing that this run does can count any more, because its job is ending early or
+    /// its worker was fenced. A long task should look now and then, and return if so.
+    pub fn is_cancelled(&self) -> bool {
+        self.identity.has_ended()
+            || self.identity.with(|state, _| {
+                self.burst.lock().run.as_ref().is_some_and(|run| state.worker.is_abandoned(run))
+            })
+    }
+
+    /// How many ancestors this task has.
+    pub fn depth(&self) -> u32 {
+        self.label.depth
+    }
+
+    /// The job that this task belongs to.
+    pub fn job(&self) -> JobId {
+        self.label.job
+    }
+
+    /// The identity of the worker that it runs on.
+    pub fn worker(&self) -> WorkerId {
+        self.identity.id()
+    }
+
+    pub(super) fn new(
+        identity: Arc<Identity>,
+        slots: Arc<Slots>,
+        burst: Arc<Mutex<Burst>>,
+    ) -> Self {
+        let label =
+            Label { job: JobId::new(BankId::FIRST, 0), kind: Kind(0), depth: 0, priority: 0 };
+        Context {
+            identity,
+            slots,
+            burst,
+            label,
+            effects: Effects::default(),
+            was_hindered: false,
+            has_mapped: false,
+        }
+    }
+
+    #[inline]
+    pub(super) fn begin(&mut self, label: Label) {
+        (self.label, self.was_hindered, self.has_mapped) = (label, false, false);
+    }
+
+    #[inline]
+    fn count(&mut self, name: &str, change: Counter) {
+        check_name(name).expect("a counter's name");
+        self.effects.counters.count(name, change);
+    }
+
+    /// Remembers a failure that must not count toward failing the job.
+    #[inline]
+    fn note<T>(&mut self, result: Result<T, Error>) -> Result<T, Error> {
+        if let Err(Error::Fenced | Error::Cancelled | Error::Table(StoreError::TablesFull { .. })) =
+            result
+        {
+            self.was_hindered = true;
+        }
+        result
+    }
+}

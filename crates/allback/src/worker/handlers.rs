@@ -1,0 +1,69 @@
+//! The task types that a worker knows.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use allback_protocol::task::Kind;
+use allback_worker::Handles;
+use rustc_hash::FxHashMap;
+
+use crate::{Context, Task, TaskError, payload};
+
+#[derive(Default)]
+pub(super) struct Handlers {
+    by_kind: FxHashMap<Kind, Handler>,
+}
+
+struct Handler {
+    name: &'static str,
+    run: fn(&[u8], Handles, &mut Context) -> Result<(), TaskError>,
+}
+
+impl Handlers {
+    pub fn add<T: Task>(&mut self) {
+        let run = |payload: &[u8], tables, cx: &mut Context| {
+            payload::decode_task::<T>(payload, tables)?.run(cx)
+        };
+        let run_json =
+            |payload: &[u8], _, cx: &mut Context| serde_json::from_slice::<T>(payload)?.run(cx);
+        self.insert(Kind::of(T::NAME), Handler { name: T::NAME, run });
+        self.insert(payload::json_kind(T::NAME), Handler { name: T::NAME, run: run_json });
+    }
+
+    fn insert(&mut self, kind: Kind, handler: Handler) {
+        let name = handler.name;
+        if let Some(other) = self.by_kind.insert(kind, handler) {
+            panic!("the task types `{name}` and `{}` cannot be told apart: rename one", other.name);
+        }
+    }
+
+    /// Runs a task. An error names it, and says what went wrong.
+    #[inline]
+    pub fn run(
+        &self,
+        kind: Kind,
+        payload: &[u8],
+        tables: Handles,
+        cx: &mut Context,
+    ) -> Result<(), String> {
+        let Some(Handler { name, run }) = self.by_kind.get(&kind) else {
+            return Err(self.unknown());
+        };
+        match catch_unwind(AssertUnwindSafe(|| run(payload, tables, cx))) {
+            Ok(Ok(())) => Ok(()),
+            Ok(Err(error)) => Err(format!("task `{name}` at depth {}: {error}", cx.depth())),
+            Err(panic) => {
+                let text = panic.downcast_ref::<String>().map(String::as_str);
+                let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("(no message)");
+                Err(format!("task `{name}` at depth {} panicked: {text}", cx.depth()))
+            }
+        }
+    }
+
+    #[cold]
+    fn unknown(&self) -> String {
+        let mut names: Vec<_> = self.by_kind.values().map(|handler| handler.name).collect();
+        names.sort_unstable();
+        names.dedup();
+        format!("unknown task type; the worker knows only {}", names.join(", "))
+    }
+}

@@ -1,0 +1,178 @@
+//! A process that runs tasks.
+
+mod context;
+mod handlers;
+mod slot;
+mod slots;
+
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::Duration;
+
+use allback_net::Security;
+use allback_protocol::BankId;
+use allback_protocol::message::{Answer, Query};
+use allback_store::Role;
+use clap::Parser;
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+
+pub use self::context::Context;
+use self::handlers::Handlers;
+use self::slots::Slots;
+use crate::node::{Identity, Node, Post, Queries};
+use crate::{Error, Task, WorkerOptions};
+
+/// A bank that does not hear the goodbye in this time will fence the worker instead.
+const GOODBYE: Duration = Duration::from_secs(2);
+
+/// Runs tasks for a cluster. Every worker of a cluster must know the same task types.
+#[derive(Default)]
+pub struct Worker {
+    handlers: Handlers,
+}
+
+impl Worker {
+    /// A worker that knows no task types yet.
+    pub fn new() -> Self {
+        Worker::default()
+    }
+
+    /// Adds a task type.
+    ///
+    /// # Panics
+    /// If another has the same name.
+    pub fn task<T: Task>(mut self) -> Self {
+        self.handlers.add::<T>();
+        self
+    }
+
+    /// Works until SIGTERM or SIGINT, then drains: it hands back the tasks that wait and lets the
+    /// running ones finish. A second signal cuts that short.
+    ///
+    /// It waits out any outage of the cluster, and joins anew if it is fenced.
+    pub fn run(self, options: WorkerOptions) -> Result<(), Error> {
+        tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()?
+            .block_on(self.work(options))
+    }
+
+    /// Is the whole of a worker's `main`: takes options from flags and the environment, logs to
+    /// standard error, and [runs](Worker::run).
+    pub fn main(self) -> ExitCode {
+        /// Runs tasks for an allback cluster
+        #[derive(Parser)]
+        struct Flags {
+            #[command(flatten)]
+            options: WorkerOptions,
+        }
+        let filter = EnvFilter::try_from_env("ALLBACK_LOG").unwrap_or_else(|_| "info".into());
+        let _ = tracing_subscriber::fmt()
+            .with_env_filter(filter)
+            .with_writer(std::io::stderr)
+            .try_init();
+        match self.run(Flags::parse().options) {
+            Ok(()) => ExitCode::SUCCESS,
+            Err(error) => {
+                eprintln!("error: {error}");
+                ExitCode::FAILURE
+            }
+        }
+    }
+
+    async fn work(self, options: WorkerOptions) -> Result<(), Error> {
+        let mut signals =
+            Signals([signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?]);
+        let security = Security::load(options.cluster.credentials.as_deref())?;
+        let mut node = Node::start(options.tables.clone(), security.clone(), Role::Disk).await?;
+        let mut post = tokio::select! {
+            post = find_post(&node, &options, &security) => post?,
+            () = signals.next() => return Ok(()),
+        };
+        let cores = options
+            .cores
+            .unwrap_or(std::thread::available_parallelism().map_or(1, |n| n.get() as u32));
+        let (slots, handlers) = (options.slots.unwrap_or(cores), Arc::new(self.handlers));
+        loop {
+            let crew = Slots::new(handlers.clone(), slots);
+            let identity = node.new_identity(&post, Some(Box::new(crew)), slots, cores);
+            let mut is_stopping = false;
+            let result = tokio::select! {
+                result = node.drive(&identity, &mut post) => result,
+                () = drain_on_signal(&identity, &mut signals, options.drain_timeout, &mut is_stopping) => Ok(()),
+            };
+            identity.end();
+            if is_stopping || result.is_err() {
+                return result;
+            }
+            tracing::warn!("fenced by bank {}: dropping all tasks and joining anew", post.bank);
+        }
+    }
+}
+
+/// Asks the first bank which bank to join.
+async fn find_post(
+    node: &Node,
+    options: &WorkerOptions,
+    security: &Security,
+) -> Result<Post, Error> {
+    let (queries, cluster) =
+        Queries::connect(&options.cluster, node.store.cluster(), security).await?;
+    let (wish, disk) = (options.bank.map(BankId), node.store.disk().map(|disk| disk.id));
+    let mut referral = std::pin::pin!(queries.ask(Query::Referral { wish, disk }));
+    let answer = loop {
+        match tokio::time::timeout(Duration::from_secs(5), &mut referral).await {
+            Ok(answer) => break answer,
+            Err(_) => tracing::warn!(
+                "waiting for bank {} to be part of the cluster",
+                wish.unwrap_or(BankId::FIRST)
+            ),
+        }
+    };
+    let Answer::Banks(mut banks) = answer else { return Err(Error::Protocol) };
+    let bank = banks.pop().ok_or(Error::Protocol)?;
+    Ok(Post {
+        cluster,
+        bank: bank.id,
+        replicas: bank.replicas,
+        first_bank: options.cluster.join.clone(),
+    })
+}
+
+/// Returns only if the bank does not hear the worker leave.
+async fn drain_on_signal(
+    identity: &Arc<Identity>,
+    signals: &mut Signals,
+    timeout: Duration,
+    is_stopping: &mut bool,
+) {
+    signals.next().await;
+    *is_stopping = true;
+    tracing::info!("draining");
+    identity.with(|state, _| state.worker.drain());
+    identity.stir();
+    let out_of_touch = async {
+        while identity.with(|state, now| state.worker.has_lease(now)) {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! {
+        _ = tokio::time::timeout(timeout, signals.next()) => {}
+        () = out_of_touch => return,
+    }
+    identity.with(|state, _| state.worker.leave());
+    tokio::time::sleep(GOODBYE).await;
+}
+
+struct Signals([Signal; 2]);
+
+impl Signals {
+    async fn next(&mut self) {
+        let [terminate, interrupt] = &mut self.0;
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    }
+}
