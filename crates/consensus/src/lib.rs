@@ -29,6 +29,7 @@ use std::time::Duration;
 
 use allback_protocol::BankId;
 use allback_protocol::link::Address;
+use allback_protocol::status::ReplicaStatus;
 use bytes::Bytes;
 
 pub use disk::{Append, Entry, MemoryDisk, Position, Saved, Snapshot, Write};
@@ -89,19 +90,6 @@ pub type Term = u64;
 pub struct Ticket {
     position: Position,
     members: members::Members,
-}
-
-/// One replica, as its leader sees it.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct ReplicaStatus {
-    /// Where it listens.
-    pub address: Address,
-    /// Its failure domain.
-    pub domain: String,
-    /// Whether it has a seat, or is a spare.
-    pub voter: bool,
-    /// Whether it answers and, if it has a seat, has caught up since it last started.
-    pub healthy: bool,
 }
 
 /// Why a replica knows of no leader. It keeps trying, but may need an operator's help.

@@ -1,9 +1,11 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
+use allback_bank::Halt;
 use allback_consensus::{BadSeats, Diverged};
 use allback_net::NetError;
 use allback_protocol::BankId;
+use allback_protocol::codec::Malformed;
 
 /// Why a replica could not start, or had to stop.
 #[derive(Debug, thiserror::Error)]
@@ -31,6 +33,10 @@ pub enum Error {
     Net(#[from] NetError),
     #[error(transparent)]
     Diverged(#[from] Diverged),
+    #[error(transparent)]
+    Halted(#[from] Halt),
+    #[error("cannot restore the bank's snapshot, which another version may have made: {0}")]
+    Snapshot(#[from] Malformed),
     #[error("one of the replica's threads panicked")]
     Panicked,
     #[error("cannot start: {0}")]

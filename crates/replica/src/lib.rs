@@ -16,6 +16,7 @@ mod error;
 mod folder;
 mod options;
 mod replication;
+mod teller;
 mod turns;
 
 use allback_consensus::{Append, Saved, Write};
@@ -25,6 +26,12 @@ pub use error::Error;
 pub use folder::Folder;
 pub use options::{CreateOptions, Options};
 pub use replication::{Replication, Request};
+pub use teller::Bridge;
+
+/// Runs a replica until SIGTERM or SIGINT, or until it cannot go on.
+pub fn run(options: Options) -> Result<(), Error> {
+    turns::runtime()?.block_on(teller::serve(options))
+}
 
 /// Creates a bank in the folder of **one** of its replicas. The others start on empty folders.
 ///

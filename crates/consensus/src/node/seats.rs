@@ -8,12 +8,13 @@
 use std::collections::BTreeSet;
 
 use allback_protocol::link::Time;
+use allback_protocol::status::ReplicaStatus;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2};
 
 use super::{Consensus, Role};
 use crate::members::{Id, Member, Members};
 use crate::wire::Presence;
-use crate::{Entry, Output, Position, ReplicaStatus};
+use crate::{Entry, Output, Position};
 
 #[derive(Default)]
 pub struct Seats {

@@ -1,0 +1,135 @@
+//! The teller's thread, and what joins the teller to consensus.
+
+use std::time::{Duration, Instant, SystemTime};
+
+use allback_bank::{Role, Settings, Teller, TellerConfig};
+use allback_consensus::{Output, Term};
+use allback_net::{Hub, Security, Service};
+use allback_protocol::BankId;
+use allback_protocol::codec::Malformed;
+use allback_protocol::link::Time;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::turns::{self, Alarm};
+use crate::{Error, Options, Replication, Request, random};
+
+/// Joins a [`Teller`] to consensus. It does no I/O, so a simulator can use it too.
+#[derive(Debug, Default)]
+pub struct Bridge {
+    /// The term in which the teller believes that it leads.
+    term: Option<Term>,
+}
+
+impl Bridge {
+    /// Has the teller do what consensus says, and returns its answer if there is one.
+    pub fn tell(
+        &mut self,
+        teller: &mut Teller,
+        output: Output,
+        now: Time,
+    ) -> Result<Option<Request>, Malformed> {
+        match output {
+            Output::Apply(entry) => teller.apply(&entry, now),
+            Output::Restore(snapshot) => teller.restore(&snapshot)?,
+            Output::Snapshot(ticket) => {
+                return Ok(Some(Request::Snapshot(ticket, teller.snapshot().into())));
+            }
+            Output::Lead(term) => {
+                self.term = Some(term);
+                teller.handle_role(Role::Leader, now);
+            }
+            Output::Follow(leader) => {
+                self.term = None;
+                teller.handle_role(Role::Follower { leader }, now);
+            }
+            Output::Replicas(replicas) => teller.handle_replicas(replicas),
+        }
+        Ok(None)
+    }
+
+    /// The teller's next proposal.
+    pub fn poll(&self, teller: &mut Teller, now: Time) -> Option<Request> {
+        Some(Request::Propose(self.term?, teller.poll_proposal(now)?))
+    }
+}
+
+/// How long the teller may apply entries before it turns to its links again.
+const MAX_APPLY_TIME: Duration = Duration::from_millis(5);
+/// A dial that keeps being turned away must not fill the log.
+const WARN_EVERY: Duration = Duration::from_secs(10);
+
+/// Runs a replica until it is told to stop, or must.
+pub(crate) async fn serve(options: Options) -> Result<(), Error> {
+    let mut terminate = signal(SignalKind::terminate()).map_err(Error::System)?;
+    let mut interrupt = signal(SignalKind::interrupt()).map_err(Error::System)?;
+    let security = Security::load(options.credentials.as_deref())?;
+    let (mut teller, started) = (new_teller(&options)?, Instant::now());
+    let mut replication = Replication::start(&options, security.clone()).await?;
+    tracing::info!("a replica of bank {} listens on {}", options.bank, options.listen);
+    let mut hub = Hub::new(Service::Bank, security);
+    let (mut bridge, mut alarm, mut warn_at) = (Bridge::default(), Alarm::new(started), started);
+    loop {
+        let mut next_output = None;
+        tokio::select! {
+            output = replication.outputs.recv() => next_output = Some(output.ok_or(Error::Panicked)?),
+            event = hub.next() => teller.handle_link(event, started.elapsed()),
+            Some(connection) = replication.callers.recv() => hub.adopt(connection),
+            () = alarm.at(teller.poll_timeout()) => {}
+            _ = terminate.recv() => return Ok(()),
+            _ = interrupt.recv() => return Ok(()),
+        }
+        let turn = Instant::now();
+        while turn.elapsed() < MAX_APPLY_TIME || next_output.is_some() {
+            let output = next_output.take().or_else(|| replication.outputs.try_recv().ok());
+            let Some(output) = output else { break };
+            if let Some(answer) = bridge.tell(&mut teller, output?, started.elapsed())? {
+                replication.request(answer);
+            }
+        }
+        // Frames come before timeouts: what has arrived may be what a timeout was waiting for.
+        let now = started.elapsed();
+        while let Some(event) = hub.try_next() {
+            teller.handle_link(event, now);
+        }
+        if now >= teller.poll_timeout() {
+            teller.handle_timeout(now);
+        }
+        while let Some(proposal) = bridge.poll(&mut teller, now) {
+            replication.request(proposal);
+        }
+        while let Some(command) = teller.poll_link() {
+            hub.execute(command);
+        }
+        if turn >= warn_at
+            && let Some(refusal) = hub.take_refusal()
+        {
+            warn_at = turn + WARN_EVERY;
+            tracing::error!("{refusal}");
+        }
+        if let Some(halt) = teller.halted() {
+            // The frames that say so should leave before the process ends.
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            return Err(halt.clone().into());
+        }
+        turns::end(turn).await;
+    }
+}
+
+fn new_teller(options: &Options) -> Result<Teller, Error> {
+    let bank = BankId(options.bank);
+    if options.bank != 0 && options.join.is_empty() {
+        return Err(Error::NeedsJoin(bank));
+    }
+    let settings = Settings {
+        lease: Duration::from_millis(options.lease_ms),
+        copies: options.copies.into(),
+        epoch_unix_ms: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64),
+        ..Settings::default()
+    };
+    Ok(Teller::new(TellerConfig {
+        bank,
+        first_bank: options.join.clone(),
+        seed: random(),
+        settings,
+    }))
+}
