@@ -1,0 +1,171 @@
+//! Runs a workload's jobs, checks their answers, and waits until their tables are freed.
+
+mod report;
+mod watch;
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use allback::status::{ClusterStatus, JobStatus, Verdict};
+use allback::{Client, Job, Task};
+use serde_json::Value;
+
+pub use self::report::{BankLoad, Report};
+use self::watch::Watch;
+use crate::Workload;
+use crate::answer::{Answer, TASKS, counter};
+
+/// One run of a workload on a cluster.
+pub struct Bench<'a> {
+    client: &'a Client,
+    observer: &'a mut dyn Observer,
+    watch: Watch,
+    report: Report,
+    jobs: Vec<Job>,
+}
+
+/// Is told how a run is going.
+pub trait Observer {
+    /// The expected answer is known, and a job of this many tasks is about to be submitted.
+    fn submitting(&mut self, name: &str, tasks: u64);
+    /// That job has finished this many tasks so far.
+    fn running(&mut self, job: &JobStatus, tasks: u64, tables_live: u64);
+    /// The workload's last job has its verdict.
+    fn ended(&mut self);
+}
+
+/// Why a run has no report. A wrong answer is in the report instead.
+#[derive(Debug, thiserror::Error)]
+pub enum BenchError {
+    /// No workload has that size.
+    #[error("{0}")]
+    Size(&'static str),
+    /// The cluster refused something.
+    #[error(transparent)]
+    Cluster(#[from] allback::Error),
+}
+
+impl<'a> Bench<'a> {
+    /// Runs `workload` with data made from `seed`. Its jobs are deleted if all was right.
+    pub fn run(
+        workload: &Workload,
+        seed: u64,
+        client: &'a Client,
+        observer: &'a mut dyn Observer,
+    ) -> Result<Report, BenchError> {
+        let start = whole_status(client)?;
+        let report = Report {
+            workload: workload.name(),
+            seed,
+            verdict: "done",
+            correct: true,
+            workers: watch::workers(&start).count() as u64,
+            slots: watch::workers(&start).map(|worker| u64::from(worker.slots)).sum(),
+            ..Report::default()
+        };
+        let watch = Watch::new(client.clone(), start);
+        let mut bench = Bench { client, observer, watch, report, jobs: Vec::new() };
+        match workload {
+            Workload::Search(search) => search.run(&mut bench),
+            Workload::Scatter(scatter) => scatter.run(&mut bench),
+            Workload::Chain(chain) => chain.run(&mut bench),
+            Workload::Tables(tables) => tables.run(&mut bench),
+            Workload::Uts(uts) => uts.run(&mut bench),
+            Workload::Fanout(fanout) => fanout.run(&mut bench),
+            Workload::Latency(latency) => latency.run(&mut bench),
+        }?;
+        bench.observer.ended();
+        bench.wait_for_frees()?;
+        if bench.report.correct {
+            bench.jobs.iter().try_for_each(Job::delete)?;
+        }
+        Ok(bench.report)
+    }
+
+    /// Times a job from submit to verdict, and checks its answer.
+    pub(crate) fn run_job(
+        &mut self,
+        root: &impl Task,
+        expected: Answer,
+    ) -> Result<Job, BenchError> {
+        let name = format!("{}-{:012x}", self.report.workload, fastrand::u64(..1 << 48));
+        self.observer.submitting(&name, expected.tasks);
+        let began = Instant::now();
+        let job = self.client.submit(&name, root)?;
+        let (status, verdict) = loop {
+            let status = job.wait_timeout(Duration::from_millis(200))?;
+            self.observer.running(&status, counter(&status, TASKS), self.watch.tables_live());
+            if let Some(verdict) = status.verdict.clone() {
+                break (status, verdict);
+            }
+        };
+        self.report.add_job(&status, &expected, began.elapsed().as_secs_f64());
+        if verdict == Verdict::Done {
+            Answer::of(&status).mistakes(&expected).for_each(|mistake| self.problem(mistake));
+        } else {
+            self.report.verdict =
+                if verdict == Verdict::Cancelled { "cancelled" } else { "failed" };
+            self.problem(format!("job {name}: {verdict}"));
+        }
+        self.jobs.push(job.clone());
+        Ok(job)
+    }
+
+    pub(crate) fn client(&self) -> &Client {
+        self.client
+    }
+
+    pub(crate) fn seed(&self) -> u64 {
+        self.report.seed
+    }
+
+    /// The time that the jobs so far have taken.
+    pub(crate) fn seconds(&self) -> f64 {
+        self.report.seconds
+    }
+
+    pub(crate) fn figure(&mut self, name: &'static str, value: impl Into<Value>) {
+        self.report.figure(name, value);
+    }
+
+    pub(crate) fn problem(&mut self, problem: String) {
+        self.report.problem(problem);
+    }
+
+    /// A table belongs to no job, so this waits until the cluster has no more than it had before.
+    /// The time limit runs only while the cluster is whole and no other job could own them.
+    fn wait_for_frees(&mut self) -> Result<(), BenchError> {
+        let (ended, before) = (Instant::now(), watch::tables_live(self.watch.start()));
+        let mut quiet_since = ended;
+        let end = loop {
+            let status = self.client.status()?;
+            self.report.tables_live = watch::tables_live(&status).saturating_sub(before);
+            if !status.unreachable.is_empty() {
+                quiet_since = Instant::now();
+            } else if self.report.tables_live == 0 {
+                break status;
+            } else if self.client.jobs()?.iter().any(|job| job.verdict.is_none()) {
+                quiet_since = Instant::now();
+            } else if quiet_since.elapsed() > TIME_TO_FREE {
+                self.problem(format!("{} tables were not freed", self.report.tables_live));
+                break status;
+            }
+            thread::sleep((ended.elapsed() / 10).min(Duration::from_millis(500)));
+        };
+        self.report.seconds_to_free = ended.elapsed().as_secs_f64();
+        self.watch.finish(&end, &mut self.report);
+        Ok(())
+    }
+}
+
+/// What promise P5 allows.
+const TIME_TO_FREE: Duration = Duration::from_secs(30);
+
+fn whole_status(client: &Client) -> Result<ClusterStatus, allback::Error> {
+    loop {
+        let status = client.status()?;
+        if status.unreachable.is_empty() {
+            return Ok(status);
+        }
+    }
+}

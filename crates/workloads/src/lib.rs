@@ -1,0 +1,84 @@
+//! The benchmarks, written against allback's public API alone.
+//!
+//! [`worker`] runs their tasks. A [`Bench`] submits a [`Workload`], and checks the cluster's answer
+//! against one that never came from a cluster.
+
+mod answer;
+mod bench;
+mod chain;
+mod content;
+mod fanout;
+mod latency;
+pub mod meter;
+mod scatter;
+mod search;
+mod tables;
+mod uts;
+
+use allback::Worker;
+
+pub use bench::{BankLoad, Bench, BenchError, Observer, Report};
+pub use chain::Chain;
+pub use content::ByteRange;
+pub use fanout::Fanout;
+pub use latency::Latency;
+pub use scatter::Scatter;
+pub use search::Search;
+pub use tables::Tables;
+pub use uts::Uts;
+
+/// A benchmark and its size.
+#[derive(Clone, Debug, clap::Subcommand)]
+pub enum Workload {
+    /// The main job: a deep, irregular search whose tasks pass references to tables
+    Search(Search),
+    /// Empty tasks that each go to another node: the runtime's own capacity
+    Scatter(Scatter),
+    /// One long chain of tasks that passes a table along: the time of a hop
+    Chain(Chain),
+    /// Full-size tables under a memory budget, then one table that every node reads at once
+    Tables(Tables),
+    /// Unbalanced Tree Search, one task for each node of a published tree
+    Uts(Uts),
+    /// One task that spawns all the others
+    Fanout(Fanout),
+    /// Many short jobs: the time to a verdict, and the time to free a table
+    Latency(Latency),
+}
+
+impl Workload {
+    /// Its name on the command line.
+    pub fn name(&self) -> &'static str {
+        match self {
+            Workload::Search(_) => "search",
+            Workload::Scatter(_) => "scatter",
+            Workload::Chain(_) => "chain",
+            Workload::Tables(_) => "tables",
+            Workload::Uts(_) => "uts",
+            Workload::Fanout(_) => "fanout",
+            Workload::Latency(_) => "latency",
+        }
+    }
+}
+
+/// A worker that knows every workload's tasks.
+pub fn worker() -> Worker {
+    Worker::new()
+        .task::<search::Start>()
+        .task::<search::Goal>()
+        .task::<scatter::Start>()
+        .task::<scatter::Range>()
+        .task::<chain::Start>()
+        .task::<chain::Hop>()
+        .task::<chain::Leaf>()
+        .task::<tables::Start>()
+        .task::<tables::Create>()
+        .task::<tables::Read>()
+        .task::<tables::Publish>()
+        .task::<tables::ReadHot>()
+        .task::<uts::Node>()
+        .task::<fanout::Start>()
+        .task::<fanout::Leaf>()
+        .task::<latency::Start>()
+        .task::<latency::Last>()
+}

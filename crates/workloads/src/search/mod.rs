@@ -1,0 +1,150 @@
+//! `search`: the main job. [`tree`] decides what each task does, and this module does it.
+
+mod tree;
+
+use std::time::{Duration, Instant};
+
+use allback::{Context, Place, TableRef, Task, TaskError};
+use serde::{Deserialize, Serialize};
+
+use self::tree::{Node, Tree};
+use crate::answer::{Answer, CHECKSUM, count_task, mix};
+use crate::content::ByteRange;
+use crate::{Bench, BenchError, meter};
+
+/// The size of a `search`.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Search {
+    /// How many tasks the tree has
+    #[arg(long, default_value_t = 1_000_000, value_parser = clap::value_parser!(u64).range(2..1 << 50))]
+    pub tasks: u64,
+    /// How deep its chains are [default: 1000, or a tenth of the tasks]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..1 << 31))]
+    pub depth: Option<u32>,
+    /// The mean time that a task sleeps, in milliseconds
+    #[arg(long, default_value_t = 0.1)]
+    pub task_ms: f64,
+    /// How many tables the tasks create [default: 100, or a tenth of the tasks]
+    #[arg(long)]
+    pub tables: Option<u64>,
+    /// The sizes of those tables
+    #[arg(long, value_name = "MIN..MAX", default_value = "10KB..500KB")]
+    pub table_bytes: ByteRange,
+    /// Hide a proof in one of the deepest tasks
+    #[arg(long)]
+    pub needle: bool,
+}
+
+impl Search {
+    pub(crate) fn run(&self, bench: &mut Bench) -> Result<(), BenchError> {
+        let tenth = self.tasks.div_ceil(10);
+        let depth = self.depth.unwrap_or(tenth.min(1000) as u32);
+        let tables = self.tables.unwrap_or(tenth.min(100));
+        if u64::from(depth) >= self.tasks || tables > self.tasks {
+            return Err(BenchError::Size("--tasks must exceed --depth, and be at least --tables"));
+        }
+        if !(0.0..1e9).contains(&self.task_ms) {
+            return Err(BenchError::Size("--task-ms must be a time, such as 43, 0.5 or 0"));
+        }
+        let tree = Tree { seed: bench.seed(), depth };
+        let work_us = (self.task_ms * 1000.0).round() as u64;
+        let plan = Plan { tree, work_us, table_bytes: self.table_bytes, needle: self.needle };
+
+        let walked = tree.answer(tree.root(self.tasks, tables));
+        let expected = Answer { results: self.needle.into(), ..walked };
+        let job = bench.run_job(&Start { plan, tasks: self.tasks, tables }, expected)?;
+        let proofs = job.results::<Proof>().collect::<Result<Vec<_>, _>>()?;
+        bench.figure("proofs", proofs.len());
+        if proofs.iter().any(|proof| *proof != plan.proof()) {
+            bench.problem(format!("the proof is wrong: {proofs:?}"));
+        }
+        Ok(())
+    }
+}
+
+/// The root of the tree.
+#[derive(Serialize, Deserialize)]
+pub struct Start {
+    plan: Plan,
+    tasks: u64,
+    tables: u64,
+}
+
+/// Any other node.
+#[derive(Serialize, Deserialize)]
+pub struct Goal {
+    plan: Plan,
+    node: Node,
+    tables: [Option<TableRef>; 2],
+}
+
+impl Task for Start {
+    const NAME: &'static str = "search";
+
+    fn run(self, cx: &mut Context) -> Result<(), TaskError> {
+        let Start { plan, tasks, tables } = self;
+        Goal { plan, node: plan.tree.root(tasks, tables), tables: [None, None] }.run(cx)
+    }
+}
+
+impl Task for Goal {
+    const NAME: &'static str = "search.goal";
+
+    fn run(mut self, cx: &mut Context) -> Result<(), TaskError> {
+        count_task(cx);
+        let (plan, tree, depth) = (self.plan, self.plan.tree, cx.depth());
+        let step = tree.step(&self.node, depth);
+        cx.add(CHECKSUM, step.checksum);
+        if plan.work_us > 0 {
+            let began = Instant::now();
+            std::thread::sleep(tree.work(&self.node, Duration::from_micros(plan.work_us)));
+            meter::count_busy(began.elapsed());
+        }
+
+        let content = |n: usize| plan.table_bytes.content(mix(tree.seed, step.carried[n].into()));
+        for n in 0..2 {
+            if step.creates[n] {
+                self.tables[n] = Some(content(n).put(cx)?);
+            }
+        }
+        if self.tables[1].is_none() {
+            self.tables[1] = self.tables[0].clone();
+        }
+        if let Some(n) = step.reads {
+            content(n).read(cx, self.tables[n].as_ref().ok_or("a reference is missing")?)?;
+        }
+        if plan.needle && step.at_needle {
+            cx.emit(&Proof { depth, ..plan.proof() })?;
+        }
+
+        tree.children(&step, depth, |child| {
+            self.node = child;
+            match tree.key(&child) {
+                Some(key) => cx.spawn_at(Place::Away(key), &self),
+                None => cx.spawn(&self),
+            }
+        })?;
+        Ok(())
+    }
+}
+
+/// What every task of a search is told.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Plan {
+    tree: Tree,
+    work_us: u64,
+    table_bytes: ByteRange,
+    needle: bool,
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct Proof {
+    seed: u64,
+    depth: u32,
+}
+
+impl Plan {
+    fn proof(&self) -> Proof {
+        Proof { seed: self.tree.seed, depth: self.tree.depth }
+    }
+}
