@@ -1,0 +1,254 @@
+//! `allback bench` and `allback meter`.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use allback::status::JobStatus;
+use allback::{Client, ClientOptions};
+use allback_workloads::meter::{self, Reading};
+use allback_workloads::{Bench, Observer, Report, Workload};
+use anyhow::{Context, Result};
+use indicatif::{DecimalBytes, HumanCount};
+use parking_lot::Mutex;
+use serde_json::{Value, json};
+
+use super::faults::{Faults, Killer};
+use crate::exit::Exit;
+use crate::interrupt::Interrupts;
+use crate::local::{self, Cluster, Owner, Role};
+use crate::output::{self, Output, Progress, note};
+
+#[derive(clap::Args)]
+#[command(mut_args = |arg| arg.global(true))]
+pub struct Args {
+    #[command(subcommand)]
+    workload: Workload,
+    /// The seed of the workload's data [default: a new one]
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Run on this cluster, instead of a temporary one
+    #[arg(long, env = "ALLBACK_JOIN", value_name = "ADDRS", value_delimiter = ',')]
+    join: Vec<String>,
+    /// That cluster's credentials
+    #[arg(long, env = "ALLBACK_CREDENTIALS", value_name = "DIR")]
+    credentials: Option<PathBuf>,
+    /// Where to keep the cluster. With --join: where its workers' folders are, to count their runs
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    #[command(flatten)]
+    local: local::Options,
+    /// Use plain text instead of TLS
+    #[arg(long)]
+    no_tls: bool,
+    /// Use TLS, as is the default
+    #[arg(long, conflicts_with = "no_tls", hide = true)]
+    tls: bool,
+    #[command(flatten)]
+    faults: Faults,
+}
+
+#[derive(clap::Args)]
+pub struct MeterArgs {
+    /// A worker's data folder, or a folder above several
+    dir: PathBuf,
+}
+
+pub fn run(args: Args, out: Output) -> Result<Exit> {
+    let mut interrupts = Interrupts::catch()?;
+    let options = local::Options { tls: !args.no_tls, ..args.local.clone() };
+    let owner =
+        args.join.is_empty().then(|| Owner::claim(args.dir.as_deref(), options)).transpose()?;
+    let (cluster, workload) = (owner.as_ref().map(Owner::cluster), args.workload.clone());
+    let current = Arc::<Mutex<Option<(Client, String)>>>::default();
+    let shared = current.clone();
+    let Some(mut report) = interrupts.race(move || measure(args, cluster, &shared))? else {
+        if let (None, Some((client, name))) = (&owner, current.lock().take()) {
+            note(format_args!("cancelling job {name}"));
+            interrupts.race(move || Ok(client.job(&name)?.cancel()?))?;
+        }
+        return Ok(Exit::Interrupted);
+    };
+    drop(owner);
+    if let Workload::Uts(uts) = workload {
+        uts.compare(&mut report);
+    }
+    out.print(&report, describe(&report))?;
+    Ok(exit_for(&report))
+}
+
+pub fn meter(MeterArgs { dir }: MeterArgs, out: Output) -> Result<Exit> {
+    let reading = meter::read(&dir).with_context(|| format!("cannot read {}", dir.display()))?;
+    let Reading { runs, busy } = reading.context("no worker has run in that folder")?;
+    let json = json!({ "runs": runs, "busy_seconds": busy.as_secs_f64() });
+    out.print(json, format_args!("{} runs, busy for {busy:.1?}", HumanCount(runs)))?;
+    Ok(Exit::Success)
+}
+
+pub fn exit_for(report: &Report) -> Exit {
+    match report.verdict {
+        "failed" => Exit::Failed,
+        "cancelled" => Exit::Cancelled,
+        _ if report.correct => Exit::Success,
+        _ => Exit::WrongAnswer,
+    }
+}
+
+/// What the live line says beside the count of tasks.
+pub fn details(job: &JobStatus, tables_live: u64) -> String {
+    let (depth, tables) = (HumanCount(job.tally.max_depth.into()), HumanCount(tables_live));
+    format!("depth {depth}, {tables} tables live")
+}
+
+/// Small enough to read out and to type again.
+pub fn new_seed() -> u64 {
+    fastrand::u64(..1_000_000_000)
+}
+
+fn measure(
+    args: Args,
+    cluster: Option<Cluster>,
+    current: &Mutex<Option<(Client, String)>>,
+) -> Result<Report> {
+    let client = match &cluster {
+        Some(cluster) => cluster.start().and_then(|client| cluster.publish().map(|()| client))?,
+        None => Client::connect(ClientOptions {
+            join: args.join,
+            credentials: args.credentials,
+            connect_timeout: Duration::from_secs(30),
+        })?,
+    };
+    let mut run = Run {
+        client: &client,
+        cluster: cluster.as_ref(),
+        dir: cluster.as_ref().map(|cluster| cluster.dir.as_path()).or(args.dir.as_deref()),
+        faults: args.faults,
+        current,
+        progress: None,
+        killers: Vec::new(),
+        kills: Vec::new(),
+        costs: Vec::new(),
+    };
+    let seed = args.seed.unwrap_or_else(new_seed);
+    let mut report = Bench::run(&args.workload, seed, &client, &mut run)?;
+    run.add_figures(&mut report);
+    Ok(report)
+}
+
+/// Does what belongs to the timed span: progress, faults, and reading the costs at both ends.
+struct Run<'a> {
+    client: &'a Client,
+    cluster: Option<&'a Cluster>,
+    dir: Option<&'a Path>,
+    faults: Faults,
+    /// The job to cancel at Ctrl-C.
+    current: &'a Mutex<Option<(Client, String)>>,
+    progress: Option<Progress>,
+    killers: Vec<(&'static str, Killer)>,
+    kills: Vec<(&'static str, u64)>,
+    costs: Vec<Costs>,
+}
+
+struct Costs {
+    meter: Option<Reading>,
+    cpu: Option<[Duration; 2]>,
+}
+
+impl Observer for Run<'_> {
+    fn submitting(&mut self, name: &str, tasks: u64) {
+        *self.current.lock() = Some((self.client.clone(), name.into()));
+        if self.costs.is_empty() {
+            self.read_costs();
+            self.killers
+                .extend(self.cluster.iter().flat_map(|c| self.faults.start(c, self.client)));
+        }
+        self.progress = Some(Progress::of(tasks));
+    }
+
+    fn running(&mut self, job: &JobStatus, tasks: u64, tables_live: u64) {
+        if let Some(progress) = &mut self.progress {
+            progress.update(tasks, details(job, tables_live));
+        }
+    }
+
+    fn ended(&mut self) {
+        self.kills = self.killers.drain(..).map(|(name, killer)| (name, killer.kills())).collect();
+        self.progress = None;
+        self.read_costs();
+    }
+}
+
+impl Run<'_> {
+    fn read_costs(&mut self) {
+        self.costs.push(Costs {
+            cpu: self
+                .cluster
+                .map(|cluster| [Role::Bank, Role::Worker].map(|role| cluster.cpu(role))),
+            meter: self.dir.and_then(|dir| meter::read(dir).ok()?),
+        });
+    }
+
+    fn add_figures(&self, report: &mut Report) {
+        let [before, after] = &self.costs[..] else { return };
+        let tasks = report.tasks_expected as f64;
+        if let Some((before, after)) = before.meter.zip(after.meter) {
+            let Reading { runs, busy } = after - before;
+            report.figure("runs", runs);
+            report.figure("runs_per_task", runs as f64 / tasks);
+            if !busy.is_zero() {
+                let first_runs = busy.as_secs_f64() * tasks / runs as f64;
+                report.figure("busy_seconds", busy.as_secs_f64());
+                report
+                    .figure("first_run_share", first_runs / (report.slots as f64 * report.seconds));
+            }
+        }
+        if let Some((before, after)) = before.cpu.zip(after.cpu) {
+            let us =
+                |role: usize| after[role].saturating_sub(before[role]).as_secs_f64() * 1e6 / tasks;
+            report.figure("cpu_us_per_task", json!({ "banks": us(0), "workers": us(1) }));
+            report.figure("cores", local::cores());
+        }
+        if let Some(cluster) = self.cluster {
+            report.figure("replicas", cluster.join.len());
+            report.figure("tls", cluster.credentials.is_some());
+        }
+        self.kills.iter().for_each(|&(name, kills)| report.figure(name, kills));
+    }
+}
+
+/// A headline, then the same figures as the JSON has.
+fn describe(report: &Report) -> String {
+    let Report { workload, verdict, seconds, .. } = report;
+    let (tasks, rate) = (HumanCount(report.tasks), HumanCount(report.tasks_per_s as u64));
+    let check = if report.correct { "the answer is right" } else { "WRONG" };
+    let mut text = format!(
+        "{workload}: {verdict}, {check}. {tasks} tasks in {seconds:.2} s, {rate} a second\n"
+    );
+    text.extend(report.problems.iter().map(|problem| format!("problem: {problem}\n")));
+
+    let said = ["workload", "verdict", "correct", "problems", "tasks", "seconds", "tasks_per_s"];
+    let Value::Object(mut figures) = json!(report) else { unreachable!("a report is a struct") };
+    figures.retain(|name, _| !said.contains(&name.as_str()));
+    figures.insert("banks".into(), report.banks.len().into());
+    figures.insert("seed".into(), report.seed.to_string().into());
+    let rows = figures.iter().map(|(name, value)| [format!("  {name}"), readable(name, value)]);
+    text + &output::table(rows)
+}
+
+fn readable(name: &str, value: &Value) -> String {
+    match value {
+        Value::Number(n) => match (n.as_u64(), n.as_f64().unwrap_or_default()) {
+            (_, bytes) if name.contains("bytes") => DecimalBytes(bytes as u64).to_string(),
+            (Some(count), _) => HumanCount(count).to_string(),
+            (None, large @ 1000.0..) => HumanCount(large as u64).to_string(),
+            (None, small) => format!("{small:.3}"),
+        },
+        Value::Object(parts) => {
+            let parts =
+                parts.iter().map(|(name, value)| format!("{name} {}", readable(name, value)));
+            parts.collect::<Vec<_>>().join(", ")
+        }
+        Value::String(text) => text.clone(),
+        other => other.to_string(),
+    }
+}

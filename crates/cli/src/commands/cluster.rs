@@ -1,0 +1,144 @@
+//! `allback status` and `allback events`.
+
+use std::time::{Duration, SystemTime};
+
+use allback::status::{BankStatus, ClusterStatus, Event, EventKind, JobStatus};
+use allback::{Client, ClientOptions};
+use anyhow::Result;
+use indicatif::{DecimalBytes, HumanCount};
+use serde_json::{Value, json};
+
+use super::job;
+use crate::exit::Exit;
+use crate::output::{Output, table};
+
+#[derive(clap::Args)]
+pub struct StatusArgs {
+    /// Show only this job
+    job: Option<String>,
+    /// List every worker
+    #[arg(long)]
+    workers: bool,
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+#[derive(clap::Args)]
+pub struct EventsArgs {
+    /// Keep printing new events
+    #[arg(long, short)]
+    follow: bool,
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+pub fn status(args: StatusArgs, out: Output) -> Result<Exit> {
+    let client = Client::connect(args.client)?;
+    if let Some(name) = args.job {
+        job::show(&client.job(&name)?.status()?, out)?;
+        return Ok(Exit::Success);
+    }
+    let (cluster, jobs) = (client.status()?, client.jobs()?);
+    let mut json = json!(cluster);
+    json["jobs"] = jobs.iter().map(job::to_json).collect();
+    for (b, bank) in cluster.banks.iter().enumerate() {
+        for (w, worker) in bank.workers.iter().enumerate() {
+            json["banks"][b]["workers"][w]["id"] = worker.id.to_string().into();
+        }
+    }
+    let mut tables = vec![banks_table(&cluster)];
+    tables.extend(args.workers.then(|| workers_table(&cluster)));
+    tables.push(if jobs.is_empty() { "No jobs.".into() } else { jobs_table(&jobs) });
+    out.print(json, tables.join("\n\n"))?;
+    Ok(Exit::Success)
+}
+
+pub fn events(args: EventsArgs, out: Output) -> Result<Exit> {
+    for event in Client::connect(args.client)?.events(args.follow) {
+        let event = event?;
+        let time = SystemTime::UNIX_EPOCH + Duration::from_millis(event.unix_ms);
+        let time = humantime::format_rfc3339_millis(time);
+        out.print(event_json(&event), format_args!("{time} bank {}: {event}", event.bank))?;
+    }
+    Ok(Exit::Success)
+}
+
+fn banks_table(cluster: &ClusterStatus) -> String {
+    let row = |bank: &BankStatus| {
+        let sound = bank.replicas.iter().filter(|replica| replica.voter && replica.healthy);
+        [
+            bank.id.to_string(),
+            bank.leader.clone().unwrap_or_default(),
+            format!("{}/{}", sound.count(), bank.replicas.len()),
+            count(bank.workers.len() as u64),
+            count(bank.tasks_held),
+            count(bank.tasks_surplus),
+            count(bank.tables_live),
+            DecimalBytes(bank.table_bytes).to_string(),
+            count(bank.totals.fenced),
+        ]
+    };
+    let header =
+        ["BANK", "LEADER", "VOTING", "WORKERS", "HELD", "SURPLUS", "TABLES", "BYTES", "FENCED"];
+    let mut text = table([header.map(Into::into)].into_iter().chain(cluster.banks.iter().map(row)));
+    text.extend(cluster.unreachable.iter().map(|bank| format!("\nBank {bank} does not answer.")));
+    text
+}
+
+fn workers_table(cluster: &ClusterStatus) -> String {
+    let rows = cluster.banks.iter().flat_map(|bank| &bank.workers).map(|worker| {
+        [
+            worker.id.to_string(),
+            worker.host.clone(),
+            worker.pid.to_string(),
+            count(worker.slots.into()),
+            count(worker.tasks),
+            count(worker.handles),
+            DecimalBytes(worker.usage.memory_bytes).to_string(),
+            DecimalBytes(worker.usage.saved_bytes).to_string(),
+        ]
+    });
+    let header = ["WORKER", "HOST", "PID", "SLOTS", "TASKS", "HANDLES", "MEMORY", "SAVED"];
+    table([header.map(Into::into)].into_iter().chain(rows))
+}
+
+fn jobs_table(jobs: &[JobStatus]) -> String {
+    let rows = jobs.iter().map(|job| {
+        let (tasks, depth) = (count(job.tally.finished), count(job.tally.max_depth.into()));
+        [job.name.clone(), tasks, depth, count(job.results), job::state(job)]
+    });
+    table([["JOB", "TASKS", "DEPTH", "RESULTS", "STATE"].map(Into::into)].into_iter().chain(rows))
+}
+
+fn count(n: u64) -> String {
+    HumanCount(n).to_string()
+}
+
+/// One flat object, whose ids are written as everywhere else.
+fn event_json(event: &Event) -> Value {
+    let mut json = match &event.kind {
+        EventKind::Joined { worker, host, pid } => {
+            json!({ "event": "joined", "worker": worker.to_string(), "host": host, "pid": pid })
+        }
+        EventKind::Left { worker } => json!({ "event": "left", "worker": worker.to_string() }),
+        EventKind::Fenced { worker, reason } => {
+            json!({ "event": "fenced", "worker": worker.to_string(), "reason": reason })
+        }
+        EventKind::Reclaimed { worker, tasks, handles } => {
+            let worker = worker.to_string();
+            json!({ "event": "reclaimed", "worker": worker, "tasks": tasks, "handles": handles })
+        }
+        EventKind::TableFreed { table } => {
+            json!({ "event": "table_freed", "table": table.to_string() })
+        }
+        EventKind::Verdict { job, name, verdict } => {
+            let mut json = json!({ "event": "verdict", "job": job.to_string(), "name": name });
+            job::add_verdict(&mut json, verdict);
+            json
+        }
+    };
+    json["bank"] = json!(event.bank);
+    json["seq"] = event.seq.into();
+    json["unix_ms"] = event.unix_ms.into();
+    json
+}

@@ -1,0 +1,170 @@
+//! `allback submit`, `wait`, `cancel` and `delete`.
+
+use std::sync::mpsc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use allback::status::{JobStatus, Verdict};
+use allback::{Client, ClientOptions, Job};
+use anyhow::Result;
+use indicatif::HumanCount;
+use serde_json::{Value, json};
+
+use crate::exit::Exit;
+use crate::output::{self, Output, Progress, parse_time};
+
+#[derive(clap::Args)]
+pub struct Name {
+    /// The job's name
+    name: String,
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+#[derive(clap::Args)]
+pub struct SubmitArgs {
+    #[command(flatten)]
+    job: Name,
+    /// The name of its first task's type
+    task: String,
+    /// That task, as JSON
+    #[arg(default_value = "null")]
+    payload: String,
+    /// Then do as `allback wait` does
+    #[arg(long)]
+    wait: bool,
+}
+
+#[derive(clap::Args)]
+pub struct WaitArgs {
+    #[command(flatten)]
+    job: Name,
+    /// Stop waiting after this long, as in 90s or 2h. The job carries on
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    timeout: Option<Duration>,
+}
+
+pub fn submit(args: SubmitArgs, out: Output) -> Result<Exit> {
+    let client = Client::connect(args.job.client)?;
+    let job = client.submit_json(&args.job.name, &args.task, &args.payload)?;
+    if args.wait {
+        return follow(&job, None, out);
+    }
+    show(&job.status()?, out)?;
+    Ok(Exit::Success)
+}
+
+pub fn wait(args: WaitArgs, out: Output) -> Result<Exit> {
+    follow(&args.job.find()?, args.timeout, out)
+}
+
+pub fn cancel(name: Name, out: Output) -> Result<Exit> {
+    let job = name.find()?;
+    job.cancel()?;
+    show(&job.wait()?, out)?;
+    Ok(Exit::Success)
+}
+
+pub fn delete(name: Name, out: Output) -> Result<Exit> {
+    let job = name.find()?;
+    job.delete()?;
+    out.print(json!({ "deleted": job.name() }), format_args!("job {}: deleted", job.name()))?;
+    Ok(Exit::Success)
+}
+
+/// Prints a job's status.
+pub fn show(job: &JobStatus, out: Output) -> Result<()> {
+    let tally = &job.tally;
+    let counts = [
+        ("tasks", tally.finished),
+        ("tasks logged", tally.logged),
+        ("tasks moved", tally.moved),
+        ("tasks requeued", tally.requeued),
+        ("max depth", tally.max_depth.into()),
+        ("results", job.results),
+    ];
+    let counts = counts.map(|(name, n)| [format!("  {name}"), HumanCount(n).to_string()]);
+    let counters =
+        job.counters.iter().map(|(name, n)| [format!("  counter {name}"), n.to_string()]);
+    let rows = output::table(counts.into_iter().chain(counters));
+    out.print(to_json(job), format_args!("job {}: {}\n{rows}", job.name, state(job)))
+}
+
+pub fn state(job: &JobStatus) -> String {
+    job.verdict.as_ref().map_or("running".into(), Verdict::to_string)
+}
+
+/// `verdict` is one word, or null while the job runs.
+pub fn to_json(job: &JobStatus) -> Value {
+    let mut json = json!(job);
+    json["id"] = job.id.to_string().into();
+    job.verdict.iter().for_each(|verdict| add_verdict(&mut json, verdict));
+    json
+}
+
+pub fn add_verdict(json: &mut Value, verdict: &Verdict) {
+    json["verdict"] = json!(verdict);
+    if let Verdict::Failed { reason } = verdict {
+        json["verdict"] = "failed".into();
+        json["reason"] = reason.as_str().into();
+    }
+}
+
+impl Name {
+    fn find(self) -> Result<Job> {
+        Ok(Client::connect(self.client)?.job(&self.name)?)
+    }
+}
+
+enum News {
+    Result(Value),
+    Progress(JobStatus),
+    /// The last result has been told.
+    Verdict(JobStatus),
+}
+
+/// The job is read on other threads, so that the timeout holds even while the cluster is down.
+fn follow(job: &Job, timeout: Option<Duration>, out: Output) -> Result<Exit> {
+    let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
+    let mut latest = job.status()?;
+    let (sender, news) = mpsc::sync_channel(64);
+    let (results, reader) = (sender.clone(), job.clone());
+    thread::spawn(move || {
+        let verdict = std::iter::once_with(|| reader.wait().map(News::Verdict));
+        let mut all = reader.results_json().map(|result| result.map(News::Result)).chain(verdict);
+        all.try_for_each(|news| results.send(news).ok())
+    });
+    let reader = job.clone();
+    thread::spawn(move || {
+        while sender.send(reader.status().map(News::Progress)).is_ok() {
+            thread::sleep(Duration::from_millis(200));
+        }
+    });
+
+    let mut progress = Progress::new();
+    loop {
+        let left = match deadline {
+            Some(deadline) if latest.verdict.is_none() => {
+                deadline.saturating_duration_since(Instant::now())
+            }
+            _ => Duration::MAX,
+        };
+        let Some(news) = news.recv_timeout(left).ok().filter(|_| !left.is_zero()) else { break };
+        match news? {
+            News::Result(result) => {
+                progress.above(|| out.print(json!({ "result": result }), &result))?
+            }
+            News::Progress(status) => {
+                progress.update(status.tally.finished, format!("depth {}", status.tally.max_depth));
+                latest = status;
+            }
+            News::Verdict(status) => {
+                latest = status;
+                break;
+            }
+        }
+    }
+    drop(progress);
+    show(&latest, out)?;
+    Ok(latest.verdict.as_ref().into())
+}

@@ -1,0 +1,128 @@
+//! `allback bank`, `worker` and `credentials`: what runs on a cluster's machines.
+
+use std::ffi::OsString;
+use std::path::PathBuf;
+
+use allback::WorkerOptions;
+use allback_replica::CreateOptions;
+use allback_workloads::meter;
+use anyhow::{Context, Result};
+use serde_json::json;
+
+use crate::exit::Exit;
+use crate::interrupt::Interrupts;
+use crate::local::{Program, Supervisor, allow_many_files, cores};
+use crate::output::Output;
+
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+pub struct BankArgs {
+    #[command(subcommand)]
+    command: Option<BankCommand>,
+    #[command(flatten)]
+    replica: Option<allback_replica::Options>,
+}
+
+#[derive(clap::Subcommand)]
+enum BankCommand {
+    /// Create a bank, once, in the folder of one of its replicas
+    Create(CreateOptions),
+}
+
+#[derive(clap::Args)]
+pub struct WorkerArgs {
+    #[command(flatten)]
+    worker: WorkerOptions,
+    /// Run this many worker processes, and restart those that die. Each has a folder below --dir,
+    /// a port from that of --listen upwards, and its part of the cores
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    count: Option<u16>,
+    /// This is one of the processes of --count.
+    #[arg(long, hide = true)]
+    supervised: bool,
+}
+
+#[derive(clap::Args)]
+pub struct CredentialsArgs {
+    /// The folder to write. Copy it to each machine, and name it with --credentials
+    dir: PathBuf,
+}
+
+pub fn bank(args: BankArgs, out: Output) -> Result<Exit> {
+    if let Some(BankCommand::Create(options)) = args.command {
+        allback_replica::create(&options)?;
+        let CreateOptions { dir, bank, .. } = options;
+        let text = format!("Created bank {bank} in {}. Now start each replica.", dir.display());
+        out.print(json!({ "bank": bank, "dir": dir }), text)?;
+    } else {
+        allow_many_files();
+        allback_replica::run(args.replica.context("--dir is missing")?)?;
+    }
+    Ok(Exit::Success)
+}
+
+pub fn worker(args: WorkerArgs) -> Result<Exit> {
+    allow_many_files();
+    if let Some(count) = args.count.filter(|_| !args.supervised) {
+        return supervise(&args.worker, count);
+    }
+    if let Some(dir) = &args.worker.tables.dir {
+        meter::install(dir)
+            .with_context(|| format!("cannot use the data folder {}", dir.display()))?;
+    }
+    allback_workloads::worker().run(args.worker)?;
+    Ok(Exit::Success)
+}
+
+pub fn credentials(CredentialsArgs { dir }: CredentialsArgs, out: Output) -> Result<Exit> {
+    allback_net::make_credentials(&dir)?;
+    out.print(
+        json!({ "credentials": dir }),
+        format_args!("Wrote credentials to {}.", dir.display()),
+    )?;
+    Ok(Exit::Success)
+}
+
+/// A first SIGTERM drains the workers, and a second kills them.
+fn supervise(options: &WorkerOptions, count: u16) -> Result<Exit> {
+    let mut interrupts = Interrupts::catch()?;
+    let supervisor = Supervisor::new()?;
+    let processes = supervisor.processes().clone();
+    for n in 0..count {
+        processes.add(nth_worker(options, n, count)?)?;
+    }
+    interrupts.wait();
+    interrupts.race(move || {
+        processes.drain();
+        Ok(())
+    })?;
+    Ok(Exit::Success)
+}
+
+/// The same command as this process's, with later flags that override what must differ.
+fn nth_worker(options: &WorkerOptions, n: u16, count: u16) -> Result<Program> {
+    let name = format!("worker-{n}");
+    let mut command = vec![std::env::current_exe()?.into()];
+    command.extend(std::env::args_os().skip(1).chain(["--supervised".into()]));
+    let mut set = |flag: &str, value: OsString| command.extend([flag.into(), value]);
+    if let Some(dir) = &options.tables.dir {
+        set("--dir", dir.join(&name).into());
+    }
+    if options.cores.is_none() {
+        set("--cores", (cores() / usize::from(count)).max(1).to_string().into());
+    }
+    set("--listen", shift_port(&options.tables.listen, n)?.into());
+    if let Some(advertise) = &options.tables.advertise {
+        set("--advertise", shift_port(advertise, n)?.into());
+    }
+    Ok(Program { name, command, env: Vec::new(), log: None })
+}
+
+fn shift_port(address: &str, by: u16) -> Result<String> {
+    match address.rsplit_once(':').map(|(host, port)| (host, port.parse::<u16>())) {
+        Some((host, Ok(port @ 1..))) => {
+            Ok(format!("{host}:{}", port.checked_add(by).context("the ports end at 65535")?))
+        }
+        _ => Ok(address.into()),
+    }
+}

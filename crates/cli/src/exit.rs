@@ -1,0 +1,33 @@
+//! Exit codes, which tell the verdicts apart.
+
+use allback::status::Verdict;
+
+/// How a command ended. Bad flags end with 2, as clap has it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Exit {
+    Success = 0,
+    Error = 1,
+    Failed = 3,
+    Cancelled = 4,
+    StillRunning = 5,
+    WrongAnswer = 6,
+    Interrupted = 130,
+}
+
+pub const HELP: &str = "\
+Exit codes:
+  0 success, or the job is done    3 the job failed       5 the job is still running
+  1 an error   2 bad flags         4 it was cancelled     6 a benchmark's answer is wrong
+
+Logs go to stderr. ALLBACK_LOG sets their level, as in ALLBACK_LOG=debug.";
+
+impl From<Option<&Verdict>> for Exit {
+    fn from(verdict: Option<&Verdict>) -> Exit {
+        match verdict {
+            Some(Verdict::Done) => Exit::Success,
+            Some(Verdict::Failed { .. }) => Exit::Failed,
+            Some(Verdict::Cancelled) => Exit::Cancelled,
+            None => Exit::StillRunning,
+        }
+    }
+}

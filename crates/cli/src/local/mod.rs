@@ -1,0 +1,280 @@
+//! A cluster on this machine: one process for each worker and each bank replica, on loopback.
+
+mod layout;
+mod nodes;
+mod os;
+mod ports;
+mod supervisor;
+
+use std::collections::HashSet;
+use std::ffi::OsString;
+use std::fs::{self, File, TryLockError};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use allback::status::{BankStatus, ClusterStatus};
+use allback::{Client, ClientOptions};
+use anyhow::{Context, Result, bail};
+use bytesize::ByteSize;
+use serde::Serialize;
+use tempfile::TempDir;
+
+pub use self::layout::{Size, cores};
+pub use self::nodes::{Node, Role};
+pub use self::os::allow_many_files;
+pub use self::supervisor::{Processes, Program, Supervisor};
+use self::{layout::Layout, ports::Ports};
+use crate::output::note;
+
+/// The flags that `up` and `bench` share.
+#[derive(Clone, Debug, Default, clap::Args)]
+#[group(id = "local")]
+pub struct Options {
+    #[command(flatten)]
+    pub size: Size,
+    /// How many tasks each worker runs at once [default: 64; for your program, its part of the cores]
+    #[arg(long, env = "ALLBACK_SLOTS", value_parser = clap::value_parser!(u32).range(1..))]
+    pub slots: Option<u32>,
+    /// The most table bytes that each worker holds in memory [default: 1GiB]
+    #[arg(long, env = "ALLBACK_MEMORY_BUDGET", value_name = "SIZE")]
+    pub memory_budget: Option<ByteSize>,
+    /// Whether connections use TLS. The credentials are made in the cluster's folder.
+    #[arg(skip)]
+    pub tls: bool,
+    /// What to run as a worker, instead of `allback worker`.
+    #[arg(skip)]
+    pub program: Vec<OsString>,
+}
+
+/// Owns a local cluster: dropping it ends the processes, and removes a temporary folder.
+pub struct Owner {
+    cluster: Cluster,
+    // Dropped in this order.
+    _supervisor: Supervisor,
+    _folder: Folder,
+    _ports: Ports,
+}
+
+/// A view of a local cluster.
+#[derive(Clone)]
+pub struct Cluster {
+    pub dir: PathBuf,
+    /// The first bank's addresses.
+    pub join: Vec<String>,
+    pub credentials: Option<PathBuf>,
+    /// The replicas, then the workers, numbered like `processes`.
+    pub nodes: Arc<[Node]>,
+    pub processes: Processes,
+    options: Options,
+    /// This program.
+    allback: PathBuf,
+}
+
+impl Owner {
+    /// Claims a cluster's folder and ports. Without `dir`, the folder is temporary.
+    pub fn claim(dir: Option<&Path>, options: Options) -> Result<Owner> {
+        allow_many_files();
+        let folder = Folder::claim(dir)?;
+        let (dir, mut ports) = (folder.path.clone(), Ports::default());
+        let credentials = dir.join("credentials");
+        if options.tls && !credentials.exists() {
+            allback_net::make_credentials(&credentials)?;
+        }
+        let mut layout = Layout::open(&dir, &options.size, options.tls, &mut ports)?;
+        nodes::create_banks(&mut layout, &dir)?;
+        let supervisor = Supervisor::new()?;
+        let cluster = Cluster {
+            join: layout.banks[0].iter().copied().map(nodes::address).collect(),
+            credentials: layout.tls.then_some(credentials),
+            nodes: nodes::of(&layout, &dir).into(),
+            processes: supervisor.processes().clone(),
+            dir,
+            options,
+            allback: std::env::current_exe()?,
+        };
+        Ok(Owner { cluster, _supervisor: supervisor, _folder: folder, _ports: ports })
+    }
+
+    pub fn cluster(&self) -> Cluster {
+        self.cluster.clone()
+    }
+}
+
+impl Cluster {
+    /// Starts the processes, and waits until every replica votes and every worker has joined.
+    pub fn start(&self) -> Result<Client> {
+        fs::create_dir_all(self.dir.join("logs"))?;
+        self.launch(Role::Bank)?;
+        let client = self.connect()?;
+        self.wait_until(&client, "replicas vote", self.count(Role::Bank), |bank| {
+            bank.replicas.iter().filter(|replica| replica.voter && replica.healthy).count()
+        })?;
+        self.launch(Role::Worker)?;
+        self.wait_until(&client, "workers have joined", self.count(Role::Worker), |bank| {
+            // After a restart, the identities of the old processes linger until they are fenced.
+            let pids = bank.workers.iter().map(|worker| worker.pid);
+            pids.filter(|&pid| self.processes.includes(pid)).collect::<HashSet<_>>().len()
+        })?;
+        Ok(client)
+    }
+
+    /// How many nodes have a role.
+    pub fn count(&self, role: Role) -> usize {
+        let replicas = self.nodes.partition_point(|node| node.role == Role::Bank);
+        if role == Role::Bank { replicas } else { self.nodes.len() - replicas }
+    }
+
+    /// What `cluster.json` holds.
+    pub fn describe(&self) -> Description<'_> {
+        let running = self.nodes.iter().zip(self.processes.pids());
+        Description {
+            join: self.join.join(","),
+            credentials: self.credentials.as_deref(),
+            processes: running
+                .filter_map(|(node, pid)| Some(Process { node, pid: pid? }))
+                .collect(),
+        }
+    }
+
+    /// Writes `cluster.json`, so that a reader never sees half of it.
+    pub fn publish(&self) -> Result<()> {
+        let path = self.dir.join(DESCRIPTION);
+        let new = path.with_extension("new");
+        fs::write(&new, serde_json::to_vec(&self.describe())?)
+            .and_then(|()| fs::rename(new, &path))
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// Kills a random worker with SIGKILL.
+    pub fn kill_worker(&self) -> Option<&Node> {
+        self.kill(fastrand::usize(self.count(Role::Bank)..self.nodes.len()))
+    }
+
+    /// Kills the leader of a random bank with SIGKILL.
+    pub fn kill_leader(&self, status: &ClusterStatus) -> Option<&Node> {
+        let leader = fastrand::choice(&status.banks)?.leader.as_ref()?;
+        self.kill(self.nodes.iter().position(|node| node.address == *leader)?)
+    }
+
+    /// The CPU time that the processes of a role have used.
+    pub fn cpu(&self, role: Role) -> Duration {
+        let all = self.nodes.iter().zip(self.processes.cpu());
+        all.filter(|(node, _)| node.role == role).map(|(_, cpu)| cpu).sum()
+    }
+
+    fn kill(&self, number: usize) -> Option<&Node> {
+        self.processes.kill(number).map(|_| &self.nodes[number])
+    }
+
+    fn launch(&self, role: Role) -> Result<()> {
+        let mut nodes = self.nodes.iter().filter(|node| node.role == role);
+        nodes.try_for_each(|node| self.processes.add(node.program(self)))
+    }
+
+    fn connect(&self) -> Result<Client> {
+        let began = Instant::now();
+        loop {
+            self.processes.check()?;
+            match Client::connect(ClientOptions {
+                join: self.join.clone(),
+                credentials: self.credentials.clone(),
+                connect_timeout: Duration::from_secs(5),
+            }) {
+                Ok(client) => return Ok(client),
+                Err(error) if began.elapsed() > PATIENCE => {
+                    return Err(error).context(self.see_logs());
+                }
+                Err(_) => thread::sleep(Duration::from_millis(100)),
+            }
+        }
+    }
+
+    /// Waits until `count`, added up over the banks, reaches `goal`.
+    fn wait_until(
+        &self,
+        client: &Client,
+        what: &str,
+        goal: usize,
+        count: impl Fn(&BankStatus) -> usize,
+    ) -> Result<()> {
+        let (began, mut last_note) = (Instant::now(), Instant::now());
+        loop {
+            self.processes.check()?;
+            let so_far: usize = client.status()?.banks.iter().map(&count).sum();
+            if so_far >= goal {
+                return Ok(());
+            }
+            if last_note.elapsed() > Duration::from_secs(10) {
+                note(format_args!("{so_far} of {goal} {what}; {}", self.see_logs()));
+                last_note = Instant::now();
+            }
+            thread::sleep(
+                (began.elapsed() / 10).clamp(Duration::from_millis(10), Duration::from_secs(1)),
+            );
+        }
+    }
+
+    fn see_logs(&self) -> String {
+        format!("the cluster is not ready, and its logs are in {}", self.dir.join("logs").display())
+    }
+}
+
+/// What `cluster.json` holds.
+#[derive(Serialize)]
+pub struct Description<'a> {
+    join: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    credentials: Option<&'a Path>,
+    processes: Vec<Process<'a>>,
+}
+
+const DESCRIPTION: &str = "cluster.json";
+
+/// How long the first bank may take to answer. It may have a large snapshot to load.
+const PATIENCE: Duration = Duration::from_secs(300);
+
+#[derive(Serialize)]
+struct Process<'a> {
+    #[serde(flatten)]
+    node: &'a Node,
+    pid: u32,
+}
+
+/// A cluster's folder, locked against a second cluster.
+struct Folder {
+    path: PathBuf,
+    _lock: File,
+    _temporary: Option<TempDir>,
+}
+
+impl Folder {
+    fn claim(dir: Option<&Path>) -> Result<Folder> {
+        let (path, temporary) = match dir {
+            Some(dir) => (std::path::absolute(dir)?, None),
+            None => {
+                // /tmp is often in memory, where fsync would cost nothing.
+                let parent = PathBuf::from(std::env::var_os("TMPDIR").unwrap_or("/var/tmp".into()));
+                let temporary = TempDir::with_prefix_in("allback-", &parent)?;
+                (temporary.path().to_owned(), Some(temporary))
+            }
+        };
+        let lock = fs::create_dir_all(&path).and_then(|()| File::create(path.join("up.lock")));
+        let lock = lock.with_context(|| format!("cannot use {}", path.display()))?;
+        match lock.try_lock() {
+            Err(TryLockError::WouldBlock) => {
+                bail!("{} is in use by another cluster", path.display())
+            }
+            other => other?,
+        }
+        let _ = fs::remove_file(path.join(DESCRIPTION));
+        Ok(Folder { path, _lock: lock, _temporary: temporary })
+    }
+}
+
+impl Drop for Folder {
+    fn drop(&mut self) {
+        let _ = fs::remove_file(self.path.join(DESCRIPTION));
+    }
+}

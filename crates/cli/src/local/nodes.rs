@@ -1,0 +1,114 @@
+//! How each node of a local cluster is started.
+//!
+//! Nodes are configured through their environment, so that a user's worker program needs no flags.
+
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
+
+use allback_replica::CreateOptions;
+use anyhow::Result;
+use serde::Serialize;
+
+use super::layout::{Layout, cores};
+use super::{Cluster, Program};
+
+/// One process of a local cluster. Each is its own failure domain.
+#[derive(Serialize)]
+pub struct Node {
+    pub name: String,
+    pub role: Role,
+    pub bank: usize,
+    pub address: String,
+    pub dir: PathBuf,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Bank,
+    Worker,
+}
+
+/// The replicas, then the workers, which are spread evenly over the banks.
+pub fn of(layout: &Layout, dir: &Path) -> Vec<Node> {
+    let node = |name: String, role, bank, port| Node {
+        dir: dir.join(&name),
+        name,
+        role,
+        bank,
+        address: address(port),
+    };
+    let replicas = layout.banks.iter().enumerate().flat_map(|(bank, ports)| {
+        ports
+            .iter()
+            .enumerate()
+            .map(move |(n, &port)| node(replica_name(bank, n), Role::Bank, bank, port))
+    });
+    let workers = layout.workers.iter().enumerate();
+    let banks = layout.banks.len();
+    replicas
+        .chain(workers.map(|(n, &port)| node(format!("worker-{n}"), Role::Worker, n % banks, port)))
+        .collect()
+}
+
+/// Saves the layout, and creates the banks that are new in it.
+pub fn create_banks(layout: &mut Layout, dir: &Path) -> Result<()> {
+    layout.save(dir)?;
+    for (bank, ports) in layout.banks.iter().enumerate().skip(layout.created) {
+        let (dir, peers) =
+            (dir.join(replica_name(bank, 0)), ports.iter().copied().map(address).collect());
+        match allback_replica::create(&CreateOptions { dir, bank: bank as u16, peers }) {
+            // An earlier start got this far.
+            Err(allback_replica::Error::Exists(_)) => {}
+            other => other?,
+        }
+    }
+    layout.created = layout.banks.len();
+    Ok(layout.save(dir)?)
+}
+
+pub fn address(port: u16) -> String {
+    format!("127.0.0.1:{port}")
+}
+
+impl Node {
+    pub(super) fn program(&self, cluster: &Cluster) -> Program {
+        let text = |value: &dyn ToString| Some(OsString::from(value.to_string()));
+        let mut env = vec![
+            ("ALLBACK_DIR", Some(self.dir.clone().into())),
+            ("ALLBACK_LISTEN", text(&self.address)),
+            ("ALLBACK_ADVERTISE", None),
+            ("ALLBACK_DOMAIN", text(&self.name)),
+            ("ALLBACK_BANK", text(&self.bank)),
+            ("ALLBACK_JOIN", text(&cluster.join.join(","))),
+            ("ALLBACK_CREDENTIALS", cluster.credentials.clone().map(Into::into)),
+        ];
+        let (options, workers) = (&cluster.options, cluster.count(Role::Worker));
+        let built_in = |command: &str| vec![cluster.allback.clone().into(), command.into()];
+        let command = match self.role {
+            Role::Bank => {
+                env.push(("ALLBACK_COPIES", text(&workers.min(3))));
+                built_in("bank")
+            }
+            Role::Worker => {
+                let cores = (cores() / workers).max(1) as u32;
+                // The benchmarks' tasks sleep, so many fit on a core.
+                let (command, slots) = match options.program.is_empty() {
+                    true => (built_in("worker"), 64),
+                    false => (options.program.clone(), cores),
+                };
+                let memory_budget = options.memory_budget.map_or(1 << 30, |budget| budget.0);
+                env.push(("ALLBACK_CORES", text(&cores)));
+                env.push(("ALLBACK_SLOTS", text(&options.slots.unwrap_or(slots))));
+                env.push(("ALLBACK_MEMORY_BUDGET", text(&memory_budget)));
+                command
+            }
+        };
+        let log = cluster.dir.join("logs").join(format!("{}.log", self.name));
+        Program { name: self.name.clone(), command, env, log: Some(log) }
+    }
+}
+
+fn replica_name(bank: usize, replica: usize) -> String {
+    format!("bank-{bank}-{replica}")
+}

@@ -1,0 +1,245 @@
+//! Keeps processes running, and leaves none behind.
+//!
+//! They all live in one process group with a **guard**: a shell that waits on a pipe from this
+//! process, and kills the group when the pipe closes. That happens even after a SIGKILL, and it
+//! reaches whatever a user's worker program started too.
+
+use std::collections::HashMap;
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::path::PathBuf;
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use parking_lot::Mutex;
+
+use super::os::{self, Pid};
+
+/// Owns the processes: dropping it kills them, and waits until they are gone.
+pub struct Supervisor {
+    processes: Processes,
+    thread: Option<JoinHandle<()>>,
+    _guard: Child,
+}
+
+/// A view of a supervisor's processes, numbered in the order in which they were added.
+#[derive(Clone)]
+pub struct Processes(Arc<Mutex<State>>);
+
+/// How to start one process.
+pub struct Program {
+    pub name: String,
+    pub command: Vec<OsString>,
+    /// Variables to set, or with `None` to unset.
+    pub env: Vec<(&'static str, Option<OsString>)>,
+    /// Where its output is appended. Without it, the output is this process's.
+    pub log: Option<PathBuf>,
+}
+
+impl Supervisor {
+    pub fn new() -> Result<Supervisor> {
+        let mut guard = Command::new("sh");
+        guard.args(["-c", "trap '' TERM INT HUP; read -r _; kill -s KILL 0", "allback-guard"]);
+        guard.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).process_group(0);
+        let guard = guard.spawn().context("cannot start sh")?;
+        let state = State { group: guard.id(), ..State::default() };
+        let processes = Processes(Arc::new(Mutex::new(state)));
+        let watched = processes.clone();
+        let thread = thread::spawn(move || {
+            while watched.0.lock().tend() {
+                thread::sleep(Duration::from_millis(10));
+            }
+        });
+        Ok(Supervisor { processes, thread: Some(thread), _guard: guard })
+    }
+
+    pub fn processes(&self) -> &Processes {
+        &self.processes
+    }
+}
+
+impl Drop for Supervisor {
+    fn drop(&mut self) {
+        let mut state = self.processes.0.lock();
+        state.restarting = Restarting::Stopped;
+        let group = state.group;
+        drop(state);
+        self.thread.take().map(JoinHandle::join);
+        os::kill_group(group);
+    }
+}
+
+impl Processes {
+    /// Starts a process, and from now on restarts it whenever it ends.
+    pub fn add(&self, program: Program) -> Result<()> {
+        let mut state = self.0.lock();
+        if state.restarting != Restarting::Always {
+            bail!("the processes are being stopped");
+        }
+        let (cpu, started) = (Duration::ZERO, Instant::now());
+        state.all.push(Process { program, pid: None, started, failures: 0, cpu });
+        let number = state.all.len() - 1;
+        state.start(number)
+    }
+
+    /// Each one's process id. One that waits for its restart has none.
+    pub fn pids(&self) -> Vec<Option<Pid>> {
+        self.0.lock().all.iter().map(|process| process.pid).collect()
+    }
+
+    /// Changes whenever [`pids`](Self::pids) does.
+    pub fn version(&self) -> u64 {
+        self.0.lock().version
+    }
+
+    /// Whether `pid` is one of them, or was started by one.
+    pub fn includes(&self, pid: Pid) -> bool {
+        os::group_of(pid) == Some(self.0.lock().group)
+    }
+
+    /// The CPU time that each has used, over all of its restarts.
+    pub fn cpu(&self) -> Vec<Duration> {
+        let state = self.0.lock();
+        state.all.iter().map(|p| p.cpu + p.pid.and_then(os::cpu).unwrap_or_default()).collect()
+    }
+
+    /// Kills one with SIGKILL, if it is running.
+    pub fn kill(&self, number: usize) -> Option<Pid> {
+        // The lock keeps the process from being reaped, so its id cannot be another's by now.
+        self.0.lock().all[number].pid.inspect(|&pid| os::signal(pid, libc::SIGKILL))
+    }
+
+    /// Asks every process to stop, and waits until all have.
+    pub fn drain(&self) {
+        let mut state = self.0.lock();
+        state.restarting = Restarting::Never;
+        state.running.keys().for_each(|&pid| os::signal(pid, libc::SIGTERM));
+        drop(state);
+        while !self.0.lock().running.is_empty() {
+            thread::sleep(Duration::from_millis(10));
+        }
+    }
+
+    /// Fails if one of them keeps failing as soon as it starts.
+    pub fn check(&self) -> Result<()> {
+        match self.0.lock().all.iter().find(|process| process.failures >= HOPELESS) {
+            Some(Process { program, .. }) => {
+                bail!("{} fails to start{}", program.name, program.last_words())
+            }
+            None => Ok(()),
+        }
+    }
+}
+
+/// Failures in a row. A few are forgiven, since a killed cluster takes a moment to let go of its
+/// folders and ports.
+const HOPELESS: u32 = 5;
+
+#[derive(Default)]
+struct State {
+    group: Pid,
+    all: Vec<Process>,
+    running: HashMap<Pid, usize>,
+    due: Vec<(Instant, usize)>,
+    restarting: Restarting,
+    version: u64,
+}
+
+#[derive(Default, PartialEq)]
+enum Restarting {
+    #[default]
+    Always,
+    Never,
+    Stopped,
+}
+
+struct Process {
+    program: Program,
+    pid: Option<Pid>,
+    started: Instant,
+    /// How many times in a row it has ended by itself soon after its start.
+    failures: u32,
+    /// Of its earlier lives.
+    cpu: Duration,
+}
+
+impl State {
+    /// Reaps and restarts. Returns whether to carry on.
+    fn tend(&mut self) -> bool {
+        while let Some((pid, status, cpu)) = os::reap(self.group) {
+            if let Some(number) = self.running.remove(&pid) {
+                self.all[number].cpu += cpu;
+                self.ended(number, status);
+            }
+        }
+        if self.restarting == Restarting::Always {
+            let now = Instant::now();
+            for (_, number) in self.due.extract_if(.., |(at, _)| *at <= now).collect::<Vec<_>>() {
+                if let Err(error) = self.start(number) {
+                    tracing::warn!("{error:#}");
+                    self.due.push((now + Duration::from_secs(1), number));
+                }
+            }
+        }
+        self.restarting != Restarting::Stopped
+    }
+
+    fn ended(&mut self, number: usize, status: ExitStatus) {
+        let process = &mut self.all[number];
+        process.pid = None;
+        self.version += 1;
+        let killed = matches!(status.signal(), Some(libc::SIGKILL | libc::SIGTERM));
+        if killed || process.started.elapsed() > Duration::from_secs(2) {
+            process.failures = 0;
+        } else {
+            process.failures += 1;
+        }
+        if !killed && !status.success() && process.failures <= 1 {
+            let program = &process.program;
+            tracing::warn!("{} ended with {status}{}", program.name, program.last_words());
+        }
+        let pause = Duration::from_millis(50 * ((1 << process.failures.min(6)) - 1));
+        self.due.push((Instant::now() + pause, number));
+    }
+
+    fn start(&mut self, number: usize) -> Result<()> {
+        let process = &mut self.all[number];
+        let program = &process.program;
+        let pid = program
+            .spawn(self.group)
+            .with_context(|| format!("cannot start {}", program.command[0].display()))?;
+        (process.pid, process.started) = (Some(pid), Instant::now());
+        self.running.insert(pid, number);
+        self.version += 1;
+        Ok(())
+    }
+}
+
+impl Program {
+    fn spawn(&self, group: Pid) -> std::io::Result<Pid> {
+        let mut command = Command::new(&self.command[0]);
+        command.args(&self.command[1..]).stdin(Stdio::null()).process_group(group as i32);
+        for (name, value) in &self.env {
+            match value {
+                Some(value) => command.env(name, value),
+                None => command.env_remove(name),
+            };
+        }
+        if let Some(log) = &self.log {
+            let log = File::options().create(true).append(true).open(log)?;
+            command.stdout(log.try_clone()?).stderr(log);
+        }
+        Ok(command.spawn()?.id())
+    }
+
+    fn last_words(&self) -> String {
+        let log = self.log.as_ref().and_then(|log| fs::read(log).ok()).unwrap_or_default();
+        let log = String::from_utf8_lossy(&log);
+        let lines: Vec<_> = log.lines().rev().take(4).collect();
+        lines.iter().rev().map(|line| format!("\n  | {line}")).collect()
+    }
+}

@@ -1,0 +1,115 @@
+//! The `allback` command.
+
+mod commands;
+mod exit;
+mod interrupt;
+mod local;
+mod output;
+
+use std::io::IsTerminal;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{CommandFactory, Parser};
+use tracing_subscriber::EnvFilter;
+
+use crate::commands::{bench, cluster, demo, job, node, up};
+use crate::exit::Exit;
+use crate::output::Output;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Runs huge searches on machines that fail, knows when they are done, and frees their tables
+#[derive(Parser)]
+#[command(name = "allback", version, after_help = exit::HELP, args_override_self = true)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+    /// Print JSON, one object a line
+    #[arg(long, global = true, help_heading = "Output")]
+    json: bool,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Watch a search survive the killing of a worker and a bank leader
+    Demo(demo::Args),
+    /// Run a cluster on this machine, in the foreground
+    Up(up::Args),
+    /// Run a benchmark and check its answer
+    Bench(bench::Args),
+    /// Run one replica of a bank, or create a bank
+    Bank(node::BankArgs),
+    /// Run a worker that knows the benchmarks' tasks
+    Worker(node::WorkerArgs),
+    /// Start a job. Repeating this is harmless
+    Submit(job::SubmitArgs),
+    /// Print a job's results, and wait for its verdict
+    Wait(job::WaitArgs),
+    /// End a job early
+    Cancel(job::Name),
+    /// Forget a finished job and its results
+    Delete(job::Name),
+    /// Show the banks, workers and jobs, or one job
+    Status(cluster::StatusArgs),
+    /// Show who joined and was fenced, what was reclaimed and freed, and verdicts
+    Events(cluster::EventsArgs),
+    /// Make a new cluster's credentials
+    Credentials(node::CredentialsArgs),
+    /// Add up how often the benchmarks' tasks ran on the workers in a folder
+    Meter(bench::MeterArgs),
+    /// Print completions for a shell
+    Completions { shell: clap_complete::Shell },
+}
+
+fn main() -> ExitCode {
+    let Cli { command, json } = Cli::parse();
+    start_logging(&command, json);
+    let out = Output { json };
+    let exit = run(command, out).unwrap_or_else(|error| {
+        out.error(&error);
+        Exit::Error
+    });
+    ExitCode::from(exit as u8)
+}
+
+fn run(command: Command, out: Output) -> Result<Exit> {
+    match command {
+        Command::Demo(args) => demo::run(args, out),
+        Command::Up(args) => up::run(args, out),
+        Command::Bench(args) => bench::run(args, out),
+        Command::Bank(args) => node::bank(args, out),
+        Command::Worker(args) => node::worker(args),
+        Command::Submit(args) => job::submit(args, out),
+        Command::Wait(args) => job::wait(args, out),
+        Command::Cancel(name) => job::cancel(name, out),
+        Command::Delete(name) => job::delete(name, out),
+        Command::Status(args) => cluster::status(args, out),
+        Command::Events(args) => cluster::events(args, out),
+        Command::Credentials(args) => node::credentials(args, out),
+        Command::Meter(args) => bench::meter(args, out),
+        Command::Completions { shell } => {
+            clap_complete::generate(shell, &mut Cli::command(), "allback", &mut std::io::stdout());
+            Ok(Exit::Success)
+        }
+    }
+}
+
+/// Nodes tell what they do. The other commands have output of their own, and log only trouble.
+fn start_logging(command: &Command, json: bool) {
+    let is_node = matches!(command, Command::Bank(_) | Command::Worker(_));
+    let filter = EnvFilter::try_from_env("ALLBACK_LOG")
+        .unwrap_or_else(|_| EnvFilter::new(if is_node { "info" } else { "warn" }));
+    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    if json && is_node {
+        logger.json().init();
+    } else {
+        logger.with_ansi(std::io::stderr().is_terminal()).init();
+    }
+}
+
+#[test]
+fn the_flags_do_not_clash() {
+    Cli::command().debug_assert();
+}

@@ -1,0 +1,254 @@
+//! The library's promises, with a user's own worker program.
+
+use std::thread;
+use std::time::Duration;
+
+use allback::status::Verdict;
+use allback::{Job, TableRef};
+
+use crate::harness::*;
+use crate::tasks::{Do, Gate, pattern};
+
+const TWO_BANKS: &str = "--banks 2 --workers 4 --slots 8";
+
+/// Each task of the tree was counted once, and each leaf's result is there once.
+#[track_caller]
+pub fn expect_tree(job: &Job, depth: u32) {
+    assert_eq!(done(job).counters["tasks"], (2 << depth) - 1);
+    let mut leaves: Vec<u64> = job.results().map(Result::unwrap).collect();
+    leaves.sort();
+    assert_eq!(leaves, (0..1 << depth).collect::<Vec<_>>());
+}
+
+#[test]
+fn many_jobs_run_at_once_and_stay_apart() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, TWO_BANKS);
+    let client = up.client();
+    let submit = |n: u32| client.submit(&format!("job-{n}"), &Do::tree(n % 8, 1)).unwrap();
+    let jobs: Vec<_> = (0..200).map(submit).collect();
+    (0..).zip(&jobs).for_each(|(n, job)| expect_tree(job, n % 8));
+    assert_eq!(client.jobs().unwrap().len(), 200);
+    jobs.iter().for_each(|job| job.delete().unwrap());
+    assert!(client.jobs().unwrap().is_empty());
+}
+
+#[test]
+fn a_client_goes_away_and_comes_back() {
+    let turn = Turn::take();
+    let (up, gate) = (Up::with_test_tasks(&turn, TWO_BANKS), Gate::new(&turn, "gate"));
+    let task = Do::All(vec![Do::Wait(gate.clone()), Do::tree(6, 0)]);
+    let first = up.client().submit("job", &task).unwrap().id();
+    gate.first_arrival();
+
+    let again = up.client().submit("job", &task).unwrap();
+    assert_eq!(again.id(), first);
+    assert_eq!(again.wait_timeout(Duration::from_millis(300)).unwrap().verdict, None);
+    drop(again);
+    gate.open();
+    expect_tree(&up.client().job("job").unwrap(), 6);
+    expect_tree(&up.client().submit("job", &task).unwrap(), 6);
+}
+
+#[test]
+fn results_stream_while_the_job_runs() {
+    let turn = Turn::take();
+    let (up, gate) = (Up::with_test_tasks(&turn, TWO_BANKS), Gate::new(&turn, "gate"));
+    let task = Do::All(vec![Do::Away(Do::Wait(gate.clone()).into()), Do::tree(0, 0)]);
+    let job = up.client().submit("job", &task).unwrap();
+    let mut results = job.results::<u64>();
+    assert_eq!(results.next().unwrap().unwrap(), 0);
+    assert_eq!(job.status().unwrap().verdict, None);
+    gate.open();
+    assert!(results.next().is_none());
+    assert_eq!(job.status().unwrap().verdict, Some(Verdict::Done));
+}
+
+#[test]
+fn a_rerun_does_not_double_flushed_children() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, TWO_BANKS);
+    let gates = [Gate::new(&turn, "first"), Gate::new(&turn, "second")];
+    let children = Do::All(vec![Do::Spawn(Do::Count.into()); 100]);
+    let mut steps = Vec::new();
+    for (name, gate) in (0..).zip(&gates) {
+        steps.extend([children.clone(), Do::Flush(name), Do::Wait(gate.clone())]);
+    }
+    steps.push(children);
+    let job = up.client().submit("job", &Do::All(steps)).unwrap();
+
+    for (flushed, gate) in [100, 200].into_iter().zip(&gates) {
+        let pid = gate.first_arrival();
+        let counted = || job.status().unwrap().counters.get("tasks") == Some(&flushed);
+        eventually("the flushed children finish while their parent waits", counted);
+        signal(pid, libc::SIGKILL);
+        eventually("the parent runs again", || gate.arrived().len() == 2);
+        gate.open();
+    }
+    let status = done(&job);
+    assert_eq!((status.counters["tasks"], status.tally.finished), (300, 301));
+}
+
+#[test]
+fn killing_every_worker_at_once_loses_no_task() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, TWO_BANKS);
+    let job = up.client().submit("job", &Do::tree(12, 20)).unwrap();
+    for finished in [1000, 4000] {
+        eventually("the job is under way", || job.status().unwrap().tally.finished > finished);
+        up.pids("worker").into_iter().for_each(|pid| signal(pid, libc::SIGKILL));
+    }
+    expect_tree(&job, 12);
+    assert!(done(&job).tally.requeued > 0);
+}
+
+#[test]
+fn a_job_and_a_pin_survive_the_killing_of_everything() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, TWO_BANKS);
+    let client = up.client();
+    client.pin("lemmas", &client.put(pattern(100_000)).unwrap()).unwrap();
+    let job = client.submit("job", &Do::tree(11, 20)).unwrap();
+    eventually("the job is under way", || job.status().unwrap().tally.finished > 500);
+    drop(up);
+
+    let up = Up::with_test_tasks(&turn, "--slots 8");
+    expect_tree(&job, 11);
+    let client = up.client();
+    assert!(*client.map(&client.pinned("lemmas").unwrap()).unwrap() == pattern(100_000));
+}
+
+#[test]
+fn a_table_stays_readable_after_its_creator_is_killed() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, TWO_BANKS);
+    let (creator, reader) = (Gate::new(&turn, "creator"), Gate::new(&turn, "reader"));
+    creator.open();
+    let task = Do::PutAndPass { len: 20_000_000, creator: creator.clone(), reader: reader.clone() };
+    let client = up.client();
+    let job = client.submit("job", &task).unwrap();
+    reader.first_arrival();
+
+    // Its disk goes with it, so the bytes can only come from another worker.
+    let pid = creator.first_arrival();
+    let process = up.processes().into_iter().find(|process| process["pid"] == pid).unwrap();
+    signal(pid, libc::SIGSTOP);
+    std::fs::remove_dir_all(process["dir"].as_str().unwrap()).unwrap();
+    signal(pid, libc::SIGKILL);
+    eventually("the creator is fenced", || total(&client, |bank| bank.totals.fenced) > 0);
+    reader.open();
+    assert_eq!(done(&job).counters["bytes"], 20_000_000);
+    assert_eq!(creator.arrived(), [pid], "the table was not made again");
+    up.expect_no_tables(&client);
+}
+
+#[test]
+fn a_kept_handle_holds_its_table_until_it_is_dropped_or_fenced() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 1 --workers 1");
+    let client = up.client();
+    let keep = |name| {
+        let job = client.submit(name, &Do::Keep(Some(client.put(pattern(5000)).unwrap()))).unwrap();
+        done(&job);
+        job.delete().unwrap();
+        thread::sleep(Duration::from_secs(1));
+        assert_eq!((total(&client, |bank| bank.tables_live), up.table_files()), (1, 1));
+    };
+    keep("keep");
+    assert_eq!(done(&client.submit("read", &Do::ReadKept).unwrap()).counters["bytes"], 5000);
+    done(&client.submit("drop", &Do::Keep(None)).unwrap());
+    up.expect_no_tables(&client);
+
+    keep("keep again");
+    signal(up.pids("worker")[0], libc::SIGKILL);
+    up.expect_no_tables(&client);
+}
+
+#[test]
+fn a_pin_holds_its_table_after_the_client_has_gone() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, TWO_BANKS);
+    let client = up.client();
+    client.pin("lemmas", &client.put(pattern(300_000)).unwrap()).unwrap();
+    drop(client);
+    thread::sleep(Duration::from_secs(1));
+    assert_eq!(up.table_files(), 3);
+
+    let client = up.client();
+    let job = client.submit("job", &Do::Read(client.pinned("lemmas").unwrap())).unwrap();
+    assert_eq!(done(&job).counters["bytes"], 300_000);
+    client.unpin("lemmas").unwrap();
+    assert!(client.pinned("lemmas").is_err());
+    up.expect_no_tables(&client);
+}
+
+#[test]
+fn a_result_holds_its_table_until_the_job_is_deleted() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, TWO_BANKS);
+    let client = up.client();
+    let puts = (0..8).map(|n| Do::Away(Do::Put { len: 1000 + n }.into())).collect();
+    let job = client.submit("job", &Do::All(puts)).unwrap();
+    done(&job);
+    thread::sleep(Duration::from_secs(1));
+    let tables: Vec<TableRef> = job.results().map(Result::unwrap).collect();
+    assert_eq!(tables.len(), 8);
+
+    job.delete().unwrap();
+    thread::sleep(Duration::from_secs(1));
+    for table in tables {
+        assert!(*client.map(&table).unwrap() == pattern(table.len() as usize));
+    }
+    up.expect_no_tables(&client);
+}
+
+#[test]
+fn cancelling_ends_an_endless_job_and_frees_its_tables() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, TWO_BANKS);
+    let client = up.client();
+    let chains = vec![Do::Forever(client.put(pattern(1000)).unwrap()); 20];
+    let job = client.submit("endless", &Do::All(chains)).unwrap();
+    let other = client.submit("other", &Do::tree(9, 20)).unwrap();
+    eventually("the job is under way", || job.status().unwrap().tally.finished > 200);
+    job.cancel().unwrap();
+    assert_eq!(job.wait().unwrap().verdict, Some(Verdict::Cancelled));
+    up.expect_no_tables(&client);
+
+    expect_tree(&other, 9);
+    other.cancel().unwrap();
+    assert_eq!(other.status().unwrap().verdict, Some(Verdict::Done), "a verdict never changes");
+}
+
+#[test]
+fn a_task_that_keeps_erring_fails_its_job_and_no_other() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, TWO_BANKS);
+    let (client, workers) = (up.client(), up.pids("worker"));
+    let other = client.submit("other", &Do::tree(8, 5)).unwrap();
+    for (task, words) in [(Do::Fail, "the lemma is false"), (Do::Panic, "the prover is confused")] {
+        let endless = Do::Forever(client.put(pattern(1000)).unwrap());
+        let task = Do::All(vec![endless, Do::Away(Do::Spawn(task.into()).into())]);
+        let reason = failure(&client.submit(words, &task).unwrap());
+        assert!(reason.contains(words) && reason.contains("do"), "{reason}");
+    }
+
+    let spawn = Do::Spawn(Do::Count.into());
+    let unlucky = Do::All(vec![Do::Count, spawn, Do::FailOnce(turn.path("failed"))]);
+    assert_eq!(done(&client.submit("unlucky", &unlucky).unwrap()).counters["tasks"], 2);
+    expect_tree(&other, 8);
+    up.expect_no_tables(&client);
+    assert_eq!(up.pids("worker"), workers, "no worker died of it");
+}
+
+#[test]
+fn a_task_may_block_for_much_longer_than_the_lease() {
+    let turn = Turn::take();
+    let (up, gate) =
+        (Up::with_test_tasks(&turn, "--banks 1 --workers 2 --slots 1"), Gate::new(&turn, "gate"));
+    let client = up.client();
+    let job = client.submit("job", &Do::Wait(gate.clone())).unwrap();
+    assert_eq!(job.wait_timeout(Duration::from_secs(8)).unwrap().verdict, None);
+    gate.open();
+    assert_eq!((done(&job).tally.requeued, gate.arrived().len()), (0, 1));
+}

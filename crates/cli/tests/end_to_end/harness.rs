@@ -1,0 +1,286 @@
+//! Starts commands and clusters, and makes sure that they end.
+
+use std::fs;
+use std::net::TcpListener;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use allback::status::{BankStatus, JobStatus, Verdict};
+use allback::{Client, ClientOptions, Job};
+use parking_lot::{Condvar, Mutex};
+use serde_json::Value;
+use tempfile::TempDir;
+
+pub const ALLBACK: &str = env!("CARGO_BIN_EXE_allback");
+
+/// Whether this machine is large enough for the sizes that the README quotes.
+pub fn full_size() -> bool {
+    cores() >= 16
+}
+
+/// `allback` with these space-separated arguments.
+pub fn allback(args: &str) -> Command {
+    let mut command = Command::new(ALLBACK);
+    command.args(args.split_whitespace()).stdin(Stdio::null());
+    // SAFETY: prctl is async-signal-safe. It ends the command if the test's thread ends first.
+    unsafe {
+        command.pre_exec(|| {
+            libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL);
+            Ok(())
+        })
+    };
+    command
+}
+
+/// What a command printed, and how it ended.
+#[derive(Debug)]
+pub struct Ran {
+    pub code: Option<i32>,
+    pub stdout: String,
+    pub stderr: String,
+}
+
+pub fn run(command: &mut Command) -> Ran {
+    Process::capture(command).finish()
+}
+
+impl Ran {
+    /// The last line of a command that succeeded.
+    #[track_caller]
+    pub fn json(&self) -> Value {
+        self.json_lines(0).pop().expect("it printed something")
+    }
+
+    #[track_caller]
+    pub fn json_lines(&self, code: i32) -> Vec<Value> {
+        assert_eq!(self.code, Some(code), "\n{}\n{}", self.stdout, self.stderr);
+        self.stdout.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+    }
+
+    #[track_caller]
+    pub fn assert_error(&self, words: &str) {
+        assert!(matches!(self.code, Some(1 | 2)) && self.stderr.contains(words), "{self:#?}");
+    }
+}
+
+/// A command in the background, killed when this is dropped.
+pub struct Process(Option<Child>);
+
+impl Process {
+    pub fn start(command: &mut Command) -> Process {
+        Process(Some(command.stdout(Stdio::null()).env("ALLBACK_LOG", "warn").spawn().unwrap()))
+    }
+
+    pub fn capture(command: &mut Command) -> Process {
+        Process(Some(command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()))
+    }
+
+    pub fn pid(&self) -> u32 {
+        self.0.as_ref().unwrap().id()
+    }
+
+    pub fn is_running(&mut self) -> bool {
+        self.0.as_mut().unwrap().try_wait().unwrap().is_none()
+    }
+
+    pub fn finish(mut self) -> Ran {
+        let output = self.0.take().unwrap().wait_with_output().unwrap();
+        let text = |bytes| String::from_utf8(bytes).unwrap();
+        Ran { code: output.status.code(), stdout: text(output.stdout), stderr: text(output.stderr) }
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        if let Some(mut child) = self.0.take() {
+            let _ = child.kill().and_then(|()| child.wait());
+        }
+    }
+}
+
+/// A test's folder, and its turn on the machine. A test that hangs ends the whole run.
+pub struct Turn {
+    folder: TempDir,
+    _watchdog: mpsc::Sender<()>,
+}
+
+static TURNS_TAKEN: Mutex<usize> = Mutex::new(0);
+static TURN_ENDED: Condvar = Condvar::new();
+
+impl Turn {
+    pub fn take() -> Turn {
+        let mut taken = TURNS_TAKEN.lock();
+        TURN_ENDED.wait_while(&mut taken, |taken| *taken >= cores().div_ceil(4));
+        *taken += 1;
+        let folder = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        let (watchdog, ended) = mpsc::channel();
+        let (test, path) = (thread::current(), folder.path().to_owned());
+        thread::spawn(move || {
+            if ended.recv_timeout(Duration::from_secs(600)) == Err(RecvTimeoutError::Timeout) {
+                let text = format!("{:?} hangs; see {}\n", test.name(), path.display());
+                let _ = std::io::Write::write_all(&mut std::io::stderr(), text.as_bytes());
+                std::process::exit(1);
+            }
+        });
+        Turn { folder, _watchdog: watchdog }
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            eprintln!("The test's files and logs are in {}", self.folder.path().display());
+            self.folder.disable_cleanup(true);
+        }
+        *TURNS_TAKEN.lock() -= 1;
+        TURN_ENDED.notify_one();
+    }
+}
+
+/// An `allback up`.
+pub struct Up {
+    pub process: Process,
+    pub dir: PathBuf,
+    pub join: String,
+}
+
+impl Up {
+    /// A cluster whose workers know the benchmarks' tasks.
+    pub fn new(turn: &Turn, flags: &str) -> Up {
+        Up::with_program(turn, flags, &[])
+    }
+
+    /// A cluster whose workers know the tasks of these tests.
+    pub fn with_test_tasks(turn: &Turn, flags: &str) -> Up {
+        let this = std::env::current_exe().unwrap();
+        let test = ["--exact", "tasks::worker_program", "--ignored", "--nocapture"];
+        Up::with_program(turn, flags, &[&[this.to_str().unwrap()], &test[..]].concat())
+    }
+
+    pub fn with_program(turn: &Turn, flags: &str, program: &[&str]) -> Up {
+        let dir = turn.path("cluster");
+        let _ = fs::remove_file(dir.join("cluster.json"));
+        let mut command = allback(&format!("up {flags} --dir"));
+        let mut process = Process::start(command.arg(&dir).arg("--").args(program));
+        eventually("the cluster is ready", || {
+            assert!(process.is_running(), "`up` has ended");
+            dir.join("cluster.json").exists()
+        });
+        let join = describe(&dir)["join"].as_str().unwrap().into();
+        Up { process, dir, join }
+    }
+
+    pub fn client(&self) -> Client {
+        connect(&self.join)
+    }
+
+    /// `allback` with these arguments, on this cluster.
+    pub fn command(&self, args: &str) -> Command {
+        allback(&format!("{args} --join {}", self.join))
+    }
+
+    pub fn run(&self, args: &str) -> Ran {
+        run(&mut self.command(args))
+    }
+
+    /// The processes in `cluster.json`.
+    pub fn processes(&self) -> Vec<Value> {
+        describe(&self.dir)["processes"].as_array().unwrap().clone()
+    }
+
+    pub fn pids(&self, role: &str) -> Vec<u32> {
+        let processes = self.processes().into_iter().filter(|process| process["role"] == role);
+        processes.map(|process| process["pid"].as_u64().unwrap() as u32).collect()
+    }
+
+    /// How many saved copies of tables the workers' disks hold.
+    pub fn table_files(&self) -> usize {
+        let folders = fs::read_dir(&self.dir).unwrap().map(|entry| entry.unwrap().path());
+        folders
+            .filter_map(|folder| fs::read_dir(folder.join("tables")).ok())
+            .map(Iterator::count)
+            .sum()
+    }
+
+    /// Waits until no table is live, and the disks show it.
+    #[track_caller]
+    pub fn expect_no_tables(&self, client: &Client) {
+        within(30, "no table is left", || {
+            total(client, |b| b.tables_live) == 0 && self.table_files() == 0
+        });
+    }
+}
+
+pub fn connect(join: &str) -> Client {
+    let join = join.split(',').map(Into::into).collect();
+    let connect_timeout = Duration::from_secs(60);
+    Client::connect(ClientOptions { join, credentials: None, connect_timeout }).unwrap()
+}
+
+/// Adds up a figure over the banks, once all of them answer.
+pub fn total(client: &Client, figure: impl Fn(&BankStatus) -> u64) -> u64 {
+    let mut statuses = std::iter::repeat_with(|| client.status().unwrap());
+    statuses.find(|status| status.unreachable.is_empty()).unwrap().banks.iter().map(figure).sum()
+}
+
+#[track_caller]
+pub fn done(job: &Job) -> JobStatus {
+    let status = job.wait_timeout(Duration::from_secs(120)).unwrap();
+    assert_eq!(status.verdict, Some(Verdict::Done), "{status:?}");
+    status
+}
+
+/// Why a job failed.
+#[track_caller]
+pub fn failure(job: &Job) -> String {
+    match job.wait_timeout(Duration::from_secs(120)).unwrap().verdict {
+        Some(Verdict::Failed { reason }) => reason,
+        other => panic!("expected a failure, not {other:?}"),
+    }
+}
+
+#[track_caller]
+pub fn eventually(what: &str, condition: impl FnMut() -> bool) {
+    within(120, what, condition);
+}
+
+#[track_caller]
+pub fn within(seconds: u64, what: &str, mut condition: impl FnMut() -> bool) {
+    let began = Instant::now();
+    while !condition() {
+        assert!(began.elapsed().as_secs() < seconds, "waited {seconds} s in vain until {what}");
+        thread::sleep(Duration::from_millis(20));
+    }
+}
+
+pub fn signal(pid: u32, signal: i32) {
+    // SAFETY: kill touches no memory.
+    unsafe { libc::kill(pid as i32, signal) };
+}
+
+/// A process that has ended but was not yet reaped is gone too.
+pub fn is_gone(pid: u32) -> bool {
+    !fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|stat| !stat.contains(") Z "))
+}
+
+/// An address where nothing listens, and that no other test and no outgoing connection will take.
+pub fn free_address() -> String {
+    let host = format!("127.{}.{}.2", fastrand::u8(1..), fastrand::u8(..));
+    TcpListener::bind((host, 0)).unwrap().local_addr().unwrap().to_string()
+}
+
+fn describe(dir: &Path) -> Value {
+    serde_json::from_slice(&fs::read(dir.join("cluster.json")).unwrap()).unwrap()
+}
+
+fn cores() -> usize {
+    thread::available_parallelism().unwrap().get()
+}

@@ -1,0 +1,172 @@
+//! A user's worker program, which is this test binary started by `allback up`.
+
+use std::fs;
+use std::path::PathBuf;
+use std::thread;
+use std::time::Duration;
+
+use allback::{Context, Place, TableRef, Task, TaskError, Worker, WorkerOptions};
+use clap::{Args, FromArgMatches};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::harness::{Turn, eventually};
+
+#[test]
+#[ignore = "not a test: `allback up` runs it as a worker"]
+fn worker_program() {
+    let from_env =
+        WorkerOptions::augment_args(clap::Command::new("worker")).try_get_matches_from(["worker"]);
+    if let Ok(matches) = from_env {
+        let options = WorkerOptions::from_arg_matches(&matches).unwrap();
+        Worker::new().task::<Do>().run(options).unwrap();
+    }
+}
+
+/// Every task of these tests.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Do {
+    /// A full binary tree across the workers. Counts `tasks`, and each leaf emits its number.
+    Tree {
+        depth: u32,
+        number: u64,
+        sleep_ms: u64,
+    },
+    /// Does these one after the other, as one task.
+    All(Vec<Do>),
+    /// Spawns this on another worker.
+    Away(Box<Do>),
+    Spawn(Box<Do>),
+    Flush(u64),
+    Count,
+    Wait(Gate),
+    /// Spawns itself until it is cancelled.
+    Forever(TableRef),
+    /// Puts this many bytes, and emits the reference.
+    Put {
+        len: usize,
+    },
+    /// Puts, tells which process did, and has a child elsewhere read the table once the gate opens.
+    PutAndPass {
+        len: usize,
+        creator: Gate,
+        reader: Gate,
+    },
+    /// Checks the table's bytes, and counts `bytes`.
+    Read(TableRef),
+    Keep(Option<TableRef>),
+    ReadKept,
+    Smuggle(TableRef),
+    SpawnPayload(usize),
+    Payload(Vec<u8>),
+    Fail,
+    /// Fails unless the file exists, and makes it.
+    FailOnce(PathBuf),
+    Panic,
+}
+
+/// Holds tasks until a test opens it, and tells the test who has arrived.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Gate(PathBuf);
+
+#[derive(Default)]
+struct Kept(Mutex<Option<TableRef>>);
+
+impl Task for Do {
+    const NAME: &'static str = "do";
+
+    fn run(self, cx: &mut Context) -> Result<(), TaskError> {
+        match self {
+            Do::Tree { depth, number, sleep_ms } => {
+                cx.add("tasks", 1);
+                thread::sleep(Duration::from_millis(sleep_ms));
+                if depth == 0 {
+                    return Ok(cx.emit(&number)?);
+                }
+                let child = |number| Do::Tree { depth: depth - 1, number, sleep_ms };
+                cx.spawn(&child(2 * number))?;
+                cx.spawn_at(Place::Away(number), &child(2 * number + 1))?;
+            }
+            Do::All(steps) => steps.into_iter().try_for_each(|step| step.run(cx))?,
+            Do::Away(task) => cx.spawn_at(Place::Away(0), &*task)?,
+            Do::Spawn(task) => cx.spawn(&*task)?,
+            Do::Flush(name) => cx.flush(name)?,
+            Do::Count => cx.add("tasks", 1),
+            Do::Wait(gate) => gate.pass(),
+            Do::Forever(_) => {
+                thread::sleep(Duration::from_millis(1));
+                cx.spawn_at(Place::Away(cx.depth().into()), &self)?;
+            }
+            Do::Put { len } => {
+                let table = cx.put(pattern(len))?;
+                cx.emit(&table)?;
+            }
+            Do::PutAndPass { len, creator, reader } => {
+                let table = cx.put(pattern(len))?;
+                creator.pass();
+                Do::Away(Do::All(vec![Do::Wait(reader), Do::Read(table)]).into()).run(cx)?;
+            }
+            Do::Read(table) => {
+                assert!(*cx.map(&table)? == pattern(table.len() as usize));
+                cx.add("bytes", table.len());
+            }
+            Do::Keep(table) => *cx.kept::<Kept>().0.lock() = table,
+            Do::ReadKept => {
+                let table = cx.kept::<Kept>().0.lock().clone();
+                Do::Read(table.ok_or("nothing is kept")?).run(cx)?;
+            }
+            Do::Smuggle(table) => drop(serde_json::to_string(&table)?),
+            Do::SpawnPayload(len) => cx.spawn(&Do::Payload(vec![0; len]))?,
+            Do::Payload(_) => {}
+            Do::Fail => Err("the lemma is false")?,
+            Do::FailOnce(path) if !path.exists() => {
+                fs::write(path, "")?;
+                Err("bad luck")?;
+            }
+            Do::FailOnce(_) => {}
+            Do::Panic => panic!("the prover is confused"),
+        }
+        Ok(())
+    }
+}
+
+impl Do {
+    /// A tree of `2 * 2^depth - 1` tasks.
+    pub fn tree(depth: u32, sleep_ms: u64) -> Do {
+        Do::Tree { depth, number: 0, sleep_ms }
+    }
+}
+
+impl Gate {
+    pub fn new(turn: &Turn, name: &str) -> Gate {
+        fs::create_dir(turn.path(name)).unwrap();
+        Gate(turn.path(name))
+    }
+
+    pub fn open(&self) {
+        fs::write(self.0.join("open"), "").unwrap();
+    }
+
+    /// The processes whose tasks have come to the gate.
+    pub fn arrived(&self) -> Vec<u32> {
+        let names = fs::read_dir(&self.0).unwrap().map(|entry| entry.unwrap().file_name());
+        names.filter_map(|name| name.to_str()?.parse().ok()).collect()
+    }
+
+    #[track_caller]
+    pub fn first_arrival(&self) -> u32 {
+        eventually("a task comes to the gate", || !self.arrived().is_empty());
+        self.arrived()[0]
+    }
+
+    fn pass(&self) {
+        fs::write(self.0.join(std::process::id().to_string()), "").unwrap();
+        while !self.0.join("open").exists() {
+            thread::sleep(Duration::from_millis(10));
+        }
+    }
+}
+
+pub fn pattern(len: usize) -> Vec<u8> {
+    (0..len).map(|n| (n % 251) as u8).collect()
+}

@@ -1,0 +1,117 @@
+//! Each benchmark gives its expected answer, with and without faults.
+
+use serde_json::Value;
+
+use crate::harness::*;
+
+/// Runs a benchmark on a temporary cluster, which must leave nothing behind.
+#[track_caller]
+fn bench(args: &str) -> Value {
+    let turn = Turn::take();
+    let mut command = allback(&format!("bench {args} --banks 2 --workers 4 --seed 1 --json"));
+    let report = run(command.env("TMPDIR", turn.path(""))).json();
+    assert_eq!((&report["verdict"], &report["tables_live"]), (&"done".into(), &0.into()));
+    assert_eq!(std::fs::read_dir(turn.path("")).unwrap().count(), 0);
+    report
+}
+
+#[track_caller]
+fn number(report: &Value, name: &str) -> f64 {
+    report[name].as_f64().unwrap_or_else(|| panic!("no {name} in {report}"))
+}
+
+#[test]
+fn uts_gives_the_published_counts() {
+    let trees = [("T1", 4_130_071, 10), ("T3", 4_112_897, 1_572), ("T3L", 111_345_631, 17_844)];
+    for (tree, tasks, depth) in trees.into_iter().take(if full_size() { 3 } else { 2 }) {
+        let report = bench(&format!("uts --tree {tree}"));
+        assert_eq!((&report["tasks"], &report["max_depth"]), (&tasks.into(), &depth.into()));
+    }
+}
+
+#[test]
+fn uts_is_exact_while_workers_and_leaders_are_killed() {
+    let report = bench("uts --tree T3L --kill-workers-every 1.5s --kill-leaders-every 2.5s");
+    assert_eq!(report["tasks"], 111_345_631);
+    assert!(number(&report, "workers_killed") > 0.0 && number(&report, "leaders_killed") > 0.0);
+    assert!(number(&report, "runs") >= 111_345_631.0);
+}
+
+#[test]
+fn a_chain_crosses_nodes_and_banks() {
+    let depth = if full_size() { 50_000 } else { 5_000 };
+    let report = bench(&format!("chain --depth {depth}"));
+    assert_eq!(report["max_depth"], depth);
+    assert!(number(&report, "tasks_moved") >= depth as f64);
+    for bank in report["banks"].as_array().unwrap() {
+        assert!(number(bank, "tasks_logged") > depth as f64 / 10.0, "{report}");
+    }
+}
+
+#[test]
+fn a_local_chain_is_a_million_deep() {
+    assert_eq!(bench("chain --depth 1000000 --local")["max_depth"], 1_000_000);
+}
+
+#[test]
+fn search_is_right_with_and_without_a_needle() {
+    for (needle, proofs) in [("", 0), ("--needle", 1)] {
+        let report =
+            bench(&format!("search --tasks 100000 --depth 1000 --task-ms 1 --tables 200 {needle}"));
+        let got = ["tasks", "max_depth", "tables_created", "proofs"]
+            .map(|name| number(&report, name) as u64);
+        assert_eq!(got, [100_000, 1000, 200, proofs]);
+        assert!(number(&report, "tasks_moved") > 25_000.0, "{report}");
+        assert!(number(&report, "busy_seconds") > 90.0, "{report}");
+    }
+}
+
+#[test]
+fn search_is_right_while_workers_and_leaders_are_killed() {
+    let faults = "--kill-workers-every 2s --kill-leaders-every 3s";
+    let report = bench(&format!(
+        "search --tasks 200000 --depth 500 --task-ms 5 --tables 300 --needle {faults}"
+    ));
+    assert!(number(&report, "tasks_requeued") > 0.0 && number(&report, "leaders_killed") > 0.0);
+    assert!(number(&report, "runs_per_task") > 1.0, "{report}");
+}
+
+#[test]
+fn tables_pass_five_times_the_budget_through_the_cluster() {
+    // That is five times the budget of all four workers together.
+    let report = bench("tables --memory-budget 50MB --table-bytes 10MB..20MB --total-bytes 1GB");
+    assert!(number(&report, "bytes_created") >= 1e9);
+    assert!((10e6..=50e6).contains(&number(&report, "peak_worker_memory_bytes")), "{report}");
+    assert!(number(&report, "peak_table_bytes") < 500e6, "freed while the job ran: {report}");
+    assert!(number(&report, "hot_nodes") >= 3.0, "{report}");
+}
+
+#[test]
+fn scatter_logs_and_moves_its_tasks() {
+    let report = bench("scatter --tasks 200000");
+    assert!(number(&report, "tasks_logged").min(number(&report, "tasks_moved")) >= 190_000.0);
+}
+
+#[test]
+fn one_task_fans_out() {
+    for keyed in ["", "--keyed"] {
+        assert_eq!(bench(&format!("fanout --tasks 500000 {keyed}"))["tasks"], 500_001);
+    }
+}
+
+#[test]
+fn latency_times_verdicts_and_frees() {
+    let report = bench("latency --jobs 30");
+    assert!((0.001..5_000.0).contains(&number(&report["ms_to_verdict"], "max")), "{report}");
+    assert!((0.001..30_000.0).contains(&number(&report["ms_to_free"], "max")), "{report}");
+}
+
+#[test]
+fn the_demo_kills_twice_and_leaves_nothing_behind() {
+    let turn = Turn::take();
+    let report = run(allback("demo --json --seed 1").env("TMPDIR", turn.path(""))).json();
+    let got = ["max_depth", "workers_killed", "leaders_killed", "tables_live"]
+        .map(|name| number(&report, name));
+    assert_eq!(got, [50_000.0, 1.0, 1.0, 0.0]);
+    assert_eq!(std::fs::read_dir(turn.path("")).unwrap().count(), 0);
+}
