@@ -10,9 +10,8 @@ use std::time::Duration;
 use allback_protocol::VERSION;
 use rustls::pki_types::ServerName;
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
-use tokio::runtime::Handle;
 
 use crate::security::NODE_NAME;
 use crate::{Connection, NetError, Security};
@@ -105,13 +104,15 @@ pub(crate) async fn dial(
     Ok(Connection::new(stream, peer))
 }
 
-pub(crate) async fn answer(
-    mut stream: TcpStream,
+/// The listening side of the handshake. A [`Listener`](crate::Listener) does this for each peer.
+///
+/// `route` may move the stream to another runtime once its service is known.
+pub async fn answer<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
+    mut stream: S,
     peer: &str,
     security: &Security,
-    elsewhere: Option<(Service, Handle)>,
+    route: impl FnOnce(Service, S) -> io::Result<S>,
 ) -> Result<(Service, Connection), NetError> {
-    tune(&stream)?;
     let theirs = Hello::read(&mut stream, peer).await?;
     let ours = Hello { version: VERSION, tls: security.has_credentials(), ..theirs };
     stream.write_all(&ours.encode()).await?;
@@ -120,10 +121,7 @@ pub(crate) async fn answer(
         .into_iter()
         .find(|&service| service as u8 == theirs.service)
         .ok_or_else(|| NetError::NotAllback(peer.into()))?;
-    if let Some((_, runtime)) = elsewhere.filter(|(moved, _)| *moved == service) {
-        let _inside = runtime.enter();
-        stream = TcpStream::from_std(stream.into_std()?)?;
-    }
+    let stream = route(service, stream)?;
     let Some(tls) = &security.tls else { return Ok((service, Connection::new(stream, peer))) };
 
     let stream = BufReader::with_capacity(TLS_READ_BYTES, stream);
@@ -134,7 +132,7 @@ pub(crate) async fn answer(
     Ok((service, Connection::new(stream, peer)))
 }
 
-fn tune(stream: &TcpStream) -> io::Result<()> {
+pub(crate) fn tune(stream: &TcpStream) -> io::Result<()> {
     stream.set_nodelay(true)?;
     // Only to reclaim the sockets of machines that vanished: the cores time out links far sooner.
     let period = Duration::from_secs(30);

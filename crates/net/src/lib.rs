@@ -14,7 +14,7 @@ mod security;
 pub use connection::{Connection, Incoming, Outgoing, connect};
 pub use error::NetError;
 pub use frame::{FrameReader, FrameWriter};
-pub use handshake::{Hello, Service};
+pub use handshake::{Hello, Service, answer};
 pub use hub::Hub;
 pub use listener::Listener;
 pub use security::{Security, make_credentials};

@@ -2,7 +2,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -70,11 +70,19 @@ impl Listener {
         }
     }
 
-    fn answer(&mut self, stream: tokio::net::TcpStream, peer: SocketAddr) {
+    fn answer(&mut self, stream: TcpStream, peer: SocketAddr) {
         let (security, elsewhere) = (self.security.clone(), self.elsewhere.clone());
         self.handshakes.spawn(async move {
+            handshake::tune(&stream)?;
             let peer = peer.to_string();
-            let handshake = handshake::answer(stream, &peer, &security, elsewhere);
+            let route = |service, stream: TcpStream| match elsewhere {
+                Some((moved, runtime)) if moved == service => {
+                    let _inside = runtime.enter();
+                    TcpStream::from_std(stream.into_std()?)
+                }
+                _ => Ok(stream),
+            };
+            let handshake = handshake::answer(stream, &peer, &security, route);
             timeout(handshake::TIMEOUT, handshake).await.map_err(io::Error::from)?
         });
     }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
-    KeyPair,
+    KeyPair, PKCS_ED25519,
 };
 use rustls::client::Resumption;
 use rustls::pki_types::pem::PemObject;
@@ -102,6 +102,7 @@ impl Tls {
         // The fastest suite goes first, since table bytes pass through it.
         let fastest = rustls::CipherSuite::TLS13_AES_128_GCM_SHA256;
         provider.cipher_suites.sort_by_key(|suite| suite.suite() != fastest);
+        provider.kx_groups = vec![rustls::crypto::ring::kx_group::X25519];
         let provider = Arc::new(provider);
         let mut roots = RootCertStore::empty();
         roots.add(authority)?;
@@ -129,13 +130,13 @@ fn generate() -> Result<[(&'static str, String); 3], rcgen::Error> {
     let mut params = CertificateParams::default();
     params.distinguished_name.push(DnType::CommonName, "allback cluster");
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-    let authority = CertifiedIssuer::self_signed(params, KeyPair::generate()?)?;
+    let authority = CertifiedIssuer::self_signed(params, KeyPair::generate_for(&PKCS_ED25519)?)?;
 
     let mut params = CertificateParams::new([NODE_NAME.to_owned()])?;
     params.distinguished_name.push(DnType::CommonName, NODE_NAME);
     params.extended_key_usages =
         vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-    let key = KeyPair::generate()?;
+    let key = KeyPair::generate_for(&PKCS_ED25519)?;
     let certificate = params.signed_by(&key, &authority)?;
     Ok([
         (AUTHORITY_FILE, authority.pem()),

@@ -23,7 +23,7 @@ pub(crate) trait Exchange {
     fn run(&mut self, on: &mut Connection) -> impl Future<Output = Result<(), Failure>> + Send;
 }
 
-const MAX_IDLE: usize = 32;
+const MAX_IDLE: usize = 96;
 /// A little less than servers wait.
 const IDLE_TIME: Duration = CLIENT_SILENCE.saturating_sub(Duration::from_secs(2));
 /// By then a dead worker has been fenced, and homes no longer name it.
