@@ -102,6 +102,7 @@ impl Tls {
         // The fastest suite goes first, since table bytes pass through it.
         let fastest = rustls::CipherSuite::TLS13_AES_128_GCM_SHA256;
         provider.cipher_suites.sort_by_key(|suite| suite.suite() != fastest);
+        // The default, P-384, takes most of the time of fetching a small table.
         provider.kx_groups = vec![rustls::crypto::ring::kx_group::X25519];
         let provider = Arc::new(provider);
         let mut roots = RootCertStore::empty();
