@@ -78,7 +78,8 @@ pub enum Output {
     Lead(Term),
     /// This replica does not lead. The one at this address may.
     Follow(Option<Address>),
-    /// The replicas, as the leader sees them now.
+    /// The replicas, as the leader sees them now. One with a seat is healthy if it answers and has
+    /// caught up since it last started.
     Replicas(Vec<ReplicaStatus>),
 }
 

@@ -245,11 +245,16 @@ impl Consensus {
         }
     }
 
-    fn handle_raft(&mut self, from: Name, message: RaftMessage) {
+    fn handle_raft(&mut self, from: Name, mut message: RaftMessage) {
         let last_index = self.last().index;
         let is_current = message.term >= self.term();
         match message.kind {
             Kind::AskPreVote | Kind::AskVote if !self.may_elect(message.commit) => return,
+            // Raft learns the commit index from this, but not the term. A deposed leader that we
+            // still accept could then contradict that index, and look like lost data.
+            Kind::AskPreVote if message.term > self.term() + 1 => {
+                message.commit = Position::default()
+            }
             Kind::Append if is_current => {
                 if let Some(lost) = message.positions().find(|&at| self.contradicts_commit(at)) {
                     return self.halt(self.config.address.clone(), lost.index);
@@ -407,6 +412,7 @@ impl Consensus {
                     self.outputs.push_back(Output::Follow(None));
                 }
                 self.seats.take_office(self.clock.now);
+                self.report_replicas();
                 self.outputs.push_back(Output::Lead(*term));
             }
             Role::Follower(leader) => self.outputs.push_back(Output::Follow(leader.clone())),

@@ -192,7 +192,7 @@ impl Consensus {
         progress.is_some_and(|progress| progress.matched >= self.seats.catch_up_to)
     }
 
-    fn report_replicas(&mut self) {
+    pub(super) fn report_replicas(&mut self) {
         let voters = self.members.voters.iter().map(|voter| ReplicaStatus {
             address: voter.address.clone(),
             domain: voter.domain.clone(),
