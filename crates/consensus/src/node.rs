@@ -42,6 +42,7 @@ pub struct Consensus {
     snapshots: snapshots::Snapshots,
     disk: Disk,
     outputs: VecDeque<Output>,
+    is_congested: bool,
     /// Whether anything has happened since Raft was last drained.
     is_dirty: bool,
     /// Whether anything has happened that may bear on leaders, seats or links.
@@ -77,6 +78,8 @@ struct Disk {
     queue: VecDeque<Write>,
     issued: u64,
     written: u64,
+    /// When it last finished a write, or had none to do.
+    moved_at: Time,
     /// The term of the last write.
     term: Term,
     /// Each is released once `written` reaches its number.
@@ -136,6 +139,7 @@ impl Consensus {
             snapshots: snapshots::Snapshots::new(&mut rng),
             disk: Disk { term, ..Disk::default() },
             outputs: VecDeque::new(),
+            is_congested: false,
             is_dirty: true,
             is_stirred: true,
             diverged: None,
@@ -171,6 +175,9 @@ impl Consensus {
         (self.is_dirty, self.is_stirred) = (true, true);
         if self.clock.now >= self.clock.tick_at {
             self.clock.tick_at = self.clock.now + TICK;
+            if self.disk.is_idle() {
+                self.disk.moved_at = self.clock.now;
+            }
             self.node.tick();
             self.peers.tick(self.clock.now);
             self.seats.tick(self.node.raft.raft_log.committed);
@@ -183,8 +190,17 @@ impl Consensus {
     pub fn handle_written(&mut self, count: usize, now: Time) {
         self.clock.advance(now);
         self.disk.written += count as u64;
+        if count > 0 {
+            self.disk.moved_at = self.clock.now;
+        }
         assert!(self.disk.written <= self.disk.issued, "more writes reported than were asked for");
         self.is_dirty = true;
+    }
+
+    /// Says whether the state machine is far behind with its outputs. While it is, this replica
+    /// takes no entries from the leader, so that they cannot pile up without bound.
+    pub fn set_congested(&mut self, is_congested: bool) {
+        self.is_congested = is_congested;
     }
 
     /// Proposes an entry, which must not be empty. It is dropped unless this replica still leads
@@ -255,6 +271,7 @@ impl Consensus {
             Kind::AskPreVote if message.term > self.term() + 1 => {
                 message.commit = Position::default()
             }
+            Kind::Append if self.is_congested => return,
             Kind::Append if is_current => {
                 if let Some(lost) = message.positions().find(|&at| self.contradicts_commit(at)) {
                     return self.halt(self.config.address.clone(), lost.index);

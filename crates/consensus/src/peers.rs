@@ -15,6 +15,8 @@ use crate::wire::{Answer, Frame, Lane, Message, Name, Presence};
 const HELLO_EVERY: Duration = Duration::from_millis(200);
 /// A link that is silent for this long is given up, since TCP's own backoff is far too patient.
 const SILENCE: Duration = Duration::from_secs(1);
+/// A new link gets longer, for the round trips of its handshake. TCP tries again within it.
+const FIRST_SILENCE: Duration = Duration::from_millis(1500);
 /// Answers to a bulk link wait behind its data, so it gets this much longer per queued byte.
 const SILENCE_PER_BYTE: Duration = Duration::from_nanos(500);
 /// The dialer is the one to give up. This only clears away links that it left behind.
@@ -310,7 +312,8 @@ impl Dialed {
     }
 
     fn is_silent(&self, now: Time) -> bool {
-        now >= self.heard_at + SILENCE + SILENCE_PER_BYTE * self.backlog() as u32
+        let silence = if self.received == 0 { FIRST_SILENCE } else { SILENCE };
+        now >= self.heard_at + silence + SILENCE_PER_BYTE * self.backlog() as u32
     }
 }
 

@@ -181,6 +181,29 @@ fn slow_disks_and_short_pauses_cause_no_election() {
 }
 
 #[test]
+fn a_leader_whose_disk_hangs_gives_way() {
+    let mut cluster = healthy(1, 3, 0);
+    let leader = cluster.leader().unwrap();
+    cluster.machines[leader].sync_time = ms(1_000_000);
+    cluster.run(ms(500));
+    cluster.expect_progress(ms(3500));
+    assert_ne!(cluster.leader(), Some(leader));
+}
+
+#[test]
+fn a_congested_follower_takes_no_entries_and_catches_up_later() {
+    let mut cluster = healthy(1, 3, 0);
+    let n = (cluster.leader().unwrap() + 1) % 3;
+    let before = cluster.process(n).state.len();
+    cluster.machines[n].process.as_mut().unwrap().consensus.set_congested(true);
+    cluster.run(ms(1000));
+    assert!(cluster.process(n).state.len() < before + 10 && cluster.history.len() > before + 50);
+    cluster.machines[n].process.as_mut().unwrap().consensus.set_congested(false);
+    cluster.expect_health(3, ms(300));
+    assert_eq!(cluster.leads, 1);
+}
+
+#[test]
 fn the_log_on_disk_stays_short_and_a_blank_replica_gets_a_snapshot() {
     let mut cluster = healthy(1, 3, 0);
     cluster.run(ms(20_000));

@@ -15,7 +15,7 @@ use clap::{Args, FromArgMatches};
 type Outcome<T = ()> = Result<T, Box<dyn Error>>;
 
 struct Bank {
-    replicas: Vec<Option<Replication>>,
+    replicas: [Option<Replication>; 3],
     options: Vec<Options>,
     security: Security,
     state: Bytes,
@@ -83,7 +83,7 @@ impl Bank {
         create(&CreateOptions { dir: options[0].dir.clone(), bank: 0, peers })?;
         make_credentials(&dir.join("credentials"))?;
         Ok(Bank {
-            replicas: vec![None, None, None],
+            replicas: [None, None, None],
             options,
             security: Security::load(tls.then(|| dir.join("credentials")).as_deref())?,
             state: vec![1; snapshot_mb << 20].into(),
@@ -119,16 +119,14 @@ impl Bank {
 
     async fn run_until(&mut self, done: impl Fn(&Bank) -> bool) -> Outcome {
         while !done(self) {
-            let (n, output) = std::future::poll_fn(|context| {
-                let running = self.replicas.iter_mut().enumerate();
-                let mut polls = running.filter_map(|(n, r)| {
-                    Some(r.as_mut()?.outputs.poll_recv(context).map(|o| (n, o)))
-                });
-                polls.find(|poll| poll.is_ready()).unwrap_or(std::task::Poll::Pending)
-            })
-            .await;
+            let [a, b, c] = &mut self.replicas;
+            let (n, output) = tokio::select! {
+                Some(output) = next(a) => (0, output),
+                Some(output) = next(b) => (1, output),
+                Some(output) = next(c) => (2, output),
+            };
             let leads = self.leader.is_some_and(|(leader, _)| leader == n);
-            match output.ok_or("a replica stopped")?? {
+            match output? {
                 Output::Apply(_) if leads => self.in_flight -= 1,
                 Output::Follow(_) if leads => (self.leader, self.in_flight) = (None, 0),
                 Output::Lead(term) => {
@@ -145,4 +143,8 @@ impl Bank {
         }
         Ok(())
     }
+}
+
+async fn next(replica: &mut Option<Replication>) -> Option<Result<Output, allback_replica::Error>> {
+    Some(replica.as_mut()?.outputs.next().await)
 }

@@ -25,7 +25,7 @@ use allback_protocol::BankId;
 pub use error::Error;
 pub use folder::Folder;
 pub use options::{CreateOptions, Options};
-pub use replication::{Replication, Request};
+pub use replication::{Outputs, Replication, Request};
 pub use teller::Bridge;
 
 /// Runs a replica until SIGTERM or SIGINT, or until it cannot go on.

@@ -1,6 +1,9 @@
 //! The consensus thread and the disk thread, and the teller's handle to them.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -16,12 +19,19 @@ use crate::{Error, Folder, Options, random};
 
 /// A replicated log that runs on threads of its own. Dropping it stops them.
 pub struct Replication {
-    /// What the state machine must do. An error is the last.
-    pub outputs: UnboundedReceiver<Result<Output, Error>>,
+    /// What the state machine must do.
+    pub outputs: Outputs,
     /// Connections from workers and other banks, which arrive at the same port as other replicas'.
     pub callers: UnboundedReceiver<Connection>,
     requests: Option<UnboundedSender<Request>>,
     threads: Vec<JoinHandle<()>>,
+}
+
+/// The queue from consensus to the state machine. An error is the last thing in it.
+pub struct Outputs {
+    queue: UnboundedReceiver<Result<Output, Error>>,
+    /// The size of the entries in it.
+    bytes: Arc<AtomicUsize>,
 }
 
 /// What the state machine asks of consensus.
@@ -33,6 +43,8 @@ pub enum Request {
     Snapshot(Ticket, Bytes),
 }
 
+/// With more than this waiting to be applied, a follower takes no more.
+const MAX_UNAPPLIED_BYTES: usize = 256 << 20;
 /// How long a replica is without a leader before it says why, and how often it says it again.
 const FIRST_COMPLAINT: Duration = Duration::from_secs(3);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
@@ -45,6 +57,7 @@ struct Driver {
     hub: Hub,
     requests: UnboundedReceiver<Request>,
     outputs: UnboundedSender<Result<Output, Error>>,
+    unapplied_bytes: Arc<AtomicUsize>,
     callers: UnboundedSender<Connection>,
     writes: std::sync::mpsc::Sender<Vec<Write>>,
     written: UnboundedReceiver<Result<usize, Error>>,
@@ -72,7 +85,9 @@ impl Replication {
         let (folder, saved) = Folder::open(&options.dir, config.bank)?;
 
         let (requests, requests_in) = unbounded_channel();
-        let (outputs_out, outputs) = unbounded_channel();
+        let (outputs_out, queue) = unbounded_channel();
+        let unapplied_bytes = Arc::new(AtomicUsize::new(0));
+        let outputs = Outputs { queue, bytes: unapplied_bytes.clone() };
         let (callers_out, callers) = unbounded_channel();
         let (written_out, written) = unbounded_channel();
         let (writes, writes_in) = std::sync::mpsc::channel();
@@ -92,6 +107,7 @@ impl Replication {
                 hub: Hub::new(Service::Consensus, security),
                 requests: requests_in,
                 outputs: outputs_out.clone(),
+                unapplied_bytes,
                 callers: callers_out,
                 writes,
                 written,
@@ -122,6 +138,25 @@ impl Drop for Replication {
     fn drop(&mut self) {
         self.requests = None;
         self.threads.drain(..).for_each(|thread| _ = thread.join());
+    }
+}
+
+impl Outputs {
+    /// Waits for the next output. Cancel-safe.
+    pub async fn next(&mut self) -> Result<Output, Error> {
+        let output = self.queue.recv().await.unwrap_or(Err(Error::Panicked));
+        output.inspect(|output| self.count(output))
+    }
+
+    /// The next output, if one is waiting.
+    pub fn try_next(&mut self) -> Option<Result<Output, Error>> {
+        Some(self.queue.try_recv().ok()?.inspect(|output| self.count(output)))
+    }
+
+    fn count(&self, taken: &Output) {
+        if let Output::Apply(entry) = taken {
+            self.bytes.fetch_sub(entry.len(), Relaxed);
+        }
     }
 }
 
@@ -185,8 +220,12 @@ impl Driver {
             let _ = self.writes.send(writes);
         }
         while let Some(output) = self.consensus.poll_output() {
+            if let Output::Apply(entry) = &output {
+                self.unapplied_bytes.fetch_add(entry.len(), Relaxed);
+            }
             let _ = self.outputs.send(Ok(output));
         }
+        self.consensus.set_congested(self.unapplied_bytes.load(Relaxed) > MAX_UNAPPLIED_BYTES);
         while let Some(command) = self.consensus.poll_link() {
             self.hub.execute(command);
         }

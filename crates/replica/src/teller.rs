@@ -71,7 +71,7 @@ pub(crate) async fn serve(options: Options) -> Result<(), Error> {
     loop {
         let mut next_output = None;
         tokio::select! {
-            output = replication.outputs.recv() => next_output = Some(output.ok_or(Error::Panicked)?),
+            output = replication.outputs.next() => next_output = Some(output),
             event = hub.next() => teller.handle_link(event, started.elapsed()),
             Some(connection) = replication.callers.recv() => hub.adopt(connection),
             () = alarm.at(teller.poll_timeout()) => {}
@@ -80,7 +80,7 @@ pub(crate) async fn serve(options: Options) -> Result<(), Error> {
         }
         let turn = Instant::now();
         while turn.elapsed() < MAX_APPLY_TIME || next_output.is_some() {
-            let output = next_output.take().or_else(|| replication.outputs.try_recv().ok());
+            let output = next_output.take().or_else(|| replication.outputs.try_next());
             let Some(output) = output else { break };
             if let Some(answer) = bridge.tell(&mut teller, output?, started.elapsed())? {
                 replication.request(answer);

@@ -16,6 +16,9 @@ const PATIENCE: Duration = Duration::from_millis(500);
 /// moment, so they take turns by seat: random delays alone split the vote too often.
 const FIRST_TRY_MS: Range<u64> = 15..25;
 const TURN_MS: u64 = 50;
+/// How long a leader's disk may stand still while its followers' do not. It cannot apply what it
+/// has not saved, so it had better leave the bank to them.
+const DISK_PATIENCE: Duration = Duration::from_millis(2500);
 /// How long an election may take. It doubles with each that fails, in case the disks are slow.
 const NEXT_TRY_MS: Range<u64> = 150..300;
 const MAX_DOUBLINGS: u32 = 4;
@@ -69,8 +72,11 @@ impl Consensus {
         let now = self.clock.now;
         if self.is_leader() {
             (self.election.term, self.election.terms_without_leader) = (self.term(), 0);
-            if self.has_taken_seats() && !(self.is_seated() && self.may_have_quorum(&self.members))
-            {
+            let log = &self.node.raft.raft_log;
+            let is_stuck =
+                log.committed > log.persisted && now >= self.disk.moved_at + DISK_PATIENCE;
+            let is_hopeless = !self.is_seated() || !self.may_have_quorum(&self.members);
+            if self.has_taken_seats() && (is_stuck || is_hopeless) {
                 self.step_down();
             }
         } else if self.node.raft.leader_id != INVALID_ID && now >= self.election.retry_at {
