@@ -40,7 +40,8 @@ def run_contained(command: list[str], cwd: Path, timeout_s: float) -> str:
                     check=True,
                 )
         except subprocess.SubprocessError as error:
-            raise RunFailed(f"{error}\n{err.read_text()[-2000:]}") from error
+            tails = (path.read_text()[-2000:] for path in (out, err))
+            raise RunFailed("\n".join([str(error), *tails])) from error
         finally:
             end_descendants()
         return out.read_text()
