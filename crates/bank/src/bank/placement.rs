@@ -68,24 +68,40 @@ impl Bank {
 
     /// Fills workers up to `limit`, evenly and the emptiest first.
     fn feed(&mut self, limit: impl Fn(&Member) -> u32) {
-        while !self.surplus.is_empty() {
-            let members = self.members.live.values_mut();
+        if self.surplus.is_empty() {
+            return;
+        }
+        let has_choice =
+            self.members.live.values().filter(|m| m.appetite.want > 0).nth(1).is_some();
+        let mut waiting = usize::MAX;
+        while (1..waiting).contains(&self.surplus.len()) {
+            waiting = self.surplus.len();
+            let members = self.members.live.iter_mut();
             let mut hungry: Vec<_> =
-                members.filter(|member| member.held() < limit(member)).collect();
+                members.filter(|(_, member)| member.held() < limit(member)).collect();
             if hungry.is_empty() {
                 return;
             }
             // Among equals, whoever was given least so far, so that short jobs spread out.
-            hungry.sort_by_key(|member| (member.held(), member.delivered));
-            let held: usize = hungry.iter().map(|member| member.tasks.len()).sum();
+            hungry.sort_by_key(|(_, member)| (member.held(), member.delivered));
+            let held: usize = hungry.iter().map(|(_, member)| member.tasks.len()).sum();
             let level = (self.surplus.len() + held).div_ceil(hungry.len());
-            for member in hungry {
-                while member.tasks.len() < level.min(limit(member) as usize)
-                    && let Some(task) = self.surplus.pop_next()
-                {
-                    member.deliver(task, false);
+            // A task that must get away from one worker is offered to the next.
+            let mut passed_on = Vec::new();
+            for (&id, member) in hungry {
+                let room = level.min(limit(member) as usize).saturating_sub(member.tasks.len());
+                let mut offered = std::mem::take(&mut passed_on).into_iter();
+                let fresh = std::iter::from_fn(|| self.surplus.pop_next());
+                for task in offered.by_ref().chain(fresh).take(room) {
+                    if has_choice && task.away && task.born == id {
+                        passed_on.push(task);
+                    } else {
+                        member.deliver(task, false);
+                    }
                 }
+                passed_on.extend(offered);
             }
+            passed_on.into_iter().for_each(|task| self.surplus.push(&task.label(), task));
         }
     }
 

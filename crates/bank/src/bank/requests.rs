@@ -91,6 +91,7 @@ impl Bank {
             priority: 0,
             born: client,
             keyed: false,
+            away: false,
             payload: first_task.payload.as_slice().into(),
             history: None,
         };

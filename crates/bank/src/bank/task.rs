@@ -19,6 +19,8 @@ pub(crate) struct Task {
     pub born: WorkerId,
     /// Whether it is with its present worker for its key.
     pub keyed: bool,
+    /// Whether it must not run where its parent did, as long as there is another worker.
+    pub away: bool,
     #[serde(with = "serde_bytes")]
     pub payload: Box<[u8]>,
     /// Most tasks have none, and pay one pointer for it.
@@ -47,6 +49,7 @@ impl Task {
             priority,
             born,
             keyed: false,
+            away: matches!(spawn.place, Place::Away(_)),
             payload: spawn.payload.into(),
             history: None,
         }

@@ -35,7 +35,7 @@ pub struct EventsArgs {
 pub fn status(args: StatusArgs, out: Output) -> Result<Exit> {
     let client = Client::connect(args.client)?;
     if let Some(name) = args.job {
-        job::show(&client.job(&name)?.status()?, out)?;
+        job::show(&job::find(&client, &name)?.status()?, out)?;
         return Ok(Exit::Success);
     }
     let (cluster, jobs) = (client.status()?, client.jobs()?);

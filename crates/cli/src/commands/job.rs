@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use allback::status::{JobStatus, Verdict};
 use allback::{Client, ClientOptions, Job};
-use anyhow::Result;
+use anyhow::{Context, Result};
 use indicatif::HumanCount;
 use serde_json::{Value, json};
 
@@ -72,6 +72,10 @@ pub fn delete(name: Name, out: Output) -> Result<Exit> {
     Ok(Exit::Success)
 }
 
+pub fn find(client: &Client, name: &str) -> Result<Job> {
+    client.job(name).with_context(|| format!("cannot find job {name}"))
+}
+
 /// Prints a job's status.
 pub fn show(job: &JobStatus, out: Output) -> Result<()> {
     let tally = &job.tally;
@@ -112,7 +116,7 @@ pub fn add_verdict(json: &mut Value, verdict: &Verdict) {
 
 impl Name {
     fn find(self) -> Result<Job> {
-        Ok(Client::connect(self.client)?.job(&self.name)?)
+        find(&Client::connect(self.client)?, &self.name)
     }
 }
 

@@ -1,0 +1,11 @@
+# `Place::Away` tasks ran on their parent's worker
+
+**What happened.** When every worker was swamped, a keyed task joined its bank's surplus and lost its place. The surplus
+fed any worker, the parent's too. On 4 workers, `scatter` moved only 83% of its tasks.
+
+**What found it.** `bench scatter`'s own check that 95% are logged and moved, on its first run.
+
+**The fix.** A task remembers that it must get away. When the surplus offers it to its parent's worker, it is passed on to
+the next, unless the bank has no other worker. Now 500,000 of 500,000 move. With one worker a bank, it is 92%.
+
+**Regression test.** `workloads::scatter_logs_and_moves_its_tasks` in `crates/cli/tests/end_to_end`.
