@@ -46,3 +46,15 @@ Packing small tables into a log would be faster, but a file for each table lets 
 
 Hashing and TLS for a 500 MB table would sit in front of heartbeats on the worker's runtime. The store has its
 own thread, and files are touched only on a blocking pool that is empty when the node is idle.
+
+## On real processes
+
+With 8 workers and 2 banks under TLS, on a loaded 32-core VM, one run each. The last file left the disks 0.04 s
+after a `search` with 3,000 tables ended. Then `search` with 10,000 tables ran while workers were killed or paused,
+replicas were killed, and one copy each of 669 tables was overwritten in a random place. The answer was right, and
+the last file went after 5.7 s, which is the time of an audit. `tables` passed 4 GB through budgets of 200 MB under
+the same faults, with a peak of 194 MB on any worker.
+
+The budget counts tables, not the allocator. After 3,000 small tables a worker that had never held more than a few
+megabytes of them was 286 MB resident, of which 236 MB were huge pages that `mimalloc` had asked for. With those
+turned off it was 70 MB.

@@ -169,7 +169,7 @@ impl Thread {
     fn start() -> std::io::Result<Thread> {
         let runtime = Builder::new_current_thread()
             .enable_all()
-            .max_blocking_threads(32)
+            .max_blocking_threads(16)
             .thread_name("table-files")
             .build()?;
         let (handle, (stop, stopped)) = (runtime.handle().clone(), oneshot::channel());
