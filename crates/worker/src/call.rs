@@ -1,5 +1,7 @@
 //! Tasks and their effects as a worker holds them: with handles, where the wire has table ids.
 
+use std::time::Duration;
+
 use allback_protocol::task::{Counters, Label, Output, Place, Spawn, TableIds, Tally};
 use smallvec::SmallVec;
 
@@ -44,6 +46,8 @@ pub struct Effects {
     pub counters: Counters,
     /// How many tasks it finished, and how deep. A slot may run several as one.
     pub tally: Tally,
+    /// How long the slot was busy with it, if that is known: waiting for the books must not count.
+    pub took: Option<Duration>,
 }
 
 impl Call {
@@ -95,6 +99,7 @@ impl Effects {
         self.emitted.append(&mut later.emitted);
         self.counters.merge(&later.counters);
         self.tally.merge(later.tally);
+        self.took = later.took;
         later.clear();
     }
 
@@ -104,7 +109,7 @@ impl Effects {
         self.children.clear();
         self.emitted.clear();
         self.counters.clear();
-        self.tally = Tally::default();
+        (self.tally, self.took) = Default::default();
     }
 }
 

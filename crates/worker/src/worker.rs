@@ -158,7 +158,8 @@ impl Worker {
     /// The task ran to completion. This empties `effects`.
     pub fn finish(&mut self, run: Run, effects: &mut Effects, now: Time) {
         if let Some((key, since)) = self.tasks.stop(run) {
-            self.timing.record(now.saturating_sub(since), effects.tally.finished);
+            let took = now.saturating_sub(since).min(effects.took.unwrap_or(Duration::MAX));
+            self.timing.record(took, effects.tally.finished);
             self.tasks.finish_or_stage(key, effects);
         }
         effects.clear();

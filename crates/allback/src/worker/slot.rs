@@ -6,7 +6,7 @@
 //! that turns out to take an hour holds nothing back.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use allback_protocol::link::Time;
 use allback_protocol::task::{Label, Place};
@@ -70,7 +70,9 @@ pub(super) fn work(identity: Arc<Identity>, slots: Arc<Slots>, burst: Arc<Mutex<
         });
         match input {
             Some(mut input) => {
+                let began = Instant::now();
                 end = Some(run_burst(&mut input, &mut cx, &slots, &burst));
+                cx.effects.took = Some(began.elapsed());
                 payload = input.payload;
             }
             None if slots.sleep() => {}

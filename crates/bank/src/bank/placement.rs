@@ -55,15 +55,25 @@ impl Bank {
     /// Hands out the surplus: to idle slots here, to banks that are owed, then to fill queues here.
     pub(super) fn share_surplus(&mut self) {
         self.feed(|member| member.appetite.width);
-        for channel in self.channels.by_bank.values_mut() {
+        self.pay_owed();
+        self.feed(|member| member.appetite.want);
+    }
+
+    fn pay_owed(&mut self) {
+        let mut staying = Vec::new();
+        for (&bank, channel) in &mut self.channels.by_bank {
             while channel.owed > 0
                 && let Some(task) = self.surplus.pop_last()
             {
                 channel.owed -= 1;
-                channel.push(Lane::Work, &Item::Task(Place::Anywhere, task));
+                if task.away && task.born.bank == bank && !self.members.seats.is_empty() {
+                    staying.push(task);
+                } else {
+                    channel.push(Lane::Work, &Item::Task(Place::Anywhere, task));
+                }
             }
         }
-        self.feed(|member| member.appetite.want);
+        staying.into_iter().for_each(|task| self.surplus.push(&task.label(), task));
     }
 
     /// Fills workers up to `limit`, evenly and the emptiest first.
@@ -71,37 +81,33 @@ impl Bank {
         if self.surplus.is_empty() {
             return;
         }
-        let has_choice =
-            self.members.live.values().filter(|m| m.appetite.want > 0).nth(1).is_some();
-        let mut waiting = usize::MAX;
-        while (1..waiting).contains(&self.surplus.len()) {
-            waiting = self.surplus.len();
-            let members = self.members.live.iter_mut();
-            let mut hungry: Vec<_> =
-                members.filter(|(_, member)| member.held() < limit(member)).collect();
-            if hungry.is_empty() {
-                return;
-            }
-            // Among equals, whoever was given least so far, so that short jobs spread out.
-            hungry.sort_by_key(|(_, member)| (member.held(), member.delivered));
-            let held: usize = hungry.iter().map(|(_, member)| member.tasks.len()).sum();
-            let level = (self.surplus.len() + held).div_ceil(hungry.len());
-            // A task that must get away from one worker is offered to the next.
-            let mut passed_on = Vec::new();
-            for (&id, member) in hungry {
-                let room = level.min(limit(member) as usize).saturating_sub(member.tasks.len());
-                let mut offered = std::mem::take(&mut passed_on).into_iter();
-                let fresh = std::iter::from_fn(|| self.surplus.pop_next());
-                for task in offered.by_ref().chain(fresh).take(room) {
-                    if has_choice && task.away && task.born == id {
-                        passed_on.push(task);
-                    } else {
-                        member.deliver(task, false);
-                    }
+        let members = self.members.live.iter_mut();
+        let mut hungry: Vec<_> =
+            members.filter(|(_, member)| member.held() < limit(member)).collect();
+        // Among equals, whoever was given least so far, so that short jobs spread out.
+        hungry.sort_by_key(|(_, member)| (member.held(), member.delivered));
+        let mut left =
+            self.surplus.len() + hungry.iter().map(|(_, member)| member.tasks.len()).sum::<usize>();
+        let (mut others, mut homecoming) = (hungry.len(), Vec::new());
+        for (&worker, member) in hungry {
+            let level = left.div_ceil(others).min(limit(member) as usize).max(member.tasks.len());
+            for task in
+                std::iter::from_fn(|| self.surplus.pop_next()).take(level - member.tasks.len())
+            {
+                if task.away && task.born == worker {
+                    homecoming.push(task);
+                } else {
+                    member.deliver(task, false);
                 }
-                passed_on.extend(offered);
             }
-            passed_on.into_iter().for_each(|task| self.surplus.push(&task.label(), task));
+            (left, others) = (left.saturating_sub(level), others - 1);
+        }
+        for (n, task) in (self.position..).zip(homecoming) {
+            let worker = self
+                .seated_from(n as usize, Some(task.born))
+                .next()
+                .map_or(task.born, |(worker, _)| worker);
+            self.members.live.get_mut(&worker).expect("it was just seen").deliver(task, true);
         }
     }
 
@@ -115,23 +121,30 @@ impl Bank {
     }
 
     fn worker_for(&self, key: u64, avoid: Option<WorkerId>) -> Option<WorkerId> {
-        let seats = &self.members.seats;
         let key = mix(mix(key));
-        let taking = |seat: usize| {
-            let worker = seats[seat % seats.len()].filter(|&worker| Some(worker) != avoid)?;
-            let member = &self.members.live[&worker];
-            (member.appetite.want > 0).then_some((worker, member))
-        };
-        let first = bucket(key, seats.len());
-        let (worker, member) = (first..first + seats.len()).find_map(taking)?;
+        let (worker, member) =
+            self.seated_from(bucket(key, self.members.seats.len()), avoid).next()?;
         if !is_swamped(member) {
             return Some(worker);
         }
         // A hot key spills over everyone, not only over its neighbours.
-        let start =
-            mix(key ^ self.totals.tasks_logged ^ self.surplus.len() as u64) as usize % seats.len();
-        let mut others = (start..start + seats.len()).filter_map(taking).take(MAX_SWAMPED);
+        let start = mix(key ^ self.totals.tasks_logged ^ self.surplus.len() as u64) as u32;
+        let mut others = self.seated_from(start as usize, avoid).take(MAX_SWAMPED);
         others.find(|(_, member)| !is_swamped(member)).map(|(worker, _)| worker)
+    }
+
+    /// The workers that take tasks, once around the seats from `seat` on.
+    fn seated_from(
+        &self,
+        seat: usize,
+        avoid: Option<WorkerId>,
+    ) -> impl Iterator<Item = (WorkerId, &Member)> {
+        let (before, after) = self.members.seats.split_at(seat % self.members.seats.len().max(1));
+        let workers =
+            after.iter().chain(before).flatten().filter(move |&&worker| Some(worker) != avoid);
+        workers
+            .map(|worker| (*worker, &self.members.live[worker]))
+            .filter(|(_, member)| member.appetite.want > 0)
     }
 }
 
