@@ -154,7 +154,9 @@ impl Task for Publish {
         count_task(cx);
         let read = ReadHot { content: self.content, table: self.content.put(cx)? };
         for n in 0..self.readers {
-            cx.spawn_at(Place::Away(mix(self.content.seed, n)), &read)?;
+            // A lone reader is there to fetch, which it would not do on this node.
+            let place = if self.readers == 1 { Place::Away } else { Place::Key };
+            cx.spawn_at(place(mix(self.content.seed, n)), &read)?;
         }
         Ok(())
     }

@@ -52,6 +52,8 @@ fn search(cluster: &Cluster, seed: u64) -> Result<Report> {
         task_ms: 0.0,
         tables: Some(TABLES),
         table_bytes: "100KB..2MB".parse().expect("it is a range"),
+        // Each hop to another node waits for a disk, and the demo must be short on a slow one too.
+        keyed_percent: 12,
         needle: true,
     });
     let (progress, events) = (Progress::of(TASKS), follow_events(client.clone()));
@@ -133,13 +135,14 @@ fn describe(report: &Report) -> String {
         false => format!("WRONG: {}", report.problems.join("; ")),
     };
     let reruns = count(figure("runs").saturating_sub(report.tasks));
+    let requeued = count(report.tasks_requeued);
     let freed = report.tables_created.saturating_sub(report.tables_live);
     let (created, peak) = (report.tables_created, DecimalBytes(report.peak_table_bytes));
     let rows = [
         ("verdict", format!("{} after {:.1} s", report.verdict, report.seconds)),
         ("tasks", format!("{}: {check}", count(report.tasks))),
         ("proofs", format!("{}, at depth {}", figure("proofs"), count(report.max_depth))),
-        ("reruns", format!("{reruns}, none counted twice")),
+        ("reruns", format!("{reruns}, with {requeued} tasks taken back from the killed worker")),
         ("tables", format!("{freed} of {created} freed, at most {peak} live at once")),
     ];
     output::table(rows.map(|(name, value)| [name.into(), value]))

@@ -31,10 +31,26 @@ fn uts_gives_the_published_counts() {
 
 #[test]
 fn uts_is_exact_while_workers_and_leaders_are_killed() {
-    let report = bench("uts --tree T3L --kill-workers-every 1.5s --kill-leaders-every 2.5s");
-    assert_eq!(report["tasks"], 111_345_631);
-    assert!(number(&report, "workers_killed") > 0.0 && number(&report, "leaders_killed") > 0.0);
-    assert!(number(&report, "runs") >= 111_345_631.0);
+    let turn = Turn::take();
+    let up = Up::new(&turn, "--banks 2 --workers 4");
+    let (bench, client) =
+        (Process::capture(&mut up.command("bench uts --tree T3L --json")), up.client());
+    // The kills follow the job's progress, so that they hit it however fast the machine is.
+    for (bank, finished) in [(0, 5_000_000), (1, 30_000_000)] {
+        let jobs = || client.jobs().unwrap();
+        eventually("the job is under way", || {
+            jobs().iter().any(|job| job.tally.finished > finished)
+        });
+        let leader = client.status().unwrap().banks.swap_remove(bank).leader.unwrap();
+        let leader =
+            up.processes().into_iter().find(|process| process["address"] == leader).unwrap();
+        assert_eq!(jobs()[0].verdict, None);
+        up.pids("worker")[bank..bank + 2].iter().for_each(|&pid| signal(pid, libc::SIGKILL));
+        signal(leader["pid"].as_u64().unwrap() as u32, libc::SIGKILL);
+    }
+    let report = bench.finish().json();
+    assert_eq!((&report["tasks"], &report["max_depth"]), (&111_345_631.into(), &17_844.into()));
+    assert!(number(&report, "tasks_requeued") > 0.0, "{report}");
 }
 
 #[test]

@@ -30,6 +30,9 @@ pub struct Search {
     /// The sizes of those tables
     #[arg(long, value_name = "MIN..MAX", default_value = "10KB..500KB")]
     pub table_bytes: ByteRange,
+    /// How many spawns in 100 are keyed to another node
+    #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u8).range(..=100))]
+    pub keyed_percent: u8,
     /// Hide a proof in one of the deepest tasks
     #[arg(long)]
     pub needle: bool,
@@ -48,7 +51,8 @@ impl Search {
         }
         let tree = Tree { seed: bench.seed(), depth };
         let work_us = (self.task_ms * 1000.0).round() as u64;
-        let plan = Plan { tree, work_us, table_bytes: self.table_bytes, needle: self.needle };
+        let Search { keyed_percent, table_bytes, needle, .. } = *self;
+        let plan = Plan { tree, work_us, keyed_percent, table_bytes, needle };
 
         let walked = tree.answer(tree.root(self.tasks, tables));
         let expected = Answer { results: self.needle.into(), ..walked };
@@ -119,7 +123,7 @@ impl Task for Goal {
 
         tree.children(&step, depth, |child| {
             self.node = child;
-            match tree.key(&child) {
+            match tree.key(&child, plan.keyed_percent) {
                 Some(key) => cx.spawn_at(Place::Away(key), &self),
                 None => cx.spawn(&self),
             }
@@ -133,6 +137,7 @@ impl Task for Goal {
 struct Plan {
     tree: Tree,
     work_us: u64,
+    keyed_percent: u8,
     table_bytes: ByteRange,
     needle: bool,
 }

@@ -128,10 +128,10 @@ impl Tree {
         Ok(())
     }
 
-    /// The key of a child that goes to another node, as 30% do. Keys are Zipf-hot.
-    pub fn key(self, child: &Node) -> Option<u64> {
+    /// The key of a child that goes to another node, as `percent` in 100 do. Keys are Zipf-hot.
+    pub fn key(self, child: &Node, percent: u8) -> Option<u64> {
         let mut rng = Rng::with_seed(mix(!self.seed, child.number));
-        (rng.f64() < 0.3).then(|| mix(self.seed, (KEY_BITS * rng.f64()).exp2() as u64))
+        (rng.u8(..100) < percent).then(|| mix(self.seed, (KEY_BITS * rng.f64()).exp2() as u64))
     }
 
     /// How long `node` works: Pareto with shape 1.5, from 0.36 to 91 times the mean.
@@ -328,7 +328,7 @@ mod tests {
         let (mut work, mut longest) = (Duration::ZERO, Duration::ZERO);
         let (mut tasks_by_tenth, mut tables_by_tenth) = ([0; 10], [0; 10]);
         visit(tree, tree.root(tasks, tables), |node, step, depth| {
-            if let Some(key) = tree.key(node) {
+            if let Some(key) = tree.key(node, 30) {
                 *keys.entry(key).or_default() += 1;
             }
             step.carried.iter().for_each(|&table| *popularity.entry(table).or_default() += 1);
