@@ -10,7 +10,7 @@ production replication code for 100,000 seeds, and replay any of them.
 | replay | needs a paused tokio clock and `tokio_unstable` | needs only its election timeout replaced |
 
 We chose `raft`, for its shape, and did not build on `openraft` to compare. With it the simulator calls plain
-functions: a storm of 60 faults on up to 7 replicas, 5 to 45 simulated seconds, costs about 40 ms of one core.
+functions: a storm of 60 faults on up to 7 replicas, 1 to 45 simulated seconds, costs about 50 ms of one core.
 
 **What we do about its faults.**
 

@@ -19,7 +19,7 @@ fn nothing_committed_is_lost_when_a_replaced_process_still_runs() {
 }
 
 #[test]
-#[ignore = "takes half an hour of processor time"]
+#[ignore = "takes about half an hour of processor time"]
 fn nothing_committed_is_lost_in_larger_models() {
     explore(RestartModel { entries: 3, usurper: true, ..SMALL }).assert_properties();
     explore(RestartModel { restarts: 3, ..SMALL }).assert_properties();

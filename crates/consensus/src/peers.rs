@@ -274,7 +274,7 @@ impl Peers {
                 link.received = bytes.min(link.sent);
                 return None;
             }
-            Some(Answer::Presence(presence)) if presence.name.id != 0 => {
+            Some(Answer::Presence(presence)) if presence.is_well_formed() => {
                 if presence.name.is_kin(&self.me.name) {
                     peer.seen_at = now;
                 }

@@ -127,6 +127,12 @@ impl Name {
     }
 }
 
+impl Presence {
+    pub fn is_well_formed(&self) -> bool {
+        self.name.id != 0 && self.term < MAX_NUMBER
+    }
+}
+
 impl Message {
     pub fn lane(&self) -> Lane {
         match self {

@@ -165,7 +165,7 @@ impl Consensus {
         let has_seat = present.iter().any(|p| p.name.id == self.id());
         let is_best = present.iter().all(|p| rank(p) <= (self.last(), self.id()))
             && self.peers.present().all(|anyone| anyone.committed <= self.last());
-        let term = present.iter().map(|p| p.term).fold(self.term(), Term::max).saturating_add(1);
+        let term = present.iter().map(|p| p.term).fold(self.term(), Term::max) + 1;
         let is_needed = !self.may_have_quorum(&roll) || !self.has_taken_seats();
         let since = *self.roll_call.possible_since.get_or_insert(self.clock.now);
         // A replica without a seat calls only as a last resort: it may have the best log of all.
