@@ -14,19 +14,39 @@ use crate::interrupt::Interrupts;
 use crate::local::{Program, Supervisor, allow_many_files, cores};
 use crate::output::Output;
 
-#[derive(clap::Args)]
-#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
-pub struct BankArgs {
-    #[command(subcommand)]
-    command: Option<BankCommand>,
-    #[command(flatten)]
-    replica: Option<allback_replica::Options>,
+pub enum BankArgs {
+    Create(CreateOptions),
+    Run(allback_replica::Options),
 }
 
-#[derive(clap::Subcommand)]
-enum BankCommand {
-    /// Create a bank, once, in the folder of one of its replicas
-    Create(CreateOptions),
+// By hand, because the derived version takes a replica's setting in the environment for a wish to
+// run one, even after `create`.
+impl clap::Args for BankArgs {
+    fn augment_args(command: clap::Command) -> clap::Command {
+        let create = CreateOptions::augment_args(clap::Command::new("create"))
+            .about("Create a bank, once, in the folder of one of its replicas");
+        allback_replica::Options::augment_args(command)
+            .subcommand(create)
+            .args_conflicts_with_subcommands(true)
+            .subcommand_negates_reqs(true)
+    }
+
+    fn augment_args_for_update(command: clap::Command) -> clap::Command {
+        Self::augment_args(command)
+    }
+}
+
+impl clap::FromArgMatches for BankArgs {
+    fn from_arg_matches(matches: &clap::ArgMatches) -> Result<Self, clap::Error> {
+        match matches.subcommand() {
+            Some((_, create)) => CreateOptions::from_arg_matches(create).map(BankArgs::Create),
+            None => allback_replica::Options::from_arg_matches(matches).map(BankArgs::Run),
+        }
+    }
+
+    fn update_from_arg_matches(&mut self, matches: &clap::ArgMatches) -> Result<(), clap::Error> {
+        Self::from_arg_matches(matches).map(|args| *self = args)
+    }
 }
 
 #[derive(clap::Args)]
@@ -49,14 +69,17 @@ pub struct CredentialsArgs {
 }
 
 pub fn bank(args: BankArgs, out: Output) -> Result<Exit> {
-    if let Some(BankCommand::Create(options)) = args.command {
-        allback_replica::create(&options)?;
-        let CreateOptions { dir, bank, .. } = options;
-        let text = format!("Created bank {bank} in {}. Now start each replica.", dir.display());
-        out.print(json!({ "bank": bank, "dir": dir }), text)?;
-    } else {
-        allow_many_files();
-        allback_replica::run(args.replica.context("--dir is missing")?)?;
+    match args {
+        BankArgs::Create(options) => {
+            allback_replica::create(&options)?;
+            let CreateOptions { dir, bank, .. } = options;
+            let text = format!("Created bank {bank} in {}. Now start each replica.", dir.display());
+            out.print(json!({ "bank": bank, "dir": dir }), text)?;
+        }
+        BankArgs::Run(options) => {
+            allow_many_files();
+            allback_replica::run(options)?;
+        }
     }
     Ok(Exit::Success)
 }
