@@ -11,7 +11,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
-use crate::node::Node;
+use crate::node::{Node, start_blocking};
 use crate::put::save_copy;
 use crate::source::Source;
 use crate::wire::Failure;
@@ -102,7 +102,7 @@ fn free(node: &Node, mut tables: Vec<TableId>) {
     let cached: Vec<_> = tables.iter().filter_map(|&table| node.cache.remove(table)).collect();
     let folder = node.folder.clone();
     tables.retain(|&table| folder.as_ref().is_some_and(|folder| folder.contains(table)));
-    tokio::task::spawn_blocking(move || {
+    start_blocking(move || {
         drop(cached);
         folder.inspect(|folder| tables.into_iter().for_each(|table| folder.delete(table)));
     });
