@@ -34,7 +34,7 @@ use crate::output::note;
 pub struct Options {
     #[command(flatten)]
     pub size: Size,
-    /// How many tasks each worker runs at once [default: 64; for your program, its part of the cores]
+    /// How many tasks each worker runs at once [default: up to 64; for your program, its part of the cores]
     #[arg(long, env = "ALLBACK_SLOTS", value_parser = clap::value_parser!(u32).range(1..))]
     pub slots: Option<u32>,
     /// The most table bytes that each worker holds in memory [default: 1GiB]

@@ -133,28 +133,45 @@ impl<'a> Bench<'a> {
     }
 
     /// A table belongs to no job, so this waits until the cluster has no more than it had before.
-    /// The time limit runs only while the cluster is whole and no other job could own them.
     fn wait_for_frees(&mut self) -> Result<(), BenchError> {
         let (ended, before) = (Instant::now(), watch::tables_live(self.watch.start()));
-        let mut quiet_since = ended;
-        let end = loop {
-            let status = self.client.status()?;
-            self.report.tables_live = watch::tables_live(&status).saturating_sub(before);
-            if !status.unreachable.is_empty() {
-                quiet_since = Instant::now();
-            } else if self.report.tables_live == 0 {
-                break status;
-            } else if self.client.jobs()?.iter().any(|job| job.verdict.is_none()) {
-                quiet_since = Instant::now();
-            } else if quiet_since.elapsed() > TIME_TO_FREE {
-                self.problem(format!("{} tables were not freed", self.report.tables_live));
-                break status;
-            }
-            thread::sleep((ended.elapsed() / 10).min(Duration::from_millis(500)));
-        };
+        let live = |status: &ClusterStatus| watch::tables_live(status).saturating_sub(before);
+        let mut end = self.wait_until(|status| live(status) == 0)?;
         self.report.seconds_to_free = ended.elapsed().as_secs_f64();
+        self.report.tables_live = live(&end);
+        if live(&end) > 0 {
+            self.problem(format!("{} tables were not freed", live(&end)));
+        } else if self.report.tables_created > 0 {
+            end = self.wait_until(|status| watch::stray_bytes(status) == 0)?;
+            self.figure("seconds_to_delete", ended.elapsed().as_secs_f64());
+            if let bytes @ 1.. = watch::stray_bytes(&end) {
+                self.problem(format!("workers still hold {bytes} bytes of freed tables"));
+            }
+        }
         self.watch.finish(&end, &mut self.report);
         Ok(())
+    }
+
+    /// Returns the status that is good, or the last one if time runs out. The clock runs only while
+    /// every bank answers and no other job is running.
+    fn wait_until(
+        &self,
+        is_good: impl Fn(&ClusterStatus) -> bool,
+    ) -> Result<ClusterStatus, allback::Error> {
+        let (began, mut quiet_since) = (Instant::now(), Instant::now());
+        loop {
+            let status = self.client.status()?;
+            let is_whole = status.unreachable.is_empty();
+            if is_whole && is_good(&status) {
+                return Ok(status);
+            }
+            if !is_whole || self.client.jobs()?.iter().any(|job| job.verdict.is_none()) {
+                quiet_since = Instant::now();
+            } else if quiet_since.elapsed() > TIME_TO_FREE {
+                return Ok(status);
+            }
+            thread::sleep((began.elapsed() / 10).min(Duration::from_millis(500)));
+        }
     }
 }
 

@@ -78,6 +78,12 @@ pub fn tables_live(status: &ClusterStatus) -> u64 {
     status.banks.iter().map(|bank| bank.tables_live).sum()
 }
 
+/// The bytes that workers say they hold, if there is no table that could account for any.
+pub fn stray_bytes(status: &ClusterStatus) -> u64 {
+    let held = workers(status).map(|worker| worker.usage.saved_bytes + worker.usage.memory_bytes);
+    if tables_live(status) == 0 { held.sum() } else { 0 }
+}
+
 const SHORTEST_GAP: Duration = Duration::from_millis(200);
 const LONGEST_GAP: Duration = Duration::from_secs(2);
 
