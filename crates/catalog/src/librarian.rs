@@ -155,6 +155,12 @@ impl Librarian {
         self.repair(catalog, now);
     }
 
+    /// How much it keeps about tables. Once they are all freed, this comes down to zero.
+    pub fn remembered(&self) -> usize {
+        let lists = self.holders.len() + self.trees.len() + self.savers.len() + self.frees.len();
+        lists + self.repairs.remembered()
+    }
+
     /// The next thing to do.
     pub fn poll(&mut self) -> Option<Action> {
         self.actions.pop_front()

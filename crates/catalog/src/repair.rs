@@ -78,6 +78,10 @@ impl Repairs {
         self.ordered.insert(table, now + Time::from_secs(3) + 10 * turn);
     }
 
+    pub fn remembered(&self) -> usize {
+        self.absent_since.len() + self.queue.len() + self.ordered.len()
+    }
+
     /// Notes that `table` has a new copy.
     pub fn finish(&mut self, table: TableId) {
         self.ordered.remove(&table);

@@ -90,6 +90,10 @@ impl Tables {
         }
     }
 
+    pub fn remembered(&self) -> usize {
+        self.handles.len() + self.uncarried.len()
+    }
+
     pub fn keeps_any(&self) -> bool {
         !self.kept.is_empty()
     }

@@ -364,6 +364,13 @@ impl Worker {
         self.uplink.has_lease(now)
     }
 
+    /// How much it keeps for tasks, tables and jobs. Once those are gone, this comes down to zero.
+    pub fn remembered(&self) -> usize {
+        let Tasks { held, queue, tables, staging, changes, .. } = &self.tasks;
+        let tasks = held.len() + queue.len() + staging.len() + changes.bytes;
+        tasks + tables.remembered() + self.cancelled.len()
+    }
+
     /// Where the bank's replicas are, as far as is known.
     pub fn replicas(&self) -> Vec<Address> {
         self.uplink.dialer.addresses()

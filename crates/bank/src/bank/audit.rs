@@ -2,6 +2,7 @@
 
 use allback_credit::{Issuer, Share};
 use allback_protocol::message::Lane;
+use allback_protocol::status::Event;
 use allback_protocol::{AccountId, BankId};
 
 use super::Bank;
@@ -21,6 +22,34 @@ impl Bank {
     /// How many of the batches from `bank` have been applied.
     pub fn received(&self, bank: BankId, lane: Lane) -> u64 {
         self.channels.by_bank.get(&bank).map_or(0, |channel| channel.received[lane as usize])
+    }
+
+    /// The remembered events from number `seq` on.
+    pub fn events(&self, seq: u64) -> impl Iterator<Item = &Event> {
+        self.events.since(seq)
+    }
+
+    /// How many workers and clients are live.
+    pub fn identities(&self) -> usize {
+        self.members.live.len()
+    }
+
+    /// How much it keeps for jobs, tables and tasks. Once those are gone, all of this is zero.
+    pub fn remembered(&self) -> Vec<(&'static str, usize)> {
+        let outboxes = self.channels.by_bank.values().flat_map(|channel| &channel.outboxes);
+        let members = || self.members.live.values();
+        vec![
+            ("jobs", self.jobs.by_id.len() + self.jobs.by_name.len()),
+            ("bytes of jobs", self.jobs.bytes),
+            ("tables", self.catalog.len()),
+            ("bytes of tables", self.catalog.bytes() as usize),
+            ("shares", self.credit_held(|_, _| 0).len()),
+            ("open books", self.credit_out().count()),
+            ("staged tasks", members().map(|member| member.staged.len()).sum()),
+            ("keyed tasks", members().map(|member| member.keyed as usize).sum()),
+            ("cancelled jobs", self.cancelled.len()),
+            ("items for other banks", outboxes.flat_map(|outbox| outbox.items_after(0)).count()),
+        ]
     }
 
     /// The credit that is out in this bank's name.

@@ -100,6 +100,15 @@ impl Teller {
         &self.desk.bank
     }
 
+    /// How much a leader keeps, beside the books, for tables, readers and identities that have ended.
+    pub fn remembered(&self) -> usize {
+        self.lead.as_ref().map_or(0, |lead| {
+            let gone =
+                lead.workers.keys().filter(|id| !self.desk.bank.members.live.contains_key(id));
+            gone.count() + lead.queries.waiting() + lead.librarian.remembered()
+        })
+    }
+
     /// Why the bank has stopped for good, if it has.
     pub fn halted(&self) -> Option<&Halt> {
         self.desk.bank.halt.as_ref()

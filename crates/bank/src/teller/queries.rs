@@ -30,6 +30,10 @@ impl Queries {
         self.waiting.push((link, id, query));
     }
 
+    pub fn waiting(&self) -> usize {
+        self.waiting.len()
+    }
+
     pub fn withdraw(&mut self, link: LinkId, id: u64) {
         self.waiting.retain(|waiting| (waiting.0, waiting.1) != (link, id));
     }

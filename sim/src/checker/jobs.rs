@@ -1,0 +1,173 @@
+//! The record of each job: which tasks ran, what was asked of it, and how it ended.
+
+use std::time::Duration;
+
+use allback_protocol::link::Time;
+use allback_protocol::status::{JobStatus, Verdict};
+use allback_protocol::task::Output;
+use allback_protocol::{JobId, WorkerId, codec};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::{Checker, Trust, VERDICT_LIMIT};
+use crate::TaskNo;
+use crate::program::{ResultName, mark};
+
+/// After this many errors of one task, its job may fail.
+const MAX_ATTEMPTS: u32 = 3;
+
+#[derive(Default)]
+pub(super) struct Job {
+    completed: FxHashSet<TaskNo>,
+    stumbles: FxHashMap<TaskNo, u32>,
+    errors: FxHashMap<TaskNo, u32>,
+    busy_until: Time,
+    was_cancelled: bool,
+    was_deleted: bool,
+    verdict: Option<Verdict>,
+}
+
+pub(crate) fn job_name(root: TaskNo) -> String {
+    root.to_string()
+}
+
+/// What tasks do.
+impl Checker {
+    pub fn started(&mut self, worker: Option<WorkerId>, job: JobId, task: TaskNo) {
+        self.clock.trace(format_args!("{worker:?} starts task {task} of job {job}"));
+        self.report.runs += 1;
+        self.is_running(worker, job, task);
+    }
+
+    pub fn completed(&mut self, worker: Option<WorkerId>, job: JobId, task: TaskNo) {
+        self.clock.trace(format_args!("{worker:?} completes task {task} of job {job}"));
+        self.report.tasks += u64::from(self.job(job).completed.insert(task));
+        self.is_running(worker, job, task);
+    }
+
+    pub fn busy_for(&mut self, job: JobId, time: Duration) {
+        let until = self.clock.now() + time;
+        self.busy_until = self.busy_until.max(until);
+        let job = self.job(job);
+        job.busy_until = job.busy_until.max(until);
+    }
+
+    /// Says how often the task has now come to the step at which it may err or give up.
+    pub fn stumbled(&mut self, job: JobId, task: TaskNo) -> u32 {
+        let times = self.job(job).stumbles.entry(task).or_default();
+        *times += 1;
+        *times
+    }
+
+    pub fn erred(&mut self, job: JobId, task: TaskNo) {
+        *self.job(job).errors.entry(task).or_default() += 1;
+        self.busy_for(job, Duration::ZERO);
+    }
+
+    fn is_running(&mut self, worker: Option<WorkerId>, job: JobId, task: TaskNo) {
+        self.busy_for(job, Duration::ZERO);
+        let is_late = self.job(job).verdict == Some(Verdict::Done) && self.is_live(worker);
+        self.demand(!is_late, format_args!("P1: task {task} ran after job {job} was done"));
+    }
+}
+
+/// What clients do.
+impl Checker {
+    pub fn submitted(&mut self, root: TaskNo, job: JobId) {
+        self.clock.trace(format_args!("task {root} was submitted as job {job}"));
+        self.busy_for(job, Duration::ZERO);
+        if let Some(earlier) = self.submitted.insert(root, job).filter(|&earlier| earlier != job) {
+            self.missed(earlier);
+        }
+    }
+
+    pub fn cancelling(&mut self, job: JobId) {
+        self.clock.trace(format_args!("a client cancels job {job}"));
+        self.job(job).was_cancelled = true;
+    }
+
+    pub fn deleting(&mut self, job: JobId) {
+        self.job(job).was_deleted = true;
+        self.referenced_until(self.clock.now());
+    }
+
+    /// A client looked for a job whose submission was confirmed, or for its results, in vain.
+    pub fn missed(&mut self, job: JobId) {
+        let was_deleted = self.job(job).was_deleted;
+        self.demand(was_deleted, format_args!("P7: job {job} is gone, and nobody deleted it"));
+    }
+
+    pub fn heard_verdict(&mut self, job: JobId, asked_at: Time) {
+        let start = self.job(job).busy_until.max(asked_at);
+        let waited = self.since(start);
+        self.busy_until = self.busy_until.max(self.clock.now());
+        if self.is_strict() {
+            self.report.worst_verdict = self.report.worst_verdict.max(waited);
+            assert!(waited <= VERDICT_LIMIT, "P5: the verdict of job {job} took {waited:?}");
+        }
+    }
+
+    /// A client has read a job's verdict and all of its results.
+    pub fn read_job(&mut self, root: TaskNo, status: &JobStatus, outputs: &[Output]) {
+        let id = status.id;
+        let is_same = status.verdict.is_some() && status.verdict == self.job(id).verdict;
+        self.demand(is_same, format_args!("P6: job {id} changed to {:?}", status.verdict));
+        let is_done = status.verdict == Some(Verdict::Done);
+        if self.trust < if is_done { Trust::Done } else { Trust::Everything } {
+            return;
+        }
+        let tasks = self.program.tree(root);
+        let mut expected: Vec<_> = tasks.iter().flat_map(|&t| self.program.results(t)).collect();
+        let name =
+            |output: &Output| codec::decode(&output.payload).expect("P6: a result is damaged");
+        let mut read: Vec<ResultName> = outputs.iter().map(name).collect();
+        expected.sort_unstable();
+        read.sort_unstable();
+        if !is_done {
+            expected.retain(|result| read.contains(result));
+            return assert!(read == expected, "P6: job {id} has a result twice: {read:?}");
+        }
+        self.check_completed(id, &tasks);
+        let marks = || tasks.iter().map(|&task| mark(task));
+        let counts = (tasks.len() as u64, marks().reduce(u64::wrapping_add), marks().max());
+        let counter = |name| status.counters.get(name).copied();
+        let told = (status.tally.finished, counter("sum"), counter("max"));
+        assert!(told == counts, "P2: job {id} counted {told:?}, not {counts:?}");
+        assert!(status.results == expected.len() as u64, "P6: job {id} has the wrong results");
+        // Beyond the model, what was streamed before a loss and after it need not fit together.
+        self.demand(read == expected, format_args!("P6: job {id} gave {read:?}, not {expected:?}"));
+    }
+}
+
+impl Checker {
+    pub(super) fn announced(&mut self, id: JobId, name: &str, verdict: Verdict) {
+        let job = self.job(id);
+        assert!(job.verdict.replace(verdict.clone()).is_none(), "P6: job {id} has two verdicts");
+        match verdict {
+            Verdict::Done => {
+                self.report.done += 1;
+                let root = name.parse().expect("a job is named after its first task");
+                self.check_completed(id, &self.program.tree(root));
+            }
+            Verdict::Cancelled => {
+                assert!(job.was_cancelled, "P6: job {id} was cancelled by nobody");
+                self.report.cancelled += 1;
+            }
+            Verdict::Failed { reason } => {
+                let is_named = |task| reason.contains(&format!("task {task} "));
+                let is_fair = job.errors.iter().any(|(t, &n)| n >= MAX_ATTEMPTS && is_named(t));
+                assert!(is_fair, "P6: job {id} failed without cause: {reason}");
+                self.report.failed += 1;
+            }
+        }
+    }
+
+    fn check_completed(&mut self, id: JobId, tasks: &[TaskNo]) {
+        let completed = &self.job(id).completed;
+        let missing = tasks.iter().find(|task| !completed.contains(task));
+        assert!(missing.is_none(), "P1: job {id} is done, but task {missing:?} has not completed");
+    }
+
+    fn job(&mut self, job: JobId) -> &mut Job {
+        self.jobs.entry(job).or_default()
+    }
+}

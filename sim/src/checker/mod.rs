@@ -1,0 +1,203 @@
+//! Keeps its own record of what users did and were told, and holds it against the promises.
+//!
+//! From the banks it takes only their announcements (verdicts, frees and fences), at the moment
+//! that the first replica applies them.
+
+mod books;
+mod fingerprint;
+mod jobs;
+
+use std::fmt;
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use allback_bank::Bank;
+use allback_protocol::link::Time;
+use allback_protocol::status::EventKind;
+use allback_protocol::{BankId, JobId, TableId, WorkerId};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use self::books::Books;
+use self::jobs::Job;
+pub(crate) use self::jobs::job_name;
+use crate::program::Program;
+use crate::world::Clock;
+use crate::{Report, TaskNo};
+
+/// The limits of P5.
+const VERDICT_LIMIT: Duration = Duration::from_secs(5);
+const FREE_LIMIT: Duration = Duration::from_secs(30);
+
+pub(crate) struct Checker {
+    pub program: Program,
+    pub report: Report,
+    pub books: Books,
+    clock: Rc<Clock>,
+    trust: Trust,
+    healed_at: Option<Time>,
+    /// The end of the last task's work, or when a client last got further.
+    busy_until: Time,
+    referenced_until: Time,
+    /// How many rounds of errands clients have yet to finish.
+    rounds: u32,
+    jobs: FxHashMap<JobId, Job>,
+    /// The job that each first task was last submitted as.
+    submitted: FxHashMap<TaskNo, JobId>,
+    retired: FxHashSet<WorkerId>,
+    holds: FxHashMap<TableId, Vec<Weak<Option<WorkerId>>>>,
+    freed: FxHashSet<TableId>,
+}
+
+/// How much of the promises the faults so far have left standing.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Trust {
+    /// Frames were forged. Nothing may crash, and that is all.
+    Nothing,
+    /// Confirmed data was destroyed. The cluster may wait or halt, but `done` must still be true.
+    Done,
+    Everything,
+}
+
+/// A reference to a table that lasts until this is dropped, or its identity ends if it names one.
+pub(crate) type Hold = Rc<Option<WorkerId>>;
+
+impl Checker {
+    pub fn new(banks: usize, clock: Rc<Clock>) -> Checker {
+        Checker {
+            program: Program::default(),
+            report: Report::default(),
+            books: Books::new(banks),
+            clock,
+            trust: Trust::Everything,
+            healed_at: None,
+            busy_until: Time::ZERO,
+            referenced_until: Time::ZERO,
+            rounds: 0,
+            jobs: FxHashMap::default(),
+            submitted: FxHashMap::default(),
+            retired: FxHashSet::default(),
+            holds: FxHashMap::default(),
+            freed: FxHashSet::default(),
+        }
+    }
+
+    /// Insists on something that holds within the failure model.
+    #[track_caller]
+    pub fn demand(&self, holds: bool, otherwise: fmt::Arguments) {
+        assert!(holds || !self.is_strict(), "{otherwise}");
+    }
+
+    pub fn is_strict(&self) -> bool {
+        self.trust == Trust::Everything
+    }
+
+    pub fn trust_only(&mut self, trust: Trust) {
+        self.trust = self.trust.min(trust);
+        self.report.beyond_model = 1;
+    }
+
+    pub fn halted(&mut self, bank: BankId, reason: &str) {
+        self.clock.trace(format_args!("bank {bank} halts: {reason}"));
+        self.demand(false, format_args!("P7: bank {bank} halted: {reason}"));
+        self.report.halted = 1;
+    }
+
+    /// A replica has applied `entry`, and its books are now `replica`.
+    pub fn applied(&mut self, bank: BankId, replica: &Bank, entry: &[u8]) {
+        if !self.is_strict() {
+            return;
+        }
+        for event in self.books.compare(bank, replica, entry, &mut self.report) {
+            self.clock.trace(format_args!("bank {bank}: {event}"));
+            match event.kind {
+                EventKind::Fenced { worker, reason } => self.fenced(worker, &reason),
+                EventKind::Left { worker } => _ = self.retired.insert(worker),
+                EventKind::TableFreed { table } => self.freed(table),
+                EventKind::Verdict { job, name, verdict } => self.announced(job, &name, verdict),
+                _ => {}
+            }
+        }
+    }
+
+    /// A user has come by a reference: a worker or client, or with no holder a pin.
+    pub fn hold(&mut self, holder: Option<WorkerId>, table: TableId) -> Hold {
+        let is_sound = !self.freed.contains(&table) || !self.is_live(holder);
+        self.demand(
+            is_sound,
+            format_args!("P3: table {table} was freed with a reference in flight"),
+        );
+        let hold = Rc::new(holder);
+        self.holds.entry(table).or_default().push(Rc::downgrade(&hold));
+        hold
+    }
+
+    pub fn deleted_copy(&mut self, table: TableId) {
+        let why = format_args!("P3: a copy of table {table} was deleted while it was open");
+        self.demand(self.freed.contains(&table), why);
+    }
+
+    /// Some reference lasts until then.
+    pub fn referenced_until(&mut self, time: Time) {
+        self.referenced_until = self.referenced_until.max(time);
+    }
+
+    pub fn expect_rounds(&mut self, rounds: u32, from: Time) {
+        self.rounds += rounds;
+        self.busy_until = self.busy_until.max(from);
+    }
+
+    pub fn round_is_over(&mut self) {
+        self.rounds -= 1;
+        self.busy_until = self.busy_until.max(self.clock.now());
+    }
+
+    /// Whether the faults and the errands are all over.
+    pub fn is_winding_up(&self) -> bool {
+        self.rounds == 0 && self.healed_at.is_some()
+    }
+
+    /// The last fault has just ended.
+    pub fn healed(&mut self) {
+        self.healed_at = Some(self.clock.now());
+    }
+
+    /// Checks that a healed cluster is not idle with work to do.
+    pub fn check_progress(&self) {
+        let idle = self.since(self.busy_until);
+        let why = format_args!("P5: {idle:?} passed with neither a task running nor a verdict");
+        self.demand(self.rounds == 0 || idle <= VERDICT_LIMIT, why);
+    }
+
+    /// Checks that what is `left` of tables, jobs and identities has not outstayed its time.
+    pub fn check_leftovers(&mut self, left: &str) {
+        let waited = self.since(self.busy_until.max(self.referenced_until));
+        self.report.worst_free = self.report.worst_free.max(waited);
+        self.demand(waited <= FREE_LIMIT, format_args!("P5: not forgotten in {waited:?}: {left}"));
+    }
+
+    fn fenced(&mut self, worker: WorkerId, reason: &str) {
+        self.report.fences += 1;
+        assert!(self.retired.insert(worker), "P4: {worker} was fenced twice");
+        assert!(!reason.contains("refused"), "P4: correct {worker} was fenced: {reason}");
+        let calm = self.since(Time::ZERO);
+        assert!(calm <= 2 * VERDICT_LIMIT, "P5: {worker} was fenced after {calm:?} of calm");
+    }
+
+    fn freed(&mut self, table: TableId) {
+        self.report.frees += 1;
+        assert!(self.freed.insert(table), "P3: table {table} was freed twice");
+        for holder in self.holds.remove(&table).into_iter().flatten().filter_map(|h| h.upgrade()) {
+            assert!(!self.is_live(*holder), "P3: table {table} was freed while {holder:?} held it");
+        }
+    }
+
+    fn is_live(&self, holder: Option<WorkerId>) -> bool {
+        holder.is_none_or(|worker| !self.retired.contains(&worker))
+    }
+
+    /// The clock of P5: the time since `start`, or since the last fault's end if that is later.
+    fn since(&self, start: Time) -> Duration {
+        let since = |healed_at: Time| self.clock.now().saturating_sub(start.max(healed_at));
+        self.healed_at.map_or(Duration::ZERO, since)
+    }
+}

@@ -1,0 +1,153 @@
+use std::time::Duration;
+
+use allback_consensus::{MemoryDisk, Saved};
+use allback_protocol::BankId;
+
+use crate::checker::Trust;
+use crate::node::Disk;
+use crate::replica::Folder;
+use crate::world::Role;
+use crate::{Machine, World};
+
+/// Something that befalls the cluster, or ends.
+#[derive(Clone, Copy, Debug)]
+pub enum Fault {
+    /// The process dies, and its links close.
+    Kill(Machine),
+    /// The machine dies without a word to its peers.
+    PowerOff(Machine),
+    /// Every machine loses its power.
+    Blackout,
+    /// The process starts, or goes on if it was paused. This is also how banks and workers are added.
+    Start(Machine),
+    /// The process is frozen.
+    Pause(Machine),
+    /// A replica's teller is busy for this long, while its consensus goes on.
+    Stall(Machine, Duration),
+    /// A worker is asked to drain.
+    Drain(Machine),
+    /// Nothing gets from the first machine to the second.
+    Cut(Machine, Machine),
+    /// Nothing gets from the machines in the first set to those in the second, one bit for each.
+    CutSets(u64, u64),
+    /// Nothing gets to or from the machine.
+    Isolate(Machine),
+    /// Every cut ends.
+    Reconnect,
+    /// One of the machine's links breaks, and loses some of what was on its way.
+    BreakLink(Machine),
+    /// What the machine sends is late by up to this much.
+    Lag(Machine, Duration),
+    /// A replica's writes take up to this long.
+    SlowDisk(Machine, Duration),
+    /// A copy is made of a replica's disk.
+    Backup(Machine),
+    /// A replica loses its power, and its disk is replaced by the last backup.
+    RollBack(Machine),
+    /// A replica or worker loses its power, and its disk is replaced by an empty one.
+    Wipe(Machine),
+}
+
+impl World {
+    /// Makes something befall the cluster.
+    pub fn inject(&mut self, fault: Fault) {
+        self.shared.trace(format_args!("FAULT {fault:?}"));
+        self.shared.checker().report.faults += 1;
+        self.apply(fault);
+    }
+
+    /// Whether the promises still cover the loss of this replica's disk.
+    pub(crate) fn can_spare_disk(&self, machine: Machine) -> bool {
+        let Role::Replica { bank, .. } = self.machines[machine].role else { return false };
+        let is_bad = |&other: &Machine| matches!(&self.machines[other].role, Role::Replica { folder, .. } if folder.is_bad);
+        let others_bad = self.replicas(bank.0).filter(|&other| other != machine).filter(is_bad);
+        // Until its first entry, the bank's creation is on one disk only.
+        others_bad.count() < self.shape.banks[usize::from(bank.0)] / 2 && self.is_founded(bank)
+    }
+
+    /// Ends every fault, and brings back every machine that the cluster needs.
+    pub(crate) fn heal(&mut self) {
+        self.shared.trace(format_args!("HEALED"));
+        self.apply(Fault::Reconnect);
+        for machine in 0..self.machines.len() {
+            self.apply(Fault::Lag(machine, Duration::ZERO));
+            self.apply(Fault::Stall(machine, Duration::ZERO));
+            self.apply(Fault::SlowDisk(machine, self.shape.sync_time));
+            if self.is_needed(machine) || self.machines[machine].is_paused {
+                self.start(machine);
+            }
+        }
+    }
+
+    fn apply(&mut self, fault: Fault) {
+        let (now, all) = (self.now(), 0..self.machines.len());
+        match fault {
+            Fault::Kill(machine) => self.stop(machine, false),
+            Fault::PowerOff(machine) => self.stop(machine, true),
+            Fault::Blackout => all.for_each(|machine| self.stop(machine, true)),
+            Fault::Start(machine) => self.start(machine),
+            Fault::Pause(machine) if self.network.hosts[machine].is_listening => {
+                self.set_paused(machine, true);
+            }
+            Fault::Pause(_) => {}
+            Fault::Stall(machine, time) => {
+                if let Role::Replica { process: Some(replica), .. } =
+                    &mut self.machines[machine].role
+                {
+                    replica.stalled_until = now + time;
+                    self.wake(machine);
+                }
+            }
+            Fault::Drain(machine) => {
+                if let Role::Node { process: Some(node), .. } = &mut self.machines[machine].role {
+                    node.drain();
+                    self.wake(machine);
+                }
+            }
+            Fault::Cut(from, to) => self.apply(Fault::CutSets(1 << from, 1 << to)),
+            Fault::CutSets(from, to) => {
+                for machine in all.filter(|machine| from >> machine & 1 == 1) {
+                    self.network.hosts[machine].cut_from |= to;
+                }
+            }
+            Fault::Isolate(machine) => {
+                self.apply(Fault::CutSets(1 << machine, !0));
+                self.apply(Fault::CutSets(!0, 1 << machine));
+            }
+            Fault::Reconnect => self.network.hosts.iter_mut().for_each(|host| host.cut_from = 0),
+            Fault::BreakLink(machine) => self.network.break_link(machine, now),
+            Fault::Lag(machine, lag) => self.network.hosts[machine].lag = lag,
+            Fault::SlowDisk(machine, time) => self.with_folder(machine, |f| f.sync_time = time),
+            Fault::Backup(machine) => {
+                self.with_folder(machine, |f| f.backup = f.disk.saved.clone())
+            }
+            Fault::RollBack(machine) => self.replace_disk(machine, |folder| folder.backup.clone()),
+            Fault::Wipe(machine) => {
+                self.replace_disk(machine, |_| Saved::default());
+                if let Some(disk) = self.shared.disks.borrow_mut().get_mut(&machine) {
+                    *disk = Disk::new(machine, self.shared.rng().u64(..));
+                }
+            }
+        }
+    }
+
+    fn replace_disk(&mut self, machine: Machine, with: impl Fn(&Folder) -> Saved) {
+        if machine < self.worker(0) && !self.can_spare_disk(machine) {
+            self.shared.checker().trust_only(Trust::Done);
+        }
+        self.stop(machine, true);
+        self.with_folder(machine, |folder| {
+            (folder.disk, folder.is_bad) = (MemoryDisk::new(with(folder)), true);
+        });
+    }
+
+    fn with_folder(&mut self, machine: Machine, change: impl FnOnce(&mut Folder)) {
+        if let Role::Replica { folder, .. } = &mut self.machines[machine].role {
+            change(folder);
+        }
+    }
+
+    fn is_founded(&self, bank: BankId) -> bool {
+        self.shared.checker().books.bank(bank).position() > 0
+    }
+}

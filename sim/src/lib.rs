@@ -1,0 +1,56 @@
+//! A whole allback cluster in one thread, on a simulated clock, network and disks.
+//!
+//! The banks, their consensus and the workers' books are the production code. One seed picks a
+//! [`Shape`], the jobs and the faults, and replays exactly. A broken promise is a panic whose
+//! message begins with the promise's name. See `docs/simulator.md`.
+//!
+//! A story scripts the same [`World`] by hand:
+//!
+//! ```
+//! use allback_sim::{Errand, Fault, Shape, Step, World, ms};
+//!
+//! let mut world = World::new(Shape::default());
+//! let child = world.task([Step::Work(ms(500))]);
+//! let root = world.task([Step::spawn(child), Step::Flush, Step::Work(ms(500))]);
+//! world.submit(Errand::new(root));
+//! world.run_until(|world| world.report().runs == 2);
+//! world.inject(Fault::Blackout);
+//! assert_eq!(world.settle().done, 1);
+//! ```
+
+mod checker;
+mod fault;
+mod network;
+mod node;
+mod program;
+mod replica;
+mod report;
+mod seeds;
+mod shape;
+mod storm;
+mod workload;
+mod world;
+
+pub use fault::Fault;
+pub use network::Machine;
+pub use program::{Errand, Step, TaskNo};
+pub use report::Report;
+pub use seeds::{Failure, run_seeds};
+pub use shape::Shape;
+pub use storm::{garble, simulate};
+pub use world::World;
+
+/// So many milliseconds.
+pub const fn ms(ms: u64) -> std::time::Duration {
+    std::time::Duration::from_millis(ms)
+}
+
+/// One of `choices`. Listing one twice makes it twice as likely.
+fn pick<T: Copy>(rng: &mut fastrand::Rng, choices: &[T]) -> T {
+    choices[rng.usize(..choices.len())]
+}
+
+/// True once in `times`.
+fn one_in(rng: &mut fastrand::Rng, times: u32) -> bool {
+    rng.u32(..times) == 0
+}

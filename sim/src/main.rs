@@ -1,0 +1,60 @@
+//! Runs many seeds of the simulator, or replays one.
+
+use std::ops::Range;
+use std::process::ExitCode;
+use std::time::Instant;
+
+use allback_sim::{Failure, garble, run_seeds, simulate};
+use clap::Parser;
+
+/// Runs allback's banks and workers under simulated faults, and checks every promise
+#[derive(Parser)]
+struct Flags {
+    /// The seeds to run
+    #[arg(long, value_name = "A..B", default_value = "0..1000", value_parser = range)]
+    seeds: Range<u64>,
+    /// Replay one seed
+    #[arg(long, conflicts_with = "seeds")]
+    seed: Option<u64>,
+    /// Print every fault, frame, task and event of that seed
+    #[arg(long, requires = "seed")]
+    trace: bool,
+    /// Damage frames instead, and check only that nothing crashes
+    #[arg(long)]
+    garble: bool,
+    /// How many seeds run at once [default: one for each core]
+    #[arg(long)]
+    threads: Option<usize>,
+    /// Stop once this many seeds have failed
+    #[arg(long, default_value_t = 20)]
+    max_failures: usize,
+}
+
+fn main() -> ExitCode {
+    let flags = Flags::parse();
+    let run = if flags.garble { garble } else { simulate };
+    if let Some(seed) = flags.seed {
+        println!("{:#?}", run(seed, flags.trace));
+        return ExitCode::SUCCESS;
+    }
+    // Each failure is listed below, and a replay shows where it panicked.
+    std::panic::set_hook(Box::new(|_| {}));
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let (threads, started) = (flags.threads.unwrap_or(cores), Instant::now());
+    let (report, failures) = run_seeds(flags.seeds, threads, flags.max_failures, run);
+    println!("{report:#?}");
+    for Failure { seed, message } in &failures {
+        println!("seed {seed} failed: {message:.300}");
+    }
+    let (passed, failed, took) = (report.seeds, failures.len(), started.elapsed());
+    println!("{passed} seeds passed and {failed} failed, in {took:.1?} on {threads} threads");
+    if failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn range(text: &str) -> Result<Range<u64>, String> {
+    let parse = || {
+        let (start, end) = text.split_once("..")?;
+        Some(start.parse().ok()?..end.parse().ok()?)
+    };
+    parse().ok_or("expected two numbers, as in 0..1000".into())
+}

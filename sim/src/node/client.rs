@@ -1,0 +1,185 @@
+//! A client's errands. One that loses its identity or its process starts them over.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use allback_protocol::commit::Request;
+use allback_protocol::message::{Answer, Query};
+use allback_protocol::status::JobStatus;
+use allback_protocol::task::{Kind, Output};
+use allback_protocol::{JobId, TableId, codec};
+use allback_worker::Outcome;
+
+use super::{Identity, Table};
+use crate::checker::{Hold, job_name};
+use crate::{Errand, ms};
+
+/// An errand, and what its client has written down about it.
+pub(crate) struct Diary {
+    errand: Errand,
+    /// A pin that was confirmed.
+    pin: Option<(String, TableId, Hold)>,
+}
+
+impl Diary {
+    pub fn new(errand: Errand) -> Rc<RefCell<Diary>> {
+        Rc::new(RefCell::new(Diary { errand, pin: None }))
+    }
+}
+
+impl Identity {
+    pub(super) async fn run_errand(self, diary: Rc<RefCell<Diary>>) {
+        let errand = diary.borrow().errand.clone();
+        self.sleep(errand.at.saturating_sub(self.shared.now())).await;
+        while diary.borrow().errand.rounds > 0 {
+            if self.run_round(&errand, &diary).await.is_some() {
+                diary.borrow_mut().errand.rounds -= 1;
+                self.shared.checker().round_is_over();
+            } else {
+                self.sleep(ms(300)).await;
+            }
+        }
+    }
+
+    /// Removes the jobs and pins of requests whose answers never came.
+    pub(super) async fn tidy_up(self) {
+        loop {
+            self.until(|_| self.shared.checker().is_winding_up().then_some(())).await;
+            if let Answer::Jobs(jobs) = self.ask(Query::Jobs { from: None }).await {
+                for job in jobs.into_iter().filter(|job| job.verdict.is_some()) {
+                    self.delete(job.id).await;
+                }
+            }
+            if let Answer::Status(status) = self.ask(Query::Status).await {
+                for name in status.pins {
+                    self.unpin(name).await;
+                }
+            }
+            self.sleep(ms(500)).await;
+        }
+    }
+
+    /// Gives nothing if it must start over, because an earlier attempt deleted the job meanwhile.
+    async fn run_round(&self, errand: &Errand, diary: &RefCell<Diary>) -> Option<()> {
+        let mut table = self.pinned(diary).await;
+        if errand.puts && table.is_none() {
+            table = self.put().await;
+            if errand.pins {
+                self.pin(table.as_ref()?, diary).await;
+            }
+        }
+        let job = self.submit(errand, table.as_slice()).await?;
+        if errand.repeats {
+            self.submit(errand, table.as_slice()).await?;
+        }
+        drop(table);
+        if let Some(time) = errand.cancels_after {
+            self.sleep(time).await;
+            self.shared.checker().cancelling(job);
+            self.request(Request::Cancel(job), &[]).await;
+        }
+
+        let asked_at = self.shared.now();
+        let mut outputs = Vec::new();
+        if errand.streams {
+            outputs = self.outputs(job).await?;
+        }
+        let status = self.wait(job).await?;
+        self.shared.checker().heard_verdict(job, asked_at);
+        if !errand.streams {
+            outputs = self.outputs(job).await?;
+        }
+        self.shared.checker().read_job(errand.root, &status, &outputs);
+        for &table in outputs.iter().flat_map(|output| &output.tables).take(3) {
+            let kept = self.request_table(Request::KeepOutput { job, table }).await;
+            self.map(&self.unless_deleted(job, kept)?).await;
+        }
+
+        if let Some(table) = self.pinned(diary).await {
+            let (name, ..) = diary.borrow_mut().pin.take()?;
+            self.unpin(name).await;
+            self.map(&table).await;
+        }
+        self.delete(job).await;
+        Some(())
+    }
+
+    async fn submit(&self, errand: &Errand, tables: &[Table]) -> Option<JobId> {
+        let request = Request::Submit {
+            name: job_name(errand.root),
+            type_name: "task".into(),
+            kind: Kind::of("task"),
+            tables: tables.iter().map(|table| table.handle.table()).collect(),
+            payload: codec::encode(&errand.root).into(),
+        };
+        match self.request(request, tables).await {
+            Outcome::Job(job) => {
+                self.shared.checker().submitted(errand.root, job);
+                Some(job)
+            }
+            other => {
+                self.shared.checker().demand(false, format_args!("a submit gave {other:?}"));
+                None
+            }
+        }
+    }
+
+    async fn wait(&self, job: JobId) -> Option<JobStatus> {
+        let Answer::Jobs(mut jobs) = self.ask(Query::Job { job, wait: true }).await else {
+            return self.unless_deleted(job, None);
+        };
+        self.unless_deleted(job, jobs.pop())
+    }
+
+    async fn outputs(&self, job: JobId) -> Option<Vec<Output>> {
+        let mut outputs = Vec::new();
+        loop {
+            match self.ask(Query::Outputs { job, from: outputs.len() as u64 }).await {
+                Answer::Outputs(page) if page.is_empty() => return Some(outputs),
+                Answer::Outputs(page) => outputs.extend(page),
+                _ => return self.unless_deleted(job, None),
+            }
+        }
+    }
+
+    async fn delete(&self, job: JobId) {
+        self.shared.checker().deleting(job);
+        let outcome = self.request(Request::Delete(job), &[]).await;
+        let why = format_args!("P6: deleting finished job {job} gave {outcome:?}");
+        self.shared.checker().demand(matches!(outcome, Outcome::Ok), why);
+    }
+
+    async fn pin(&self, table: &Table, diary: &RefCell<Diary>) {
+        let id = table.handle.table();
+        let name = format!("pin of {id}");
+        let request = Request::Pin { name: name.clone(), table: id, len: 1 };
+        self.request(request, std::slice::from_ref(table)).await;
+        diary.borrow_mut().pin = Some((name, id, self.shared.checker().hold(None, id)));
+    }
+
+    async fn unpin(&self, name: String) {
+        self.request(Request::Unpin { name }, &[]).await;
+        self.shared.checker().referenced_until(self.shared.now());
+    }
+
+    async fn pinned(&self, diary: &RefCell<Diary>) -> Option<Table> {
+        let (name, id, _) = diary.borrow().pin.clone()?;
+        let table = self.request_table(Request::KeepPinned { name }).await;
+        let is_same = table.as_ref().is_some_and(|table| table.handle.table() == id);
+        self.shared.checker().demand(is_same, format_args!("P7: the pin of table {id} is gone"));
+        table
+    }
+
+    async fn ask(&self, query: Query) -> Answer {
+        let asker = self.shared.rng().u64(..);
+        self.state().queries.push((asker, query));
+        self.until(|state| state.answers.remove(&asker)).await
+    }
+
+    fn unless_deleted<T>(&self, job: JobId, found: Option<T>) -> Option<T> {
+        if found.is_none() {
+            self.shared.checker().missed(job);
+        }
+        found
+    }
+}

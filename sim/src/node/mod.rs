@@ -1,0 +1,327 @@
+//! A worker's or client's process: the production books, driven as the `allback` crate drives them.
+//!
+//! What would be threads there are futures here. All of them are polled at each turn, and all are
+//! dropped when the identity ends.
+
+mod client;
+mod slot;
+mod store;
+
+use std::cell::{RefCell, RefMut};
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use allback_protocol::commit::Request;
+use allback_protocol::link::{Address, LinkEvent, Time};
+use allback_protocol::message::{Answer, Profile, Query};
+use allback_protocol::{BankId, TableId, WorkerId, tables};
+use allback_worker::{Event, Handle, Outcome, Reader, Ticket, Worker, WorkerConfig};
+
+pub(crate) use self::client::Diary;
+use self::slot::Burst;
+pub(crate) use self::store::Disk;
+use crate::Machine;
+use crate::checker::Hold;
+use crate::network::{Network, Port};
+use crate::world::Shared;
+
+/// What a machine's process is for.
+#[derive(Clone)]
+pub(crate) enum Duty {
+    Work { wish: Option<BankId>, slots: u32 },
+    Errands(Vec<Rc<RefCell<Diary>>>),
+}
+
+pub(crate) struct Node {
+    machine: Machine,
+    duty: Duty,
+    shared: Rc<Shared>,
+    reader: Reader<u64>,
+    /// Known once the first bank has referred it to a bank.
+    config: Option<WorkerConfig>,
+    identity: Option<Identity>,
+    threads: Vec<Pin<Box<dyn Future<Output = ()>>>>,
+    /// How many of the duty's errands have a thread.
+    errands: usize,
+    is_draining: bool,
+}
+
+/// One identity, as its threads see it.
+#[derive(Clone)]
+struct Identity {
+    machine: Machine,
+    born: Time,
+    shared: Rc<Shared>,
+    state: Rc<RefCell<State>>,
+}
+
+struct State {
+    worker: Worker,
+    id: Option<WorkerId>,
+    bursts: Vec<Burst>,
+    /// The handles that tasks have left behind, and until when.
+    kept: Vec<(Time, Table)>,
+    outcomes: BTreeMap<Ticket, Outcome>,
+    queries: Vec<(u64, Query)>,
+    answers: BTreeMap<u64, Answer>,
+    /// What catalogs have answered in this turn.
+    catalog_answers: Vec<(TableId, tables::Answer)>,
+    /// Whether a thread has got further since this was cleared.
+    is_stirred: bool,
+    /// Whether a thread has asked for the driver's turn.
+    wants_driver: bool,
+    wake_at: Time,
+}
+
+/// A reference in a user's hands, of which the checker knows.
+#[derive(Clone)]
+struct Table {
+    handle: Handle,
+    _hold: Hold,
+}
+
+impl Node {
+    pub fn start(machine: Machine, duty: Duty, first_bank: &[Address], shared: Rc<Shared>) -> Node {
+        let mut reader = Reader::new(BankId::FIRST, first_bank, None);
+        let wish = if let Duty::Work { wish, .. } = duty { wish } else { Some(BankId::FIRST) };
+        let disk = shared.disks.borrow().get(&machine).map(|disk| disk.id);
+        reader.ask(Query::Referral { wish, disk }, 0, shared.now());
+        let (config, identity, threads) = Default::default();
+        Node {
+            machine,
+            duty,
+            shared,
+            reader,
+            config,
+            identity,
+            threads,
+            errands: 0,
+            is_draining: false,
+        }
+    }
+
+    pub fn drain(&mut self) {
+        self.is_draining = true;
+        self.identity.iter().for_each(|identity| identity.state().worker.drain());
+    }
+
+    pub fn set_duty(&mut self, duty: Duty) {
+        self.duty = duty;
+    }
+
+    /// How much its books still hold.
+    pub fn remembered(&self) -> usize {
+        self.identity.as_ref().map_or(0, |identity| identity.state().worker.remembered())
+    }
+
+    /// Does all that is due. Says when more will be, or nothing if the process has ended.
+    pub fn turn(&mut self, network: &mut Network) -> Option<Time> {
+        let (machine, now) = (self.machine, self.shared.now());
+        let mut arrived = Vec::new();
+        while let Some((port, event)) = network.hosts[machine].inbox.pop_front() {
+            if port == Port::Worker {
+                arrived.push(event);
+            } else if let Some((asker, answer)) = self.reader.handle_link(&event, now) {
+                self.handle_answer(asker, answer);
+            }
+        }
+        let mut due_at = Time::MAX;
+        if let Some(identity) = self.identity.clone() {
+            let is_fenced = identity.drive(&arrived);
+            if self.is_draining && (is_fenced || !identity.state().worker.has_lease(identity.now()))
+            {
+                return None;
+            }
+            if is_fenced {
+                network.hang_up(machine, Port::Worker, now);
+                self.config.as_mut()?.replicas = identity.state().worker.replicas();
+                self.reader.withdraw(|_| true, now);
+                self.join();
+                return Some(now);
+            }
+            self.run_threads(&identity);
+            let mut state = identity.state();
+            while let Some(command) = state.worker.poll_link() {
+                network.execute(machine, Port::Worker, command, now);
+            }
+            state.queries.drain(..).for_each(|(asker, query)| self.reader.ask(query, asker, now));
+            due_at = state.wake_at.min(identity.born.saturating_add(state.worker.poll_timeout()));
+            due_at = if state.wants_driver { now } else { due_at };
+        } else if self.is_draining {
+            return None;
+        }
+
+        if self.identity.is_some() && matches!(self.duty, Duty::Work { .. }) {
+            network.hang_up(machine, Port::Reader, now);
+            return Some(due_at);
+        }
+        self.reader.handle_timeout(now);
+        while let Some(command) = self.reader.poll_link() {
+            network.execute(machine, Port::Reader, command, now);
+        }
+        Some(due_at.min(self.reader.poll_timeout()))
+    }
+
+    fn handle_answer(&mut self, asker: u64, answer: Answer) {
+        if let Some(identity) = &self.identity {
+            identity.state().answers.insert(asker, answer);
+        } else if let Answer::Banks(mut banks) = answer
+            && let Some(bank) = banks.pop()
+        {
+            let slots = if let Duty::Work { slots, .. } = self.duty { slots } else { 0 };
+            let disk = self.shared.disks.borrow().get(&self.machine).map(Disk::profile);
+            let host = format!("m{}", self.machine);
+            let profile = Profile { nonce: 0, host, pid: 0, slots, disk };
+            let (cluster, cores) = (self.reader.cluster(), slots.div_ceil(2));
+            let (bank, replicas) = (bank.id, bank.replicas);
+            self.config = Some(WorkerConfig { bank, replicas, cluster, profile, cores });
+            self.join();
+        }
+    }
+
+    fn join(&mut self) {
+        let mut config = self.config.clone().expect("it was referred to a bank");
+        config.profile.nonce = self.shared.rng().u64(..);
+        let slots = config.profile.slots as usize;
+        let state = State {
+            worker: Worker::new(config),
+            id: None,
+            bursts: (0..slots).map(|_| Burst::default()).collect(),
+            kept: Vec::new(),
+            outcomes: BTreeMap::new(),
+            queries: Vec::new(),
+            answers: BTreeMap::new(),
+            catalog_answers: Vec::new(),
+            is_stirred: false,
+            wants_driver: true,
+            wake_at: Time::MAX,
+        };
+        let (shared, state) = (self.shared.clone(), Rc::new(RefCell::new(state)));
+        let identity = Identity { machine: self.machine, born: shared.now(), shared, state };
+        (self.threads, self.errands) = (Vec::new(), 0);
+        for slot in 0..slots {
+            self.threads.push(Box::pin(identity.clone().work(slot)));
+        }
+        match self.duty {
+            Duty::Work { .. } => self.threads.push(Box::pin(identity.clone().audit_regularly())),
+            Duty::Errands(_) => self.threads.push(Box::pin(identity.clone().tidy_up())),
+        }
+        self.identity = Some(identity);
+    }
+
+    fn run_threads(&mut self, identity: &Identity) {
+        if let Duty::Errands(diaries) = &self.duty {
+            for diary in &diaries[std::mem::replace(&mut self.errands, diaries.len())..] {
+                self.threads.push(Box::pin(identity.clone().run_errand(diary.clone())));
+            }
+        }
+        let mut context = Context::from_waker(Waker::noop());
+        loop {
+            identity.state().wake_at = Time::MAX;
+            self.threads.retain_mut(|thread| thread.as_mut().poll(&mut context).is_pending());
+            let mut state = identity.state();
+            state.catalog_answers.clear();
+            if !std::mem::take(&mut state.is_stirred) {
+                state.kept.retain(|(until, _)| *until > self.shared.now());
+                let expiries = state.kept.iter().map(|(until, _)| *until);
+                state.wake_at = expiries.fold(state.wake_at, Time::min);
+                return;
+            }
+        }
+    }
+}
+
+impl Identity {
+    /// The driver's turn with the books, if one is due. Says whether the identity has ended.
+    fn drive(&self, arrived: &[LinkEvent]) -> bool {
+        let (state, now) = (&mut *self.state(), self.now());
+        let is_wanted = std::mem::take(&mut state.wants_driver);
+        if !is_wanted && arrived.is_empty() && now < state.worker.poll_timeout() {
+            return false;
+        }
+        for burst in &mut state.bursts {
+            self.shared.checker().report.hand_overs +=
+                u64::from(burst.harvest(&mut state.worker, now));
+        }
+        arrived.iter().for_each(|event| state.worker.handle_link(event, now));
+        state.worker.handle_timeout(now);
+        while let Some(event) = state.worker.poll_event() {
+            match event {
+                Event::Joined(_, id) => state.id = Some(id),
+                Event::Answered(ticket, outcome) => _ = state.outcomes.insert(ticket, outcome),
+                Event::Catalog(message) => self.obey_catalog(state, message),
+                Event::TurnedAway(reason) => {
+                    let why = format_args!("m{} was turned away: {reason}", self.machine);
+                    self.shared.checker().demand(false, why);
+                }
+                Event::Fenced => return true,
+            }
+        }
+        false
+    }
+
+    /// The time on its own clock.
+    fn now(&self) -> Time {
+        self.shared.now() - self.born
+    }
+
+    fn state(&self) -> RefMut<'_, State> {
+        self.state.borrow_mut()
+    }
+
+    /// Waits until `look` finds something.
+    async fn until<T>(&self, mut look: impl FnMut(&mut State) -> Option<T>) -> T {
+        poll_fn(|_| {
+            let state = &mut *self.state();
+            let found = look(state);
+            state.is_stirred |= found.is_some();
+            found.map_or(Poll::Pending, Poll::Ready)
+        })
+        .await
+    }
+
+    /// Like [`Identity::until`], but gives up after `limit`.
+    async fn within<T>(
+        &self,
+        limit: Duration,
+        mut look: impl FnMut(&mut State) -> Option<T>,
+    ) -> Option<T> {
+        let deadline = self.shared.now() + limit;
+        self.until(|state| {
+            state.wake_at = state.wake_at.min(deadline);
+            look(state).map(Some).or((self.shared.now() >= deadline).then_some(None))
+        })
+        .await
+    }
+
+    async fn sleep(&self, time: Duration) {
+        self.within(time, |_| None::<()>).await;
+    }
+
+    async fn outcome(&self, ticket: Ticket) -> Outcome {
+        self.until(|state| state.outcomes.remove(&ticket)).await
+    }
+
+    async fn request(&self, request: Request, tables: &[Table]) -> Outcome {
+        let ticket = self.state().worker.request(request, handles(tables));
+        self.outcome(ticket).await
+    }
+
+    async fn request_table(&self, request: Request) -> Option<Table> {
+        let Outcome::Table(handle, _) = self.request(request, &[]).await else { return None };
+        Some(self.hold(handle))
+    }
+
+    fn hold(&self, handle: Handle) -> Table {
+        let _hold = self.shared.checker().hold(self.state().id, handle.table());
+        Table { handle, _hold }
+    }
+}
+
+fn handles(tables: &[Table]) -> allback_worker::Handles {
+    tables.iter().map(|table| table.handle.clone()).collect()
+}

@@ -1,0 +1,184 @@
+//! A slot, which runs the steps of tasks, singly or in bursts.
+
+use allback_protocol::codec;
+use allback_protocol::link::Time;
+use allback_protocol::task::{Counter, Label, Place};
+use allback_worker::{Call, Effects, Emitted, Outcome, Run, Worker};
+use serde::Serialize;
+
+use super::{Identity, Table, handles};
+use crate::program::mark;
+use crate::{Step, TaskNo, ms, one_in};
+
+const BURST_BYTES: usize = 32 << 10;
+
+/// What a slot has done that the books do not show yet.
+#[derive(Default)]
+pub(super) struct Burst {
+    /// The task that the books think is running.
+    run: Option<Run>,
+    done: Effects,
+    /// The descendant that is really running.
+    current: Option<Call>,
+    is_allowed: bool,
+}
+
+enum Stop {
+    Erred(String),
+    Hindered,
+}
+
+impl Identity {
+    pub(super) async fn work(self, slot: usize) {
+        loop {
+            let mut call = self.start(slot).await;
+            let mut effects = Effects::default();
+            let end = loop {
+                let end = self.run(slot, call, &mut effects).await;
+                let burst = &mut self.state().bursts[slot];
+                match end.is_ok().then(|| burst.advance(&mut effects)).flatten() {
+                    Some(next) => call = next,
+                    None => break end,
+                }
+            };
+            let state = &mut *self.state();
+            state.bursts[slot].report(end, effects, &mut state.worker, self.now());
+        }
+    }
+
+    async fn start(&self, slot: usize) -> Call {
+        self.until(|state| {
+            let run = state.worker.start(self.now())?;
+            let call = state.worker.call(&run).clone();
+            // The books must cope with a burst at any time, not only when they would advise one.
+            let is_allowed = state.worker.allows_burst() || one_in(&mut self.shared.rng(), 3);
+            state.bursts[slot] = Burst { run: Some(run), is_allowed, ..Burst::default() };
+            Some(call)
+        })
+        .await
+    }
+
+    async fn run(&self, slot: usize, call: Call, effects: &mut Effects) -> Result<(), Stop> {
+        let Call { label, tables, payload, .. } = call;
+        let (job, worker) = (label.job, self.state().id);
+        let task: TaskNo = codec::decode(&payload).unwrap_or(TaskNo::MAX);
+        let steps = self.shared.checker().program.steps(task);
+        let steps = steps.ok_or_else(|| Stop::Erred("there is no such task".into()))?;
+        self.shared.checker().started(worker, job, task);
+        let mut tables: Vec<_> = tables.into_iter().map(|handle| self.hold(handle)).collect();
+        let last = |tables: &[Table], count| handles(&tables[tables.len().saturating_sub(count)..]);
+
+        for (at, &step) in steps.iter().enumerate() {
+            match step {
+                Step::Work(time) => {
+                    self.shared.checker().busy_for(job, time);
+                    self.sleep(time).await;
+                }
+                Step::Put => tables.extend(self.put().await),
+                Step::Map => {
+                    if let Some(table) = tables.last() {
+                        self.map(table).await;
+                    }
+                }
+                Step::Drop => _ = tables.pop(),
+                Step::Keep(time) => {
+                    let until = self.shared.now() + time;
+                    self.shared.checker().referenced_until(until);
+                    self.state().kept.extend(tables.last().map(|table| (until, table.clone())));
+                }
+                Step::Borrow => tables.extend(self.state().kept.first().map(|kept| kept.1.clone())),
+                Step::Spawn { child, place, priority, tables: count, padding } => {
+                    let label = Label { depth: label.depth.saturating_add(1), priority, ..label };
+                    let (tables, payload) = (last(&tables, count), padded(&child, padding).into());
+                    effects.children.push(Call { label, place, tables, payload });
+                }
+                Step::Flush => self.flush(slot, at as u64, effects).await?,
+                Step::Emit { tables: count, padding } => {
+                    let (tables, payload) = (last(&tables, count), padded(&(task, at), padding));
+                    effects.emitted.push(Emitted { tables, payload });
+                }
+                Step::Err(times) if self.shared.checker().stumbled(job, task) <= times => {
+                    self.shared.checker().erred(job, task);
+                    return Err(Stop::Erred(format!("task {task} erred")));
+                }
+                Step::GiveUp if self.shared.checker().stumbled(job, task) == 1 => {
+                    self.sleep(ms(5)).await;
+                    return Err(Stop::Hindered);
+                }
+                Step::Err(_) | Step::GiveUp => {}
+            }
+        }
+        effects.counters.count("sum", Counter::Sum(mark(task)));
+        effects.counters.count("max", Counter::Max(mark(task)));
+        effects.count_task(label.depth);
+        self.shared.checker().completed(worker, job, task);
+        Ok(())
+    }
+
+    async fn flush(&self, slot: usize, name: u64, effects: &mut Effects) -> Result<(), Stop> {
+        let ticket = {
+            let state = &mut *self.state();
+            let burst = &mut state.bursts[slot];
+            burst.harvest(&mut state.worker, self.now());
+            let run = burst.run.as_ref().expect("only a run flushes");
+            state.worker.flush(run, name, std::mem::take(&mut effects.children))
+        };
+        // An abandoned task is answered without a frame, so nothing else would stir the driver.
+        self.state().wants_driver = true;
+        self.shared.checker().report.flushes += 1;
+        match self.outcome(ticket).await {
+            Outcome::Ok => Ok(()),
+            _ => Err(Stop::Hindered),
+        }
+    }
+}
+
+impl Burst {
+    /// Puts the finished tasks in the books, and says whether there were any.
+    pub fn harvest(&mut self, worker: &mut Worker, now: Time) -> bool {
+        let Some(current) = self.current.take() else { return false };
+        self.run = self.run.take().map(|run| worker.hand_over(run, &mut self.done, current, now));
+        self.is_allowed = false;
+        true
+    }
+
+    /// Takes a finished task's effects, and gives the next task if the burst goes on.
+    fn advance(&mut self, effects: &mut Effects) -> Option<Call> {
+        let stay = effects.children.iter().all(|child| child.place == Place::Anywhere);
+        if !self.is_allowed || !stay || self.done.bytes() + effects.bytes() > BURST_BYTES {
+            return None;
+        }
+        self.done.absorb(effects);
+        self.current = self.done.children.pop();
+        self.current.clone()
+    }
+
+    fn report(
+        &mut self,
+        end: Result<(), Stop>,
+        mut effects: Effects,
+        worker: &mut Worker,
+        now: Time,
+    ) {
+        if end.is_err() {
+            self.harvest(worker, now);
+        }
+        let Burst { run, mut done, .. } = std::mem::take(self);
+        let run = run.expect("a run is reported once");
+        match end {
+            Ok(()) => {
+                done.absorb(&mut effects);
+                worker.finish(run, &mut done, now);
+            }
+            Err(Stop::Erred(error)) => worker.fail(run, error),
+            Err(Stop::Hindered) => worker.give_up(run),
+        }
+    }
+}
+
+fn padded(value: &impl Serialize, padding: usize) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    codec::append(&mut bytes, value);
+    bytes.resize(bytes.len() + padding, 0);
+    bytes
+}

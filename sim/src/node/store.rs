@@ -1,0 +1,159 @@
+//! A stand-in for the table store. It talks to catalogs as the real one does, but moves no bytes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use allback_protocol::TableId;
+use allback_protocol::commit::Request;
+use allback_protocol::tables::{self, Answer, Copies, Digest, DiskId, FromCatalog, ToCatalog};
+
+use super::{Identity, State, Table};
+use crate::network::address;
+use crate::{Machine, ms};
+
+/// A worker's disk, which outlives its processes.
+pub(crate) struct Disk {
+    pub id: DiskId,
+    pub tables: BTreeSet<TableId>,
+    /// Whether its worker runs and is not paused.
+    pub is_served: bool,
+    machine: Machine,
+}
+
+const DIGEST: Digest = Digest { len: 1 << 20, checksum: [0; 32] };
+
+impl Disk {
+    pub fn new(machine: Machine, id: u64) -> Disk {
+        Disk { id: DiskId(id), tables: BTreeSet::new(), is_served: false, machine }
+    }
+
+    pub fn profile(&self) -> tables::Disk {
+        tables::Disk { id: self.id, address: address(self.machine), domain: address(self.machine) }
+    }
+}
+
+impl Identity {
+    pub(super) async fn put(&self) -> Option<Table> {
+        let opened = self.request_table(Request::OpenTable).await;
+        self.shared.checker().demand(opened.is_some(), format_args!("a table was not opened"));
+        let table = opened.as_ref()?.handle.table();
+        let (mut saved, mut covered, mut avoid) = (Vec::new(), Vec::new(), Vec::new());
+        loop {
+            let question =
+                ToCatalog::Place { table, covered: covered.clone(), avoid: avoid.clone() };
+            let Answer::Placement { mut disks, copies } = self.ask_catalog(table, question).await
+            else {
+                continue;
+            };
+            disks.retain(|disk| !covered.contains(&disk.domain));
+            for disk in &disks {
+                if self.with_disk(disk, |tables| tables.insert(table)).is_some() {
+                    saved.push(disk.id);
+                    covered.push(disk.domain.clone());
+                } else {
+                    avoid.push(disk.id);
+                }
+            }
+            if saved.len() >= copies {
+                break;
+            } else if disks.is_empty() {
+                avoid.clear();
+                self.sleep(ms(200)).await;
+            }
+        }
+        let saved = ToCatalog::Saved(Copies { table, digest: DIGEST, disks: saved });
+        while self.ask_catalog(table, saved.clone()).await != Answer::Recorded {}
+        opened
+    }
+
+    /// Waits until a copy can be read, which is for ever if all were lost or deleted.
+    pub(super) async fn map(&self, table: &Table) {
+        let table = table.handle.table();
+        let has_it = |disk| self.with_disk(&disk, |tables| tables.contains(&table)) == Some(true);
+        loop {
+            if let Answer::Sources { sources, .. } =
+                self.ask_catalog(table, ToCatalog::Locate(table)).await
+                && sources.into_iter().any(has_it)
+            {
+                return;
+            }
+            self.sleep(ms(200)).await;
+        }
+    }
+
+    pub(super) async fn audit_regularly(self) {
+        self.until(|state| state.id).await;
+        loop {
+            let mut homes = BTreeMap::<_, Vec<_>>::new();
+            for &table in
+                self.shared.disks.borrow().get(&self.machine).iter().flat_map(|d| &d.tables)
+            {
+                homes.entry(table.home()).or_default().push(table);
+            }
+            for (home, saved) in homes {
+                let audit = ToCatalog::Audit { saved, cached: Vec::new() };
+                self.state().worker.send_to_catalog(home, audit, self.now());
+            }
+            let pause = ms(self.shared.rng().u64(5600..7000));
+            self.sleep(pause).await;
+        }
+    }
+
+    pub(super) fn obey_catalog(&self, state: &mut State, message: FromCatalog) {
+        let own = self.shared.disks.borrow().get(&self.machine).map(Disk::profile);
+        let has = |table| {
+            own.as_ref().and_then(|own| self.with_disk(own, |tables| tables.contains(&table)))
+        };
+        match message {
+            FromCatalog::Answer(table, answer) => state.catalog_answers.push((table, answer)),
+            FromCatalog::Free(freed) => {
+                for table in freed {
+                    self.shared.checker().deleted_copy(table);
+                    own.as_ref().map(|own| self.with_disk(own, |tables| tables.remove(&table)));
+                }
+            }
+            FromCatalog::Expect(mut missing) => {
+                missing.retain(|&table| has(table) == Some(false));
+                if let Some((own, first)) = own.as_ref().zip(missing.first().copied()) {
+                    let lost = ToCatalog::Lost(own.id, missing);
+                    state.worker.send_to_catalog(first.home(), lost, self.now());
+                }
+            }
+            FromCatalog::Repair(table, to) => {
+                if has(table) == Some(true)
+                    && self.with_disk(&to, |tables| tables.insert(table)).is_some()
+                {
+                    self.shared.checker().report.repairs += 1;
+                    let saved = Copies { table, digest: DIGEST, disks: vec![to.id] };
+                    state.worker.send_to_catalog(table.home(), ToCatalog::Saved(saved), self.now());
+                }
+            }
+        }
+    }
+
+    /// Asks until something is said of `table`, which may answer another question.
+    async fn ask_catalog(&self, table: TableId, question: ToCatalog) -> Answer {
+        let mut patience = ms(250);
+        loop {
+            self.state().worker.send_to_catalog(table.home(), question.clone(), self.now());
+            let about_it = |state: &mut State| {
+                let at = state.catalog_answers.iter().position(|(about, _)| *about == table)?;
+                Some(state.catalog_answers.remove(at).1)
+            };
+            if let Some(answer) = self.within(patience, about_it).await {
+                return answer;
+            }
+            patience = ms(750).min(2 * patience);
+        }
+    }
+
+    /// Uses a disk, if it can be reached.
+    fn with_disk<T>(
+        &self,
+        disk: &tables::Disk,
+        work: impl FnOnce(&mut BTreeSet<TableId>) -> T,
+    ) -> Option<T> {
+        let mut disks = self.shared.disks.borrow_mut();
+        let found = disks.values_mut().find(|found| found.id == disk.id && found.is_served)?;
+        Some(work(&mut found.tables))
+    }
+}

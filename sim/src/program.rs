@@ -1,0 +1,143 @@
+//! What simulated users run. It is written down in advance, so the right answers are known.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use allback_protocol::link::Time;
+use allback_protocol::task::Place;
+
+/// Names a task of the program. It is the task's payload, and may be spawned by one parent only.
+pub type TaskNo = u32;
+
+/// One thing that a task does. It holds a list of tables, at first those that it was given.
+#[derive(Clone, Copy, Debug)]
+pub enum Step {
+    /// Computes for this long.
+    Work(Duration),
+    /// Makes a table, and adds it to the list.
+    Put,
+    /// Reads the last table of the list.
+    Map,
+    /// Drops the last table of the list.
+    Drop,
+    /// Leaves a handle to the last table on the worker for this long.
+    Keep(Duration),
+    /// Adds a table that some task has left on the worker to the list.
+    Borrow,
+    /// Adds a child.
+    Spawn {
+        /// Which task it is.
+        child: TaskNo,
+        /// Where it should run.
+        place: Place,
+        /// Higher runs first.
+        priority: i32,
+        /// It is given this many tables from the end of the list.
+        tables: usize,
+        /// The size of its payload beyond its number.
+        padding: usize,
+    },
+    /// Flushes the children so far, under a name that no other step has.
+    Flush,
+    /// Adds a result.
+    Emit {
+        /// It refers to this many tables from the end of the list.
+        tables: usize,
+        /// The size of its payload beyond its name.
+        padding: usize,
+    },
+    /// Errs the first so many times that it comes here. Three or more may fail the job.
+    Err(u32),
+    /// Hands itself back without blame the first time that it comes here.
+    GiveUp,
+}
+
+/// What a client does about one job: it submits it, checks its results and verdict, and deletes it.
+#[derive(Clone, Debug)]
+pub struct Errand {
+    /// The job's first task.
+    pub root: TaskNo,
+    /// When the client begins.
+    pub at: Time,
+    /// Whether it puts a table for the first task.
+    pub puts: bool,
+    /// Whether it pins that table, and reads it by its name after the verdict.
+    pub pins: bool,
+    /// Whether it submits twice in a row.
+    pub repeats: bool,
+    /// How long after submitting it cancels, if it does.
+    pub cancels_after: Option<Duration>,
+    /// Whether it reads the results as they come, or only after the verdict.
+    pub streams: bool,
+    /// How often it does all that, under the same name.
+    pub rounds: u32,
+}
+
+impl Step {
+    /// A small child that runs anywhere, with one table if there is one.
+    pub fn spawn(child: TaskNo) -> Step {
+        Step::spawn_at(Place::Anywhere, child)
+    }
+
+    /// Like [`Step::spawn`], in a certain place.
+    pub fn spawn_at(place: Place, child: TaskNo) -> Step {
+        Step::Spawn { child, place, priority: 0, tables: 1, padding: 0 }
+    }
+}
+
+impl Errand {
+    /// Submits at once, and does nothing unusual.
+    pub fn new(root: TaskNo) -> Errand {
+        Errand {
+            root,
+            at: Time::ZERO,
+            puts: false,
+            pins: false,
+            repeats: false,
+            cancels_after: None,
+            streams: false,
+            rounds: 1,
+        }
+    }
+}
+
+/// Every task.
+#[derive(Default)]
+pub(crate) struct Program(Vec<Rc<[Step]>>);
+
+/// Names a result by the task and the step that emit it.
+pub(crate) type ResultName = (TaskNo, usize);
+
+impl Program {
+    pub fn add(&mut self, steps: Rc<[Step]>) -> TaskNo {
+        self.0.push(steps);
+        self.0.len() as TaskNo - 1
+    }
+
+    pub fn steps(&self, task: TaskNo) -> Option<Rc<[Step]>> {
+        self.0.get(task as usize).cloned()
+    }
+
+    /// `root` and all of its descendants.
+    pub fn tree(&self, root: TaskNo) -> Vec<TaskNo> {
+        let (mut tree, mut visited) = (vec![root], 0);
+        while let Some(&task) = tree.get(visited) {
+            visited += 1;
+            tree.extend(self.0[task as usize].iter().filter_map(|step| match step {
+                Step::Spawn { child, .. } => Some(child),
+                _ => None,
+            }));
+        }
+        tree
+    }
+
+    pub fn results(&self, task: TaskNo) -> impl Iterator<Item = ResultName> {
+        let steps = self.0[task as usize].iter().enumerate();
+        steps.filter(|(_, step)| matches!(step, Step::Emit { .. })).map(move |(at, _)| (task, at))
+    }
+}
+
+/// What a task adds to its job's checksum.
+pub(crate) fn mark(task: TaskNo) -> u64 {
+    (u64::from(task) + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(task % 64)
+}

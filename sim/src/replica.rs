@@ -1,0 +1,152 @@
+//! A replica's process: the production consensus and teller, joined as `allback-replica` joins them.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use allback_bank::{Teller, TellerConfig};
+use allback_consensus::{Config, Consensus, MemoryDisk, Output, Saved, Term};
+use allback_protocol::BankId;
+use allback_protocol::link::{LinkEvent, Time};
+use allback_replica::Bridge;
+
+use crate::Machine;
+use crate::network::{Network, Port};
+use crate::world::Shared;
+
+/// A replica's disk, which outlives its processes.
+#[derive(Default)]
+pub(crate) struct Folder {
+    pub disk: MemoryDisk,
+    pub backup: Saved,
+    /// From being rolled back until its replica has a seat again.
+    pub is_bad: bool,
+    pub sync_time: Duration,
+}
+
+pub(crate) struct Replica {
+    pub teller: Teller,
+    pub leads: Option<Term>,
+    /// The teller's thread is busy until then, while consensus goes on.
+    pub stalled_until: Time,
+    bank: BankId,
+    consensus: Consensus,
+    bridge: Bridge,
+    started: Time,
+    outputs: VecDeque<Output>,
+    callers: VecDeque<LinkEvent>,
+    /// When the sync under way ends, and how many writes it covers.
+    syncing: Option<(Time, usize)>,
+}
+
+impl Replica {
+    pub fn start(config: Config, teller: TellerConfig, folder: &mut Folder, now: Time) -> Replica {
+        Replica {
+            bank: config.bank,
+            consensus: Consensus::new(config, folder.disk.crash(), Time::ZERO),
+            teller: Teller::new(teller),
+            bridge: Bridge::default(),
+            leads: None,
+            stalled_until: now,
+            started: now,
+            outputs: VecDeque::new(),
+            callers: VecDeque::new(),
+            syncing: None,
+        }
+    }
+
+    /// Does all that is due. Says when more will be, or nothing if the process has halted.
+    pub fn turn(
+        &mut self,
+        machine: Machine,
+        folder: &mut Folder,
+        network: &mut Network,
+        shared: &Shared,
+    ) -> Option<Time> {
+        let (outside, now) = (shared.now(), shared.now() - self.started);
+        for (port, event) in network.hosts[machine].inbox.drain(..) {
+            match port {
+                Port::Consensus => self.consensus.handle_link(event, now),
+                _ => self.callers.push_back(event),
+            }
+        }
+        if let Some((_, writes)) = self.syncing.take_if(|(at, _)| *at <= outside) {
+            self.consensus.handle_written(folder.disk.sync(writes), now);
+        }
+        if now >= self.consensus.poll_timeout() {
+            self.consensus.handle_timeout(now);
+        }
+        let is_stalled = outside < self.stalled_until;
+        if !is_stalled {
+            self.take_outputs();
+            self.run_teller(machine, shared, now);
+        }
+        self.take_outputs();
+
+        while let Some(write) = self.consensus.poll_write() {
+            folder.disk.write(write);
+        }
+        if folder.disk.unsynced() == 0 {
+            folder.is_bad &= !self.consensus.is_seated();
+        } else if self.syncing.is_none() {
+            let takes = folder.sync_time.mul_f64(0.2 + 0.8 * shared.rng().f64());
+            self.syncing = Some((outside + takes, folder.disk.unsynced()));
+        }
+        while let Some(command) = self.consensus.poll_link() {
+            network.execute(machine, Port::Consensus, command, outside);
+        }
+        while let Some(command) = self.teller.poll_link() {
+            network.execute(machine, Port::Teller, command, outside);
+        }
+
+        let halt = self.teller.halted().map(ToString::to_string);
+        if let Some(reason) = halt.or(self.consensus.halted().map(ToString::to_string)) {
+            shared.checker().halted(self.bank, &reason);
+            return None;
+        }
+        let teller_at = match (is_stalled, self.outputs.is_empty()) {
+            (true, _) => self.stalled_until,
+            (false, true) => self.started + self.teller.poll_timeout(),
+            (false, false) => outside,
+        };
+        let sync_at = self.syncing.map_or(Time::MAX, |(at, _)| at);
+        Some((self.started + self.consensus.poll_timeout()).min(teller_at).min(sync_at))
+    }
+
+    fn take_outputs(&mut self) {
+        self.outputs.extend(std::iter::from_fn(|| self.consensus.poll_output()));
+    }
+
+    fn run_teller(&mut self, machine: Machine, shared: &Shared, now: Time) {
+        while let Some(output) = self.outputs.pop_front() {
+            let told = self.bridge.tell(&mut self.teller, output.clone(), now);
+            if let Some(answer) = told.expect("a snapshot could not be restored") {
+                answer.give_to(&mut self.consensus);
+            }
+            match output {
+                Output::Apply(entry) => {
+                    shared.checker().applied(self.bank, self.teller.bank(), &entry);
+                    continue;
+                }
+                Output::Snapshot(_) => continue,
+                Output::Restore(_) => {
+                    shared.checker().report.restores += 1;
+                    continue;
+                }
+                Output::Lead(term) => {
+                    shared.checker().report.elections += 1;
+                    self.leads = Some(term);
+                }
+                Output::Follow(_) => self.leads = None,
+                Output::Replicas(_) => {}
+            }
+            shared.trace(format_args!("m{machine} (bank {}): {output:?}", self.bank));
+        }
+        self.callers.drain(..).for_each(|event| self.teller.handle_link(event, now));
+        if now >= self.teller.poll_timeout() {
+            self.teller.handle_timeout(now);
+        }
+        while let Some(proposal) = self.bridge.poll(&mut self.teller, now) {
+            proposal.give_to(&mut self.consensus);
+        }
+    }
+}

@@ -1,0 +1,72 @@
+use std::time::Duration;
+
+/// Declares [`Report`] and how two of them add up, so that the two cannot drift apart.
+macro_rules! report {
+    (sums { $($(#[$doc:meta])* $sum:ident,)* } worst { $($(#[$wdoc:meta])* $worst:ident,)* }) => {
+        /// What happened in one run, or in many.
+        #[derive(Clone, Debug, Default, PartialEq, Eq)]
+        pub struct Report {
+            $($(#[$doc])* pub $sum: u64,)*
+            $($(#[$wdoc])* pub $worst: Duration,)*
+        }
+
+        impl Report {
+            /// Adds another run.
+            pub fn merge(&mut self, other: &Report) {
+                $(self.$sum = self.$sum.wrapping_add(other.$sum);)*
+                $(self.$worst = self.$worst.max(other.$worst);)*
+            }
+        }
+    };
+}
+
+report! {
+    sums {
+        /// Runs that were checked to their end.
+        seeds,
+        /// Those in which more was destroyed than the promises cover.
+        beyond_model,
+        /// Those of them in which a bank halted.
+        halted,
+        /// Simulated time.
+        simulated_ms,
+        /// Turns that processes took.
+        turns,
+        /// Faults injected.
+        faults,
+        /// Leaders that took office.
+        elections,
+        /// Snapshots that replicas restored.
+        restores,
+        /// Log entries committed.
+        entries,
+        /// Identities fenced.
+        fences,
+        /// Jobs that were done.
+        done,
+        /// Jobs that were cancelled.
+        cancelled,
+        /// Jobs that failed.
+        failed,
+        /// Distinct tasks that ran to completion.
+        tasks,
+        /// Runs of tasks that were begun.
+        runs,
+        /// Flushes begun.
+        flushes,
+        /// Bursts that the driver harvested.
+        hand_overs,
+        /// Tables freed.
+        frees,
+        /// Copies of tables that were repaired.
+        repairs,
+        /// A hash of when every turn was taken and of every log entry.
+        trail,
+    }
+    worst {
+        /// The longest that a client waited for a verdict, by the clock of P5.
+        worst_verdict,
+        /// The longest that the last table and copy took to go, by the clock of P5.
+        worst_free,
+    }
+}

@@ -1,0 +1,98 @@
+use std::time::Duration;
+
+use fastrand::Rng;
+
+use crate::{ms, one_in, pick};
+
+/// What a simulated cluster is made of. The default is small and ordinary.
+#[derive(Clone, Debug)]
+pub struct Shape {
+    /// The source of all randomness within the world.
+    pub seed: u64,
+    /// How many replicas each bank has seats for.
+    pub banks: Vec<usize>,
+    /// How many of the banks exist from the start. The others come when their machines start.
+    pub first_banks: usize,
+    /// How many spare replicas each bank has.
+    pub spares: usize,
+    /// For each worker, the bank that it wishes to join.
+    pub workers: Vec<Option<u16>>,
+    /// How many of the workers have disks. They start at once, and are always brought back.
+    pub keepers: usize,
+    /// How many of the workers run from the start.
+    pub first_workers: usize,
+    /// How many tasks a worker runs at once.
+    pub slots: u32,
+    /// How many clients share the jobs.
+    pub clients: usize,
+    /// On how many disks a table is saved.
+    pub copies: usize,
+    /// The credit of a new account or note.
+    pub note_units: u32,
+    /// How much a log grows before it is replaced by a snapshot.
+    pub snapshot_after_bytes: usize,
+    /// The pieces in which snapshots are sent.
+    pub chunk_bytes: usize,
+    /// How long a replica may be silent before a spare takes its seat.
+    pub replace_after: Duration,
+    /// The longest that a frame takes on a healthy network.
+    pub delay: Duration,
+    /// The longest that a write takes on a healthy disk.
+    pub sync_time: Duration,
+    /// Whether to print what happens.
+    pub trace: bool,
+}
+
+impl Default for Shape {
+    fn default() -> Self {
+        Shape {
+            seed: 0,
+            banks: vec![3],
+            first_banks: usize::MAX,
+            spares: 0,
+            workers: vec![None; 2],
+            keepers: 2,
+            first_workers: usize::MAX,
+            slots: 2,
+            clients: 1,
+            copies: 2,
+            note_units: 2,
+            snapshot_after_bytes: 8000,
+            chunk_bytes: 4000,
+            replace_after: ms(3000),
+            delay: ms(1),
+            sync_time: ms(1),
+            trace: false,
+        }
+    }
+}
+
+impl Shape {
+    pub(crate) fn draw(rng: &mut Rng) -> Shape {
+        let count = pick(rng, &[1, 2, 2, 3, 3]);
+        let banks: Vec<_> = (0..count).map(|_| pick(rng, &[1, 3, 3, 3, 5])).collect();
+        let first_banks = if one_in(rng, 3) { rng.usize(1..=count) } else { count };
+        let workers = rng.usize(1..=6);
+        let keepers = rng.usize(1..=workers);
+        let wish = |_| (!one_in(rng, 4)).then(|| rng.u16(..count as u16));
+        Shape {
+            workers: (0..workers).map(wish).collect(),
+            seed: rng.u64(..),
+            banks,
+            first_banks,
+            spares: one_in(rng, 4).into(),
+            keepers,
+            first_workers: rng.usize(keepers..=workers),
+            slots: pick(rng, &[1, 2, 2, 4]),
+            clients: rng.usize(1..=2),
+            copies: rng.usize(1..=keepers.min(3)),
+            note_units: pick(rng, &[1, 2, 3, u32::MAX]),
+            snapshot_after_bytes: pick(rng, &[2000, 2000, 20_000, 1 << 20]),
+            chunk_bytes: pick(rng, &[2000, 512 << 10]),
+            replace_after: ms(rng.u64(300..4000)),
+            delay: Duration::from_micros(pick(rng, &[200, 2000, 2000, 10_000])),
+            sync_time: Duration::from_micros(pick(rng, &[100, 2000, 2000, 10_000])),
+            trace: false,
+        }
+    }
+}

@@ -1,0 +1,208 @@
+//! One seed's run: a stretch of faults under load, then calm.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+
+use crate::checker::Trust;
+use crate::{Fault, Machine, Report, Shape, World, ms, one_in, pick, workload};
+
+/// Runs one seed, and prints what happens if `trace` is set.
+///
+/// # Panics
+/// If a promise is broken.
+pub fn simulate(seed: u64, trace: bool) -> Report {
+    let mut storm = Storm::draw(seed, trace);
+    storm.rage();
+    storm.world.settle()
+}
+
+/// Like [`simulate`], but frames to and from workers and readers are damaged on their way.
+///
+/// # Panics
+/// If that crashes a core.
+pub fn garble(seed: u64, trace: bool) -> Report {
+    let mut storm = Storm::draw(seed, trace);
+    storm.world.shared.checker().trust_only(Trust::Nothing);
+    storm.world.network.garble_rarity = Some(pick(&mut storm.rng, &[5, 20, 100]));
+    storm.world.run(storm.span);
+    storm.world.settle()
+}
+
+struct Storm {
+    world: World,
+    rng: Rng,
+    span: Duration,
+    mean_gap: Duration,
+    /// Each run has only some kinds, so that no kind hides what another would show.
+    kinds: Vec<Kind>,
+    /// The ends of faults, and when they are due.
+    ends: Vec<(Duration, Fault)>,
+    may_wipe_worker: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Crash,
+    Blackout,
+    Pause,
+    Stall,
+    Drain,
+    Add,
+    Isolate,
+    Cut,
+    Split,
+    BreakLink,
+    Lag,
+    SlowDisk,
+    LoseDisk,
+    /// Beyond the failure model.
+    LoseBank,
+}
+
+impl Storm {
+    fn draw(seed: u64, trace: bool) -> Storm {
+        use Kind::*;
+        let mut rng = Rng::with_seed(seed);
+        let mut shape = Shape { trace, ..Shape::draw(&mut rng) };
+        let is_heavy = one_in(&mut rng, 25);
+        if is_heavy {
+            shape.chunk_bytes = 512 << 10;
+        }
+        let mut kinds =
+            vec![Crash, Crash, Crash, Blackout, Pause, Pause, Stall, Drain, Add, Isolate];
+        kinds.extend([Cut, Cut, Split, BreakLink, BreakLink, Lag, SlowDisk, LoseDisk, LoseDisk]);
+        let rarity = pick(&mut rng, &[1, 2, 2, 4]);
+        kinds.retain(|_| one_in(&mut rng, rarity));
+        kinds.extend(one_in(&mut rng, 20).then_some(LoseBank));
+        let span = ms(pick(&mut rng, &[1000, 3000, 6000, 12_000]));
+        let mean_gap = ms(pick(&mut rng, &[40, 200, 200, 800])).max(span / 100);
+
+        let mut world = World::new(shape);
+        world.shared.trace(format_args!("{:?}", world.shape));
+        workload::draw(&mut world, &mut rng, span, is_heavy);
+        let may_wipe_worker = world.shape.copies > 1;
+        Storm { world, rng, span, mean_gap, kinds, ends: Vec::new(), may_wipe_worker }
+    }
+
+    fn rage(&mut self) {
+        self.world.run(ms(self.rng.u64(..600)));
+        while self.world.now() < self.span {
+            let next = self.world.now() + self.mean_gap.mul_f64(2.0 * self.rng.f64());
+            self.ends.sort_by_key(|&(at, _)| std::cmp::Reverse(at));
+            while let Some((at, end)) = self.ends.pop_if(|(at, _)| *at <= next) {
+                self.world.run(at.saturating_sub(self.world.now()));
+                self.world.inject(end);
+            }
+            self.world.run(next.saturating_sub(self.world.now()));
+            self.aim();
+            if let Some(&kind) = self.rng.choice(&self.kinds) {
+                self.strike(kind);
+            }
+        }
+    }
+
+    /// Most moments are idle ones, so wait for a task to complete and strike just after it.
+    fn aim(&mut self) {
+        let tasks = |world: &World| world.shared.checker().report.tasks;
+        let (before, end) = (tasks(&self.world), self.world.now() + self.mean_gap);
+        while tasks(&self.world) == before && self.world.step(end) {}
+        for _ in 0..self.rng.usize(..60) {
+            self.world.step(end);
+        }
+    }
+
+    fn strike(&mut self, kind: Kind) {
+        let (machine, other, count) = (self.victim(), self.victim(), self.world.machines.len());
+        // Shorter and longer than an election, and than the lease.
+        let time = ms(pick(&mut self.rng, &[10, 300, 1500, 5000])).mul_f64(self.rng.f64());
+        match kind {
+            Kind::Crash => {
+                let crash = pick(&mut self.rng, &[Fault::Kill(machine), Fault::PowerOff(machine)]);
+                self.hold(crash, time, Fault::Start(machine));
+            }
+            Kind::Blackout if one_in(&mut self.rng, 4) => {
+                self.world.inject(Fault::Blackout);
+                for machine in 0..count {
+                    let at = self.world.now() + time.mul_f64(self.rng.f64());
+                    self.ends.push((at, Fault::Start(machine)));
+                }
+            }
+            Kind::Blackout => {}
+            Kind::Pause => self.hold(Fault::Pause(machine), time, Fault::Start(machine)),
+            Kind::Stall => self.world.inject(Fault::Stall(machine, time)),
+            Kind::Drain => {
+                let worker = self.world.worker(self.rng.usize(..self.world.shape.workers.len()));
+                self.hold(Fault::Drain(worker), time, Fault::Start(worker));
+            }
+            Kind::Add => {
+                let bank = self.rng.u16(..self.world.shape.banks.len() as u16);
+                let added = self.world.replicas(bank).chain([machine]);
+                added.for_each(|machine| self.world.inject(Fault::Start(machine)));
+            }
+            Kind::Isolate => self.hold(Fault::Isolate(machine), time, Fault::Reconnect),
+            Kind::Cut => {
+                let (from, to) = (1 << machine, 1 << other);
+                let (from, to) = pick(&mut self.rng, &[(from, to), (from, !0), (!0, to)]);
+                self.hold(Fault::CutSets(from, to), time, Fault::Reconnect);
+            }
+            Kind::Split => {
+                let side = self.rng.u64(..1 << count);
+                self.hold(Fault::CutSets(side, !side), time, Fault::Reconnect);
+                if !one_in(&mut self.rng, 3) {
+                    self.world.inject(Fault::CutSets(!side, side));
+                }
+            }
+            Kind::BreakLink => self.world.inject(Fault::BreakLink(machine)),
+            Kind::Lag => {
+                let lag = ms(pick(&mut self.rng, &[20, 200, 1000]));
+                self.hold(Fault::Lag(machine, lag), time, Fault::Lag(machine, Duration::ZERO));
+            }
+            Kind::SlowDisk => {
+                let slow = Fault::SlowDisk(machine, ms(pick(&mut self.rng, &[30, 400])));
+                self.hold(slow, time, Fault::SlowDisk(machine, self.world.shape.sync_time));
+            }
+            Kind::LoseDisk => self.lose_disk(machine, time),
+            Kind::LoseBank => self.lose_bank(time),
+        }
+    }
+
+    fn lose_disk(&mut self, machine: Machine, time: Duration) {
+        let is_keeper = self.world.shared.disks.borrow().contains_key(&machine);
+        let choices = [Fault::Backup(machine), Fault::RollBack(machine), Fault::Wipe(machine)];
+        if is_keeper && std::mem::take(&mut self.may_wipe_worker) {
+            self.hold(Fault::Wipe(machine), time, Fault::Start(machine));
+        } else if self.world.can_spare_disk(machine) {
+            let fault = pick(&mut self.rng, &choices);
+            self.hold(fault, time, Fault::Start(machine));
+        }
+    }
+
+    /// Backs up a whole bank, and later puts the backups of most or all of its replicas back.
+    fn lose_bank(&mut self, time: Duration) {
+        let replicas = self.world.replicas(self.rng.u16(..self.world.shape.banks.len() as u16));
+        let lost = self.rng.usize(replicas.len() / 2 + 1..=replicas.len());
+        let at = self.world.now() + time / 4;
+        for machine in replicas.take(lost) {
+            self.world.inject(Fault::Backup(machine));
+            self.ends.extend([(at, Fault::RollBack(machine)), (at + ms(1), Fault::Start(machine))]);
+        }
+        self.kinds.retain(|&kind| kind != Kind::LoseBank);
+    }
+
+    fn hold(&mut self, fault: Fault, time: Duration, end: Fault) {
+        self.world.inject(fault);
+        self.ends.push((self.world.now() + time, end));
+    }
+
+    /// A leader, a worker or client, or anyone, each as often.
+    fn victim(&mut self) -> Machine {
+        let (world, rng) = (&self.world, &mut self.rng);
+        let anyone = rng.usize(..world.machines.len());
+        match rng.u8(..3) {
+            0 => world.leader(rng.u16(..world.shape.banks.len() as u16)).unwrap_or(anyone),
+            1 => rng.usize(world.worker(0)..world.machines.len()),
+            _ => anyone,
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! Draws the jobs of a run.
+
+use std::time::Duration;
+
+use allback_protocol::task::Place;
+use fastrand::Rng;
+
+use crate::{Errand, Step, TaskNo, World, ms, one_in, pick};
+
+/// Gives `world` jobs that begin at any time within `span`. Heavy ones have megabytes of effects.
+pub(crate) fn draw(world: &mut World, rng: &mut Rng, span: Duration, is_heavy: bool) {
+    let (jobs, most_tasks) = pick(rng, &[(1, 200), (3, 60), (8, 20), (25, 4)]);
+    for job in 0..jobs {
+        let style = Style::draw(rng);
+        let tasks = rng.usize(1..=most_tasks);
+        let mut root = style.tree(world, rng, tasks);
+        if job == 0 && is_heavy {
+            root = style.fan_out(world, rng, root);
+        } else if job == 0 && one_in(rng, 10) {
+            root = Style::TINY.tree(world, rng, 1500);
+        }
+        if one_in(rng, 12) {
+            let doomed = world.task([Step::Work(style.work), Step::Err(u32::MAX)]);
+            let children = [doomed, root].map(|child| style.spawn(rng, child, 0));
+            root = world.task(children);
+        }
+        let puts = one_in(rng, 3);
+        world.submit(Errand {
+            root,
+            at: span.mul_f64(rng.f64()),
+            puts,
+            pins: puts && rng.bool(),
+            repeats: one_in(rng, 5),
+            cancels_after: one_in(rng, 7).then(|| ms(pick(rng, &[3, 30, 300])).mul_f64(rng.f64())),
+            streams: rng.bool(),
+            rounds: 1 + u32::from(one_in(rng, 8)),
+        });
+    }
+}
+
+/// How the tasks of one job behave. Each `*_rarity` is "one in so many".
+struct Style {
+    work: Duration,
+    most_children: usize,
+    keyed_rarity: u32,
+    flush_rarity: u32,
+    table_rarity: u32,
+    result_rarity: u32,
+    error_rarity: u32,
+}
+
+const NEVER: u32 = u32::MAX;
+
+impl Style {
+    /// Enough of these teach a worker that its tasks are tiny.
+    const TINY: Style = Style {
+        work: Duration::from_micros(8),
+        most_children: 4,
+        keyed_rarity: 300,
+        flush_rarity: 500,
+        table_rarity: 300,
+        result_rarity: 50,
+        error_rarity: 300,
+    };
+
+    fn draw(rng: &mut Rng) -> Style {
+        Style {
+            work: Duration::from_micros(pick(rng, &[10, 2000, 20_000, 20_000, 150_000])),
+            most_children: pick(rng, &[1, 2, 3, 12]),
+            keyed_rarity: pick(rng, &[1, 2, 8, NEVER]),
+            flush_rarity: pick(rng, &[2, 8, NEVER]),
+            table_rarity: pick(rng, &[2, 6, NEVER]),
+            result_rarity: pick(rng, &[1, 4, NEVER]),
+            error_rarity: pick(rng, &[5, 30, NEVER]),
+        }
+    }
+
+    /// A tree of exactly `tasks` tasks.
+    fn tree(&self, world: &mut World, rng: &mut Rng, tasks: usize) -> TaskNo {
+        let mut steps = vec![Step::Work(self.work.mul_f64(rng.f64()))];
+        if one_in(rng, self.table_rarity) {
+            let keep = Step::Keep(ms(pick(rng, &[5, 100, 1500])));
+            let choices = [Step::Put, Step::Map, Step::Drop, Step::Borrow, Step::Borrow, keep];
+            steps.extend((0..rng.usize(1..=3)).map(|_| pick(rng, &choices)));
+        }
+        let mut left = tasks - 1;
+        for children in (1..=rng.usize(1..=self.most_children).min(left)).rev() {
+            let size = if children == 1 { left } else { rng.usize(1..=left + 1 - children) };
+            left -= size;
+            let child = self.tree(world, rng, size);
+            steps.push(self.spawn(rng, child, 0));
+            if one_in(rng, self.flush_rarity) {
+                steps.extend([Step::Flush, Step::Work(self.work.mul_f64(rng.f64()))]);
+            }
+        }
+        if one_in(rng, self.result_rarity) {
+            steps.push(Step::Emit { tables: pick(rng, &[0, 0, 1, 2]), padding: 0 });
+        }
+        if one_in(rng, self.error_rarity) {
+            let error = pick(rng, &[Step::Err(1), Step::Err(2), Step::GiveUp]);
+            steps.insert(rng.usize(1..=steps.len()), error);
+        }
+        world.task(steps)
+    }
+
+    /// A parent of `child` whose effects must be staged over several commits.
+    fn fan_out(&self, world: &mut World, rng: &mut Rng, child: TaskNo) -> TaskNo {
+        let mut steps = vec![Step::Put, self.spawn(rng, child, 0)];
+        for _ in 0..pick(rng, &[7, 15, 25, 50]) {
+            let padding = 100_000;
+            if one_in(rng, 4) {
+                steps.push(Step::Emit { tables: rng.usize(..2), padding });
+            } else {
+                let leaf = self.tree(world, rng, 1);
+                steps.push(self.spawn(rng, leaf, padding));
+            }
+            if one_in(rng, 40) {
+                steps.push(Step::Flush);
+            }
+        }
+        steps.extend(rng.bool().then_some(Step::Flush));
+        steps.extend(one_in(rng, 4).then_some(Step::Err(1)));
+        world.task(steps)
+    }
+
+    fn spawn(&self, rng: &mut Rng, child: TaskNo, padding: usize) -> Step {
+        let key = rng.u64(..16);
+        let keyed = pick(rng, &[Place::Key(key), Place::Away(key)]);
+        let place = if one_in(rng, self.keyed_rarity) { keyed } else { Place::Anywhere };
+        let priority = one_in(rng, 20).into();
+        Step::Spawn { child, place, priority, tables: rng.usize(..3), padding }
+    }
+}

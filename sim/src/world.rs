@@ -1,0 +1,410 @@
+//! The machines, and the loop that gives each its turn.
+
+use std::cell::{Cell, RefCell, RefMut};
+use std::collections::BTreeMap;
+use std::fmt;
+use std::rc::Rc;
+use std::time::Duration;
+
+use allback_bank::{Rules, Settings, TellerConfig};
+use allback_consensus::{self as consensus, MemoryDisk, Saved};
+use allback_protocol::link::{Address, LinkEvent, Time};
+use allback_protocol::message::{FromBank, ToBank};
+use allback_protocol::{BankId, codec, commit};
+use fastrand::Rng;
+
+use crate::checker::Checker;
+use crate::network::{Network, Port, address};
+use crate::node::{Diary, Disk, Duty, Node};
+use crate::replica::{Folder, Replica};
+use crate::{Errand, Machine, Report, Shape, Step, TaskNo, ms};
+
+/// A cluster with its users, and the checker that watches them.
+///
+/// Machines are numbered: each bank's seats and spares, then the workers, then the clients.
+pub struct World {
+    pub(crate) shape: Shape,
+    pub(crate) shared: Rc<Shared>,
+    pub(crate) network: Network,
+    pub(crate) machines: Vec<Computer>,
+    /// When each machine is next due. Never, if it is paused or has no process.
+    pub(crate) due_at: Vec<Time>,
+    is_healed: bool,
+    errands: usize,
+}
+
+pub(crate) struct Computer {
+    pub role: Role,
+    pub is_paused: bool,
+    /// How many turns in a row have left it due at once.
+    spins: u32,
+}
+
+pub(crate) enum Role {
+    Replica { bank: BankId, folder: Box<Folder>, process: Option<Box<Replica>> },
+    Node { duty: Duty, process: Option<Box<Node>> },
+}
+
+/// What every part of the world can reach.
+pub(crate) struct Shared {
+    pub disks: RefCell<BTreeMap<Machine, Disk>>,
+    clock: Rc<Clock>,
+    rng: RefCell<Rng>,
+    checker: RefCell<Checker>,
+}
+
+pub(crate) struct Clock {
+    now: Cell<Time>,
+    traces: bool,
+}
+
+/// What a turn takes, so that time passes even while a process is always due.
+const TURN: Duration = Duration::from_micros(5);
+/// A process that is still due after so many turns without news is burning a core.
+const MAX_SPINS: u32 = 5000;
+
+impl World {
+    /// Creates the banks and starts the first processes.
+    pub fn new(shape: Shape) -> World {
+        let mut rng = Rng::with_seed(shape.seed);
+        let (mut roles, mut disks, mut first) = (Vec::new(), BTreeMap::new(), Vec::new());
+        for (bank, &seats) in shape.banks.iter().enumerate() {
+            let addresses: Vec<_> = (roles.len()..roles.len() + seats).map(address).collect();
+            let mut saved = Saved::new_bank(rng.u64(..), &addresses).expect("1, 3 or 5 seats");
+            for _ in 0..seats + shape.spares {
+                let disk = MemoryDisk::new(std::mem::take(&mut saved));
+                let folder =
+                    Box::new(Folder { disk, sync_time: shape.sync_time, ..Folder::default() });
+                first.extend((bank < shape.first_banks).then_some(roles.len()));
+                roles.push(Role::Replica { bank: BankId(bank as u16), folder, process: None });
+            }
+        }
+        for (worker, wish) in shape.workers.iter().enumerate() {
+            let machine = roles.len();
+            disks.extend(
+                (worker < shape.keepers).then(|| (machine, Disk::new(machine, rng.u64(..)))),
+            );
+            first.extend((worker < shape.first_workers).then_some(machine));
+            let duty = Duty::Work { wish: wish.map(BankId), slots: shape.slots };
+            roles.push(Role::Node { duty, process: None });
+        }
+        for _ in 0..shape.clients {
+            first.push(roles.len());
+            roles.push(Role::Node { duty: Duty::Errands(Vec::new()), process: None });
+        }
+
+        let clock = Rc::new(Clock { now: Cell::default(), traces: shape.trace });
+        let checker = RefCell::new(Checker::new(shape.banks.len(), clock.clone()));
+        let computer = |role| Computer { role, is_paused: false, spins: 0 };
+        let mut world = World {
+            network: Network::new(roles.len(), shape.delay, rng.fork()),
+            shared: Rc::new(Shared { disks: disks.into(), clock, rng: rng.into(), checker }),
+            due_at: vec![Time::MAX; roles.len()],
+            machines: roles.into_iter().map(computer).collect(),
+            shape,
+            is_healed: false,
+            errands: 0,
+        };
+        first.into_iter().for_each(|machine| world.start(machine));
+        world
+    }
+
+    /// Adds a task to the program.
+    pub fn task(&mut self, steps: impl IntoIterator<Item = Step>) -> TaskNo {
+        self.shared.checker().program.add(steps.into_iter().collect())
+    }
+
+    /// Gives the next client an errand.
+    pub fn submit(&mut self, errand: Errand) {
+        self.shared.checker().expect_rounds(errand.rounds, errand.at.max(self.now()));
+        let machine = self.client(self.errands % self.shape.clients);
+        self.errands += 1;
+        if let Role::Node { duty, process } = &mut self.machines[machine].role {
+            if let Duty::Errands(diaries) = duty {
+                diaries.push(Diary::new(errand));
+            }
+            process.iter_mut().for_each(|node| node.set_duty(duty.clone()));
+        }
+        self.wake(machine);
+    }
+
+    /// Lets time pass.
+    pub fn run(&mut self, time: Duration) {
+        let end = self.now() + time;
+        while self.step(end) {}
+    }
+
+    /// Runs until the very turn after which `condition` holds.
+    ///
+    /// # Panics
+    /// If it does not within a minute.
+    #[track_caller]
+    pub fn run_until(&mut self, condition: impl Fn(&World) -> bool) {
+        let end = self.now() + Duration::from_secs(60);
+        while !condition(self) {
+            assert!(self.step(end), "what the story waits for never happened");
+        }
+    }
+
+    /// Ends every fault, then checks that every job ends, and that everything is forgotten, in time.
+    pub fn settle(mut self) -> Report {
+        self.heal();
+        self.is_healed = true;
+        self.shared.checker().healed();
+        if self.shared.checker().is_strict() {
+            while !self.shared.checker().is_winding_up() {
+                self.run(ms(50));
+                self.shared.checker().check_progress();
+            }
+            while let Some(left) = self.leftovers() {
+                self.shared.checker().check_leftovers(&left);
+                self.run(ms(100));
+            }
+        } else {
+            self.run(Duration::from_secs(8));
+        }
+        Report { seeds: 1, simulated_ms: self.now().as_millis() as u64, ..self.report() }
+    }
+
+    /// The time since the world began.
+    pub fn now(&self) -> Time {
+        self.shared.now()
+    }
+
+    /// What has happened so far.
+    pub fn report(&self) -> Report {
+        self.shared.checker().report.clone()
+    }
+
+    /// The machines of a bank: its first seats, then its spares.
+    pub fn replicas(&self, bank: u16) -> std::ops::Range<Machine> {
+        let start = |bank| self.shape.banks[..bank].iter().map(|n| n + self.shape.spares).sum();
+        start(bank.into())..start(usize::from(bank) + 1)
+    }
+
+    /// The machine that leads a bank in the highest term.
+    pub fn leader(&self, bank: u16) -> Option<Machine> {
+        let term = |machine| Some((self.replica(machine)?.leads?, machine));
+        self.replicas(bank).filter_map(term).max().map(|(_, machine)| machine)
+    }
+
+    /// The machine of the `n`th worker.
+    pub fn worker(&self, n: usize) -> Machine {
+        self.client(0) - self.shape.workers.len() + n
+    }
+
+    /// The machine of the `n`th client.
+    pub fn client(&self, n: usize) -> Machine {
+        self.machines.len() - self.shape.clients + n
+    }
+
+    /// Takes the next step, unless none is due before `end`.
+    pub(crate) fn step(&mut self, end: Time) -> bool {
+        let first = self.due_at.iter().enumerate().min_by_key(|(_, at)| *at);
+        let (mut machine, due_at) =
+            first.map(|(machine, at)| (machine, *at)).expect("it has machines");
+        let at = due_at.min(self.network.due_at());
+        self.shared.clock.now.set(at.min(end).max(self.now()));
+        if at > end {
+            return false;
+        }
+        if at < due_at {
+            let Some(receiver) = self.network.deliver(self.now()) else { return true };
+            machine = receiver;
+            self.machines[machine].spins = 0;
+        }
+        if !self.machines[machine].is_paused {
+            self.turn(machine);
+        }
+        true
+    }
+
+    /// Starts a machine's process, unless it is running.
+    pub(crate) fn start(&mut self, machine: Machine) {
+        let seats = self.replicas(0).take(self.shape.banks[0]);
+        let first_bank: Vec<_> = seats.map(address).collect();
+        if let Role::Replica { bank, process: None, .. } = self.machines[machine].role {
+            let (config, teller) = self.replica_configs(machine, bank, &first_bank);
+            if let Role::Replica { folder, process, .. } = &mut self.machines[machine].role {
+                *process =
+                    Some(Box::new(Replica::start(config, teller, folder, self.shared.now())));
+            }
+        } else if let Role::Node { duty, process } = &mut self.machines[machine].role {
+            let start = || Node::start(machine, duty.clone(), &first_bank, self.shared.clone());
+            process.get_or_insert_with(|| Box::new(start()));
+        }
+        let host = &mut self.network.hosts[machine];
+        (host.is_listening, host.is_dark) = (true, false);
+        self.set_paused(machine, false);
+    }
+
+    /// Ends a machine's process. Some of its last writes are lost.
+    pub(crate) fn stop(&mut self, machine: Machine, dark: bool) {
+        match &mut self.machines[machine].role {
+            Role::Replica { folder, process, .. } => {
+                *process = None;
+                folder.disk.sync(self.shared.rng().usize(..=folder.disk.unsynced()));
+                folder.disk.crash();
+            }
+            Role::Node { process, .. } => *process = None,
+        }
+        self.network.stop(machine, dark, self.now());
+        self.set_paused(machine, false);
+    }
+
+    pub(crate) fn set_paused(&mut self, machine: Machine, is_paused: bool) {
+        self.machines[machine].is_paused = is_paused;
+        if let Some(disk) = self.shared.disks.borrow_mut().get_mut(&machine) {
+            disk.is_served = !is_paused && self.network.hosts[machine].is_listening;
+        }
+        self.wake(machine);
+    }
+
+    pub(crate) fn wake(&mut self, machine: Machine) {
+        let runs = self.network.hosts[machine].is_listening && !self.machines[machine].is_paused;
+        self.due_at[machine] = if runs { self.now() } else { Time::MAX };
+    }
+
+    pub(crate) fn replica(&self, machine: Machine) -> Option<&Replica> {
+        let Role::Replica { process, .. } = &self.machines[machine].role else { return None };
+        process.as_deref()
+    }
+
+    /// Whether the cluster needs the machine back. A worker without a disk may stay away.
+    pub(crate) fn is_needed(&self, machine: Machine) -> bool {
+        !(self.worker(self.shape.keepers)..self.client(0)).contains(&machine)
+    }
+
+    fn turn(&mut self, machine: Machine) {
+        let (network, now) = (&mut self.network, self.shared.now());
+        if self.shape.trace {
+            network.hosts[machine].inbox.iter().for_each(|news| trace(&self.shared, machine, news));
+        }
+        {
+            let report = &mut self.shared.checker().report;
+            report.turns += 1;
+            report.trail = (report.trail ^ now.as_nanos() as u64).rotate_left(7) ^ machine as u64;
+        }
+        let computer = &mut self.machines[machine];
+        let due_at = match &mut computer.role {
+            Role::Replica { folder, process, .. } => process
+                .as_mut()
+                .and_then(|replica| replica.turn(machine, folder, network, &self.shared)),
+            Role::Node { process, .. } => process.as_mut().and_then(|node| node.turn(network)),
+        };
+        if let Some(due_at) = due_at {
+            computer.spins = if due_at <= now { computer.spins + 1 } else { 0 };
+            assert!(computer.spins < MAX_SPINS, "spin: m{machine} is always due");
+            self.due_at[machine] = due_at.max(now + TURN);
+            return;
+        }
+        self.shared.trace(format_args!("m{machine} ends"));
+        self.stop(machine, false);
+        // A drain that outlasts the other faults is the last fault.
+        if self.is_healed && self.shared.checker().is_strict() {
+            self.shared.checker().healed();
+            self.start(machine);
+        }
+    }
+
+    fn replica_configs(
+        &self,
+        machine: Machine,
+        bank: BankId,
+        first_bank: &[Address],
+    ) -> (consensus::Config, TellerConfig) {
+        let Shape { snapshot_after_bytes, chunk_bytes, replace_after, copies, note_units, .. } =
+            self.shape;
+        let mut rng = self.shared.rng();
+        let config = consensus::Config {
+            bank,
+            address: address(machine),
+            domain: address(machine),
+            peers: self.replicas(bank.0).map(address).collect(),
+            seed: rng.u64(..),
+            settings: consensus::Settings { snapshot_after_bytes, chunk_bytes, replace_after },
+        };
+        let rules = Rules { note_units, ..Rules::default() };
+        let settings = Settings { copies, rules, ..Settings::default() };
+        (config, TellerConfig { bank, first_bank: first_bank.into(), seed: rng.u64(..), settings })
+    }
+
+    /// Something that is still kept for a job, table, task or identity that is gone.
+    fn leftovers(&self) -> Option<String> {
+        let is_running = |&machine: &Machine| self.network.hosts[machine].is_listening;
+        let nodes = (self.worker(0)..self.machines.len()).filter(is_running).count();
+        let checker = self.shared.checker();
+        checker.books.count_credit();
+        let banks =
+            || (0..self.shape.banks.len() as u16).map(|id| (id, checker.books.bank(BankId(id))));
+        let identities: usize = banks().map(|(_, bank)| bank.identities()).sum();
+        let in_banks = banks().flat_map(|(id, bank)| {
+            bank.remembered().into_iter().map(move |(what, count)| ("bank", id.into(), what, count))
+        });
+        let in_processes = self.machines.iter().enumerate().map(|(machine, computer)| {
+            let count = match &computer.role {
+                Role::Replica { process, .. } => process.as_ref().map(|r| r.teller.remembered()),
+                Role::Node { process, .. } => process.as_ref().map(|node| node.remembered()),
+            };
+            ("machine", machine, "things in memory", count.unwrap_or(0))
+        });
+        let disks = self.shared.disks.borrow();
+        let on_disks = disks.iter().map(|(&m, disk)| ("machine", m, "copies", disk.tables.len()));
+        let mut all = in_banks.chain(in_processes).chain(on_disks);
+        let left = all.find(|&(.., count)| count > 0);
+        left.map(|(place, n, what, count)| format!("{place} {n} has {count} {what}"))
+            .or((identities != nodes)
+                .then(|| format!("{nodes} nodes have {identities} identities")))
+    }
+}
+
+impl Shared {
+    pub fn now(&self) -> Time {
+        self.clock.now()
+    }
+
+    pub fn trace(&self, what: fmt::Arguments) {
+        self.clock.trace(what);
+    }
+
+    pub fn rng(&self) -> RefMut<'_, Rng> {
+        self.rng.borrow_mut()
+    }
+
+    pub fn checker(&self) -> RefMut<'_, Checker> {
+        self.checker.borrow_mut()
+    }
+}
+
+impl Clock {
+    pub fn now(&self) -> Time {
+        self.now.get()
+    }
+
+    pub fn trace(&self, what: fmt::Arguments) {
+        if self.traces {
+            println!("{:10.6} {:.600}", self.now().as_secs_f64(), what.to_string());
+        }
+    }
+}
+
+/// Prints what a machine is about to read, except for consensus.
+fn trace(shared: &Shared, machine: Machine, (port, event): &(Port, LinkEvent)) {
+    use allback_protocol::link::LinkId::{Accepted, Dialed};
+    let (link, what) = match event {
+        _ if *port == Port::Consensus => return,
+        LinkEvent::Closed(link) => (link, "closed".into()),
+        LinkEvent::Frame(link @ Dialed(_), frame) => (
+            link,
+            codec::decode::<FromBank>(frame).map_or_else(|e| e.to_string(), |m| format!("{m:?}")),
+        ),
+        LinkEvent::Frame(link @ Accepted(_), frame) => match codec::decode(frame) {
+            Ok(ToBank::Commit { seq, commit }) => {
+                (link, format!("Commit {seq} {:?}", codec::decode::<commit::Commit>(commit).ok()))
+            }
+            Ok(ToBank::Batch { lane, seq, .. }) => (link, format!("Batch {lane:?} {seq}")),
+            other => (link, other.map_or_else(|e| e.to_string(), |m| format!("{m:?}"))),
+        },
+    };
+    shared.trace(format_args!("m{machine} {port:?} {link:?}: {what}"));
+}
