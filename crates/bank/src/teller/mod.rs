@@ -84,6 +84,8 @@ struct Desk {
     bank: Bank,
     links: Links,
     replicas: Vec<ReplicaStatus>,
+    /// Whom it follows. Callers may not know that address: the leader may have been a spare.
+    leader: Option<Address>,
     random: fastrand::Rng,
 }
 
@@ -91,7 +93,8 @@ impl Teller {
     /// A follower with empty books.
     pub fn new(config: TellerConfig) -> Self {
         let (bank, random) = (Bank::new(config.bank), fastrand::Rng::with_seed(config.seed));
-        let desk = Desk { config, bank, links: Links::default(), replicas: Vec::new(), random };
+        let (links, replicas, leader) = Default::default();
+        let desk = Desk { config, bank, links, replicas, leader, random };
         Teller { desk, lead: None, ticked_at: Time::ZERO }
     }
 
@@ -141,10 +144,14 @@ impl Teller {
 
     /// Takes a change of role.
     pub fn handle_role(&mut self, role: Role, now: Time) {
-        if role != Role::Leader {
+        if let Role::Follower { leader } = role {
             self.step_down();
+            self.desk.leader = leader;
+            if self.desk.leader.is_some() {
+                self.desk.links.broadcast(&FromBank::Replicas(self.desk.addresses()));
+            }
         } else if self.lead.is_none() && self.halted().is_none() {
-            self.ticked_at = now;
+            (self.ticked_at, self.desk.leader) = (now, None);
             self.lead = Some(Lead::new(&mut self.desk, now));
         }
     }
@@ -235,8 +242,8 @@ impl Teller {
 
 impl Desk {
     fn addresses(&self) -> Vec<Address> {
-        let mut addresses: Vec<_> =
-            self.replicas.iter().map(|replica| replica.address.clone()).collect();
+        let replicas = self.replicas.iter().map(|replica| &replica.address);
+        let mut addresses: Vec<_> = replicas.chain(&self.leader).cloned().collect();
         addresses.sort();
         addresses.dedup();
         addresses
