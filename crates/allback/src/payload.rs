@@ -21,36 +21,36 @@ pub(crate) fn json_kind(type_name: &str) -> Kind {
 }
 
 #[inline]
-pub(crate) fn encode_task(task: &impl Serialize, payload: &mut Payload) -> Result<Handles, Error> {
-    let (result, tables) =
-        with_tables(Handles::new(), || postcard::serialize_with_flavor(task, Append(payload)));
-    result.map_err(encoding)?;
-    check_size(payload, &tables)?;
-    Ok(tables)
+pub(crate) fn encode_task(
+    task: &impl Serialize,
+    payload: &mut Payload,
+    tables: &mut Handles,
+) -> Result<(), Error> {
+    with_tables(tables, || postcard::serialize_with_flavor(task, Append(payload)))
+        .map_err(encoding)?;
+    check_size(payload, tables)
 }
 
 #[inline]
 pub(crate) fn decode_task<T: DeserializeOwned>(
     payload: &[u8],
-    tables: Handles,
+    tables: &mut Handles,
 ) -> Result<T, Error> {
-    with_tables(tables, || postcard::from_bytes(payload)).0.map_err(encoding)
+    with_tables(tables, || postcard::from_bytes(payload)).map_err(encoding)
 }
 
 pub(crate) fn encode_result(result: &impl Serialize) -> Result<Emitted, Error> {
-    let mut payload = Vec::new();
-    let (result, tables) =
-        with_tables(Handles::new(), || ciborium::into_writer(result, &mut payload));
-    result.map_err(encoding)?;
+    let (mut payload, mut tables) = (Vec::new(), Handles::new());
+    with_tables(&mut tables, || ciborium::into_writer(result, &mut payload)).map_err(encoding)?;
     check_size(&payload, &tables)?;
     Ok(Emitted { tables, payload })
 }
 
 pub(crate) fn decode_result<T: DeserializeOwned>(
     payload: &[u8],
-    tables: Handles,
+    mut tables: Handles,
 ) -> Result<T, Error> {
-    with_tables(tables, || ciborium::from_reader(payload)).0.map_err(encoding)
+    with_tables(&mut tables, || ciborium::from_reader(payload)).map_err(encoding)
 }
 
 #[inline]
@@ -78,7 +78,10 @@ impl Flavor for Append<'_> {
 
     #[inline]
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        self.0.extend_from_slice(bytes);
+        match bytes {
+            &[byte] => self.0.push(byte),
+            _ => self.0.extend_from_slice(bytes),
+        }
         Ok(())
     }
 

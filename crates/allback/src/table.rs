@@ -1,6 +1,6 @@
 //! Table references, and the only way for one to leave its node.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::fmt;
 
 use allback_protocol::TableId;
@@ -50,38 +50,58 @@ struct Mention {
     len: u64,
 }
 
-thread_local! {
-    /// The handles of the payload that this thread is encoding or decoding, if it is.
-    static BESIDE: RefCell<Option<Handles>> = const { RefCell::new(None) };
+/// What this thread is doing with a payload. Most payloads have no references, and for those this
+/// is all that is touched.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Passage {
+    Closed,
+    Open,
+    /// There are handles in `BESIDE`.
+    Used,
 }
 
-/// Lets references be encoded and decoded during `work`, with `tables` beside the payload.
+thread_local! {
+    static PASSAGE: Cell<Passage> = const { Cell::new(Passage::Closed) };
+    /// The handles of the payload that this thread is encoding or decoding.
+    static BESIDE: RefCell<Handles> = const { RefCell::new(Handles::new_const()) };
+}
+
+/// Lets references be encoded and decoded during `work`. Those decoded come from `tables`, and those
+/// encoded are added to it.
 #[inline]
-pub(crate) fn with_tables<R>(tables: Handles, work: impl FnOnce() -> R) -> (R, Handles) {
-    /// Closes the way again even if the user's serde code panics.
-    struct Open;
-    impl Drop for Open {
+pub(crate) fn with_tables<R>(tables: &mut Handles, work: impl FnOnce() -> R) -> R {
+    /// Closes the passage again even if the user's serde code panics.
+    struct Guard<'a>(&'a mut Handles);
+    impl Drop for Guard<'_> {
+        #[inline]
         fn drop(&mut self) {
-            BESIDE.take();
+            if PASSAGE.replace(Passage::Closed) == Passage::Used {
+                BESIDE.with_borrow_mut(|beside| std::mem::swap(beside, self.0));
+            }
         }
     }
-    let open = Open;
-    BESIDE.set(Some(tables));
-    let result = work();
-    std::mem::forget(open);
-    (result, BESIDE.take().unwrap_or_default())
+    if tables.is_empty() {
+        PASSAGE.set(Passage::Open);
+    } else {
+        PASSAGE.set(Passage::Used);
+        BESIDE.with_borrow_mut(|beside| std::mem::swap(beside, tables));
+    }
+    let _guard = Guard(tables);
+    work()
 }
 
 const UNCOUNTED: &str = "a table reference can only travel in a task or a result";
 
 impl Serialize for TableRef {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if PASSAGE.get() == Passage::Closed {
+            return Err(ser::Error::custom(UNCOUNTED));
+        }
+        PASSAGE.set(Passage::Used);
         let table_index = BESIDE.with_borrow_mut(|tables| {
-            let tables = tables.as_mut()?;
             tables.push(self.handle.clone());
-            Some(tables.len() - 1)
+            tables.len() - 1
         });
-        let table_index = table_index.ok_or_else(|| ser::Error::custom(UNCOUNTED))?;
         Mention { table_index, len: self.len }.serialize(serializer)
     }
 }
@@ -89,7 +109,7 @@ impl Serialize for TableRef {
 impl<'de> Deserialize<'de> for TableRef {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let Mention { table_index, len } = Mention::deserialize(deserializer)?;
-        let handle = BESIDE.with_borrow(|tables| tables.as_ref()?.get(table_index).cloned());
+        let handle = BESIDE.with_borrow(|tables| tables.get(table_index).cloned());
         Ok(TableRef { handle: handle.ok_or_else(|| de::Error::custom(UNCOUNTED))?, len })
     }
 }

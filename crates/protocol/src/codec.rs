@@ -1,6 +1,7 @@
 //! One encoding for messages, log entries and snapshots.
 
 use bytes::Bytes;
+use postcard::ser_flavors::Flavor;
 use serde::{Deserialize, Serialize};
 
 /// Bytes that are not what they were expected to be. Retrying cannot help.
@@ -17,8 +18,7 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
 
 /// Encodes one of the runtime's own types at the end of `bytes`.
 pub fn append<T: Serialize + ?Sized>(bytes: &mut Vec<u8>, value: &T) {
-    *bytes =
-        postcard::to_extend(value, std::mem::take(bytes)).expect("our own types always encode");
+    postcard::serialize_with_flavor(value, Append(bytes)).expect("our own types always encode");
 }
 
 /// Decodes what [`encode`] made.
@@ -38,4 +38,31 @@ pub fn decode_each<'a, T: Deserialize<'a>>(
             Ok(value)
         })
     })
+}
+
+/// Postcard's own way to extend a vector copies payloads a byte at a time.
+struct Append<'a>(&'a mut Vec<u8>);
+
+impl Flavor for Append<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match bytes {
+            // Most numbers are this short, and are not worth a call to `memcpy`.
+            &[byte] => self.0.push(byte),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }

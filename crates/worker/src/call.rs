@@ -95,8 +95,10 @@ impl Effects {
     /// Moves all of `later` into these.
     #[inline]
     pub fn absorb(&mut self, later: &mut Effects) {
-        self.children.append(&mut later.children);
-        self.emitted.append(&mut later.emitted);
+        if !later.children.is_empty() || !later.emitted.is_empty() {
+            self.children.append(&mut later.children);
+            self.emitted.append(&mut later.emitted);
+        }
         self.counters.merge(&later.counters);
         self.tally.merge(later.tally);
         self.took = later.took;

@@ -14,8 +14,21 @@ use bytes::Bytes;
 const LEASE: Duration = Duration::from_millis(2500);
 /// Changes that nobody waits for are committed this often, unless the bank asks for less.
 const LAZY: Duration = Duration::from_millis(20);
+/// After a quiet spell, this much of the pace can be spent at once.
+const SAVINGS: Duration = Duration::from_millis(100);
 /// The bank is told of deliveries read after this many bytes.
 const READ_BYTES: usize = 512 << 10;
+
+/// Who waits for a commit.
+#[derive(Clone, Copy)]
+pub(crate) enum Urgency {
+    /// Tasks that cannot start without it, here or elsewhere.
+    Tasks,
+    /// A running task or a client, in a flush, a put or a request. These are rare, so they have a
+    /// pace of their own and seldom wait at all.
+    Caller,
+    Nobody,
+}
 
 pub(crate) struct Uplink {
     pub dialer: Dialer,
@@ -31,7 +44,8 @@ pub(crate) struct Uplink {
     commits: u64,
     in_flight: Option<Bytes>,
     committed_at: Time,
-    pace: Pace,
+    /// One for commits that tasks wait for, and one for those that slots wait for.
+    paces: [Pace; 2],
     interval: Duration,
     read_bytes: usize,
     lease_until: Time,
@@ -50,7 +64,7 @@ impl Uplink {
             commits: 0,
             in_flight: None,
             committed_at: Time::ZERO,
-            pace: Pace::new(Duration::from_millis(100)),
+            paces: Default::default(),
             interval: Duration::ZERO,
             read_bytes: 0,
             lease_until: Time::ZERO,
@@ -116,17 +130,20 @@ impl Uplink {
     }
 
     /// When a commit may be sent.
-    pub fn ready_at(&self, is_awaited: bool) -> Time {
-        match (&self.in_flight, self.dialer.leader()) {
-            (None, Some(_)) if is_awaited => self.pace.ready_at(),
-            (None, Some(_)) => self.committed_at + self.lazy_interval(),
-            _ => Time::MAX,
+    pub fn ready_at(&self, urgency: Urgency) -> Time {
+        let [tasks, caller] = self.paces.map(|pace| pace.ready_at());
+        match urgency {
+            _ if self.in_flight.is_some() || self.dialer.leader().is_none() => Time::MAX,
+            Urgency::Tasks => tasks,
+            Urgency::Caller => tasks.min(caller),
+            Urgency::Nobody => self.committed_at + self.lazy_interval(),
         }
     }
 
     pub fn commit(&mut self, commit: Bytes, now: Time) {
         (self.in_flight, self.committed_at) = (Some(commit), now);
-        self.pace.spend(self.interval, now);
+        let pace = usize::from(self.paces[0].ready_at() > now);
+        self.paces[pace].spend(self.interval, SAVINGS, now);
         self.send_in_flight(now);
     }
 

@@ -11,7 +11,7 @@ use allback_protocol::{BankId, ClusterId, JobId, TaskId, WorkerId};
 
 use crate::appetite::Timing;
 use crate::tasks::{FULL_BYTES, Staging, State, Tasks, Then};
-use crate::uplink::Uplink;
+use crate::uplink::{Uplink, Urgency};
 use crate::{Call, Effects, Handle, Handles, Run};
 
 /// How often to look whether the last handle to a kept table has gone.
@@ -333,20 +333,22 @@ impl Worker {
     /// When the next commit is due.
     pub fn commit_at(&self) -> Time {
         let Tasks { changes, staging, queue, .. } = &self.tasks;
-        let is_awaited = changes.is_awaited()
-            || !(staging.is_empty() && self.requests.is_empty())
-            || self.stage == Stage::Leaving
-            // The bank can send work, or announce the verdict, only if it knows that we ran dry.
-            || !changes.finished.is_empty() && queue.is_empty() && self.free_slots() > 0
-            // And it can ask for work only if it knows that we have some.
-            || !changes.born.is_empty() && !self.told.had_spare && self.spare() > 0;
-        let has_news =
-            is_awaited || !changes.is_empty() || self.can_drop || self.appetite_changed();
-        if has_news && self.stage != Stage::Ended {
-            self.uplink.ready_at(is_awaited)
+        // The bank can send work, or announce the verdict, only if it knows that we ran dry.
+        let ran_dry = || !changes.finished.is_empty() && queue.is_empty() && self.free_slots() > 0;
+        // And it can ask for work only if it knows that we have some.
+        let has_spare = || !changes.born.is_empty() && !self.told.had_spare && self.spare() > 0;
+        let urgency = if self.stage == Stage::Ended {
+            return Time::MAX;
+        } else if !staging.is_empty() || !self.requests.is_empty() || self.stage == Stage::Leaving {
+            Urgency::Caller
+        } else if changes.is_awaited() || ran_dry() || has_spare() {
+            Urgency::Tasks
+        } else if !changes.is_empty() || self.can_drop || self.appetite_changed() {
+            Urgency::Nobody
         } else {
-            Time::MAX
-        }
+            return Time::MAX;
+        };
+        self.uplink.ready_at(urgency)
     }
 
     /// What to ask of the network.

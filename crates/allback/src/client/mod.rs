@@ -73,8 +73,8 @@ impl Client {
     /// Repeating it is harmless: while a job of this name exists, you get that job, or an error if
     /// it began with a different task.
     pub fn submit<T: Task>(&self, name: &str, task: &T) -> Result<Job, Error> {
-        let mut payload = Payload::new();
-        let tables = payload::encode_task(task, &mut payload)?;
+        let (mut payload, mut tables) = (Payload::new(), Handles::new());
+        payload::encode_task(task, &mut payload, &mut tables)?;
         self.submit_encoded(name, T::NAME, Kind::of(T::NAME), &payload, tables)
     }
 

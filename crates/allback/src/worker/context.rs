@@ -4,7 +4,7 @@ use std::sync::Arc;
 use allback_protocol::task::{Counter, Kind, Label, Place};
 use allback_protocol::{BankId, JobId, WorkerId};
 use allback_store::{Mapped, StoreError};
-use allback_worker::{Call, Effects, Payload};
+use allback_worker::{Call, Effects, Handles, Payload};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -40,12 +40,12 @@ impl Context {
     /// Adds a child that should run in a certain place.
     #[inline]
     pub fn spawn_at<T: Task>(&mut self, place: Place, task: &T) -> Result<(), Error> {
-        let mut payload = Payload::new();
-        let tables = payload::encode_task(task, &mut payload)?;
-        self.note(self.identity.check(&tables))?;
         let (kind, depth) = (const { Kind::of(T::NAME) }, self.label.depth.saturating_add(1));
         let label = Label { job: self.label.job, kind, depth, priority: task.priority() };
-        self.effects.children.push(Call { label, place, tables, payload });
+        let mut call = Call { label, place, tables: Handles::new(), payload: Payload::new() };
+        payload::encode_task(task, &mut call.payload, &mut call.tables)?;
+        self.note(self.identity.check(&call.tables))?;
+        self.effects.children.push(call);
         Ok(())
     }
 

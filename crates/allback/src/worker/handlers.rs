@@ -15,16 +15,17 @@ pub(super) struct Handlers {
 
 struct Handler {
     name: &'static str,
-    run: fn(&[u8], Handles, &mut Context) -> Result<(), TaskError>,
+    run: fn(&[u8], &mut Handles, &mut Context) -> Result<(), TaskError>,
 }
 
 impl Handlers {
     pub fn add<T: Task>(&mut self) {
-        let run = |payload: &[u8], tables, cx: &mut Context| {
+        let run = |payload: &[u8], tables: &mut Handles, cx: &mut Context| {
             payload::decode_task::<T>(payload, tables)?.run(cx)
         };
-        let run_json =
-            |payload: &[u8], _, cx: &mut Context| serde_json::from_slice::<T>(payload)?.run(cx);
+        let run_json = |payload: &[u8], _: &mut Handles, cx: &mut Context| {
+            serde_json::from_slice::<T>(payload)?.run(cx)
+        };
         self.insert(Kind::of(T::NAME), Handler { name: T::NAME, run });
         self.insert(payload::json_kind(T::NAME), Handler { name: T::NAME, run: run_json });
     }
@@ -42,7 +43,7 @@ impl Handlers {
         &self,
         kind: Kind,
         payload: &[u8],
-        tables: Handles,
+        tables: &mut Handles,
         cx: &mut Context,
     ) -> Result<(), String> {
         let Some(Handler { name, run }) = self.by_kind.get(&kind) else {

@@ -84,8 +84,9 @@ pub(super) fn work(identity: Arc<Identity>, slots: Arc<Slots>, burst: Arc<Mutex<
 fn run_burst(input: &mut Input, cx: &mut Context, slots: &Slots, burst: &Mutex<Burst>) -> End {
     loop {
         cx.begin(input.label);
-        let tables = std::mem::take(&mut input.tables);
-        match slots.handlers.run(input.label.kind, &input.payload, tables, cx) {
+        let result = slots.handlers.run(input.label.kind, &input.payload, &mut input.tables, cx);
+        input.tables.clear();
+        match result {
             Ok(()) => cx.effects.count_task(input.label.depth),
             Err(error) if cx.was_hindered => {
                 tracing::info!("{error}; it will run again");
@@ -163,6 +164,6 @@ impl Input {
         self.label = call.label;
         self.payload.clear();
         self.payload.extend_from_slice(&call.payload);
-        self.tables.extend(call.tables.iter().cloned());
+        call.tables.iter().for_each(|table| self.tables.push(table.clone()));
     }
 }

@@ -1,12 +1,12 @@
 //! The live workers and clients of a bank, and the shares that each of them holds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
+use std::hash::{BuildHasherDefault, Hasher};
 
 use allback_credit::{Ledger, Share};
 use allback_protocol::commit::{Appetite, Reply};
 use allback_protocol::message::Profile;
 use allback_protocol::{TableId, TaskId, WorkerId};
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::parcel::Parcel;
@@ -34,7 +34,7 @@ pub(crate) struct Member {
     pub delivered: u64,
     /// How many tasks it has logged for itself.
     pub(super) logged: u64,
-    pub tasks: FxHashMap<TaskId, Task>,
+    pub tasks: HashMap<TaskId, Task, BuildHasherDefault<InOrder>>,
     /// How many of `tasks` are here for their key.
     pub(super) keyed: u32,
     pub handles: BTreeMap<TableId, Share>,
@@ -73,7 +73,7 @@ impl Members {
             replies: Vec::new(),
             delivered: 0,
             logged: 0,
-            tasks: FxHashMap::default(),
+            tasks: HashMap::default(),
             keyed: 0,
             handles: BTreeMap::new(),
             staged: BTreeMap::new(),
@@ -134,5 +134,28 @@ impl Member {
         if let Some(spare) = self.handles.insert(share.account(), share) {
             ledger.give_back(spare);
         }
+    }
+}
+
+/// Hashes task ids so that runs of neighbours stay side by side in memory. Tasks come and go in such
+/// runs, and scattering them cost a cache miss each.
+#[derive(Default)]
+pub(crate) struct InOrder(u64);
+
+impl Hasher for InOrder {
+    fn write_u64(&mut self, id: u64) {
+        const RUN: u64 = 8;
+        let (n, is_local) = (id >> 1, id & 1);
+        let run = (n / RUN << 1 | is_local).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32);
+        // The table takes its slot from the low bits, and tells neighbours apart by the top seven.
+        self.0 = (run & !(RUN - 1) | n % RUN) ^ (n << 57);
+    }
+
+    fn write(&mut self, _: &[u8]) {
+        unreachable!("a task id is one number");
+    }
+
+    fn finish(&self) -> u64 {
+        self.0
     }
 }

@@ -19,21 +19,17 @@ use crate::command::Command;
 const LOOK_INTERVAL: Duration = Duration::from_micros(20);
 /// What telling one bank of our load uses up.
 const TELL_INTERVAL: Duration = Duration::from_micros(400);
+const SAVINGS: Duration = Duration::from_millis(2);
 /// Other banks are told of a small change in load only this often.
 const REFRESH: Duration = Duration::from_millis(100);
 /// A worker that has shed nothing by now is not going to.
 const SHED_PATIENCE: Duration = Duration::from_millis(40);
 
+#[derive(Default)]
 pub(super) struct Balance {
     /// Whether anything changed since the last look.
     pub is_stale: bool,
     pace: Pace,
-}
-
-impl Default for Balance {
-    fn default() -> Self {
-        Balance { is_stale: true, pace: Pace::new(Duration::from_millis(2)) }
-    }
 }
 
 impl Balance {
@@ -73,7 +69,7 @@ impl Lead {
         self.ask_to_shed(desk, survey.excess, short, now);
 
         let looked = (self.workers.len() + self.peers.len()) as u32;
-        self.balance.pace.spend(LOOK_INTERVAL * looked + TELL_INTERVAL * told, now);
+        self.balance.pace.spend(LOOK_INTERVAL * looked + TELL_INTERVAL * told, SAVINGS, now);
         self.balance.is_stale = false;
     }
 

@@ -23,6 +23,8 @@ use crate::command::Command;
 pub(super) struct Lead {
     pub proposals: Proposals,
     pub workers: BTreeMap<WorkerId, Attendance>,
+    /// When the first of the deliveries that wait for their pace may go.
+    pub deliveries_due: Time,
     pub peers: BTreeMap<BankId, Peer>,
     pub balance: Balance,
     pub queries: Queries,
@@ -39,6 +41,7 @@ impl Lead {
         let mut lead = Lead {
             proposals: Proposals::new(bank),
             workers: BTreeMap::new(),
+            deliveries_due: Time::MAX,
             peers: BTreeMap::new(),
             balance: Balance::default(),
             queries: Queries::default(),
@@ -85,7 +88,7 @@ impl Lead {
             }
         }
         self.update_peers(desk, now);
-        self.update_workers(desk);
+        self.update_workers(desk, now);
         self.answer_queries(desk, now);
         for effect in effects {
             match effect {
@@ -112,13 +115,17 @@ impl Lead {
             self.serve_librarian(desk, now);
             self.balance.is_stale = true;
         }
+        if now >= self.deliveries_due {
+            self.update_workers(desk, now);
+        }
         self.dial_peers(desk, now);
         self.rebalance(desk, now);
     }
 
     pub fn poll_timeout(&self, bank: &Bank) -> Time {
         let dialers = self.peers.values().map(|peer| peer.dialer.poll_timeout());
-        dialers.fold(self.proposals.poll_timeout(bank).min(self.balance.poll_timeout()), Time::min)
+        let others = [self.proposals.poll_timeout(bank), self.balance.poll_timeout()];
+        dialers.chain(others).fold(self.deliveries_due, Time::min)
     }
 
     /// Keeps this bank's entry in the directory up to date.

@@ -46,7 +46,7 @@ impl Proposals {
     pub fn new(bank: &Bank) -> Self {
         let (gathering, in_flight) = Default::default();
         let sealed = Lane::ALL.map(|lane| sealed(bank, lane));
-        Proposals { gathering, in_flight, paces: SAVINGS.map(Pace::new), sealed }
+        Proposals { gathering, in_flight, paces: Default::default(), sealed }
     }
 
     pub fn push(&mut self, command: &Command) {
@@ -91,7 +91,7 @@ impl Proposals {
         for lane in Lane::ALL {
             let (index, sealed) = (lane as usize, sealed(bank, lane));
             let batches = sealed - std::mem::replace(&mut self.sealed[index], sealed);
-            self.paces[index].spend(BATCH_INTERVAL[index] * batches as u32, now);
+            self.paces[index].spend(BATCH_INTERVAL[index] * batches as u32, SAVINGS[index], now);
         }
         self.in_flight.pop_front().unwrap_or_default()
     }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use allback_protocol::link::{LinkId, Time};
 use allback_protocol::message::{FromBank, ToBank};
+use allback_protocol::pace::Pace;
 use allback_protocol::tables::{FromCatalog, Usage};
 use allback_protocol::{JobId, TaskId, WorkerId};
 
@@ -17,6 +18,9 @@ use crate::command::Command;
 /// What one commit costs the bank. Its workers are told to pace themselves so that they share it.
 const COMMIT_INTERVAL_US: u32 = 125;
 const MAX_PACE_US: u32 = 100_000;
+/// Deliveries that no receipt carries are paced too, since each costs a packet and wakes a worker.
+/// This many may follow each other at once after a quiet spell.
+const DELIVERY_BURST: u32 = 4;
 /// A frame of deliveries this large takes no more.
 const FRAME_BYTES: usize = 256 << 10;
 /// No more is delivered while this much is unread.
@@ -41,6 +45,7 @@ struct Line {
     receipts: u64,
     deliveries: u64,
     unread_bytes: usize,
+    pace: Pace,
     cancelled: Vec<JobId>,
 }
 
@@ -59,6 +64,7 @@ impl Lead {
             receipts,
             deliveries,
             unread_bytes: 0,
+            pace: Pace::default(),
             cancelled: Vec::new(),
         };
         let attendance = self.workers.entry(worker).or_default();
@@ -122,15 +128,28 @@ impl Lead {
     }
 
     /// Sends each worker whatever the books hold for it that it has not been sent.
-    pub fn update_workers(&mut self, desk: &mut Desk) {
+    pub fn update_workers(&mut self, desk: &mut Desk, now: Time) {
         let Desk { bank, links, .. } = desk;
+        let pace_us =
+            (bank.members.live.len() as u32).saturating_mul(COMMIT_INTERVAL_US).min(MAX_PACE_US);
+        let interval = Duration::from_micros(pace_us.into()) / 2;
+        self.deliveries_due = Time::MAX;
         self.workers.retain(|&worker, attendance| {
             let member = bank.members.live.get(&worker);
             match (member, &mut attendance.line) {
                 (Some(member), Some(line)) => {
-                    line.send_deliveries(links, worker, member);
+                    let has_receipt = line.receipts < member.commits;
+                    if line.deliveries < member.delivered {
+                        if has_receipt || line.pace.ready_at() <= now {
+                            line.send_deliveries(links, worker, member);
+                            line.pace.spend(interval, interval * DELIVERY_BURST, now);
+                        } else {
+                            self.deliveries_due = self.deliveries_due.min(line.pace.ready_at());
+                        }
+                    }
                     line.send_cancelled(links, bank);
-                    if line.send_receipt(links, bank, member) {
+                    if has_receipt {
+                        line.send_receipt(links, bank.position, pace_us, member);
                         attendance.shedding.0 = 0;
                     }
                 }
@@ -155,16 +174,10 @@ impl Attendance {
 }
 
 impl Line {
-    fn send_receipt(&mut self, links: &mut Links, bank: &Bank, member: &Member) -> bool {
-        if self.receipts == member.commits {
-            return false;
-        }
+    fn send_receipt(&mut self, links: &mut Links, position: u64, pace_us: u32, member: &Member) {
         self.receipts = member.commits;
-        let pace_us =
-            (bank.members.live.len() as u32).saturating_mul(COMMIT_INTERVAL_US).min(MAX_PACE_US);
-        let (seq, position, replies) = (member.commits, bank.position, member.replies.clone());
+        let (seq, replies) = (member.commits, member.replies.clone());
         links.send(self.link, &FromBank::Receipt { seq, position, pace_us, replies });
-        true
     }
 
     fn send_deliveries(&mut self, links: &mut Links, worker: WorkerId, member: &Member) {

@@ -85,6 +85,8 @@ pub fn bank(args: BankArgs, out: Output) -> Result<Exit> {
 }
 
 pub fn worker(args: WorkerArgs) -> Result<Exit> {
+    // With huge pages each thread's first allocation takes 2 MB, and a machine runs many workers.
+    let _ = rustix::thread::disable_transparent_huge_pages(true);
     allow_many_files();
     if let Some(count) = args.count.filter(|_| !args.supervised) {
         return supervise(&args.worker, count);

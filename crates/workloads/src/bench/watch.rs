@@ -1,7 +1,7 @@
 //! Samples a cluster during a run, for the figures that no job has.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -15,12 +15,15 @@ use super::{BankLoad, Report};
 pub struct Watch {
     start: ClusterStatus,
     seen: Arc<Mutex<Seen>>,
+    /// Dropping it stops the sampling, so that the client can leave before the process ends.
+    _watching: mpsc::Sender<()>,
 }
 
 impl Watch {
     pub fn new(client: Client, start: ClusterStatus) -> Watch {
         let seen = Arc::new(Mutex::new(Seen::default()));
         let wanted = Arc::downgrade(&seen);
+        let (_watching, stop) = mpsc::channel();
         thread::spawn(move || {
             loop {
                 let began = Instant::now();
@@ -28,10 +31,13 @@ impl Watch {
                 seen.lock().add(&status);
                 drop(seen);
                 // A large cluster takes long to answer, and is asked less often.
-                thread::sleep((20 * began.elapsed()).clamp(SHORTEST_GAP, LONGEST_GAP));
+                let gap = (20 * began.elapsed()).clamp(SHORTEST_GAP, LONGEST_GAP);
+                if stop.recv_timeout(gap) != Err(mpsc::RecvTimeoutError::Timeout) {
+                    return;
+                }
             }
         });
-        Watch { start, seen }
+        Watch { start, seen, _watching }
     }
 
     /// The cluster before the run.
