@@ -362,6 +362,8 @@ impl Consensus {
                 // This one vouches for nothing, and a slow disk should not depose a leader.
                 if message.msg_type == MessageType::MsgHeartbeatResponse {
                     self.send(message);
+                } else if message.msg_type == MessageType::MsgSnapshot {
+                    // Only a leader that has since been deposed leaves one here.
                 } else {
                     let to = message.to;
                     self.disk
