@@ -1,0 +1,81 @@
+//! The census: what the operating system says that workers hold, on disk and in memory.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+
+use crate::record::{self, Entry};
+
+/// Counts until it is killed. Each worker is `NODE=DIR`, with `DIR` as that worker was given it.
+pub fn run(workers: &[String]) -> Result<()> {
+    let mut workers = workers.iter().map(|w| Worker::parse(w)).collect::<Result<Vec<_>>>()?;
+    loop {
+        for _ in 0..4 {
+            workers.iter_mut().for_each(Worker::count_files);
+            std::thread::sleep(Duration::from_millis(250));
+        }
+        for (pid, arguments) in processes() {
+            for worker in workers.iter().filter(|worker| worker.is_run_with(&arguments)) {
+                worker.count_memory(pid);
+            }
+        }
+    }
+}
+
+struct Worker {
+    node: String,
+    dir: PathBuf,
+    files: BTreeSet<String>,
+}
+
+impl Worker {
+    fn parse(text: &str) -> Result<Worker> {
+        let (node, dir) = text.split_once('=').context("a worker is given as NODE=DIR")?;
+        Ok(Worker { node: node.into(), dir: dir.into(), files: BTreeSet::new() })
+    }
+
+    fn count_files(&mut self) {
+        let paths = record::files_below(&self.dir.join("tables"));
+        let names = paths.iter().filter_map(|path| path.file_name()?.to_str().map(String::from));
+        let files: BTreeSet<String> = names.collect();
+        for file in files.difference(&self.files).cloned() {
+            record::write(Entry::Appeared { node: self.node.clone(), file });
+        }
+        for file in self.files.difference(&files).cloned() {
+            record::write(Entry::Vanished { node: self.node.clone(), file });
+        }
+        self.files = files;
+    }
+
+    fn is_run_with(&self, arguments: &[String]) -> bool {
+        arguments.windows(2).any(|pair| pair[0] == "--dir" && Path::new(&pair[1]) == self.dir)
+    }
+
+    /// A file that is deleted but still open or mapped keeps its space.
+    fn count_memory(&self, pid: u32) -> Option<()> {
+        let process = PathBuf::from(format!("/proc/{pid}"));
+        let tables = format!("{}/tables/", self.dir.display());
+        let maps = fs::read_to_string(process.join("maps")).ok()?;
+        let open = fs::read_dir(process.join("fd")).ok()?.flatten();
+        let open = open.filter_map(|fd| fs::read_link(fd.path()).ok());
+        let files = maps.matches(&tables).count()
+            + open.filter(|path| path.to_string_lossy().starts_with(&tables)).count();
+        let status = fs::read_to_string(process.join("status")).ok()?;
+        let resident = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?;
+        let kib: u64 = resident.split_whitespace().next()?.parse().ok()?;
+        let node = self.node.clone();
+        record::write(Entry::Memory { node, pid, bytes: kib << 10, files: files as u32 });
+        Some(())
+    }
+}
+
+fn processes() -> impl Iterator<Item = (u32, Vec<String>)> {
+    fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(|entry| {
+        let pid = entry.file_name().to_str()?.parse().ok()?;
+        let arguments = fs::read_to_string(entry.path().join("cmdline")).ok()?;
+        Some((pid, arguments.split('\0').map(String::from).collect()))
+    })
+}

@@ -1,0 +1,193 @@
+//! A record, sorted by what its lines are about.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use allback::Verdict;
+
+use super::timeline::Timeline;
+use crate::load::{Shape, job_number};
+use crate::record::{Counted, End, Entry, Event, JobNumber, Line, RunNumber, Status, Time};
+
+pub struct History<'a> {
+    pub lines: &'a [Line],
+    pub timeline: Timeline,
+    pub processes: HashMap<usize, Process<'a>>,
+    pub jobs: BTreeMap<JobNumber, Job<'a>>,
+    pub runs: HashMap<RunNumber, Run<'a>>,
+    /// The runs whose results were read.
+    pub counted: HashSet<RunNumber>,
+    /// When the last client finished, if all did.
+    pub clients_finished: Option<Time>,
+    pub end: Time,
+    skew: Time,
+    carried_on: bool,
+}
+
+/// One life of one process.
+pub struct Process<'a> {
+    pub node: &'a str,
+    pub host: &'a str,
+    pub pid: u32,
+    pub started: Time,
+    pub last_line: Time,
+}
+
+#[derive(Default)]
+pub struct Job<'a> {
+    pub shape: Option<Shape>,
+    pub size: u32,
+    /// When its client began to wait for it.
+    pub since: Time,
+    pub accepted: bool,
+    pub cancelling: Option<Time>,
+    pub deleting: Option<Time>,
+    pub deleted: Option<Time>,
+    pub table: Option<&'a str>,
+    pub runs: Vec<RunNumber>,
+    /// Every time that a client read the verdict.
+    pub statuses: Vec<(Time, &'a Status)>,
+    /// Every time that a client read the results.
+    pub readings: Vec<(Time, &'a [Counted])>,
+    pub result_tables: HashSet<&'a str>,
+    /// Every time that the watcher heard the verdict.
+    pub announcements: Vec<(Time, &'a Verdict)>,
+}
+
+pub struct Run<'a> {
+    pub job: JobNumber,
+    pub index: u32,
+    pub worker: &'a str,
+    pub began: Time,
+    /// When it ended, or else the last sign of life from its process.
+    pub until: Time,
+    pub end: Option<End>,
+}
+
+impl<'a> History<'a> {
+    pub fn new(lines: &'a [Line], skew: Time) -> History<'a> {
+        let faults = lines.iter().filter_map(|line| match &line.entry {
+            Entry::Fault(fault) => Some(fault.clone()),
+            _ => None,
+        });
+        let mut history = History {
+            lines,
+            timeline: Timeline::new(faults.collect()),
+            processes: processes(lines),
+            jobs: BTreeMap::new(),
+            runs: HashMap::new(),
+            counted: HashSet::new(),
+            clients_finished: None,
+            end: lines.last().map_or(0, |line| line.at),
+            skew,
+            carried_on: false,
+        };
+        lines.iter().for_each(|line| history.add(line));
+        history.clients_finished = history.find_clients_finished();
+        history.carried_on = history.find_carried_on();
+        history
+    }
+
+    /// Whether `first` came before `second` by more than the clocks can differ.
+    pub fn surely_before(&self, first: Time, second: Time) -> bool {
+        first + self.skew < second
+    }
+
+    pub fn is_within_model(&self) -> bool {
+        self.timeline.beyond.is_none()
+    }
+
+    /// A cluster that has lost too much may wait or halt, but not carry on as if it had not.
+    pub fn must_remember(&self, at: Time) -> bool {
+        self.carried_on || self.timeline.beyond.is_none_or(|since| at < since)
+    }
+
+    fn add(&mut self, line: &'a Line) {
+        let at = line.at;
+        match &line.entry {
+            &Entry::Began { run, job, index, ref worker } => {
+                let until = self.processes.get(&line.process).map_or(at, |p| p.last_line);
+                self.runs.insert(run, Run { job, index, worker, began: at, until, end: None });
+                self.job(job).runs.push(run);
+            }
+            Entry::Ended { run, end, .. } => {
+                if let Some(run) = self.runs.get_mut(run) {
+                    (run.until, run.end) = (at, Some(*end));
+                }
+            }
+            Entry::Submitting { job, shape, size, table } => {
+                let job = self.job(*job);
+                (job.shape, job.size, job.since, job.table) = (Some(*shape), *size, at, table.as_deref());
+            }
+            Entry::Submitted { job } => self.job(*job).accepted = true,
+            Entry::Found { job } if !self.job(*job).accepted => {
+                let job = self.job(*job);
+                (job.accepted, job.since) = (true, at);
+            }
+            Entry::Cancelling { job } => self.job(*job).cancelling = Some(at),
+            Entry::Verdict { job, status } => self.job(*job).statuses.push((at, status)),
+            Entry::Results { job, results, tables } => {
+                self.counted.extend(results.iter().map(|result| result.run));
+                let job = self.job(*job);
+                job.readings.push((at, results));
+                job.result_tables.extend(tables.iter().map(String::as_str));
+            }
+            Entry::Deleting { job } => _ = self.job(*job).deleting.get_or_insert(at),
+            Entry::Deleted { job } => self.job(*job).deleted = Some(at),
+            Entry::Event { event: Event::Verdict { name, verdict }, .. } => {
+                if let Some(job) = job_number(name) {
+                    self.job(job).announcements.push((at, verdict));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn job(&mut self, job: JobNumber) -> &mut Job<'a> {
+        self.jobs.entry(job).or_default()
+    }
+
+    fn find_clients_finished(&self) -> Option<Time> {
+        let mut clients = HashMap::new();
+        for line in self.lines {
+            let finished = match line.entry {
+                Entry::Submitting { .. } => None,
+                Entry::Finished => Some(line.at),
+                _ => continue,
+            };
+            clients.insert(self.processes.get(&line.process)?.node, finished);
+        }
+        clients.into_values().collect::<Option<Vec<_>>>()?.into_iter().max()
+    }
+
+    /// Whether a job that was submitted after a loss beyond the model was done.
+    fn find_carried_on(&self) -> bool {
+        self.timeline.beyond.is_some_and(|loss| {
+            let mut later = self.jobs.values().filter(|job| self.surely_before(loss, job.since));
+            later.any(|job| matches!(job.first_verdict(), Some((_, Verdict::Done))))
+        })
+    }
+}
+
+impl<'a> Job<'a> {
+    /// Every verdict that anyone saw.
+    pub fn verdicts(&self) -> impl Iterator<Item = (Time, &'a Verdict)> {
+        let read = self.statuses.iter().map(|&(at, status)| (at, &status.verdict));
+        read.chain(self.announcements.iter().copied())
+    }
+
+    pub fn first_verdict(&self) -> Option<(Time, &'a Verdict)> {
+        self.verdicts().min_by_key(|&(at, _)| at)
+    }
+}
+
+fn processes(lines: &[Line]) -> HashMap<usize, Process<'_>> {
+    let mut processes = HashMap::new();
+    for &Line { process, at, ref entry } in lines {
+        if let Entry::Started { node, host, pid } = entry {
+            processes.insert(process, Process { node, host, pid: *pid, started: at, last_line: at });
+        } else if let Some(process) = processes.get_mut(&process) {
+            process.last_line = at;
+        }
+    }
+    processes
+}

@@ -1,0 +1,167 @@
+//! P1, P2, P6, and P5 for verdicts.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use allback::Verdict;
+
+use super::DONE_WITHIN;
+use super::history::{History, Job, Run};
+use super::report::{Promise, Report, seconds};
+use crate::load::Shape;
+use crate::record::{Counted, End, JobNumber, Time};
+
+pub fn judge(history: &History, report: &mut Report) {
+    for (&number, job) in &history.jobs {
+        let mut runs: Vec<&Run> = job.runs.iter().map(|run| &history.runs[run]).collect();
+        runs.sort_by_key(|run| run.began);
+        let mut case = Case { history, report, number, job, runs };
+        if let Some((at, verdict)) = job.first_verdict() {
+            case.verdict_is_deserved(at, verdict);
+            case.nothing_changes(verdict);
+            case.results_are_exact(at, verdict);
+        }
+        if job.accepted {
+            case.verdict_is_prompt();
+        }
+    }
+}
+
+struct Case<'a> {
+    history: &'a History<'a>,
+    report: &'a mut Report,
+    number: JobNumber,
+    job: &'a Job<'a>,
+    runs: Vec<&'a Run<'a>>,
+}
+
+impl Case<'_> {
+    fn verdict_is_deserved(&mut self, at: Time, verdict: &Verdict) {
+        match verdict {
+            Verdict::Done => self.every_task_is_finished(at),
+            Verdict::Cancelled if self.job.cancelling.is_none() => {
+                self.broken(Promise::P6, at, "is cancelled, but nobody cancelled it".into());
+            }
+            Verdict::Cancelled => {}
+            Verdict::Failed { reason } => {
+                let mut errors: HashMap<u32, u32> = HashMap::new();
+                for run in self.runs.iter().filter(|run| run.end == Some(End::Erred)) {
+                    *errors.entry(run.index).or_default() += 1;
+                }
+                if reason.is_empty() || errors.values().all(|&errors| errors < 3) {
+                    self.broken(Promise::P6, at, format!("failed without three errors: {reason:?}"));
+                }
+            }
+        }
+    }
+
+    fn every_task_is_finished(&mut self, done: Time) {
+        let in_time = |run: &&&Run| !self.history.surely_before(done, run.until);
+        let completed = self.runs.iter().filter(|run| run.end == Some(End::Completed));
+        let finished: HashSet<u32> = completed.filter(in_time).map(|run| run.index).collect();
+        if let Some(index) = (0..self.job.size).find(|index| !finished.contains(index)) {
+            self.broken(Promise::P1, done, format!("was done before task {index} had finished"));
+        }
+
+        self.report.jobs_done += 1;
+        self.report.tasks += u64::from(self.job.size);
+        // Planned errors are the load's doing, and say nothing of what faults cost.
+        self.report.runs += self.runs.iter().filter(|run| run.end != Some(End::Erred)).count() as u64;
+        if self.job.shape == Some(Shape::Short) {
+            self.report.short_jobs += 1;
+            // Its last moments begin with the first run of the task that starts last.
+            let mut seen = HashSet::new();
+            let first_runs = self.runs.iter().filter(|run| seen.insert(run.index));
+            let last_start = first_runs.map(|run| run.began).max().unwrap_or(done);
+            self.report.struck_at_the_end += u64::from(self.history.timeline.strikes(last_start, done));
+        }
+    }
+
+    fn nothing_changes(&mut self, first: &Verdict) {
+        let remembered = |at: Time| self.history.must_remember(at);
+        let job = self.job;
+        let verdict = job.verdicts().find(|&(at, verdict)| verdict != first && remembered(at));
+        let status = job.statuses.iter().find(|s| s.1 != job.statuses[0].1 && remembered(s.0));
+        let results = job.readings.iter().find(|r| r.1 != job.readings[0].1 && remembered(r.0));
+        if let Some((at, verdict)) = verdict {
+            self.broken(Promise::P6, at, format!("changed from {first} to {verdict}"));
+        } else if let Some((at, status)) = status {
+            self.broken(Promise::P6, *at, format!("changed from {:?} to {status:?}", job.statuses[0].1));
+        }
+        if let Some((at, results)) = results {
+            let (before, after) = (job.readings[0].1.len(), results.len());
+            self.broken(Promise::P6, *at, format!("changed its results: {before}, then {after}"));
+        }
+    }
+
+    fn results_are_exact(&mut self, verdict_at: Time, verdict: &Verdict) {
+        let Some(&(at, results)) = self.job.readings.first() else { return };
+        let done = *verdict == Verdict::Done;
+        let indices: HashSet<u32> = results.iter().map(|result| result.index).collect();
+        if indices.len() < results.len() {
+            self.broken(Promise::P2, at, "has a task that counted twice".into());
+        }
+        if let Some(index) = (0..self.job.size).find(|index| done && !indices.contains(index)) {
+            self.broken(Promise::P6, at, format!("is done, and lacks the result of task {index}"));
+        }
+        let counted: HashSet<_> = results.iter().map(|result| result.run).collect();
+        for &Counted { index, run, parent } in results {
+            let run = self.history.runs.get(&run).filter(|run| run.end == Some(End::Completed));
+            match run.filter(|run| (run.job, run.index) == (self.number, index)) {
+                None => self.broken(Promise::P2, at, format!("task {index} counted, unfinished")),
+                Some(run) if done && self.history.surely_before(verdict_at, run.until) => {
+                    self.broken(Promise::P1, at, format!("was done while task {index} still ran"));
+                }
+                Some(_) if done && parent.is_some_and(|parent| !counted.contains(&parent)) => {
+                    self.broken(Promise::P2, at, format!("task {index} is a dropped run's child"));
+                }
+                Some(_) => {}
+            }
+        }
+
+        let Some(&(at, status)) = self.job.statuses.first() else { return };
+        let size = u64::from(self.job.size);
+        let runs = results.iter().fold(0, |sum: u64, result| sum.wrapping_add(result.run));
+        let expected = BTreeMap::from([("index", size.saturating_sub(1)), ("runs", runs), ("tasks", size)]);
+        let counter = |name: &str| status.counters.get(name).copied().unwrap_or(0);
+        let exact = status.finished == size && expected.iter().all(|(name, n)| counter(name) == *n);
+        if status.results != results.len() as u64 || (done && !exact) {
+            let read = results.len();
+            self.broken(Promise::P6, at, format!("has {size} tasks and {read} results, but {status:?}"));
+        }
+    }
+
+    /// The load leaves slots free, so each job is held to P5 as if it were alone.
+    fn verdict_is_prompt(&mut self) {
+        let (history, job, number) = (self.history, self.job, self.number);
+        let read = job.statuses.first().map(|&(at, _)| at);
+        if read.is_none() && history.is_within_model() {
+            self.broken(Promise::P2, history.end, "was accepted, and never got a verdict".into());
+        }
+        let read = read.unwrap_or(history.end);
+
+        let (mut idle_since, mut stall) = (job.since, (0, read));
+        for run in self.runs.iter().filter(|run| run.began < read) {
+            stall = stall.max((history.timeline.longest_healed(idle_since, run.began), run.began));
+            idle_since = idle_since.max(run.until);
+        }
+        // A fenced worker's run holds nothing up, so it does not stop the clock.
+        if let (Some((_, Verdict::Done)), Some((_, results))) = (job.first_verdict(), job.readings.first()) {
+            let ends = results.iter().filter_map(|result| history.runs.get(&result.run));
+            idle_since = ends.map(|run| run.until).fold(job.since, Time::max);
+        }
+        let wait = history.timeline.longest_healed(idle_since, read);
+
+        self.report.worst_stall.raise(stall.0, stall.1, || format!("job {number}"));
+        self.report.worst_done.raise(wait, read, || format!("job {number}"));
+        if stall.0 > DONE_WITHIN {
+            self.broken(Promise::P5, stall.1, format!("ran nothing for {} s, healed", seconds(stall.0)));
+        }
+        if wait > DONE_WITHIN {
+            self.broken(Promise::P5, read, format!("waited {} s for its verdict", seconds(wait)));
+        }
+    }
+
+    fn broken(&mut self, promise: Promise, at: Time, what: String) {
+        self.report.broken(promise, at, format!("job {} {what}", self.number));
+    }
+}

@@ -1,0 +1,74 @@
+//! The judge: it holds a record against each promise in `PROMISES.md`.
+
+mod fences;
+mod history;
+mod jobs;
+pub mod report;
+mod tables;
+#[cfg(test)]
+mod tests;
+mod timeline;
+
+use crate::record::{Entry, Line, SECOND, Time};
+use history::History;
+use report::{Promise, Report};
+
+/// P5's limit for a verdict.
+pub const DONE_WITHIN: Time = 5 * SECOND;
+/// P5's limit for a free.
+pub const FREED_WITHIN: Time = 30 * SECOND;
+
+/// Judges a whole record.
+///
+/// `skew` is how far apart the machines' clocks were. It excuses only the order of two events,
+/// and never extends a limit.
+pub fn judge(lines: &[Line], skew: Time) -> Report {
+    let history = History::new(lines, skew);
+    let mut report = Report::default();
+    for fault in &history.timeline.faults {
+        *report.faults.entry(fault.kind.clone()).or_default() += 1;
+    }
+    jobs::judge(&history, &mut report);
+    tables::judge(&history, &mut report);
+    fences::judge(&history, &mut report);
+    for line in lines {
+        judge_line(line, &history, &mut report);
+    }
+    if report.jobs_done == 0 {
+        report.broken(Promise::Evidence, history.end, "no job was done".into());
+    }
+    if history.is_within_model() && history.clients_finished.is_none() {
+        report.broken(Promise::Evidence, history.end, "a client did not finish".into());
+    }
+    report
+}
+
+/// Some lines speak for themselves.
+fn judge_line(line: &Line, history: &History, report: &mut Report) {
+    let tolerated = history.timeline.beyond.is_none_or(|since| line.at < since);
+    let (promise, what) = match &line.entry {
+        Entry::Unreadable { table, why } if tolerated || why == "wrong bytes" => {
+            (Promise::P3, format!("table {table} was held, but gave: {why}"))
+        }
+        Entry::Missing { what } if history.must_remember(line.at) => {
+            (Promise::P7, format!("{what} was confirmed, and is gone"))
+        }
+        Entry::Surprise { what } if tolerated => (Promise::Service, what.clone()),
+        Entry::Exited { node, how, excused: false } if tolerated => {
+            (Promise::Service, format!("{node} ended by itself: {how}"))
+        }
+        Entry::Intruded { how, got_in } => {
+            report.intrusions += 1;
+            if !got_in {
+                return;
+            }
+            (Promise::Service, format!("an intruder got in: {how}"))
+        }
+        Entry::Waited { call, since } if tolerated => {
+            let wait = history.timeline.longest_healed(*since, line.at);
+            return report.worst_call.raise(wait, line.at, || call.clone());
+        }
+        _ => return,
+    };
+    report.broken(promise, line.at, what);
+}

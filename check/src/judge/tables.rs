@@ -1,0 +1,176 @@
+//! P3, and P5 for frees: by the banks' word, and by the operating system's.
+
+use std::collections::{BTreeMap, HashMap};
+
+use allback::Verdict;
+
+use super::FREED_WITHIN;
+use super::history::History;
+use super::report::{Promise, Report, seconds};
+use crate::load::LARGE_TABLE_BYTES;
+use crate::record::{Entry, Event, Time};
+
+pub fn judge(history: &History, report: &mut Report) {
+    let lives = lives(history);
+    report.tables = lives.len() as u64;
+    for line in history.lines {
+        let Entry::Event { event: Event::TableFreed { table }, .. } = &line.entry else { continue };
+        let Some(life) = lives.get(table.as_str()) else { continue };
+        // A bank that forgot its past gives out the same ids again.
+        if history.surely_before(line.at, life.needed) && history.must_remember(life.needed) {
+            let early = seconds(life.needed - line.at);
+            report.broken(Promise::P3, line.at, format!("table {table} was freed {early} s early"));
+        }
+        freed_in_time(history, report, &format!("table {table}"), life.ended, line.at);
+    }
+    files_go(history, report, &lives);
+    if let Some(finished) = history.clients_finished.filter(|_| history.is_within_model()) {
+        nothing_is_left(history, report, finished);
+    }
+}
+
+/// Two bounds on when a table's last reference ended.
+#[derive(Default)]
+struct Life {
+    /// A live node or a message surely held a reference until then.
+    needed: Time,
+    /// Nobody held one after then.
+    ended: Time,
+}
+
+impl Life {
+    fn held(&mut self, surely_until: Time, at_most_until: Time) {
+        self.needed = self.needed.max(surely_until);
+        self.ended = self.ended.max(at_most_until);
+    }
+}
+
+fn lives<'a>(history: &'a History) -> HashMap<&'a str, Life> {
+    let mut lives: HashMap<&str, Life> = HashMap::new();
+    let mut held = |table, surely, at_most| lives.entry(table).or_default().held(surely, at_most);
+    let mut handles: HashMap<(usize, &str), u32> = HashMap::new();
+    let mut pins: HashMap<&str, bool> = HashMap::new();
+    for line in history.lines {
+        match &line.entry {
+            Entry::Holds { run: Some(number), table } => {
+                let Some(run) = history.runs.get(number) else { continue };
+                // A run that counted proves that its worker was live until its end.
+                held(table, if history.counted.contains(number) { run.until } else { 0 }, run.until);
+                // A job that ends early drops tasks that never ran, and so never showed their tables.
+                match history.jobs[&run.job].first_verdict() {
+                    Some((_, Verdict::Done)) => {}
+                    other => held(table, 0, other.map_or(history.end, |(at, _)| at)),
+                }
+            }
+            Entry::Holds { run: None, table } => *handles.entry((line.process, table)).or_default() += 1,
+            Entry::Released { table } => {
+                handles.entry((line.process, table)).and_modify(|count| *count -= 1);
+                held(table, 0, line.at);
+            }
+            Entry::Used { table, since } => held(table, *since, line.at),
+            Entry::Pinning { table, .. } => _ = pins.insert(table, false),
+            Entry::Pinned { table } => _ = pins.insert(table, true),
+            Entry::Unpinning { table } if pins.insert(table, false) == Some(true) => {
+                held(table, line.at, line.at);
+            }
+            Entry::Unpinned { table } => {
+                pins.remove(table.as_str());
+                held(table, 0, line.at);
+            }
+            _ => {}
+        }
+    }
+    for ((process, table), _) in handles.into_iter().filter(|(_, count)| *count > 0) {
+        held(table, 0, history.processes.get(&process).map_or(history.end, |p| p.last_line));
+    }
+    pins.into_keys().for_each(|table| held(table, 0, history.end));
+    for job in history.jobs.values() {
+        for table in &job.result_tables {
+            let deleted = job.deleted.or(job.statuses.last().map(|status| status.0)).max(job.deleting);
+            let deleted = deleted.filter(|_| job.deleting.is_some());
+            held(table, job.deleting.unwrap_or(0), deleted.unwrap_or(history.end));
+        }
+        if let Some(table) = job.table.filter(|_| job.accepted && job.runs.is_empty()) {
+            held(table, 0, job.first_verdict().map_or(history.end, |(at, _)| at));
+        }
+    }
+    lives
+}
+
+/// Every file that the census saw goes in time: copies, and the drafts of half-finished puts.
+fn files_go(history: &History, report: &mut Report, lives: &HashMap<&str, Life>) {
+    let mut judge = |node: &str, file: &str, appeared: Time, until: Time| {
+        let table = file.split(".draft").next().unwrap_or(file);
+        let ended = lives.get(table).map_or(appeared, |life| life.ended);
+        // Nobody can delete a file on a machine whose worker is down.
+        let starts = history.processes.values().filter(|p| p.node == node && p.started < until);
+        let since = starts.map(|process| process.started).fold(ended, Time::max);
+        freed_in_time(history, report, &format!("file {file} on {node}"), since, until);
+    };
+    let mut present = BTreeMap::new();
+    for line in history.lines {
+        match &line.entry {
+            Entry::Appeared { node, file } => _ = present.insert((node, file, line.process), line.at),
+            Entry::Vanished { node, file } => {
+                if let Some(appeared) = present.remove(&(node, file, line.process)) {
+                    judge(node, file, appeared, line.at);
+                }
+            }
+            _ => {}
+        }
+    }
+    let mut left = None;
+    for ((node, file, census), appeared) in present {
+        let until = history.processes[&census].last_line;
+        judge(node, file, appeared, until);
+        if history.clients_finished.is_some_and(|finished| finished < until) {
+            left = Some(format!("file {file} on {node}"));
+        }
+    }
+    if let (Some(what), Some(finished)) = (left, history.clients_finished) {
+        is_left(history, report, &what, finished, history.end);
+    }
+}
+
+/// Once the clients have let go of everything, the banks' books and the workers' memory are empty.
+fn nothing_is_left(history: &History, report: &mut Report, finished: Time) {
+    let (mut books, mut memory, mut saw_files) = (BTreeMap::new(), BTreeMap::new(), false);
+    for line in history.lines {
+        match &line.entry {
+            Entry::Appeared { .. } => saw_files = true,
+            _ if line.at < finished => {}
+            Entry::Banks { banks } => books.extend(banks.iter().map(|b| (b.id, (line.at, b.tables_live)))),
+            Entry::Memory { node, bytes, files, .. } => _ = memory.insert(node, (line.at, *bytes, *files)),
+            _ => {}
+        }
+    }
+    if books.is_empty() || memory.is_empty() || !saw_files {
+        report.broken(Promise::Evidence, history.end, "the watcher or the census saw nothing".into());
+    }
+    for (bank, (at, tables)) in books.into_iter().filter(|(_, (_, tables))| *tables > 0) {
+        is_left(history, report, &format!("{tables} tables at bank {bank}"), finished, at);
+    }
+    for (node, (at, bytes, files)) in memory {
+        report.memory_left = report.memory_left.max(bytes);
+        if bytes >= LARGE_TABLE_BYTES as u64 || files > 0 {
+            let what = format!("{} MiB and {files} open table files in {node}", bytes >> 20);
+            is_left(history, report, &what, finished, at);
+        }
+    }
+}
+
+fn freed_in_time(history: &History, report: &mut Report, what: &str, since: Time, at: Time) {
+    let wait = history.timeline.longest_healed(since, at);
+    report.worst_free.raise(wait, at, || what.into());
+    if wait > FREED_WITHIN {
+        report.broken(Promise::P5, at, format!("{what} outlived its references by {} s", seconds(wait)));
+    }
+}
+
+fn is_left(history: &History, report: &mut Report, what: &str, finished: Time, at: Time) {
+    if history.timeline.longest_healed(finished, at) > FREED_WITHIN {
+        report.broken(Promise::P5, at, format!("{what}: never freed"));
+    } else if history.is_within_model() {
+        report.broken(Promise::Evidence, at, format!("{what}: the record ends too soon to tell"));
+    }
+}

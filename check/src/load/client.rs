@@ -1,0 +1,360 @@
+//! The client: it submits jobs and pins tables, and later asks for each again before it lets go.
+//!
+//! After a crash it finds in its own record what it had begun, and takes that up.
+
+use std::collections::{BTreeMap, HashSet, VecDeque};
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread::{self, sleep};
+use std::time::{Duration, Instant};
+
+use allback::{Client, ClientOptions, Error, Job, Refusal};
+use anyhow::Result;
+use fastrand::Rng;
+
+use super::table::{Held, Table, everyday_len};
+use super::task::{Outcome, Step};
+use super::{Shape, is_expected, job_name, timed};
+use crate::record::{self, Entry, JobNumber, Reader, Status};
+
+/// What a client does.
+#[derive(clap::Args)]
+pub struct Options {
+    #[command(flatten)]
+    pub cluster: ClientOptions,
+    /// Which jobs to submit
+    #[arg(long, value_enum, default_value_t = Mix::Everything)]
+    pub mix: Mix,
+    /// Decides the jobs. Each client of a cluster needs its own
+    #[arg(long)]
+    pub seed: u16,
+    /// Finish once this file exists
+    #[arg(long)]
+    pub until: PathBuf,
+}
+
+/// A client's choice of jobs. None fills the workers' slots, so no job has to wait for another.
+#[derive(clap::ValueEnum, Clone, Copy, Debug, PartialEq)]
+pub enum Mix {
+    /// Jobs of every shape but the large, and pins
+    Everything,
+    /// Many short jobs at once
+    Short,
+    /// Large tables, beside a few short jobs
+    Large,
+}
+
+/// Runs the load until told to finish. Then it stays connected, so that leaving cannot hide a leak.
+pub fn run(options: Options, record: &record::Options) -> Result<()> {
+    let past = Past::read(record)?;
+    let first = JobNumber::from(options.seed) << 24;
+    let load = &Load {
+        client: Client::connect(options.cluster)?,
+        next_job: AtomicU64::new(first.max(past.last_job) + 1),
+        until: options.until,
+    };
+    let mut lanes: Vec<Lane> = options.mix.lanes().into_iter().map(Lane::new).collect();
+    let count = lanes.len();
+    for (i, chore) in past.chores.into_iter().enumerate() {
+        lanes[i % count].soon.push_back((Instant::now(), chore));
+    }
+    thread::scope(|scope| {
+        for job in past.running {
+            scope.spawn(move || {
+                load.follow(job);
+                load.tidy(Chore::Job(job));
+            });
+        }
+        for lane in lanes {
+            scope.spawn(move || lane.run(load));
+        }
+    });
+    record::write(Entry::Finished);
+    loop {
+        thread::park();
+    }
+}
+
+struct Load {
+    client: Client,
+    next_job: AtomicU64,
+    until: PathBuf,
+}
+
+/// A thread that does one kind of work, one piece at a time.
+struct Lane {
+    work: Work,
+    soon: VecDeque<(Instant, Chore)>,
+    at_the_end: Vec<Chore>,
+}
+
+#[derive(Clone, Copy)]
+enum Work {
+    Jobs(Shape),
+    CancelledJobs,
+    Pins,
+}
+
+/// Something to read again and then let go. "Maybe" is what the cluster never confirmed.
+enum Chore {
+    Job(JobNumber),
+    MaybeJob(JobNumber),
+    Pin { table: String, seed: u64 },
+    MaybePin { table: String },
+}
+
+/// Long enough for a fault to fall between the first reading and the second.
+const READ_AGAIN_AFTER: Duration = Duration::from_secs(3);
+
+impl Mix {
+    fn lanes(self) -> Vec<Work> {
+        use Shape::*;
+        let jobs = |shapes: &[Shape]| shapes.iter().copied().map(Work::Jobs).collect::<Vec<_>>();
+        match self {
+            Mix::Short => jobs(&[Short; 12]),
+            Mix::Large => jobs(&[Large, Short, Short]),
+            Mix::Everything => {
+                let mut lanes = jobs(&[Short, Short, Short, Short, Bushy, Chain, Slow, Doomed]);
+                lanes.extend([Work::CancelledJobs, Work::Pins]);
+                lanes
+            }
+        }
+    }
+}
+
+impl Lane {
+    fn new(work: Work) -> Lane {
+        Lane { work, soon: VecDeque::new(), at_the_end: Vec::new() }
+    }
+
+    fn run(mut self, load: &Load) {
+        while !load.until.exists() {
+            let (chore, rest_ms) = match self.work {
+                Work::Jobs(Shape::Short) => (load.submit(Shape::Short, false), 40),
+                Work::Jobs(shape) => (load.submit(shape, false), 600),
+                Work::CancelledJobs => (load.submit(Shape::Bushy, true), 600),
+                Work::Pins => (load.pin(), 400),
+            };
+            match chore {
+                Some(chore) if fastrand::u8(..16) == 0 && !self.makes_large_tables() => {
+                    self.at_the_end.push(chore);
+                }
+                Some(chore) => self.soon.push_back((Instant::now() + READ_AGAIN_AFTER, chore)),
+                None => {}
+            }
+            while let Some((_, chore)) = self.soon.pop_front_if(|(due, _)| *due <= Instant::now()) {
+                match chore {
+                    // The request that made it may still be on its way.
+                    Chore::MaybeJob(_) | Chore::MaybePin { .. } => self.at_the_end.push(chore),
+                    _ => load.tidy(chore),
+                }
+            }
+            sleep(Duration::from_millis(fastrand::u64(..rest_ms)));
+        }
+        for chore in self.soon.into_iter().map(|(_, chore)| chore).chain(self.at_the_end) {
+            load.tidy(chore);
+        }
+    }
+
+    fn makes_large_tables(&self) -> bool {
+        matches!(self.work, Work::Jobs(Shape::Large))
+    }
+}
+
+impl Load {
+    fn submit(&self, shape: Shape, cancel: bool) -> Option<Chore> {
+        let job = self.next_job.fetch_add(1, Ordering::Relaxed);
+        let mut rng = Rng::with_seed(job);
+        let size = match shape {
+            Shape::Short | Shape::Slow | Shape::Large => rng.u32(1..=8),
+            Shape::Bushy | Shape::Doomed => rng.u32(20..200),
+            Shape::Chain => rng.u32(140..200),
+        };
+        let held = if shape == Shape::Chain || rng.u8(..8) == 0 { self.put(&mut rng) } else { None };
+        let table = held.as_ref().map(|held| held.table().id());
+        record::write(Entry::Submitting { job, shape, size, table: table.clone() });
+        let since = record::now();
+        let root = Step::root(job, shape, size, held.as_ref().map(|held| held.table().clone()));
+        let Some(handle) = allowed("submit", self.client.submit(&job_name(job), &root)) else {
+            record::write(Entry::Refused { job });
+            return Some(Chore::MaybeJob(job));
+        };
+        record::write(Entry::Submitted { job });
+        if let Some(table) = table {
+            record::write(Entry::Used { table, since });
+        }
+        // From here on only the task, which may be in flight, keeps the table.
+        drop((root, held));
+
+        if cancel {
+            sleep(Duration::from_millis(rng.u64(..100)));
+            record::write(Entry::Cancelling { job });
+            confirmed(job, || handle.cancel());
+        } else if rng.u8(..4) == 0 {
+            // Read while the job runs, the stream must ride out faults without a gap or a repeat.
+            self.read_results(job, &handle, false);
+        }
+        self.read_verdict(job, &handle, false);
+        Some(Chore::Job(job))
+    }
+
+    fn pin(&self) -> Option<Chore> {
+        let held = self.put(&mut Rng::new())?;
+        let (table, seed) = (held.table().id(), held.table().seed);
+        record::write(Entry::Pinning { table: table.clone(), seed });
+        match allowed("pin", self.client.pin(&table, &held.table().reference)) {
+            Some(()) => {
+                record::write(Entry::Pinned { table: table.clone() });
+                Some(Chore::Pin { table, seed })
+            }
+            None => Some(Chore::MaybePin { table }),
+        }
+    }
+
+    fn put(&self, rng: &mut Rng) -> Option<Held> {
+        allowed("put", Table::put(everyday_len(rng), |bytes| self.client.put(bytes))).map(Held::new)
+    }
+
+    fn follow(&self, job: JobNumber) {
+        if let Some(handle) = confirmed(job, || self.client.job(&job_name(job))) {
+            self.read_verdict(job, &handle, false);
+        }
+    }
+
+    fn read_verdict(&self, job: JobNumber, handle: &Job, verify_tables: bool) {
+        let Some(status) = confirmed(job, || handle.wait()) else { return };
+        let Some(verdict) = status.verdict else {
+            return record::write(Entry::Surprise { what: "wait gave no verdict".into() });
+        };
+        let (finished, results, counters) = (status.tally.finished, status.results, status.counters);
+        record::write(Entry::Verdict { job, status: Status { verdict, finished, results, counters } });
+        self.read_results(job, handle, verify_tables);
+    }
+
+    fn read_results(&self, job: JobNumber, handle: &Job, verify_tables: bool) {
+        confirmed(job, || {
+            let outcomes: Vec<Outcome> = handle.results().collect::<Result<_, _>>()?;
+            let tables = || outcomes.iter().filter_map(|outcome| outcome.table.as_ref());
+            let results = outcomes.iter().map(|outcome| outcome.counted).collect();
+            record::write(Entry::Results { job, results, tables: tables().map(Table::id).collect() });
+            for table in tables().filter(|_| verify_tables).take(2) {
+                table.verify(|reference| self.client.map(reference))?;
+            }
+            Ok(())
+        });
+    }
+
+    fn tidy(&self, chore: Chore) {
+        match chore {
+            Chore::MaybeJob(job) => {
+                if persist(|| self.client.job(&job_name(job))).is_ok() {
+                    record::write(Entry::Found { job });
+                    self.tidy(Chore::Job(job));
+                }
+            }
+            Chore::Job(job) => {
+                let Some(handle) = confirmed(job, || self.client.job(&job_name(job))) else { return };
+                self.read_verdict(job, &handle, true);
+                self.delete(job, &handle);
+            }
+            Chore::Pin { table, seed } => {
+                let read = persist(|| {
+                    let reference = self.client.pinned(&table)?;
+                    Table { reference, seed }.verify(|reference| self.client.map(reference))
+                });
+                if let Err(error) = read {
+                    record::write(Entry::Missing { what: format!("pin {table}: {error}") });
+                }
+                self.tidy(Chore::MaybePin { table });
+            }
+            Chore::MaybePin { table } => {
+                record::write(Entry::Unpinning { table: table.clone() });
+                if allowed("unpin", persist(|| self.client.unpin(&table))).is_some() {
+                    record::write(Entry::Unpinned { table });
+                }
+            }
+        }
+    }
+
+    fn delete(&self, job: JobNumber, handle: &Job) {
+        record::write(Entry::Deleting { job });
+        match timed("delete", || persist(|| handle.delete())) {
+            // An earlier try may have got through.
+            Ok(()) | Err(Error::Refused(Refusal::NoSuchJob)) => record::write(Entry::Deleted { job }),
+            Err(error) => record::write(Entry::Surprise { what: format!("delete: {error}") }),
+        }
+    }
+}
+
+/// Repeats a call for as long as it gives errors that a client can carry on from.
+fn persist<T>(mut call: impl FnMut() -> Result<T, Error>) -> Result<T, Error> {
+    loop {
+        match call() {
+            Err(error) if is_expected(&error) => sleep(Duration::from_millis(20)),
+            answer => return answer,
+        }
+    }
+}
+
+/// Makes a call about a job that the cluster has confirmed, and so must still have.
+fn confirmed<T>(job: JobNumber, call: impl FnMut() -> Result<T, Error>) -> Option<T> {
+    match persist(call) {
+        Err(Error::Refused(Refusal::NoSuchJob)) => {
+            record::write(Entry::Missing { what: format!("job {job}") });
+            None
+        }
+        answer => allowed(&format!("job {job}"), answer),
+    }
+}
+
+/// Records an error unless the documents allow for it.
+fn allowed<T>(call: &str, answer: Result<T, Error>) -> Option<T> {
+    if let Some(error) = answer.as_ref().err().filter(|error| !is_expected(error)) {
+        record::write(Entry::Surprise { what: format!("{call}: {error}") });
+    }
+    answer.ok()
+}
+
+/// What this node's earlier lives left unfinished.
+struct Past {
+    last_job: JobNumber,
+    running: Vec<JobNumber>,
+    chores: Vec<Chore>,
+}
+
+impl Past {
+    fn read(record: &record::Options) -> Result<Past> {
+        let (mut last_job, mut running) = (0, HashSet::new());
+        let (mut jobs, mut pins, mut seeds) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
+        for line in Reader::new(&record.record).of_node(&record.node).read()? {
+            match line.entry {
+                Entry::Submitting { job, .. } => {
+                    last_job = last_job.max(job);
+                    jobs.insert(job, Chore::MaybeJob(job));
+                }
+                Entry::Submitted { job } | Entry::Found { job } => {
+                    jobs.remove(&job);
+                    running.insert(job);
+                }
+                Entry::Verdict { job, .. } => {
+                    running.remove(&job);
+                    jobs.insert(job, Chore::Job(job));
+                }
+                Entry::Deleting { job } => drop(jobs.insert(job, Chore::MaybeJob(job))),
+                Entry::Deleted { job } => drop(jobs.remove(&job)),
+                Entry::Pinning { table, seed } => {
+                    seeds.insert(table.clone(), seed);
+                    pins.insert(table.clone(), Chore::MaybePin { table });
+                }
+                Entry::Pinned { table } => {
+                    pins.insert(table.clone(), Chore::Pin { seed: seeds[&table], table });
+                }
+                Entry::Unpinning { table } => drop(pins.insert(table.clone(), Chore::MaybePin { table })),
+                Entry::Unpinned { table } => drop(pins.remove(&table)),
+                _ => {}
+            }
+        }
+        let chores = jobs.into_values().chain(pins.into_values()).collect();
+        Ok(Past { last_job, running: Vec::from_iter(running), chores })
+    }
+}

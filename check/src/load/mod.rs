@@ -1,0 +1,65 @@
+//! The load: a worker program and a client that write down all that they do.
+//!
+//! A job of size `n` is a tree of tasks numbered `0..n`. Each emits which of its runs counted, so
+//! the judge knows the right answer from `n` alone.
+
+pub mod client;
+mod table;
+mod task;
+pub mod worker;
+
+use serde::{Deserialize, Serialize};
+
+use crate::record::{self, Entry, JobNumber, SECOND};
+
+/// What kind of tree a job is.
+#[derive(Serialize, Deserialize, Clone, Copy, Debug, PartialEq)]
+pub enum Shape {
+    /// A few tasks, over in milliseconds.
+    Short,
+    /// Hundreds of tasks.
+    Bushy,
+    /// Each task sends the next to another worker and sheds a leaf, until credit cannot be split.
+    Chain,
+    /// Its last task outlasts a lease.
+    Slow,
+    /// Its last task always errs.
+    Doomed,
+    /// Its first task makes a table so large that one forgotten copy shows in a worker's memory.
+    Large,
+}
+
+/// The size of a [`Shape::Large`] job's table.
+pub const LARGE_TABLE_BYTES: usize = 96 << 20;
+
+/// The name under which a job is submitted.
+pub fn job_name(job: JobNumber) -> String {
+    format!("check-{job}")
+}
+
+/// The inverse of [`job_name`].
+pub fn job_number(name: &str) -> Option<JobNumber> {
+    name.strip_prefix("check-")?.parse().ok()
+}
+
+/// Makes a call, and notes it if it blocks for long.
+fn timed<T>(call: &str, body: impl FnOnce() -> T) -> T {
+    let since = record::now();
+    let answer = body();
+    if record::now() - since > SECOND / 2 {
+        record::write(Entry::Waited { call: call.into(), since });
+    }
+    answer
+}
+
+/// Whether the documents allow for this error under faults.
+fn is_expected(error: &allback::Error) -> bool {
+    use allback::{Error, Refusal, StoreError};
+    matches!(
+        error,
+        Error::Fenced
+            | Error::Cancelled
+            | Error::Table(StoreError::TablesFull { .. })
+            | Error::Refused(Refusal::JobsFull)
+    )
+}

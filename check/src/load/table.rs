@@ -1,0 +1,79 @@
+//! Tables whose bytes follow from a seed, so that every reader can verify them.
+
+use allback::{Error, Mapped, TableRef};
+use serde::{Deserialize, Serialize};
+
+use super::{is_expected, timed};
+use crate::record::{self, Entry};
+
+/// A reference, and what it must lead to.
+#[derive(Serialize, Deserialize, Clone)]
+pub struct Table {
+    pub reference: TableRef,
+    pub seed: u64,
+}
+
+impl Table {
+    /// Makes a table of `len` new bytes with `put`.
+    pub fn put(
+        len: usize,
+        put: impl FnOnce(Vec<u8>) -> Result<TableRef, Error>,
+    ) -> Result<Table, Error> {
+        // The seed carries the length, so that a table cut short does not verify.
+        let seed = fastrand::u64(..) << 32 | len as u64;
+        let bytes = contents(seed);
+        Ok(Table { reference: timed("put", || put(bytes))?, seed })
+    }
+
+    /// Reads the table with `map`, and records anything but the right bytes.
+    pub fn verify(&self, map: impl FnOnce(&TableRef) -> Result<Mapped, Error>) -> Result<(), Error> {
+        let unreadable = |why| record::write(Entry::Unreadable { table: self.id(), why });
+        match timed("map", || map(&self.reference)) {
+            Ok(bytes) if *bytes == *contents(self.seed) => {}
+            Ok(_) => unreadable("wrong bytes".into()),
+            Err(error) if is_expected(&error) => return Err(error),
+            Err(error) => {
+                unreadable(error.to_string());
+                return Err(error);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn id(&self) -> String {
+        self.reference.id().to_string()
+    }
+}
+
+/// A reference that is held outside any task, and whose end is recorded.
+pub struct Held(Option<Table>);
+
+impl Held {
+    pub fn new(table: Table) -> Held {
+        record::write(Entry::Holds { run: None, table: table.id() });
+        Held(Some(table))
+    }
+
+    pub fn table(&self) -> &Table {
+        self.0.as_ref().expect("it is taken only on drop")
+    }
+}
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        let table = self.table().id();
+        self.0 = None;
+        record::write(Entry::Released { table });
+    }
+}
+
+/// A size for an everyday table: mostly small, and now and then several chunks.
+pub fn everyday_len(rng: &mut fastrand::Rng) -> usize {
+    if rng.u8(..50) == 0 { rng.usize(1 << 20..3 << 20) } else { rng.usize(..32 << 10) }
+}
+
+fn contents(seed: u64) -> Vec<u8> {
+    let mut bytes = vec![0; seed as u32 as usize];
+    fastrand::Rng::with_seed(seed).fill(&mut bytes);
+    bytes
+}

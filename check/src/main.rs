@@ -1,0 +1,116 @@
+//! Checks allback's promises from outside. It is written from the documents and the public API alone.
+//!
+//! The `load` and two witnesses, `watcher` and `census`, write a `record`. The `rig` injects faults
+//! meanwhile, or something else does on real machines. Then the `judge` reads the record.
+
+mod census;
+mod intruder;
+mod judge;
+mod load;
+mod record;
+mod rig;
+mod watcher;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+use tracing_subscriber::EnvFilter;
+
+use record::{Entry, Fault, Reader};
+
+/// Checks allback's promises from outside, with real processes under real faults.
+#[derive(Parser)]
+enum Command {
+    /// Runs the scenarios on this machine, and prints a table of promises, faults and results
+    Run(rig::suite::Options),
+    /// Runs one part of a check on real machines, and keeps its record
+    Record {
+        #[command(flatten)]
+        options: record::Options,
+        #[command(subcommand)]
+        part: Part,
+    },
+    /// Judges the records in a folder and below
+    Judge {
+        dir: PathBuf,
+        /// How far apart the machines' clocks were when their records began
+        #[arg(long, default_value_t = 0)]
+        skew_ms: u64,
+    },
+    #[command(hide = true)]
+    Play { scenario: String, seed: u64, bin: PathBuf },
+}
+
+#[derive(Subcommand)]
+enum Part {
+    /// Runs tasks
+    Worker(allback::WorkerOptions),
+    /// Submits jobs and pins tables
+    Client(load::client::Options),
+    /// Follows the banks' events and status
+    Watcher(allback::ClientOptions),
+    /// Follows the files and memory of this machine's workers
+    Census {
+        #[arg(value_name = "NODE=DIR", required = true)]
+        workers: Vec<String>,
+    },
+    /// Tries garbage and foreign credentials
+    Intruder(intruder::Options),
+    /// Adds a fault that something else injected
+    Fault {
+        kind: String,
+        /// When it began, in seconds since 1970
+        from: f64,
+        /// When the cluster was healed of it
+        to: f64,
+        /// The nodes that it hit
+        nodes: Vec<String>,
+        /// It lost more than P7 allows
+        #[arg(long)]
+        beyond: bool,
+    },
+}
+
+fn main() -> ExitCode {
+    let filter = EnvFilter::try_from_env("ALLBACK_LOG").unwrap_or_else(|_| "info".into());
+    tracing_subscriber::fmt().with_env_filter(filter).with_ansi(false).with_writer(std::io::stderr).init();
+    let passed = match Command::parse() {
+        Command::Run(options) => rig::suite::run(&options),
+        Command::Record { options, part } => part.run(&options).map(|()| true),
+        Command::Judge { dir, skew_ms } => Reader::new(&dir).read().map(|lines| {
+            let report = judge::judge(&lines, skew_ms * 1000);
+            let (passed, notes) = (report.passed(), report.details() + &report.findings());
+            println!("{}\n{notes}", judge::report::table(&[(&dir.to_string_lossy(), report)]));
+            passed
+        }),
+        Command::Play { scenario, seed, bin } => rig::suite::play(&scenario, &bin, seed).map(|()| true),
+    };
+    match passed {
+        Ok(true) => ExitCode::SUCCESS,
+        Ok(false) => ExitCode::FAILURE,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::from(2)
+        }
+    }
+}
+
+impl Part {
+    fn run(self, record: &record::Options) -> Result<()> {
+        record::start(record)?;
+        match self {
+            Part::Worker(options) => load::worker::run(options),
+            Part::Client(options) => load::client::run(options, record),
+            Part::Watcher(options) => watcher::run(options),
+            Part::Census { workers } => census::run(&workers),
+            Part::Intruder(options) => intruder::run(&options),
+            Part::Fault { kind, from, to, nodes, beyond } => {
+                let [from, to] = [from, to].map(|seconds| (seconds * record::SECOND as f64) as u64);
+                record::write(Entry::Fault(Fault { kind, nodes, from, to, beyond }));
+                Ok(())
+            }
+        }
+    }
+}

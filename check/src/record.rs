@@ -1,0 +1,296 @@
+//! The record: what every process of a check sent, got back and saw.
+//!
+//! Each process appends to a file of its own, one `write` for each line, so SIGKILL loses nothing.
+//! An intent is written before its call and an answer after it. Every time is therefore a bound
+//! in a known direction, and the judge never blames the runtime for the recorder's own delay.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, Write};
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result};
+use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
+
+use crate::load::Shape;
+
+/// Microseconds since 1970, by a clock that never jumps.
+pub type Time = u64;
+/// One second of [`Time`].
+pub const SECOND: Time = 1_000_000;
+/// A job, as its client numbered it.
+pub type JobNumber = u64;
+/// One run of a task, numbered at random.
+pub type RunNumber = u64;
+
+/// Where a process keeps its record.
+#[derive(clap::Args, Clone)]
+pub struct Options {
+    /// The folder for this machine's records. Keep it off the disks that faults hit
+    #[arg(long)]
+    pub record: PathBuf,
+    /// The name by which faults know this node
+    #[arg(long)]
+    pub node: String,
+}
+
+/// One line of a record.
+#[derive(Serialize, Deserialize, Clone, Debug)]
+pub enum Entry {
+    /// The first line of every file.
+    Started { node: String, host: String, pid: u32 },
+
+    // Tasks.
+    Began { run: RunNumber, job: JobNumber, index: u32, worker: String },
+    /// A run, or else a client or a worker's shelf, has a reference to a table.
+    Holds { run: Option<RunNumber>, table: String },
+    /// Written while the run still holds its tables. `last` marks the last task of a job's tree.
+    Ended { run: RunNumber, end: End, last: bool },
+
+    // Tasks and clients.
+    /// A client or a shelf has dropped its reference.
+    Released { table: String },
+    /// A call with a reference to this table began at `since` and succeeded.
+    Used { table: String, since: Time },
+    /// A table gave other bytes than were put, or an error other than `Fenced`.
+    Unreadable { table: String, why: String },
+    /// A call blocked for long.
+    Waited { call: String, since: Time },
+    /// An error that the documents do not allow for.
+    Surprise { what: String },
+
+    // Clients.
+    Submitting { job: JobNumber, shape: Shape, size: u32, table: Option<String> },
+    Submitted { job: JobNumber },
+    /// `submit` gave an error. The job may exist all the same.
+    Refused { job: JobNumber },
+    /// A job whose `submit` did not return exists all the same.
+    Found { job: JobNumber },
+    Cancelling { job: JobNumber },
+    Verdict { job: JobNumber, status: Status },
+    Results { job: JobNumber, results: Vec<Counted>, tables: Vec<String> },
+    Deleting { job: JobNumber },
+    Deleted { job: JobNumber },
+    Pinning { table: String, seed: u64 },
+    Pinned { table: String },
+    Unpinning { table: String },
+    Unpinned { table: String },
+    /// The cluster denies something that it had confirmed.
+    Missing { what: String },
+    /// The client has read everything again, deleted its jobs and dropped its pins and references.
+    Finished,
+
+    // The watcher.
+    Event { bank: u16, seq: u64, event: Event },
+    Banks { banks: Vec<Bank> },
+
+    // The census.
+    Appeared { node: String, file: String },
+    Vanished { node: String, file: String },
+    /// A worker's resident memory, and how many table files it has open or mapped.
+    Memory { node: String, pid: u32, bytes: u64, files: u32 },
+
+    // Whoever injects the faults.
+    Fault(Fault),
+    /// A process ended by itself.
+    Exited { node: String, how: String, excused: bool },
+    /// What an intruder tried, and whether it got in.
+    Intruded { how: String, got_in: bool },
+}
+
+/// How a run ended.
+#[derive(Serialize, Deserialize, Clone, Copy, Debug, PartialEq)]
+pub enum End {
+    Completed,
+    /// With an error or a panic of its own.
+    Erred,
+    /// The runtime told it to stop, which must never count against it.
+    Stopped,
+}
+
+/// A job's status once it has a verdict.
+#[derive(Serialize, Deserialize, Clone, Debug, PartialEq)]
+pub struct Status {
+    pub verdict: allback::Verdict,
+    pub finished: u64,
+    pub results: u64,
+    pub counters: BTreeMap<String, u64>,
+}
+
+/// The result that every task emits: which run of it counted.
+#[derive(Serialize, Deserialize, Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Counted {
+    pub index: u32,
+    pub run: RunNumber,
+    /// The run that spawned it, unless that flushed it and so need not count itself.
+    pub parent: Option<RunNumber>,
+}
+
+/// A bank's event.
+#[derive(Serialize, Deserialize, Clone, Debug, PartialEq)]
+pub enum Event {
+    Joined { worker: String, host: String, pid: u32 },
+    Left { worker: String },
+    Fenced { worker: String, reason: String },
+    Reclaimed { worker: String },
+    TableFreed { table: String },
+    Verdict { name: String, verdict: allback::Verdict },
+}
+
+/// A bank's status.
+#[derive(Serialize, Deserialize, Clone, Debug)]
+pub struct Bank {
+    pub id: u16,
+    pub leader: Option<String>,
+    /// The replicas that vote and are heard.
+    pub seated: Vec<String>,
+    pub worker_pids: Vec<u32>,
+    pub tables_live: u64,
+}
+
+/// A fault. From `to` on, the cluster counts as healed of it.
+#[derive(Serialize, Deserialize, Clone, Debug)]
+pub struct Fault {
+    pub kind: String,
+    /// The nodes that it hit, which may rightly be fenced.
+    pub nodes: Vec<String>,
+    pub from: Time,
+    pub to: Time,
+    /// Whether it loses more than P7 allows.
+    #[serde(default)]
+    pub beyond: bool,
+}
+
+/// Opens this process's file. It must come before [`write()`] and [`now`].
+pub fn start(options: &Options) -> Result<()> {
+    fs::create_dir_all(&options.record)?;
+    let boot = boot_time(&options.record)?;
+    let path = options.record.join(format!("{}.{}.jsonl", options.node, boot + since_boot()));
+    let file = File::options().append(true).create_new(true).open(&path);
+    let file = file.with_context(|| format!("cannot create {}", path.display()))?;
+    RECORDER.get_or_init(|| Recorder { file, boot });
+    let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
+    write(Entry::Started { node: options.node.clone(), host, pid: std::process::id() });
+    Ok(())
+}
+
+/// Appends a line. A process that cannot do so must not carry on unobserved.
+pub fn write(entry: Entry) {
+    let mut line = serde_json::to_vec(&(now(), entry)).expect("entries are plain data");
+    line.push(b'\n');
+    if let Err(error) = (&recorder().file).write_all(&line) {
+        eprintln!("cannot write the record: {error}");
+        std::process::abort();
+    }
+}
+
+/// The time now.
+pub fn now() -> Time {
+    recorder().boot + since_boot()
+}
+
+/// Reads the records in a folder and below, and can follow them as they grow.
+pub struct Reader {
+    dir: PathBuf,
+    prefix: String,
+    files: BTreeMap<PathBuf, Tail>,
+}
+
+/// A line and the file that it came from.
+pub struct Line {
+    /// Numbers the file, which stands for one life of one process.
+    pub process: usize,
+    pub at: Time,
+    pub entry: Entry,
+}
+
+impl Reader {
+    pub fn new(dir: &Path) -> Self {
+        Reader { dir: dir.to_owned(), prefix: String::new(), files: BTreeMap::new() }
+    }
+
+    /// Reads only one node's files.
+    pub fn of_node(self, node: &str) -> Self {
+        Reader { prefix: format!("{node}."), ..self }
+    }
+
+    /// The lines that are new since the last call, oldest first.
+    pub fn read(&mut self) -> Result<Vec<Line>> {
+        for path in files_below(&self.dir) {
+            let name = path.file_name().unwrap_or_default().to_string_lossy();
+            let wanted = name.starts_with(&self.prefix) && name.ends_with(".jsonl");
+            if wanted && !self.files.contains_key(&path) {
+                let file = BufReader::new(File::open(&path)?);
+                self.files.insert(path, Tail { process: self.files.len(), file, partial: vec![] });
+            }
+        }
+        let mut lines = Vec::new();
+        for (path, tail) in &mut self.files {
+            while tail.file.read_until(b'\n', &mut tail.partial)? > 0 {
+                if tail.partial.ends_with(b"\n") {
+                    let (at, entry) = serde_json::from_slice(&tail.partial)
+                        .with_context(|| format!("a bad line in {}", path.display()))?;
+                    lines.push(Line { process: tail.process, at, entry });
+                    tail.partial.clear();
+                }
+            }
+        }
+        lines.sort_by_key(|line| line.at);
+        Ok(lines)
+    }
+}
+
+/// Every file in a folder and below, in order. What vanishes meanwhile is left out.
+pub fn files_below(dir: &Path) -> Vec<PathBuf> {
+    let mut files = Vec::new();
+    for entry in fs::read_dir(dir).into_iter().flatten().flatten() {
+        match entry.file_type() {
+            Ok(kind) if kind.is_dir() => files.extend(files_below(&entry.path())),
+            _ => files.push(entry.path()),
+        }
+    }
+    files.sort();
+    files
+}
+
+struct Tail {
+    process: usize,
+    file: BufReader<File>,
+    partial: Vec<u8>,
+}
+
+struct Recorder {
+    file: File,
+    boot: Time,
+}
+
+static RECORDER: OnceLock<Recorder> = OnceLock::new();
+
+fn recorder() -> &'static Recorder {
+    RECORDER.get().expect("the record is started first")
+}
+
+/// `rustix` asks the kernel directly, so libfaketime cannot reach this clock.
+fn since_boot() -> Time {
+    let time = clock_gettime(ClockId::Boottime);
+    time.tv_sec as Time * SECOND + time.tv_nsec as Time / 1000
+}
+
+/// When the machine booted. The first process to ask fixes the answer for all, which keeps later
+/// jumps of the wall clock out of the record.
+fn boot_time(dir: &Path) -> Result<Time> {
+    let id = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
+    let path = dir.join(format!("boot-{}", id.trim()));
+    if !path.exists() {
+        let wall = SystemTime::now().duration_since(UNIX_EPOCH)?.as_micros() as Time;
+        let draft = path.with_extension(std::process::id().to_string());
+        fs::write(&draft, (wall - since_boot()).to_string())?;
+        // Unlike a rename, a link fails if another process came first.
+        fs::hard_link(&draft, &path).ok();
+        fs::remove_file(draft)?;
+    }
+    Ok(fs::read_to_string(path)?.parse()?)
+}

@@ -1,0 +1,330 @@
+//! A cluster under load, and what the rig knows of it from following the record.
+//!
+//! The working directory is the scenario's folder, with `record`, `logs` and `credentials` in it.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::ValueEnum;
+use fastrand::Rng;
+
+use super::node::{Node, Role};
+use super::{network, system};
+use crate::judge::FREED_WITHIN;
+use crate::load::client::Mix;
+use crate::load::{LARGE_TABLE_BYTES, Shape};
+use crate::record::{self, Bank, End, Entry, JobNumber, Reader, SECOND, Time, files_below};
+
+/// What a cluster is made of.
+#[derive(Clone, Copy)]
+pub struct Layout {
+    pub banks: u16,
+    /// For each bank, as are `spares` and `workers`.
+    pub replicas: usize,
+    pub spares: usize,
+    pub workers: usize,
+    pub mix: Mix,
+    /// Whether the nodes run under libfaketime.
+    pub false_clocks: bool,
+}
+
+pub struct Cluster {
+    pub layout: Layout,
+    pub nodes: Vec<Node>,
+    pub rng: Rng,
+    bin: PathBuf,
+    reader: Reader,
+    seen: Seen,
+}
+
+/// The port on which replicas and workers listen.
+const PORT: u16 = 7400;
+const CLIENTS: usize = 2;
+
+/// The address of node `i`, with its port.
+pub fn address(i: usize) -> String {
+    format!("{}:{PORT}", network::host(i))
+}
+
+#[derive(Default)]
+struct Seen {
+    nodes: HashMap<usize, String>,
+    banks: (Time, Vec<Bank>),
+    /// Jobs without a verdict, but for the slow ones, and the process that waits for each.
+    open_jobs: HashMap<JobNumber, usize>,
+    confirmed: HashSet<JobNumber>,
+    verdicts: u64,
+    /// When and where the last task of some job last ended.
+    last_task: (Time, String),
+    finished: HashSet<usize>,
+    /// When a worker's memory was last seen to be clean, and not to be.
+    memory: (Time, Time),
+}
+
+impl Cluster {
+    /// Builds a cluster, and returns once it is whole and doing jobs.
+    pub fn start(layout: Layout, bin: &Path, seed: u64) -> Result<Cluster> {
+        record::start(&record::Options { record: "record".into(), node: "rig".into() })?;
+        fs::create_dir("logs")?;
+        system("mount -t tmpfs rig /run", "")?;
+        system("mount -t tmpfs rig /dev/shm", "")?;
+        let mut cluster = Cluster {
+            layout,
+            nodes: Vec::new(),
+            rng: Rng::with_seed(seed),
+            bin: bin.to_owned(),
+            reader: Reader::new(Path::new("record")),
+            seen: Seen::default(),
+        };
+        cluster.allback(&["credentials", "credentials"])?;
+        cluster.plan()?;
+        // One more is for the intruder.
+        network::create(cluster.nodes.len() + 1)?;
+        for node in cluster.nodes.iter_mut().filter(|node| node.role != Role::Client) {
+            node.start()?;
+        }
+        ensure!(cluster.await_whole()?, "the cluster did not start");
+        cluster.restart(&cluster.all(Role::Client))?;
+        ensure!(cluster.wait(30 * SECOND, |c| c.seen.verdicts >= 10)?, "no jobs were done");
+        Ok(cluster)
+    }
+
+    /// Lets time pass, until `ready` or for at most `limit`. Says whether it became ready.
+    pub fn wait(&mut self, limit: Time, ready: impl Fn(&Cluster) -> bool) -> Result<bool> {
+        self.poll(limit, Duration::from_millis(10), ready)
+    }
+
+    pub fn sleep(&mut self, time: Time) -> Result<()> {
+        self.wait(time, |_| false).map(drop)
+    }
+
+    /// Waits until the last task of a job has just ended, and names its worker.
+    pub fn aim(&mut self) -> Result<Option<usize>> {
+        self.follow()?;
+        let now = record::now();
+        self.poll(SECOND, Duration::from_micros(200), |c| c.seen.last_task.0 > now)?;
+        Ok(self.nodes.iter().position(|node| node.name == self.seen.last_task.1))
+    }
+
+    /// Injects nothing until the jobs that a fault may have hit have their verdicts, so that the
+    /// next fault cannot reset P5's clock. The second round is for jobs that met its aftermath.
+    pub fn await_verdicts(&mut self) -> Result<bool> {
+        for _ in 0..2 {
+            self.follow()?;
+            let open: Vec<JobNumber> = self.seen.open_jobs.keys().copied().collect();
+            let verdicts = self.seen.verdicts;
+            let settled = |c: &Cluster| {
+                c.seen.verdicts > verdicts && open.iter().all(|job| !c.seen.open_jobs.contains_key(job))
+            };
+            if !self.wait(20 * SECOND, settled)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Waits until every seat is filled and every worker has joined.
+    pub fn await_whole(&mut self) -> Result<bool> {
+        // A leader takes a moment to notice that it no longer hears a replica.
+        let since = record::now() + SECOND / 4;
+        self.wait(30 * SECOND, |c| c.seen.banks.0 > since && c.is_whole())
+    }
+
+    /// Stops the load, and waits until all is freed or P5's time for that is up.
+    pub fn finish(&mut self) -> Result<()> {
+        fs::write("finish", "")?;
+        self.wait(30 * SECOND, |c| c.seen.finished.len() == CLIENTS)?;
+        let since = record::now();
+        self.wait(FREED_WITHIN + 3 * SECOND, |c| c.is_empty(since))?;
+        // The census has yet to see the last files go.
+        self.sleep(SECOND)
+    }
+
+    pub fn all(&self, role: Role) -> Vec<usize> {
+        (0..self.nodes.len()).filter(|&i| self.nodes[i].role == role).collect()
+    }
+
+    pub fn of_bank(&self, bank: u16, role: Role) -> Vec<usize> {
+        self.all(role).into_iter().filter(|&i| self.nodes[i].bank == bank).collect()
+    }
+
+    /// A bank's seated replicas as last seen, its leader first.
+    pub fn seats(&self, bank: u16) -> Result<Vec<usize>> {
+        let status = self.seen.banks.1.iter().find(|b| b.id == bank).context("an unseen bank")?;
+        let mut seats = self.of_bank(bank, Role::Replica);
+        seats.retain(|&i| status.seated.contains(&address(i)));
+        seats.sort_by_key(|&i| status.leader != Some(address(i)));
+        Ok(seats)
+    }
+
+    /// Kills these nodes at the same moment.
+    pub fn kill(&mut self, nodes: &[usize]) -> Result<()> {
+        nodes.iter().try_for_each(|&i| self.nodes[i].signal(rustix::process::Signal::KILL))?;
+        nodes.iter().try_for_each(|&i| self.nodes[i].kill())
+    }
+
+    pub fn restart(&mut self, nodes: &[usize]) -> Result<()> {
+        nodes.iter().try_for_each(|&i| self.nodes[i].start())
+    }
+
+    /// Runs the intruder against every port, while the load goes on.
+    pub fn intrude(&mut self) -> Result<()> {
+        fs::remove_dir_all("foreign").ok();
+        self.allback(&["credentials", "foreign"])?;
+        let ports = [self.all(Role::Replica), self.all(Role::Worker)].concat();
+        let mut intruder = Command::new("nsenter")
+            .arg(format!("--net={}", network::namespace(self.nodes.len())))
+            .arg(self.bin.join("allback-check"))
+            .args("record --record record --node intruder intruder".split(' '))
+            .args("--credentials credentials --foreign foreign".split(' '))
+            .args(ports.into_iter().map(address))
+            .spawn()?;
+        for _ in 0..600 {
+            self.sleep(SECOND / 10)?;
+            if let Some(status) = intruder.try_wait()? {
+                ensure!(status.success(), "the intruder failed");
+                return Ok(());
+            }
+        }
+        anyhow::bail!("the intruder hangs")
+    }
+
+    fn plan(&mut self) -> Result<()> {
+        let Layout { banks, replicas, spares, workers, mix, .. } = self.layout;
+        let seats = |first: usize| (first..first + replicas).map(address).collect::<Vec<_>>().join(",");
+        let join = format!("--credentials credentials --join {}", seats(0));
+        let node = "--record record --node NAME";
+        for bank in 0..banks {
+            let (first, peers) = (self.nodes.len(), seats(self.nodes.len()));
+            for i in 0..replicas + spares {
+                let place = format!("--dir DIR --listen ADDRESS --domain NAME --bank {bank}");
+                let peers = if i < replicas { String::new() } else { format!("--peers {peers}") };
+                let line = format!("allback bank {place} {join} {peers}");
+                self.add(format!("bank-{bank}-{i}"), Role::Replica, bank, &line)?;
+            }
+            let dir = self.nodes[first].disk()?.dir().display().to_string();
+            self.allback(&["bank", "create", "--dir", &dir, "--bank", &bank.to_string(), "--peers", &peers])?;
+        }
+        let (patient, mut census) = (format!("{join} --connect-timeout 10m"), BTreeSet::new());
+        for (bank, i) in (0..banks).flat_map(|bank| (0..workers).map(move |i| (bank, i))) {
+            let place = format!("--dir DIR --listen ADDRESS --domain NAME --bank {bank}");
+            let size = "--slots 64 --cores 2 --memory-budget 400MiB";
+            let line = format!("allback-check record {node} worker {place} {size} {patient}");
+            let worker = self.add(format!("worker-{bank}-{i}"), Role::Worker, bank, &line)?;
+            census.insert(format!("{}={}", worker.name, worker.disk()?.dir().display()));
+        }
+        let mix = mix.to_possible_value().context("an unnamed mix")?;
+        let first_seed = self.rng.u16(1..60_000);
+        for (i, seed) in (first_seed..).take(CLIENTS).enumerate() {
+            let load = format!("--mix {} --seed {seed} --until finish", mix.get_name());
+            let line = format!("allback-check record {node} client {load} {patient}");
+            self.add(format!("client-{i}"), Role::Client, 0, &line)?;
+        }
+        let census = format!("census {}", Vec::from_iter(census).join(" "));
+        for (name, what) in [("watcher", format!("watcher {patient}")), ("census", census)] {
+            self.add(name.into(), Role::Witness, 0, &format!("allback-check record {node} {what}"))?;
+        }
+        Ok(())
+    }
+
+    /// Adds a node that runs `line`, in which NAME, DIR and ADDRESS stand for its own.
+    fn add(&mut self, name: String, role: Role, bank: u16, line: &str) -> Result<&Node> {
+        let i = self.nodes.len();
+        let mut node = Node::new(i, name, role, bank)?;
+        let dir = node.disk.as_ref().map(|disk| disk.dir().display().to_string()).unwrap_or_default();
+        let line = line.replace("NAME", &node.name).replace("DIR", &dir).replace("ADDRESS", &address(i));
+        let mut words = line.split_whitespace();
+        if self.layout.false_clocks && role != Role::Witness {
+            node.set_clock(0)?;
+            let file = format!("FAKETIME_TIMESTAMP_FILE={}", node.clock_file());
+            node.command.args(["env", &format!("LD_PRELOAD={}", libfaketime()?.display()), &file]);
+            // To a process, a jump of its monotonic clock is a pause, which is tested as such.
+            node.command.args(["FAKETIME_CACHE_DURATION=1", "FAKETIME_DONT_FAKE_MONOTONIC=1"]);
+        }
+        node.command.arg(self.bin.join(words.next().context("no program")?)).args(words);
+        self.nodes.push(node);
+        Ok(&self.nodes[i])
+    }
+
+    fn allback(&self, arguments: &[&str]) -> Result<()> {
+        let output = Command::new(self.bin.join("allback")).args(arguments).output()?;
+        ensure!(output.status.success(), "{arguments:?}: {}", String::from_utf8_lossy(&output.stderr));
+        Ok(())
+    }
+
+    fn poll(&mut self, limit: Time, period: Duration, ready: impl Fn(&Cluster) -> bool) -> Result<bool> {
+        let deadline = record::now() + limit;
+        loop {
+            self.follow()?;
+            if ready(self) || record::now() >= deadline {
+                return Ok(ready(self));
+            }
+            std::thread::sleep(period);
+        }
+    }
+
+    fn follow(&mut self) -> Result<()> {
+        self.nodes.iter_mut().try_for_each(Node::supervise)?;
+        self.reader.read()?.into_iter().for_each(|line| self.seen.add(line));
+        Ok(())
+    }
+
+    fn is_whole(&self) -> bool {
+        let banks = &self.seen.banks.1;
+        let joined = |pid| banks.iter().any(|bank| bank.worker_pids.contains(&pid));
+        let mut workers = self.nodes.iter().filter(|n| n.role == Role::Worker && !n.is_stopped());
+        let runs = |seat: &String| {
+            self.all(Role::Replica).into_iter().any(|i| address(i) == *seat && self.nodes[i].pid().is_some())
+        };
+        banks.len() == usize::from(self.layout.banks)
+            && banks.iter().all(|b| b.seated.len() == self.layout.replicas && b.seated.iter().all(runs))
+            && workers.all(|worker| worker.pid().is_some_and(joined))
+    }
+
+    fn is_empty(&self, since: Time) -> bool {
+        let ((at, banks), (clean, dirty)) = (&self.seen.banks, self.seen.memory);
+        let mut disks = self.nodes.iter().filter_map(|node| node.disk.as_ref());
+        *at > since
+            && banks.iter().all(|bank| bank.tables_live == 0)
+            && clean > since.max(dirty) + SECOND / 2
+            && disks.all(|disk| files_below(&disk.dir().join("tables")).is_empty())
+    }
+}
+
+impl Seen {
+    fn add(&mut self, record::Line { process, at, entry }: record::Line) {
+        match entry {
+            Entry::Started { node, .. } => {
+                // Nobody waits for a job whose submit a crash cut short.
+                let crashed = |earlier: &usize| self.nodes.get(earlier) == Some(&node);
+                self.open_jobs.retain(|job, waiter| self.confirmed.contains(job) || !crashed(waiter));
+                self.nodes.insert(process, node);
+            }
+            Entry::Banks { banks } => self.banks = (at, banks),
+            Entry::Submitting { job, shape, .. } if shape != Shape::Slow => {
+                self.open_jobs.insert(job, process);
+            }
+            Entry::Submitted { job } => _ = self.confirmed.insert(job),
+            Entry::Refused { job } => _ = self.open_jobs.remove(&job),
+            Entry::Verdict { job, .. } => self.verdicts += u64::from(self.open_jobs.remove(&job).is_some()),
+            Entry::Ended { last: true, end: End::Completed, .. } => {
+                self.last_task = (at, self.nodes.get(&process).cloned().unwrap_or_default());
+            }
+            Entry::Finished => _ = self.finished.insert(process),
+            Entry::Memory { bytes, files: 0, .. } if bytes < LARGE_TABLE_BYTES as u64 => self.memory.0 = at,
+            Entry::Memory { .. } => self.memory.1 = at,
+            _ => {}
+        }
+    }
+}
+
+/// Where distributions put libfaketime.
+pub fn libfaketime() -> Result<PathBuf> {
+    let debian = format!("/usr/lib/{}-linux-gnu", std::env::consts::ARCH);
+    let paths = [&debian, "/usr/lib64", "/usr/lib"].map(|dir| Path::new(dir).join("faketime/libfaketimeMT.so.1"));
+    paths.into_iter().find(|path| path.exists()).context("libfaketime is not installed")
+}

@@ -1,0 +1,124 @@
+//! A node's disk: a real ext4 file system on a loop device, whose image is in memory.
+
+use std::fs::{self, File};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use fastrand::Rng;
+use rustix::fs::{FallocateFlags, fallocate};
+
+use super::system;
+use crate::record::files_below;
+
+pub struct Disk {
+    /// Where it is mounted. Its image and its backup are beside it.
+    root: String,
+}
+
+impl Disk {
+    pub fn create(name: &str) -> Result<Disk> {
+        let disk = Disk { root: format!("/run/{name}") };
+        fs::create_dir(&disk.root)?;
+        File::create(format!("{}.image", disk.root))?.set_len(4 << 30)?;
+        let lean = "-b 4096 -m 0 -N 65536 -J size=16 -E lazy_itable_init=1,lazy_journal_init=1";
+        system(&format!("mkfs.ext4 -q {lean} {}.image", disk.root), "")?;
+        disk.mount()?;
+        Ok(disk)
+    }
+
+    /// The node's data folder.
+    pub fn dir(&self) -> PathBuf {
+        Path::new(&self.root).join("data")
+    }
+
+    /// From now on every write and sync fails, and nothing unsynced reaches the device.
+    pub fn fail(&self) -> Result<()> {
+        const EXT4_IOC_SHUTDOWN: u32 = 0x8004_587d;
+        const WITHOUT_FLUSHING: u32 = 2;
+        let root = File::open(&self.root)?;
+        // SAFETY: this ioctl reads one u32 through the pointer, which is to a constant.
+        let status = unsafe { libc::ioctl(root.as_raw_fd(), EXT4_IOC_SHUTDOWN as _, &WITHOUT_FLUSHING) };
+        ensure!(status == 0, "cannot shut {} down: {}", self.root, std::io::Error::last_os_error());
+        Ok(())
+    }
+
+    /// After [`Disk::fail`], brings back what had reached the device, as a reboot would.
+    pub fn remount(&self) -> Result<()> {
+        let unmount = || system(&format!("umount {}", self.root), "");
+        // The census may be looking at it.
+        for _ in 0..100 {
+            if unmount().is_ok() {
+                return self.mount();
+            }
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        unmount().and_then(|()| self.mount())
+    }
+
+    pub fn back_up(&self) -> Result<()> {
+        fs::remove_dir_all(format!("{}.backup", self.root)).ok();
+        system(&format!("cp -a {0}/data {0}.backup", self.root), "")
+    }
+
+    pub fn restore(&self) -> Result<()> {
+        self.empty()?;
+        system(&format!("cp -a {0}.backup {0}/data", self.root), "")?;
+        self.sync()
+    }
+
+    pub fn empty(&self) -> Result<()> {
+        fs::remove_dir_all(self.dir())?;
+        self.sync()
+    }
+
+    /// Spoils about half of the files: by one flipped bit, by cutting them short, or by deleting them.
+    pub fn damage(&self, rng: &mut Rng) -> Result<()> {
+        let mut files = files_below(&self.dir());
+        files.retain(|path| path.metadata().is_ok_and(|file| file.len() > 0));
+        rng.shuffle(&mut files);
+        for path in &files[..files.len().div_ceil(2)] {
+            // A running node may delete a file first.
+            let Ok(file) = File::options().read(true).write(true).open(path) else { continue };
+            let at = rng.u64(..file.metadata()?.len().max(1));
+            match rng.u8(..4) {
+                0 => _ = fs::remove_file(path),
+                1 => file.set_len(at)?,
+                _ => {
+                    let mut byte = [0];
+                    file.read_at(&mut byte, at)?;
+                    file.write_all_at(&[byte[0] ^ 1 << rng.u8(..8)], at)?;
+                }
+            }
+        }
+        self.sync()
+    }
+
+    /// Takes all the free space. Call it again to take what has been freed since.
+    pub fn fill(&self) -> Result<()> {
+        let filler = File::options().create(true).append(true).open(self.filler())?;
+        for step in [1 << 28, 1 << 20, 1 << 12] {
+            while fallocate(&filler, FallocateFlags::empty(), filler.metadata()?.len(), step).is_ok() {}
+        }
+        Ok(())
+    }
+
+    pub fn make_room(&self) -> Result<()> {
+        fs::remove_file(self.filler())?;
+        self.sync()
+    }
+
+    fn filler(&self) -> String {
+        format!("{}/filler", self.root)
+    }
+
+    fn sync(&self) -> Result<()> {
+        Ok(rustix::fs::syncfs(File::open(&self.root)?)?)
+    }
+
+    fn mount(&self) -> Result<()> {
+        system(&format!("mount -o loop,discard,noinit_itable {0}.image {0}", self.root), "")
+    }
+}

@@ -1,0 +1,379 @@
+//! The faults, and whom they hit.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result};
+use rustix::process::Signal;
+
+use super::cluster::Cluster;
+use super::disk::Disk;
+use super::network;
+use super::node::Role;
+use crate::record::{self, Entry, SECOND, Time};
+
+/// Milliseconds.
+type Ms = u64;
+
+/// Something that goes wrong. Each strikes just as the last task of some job ends.
+#[derive(Clone, Copy, Debug)]
+pub enum Fault {
+    /// SIGKILL, and a restart at once.
+    Crash(Who),
+    /// SIGKILL. The cluster counts as healed without them, and gets them back only when it has coped.
+    Kill(Who),
+    /// SIGKILL. They come back only when spares have their seats.
+    Replace(Who),
+    /// SIGTERM.
+    Drain(Who),
+    /// SIGKILL, and every write that was not synced is lost.
+    PowerLoss(Who),
+    /// SIGSTOP, then SIGCONT.
+    Pause(Who, Ms),
+    /// They and all others cannot hear each other.
+    Cut(Who, Ms),
+    /// They hear nobody else, but are heard.
+    Deaf(Who, Ms),
+    /// They hear the others, but are not heard.
+    Mute(Who, Ms),
+    /// The first and the second cannot hear each other, while both hear the rest.
+    Split(Who, Who, Ms),
+    /// Cuts of every direction that come and go.
+    Flap(Who, Ms),
+    /// This percentage of all packets is lost.
+    Lossy(u8, Ms),
+    /// They restart from a disk that has come to harm.
+    Disk(Who, Harm),
+    /// Their files are damaged while they run.
+    Rot(Who),
+    FullDisk(Who, Ms),
+    /// Every write and sync gives an error.
+    FailingDisk(Who, Ms),
+    /// A rolled-back follower and one that lags are left alone together, as a majority.
+    StaleMajority,
+    /// Each one's wall clock is set off by up to this many seconds, either way, and stays so.
+    ClockJump(Who, i64),
+    /// Kills, pauses and cuts that overlap at random.
+    Storm(Ms),
+    /// As [`Fault::Disk`], but of more disks than P7 allows.
+    Beyond(Who, Harm),
+    /// Garbage and foreign credentials on every port. This is no excuse for a delay.
+    Intruder,
+    /// Nothing.
+    Calm(Ms),
+}
+
+/// Victims. Those of one bank are of a bank drawn anew for each fault.
+#[derive(Clone, Copy, Debug)]
+pub enum Who {
+    /// The worker that has just finished a job's last task.
+    Worker,
+    /// The bank's workers `from..to`. Lost disks are aimed so, to keep within what P7 allows.
+    Workers(usize, usize),
+    AllWorkers,
+    Leader,
+    Follower,
+    Followers,
+    /// The leader and one follower.
+    TwoReplicas,
+    Bank,
+    /// The replicas of this bank.
+    BankNumber(u16),
+    OtherBanks,
+    Client,
+    /// The leader's and a worker's machine, and this many more of a follower and a worker.
+    Machines(usize),
+    BankAndWorkers,
+    Everything,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Harm {
+    Old,
+    Empty,
+    Damaged,
+}
+
+impl Fault {
+    /// Injects the fault, and returns when it is over.
+    pub fn inject(self, cluster: &mut Cluster) -> Result<()> {
+        let bank = cluster.rng.u16(..cluster.layout.banks);
+        let aimed = cluster.aim()?;
+        Strike { cluster, fault: self, bank, aimed }.run()
+    }
+
+    /// Its name in the report.
+    fn kind(self) -> String {
+        match self {
+            Fault::Disk(_, harm) => format!("{harm:?}Disk"),
+            _ => format!("{self:?}").split('(').next().unwrap_or_default().into(),
+        }
+    }
+}
+
+struct Strike<'a> {
+    cluster: &'a mut Cluster,
+    fault: Fault,
+    bank: u16,
+    aimed: Option<usize>,
+}
+
+impl Strike<'_> {
+    fn run(&mut self) -> Result<()> {
+        match self.fault {
+            Fault::Crash(who) => self.hit(who, |c, them| c.kill(them).and_then(|()| c.restart(them))),
+            Fault::Kill(who) | Fault::Replace(who) => self.kill(who),
+            Fault::Drain(who) => self.hit(who, drain),
+            Fault::PowerLoss(who) => self.hit(who, power_loss),
+            Fault::Pause(who, ms) => self.hit(who, |c, them| {
+                signal(c, them, Signal::STOP)?;
+                c.sleep(time(ms))?;
+                signal(c, them, Signal::CONT)
+            }),
+            Fault::Cut(who, ms) => self.hit(who, |c, them| cut(c, them, Way::Both, ms)),
+            Fault::Deaf(who, ms) => self.hit(who, |c, them| cut(c, them, Way::In, ms)),
+            Fault::Mute(who, ms) => self.hit(who, |c, them| cut(c, them, Way::Out, ms)),
+            Fault::Split(who, whom, ms) => {
+                let others = self.find(whom)?;
+                self.hit(who, |c, them| {
+                    network::cut(&[(them, &others), (&others, them)])?;
+                    c.sleep(time(ms)).and_then(|()| network::heal())
+                })
+            }
+            Fault::Flap(who, ms) => self.hit(who, |c, them| flap(c, them, ms)),
+            Fault::Lossy(percent, ms) => self.hit(Who::Everything, |c, _| {
+                network::lose(percent)?;
+                c.sleep(time(ms)).and_then(|()| network::heal())
+            }),
+            Fault::Disk(who, harm) => self.harm(who, harm),
+            Fault::Beyond(who, harm) => self.harm(who, harm).and_then(|()| self.cluster.sleep(15 * SECOND)),
+            Fault::Rot(who) => self.hit(who, damage),
+            Fault::FullDisk(who, ms) => self.hit(who, |c, them| full_disk(c, them, ms)),
+            Fault::FailingDisk(who, ms) => self.hit(who, |c, them| {
+                allow_exit(c, them, true);
+                disks(c, them, Disk::fail)?;
+                c.sleep(time(ms))?;
+                c.kill(them)?;
+                allow_exit(c, them, false);
+                disks(c, them, Disk::remount).and_then(|()| c.restart(them))
+            }),
+            Fault::StaleMajority => self.hit(Who::Bank, stale_majority),
+            Fault::ClockJump(who, most) => {
+                self.hit(who, |c, them| {
+                    them.iter().try_for_each(|&i| c.nodes[i].set_clock(c.rng.i64(-most..=most)))
+                })?;
+                // libfaketime looks at its file once a second.
+                self.cluster.sleep(2 * SECOND)
+            }
+            Fault::Storm(ms) => self.hit(Who::Everything, |c, them| storm(c, them, ms)),
+            Fault::Intruder => self.cluster.intrude(),
+            Fault::Calm(ms) => self.cluster.sleep(time(ms)),
+        }
+    }
+
+    fn kill(&mut self, who: Who) -> Result<()> {
+        let them = self.find(who)?;
+        self.record(&them, |c| c.kill(&them))?;
+        self.cluster.await_verdicts()?;
+        if matches!(self.fault, Fault::Replace(_)) && !self.cluster.await_whole()? {
+            record::write(Entry::Surprise { what: "no spare took the seat within 30 s".into() });
+        }
+        self.cluster.restart(&them)
+    }
+
+    fn harm(&mut self, who: Who, harm: Harm) -> Result<()> {
+        let them = self.find(who)?;
+        if let Harm::Old = harm {
+            let from = record::now();
+            back_up(self.cluster, &them)?;
+            self.write("Pause".into(), &them, from, false);
+            self.cluster.sleep(2 * SECOND)?;
+        }
+        self.record(&them, |c| {
+            c.kill(&them)?;
+            match harm {
+                Harm::Old => disks(c, &them, Disk::restore)?,
+                Harm::Empty => disks(c, &them, Disk::empty)?,
+                Harm::Damaged => damage(c, &them)?,
+            }
+            c.restart(&them)
+        })
+    }
+
+    fn hit(&mut self, who: Who, how: impl FnOnce(&mut Cluster, &[usize]) -> Result<()>) -> Result<()> {
+        let them = self.find(who)?;
+        self.record(&them, |cluster| how(cluster, &them))
+    }
+
+    fn record(&mut self, them: &[usize], how: impl FnOnce(&mut Cluster) -> Result<()>) -> Result<()> {
+        let from = record::now();
+        how(self.cluster)?;
+        self.write(self.fault.kind(), them, from, matches!(self.fault, Fault::Beyond(..)));
+        Ok(())
+    }
+
+    fn write(&self, kind: String, them: &[usize], from: Time, beyond: bool) {
+        let nodes = them.iter().map(|&i| self.cluster.nodes[i].name.clone()).collect();
+        record::write(Entry::Fault(record::Fault { kind, nodes, from, to: record::now(), beyond }));
+    }
+
+    fn find(&mut self, who: Who) -> Result<Vec<usize>> {
+        let (c, bank) = (&mut *self.cluster, self.bank);
+        let (mut seats, workers) = (c.seats(bank)?, c.of_bank(bank, Role::Worker));
+        c.rng.shuffle(seats.get_mut(1..).context("a bank without a leader")?);
+        let replicas = c.all(Role::Replica);
+        Ok(match who {
+            Who::Worker => vec![self.aimed.unwrap_or(workers[0])],
+            Who::Workers(from, to) => workers[from..to].to_vec(),
+            Who::AllWorkers => c.all(Role::Worker),
+            Who::Leader => vec![seats[0]],
+            Who::Follower => vec![seats[1]],
+            Who::Followers => seats[1..].to_vec(),
+            Who::TwoReplicas => seats[..2].to_vec(),
+            Who::Bank => seats,
+            Who::BankNumber(bank) => c.of_bank(bank, Role::Replica),
+            Who::OtherBanks => replicas.into_iter().filter(|&i| c.nodes[i].bank != bank).collect(),
+            Who::Client => Vec::from_iter(c.rng.choice(c.all(Role::Client))),
+            Who::Machines(more) => [&seats[..=more], &workers[..=more]].concat(),
+            Who::BankAndWorkers => [seats, workers].concat(),
+            Who::Everything => [replicas, c.all(Role::Worker), c.all(Role::Client)].concat(),
+        })
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Way {
+    Both,
+    In,
+    Out,
+}
+
+fn start_cut(cluster: &Cluster, them: &[usize], way: Way) -> Result<()> {
+    let rest: &[usize] = &Vec::from_iter((0..cluster.nodes.len()).filter(|i| !them.contains(i)));
+    match way {
+        Way::Both => network::cut(&[(them, rest), (rest, them)]),
+        Way::In => network::cut(&[(rest, them)]),
+        Way::Out => network::cut(&[(them, rest)]),
+    }
+}
+
+fn cut(cluster: &mut Cluster, them: &[usize], way: Way, ms: Ms) -> Result<()> {
+    start_cut(cluster, them, way)?;
+    cluster.sleep(time(ms))?;
+    network::heal()
+}
+
+fn any_way(cluster: &mut Cluster) -> Way {
+    [Way::Both, Way::In, Way::Out][cluster.rng.usize(..3)]
+}
+
+fn flap(cluster: &mut Cluster, them: &[usize], ms: Ms) -> Result<()> {
+    let end = record::now() + time(ms);
+    loop {
+        let (way, down, up) = (any_way(cluster), cluster.rng.u64(100..2_000), cluster.rng.u64(20..800));
+        cut(cluster, them, way, down)?;
+        if record::now() > end {
+            return Ok(());
+        }
+        cluster.sleep(time(up))?;
+    }
+}
+
+fn storm(cluster: &mut Cluster, nodes: &[usize], ms: Ms) -> Result<()> {
+    let (end, mut down) = (record::now() + time(ms), BTreeSet::new());
+    let revive = |cluster: &mut Cluster, node: usize| {
+        signal(cluster, &[node], Signal::CONT).and_then(|()| cluster.restart(&[node]))
+    };
+    while record::now() < end {
+        let node = nodes[cluster.rng.usize(..nodes.len())];
+        match cluster.rng.u8(..10) {
+            0 => cluster.kill(&[node]).map(|()| _ = down.insert(node))?,
+            1 => signal(cluster, &[node], Signal::STOP).map(|()| _ = down.insert(node))?,
+            2 => power_loss(cluster, &[node])?,
+            3 | 4 => {
+                let way = any_way(cluster);
+                start_cut(cluster, &[node], way)?;
+            }
+            5 | 6 => network::heal()?,
+            _ => down.pop_first().map_or(Ok(()), |node| revive(cluster, node))?,
+        }
+        let gap = cluster.rng.u64(..400);
+        cluster.sleep(time(gap))?;
+    }
+    down.into_iter().try_for_each(|node| revive(cluster, node))?;
+    network::heal()
+}
+
+fn drain(cluster: &mut Cluster, them: &[usize]) -> Result<()> {
+    allow_exit(cluster, them, true);
+    signal(cluster, them, Signal::TERM)?;
+    if !cluster.wait(15 * SECOND, |c| them.iter().all(|&i| c.nodes[i].pid().is_none()))? {
+        record::write(Entry::Surprise { what: "a node did not stop within 15 s of SIGTERM".into() });
+    }
+    allow_exit(cluster, them, false);
+    cluster.kill(them).and_then(|()| cluster.restart(them))
+}
+
+fn power_loss(cluster: &mut Cluster, them: &[usize]) -> Result<()> {
+    cluster.kill(them)?;
+    disks(cluster, them, Disk::fail)?;
+    disks(cluster, them, Disk::remount)?;
+    cluster.restart(them)
+}
+
+fn full_disk(cluster: &mut Cluster, them: &[usize], ms: Ms) -> Result<()> {
+    allow_exit(cluster, them, true);
+    let end = record::now() + time(ms);
+    while record::now() < end {
+        disks(cluster, them, Disk::fill)?;
+        cluster.sleep(SECOND / 20)?;
+    }
+    disks(cluster, them, Disk::make_room)?;
+    // A process that has met the full disk may be on its way out.
+    cluster.sleep(SECOND / 4)?;
+    allow_exit(cluster, them, false);
+    cluster.restart(them)
+}
+
+/// Only the leader and `stale` have the newest entries, and then `stale` forgets them.
+fn stale_majority(cluster: &mut Cluster, seats: &[usize]) -> Result<()> {
+    let (leader, stale, lagging) = (&seats[..1], &seats[1..2], &seats[2..]);
+    back_up(cluster, stale)?;
+    start_cut(cluster, lagging, Way::Both)?;
+    cluster.sleep(SECOND)?;
+    signal(cluster, leader, Signal::STOP)?;
+    cluster.kill(stale)?;
+    disks(cluster, stale, Disk::restore)?;
+    cluster.restart(stale)?;
+    network::heal()?;
+    cluster.sleep(4 * SECOND)?;
+    signal(cluster, leader, Signal::CONT)
+}
+
+fn back_up(cluster: &Cluster, them: &[usize]) -> Result<()> {
+    signal(cluster, them, Signal::STOP)?;
+    // A signal takes a moment to stop every thread.
+    std::thread::sleep(std::time::Duration::from_millis(50));
+    disks(cluster, them, Disk::back_up)?;
+    signal(cluster, them, Signal::CONT)
+}
+
+fn damage(cluster: &mut Cluster, them: &[usize]) -> Result<()> {
+    let mut rng = cluster.rng.fork();
+    disks(cluster, them, |disk| disk.damage(&mut rng))
+}
+
+fn disks(cluster: &Cluster, them: &[usize], act: impl FnMut(&Disk) -> Result<()>) -> Result<()> {
+    them.iter().filter_map(|&i| cluster.nodes[i].disk.as_ref()).try_for_each(act)
+}
+
+fn signal(cluster: &Cluster, them: &[usize], signal: Signal) -> Result<()> {
+    them.iter().try_for_each(|&i| cluster.nodes[i].signal(signal))
+}
+
+fn allow_exit(cluster: &mut Cluster, them: &[usize], allowed: bool) {
+    them.iter().for_each(|&i| cluster.nodes[i].may_exit = allowed);
+}
+
+fn time(ms: Ms) -> Time {
+    ms * SECOND / 1000
+}

@@ -1,0 +1,62 @@
+//! A network namespace for each node, all on one bridge whose filter makes the cuts.
+
+use std::fmt::Write;
+
+use anyhow::Result;
+
+use super::system;
+
+/// The address of node `i`.
+pub fn host(i: usize) -> String {
+    format!("10.9.0.{}", i + 1)
+}
+
+/// The file that names the namespace of node `i`.
+pub fn namespace(i: usize) -> String {
+    format!("/run/netns/n{i}")
+}
+
+/// Makes the namespaces of nodes `0..nodes`.
+pub fn create(nodes: usize) -> Result<()> {
+    let mac = |i: usize| format!("02:00:00:00:00:{:02x}", i + 1);
+    let mut outside = String::from("link add name hub up type bridge\n");
+    for i in 0..nodes {
+        writeln!(outside, "netns add n{i}")?;
+        writeln!(outside, "link add name v{i} type veth peer name eth0 address {} netns n{i}", mac(i))?;
+        writeln!(outside, "link set dev v{i} master hub up")?;
+    }
+    system("ip -batch -", &outside)?;
+    for i in 0..nodes {
+        let mut inside = String::from("link set dev lo up\nlink set dev eth0 up\n");
+        writeln!(inside, "address add {}/24 dev eth0", host(i))?;
+        // The kernel has one small table for learned neighbours, which many scenarios would fill.
+        for j in (0..nodes).filter(|&j| j != i) {
+            writeln!(inside, "neighbour add {} lladdr {} dev eth0 nud permanent", host(j), mac(j))?;
+        }
+        system(&format!("nsenter --net={} ip -batch -", namespace(i)), &inside)?;
+    }
+    nft("add table bridge rig\nadd chain bridge rig cuts { type filter hook forward priority 0; }")
+}
+
+/// Silently drops what each of `from` sends to each of `to`, for every pair of lists.
+pub fn cut(ways: &[(&[usize], &[usize])]) -> Result<()> {
+    let set = |nodes: &[usize]| nodes.iter().map(|&i| host(i)).collect::<Vec<_>>().join(", ");
+    let rule = |(from, to): &(&[usize], &[usize])| {
+        format!("add rule bridge rig cuts ip saddr {{ {} }} ip daddr {{ {} }} drop\n", set(from), set(to))
+    };
+    nft(&ways.iter().map(rule).collect::<String>())
+}
+
+/// Drops this share of all packets, at random.
+pub fn lose(percent: u8) -> Result<()> {
+    nft(&format!("add rule bridge rig cuts numgen random mod 100 < {percent} drop"))
+}
+
+/// Ends every cut and loss.
+pub fn heal() -> Result<()> {
+    nft("flush chain bridge rig cuts")
+}
+
+fn nft(script: &str) -> Result<()> {
+    system("nft -f -", &format!("{script}\n"))
+}

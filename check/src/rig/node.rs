@@ -1,0 +1,120 @@
+//! One process of a cluster, in its network namespace.
+
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+
+use anyhow::{Context, Result};
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::disk::Disk;
+use super::network;
+use crate::record::{self, Entry, SECOND, Time};
+
+#[derive(Clone, Copy, PartialEq, Debug)]
+pub enum Role {
+    Replica,
+    Worker,
+    Client,
+    /// The watcher or the census, which no fault hits.
+    Witness,
+}
+
+pub struct Node {
+    pub name: String,
+    pub role: Role,
+    pub bank: u16,
+    pub disk: Option<Disk>,
+    /// Whether the documents allow it to stop with an error just now.
+    pub may_exit: bool,
+    pub command: Command,
+    log: PathBuf,
+    state: State,
+}
+
+enum State {
+    Stopped,
+    Running(Child),
+    /// It ended by itself at this time, and will be started again as a service would be.
+    Exited(Time),
+}
+
+impl Node {
+    /// A node in namespace `i`, yet to be given its program and arguments.
+    pub fn new(i: usize, name: String, role: Role, bank: u16) -> Result<Node> {
+        let has_disk = matches!(role, Role::Replica | Role::Worker);
+        let disk = has_disk.then(|| Disk::create(&name)).transpose()?;
+        let log = PathBuf::from(format!("logs/{name}.log"));
+        let mut command = Command::new("nsenter");
+        command.arg(format!("--net={}", network::namespace(i)));
+        Ok(Node { name, role, bank, disk, may_exit: false, command, log, state: State::Stopped })
+    }
+
+    pub fn disk(&self) -> Result<&Disk> {
+        self.disk.as_ref().with_context(|| format!("{} has no disk", self.name))
+    }
+
+    pub fn pid(&self) -> Option<u32> {
+        match &self.state {
+            State::Running(child) => Some(child.id()),
+            _ => None,
+        }
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        matches!(self.state, State::Stopped)
+    }
+
+    pub fn start(&mut self) -> Result<()> {
+        if self.pid().is_none() {
+            let log = File::options().create(true).append(true).open(&self.log)?;
+            let command = self.command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+            self.state = State::Running(command.spawn()?);
+        }
+        Ok(())
+    }
+
+    pub fn signal(&self, signal: Signal) -> Result<()> {
+        if let State::Running(child) = &self.state {
+            kill_process(Pid::from_child(child), signal)?;
+        }
+        Ok(())
+    }
+
+    /// Kills it, and leaves it stopped.
+    pub fn kill(&mut self) -> Result<()> {
+        if let State::Running(mut child) = std::mem::replace(&mut self.state, State::Stopped) {
+            child.kill()?;
+            child.wait()?;
+        }
+        Ok(())
+    }
+
+    /// Records an exit that nobody asked for, and restarts the process half a second later.
+    pub fn supervise(&mut self) -> Result<()> {
+        match &mut self.state {
+            State::Running(child) => {
+                let Some(status) = child.try_wait()? else { return Ok(()) };
+                let log = String::from_utf8_lossy(&fs::read(&self.log)?).into_owned();
+                let how = format!("{status}: {}", log.lines().last().unwrap_or_default());
+                // A clear error has an exit code of its own. A panic or a signal is never excused.
+                let excused = self.may_exit && status.code().is_some_and(|code| code != 101);
+                record::write(Entry::Exited { node: self.name.clone(), how, excused });
+                self.state = State::Exited(record::now());
+            }
+            State::Exited(at) if record::now() > *at + SECOND / 2 => self.start()?,
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Sets how far its wall clock is off. This works only under libfaketime.
+    pub fn set_clock(&self, offset_seconds: i64) -> Result<()> {
+        fs::write("/run/clock", format!("{offset_seconds:+}\n"))?;
+        Ok(fs::rename("/run/clock", self.clock_file())?)
+    }
+
+    pub fn clock_file(&self) -> String {
+        format!("/run/{}.clock", self.name)
+    }
+}

@@ -1,0 +1,154 @@
+//! The scenarios: each is a cluster and a list of faults.
+
+use std::path::Path;
+
+use anyhow::Result;
+
+use super::cluster::{Cluster, Layout};
+use super::faults::Fault::{self, *};
+use super::faults::Harm::*;
+use super::faults::Who::*;
+use crate::load::client::Mix;
+use crate::record::{self, Entry};
+
+pub struct Scenario {
+    pub name: &'static str,
+    layout: Layout,
+    rounds: u32,
+    faults: &'static [Fault],
+}
+
+/// The share that every test run includes. One after another, these take about four minutes.
+#[rustfmt::skip]
+pub const QUICK: &[Scenario] = &[
+    scenario("quick-last-moments", SHORT, 2, &[
+        Crash(Worker), Crash(Leader), Crash(Worker), Kill(Worker), Crash(Client), Split(Leader, Followers, 1_500),
+        Crash(Worker), PowerLoss(Bank),
+    ]),
+    scenario("quick-processes", USUAL, 1, &[
+        Pause(Worker, 1_000), Pause(Worker, 4_000), Pause(Leader, 3_500), Pause(Client, 4_000), Kill(Leader),
+        Crash(AllWorkers), Drain(Worker), PowerLoss(Everything),
+    ]),
+    scenario("quick-network", USUAL, 1, &[
+        Cut(Machines(0), 4_000), Deaf(Worker, 4_000), Mute(Leader, 3_000), Split(Bank, OtherBanks, 3_000),
+        Flap(Leader, 4_000), Intruder,
+    ]),
+    scenario("quick-disks", Layout { false_clocks: true, ..USUAL }, 1, &[
+        ClockJump(Everything, YEAR), Disk(Machines(0), Old), Disk(Machines(0), Empty), Disk(Machines(0), Damaged),
+        FullDisk(Machines(0), 2_000), StaleMajority,
+    ]),
+    scenario("quick-five", FIVE, 1, &[Disk(Machines(1), Empty), Kill(TwoReplicas), Beyond(Bank, Old)]),
+];
+
+/// The rest of a full run, longest first.
+#[rustfmt::skip]
+pub const FULL: &[Scenario] = &[
+    scenario("long-cuts", USUAL, 1, &[Cut(Machines(0), 65_000), Split(Bank, OtherBanks, 65_000)]),
+    scenario("long-one-way", USUAL, 1, &[Deaf(BankAndWorkers, 65_000), Mute(Machines(0), 65_000)]),
+    scenario("long-flap-and-pause", USUAL, 1, &[Flap(Machines(0), 65_000), Pause(Machines(0), 65_000)]),
+    scenario("last-moments-workers", SHORT, 12, &[
+        Crash(Worker), Crash(Worker), Crash(Worker), Crash(Client), Crash(Worker), Crash(AllWorkers), Kill(Worker),
+    ]),
+    scenario("last-moments-leaders", SHORT, 12, &[Crash(Leader), Kill(Leader), PowerLoss(Bank), Crash(Machines(0))]),
+    scenario("last-moments-cuts", SHORT, 6, &[
+        Split(Leader, Followers, 1_500), Pause(Worker, 3_000), Mute(Leader, 1_000), Deaf(Worker, 3_000),
+        Split(Bank, OtherBanks, 500), Pause(Leader, 1_500),
+    ]),
+    scenario("kills", USUAL, 3, &[
+        Crash(Worker), Kill(Worker), Crash(Leader), Kill(Leader), Kill(Follower), Crash(Client), Crash(AllWorkers),
+        Kill(Machines(0)), Crash(TwoReplicas), Crash(Bank), Crash(Everything), Drain(Worker), Drain(Leader),
+    ]),
+    scenario("power-loss", USUAL, 8, &[PowerLoss(Everything), PowerLoss(BankAndWorkers), PowerLoss(AllWorkers)]),
+    scenario("pauses", USUAL, 2, &[
+        Pause(Worker, 1_000), Pause(Worker, 2_500), Pause(Worker, 6_000), Pause(Leader, 500), Pause(Leader, 4_000),
+        Pause(Client, 1_000), Pause(Client, 4_000), Pause(Bank, 4_000), Pause(AllWorkers, 4_000),
+        Pause(Machines(0), 4_000), Pause(Everything, 4_000),
+    ]),
+    scenario("cuts", USUAL, 2, &[
+        Cut(Worker, 1_000), Cut(Worker, 5_000), Cut(Leader, 4_000), Cut(Machines(0), 4_000), Cut(Client, 4_000),
+        Cut(BankAndWorkers, 4_000), Cut(Bank, 4_000), Split(Leader, Followers, 4_000), Split(Leader, Follower, 4_000),
+        Split(Workers(0, 2), Workers(2, 4), 4_000),
+    ]),
+    scenario("one-way-cuts", USUAL, 2, &[
+        Deaf(Worker, 4_000), Mute(Worker, 4_000), Deaf(Leader, 4_000), Mute(Leader, 4_000), Deaf(Follower, 3_000),
+        Deaf(Client, 4_000), Mute(Client, 4_000), Mute(BankAndWorkers, 4_000), Split(AllWorkers, Leader, 4_000),
+    ]),
+    scenario("flapping", USUAL, 2, &[
+        Flap(Leader, 8_000), Flap(Worker, 8_000), Flap(BankAndWorkers, 8_000), Lossy(5, 6_000), Lossy(30, 6_000),
+    ]),
+    scenario("replica-disks", USUAL, 3, &[
+        Disk(Leader, Old), Disk(Follower, Old), Disk(Leader, Empty), Disk(Follower, Empty), Disk(Leader, Damaged),
+        Disk(Follower, Damaged), StaleMajority, PowerLoss(Everything),
+    ]),
+    scenario("worker-disks", USUAL, 4, &[
+        Disk(Workers(0, 1), Old), Disk(Workers(0, 1), Damaged), Rot(Workers(0, 1)), Disk(Machines(0), Empty),
+        Disk(Machines(0), Old),
+    ]),
+    scenario("full-disks", USUAL, 2, &[
+        FullDisk(Leader, 3_000), FullDisk(Worker, 3_000), FullDisk(Bank, 4_000), FullDisk(AllWorkers, 6_000),
+        FailingDisk(Leader, 3_000), FailingDisk(Worker, 3_000), FailingDisk(BankAndWorkers, 3_000),
+    ]),
+    scenario("five-replicas", FIVE, 2, &[
+        Kill(Machines(1)), Disk(Machines(1), Empty), Disk(Machines(1), Old), Disk(Machines(1), Damaged),
+        Cut(Machines(1), 4_000), Deaf(TwoReplicas, 3_000), Pause(Machines(1), 4_000), PowerLoss(Everything),
+    ]),
+    scenario("storms", USUAL, 6, &[Storm(10_000)]),
+    scenario("storms-five", Layout { banks: 2, workers: 4, ..FIVE }, 6, &[Storm(10_000)]),
+    // The second loss takes every copy that was not repaired after the first.
+    scenario("repair", Layout { spares: 1, ..ONE_BANK }, 1, &[
+        Replace(Leader), Disk(Workers(0, 1), Empty), Calm(55_000), Disk(Workers(1, 3), Empty), Replace(Follower),
+    ]),
+    scenario("large-tables", Layout { mix: Mix::Large, workers: 4, ..ONE_BANK }, 2, &[
+        Calm(2_000), Crash(Worker), Pause(Worker, 4_000), Crash(Leader), Cut(Worker, 4_000), Calm(4_000),
+    ]),
+    scenario("clocks", Layout { false_clocks: true, ..USUAL }, 2, &[
+        ClockJump(Leader, 3_600), ClockJump(AllWorkers, 3_600), Kill(Leader), ClockJump(Everything, 20 * YEAR),
+        Pause(Worker, 4_000), Crash(Everything),
+    ]),
+    scenario("intruders", USUAL, 1, &[Intruder, Crash(Leader), Intruder]),
+    scenario("calm", USUAL, 1, &[Calm(20_000)]),
+    scenario("beyond-all-old", USUAL, 1, &[Beyond(BankNumber(0), Old)]),
+    scenario("beyond-all-empty", USUAL, 1, &[Beyond(BankNumber(0), Empty)]),
+    scenario("beyond-second-bank", USUAL, 1, &[Beyond(BankNumber(1), Old)]),
+    scenario("beyond-two-empty", ONE_BANK, 1, &[Beyond(TwoReplicas, Empty)]),
+    scenario("beyond-two-old", ONE_BANK, 1, &[Beyond(TwoReplicas, Old)]),
+    scenario("beyond-every-copy", ONE_BANK, 1, &[Beyond(AllWorkers, Empty)]),
+];
+
+const USUAL: Layout =
+    Layout { banks: 2, replicas: 3, spares: 0, workers: 4, mix: Mix::Everything, false_clocks: false };
+const SHORT: Layout = Layout { mix: Mix::Short, ..USUAL };
+const ONE_BANK: Layout = Layout { banks: 1, workers: 5, ..USUAL };
+const FIVE: Layout = Layout { replicas: 5, ..ONE_BANK };
+const YEAR: i64 = 365 * 24 * 3_600;
+
+const fn scenario(name: &'static str, layout: Layout, rounds: u32, faults: &'static [Fault]) -> Scenario {
+    Scenario { name, layout, rounds, faults }
+}
+
+impl Scenario {
+    /// Plays the scenario in the working directory. The process must have namespaces of its own.
+    pub fn play(&self, bin: &Path, seed: u64) -> Result<()> {
+        let seed = self.name.bytes().fold(seed, |seed, byte| seed.wrapping_mul(31) ^ u64::from(byte));
+        let mut cluster = Cluster::start(self.layout, bin, seed)?;
+        // Let there be pins and old jobs to lose.
+        Calm(1_500).inject(&mut cluster)?;
+        for fault in (0..self.rounds).flat_map(|_| self.faults) {
+            println!("{} {fault:?}", record::now());
+            fault.inject(&mut cluster)?;
+            if let Beyond(..) = fault {
+                return Ok(());
+            }
+            let what = if !cluster.await_verdicts()? {
+                format!("jobs were stuck for 20 s after {fault:?}")
+            } else if !cluster.await_whole()? {
+                format!("a replica or a worker was not back 30 s after {fault:?}")
+            } else {
+                continue;
+            };
+            record::write(Entry::Surprise { what });
+            break;
+        }
+        cluster.finish()
+    }
+}
