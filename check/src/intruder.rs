@@ -44,7 +44,9 @@ const GREETING_BYTES: usize = 13;
 const PATIENCE: Duration = Duration::from_secs(7);
 
 fn attack(options: &Options, address: &str) -> Result<()> {
-    let tried = |how: &str, got_in| record::write(Entry::Intruded { how: format!("{how} at {address}"), got_in });
+    let tried = |how: &str, got_in| {
+        record::write(Entry::Intruded { how: format!("{how} at {address}"), got_in })
+    };
     let idle = (0..50).map(|_| dial(address)).collect::<Result<Vec<_>>>()?;
     let greeting = learn_greeting(options)?;
 
@@ -75,7 +77,8 @@ fn attack(options: &Options, address: &str) -> Result<()> {
         member.write_all(&garbage(round)).and_then(|()| member.flush()).ok();
     }
 
-    let kept = |mut stream: TcpStream| stream.read_to_end(&mut Vec::new()).is_err_and(|e| is_silence(&e));
+    let kept =
+        |mut stream: TcpStream| stream.read_to_end(&mut Vec::new()).is_err_and(|e| is_silence(&e));
     tried("a connection that says nothing", idle.into_iter().any(kept));
     Ok(())
 }
@@ -104,11 +107,17 @@ fn learn_greeting(options: &Options) -> Result<[u8; GREETING_BYTES]> {
 type Secure = StreamOwned<ClientConnection, TcpStream>;
 
 /// Starts TLS as a peer that trusts the cluster, so that only the node can refuse.
-fn secure(address: &str, greeting: &[u8], cluster: &Path, identity: Option<&Path>) -> Result<Secure> {
+fn secure(
+    address: &str,
+    greeting: &[u8],
+    cluster: &Path,
+    identity: Option<&Path>,
+) -> Result<Secure> {
     let mut roots = RootCertStore::empty();
     roots.add(CertificateDer::from_pem_file(cluster.join("ca.pem"))?)?;
     #[allow(deprecated, reason = "it is what the nodes speak")]
-    let config = ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
+    let config =
+        ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
     let config = config.with_safe_default_protocol_versions()?.with_root_certificates(roots);
     let config = match identity {
         None => config.with_no_client_auth(),
@@ -120,7 +129,10 @@ fn secure(address: &str, greeting: &[u8], cluster: &Path, identity: Option<&Path
     let mut stream = dial(address)?;
     stream.write_all(greeting)?;
     stream.read_exact(&mut [0; GREETING_BYTES])?;
-    Ok(StreamOwned::new(ClientConnection::new(Arc::new(config), "node.allback".try_into()?)?, stream))
+    Ok(StreamOwned::new(
+        ClientConnection::new(Arc::new(config), "node.allback".try_into()?)?,
+        stream,
+    ))
 }
 
 /// In TLS 1.3 a client learns that it was refused only when it reads.

@@ -75,7 +75,11 @@ enum Part {
 
 fn main() -> ExitCode {
     let filter = EnvFilter::try_from_env("ALLBACK_LOG").unwrap_or_else(|_| "info".into());
-    tracing_subscriber::fmt().with_env_filter(filter).with_ansi(false).with_writer(std::io::stderr).init();
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_ansi(false)
+        .with_writer(std::io::stderr)
+        .init();
     let passed = match Command::parse() {
         Command::Run(options) => rig::suite::run(&options),
         Command::Record { options, part } => part.run(&options).map(|()| true),
@@ -85,7 +89,9 @@ fn main() -> ExitCode {
             println!("{}\n{notes}", judge::report::table(&[(&dir.to_string_lossy(), report)]));
             passed
         }),
-        Command::Play { scenario, seed, bin } => rig::suite::play(&scenario, &bin, seed).map(|()| true),
+        Command::Play { scenario, seed, bin } => {
+            rig::suite::play(&scenario, &bin, seed).map(|()| true)
+        }
     };
     match passed {
         Ok(true) => ExitCode::SUCCESS,

@@ -41,64 +41,152 @@ pub struct Options {
 #[derive(Serialize, Deserialize, Clone, Debug)]
 pub enum Entry {
     /// The first line of every file.
-    Started { node: String, host: String, pid: u32 },
+    Started {
+        node: String,
+        host: String,
+        pid: u32,
+    },
 
     // Tasks.
-    Began { run: RunNumber, job: JobNumber, index: u32, worker: String },
+    Began {
+        run: RunNumber,
+        job: JobNumber,
+        index: u32,
+        worker: String,
+    },
     /// A run, or else a client or a worker's shelf, has a reference to a table.
-    Holds { run: Option<RunNumber>, table: String },
+    Holds {
+        run: Option<RunNumber>,
+        table: String,
+    },
     /// Written while the run still holds its tables. `last` marks the last task of a job's tree.
-    Ended { run: RunNumber, end: End, last: bool },
+    Ended {
+        run: RunNumber,
+        end: End,
+        last: bool,
+    },
 
     // Tasks and clients.
     /// A client or a shelf has dropped its reference.
-    Released { table: String },
+    Released {
+        table: String,
+    },
     /// A call with a reference to this table began at `since` and succeeded.
-    Used { table: String, since: Time },
+    Used {
+        table: String,
+        since: Time,
+    },
     /// A table gave other bytes than were put, or an error other than `Fenced`.
-    Unreadable { table: String, why: String },
+    Unreadable {
+        table: String,
+        why: String,
+    },
     /// A call blocked for long.
-    Waited { call: String, since: Time },
+    Waited {
+        call: String,
+        since: Time,
+    },
     /// An error that the documents do not allow for.
-    Surprise { what: String },
+    Surprise {
+        what: String,
+    },
 
     // Clients.
-    Submitting { job: JobNumber, shape: Shape, size: u32, table: Option<String> },
-    Submitted { job: JobNumber },
+    Submitting {
+        job: JobNumber,
+        shape: Shape,
+        size: u32,
+        table: Option<String>,
+    },
+    Submitted {
+        job: JobNumber,
+    },
     /// `submit` gave an error. The job may exist all the same.
-    Refused { job: JobNumber },
+    Refused {
+        job: JobNumber,
+    },
     /// A job whose `submit` did not return exists all the same.
-    Found { job: JobNumber },
-    Cancelling { job: JobNumber },
-    Verdict { job: JobNumber, status: Status },
-    Results { job: JobNumber, results: Vec<Counted>, tables: Vec<String> },
-    Deleting { job: JobNumber },
-    Deleted { job: JobNumber },
-    Pinning { table: String, seed: u64 },
-    Pinned { table: String },
-    Unpinning { table: String },
-    Unpinned { table: String },
+    Found {
+        job: JobNumber,
+    },
+    Cancelling {
+        job: JobNumber,
+    },
+    Verdict {
+        job: JobNumber,
+        status: Status,
+    },
+    Results {
+        job: JobNumber,
+        results: Vec<Counted>,
+        tables: Vec<String>,
+    },
+    Deleting {
+        job: JobNumber,
+    },
+    Deleted {
+        job: JobNumber,
+    },
+    Pinning {
+        table: String,
+        seed: u64,
+    },
+    Pinned {
+        table: String,
+    },
+    Unpinning {
+        table: String,
+    },
+    Unpinned {
+        table: String,
+    },
     /// The cluster denies something that it had confirmed.
-    Missing { what: String },
+    Missing {
+        what: String,
+    },
     /// The client has read everything again, deleted its jobs and dropped its pins and references.
     Finished,
 
     // The watcher.
-    Event { bank: u16, seq: u64, event: Event },
-    Banks { banks: Vec<Bank> },
+    Event {
+        bank: u16,
+        seq: u64,
+        event: Event,
+    },
+    Banks {
+        banks: Vec<Bank>,
+    },
 
     // The census.
-    Appeared { node: String, file: String },
-    Vanished { node: String, file: String },
+    Appeared {
+        node: String,
+        file: String,
+    },
+    Vanished {
+        node: String,
+        file: String,
+    },
     /// A worker's resident memory, and how many table files it has open or mapped.
-    Memory { node: String, pid: u32, bytes: u64, files: u32 },
+    Memory {
+        node: String,
+        pid: u32,
+        bytes: u64,
+        files: u32,
+    },
 
     // Whoever injects the faults.
     Fault(Fault),
     /// A process ended by itself.
-    Exited { node: String, how: String, excused: bool },
+    Exited {
+        node: String,
+        how: String,
+        excused: bool,
+    },
     /// What an intruder tried, and whether it got in.
-    Intruded { how: String, got_in: bool },
+    Intruded {
+        how: String,
+        got_in: bool,
+    },
 }
 
 /// How a run ended.

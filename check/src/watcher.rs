@@ -24,7 +24,9 @@ pub fn run(options: ClientOptions) -> Result<()> {
     });
     loop {
         if let Ok(status) = client.status() {
-            record::write(Entry::Banks { banks: status.banks.into_iter().map(Bank::from).collect() });
+            record::write(Entry::Banks {
+                banks: status.banks.into_iter().map(Bank::from).collect(),
+            });
         }
         thread::sleep(PERIOD);
     }
@@ -52,7 +54,9 @@ impl From<EventKind> for Event {
                 Event::Joined { worker: worker.to_string(), host, pid }
             }
             EventKind::Left { worker } => Event::Left { worker: worker.to_string() },
-            EventKind::Fenced { worker, reason } => Event::Fenced { worker: worker.to_string(), reason },
+            EventKind::Fenced { worker, reason } => {
+                Event::Fenced { worker: worker.to_string(), reason }
+            }
             EventKind::Reclaimed { worker, .. } => Event::Reclaimed { worker: worker.to_string() },
             EventKind::TableFreed { table } => Event::TableFreed { table: table.to_string() },
             EventKind::Verdict { name, verdict, .. } => Event::Verdict { name, verdict },

@@ -19,7 +19,9 @@ pub fn judge(history: &History, report: &mut Report) {
         let mut broken = |promise, what| report.broken(promise, line.at, what);
         match events.insert((*bank, *seq), event) {
             Some(before) if before == event => continue,
-            Some(before) => broken(Promise::P7, format!("bank {bank} rewrote {before:?} as {event:?}")),
+            Some(before) => {
+                broken(Promise::P7, format!("bank {bank} rewrote {before:?} as {event:?}"))
+            }
             None => {}
         }
         match event {
@@ -32,7 +34,8 @@ pub fn judge(history: &History, report: &mut Report) {
             }
             Event::Left { worker } => _ = left.insert(worker),
             Event::Reclaimed { worker } => {
-                let retired = fenced.contains_key(worker.as_str()) || left.contains(worker.as_str());
+                let retired =
+                    fenced.contains_key(worker.as_str()) || left.contains(worker.as_str());
                 // The watcher may have missed the event before.
                 if !retired && events.contains_key(&(*bank, seq.wrapping_sub(1))) {
                     broken(Promise::P4, format!("{worker}'s credit was reclaimed without a fence"));
@@ -53,7 +56,8 @@ pub fn judge(history: &History, report: &mut Report) {
 
     for run in history.counted.iter().filter_map(|run| history.runs.get(run)) {
         if fenced.get(run.worker).is_some_and(|&at| history.surely_before(at, run.until)) {
-            let what = format!("job {} counted a run that {} ended when fenced", run.job, run.worker);
+            let what =
+                format!("job {} counted a run that {} ended when fenced", run.job, run.worker);
             report.broken(Promise::P4, run.until, what);
         }
     }

@@ -116,7 +116,8 @@ impl<'a> History<'a> {
             }
             Entry::Submitting { job, shape, size, table } => {
                 let job = self.job(*job);
-                (job.shape, job.size, job.since, job.table) = (Some(*shape), *size, at, table.as_deref());
+                (job.shape, job.size, job.since, job.table) =
+                    (Some(*shape), *size, at, table.as_deref());
             }
             Entry::Submitted { job } => self.job(*job).accepted = true,
             Entry::Found { job } if !self.job(*job).accepted => {
@@ -184,7 +185,8 @@ fn processes(lines: &[Line]) -> HashMap<usize, Process<'_>> {
     let mut processes = HashMap::new();
     for &Line { process, at, ref entry } in lines {
         if let Entry::Started { node, host, pid } = entry {
-            processes.insert(process, Process { node, host, pid: *pid, started: at, last_line: at });
+            processes
+                .insert(process, Process { node, host, pid: *pid, started: at, last_line: at });
         } else if let Some(process) = processes.get_mut(&process) {
             process.last_line = at;
         }

@@ -48,7 +48,11 @@ impl Case<'_> {
                     *errors.entry(run.index).or_default() += 1;
                 }
                 if reason.is_empty() || errors.values().all(|&errors| errors < 3) {
-                    self.broken(Promise::P6, at, format!("failed without three errors: {reason:?}"));
+                    self.broken(
+                        Promise::P6,
+                        at,
+                        format!("failed without three errors: {reason:?}"),
+                    );
                 }
             }
         }
@@ -65,14 +69,16 @@ impl Case<'_> {
         self.report.jobs_done += 1;
         self.report.tasks += u64::from(self.job.size);
         // Planned errors are the load's doing, and say nothing of what faults cost.
-        self.report.runs += self.runs.iter().filter(|run| run.end != Some(End::Erred)).count() as u64;
+        self.report.runs +=
+            self.runs.iter().filter(|run| run.end != Some(End::Erred)).count() as u64;
         if self.job.shape == Some(Shape::Short) {
             self.report.short_jobs += 1;
             // Its last moments begin with the first run of the task that starts last.
             let mut seen = HashSet::new();
             let first_runs = self.runs.iter().filter(|run| seen.insert(run.index));
             let last_start = first_runs.map(|run| run.began).max().unwrap_or(done);
-            self.report.struck_at_the_end += u64::from(self.history.timeline.strikes(last_start, done));
+            self.report.struck_at_the_end +=
+                u64::from(self.history.timeline.strikes(last_start, done));
         }
     }
 
@@ -85,7 +91,11 @@ impl Case<'_> {
         if let Some((at, verdict)) = verdict {
             self.broken(Promise::P6, at, format!("changed from {first} to {verdict}"));
         } else if let Some((at, status)) = status {
-            self.broken(Promise::P6, *at, format!("changed from {:?} to {status:?}", job.statuses[0].1));
+            self.broken(
+                Promise::P6,
+                *at,
+                format!("changed from {:?} to {status:?}", job.statuses[0].1),
+            );
         }
         if let Some((at, results)) = results {
             let (before, after) = (job.readings[0].1.len(), results.len());
@@ -121,12 +131,17 @@ impl Case<'_> {
         let Some(&(at, status)) = self.job.statuses.first() else { return };
         let size = u64::from(self.job.size);
         let runs = results.iter().fold(0, |sum: u64, result| sum.wrapping_add(result.run));
-        let expected = BTreeMap::from([("index", size.saturating_sub(1)), ("runs", runs), ("tasks", size)]);
+        let expected =
+            BTreeMap::from([("index", size.saturating_sub(1)), ("runs", runs), ("tasks", size)]);
         let counter = |name: &str| status.counters.get(name).copied().unwrap_or(0);
         let exact = status.finished == size && expected.iter().all(|(name, n)| counter(name) == *n);
         if status.results != results.len() as u64 || (done && !exact) {
             let read = results.len();
-            self.broken(Promise::P6, at, format!("has {size} tasks and {read} results, but {status:?}"));
+            self.broken(
+                Promise::P6,
+                at,
+                format!("has {size} tasks and {read} results, but {status:?}"),
+            );
         }
     }
 
@@ -145,7 +160,9 @@ impl Case<'_> {
             idle_since = idle_since.max(run.until);
         }
         // A fenced worker's run holds nothing up, so it does not stop the clock.
-        if let (Some((_, Verdict::Done)), Some((_, results))) = (job.first_verdict(), job.readings.first()) {
+        if let (Some((_, Verdict::Done)), Some((_, results))) =
+            (job.first_verdict(), job.readings.first())
+        {
             let ends = results.iter().filter_map(|result| history.runs.get(&result.run));
             idle_since = ends.map(|run| run.until).fold(job.since, Time::max);
         }
@@ -154,7 +171,11 @@ impl Case<'_> {
         self.report.worst_stall.raise(stall.0, stall.1, || format!("job {number}"));
         self.report.worst_done.raise(wait, read, || format!("job {number}"));
         if stall.0 > DONE_WITHIN {
-            self.broken(Promise::P5, stall.1, format!("ran nothing for {} s, healed", seconds(stall.0)));
+            self.broken(
+                Promise::P5,
+                stall.1,
+                format!("ran nothing for {} s, healed", seconds(stall.0)),
+            );
         }
         if wait > DONE_WITHIN {
             self.broken(Promise::P5, read, format!("waited {} s for its verdict", seconds(wait)));

@@ -79,7 +79,12 @@ impl Report {
     pub fn details(&self) -> String {
         let mut text = String::new();
         for (name, worst) in ["done", "stall", "free", "call"].iter().zip(self.worsts()) {
-            text += &format!("worst {name}: {} s at {}, {}\n", seconds(worst.wait), worst.at, worst.what);
+            text += &format!(
+                "worst {name}: {} s at {}, {}\n",
+                seconds(worst.wait),
+                worst.at,
+                worst.what
+            );
         }
         for (at, what) in &self.wrongly_fenced {
             text += &format!("wrongly fenced at {at}: {what}\n");
@@ -113,11 +118,13 @@ pub fn table(reports: &[(&str, Report)]) -> String {
     let all: Vec<&Report> = reports.iter().map(|(_, report)| report).collect();
     let each = reports.iter().map(|(name, report)| (*name, vec![report]));
     for (name, reports) in each.chain((all.len() > 1).then(|| ("all", all.clone()))) {
-        let sum = |of: &dyn Fn(&Report) -> u64| reports.iter().map(|report| of(report)).sum::<u64>();
+        let sum =
+            |of: &dyn Fn(&Report) -> u64| reports.iter().map(|report| of(report)).sum::<u64>();
         let mut row = vec![name.to_owned()];
         row.push(sum(&|report| report.faults.values().sum()).to_string());
         row.push(sum(&|report| report.jobs_done).to_string());
-        for promises in [&[P1][..], &[P2], &[P3], &[P4], &[P5], &[P6], &[P7], &[Service, Evidence]] {
+        for promises in [&[P1][..], &[P2], &[P3], &[P4], &[P5], &[P6], &[P7], &[Service, Evidence]]
+        {
             let broken = sum(&|report| {
                 promises.iter().filter_map(|p| report.violations.get(p)).flatten().count() as u64
             });
@@ -139,7 +146,8 @@ fn totals(reports: &[&Report]) -> String {
     for (kind, count) in reports.iter().flat_map(|report| &report.faults) {
         *faults.entry(kind).or_default() += count;
     }
-    let faults: Vec<String> = faults.iter().map(|(kind, count)| format!("{count} {kind}")).collect();
+    let faults: Vec<String> =
+        faults.iter().map(|(kind, count)| format!("{count} {kind}")).collect();
     format!(
         "Faults: {}. Intrusions tried: {}.\n\
          Load: {} tasks, {} tables and {} short jobs, of which {} were struck in their last moments.\n\

@@ -55,14 +55,20 @@ fn lives<'a>(history: &'a History) -> HashMap<&'a str, Life> {
             Entry::Holds { run: Some(number), table } => {
                 let Some(run) = history.runs.get(number) else { continue };
                 // A run that counted proves that its worker was live until its end.
-                held(table, if history.counted.contains(number) { run.until } else { 0 }, run.until);
+                held(
+                    table,
+                    if history.counted.contains(number) { run.until } else { 0 },
+                    run.until,
+                );
                 // A job that ends early drops tasks that never ran, and so never showed their tables.
                 match history.jobs[&run.job].first_verdict() {
                     Some((_, Verdict::Done)) => {}
                     other => held(table, 0, other.map_or(history.end, |(at, _)| at)),
                 }
             }
-            Entry::Holds { run: None, table } => *handles.entry((line.process, table)).or_default() += 1,
+            Entry::Holds { run: None, table } => {
+                *handles.entry((line.process, table)).or_default() += 1
+            }
             Entry::Released { table } => {
                 handles.entry((line.process, table)).and_modify(|count| *count -= 1);
                 held(table, 0, line.at);
@@ -86,7 +92,8 @@ fn lives<'a>(history: &'a History) -> HashMap<&'a str, Life> {
     pins.into_keys().for_each(|table| held(table, 0, history.end));
     for job in history.jobs.values() {
         for table in &job.result_tables {
-            let deleted = job.deleted.or(job.statuses.last().map(|status| status.0)).max(job.deleting);
+            let deleted =
+                job.deleted.or(job.statuses.last().map(|status| status.0)).max(job.deleting);
             let deleted = deleted.filter(|_| job.deleting.is_some());
             held(table, job.deleting.unwrap_or(0), deleted.unwrap_or(history.end));
         }
@@ -110,7 +117,9 @@ fn files_go(history: &History, report: &mut Report, lives: &HashMap<&str, Life>)
     let mut present = BTreeMap::new();
     for line in history.lines {
         match &line.entry {
-            Entry::Appeared { node, file } => _ = present.insert((node, file, line.process), line.at),
+            Entry::Appeared { node, file } => {
+                _ = present.insert((node, file, line.process), line.at)
+            }
             Entry::Vanished { node, file } => {
                 if let Some(appeared) = present.remove(&(node, file, line.process)) {
                     judge(node, file, appeared, line.at);
@@ -139,13 +148,21 @@ fn nothing_is_left(history: &History, report: &mut Report, finished: Time) {
         match &line.entry {
             Entry::Appeared { .. } => saw_files = true,
             _ if line.at < finished => {}
-            Entry::Banks { banks } => books.extend(banks.iter().map(|b| (b.id, (line.at, b.tables_live)))),
-            Entry::Memory { node, bytes, files, .. } => _ = memory.insert(node, (line.at, *bytes, *files)),
+            Entry::Banks { banks } => {
+                books.extend(banks.iter().map(|b| (b.id, (line.at, b.tables_live))))
+            }
+            Entry::Memory { node, bytes, files, .. } => {
+                _ = memory.insert(node, (line.at, *bytes, *files))
+            }
             _ => {}
         }
     }
     if books.is_empty() || memory.is_empty() || !saw_files {
-        report.broken(Promise::Evidence, history.end, "the watcher or the census saw nothing".into());
+        report.broken(
+            Promise::Evidence,
+            history.end,
+            "the watcher or the census saw nothing".into(),
+        );
     }
     for (bank, (at, tables)) in books.into_iter().filter(|(_, (_, tables))| *tables > 0) {
         is_left(history, report, &format!("{tables} tables at bank {bank}"), finished, at);
@@ -163,7 +180,11 @@ fn freed_in_time(history: &History, report: &mut Report, what: &str, since: Time
     let wait = history.timeline.longest_healed(since, at);
     report.worst_free.raise(wait, at, || what.into());
     if wait > FREED_WITHIN {
-        report.broken(Promise::P5, at, format!("{what} outlived its references by {} s", seconds(wait)));
+        report.broken(
+            Promise::P5,
+            at,
+            format!("{what} outlived its references by {} s", seconds(wait)),
+        );
     }
 }
 

@@ -1,1 +1,168 @@
+//! A small record that keeps every promise, and for each promise a change that breaks it.
 
+use std::collections::BTreeMap;
+
+use allback::Verdict;
+
+use super::judge;
+use super::report::Promise::{self, *};
+use crate::load::Shape;
+use crate::record::{Bank, Counted, End, Entry, Event, Fault, Line, Status};
+
+#[test]
+fn a_sound_record_passes() {
+    assert_eq!(Record::sound().broken(), []);
+}
+
+#[test]
+fn done_before_a_task_ends() {
+    assert_eq!(Record::sound().and(250, announced(Verdict::Done)).broken(), [P1]);
+}
+
+#[test]
+fn an_accepted_job_without_a_verdict() {
+    let record = Record::sound().and(900, submitting(2)).and(910, Entry::Submitted { job: 2 });
+    assert_eq!(record.broken(), [P2]);
+}
+
+#[test]
+fn a_free_while_a_task_holds_the_table() {
+    assert_eq!(Record::sound().and(250, freed()).broken(), [P3]);
+}
+
+#[test]
+fn a_run_counts_after_its_fence() {
+    let fenced = Event::Fenced { worker: "w".into(), reason: String::new() };
+    assert_eq!(Record::sound().and(250, event(7, fenced)).broken(), [P4]);
+}
+
+#[test]
+fn a_late_verdict_unless_a_fault_explains_it() {
+    let late = || Record::sound().delayed(400, 5_000);
+    assert_eq!(late().broken(), [P5]);
+    assert_eq!(late().and(400, fault(350, 400, false)).broken(), [P5]);
+    assert_eq!(late().and(600, fault(350, 600, false)).broken(), []);
+}
+
+#[test]
+fn a_stall_between_two_tasks() {
+    assert_eq!(Record::sound().delayed(200, 5_000).broken(), [P5]);
+}
+
+#[test]
+fn a_file_that_outlives_its_table() {
+    assert_eq!(Record::sound().delayed(700, 30_000).broken(), [P5]);
+}
+
+#[test]
+fn a_result_is_missing() {
+    let mut record = Record::sound();
+    for (_, entry) in &mut record.0 {
+        if let Entry::Results { results, .. } = entry {
+            results.pop();
+        }
+    }
+    assert_eq!(record.broken(), [P6]);
+}
+
+#[test]
+fn a_verdict_changes() {
+    assert_eq!(Record::sound().and(900, announced(Verdict::Cancelled)).broken(), [P6]);
+}
+
+#[test]
+fn only_a_cluster_that_lost_too_much_and_stopped_may_forget() {
+    let forgetful = || Record::sound().and(900, Entry::Missing { what: "a pin".into() });
+    assert_eq!(forgetful().broken(), [P7]);
+    assert_eq!(forgetful().and(850, fault(850, 850, true)).broken(), []);
+    assert_eq!(forgetful().and(5, fault(5, 5, true)).broken(), [P7]);
+}
+
+#[test]
+fn an_empty_record_proves_nothing() {
+    assert_eq!(Record(Vec::new()).broken(), [Evidence]);
+}
+
+/// Entries by their time in milliseconds.
+struct Record(Vec<(u64, Entry)>);
+
+impl Record {
+    /// One job of two tasks, the second of which holds a table.
+    fn sound() -> Record {
+        let began = |run, index| Entry::Began { run, job: 1, index, worker: "w".into() };
+        let ended = |run| Entry::Ended { run, end: End::Completed, last: false };
+        let counters = [("tasks", 2), ("runs", 30), ("index", 1)].map(|(name, n)| (name.into(), n));
+        let status = Status {
+            verdict: Verdict::Done,
+            finished: 2,
+            results: 2,
+            counters: BTreeMap::from(counters),
+        };
+        let results = vec![
+            Counted { index: 0, run: 10, parent: None },
+            Counted { index: 1, run: 20, parent: Some(10) },
+        ];
+        let bank =
+            Bank { id: 0, leader: None, seated: vec![], worker_pids: vec![], tables_live: 0 };
+        Record(vec![
+            (0, Entry::Started { node: "n".into(), host: "h".into(), pid: 1 }),
+            (10, submitting(1)),
+            (20, Entry::Submitted { job: 1 }),
+            (100, began(10, 0)),
+            (110, ended(10)),
+            (200, began(20, 1)),
+            (210, Entry::Holds { run: Some(20), table: "0.1".into() }),
+            (220, Entry::Appeared { node: "n".into(), file: "0.1".into() }),
+            (300, ended(20)),
+            (500, Entry::Verdict { job: 1, status }),
+            (510, Entry::Results { job: 1, results, tables: vec![] }),
+            (600, freed()),
+            (700, Entry::Vanished { node: "n".into(), file: "0.1".into() }),
+            (1_000, Entry::Finished),
+            (1_100, Entry::Banks { banks: vec![bank] }),
+            (1_100, Entry::Memory { node: "n".into(), pid: 1, bytes: 1 << 20, files: 0 }),
+        ])
+    }
+
+    fn and(mut self, at: u64, entry: Entry) -> Record {
+        self.0.push((at, entry));
+        self
+    }
+
+    fn delayed(mut self, from: u64, by: u64) -> Record {
+        self.0.iter_mut().filter(|(at, _)| *at >= from).for_each(|(at, _)| *at += by);
+        self
+    }
+
+    fn broken(mut self) -> Vec<Promise> {
+        self.0.sort_by_key(|(at, _)| *at);
+        let line = |(at, entry)| Line { process: 0, at: at * 1000, entry };
+        judge(&self.0.into_iter().map(line).collect::<Vec<_>>(), 0).violations.into_keys().collect()
+    }
+}
+
+fn submitting(job: u64) -> Entry {
+    Entry::Submitting { job, shape: Shape::Short, size: 2, table: None }
+}
+
+fn event(seq: u64, event: Event) -> Entry {
+    Entry::Event { bank: 0, seq, event }
+}
+
+fn announced(verdict: Verdict) -> Entry {
+    event(1, Event::Verdict { name: "check-1".into(), verdict })
+}
+
+fn freed() -> Entry {
+    event(2, Event::TableFreed { table: "0.1".into() })
+}
+
+fn fault(from: u64, to: u64, beyond: bool) -> Entry {
+    Entry::Fault(Fault {
+        kind: "Cut".into(),
+        nodes: vec![],
+        from: from * 1000,
+        to: to * 1000,
+        beyond,
+    })
+}

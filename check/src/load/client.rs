@@ -170,7 +170,8 @@ impl Load {
             Shape::Bushy | Shape::Doomed => rng.u32(20..200),
             Shape::Chain => rng.u32(140..200),
         };
-        let held = if shape == Shape::Chain || rng.u8(..8) == 0 { self.put(&mut rng) } else { None };
+        let held =
+            if shape == Shape::Chain || rng.u8(..8) == 0 { self.put(&mut rng) } else { None };
         let table = held.as_ref().map(|held| held.table().id());
         record::write(Entry::Submitting { job, shape, size, table: table.clone() });
         let since = record::now();
@@ -226,8 +227,12 @@ impl Load {
         let Some(verdict) = status.verdict else {
             return record::write(Entry::Surprise { what: "wait gave no verdict".into() });
         };
-        let (finished, results, counters) = (status.tally.finished, status.results, status.counters);
-        record::write(Entry::Verdict { job, status: Status { verdict, finished, results, counters } });
+        let (finished, results, counters) =
+            (status.tally.finished, status.results, status.counters);
+        record::write(Entry::Verdict {
+            job,
+            status: Status { verdict, finished, results, counters },
+        });
         self.read_results(job, handle, verify_tables);
     }
 
@@ -236,7 +241,11 @@ impl Load {
             let outcomes: Vec<Outcome> = handle.results().collect::<Result<_, _>>()?;
             let tables = || outcomes.iter().filter_map(|outcome| outcome.table.as_ref());
             let results = outcomes.iter().map(|outcome| outcome.counted).collect();
-            record::write(Entry::Results { job, results, tables: tables().map(Table::id).collect() });
+            record::write(Entry::Results {
+                job,
+                results,
+                tables: tables().map(Table::id).collect(),
+            });
             for table in tables().filter(|_| verify_tables).take(2) {
                 table.verify(|reference| self.client.map(reference))?;
             }
@@ -253,7 +262,9 @@ impl Load {
                 }
             }
             Chore::Job(job) => {
-                let Some(handle) = confirmed(job, || self.client.job(&job_name(job))) else { return };
+                let Some(handle) = confirmed(job, || self.client.job(&job_name(job))) else {
+                    return;
+                };
                 self.read_verdict(job, &handle, true);
                 self.delete(job, &handle);
             }
@@ -280,7 +291,9 @@ impl Load {
         record::write(Entry::Deleting { job });
         match timed("delete", || persist(|| handle.delete())) {
             // An earlier try may have got through.
-            Ok(()) | Err(Error::Refused(Refusal::NoSuchJob)) => record::write(Entry::Deleted { job }),
+            Ok(()) | Err(Error::Refused(Refusal::NoSuchJob)) => {
+                record::write(Entry::Deleted { job })
+            }
             Err(error) => record::write(Entry::Surprise { what: format!("delete: {error}") }),
         }
     }
@@ -349,7 +362,9 @@ impl Past {
                 Entry::Pinned { table } => {
                     pins.insert(table.clone(), Chore::Pin { seed: seeds[&table], table });
                 }
-                Entry::Unpinning { table } => drop(pins.insert(table.clone(), Chore::MaybePin { table })),
+                Entry::Unpinning { table } => {
+                    drop(pins.insert(table.clone(), Chore::MaybePin { table }))
+                }
                 Entry::Unpinned { table } => drop(pins.remove(&table)),
                 _ => {}
             }

@@ -26,7 +26,10 @@ impl Table {
     }
 
     /// Reads the table with `map`, and records anything but the right bytes.
-    pub fn verify(&self, map: impl FnOnce(&TableRef) -> Result<Mapped, Error>) -> Result<(), Error> {
+    pub fn verify(
+        &self,
+        map: impl FnOnce(&TableRef) -> Result<Mapped, Error>,
+    ) -> Result<(), Error> {
         let unreadable = |why| record::write(Entry::Unreadable { table: self.id(), why });
         match timed("map", || map(&self.reference)) {
             Ok(bytes) if *bytes == *contents(self.seed) => {}

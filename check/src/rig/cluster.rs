@@ -118,7 +118,8 @@ impl Cluster {
             let open: Vec<JobNumber> = self.seen.open_jobs.keys().copied().collect();
             let verdicts = self.seen.verdicts;
             let settled = |c: &Cluster| {
-                c.seen.verdicts > verdicts && open.iter().all(|job| !c.seen.open_jobs.contains_key(job))
+                c.seen.verdicts > verdicts
+                    && open.iter().all(|job| !c.seen.open_jobs.contains_key(job))
             };
             if !self.wait(20 * SECOND, settled)? {
                 return Ok(false);
@@ -195,7 +196,8 @@ impl Cluster {
 
     fn plan(&mut self) -> Result<()> {
         let Layout { banks, replicas, spares, workers, mix, .. } = self.layout;
-        let seats = |first: usize| (first..first + replicas).map(address).collect::<Vec<_>>().join(",");
+        let seats =
+            |first: usize| (first..first + replicas).map(address).collect::<Vec<_>>().join(",");
         let join = format!("--credentials credentials --join {}", seats(0));
         let node = "--record record --node NAME";
         for bank in 0..banks {
@@ -207,7 +209,16 @@ impl Cluster {
                 self.add(format!("bank-{bank}-{i}"), Role::Replica, bank, &line)?;
             }
             let dir = self.nodes[first].disk()?.dir().display().to_string();
-            self.allback(&["bank", "create", "--dir", &dir, "--bank", &bank.to_string(), "--peers", &peers])?;
+            self.allback(&[
+                "bank",
+                "create",
+                "--dir",
+                &dir,
+                "--bank",
+                &bank.to_string(),
+                "--peers",
+                &peers,
+            ])?;
         }
         let (patient, mut census) = (format!("{join} --connect-timeout 10m"), BTreeSet::new());
         for (bank, i) in (0..banks).flat_map(|bank| (0..workers).map(move |i| (bank, i))) {
@@ -226,7 +237,12 @@ impl Cluster {
         }
         let census = format!("census {}", Vec::from_iter(census).join(" "));
         for (name, what) in [("watcher", format!("watcher {patient}")), ("census", census)] {
-            self.add(name.into(), Role::Witness, 0, &format!("allback-check record {node} {what}"))?;
+            self.add(
+                name.into(),
+                Role::Witness,
+                0,
+                &format!("allback-check record {node} {what}"),
+            )?;
         }
         Ok(())
     }
@@ -235,8 +251,10 @@ impl Cluster {
     fn add(&mut self, name: String, role: Role, bank: u16, line: &str) -> Result<&Node> {
         let i = self.nodes.len();
         let mut node = Node::new(i, name, role, bank)?;
-        let dir = node.disk.as_ref().map(|disk| disk.dir().display().to_string()).unwrap_or_default();
-        let line = line.replace("NAME", &node.name).replace("DIR", &dir).replace("ADDRESS", &address(i));
+        let dir =
+            node.disk.as_ref().map(|disk| disk.dir().display().to_string()).unwrap_or_default();
+        let line =
+            line.replace("NAME", &node.name).replace("DIR", &dir).replace("ADDRESS", &address(i));
         let mut words = line.split_whitespace();
         if self.layout.false_clocks && role != Role::Witness {
             node.set_clock(0)?;
@@ -252,11 +270,20 @@ impl Cluster {
 
     fn allback(&self, arguments: &[&str]) -> Result<()> {
         let output = Command::new(self.bin.join("allback")).args(arguments).output()?;
-        ensure!(output.status.success(), "{arguments:?}: {}", String::from_utf8_lossy(&output.stderr));
+        ensure!(
+            output.status.success(),
+            "{arguments:?}: {}",
+            String::from_utf8_lossy(&output.stderr)
+        );
         Ok(())
     }
 
-    fn poll(&mut self, limit: Time, period: Duration, ready: impl Fn(&Cluster) -> bool) -> Result<bool> {
+    fn poll(
+        &mut self,
+        limit: Time,
+        period: Duration,
+        ready: impl Fn(&Cluster) -> bool,
+    ) -> Result<bool> {
         let deadline = record::now() + limit;
         loop {
             self.follow()?;
@@ -278,10 +305,14 @@ impl Cluster {
         let joined = |pid| banks.iter().any(|bank| bank.worker_pids.contains(&pid));
         let mut workers = self.nodes.iter().filter(|n| n.role == Role::Worker && !n.is_stopped());
         let runs = |seat: &String| {
-            self.all(Role::Replica).into_iter().any(|i| address(i) == *seat && self.nodes[i].pid().is_some())
+            self.all(Role::Replica)
+                .into_iter()
+                .any(|i| address(i) == *seat && self.nodes[i].pid().is_some())
         };
         banks.len() == usize::from(self.layout.banks)
-            && banks.iter().all(|b| b.seated.len() == self.layout.replicas && b.seated.iter().all(runs))
+            && banks
+                .iter()
+                .all(|b| b.seated.len() == self.layout.replicas && b.seated.iter().all(runs))
             && workers.all(|worker| worker.pid().is_some_and(joined))
     }
 
@@ -301,7 +332,8 @@ impl Seen {
             Entry::Started { node, .. } => {
                 // Nobody waits for a job whose submit a crash cut short.
                 let crashed = |earlier: &usize| self.nodes.get(earlier) == Some(&node);
-                self.open_jobs.retain(|job, waiter| self.confirmed.contains(job) || !crashed(waiter));
+                self.open_jobs
+                    .retain(|job, waiter| self.confirmed.contains(job) || !crashed(waiter));
                 self.nodes.insert(process, node);
             }
             Entry::Banks { banks } => self.banks = (at, banks),
@@ -310,12 +342,16 @@ impl Seen {
             }
             Entry::Submitted { job } => _ = self.confirmed.insert(job),
             Entry::Refused { job } => _ = self.open_jobs.remove(&job),
-            Entry::Verdict { job, .. } => self.verdicts += u64::from(self.open_jobs.remove(&job).is_some()),
+            Entry::Verdict { job, .. } => {
+                self.verdicts += u64::from(self.open_jobs.remove(&job).is_some())
+            }
             Entry::Ended { last: true, end: End::Completed, .. } => {
                 self.last_task = (at, self.nodes.get(&process).cloned().unwrap_or_default());
             }
             Entry::Finished => _ = self.finished.insert(process),
-            Entry::Memory { bytes, files: 0, .. } if bytes < LARGE_TABLE_BYTES as u64 => self.memory.0 = at,
+            Entry::Memory { bytes, files: 0, .. } if bytes < LARGE_TABLE_BYTES as u64 => {
+                self.memory.0 = at
+            }
             Entry::Memory { .. } => self.memory.1 = at,
             _ => {}
         }
@@ -325,6 +361,7 @@ impl Seen {
 /// Where distributions put libfaketime.
 pub fn libfaketime() -> Result<PathBuf> {
     let debian = format!("/usr/lib/{}-linux-gnu", std::env::consts::ARCH);
-    let paths = [&debian, "/usr/lib64", "/usr/lib"].map(|dir| Path::new(dir).join("faketime/libfaketimeMT.so.1"));
+    let paths = [&debian, "/usr/lib64", "/usr/lib"]
+        .map(|dir| Path::new(dir).join("faketime/libfaketimeMT.so.1"));
     paths.into_iter().find(|path| path.exists()).context("libfaketime is not installed")
 }

@@ -40,7 +40,8 @@ impl Disk {
         const WITHOUT_FLUSHING: u32 = 2;
         let root = File::open(&self.root)?;
         // SAFETY: this ioctl reads one u32 through the pointer, which is to a constant.
-        let status = unsafe { libc::ioctl(root.as_raw_fd(), EXT4_IOC_SHUTDOWN as _, &WITHOUT_FLUSHING) };
+        let status =
+            unsafe { libc::ioctl(root.as_raw_fd(), EXT4_IOC_SHUTDOWN as _, &WITHOUT_FLUSHING) };
         ensure!(status == 0, "cannot shut {} down: {}", self.root, std::io::Error::last_os_error());
         Ok(())
     }
@@ -100,7 +101,9 @@ impl Disk {
     pub fn fill(&self) -> Result<()> {
         let filler = File::options().create(true).append(true).open(self.filler())?;
         for step in [1 << 28, 1 << 20, 1 << 12] {
-            while fallocate(&filler, FallocateFlags::empty(), filler.metadata()?.len(), step).is_ok() {}
+            while fallocate(&filler, FallocateFlags::empty(), filler.metadata()?.len(), step)
+                .is_ok()
+            {}
         }
         Ok(())
     }

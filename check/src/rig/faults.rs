@@ -120,7 +120,9 @@ struct Strike<'a> {
 impl Strike<'_> {
     fn run(&mut self) -> Result<()> {
         match self.fault {
-            Fault::Crash(who) => self.hit(who, |c, them| c.kill(them).and_then(|()| c.restart(them))),
+            Fault::Crash(who) => {
+                self.hit(who, |c, them| c.kill(them).and_then(|()| c.restart(them)))
+            }
             Fault::Kill(who) | Fault::Replace(who) => self.kill(who),
             Fault::Drain(who) => self.hit(who, drain),
             Fault::PowerLoss(who) => self.hit(who, power_loss),
@@ -145,7 +147,9 @@ impl Strike<'_> {
                 c.sleep(time(ms)).and_then(|()| network::heal())
             }),
             Fault::Disk(who, harm) => self.harm(who, harm),
-            Fault::Beyond(who, harm) => self.harm(who, harm).and_then(|()| self.cluster.sleep(15 * SECOND)),
+            Fault::Beyond(who, harm) => {
+                self.harm(who, harm).and_then(|()| self.cluster.sleep(15 * SECOND))
+            }
             Fault::Rot(who) => self.hit(who, damage),
             Fault::FullDisk(who, ms) => self.hit(who, |c, them| full_disk(c, them, ms)),
             Fault::FailingDisk(who, ms) => self.hit(who, |c, them| {
@@ -199,12 +203,20 @@ impl Strike<'_> {
         })
     }
 
-    fn hit(&mut self, who: Who, how: impl FnOnce(&mut Cluster, &[usize]) -> Result<()>) -> Result<()> {
+    fn hit(
+        &mut self,
+        who: Who,
+        how: impl FnOnce(&mut Cluster, &[usize]) -> Result<()>,
+    ) -> Result<()> {
         let them = self.find(who)?;
         self.record(&them, |cluster| how(cluster, &them))
     }
 
-    fn record(&mut self, them: &[usize], how: impl FnOnce(&mut Cluster) -> Result<()>) -> Result<()> {
+    fn record(
+        &mut self,
+        them: &[usize],
+        how: impl FnOnce(&mut Cluster) -> Result<()>,
+    ) -> Result<()> {
         let from = record::now();
         how(self.cluster)?;
         self.write(self.fault.kind(), them, from, matches!(self.fault, Fault::Beyond(..)));
@@ -269,7 +281,8 @@ fn any_way(cluster: &mut Cluster) -> Way {
 fn flap(cluster: &mut Cluster, them: &[usize], ms: Ms) -> Result<()> {
     let end = record::now() + time(ms);
     loop {
-        let (way, down, up) = (any_way(cluster), cluster.rng.u64(100..2_000), cluster.rng.u64(20..800));
+        let (way, down, up) =
+            (any_way(cluster), cluster.rng.u64(100..2_000), cluster.rng.u64(20..800));
         cut(cluster, them, way, down)?;
         if record::now() > end {
             return Ok(());
@@ -307,7 +320,9 @@ fn drain(cluster: &mut Cluster, them: &[usize]) -> Result<()> {
     allow_exit(cluster, them, true);
     signal(cluster, them, Signal::TERM)?;
     if !cluster.wait(15 * SECOND, |c| them.iter().all(|&i| c.nodes[i].pid().is_none()))? {
-        record::write(Entry::Surprise { what: "a node did not stop within 15 s of SIGTERM".into() });
+        record::write(Entry::Surprise {
+            what: "a node did not stop within 15 s of SIGTERM".into(),
+        });
     }
     allow_exit(cluster, them, false);
     cluster.kill(them).and_then(|()| cluster.restart(them))

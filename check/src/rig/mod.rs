@@ -24,6 +24,10 @@ fn system(line: &str, input: &str) -> Result<()> {
     let mut child = command.spawn().with_context(|| format!("cannot run `{line}`"))?;
     child.stdin.take().context("no pipe")?.write_all(input.as_bytes())?;
     let output = child.wait_with_output()?;
-    ensure!(output.status.success(), "`{line}`: {}", String::from_utf8_lossy(&output.stderr).trim());
+    ensure!(
+        output.status.success(),
+        "`{line}`: {}",
+        String::from_utf8_lossy(&output.stderr).trim()
+    );
     Ok(())
 }

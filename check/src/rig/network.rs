@@ -22,7 +22,11 @@ pub fn create(nodes: usize) -> Result<()> {
     let mut outside = String::from("link add name hub up type bridge\n");
     for i in 0..nodes {
         writeln!(outside, "netns add n{i}")?;
-        writeln!(outside, "link add name v{i} type veth peer name eth0 address {} netns n{i}", mac(i))?;
+        writeln!(
+            outside,
+            "link add name v{i} type veth peer name eth0 address {} netns n{i}",
+            mac(i)
+        )?;
         writeln!(outside, "link set dev v{i} master hub up")?;
     }
     system("ip -batch -", &outside)?;
@@ -42,7 +46,11 @@ pub fn create(nodes: usize) -> Result<()> {
 pub fn cut(ways: &[(&[usize], &[usize])]) -> Result<()> {
     let set = |nodes: &[usize]| nodes.iter().map(|&i| host(i)).collect::<Vec<_>>().join(", ");
     let rule = |(from, to): &(&[usize], &[usize])| {
-        format!("add rule bridge rig cuts ip saddr {{ {} }} ip daddr {{ {} }} drop\n", set(from), set(to))
+        format!(
+            "add rule bridge rig cuts ip saddr {{ {} }} ip daddr {{ {} }} drop\n",
+            set(from),
+            set(to)
+        )
     };
     nft(&ways.iter().map(rule).collect::<String>())
 }

@@ -115,21 +115,33 @@ pub const FULL: &[Scenario] = &[
     scenario("beyond-every-copy", ONE_BANK, 1, &[Beyond(AllWorkers, Empty)]),
 ];
 
-const USUAL: Layout =
-    Layout { banks: 2, replicas: 3, spares: 0, workers: 4, mix: Mix::Everything, false_clocks: false };
+const USUAL: Layout = Layout {
+    banks: 2,
+    replicas: 3,
+    spares: 0,
+    workers: 4,
+    mix: Mix::Everything,
+    false_clocks: false,
+};
 const SHORT: Layout = Layout { mix: Mix::Short, ..USUAL };
 const ONE_BANK: Layout = Layout { banks: 1, workers: 5, ..USUAL };
 const FIVE: Layout = Layout { replicas: 5, ..ONE_BANK };
 const YEAR: i64 = 365 * 24 * 3_600;
 
-const fn scenario(name: &'static str, layout: Layout, rounds: u32, faults: &'static [Fault]) -> Scenario {
+const fn scenario(
+    name: &'static str,
+    layout: Layout,
+    rounds: u32,
+    faults: &'static [Fault],
+) -> Scenario {
     Scenario { name, layout, rounds, faults }
 }
 
 impl Scenario {
     /// Plays the scenario in the working directory. The process must have namespaces of its own.
     pub fn play(&self, bin: &Path, seed: u64) -> Result<()> {
-        let seed = self.name.bytes().fold(seed, |seed, byte| seed.wrapping_mul(31) ^ u64::from(byte));
+        let seed =
+            self.name.bytes().fold(seed, |seed, byte| seed.wrapping_mul(31) ^ u64::from(byte));
         let mut cluster = Cluster::start(self.layout, bin, seed)?;
         // Let there be pins and old jobs to lose.
         Calm(1_500).inject(&mut cluster)?;

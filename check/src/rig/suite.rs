@@ -44,7 +44,9 @@ pub fn run(options: &Options) -> Result<bool> {
     for program in ["allback", "allback-check"].map(|name| bin.join(name)) {
         ensure!(program.exists(), "{} is missing: run `cargo build --release`", program.display());
     }
-    let chosen = |s: &&Scenario| options.only.is_empty() || options.only.iter().any(|p| s.name.starts_with(p));
+    let chosen = |s: &&Scenario| {
+        options.only.is_empty() || options.only.iter().any(|p| s.name.starts_with(p))
+    };
     let scenarios: Vec<&Scenario> = FULL.iter().chain(QUICK).filter(chosen).collect();
     ensure!(!scenarios.is_empty(), "no scenario has such a name");
 
@@ -72,7 +74,11 @@ pub fn run(options: &Options) -> Result<bool> {
         println!("Only {aimed_at} short jobs were done under aimed faults, of {AIMED_AT_JOBS}.");
     }
     let passed = enough && reports.iter().all(|(_, report)| report.passed());
-    println!("{}. Records and logs: {}", if passed { "PASSED" } else { "FAILED" }, options.out.display());
+    println!(
+        "{}. Records and logs: {}",
+        if passed { "PASSED" } else { "FAILED" },
+        options.out.display()
+    );
     Ok(passed)
 }
 
@@ -108,16 +114,24 @@ fn play_apart(name: &str, dir: &Path, bin: &Path, seed: u64) -> Result<()> {
         .current_dir(dir)
         .stdout(File::create(dir.join("faults.log"))?)
         .output()?;
-    ensure!(output.status.success(), "the rig stopped: {}", String::from_utf8_lossy(&output.stderr).trim());
+    ensure!(
+        output.status.success(),
+        "the rig stopped: {}",
+        String::from_utf8_lossy(&output.stderr).trim()
+    );
     Ok(())
 }
 
 fn check_machine() -> Result<()> {
-    ensure!(rustix::process::geteuid().is_root(), "the check needs root, to make namespaces and loop devices");
+    ensure!(
+        rustix::process::geteuid().is_root(),
+        "the check needs root, to make namespaces and loop devices"
+    );
     let packages = "the check needs iproute2, nftables, e2fsprogs, util-linux and libfaketime";
     for tool in ["ip -V", "nft --version", "mkfs.ext4 -V", "nsenter --version"] {
         system(tool, "").context(packages)?;
     }
     libfaketime().context(packages)?;
-    system("unshare --mount --net --pid --fork true", "").context("this machine allows no namespaces")
+    system("unshare --mount --net --pid --fork true", "")
+        .context("this machine allows no namespaces")
 }
