@@ -14,3 +14,4 @@ cargo clippy --version >/dev/null 2>&1 || step rustup component add clippy
 step cargo fmt --all --check
 step cargo clippy --locked --workspace --all-targets -- -D warnings
 step cargo test --locked --workspace
+step check/quick.sh

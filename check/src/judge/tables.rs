@@ -1,6 +1,6 @@
 //! P3, and P5 for frees: by the banks' word, and by the operating system's.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use allback::Verdict;
 
@@ -13,9 +13,13 @@ use crate::record::{Entry, Event, Time};
 pub fn judge(history: &History, report: &mut Report) {
     let lives = lives(history);
     report.tables = lives.len() as u64;
+    let mut heard = HashSet::new();
     for line in history.lines {
         let Entry::Event { event: Event::TableFreed { table }, .. } = &line.entry else { continue };
-        let Some(life) = lives.get(table.as_str()) else { continue };
+        // A watcher that restarts hears old events again.
+        let Some(life) = lives.get(table.as_str()).filter(|_| heard.insert(table)) else {
+            continue;
+        };
         // A bank that forgot its past gives out the same ids again.
         if history.surely_before(line.at, life.needed) && history.must_remember(life.needed) {
             let early = seconds(life.needed - line.at);
