@@ -26,6 +26,8 @@ pub fn full_size() -> bool {
 pub fn allback(args: &str) -> Command {
     let mut command = Command::new(ALLBACK);
     command.args(args.split_whitespace()).stdin(Stdio::null());
+    // A developer's shell may point at a real cluster.
+    command.env_remove("ALLBACK_JOIN").env_remove("ALLBACK_CREDENTIALS");
     // SAFETY: prctl is async-signal-safe. It ends the command if the test's thread ends first.
     unsafe {
         command.pre_exec(|| {
