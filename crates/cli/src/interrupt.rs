@@ -5,7 +5,7 @@ use std::sync::mpsc;
 use std::thread;
 
 use anyhow::Result;
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
 /// While this exists, a request to stop is noted instead of ending the process.
@@ -13,7 +13,7 @@ pub struct Interrupts(Signals);
 
 impl Interrupts {
     pub fn catch() -> Result<Interrupts> {
-        Ok(Interrupts(Signals::new([SIGINT, SIGTERM, SIGHUP])?))
+        Ok(Interrupts(Signals::new([SIGINT, SIGTERM])?))
     }
 
     /// Runs `work` on another thread. Returns `None` at a request to stop, and abandons the thread.

@@ -2,6 +2,8 @@
 
 use std::ffi::OsString;
 use std::path::PathBuf;
+use std::thread;
+use std::time::Duration;
 
 use allback::WorkerOptions;
 use allback_replica::CreateOptions;
@@ -116,7 +118,13 @@ fn supervise(options: &WorkerOptions, count: u16) -> Result<Exit> {
     for n in 0..count {
         processes.add(nth_worker(options, n, count)?)?;
     }
-    interrupts.wait();
+    // Wrong settings show at once. Later on, one worker's trouble must not stop the others.
+    let starting = processes.clone();
+    let started = interrupts.race(move || {
+        thread::sleep(Duration::from_secs(3));
+        starting.check()
+    })?;
+    started.inspect(|()| interrupts.wait());
     interrupts.race(move || {
         processes.drain();
         Ok(())

@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde::{Deserialize, Serialize};
 
+use super::Options;
 use super::ports::Ports;
 
 /// The size of a local cluster.
@@ -29,6 +30,8 @@ pub struct Size {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Layout {
     pub tls: bool,
+    /// Whether it has had a user's worker program, whose jobs the built-in worker would fail.
+    has_own_program: bool,
     /// Each bank's replicas.
     pub banks: Vec<Vec<u16>>,
     pub workers: Vec<u16>,
@@ -37,8 +40,8 @@ pub struct Layout {
 }
 
 impl Layout {
-    /// Takes the layout that `dir` has, if any, and grows it to `size`.
-    pub fn open(dir: &Path, size: &Size, tls: bool, ports: &mut Ports) -> Result<Layout> {
+    /// Takes the layout that `dir` has, if any, and grows it to the size in `options`.
+    pub fn open(dir: &Path, options: &Options, ports: &mut Ports) -> Result<Layout> {
         let path = dir.join(FILE);
         let mut layout = match fs::read(&path) {
             Ok(json) => serde_json::from_slice(&json)
@@ -48,8 +51,16 @@ impl Layout {
         };
         let mut known = layout.banks.iter().flatten().chain(&layout.workers);
         known.try_for_each(|&port| ports.reclaim(port))?;
-        layout.tls |= tls;
-        layout.grow(size, ports).with_context(|| format!("cannot use {}", dir.display()))?;
+        ensure!(
+            !(layout.has_own_program && options.program.is_empty()),
+            "the cluster in {} runs your own worker program: name it again, after --",
+            dir.display(),
+        );
+        layout.has_own_program = !options.program.is_empty();
+        layout.tls |= options.tls;
+        layout
+            .grow(&options.size, ports)
+            .with_context(|| format!("cannot use {}", dir.display()))?;
         Ok(layout)
     }
 

@@ -82,7 +82,7 @@ impl Owner {
         if options.tls && !credentials.exists() {
             allback_net::make_credentials(&credentials)?;
         }
-        let mut layout = Layout::open(&dir, &options.size, options.tls, &mut ports)?;
+        let mut layout = Layout::open(&dir, &options, &mut ports)?;
         nodes::create_banks(&mut layout, &dir)?;
         let supervisor = Supervisor::new()?;
         let cluster = Cluster {

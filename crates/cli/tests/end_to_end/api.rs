@@ -112,6 +112,7 @@ fn a_job_and_a_pin_survive_the_killing_of_everything() {
     eventually("the job is under way", || job.status().unwrap().tally.finished > 500);
     drop(up);
 
+    run(allback("up --dir").arg(turn.path("cluster"))).assert_error("worker program");
     let up = Up::with_test_tasks(&turn, "--slots 8");
     expect_tree(&job, 11);
     let client = up.client();

@@ -55,6 +55,7 @@ fn wrong_addresses() {
     run(&mut allback("status --connect-timeout 1s --join 192.0.2.1:7400"))
         .assert_error("credentials");
     run(&mut allback("worker --join nonsense")).assert_error("nonsense");
+    run(&mut allback("worker --join nonsense --count 2")).assert_error("fails to start");
     let open = format!("--listen 0.0.0.0:0 --advertise {nobody} --join {nobody} --dir");
     run(allback(&format!("worker {open}")).arg(turn.path("worker"))).assert_error("credentials");
     run(allback(&format!("bank {open}")).arg(turn.path("bank"))).assert_error("credentials");
