@@ -146,9 +146,9 @@ impl Hasher for InOrder {
     fn write_u64(&mut self, id: u64) {
         const RUN: u64 = 8;
         let (n, is_local) = (id >> 1, id & 1);
-        let run = (n / RUN << 1 | is_local).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32);
+        let run = ((n / RUN) << 1 | is_local).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32);
         // The table takes its slot from the low bits, and tells neighbours apart by the top seven.
-        self.0 = (run & !(RUN - 1) | n % RUN) ^ (n << 57);
+        self.0 = (run & !(RUN - 1) | (n % RUN)) ^ (n << 57);
     }
 
     fn write(&mut self, _: &[u8]) {
