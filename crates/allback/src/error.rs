@@ -13,9 +13,18 @@ pub enum Error {
     /// can carry on, but must put or look up its tables again.
     #[error("this node was fenced, and its table references from before then are void")]
     Fenced,
-    /// The task's job is ending early. The task should stop.
-    #[error("the job is ending early")]
+    /// The task's job or scope is ending early. The task should stop.
+    #[error("the job or scope is ending early")]
     Cancelled,
+    /// A task that is in no scope tried to cancel it.
+    #[error("the task is in no scope")]
+    NoScope,
+    /// A task that is no continuation asked for its scope's results.
+    #[error("the task is not the continuation of a scope")]
+    NoContinuation,
+    /// A task flushed while it was spawning the members of a scope.
+    #[error("a scope is flushed whole: flush after it, not inside it")]
+    FlushInScope,
     /// The reference was made by another client or worker in this process. Pin the table instead.
     #[error("the table reference belongs to another client or worker")]
     ForeignTable,

@@ -13,7 +13,7 @@ use anyhow::Result;
 use clap::{CommandFactory, Parser};
 use tracing_subscriber::EnvFilter;
 
-use crate::commands::{bench, cluster, demo, job, node, up};
+use crate::commands::{bench, cluster, demo, explain, job, node, up};
 use crate::exit::Exit;
 use crate::output::Output;
 
@@ -55,6 +55,8 @@ enum Command {
     Status(cluster::StatusArgs),
     /// Show who joined and was fenced, what was reclaimed and freed, and verdicts
     Events(cluster::EventsArgs),
+    /// Show who keeps a job from being done, or a table from being freed
+    Explain(explain::Args),
     /// Make a new cluster's credentials
     Credentials(node::CredentialsArgs),
     /// Add up how often the benchmarks' tasks ran on the workers in a folder
@@ -87,6 +89,7 @@ fn run(command: Command, out: Output) -> Result<Exit> {
         Command::Delete(name) => job::delete(name, out),
         Command::Status(args) => cluster::status(args, out),
         Command::Events(args) => cluster::events(args, out),
+        Command::Explain(args) => explain::run(args, out),
         Command::Credentials(args) => node::credentials(args, out),
         Command::Meter(args) => bench::meter(args, out),
         Command::Completions { shell } => {

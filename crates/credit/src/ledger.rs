@@ -66,7 +66,7 @@ impl Ledger {
     }
 
     /// Splits off the part of one holder, out of `holders` who are to have `share` between them.
-    pub(crate) fn split_among(&mut self, share: &mut Share, holders: u32) -> Share {
+    pub fn split_among(&mut self, share: &mut Share, holders: u32) -> Share {
         // Home passes on no other bank's notes. Most credit then returns straight to it, and few
         // pledges stand between the last share and the closing (journal/unsplittable-credit.md).
         let is_home = share.account.home() == self.bank;
@@ -192,9 +192,18 @@ impl Ledger {
 
     /// The credit that the ledger itself holds, as pledges and unsent returns, in no order.
     pub fn credit_held(&self) -> impl Iterator<Item = (AccountId, Issuer, u128)> {
-        let pledges = self.books.values().filter_map(|book| book.pledge.as_ref());
-        let returns = self.returns.iter().map(|(&(account, issuer), &sum)| (account, issuer, sum));
-        pledges.map(|share| (share.account, share.issuer, share.units.into())).chain(returns)
+        let pledges = self.pledges().map(|share| (share.account, share.issuer, share.units.into()));
+        pledges.chain(self.unsent())
+    }
+
+    /// The shares that back this bank's notes, in no order.
+    pub fn pledges(&self) -> impl Iterator<Item = &Share> {
+        self.books.values().filter_map(|book| book.pledge.as_ref())
+    }
+
+    /// What [`Ledger::take_returns`] would give, in no order.
+    pub fn unsent(&self) -> impl Iterator<Item = (AccountId, Issuer, u128)> {
+        self.returns.iter().map(|(&(account, issuer), &sum)| (account, issuer, sum))
     }
 
     fn book(&mut self, key: (AccountId, Issuer)) -> &mut Book {

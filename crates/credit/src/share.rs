@@ -1,4 +1,5 @@
 use std::fmt;
+use std::num::NonZeroU64;
 
 use serde::{Deserialize, Serialize};
 
@@ -13,22 +14,23 @@ impl BankId {
 
 /// Names an account and its home. Never reused.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct AccountId(u64);
+pub struct AccountId(NonZeroU64);
 
 impl AccountId {
     /// The `serial`th account opened at `home`.
     pub const fn new(home: BankId, serial: u64) -> Self {
-        AccountId(serial << 16 | home.0 as u64)
+        // Counted from one, so that an optional id takes no more room.
+        AccountId(NonZeroU64::MIN.saturating_add(serial << 16 | home.0 as u64))
     }
 
     /// The bank where the account was opened, and where it will close.
     pub const fn home(self) -> BankId {
-        BankId(self.0 as u16)
+        BankId((self.0.get() - 1) as u16)
     }
 
     /// How many accounts its home had opened before it.
     pub const fn serial(self) -> u64 {
-        self.0 >> 16
+        (self.0.get() - 1) >> 16
     }
 }
 

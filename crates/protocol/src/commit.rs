@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::task::{Counters, Kind, Output, Spawn, TableIds, Tally};
-use crate::{JobId, TableId, TaskId};
+use crate::{AccountId, JobId, TableId, TaskId};
 
 /// One consistent cut through a worker's work. The bank applies it whole and once.
 ///
@@ -41,17 +41,27 @@ pub struct Commit<'a> {
     pub leaving: bool,
 }
 
-/// What the tasks of one job counted and emitted.
+/// What the tasks of one job or scope counted and emitted. Counts always go to the job.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Report {
-    /// Whose it is.
-    pub job: JobId,
+    /// The job or scope.
+    pub account: AccountId,
     /// The runtime's counts.
     pub tally: Tally,
     /// The user's counts.
     pub counters: Counters,
     /// The results.
     pub outputs: Vec<Output>,
+    /// Whether one of them cancelled the scope.
+    pub cancels: bool,
+}
+
+impl Report {
+    /// A report with nothing in it yet.
+    pub fn empty(account: AccountId) -> Report {
+        let (tally, counters, outputs) = Default::default();
+        Report { account, tally, counters, outputs, cancels: false }
+    }
 }
 
 /// Some of what an unfinished task has made. It counts once the task flushes or finishes.
@@ -61,8 +71,8 @@ pub struct Report {
 pub struct Part<'a> {
     /// The task that made it.
     pub parent: TaskId,
-    /// That task's job.
-    pub job: JobId,
+    /// The job or scope that gets its results.
+    pub account: AccountId,
     /// Its children.
     #[serde(borrow)]
     pub children: Vec<Spawn<'a>>,
@@ -85,6 +95,10 @@ pub struct Appetite {
 pub enum Request {
     /// Opens a table's account, and keeps a handle to it.
     OpenTable,
+    /// The same for a table that holds something until it is freed.
+    OpenTableWith(Contents),
+    /// Keeps a handle to each table that this one contains.
+    KeepReferences(TableId),
     /// Starts a job, unless the same was submitted under this name before.
     Submit { name: String, type_name: String, kind: Kind, tables: TableIds, payload: Vec<u8> },
     /// Ends a job early.
@@ -101,6 +115,37 @@ pub enum Request {
     KeepOutput { job: JobId, table: TableId },
 }
 
+/// What a table holds besides its bytes.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Contents {
+    /// The tables that it contains, with their lengths.
+    pub references: Vec<(TableId, u64)>,
+    /// The task to run when it is freed.
+    pub cleanup: Option<Cleanup>,
+}
+
+/// A task that belongs to no job, and runs when a table is freed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Cleanup {
+    /// Its type.
+    pub kind: Kind,
+    /// The tables that it refers to.
+    pub tables: TableIds,
+    /// The user's value, encoded.
+    pub payload: Vec<u8>,
+}
+
+impl Request {
+    /// The size of the task in it, if there is one.
+    pub fn payload_bytes(&self) -> usize {
+        match self {
+            Request::Submit { payload, .. } => payload.len(),
+            Request::OpenTableWith(Contents { cleanup: Some(task), .. }) => task.payload.len(),
+            _ => 0,
+        }
+    }
+}
+
 /// The answer to a [`Request`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
@@ -110,6 +155,10 @@ pub enum Reply {
     Job(JobId),
     /// The table of which a handle is now kept, and its length if it is pinned.
     Table(TableId, u64),
+    /// The tables of which handles are now kept, with their lengths.
+    Tables(Vec<(TableId, u64)>),
+    /// Another bank has the answer. Ask again after [`AskAgain`](crate::message::FromBank::AskAgain).
+    Later,
     /// Nothing was changed.
     Refused(Refusal),
 }
@@ -128,6 +177,8 @@ pub enum Refusal {
     StillRunning,
     #[error("the cluster keeps too many jobs and results: delete some and try again")]
     JobsFull,
+    #[error("a table cannot hold that many references, or so large a clean-up task")]
+    Oversized,
     #[error("jobs and pins are kept by the first bank")]
     NotFirstBank,
 }

@@ -7,6 +7,9 @@ use crate::{AccountId, BankId};
 /// A job is named by its account.
 pub type JobId = AccountId;
 
+/// A scope is named by its account.
+pub type ScopeId = AccountId;
+
 /// A table is named by its account.
 pub type TableId = AccountId;
 

@@ -3,17 +3,19 @@
 pub mod codec;
 pub mod commit;
 pub mod dialer;
+pub mod explain;
 mod ids;
 pub mod link;
 pub mod message;
 pub mod pace;
 pub mod queue;
+pub mod scope;
 pub mod status;
 pub mod tables;
 pub mod task;
 
 pub use allback_credit::{AccountId, BankId};
-pub use ids::{ClusterId, JobId, TableId, TaskId, WorkerId};
+pub use ids::{ClusterId, JobId, ScopeId, TableId, TaskId, WorkerId};
 
 /// Nodes talk only to nodes with the same version. Raise it whenever a message changes.
 pub const VERSION: u32 = 1;

@@ -3,11 +3,12 @@
 use serde::{Deserialize, Serialize};
 
 use crate::commit::Reply;
+use crate::explain::Explanation;
 use crate::link::Address;
 use crate::status::{BankStatus, Event, JobStatus};
 use crate::tables::{Disk, DiskId, FromCatalog, ToCatalog, Usage};
 use crate::task::{Delivery, Output};
-use crate::{BankId, ClusterId, JobId, WorkerId};
+use crate::{AccountId, BankId, ClusterId, JobId, WorkerId};
 
 /// What a caller sends to a bank.
 #[derive(Debug, Serialize, Deserialize)]
@@ -76,8 +77,10 @@ pub enum FromBank<'a> {
     },
     /// Others are short of work: give up about this many tasks.
     Shed(u32),
-    /// Every job that is ending early and not over yet.
-    Cancelled(Vec<JobId>),
+    /// Every job and scope that is ending early and not over yet, in order.
+    Cancelled(Vec<AccountId>),
+    /// A request that was put off until [later](Reply::Later) can be answered now.
+    AskAgain,
     /// From a catalog.
     Catalog(FromCatalog),
     /// The answer to a query.
@@ -189,6 +192,8 @@ pub enum Query {
     Outputs { job: JobId, from: u64 },
     /// A page of events, now or once there is one.
     Events { from: u64, wait: bool },
+    /// Who at this bank holds an account's credit.
+    Explain(AccountId),
 }
 
 /// The answer to a [`Query`].
@@ -204,4 +209,6 @@ pub enum Answer {
     Outputs(Vec<Output>),
     /// Events, in order.
     Events(Vec<Event>),
+    /// This bank's part of an explanation.
+    Explanation(Explanation),
 }

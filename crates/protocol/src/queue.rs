@@ -5,8 +5,8 @@ use std::ops::Bound::{Excluded, Unbounded};
 
 use serde::{Deserialize, Serialize};
 
-use crate::JobId;
 use crate::task::Label;
+use crate::{JobId, ScopeId};
 
 /// Waiting tasks. Jobs take turns; within a job it is highest priority first, then deepest first.
 ///
@@ -23,8 +23,8 @@ pub struct Queue<T> {
     spare: VecDeque<T>,
 }
 
-/// One job's tasks by priority and depth. No level is empty.
-type Levels<T> = BTreeMap<(i32, u32), VecDeque<T>>;
+/// One job's tasks by priority, depth and scope. No level is empty.
+type Levels<T> = BTreeMap<(i32, u32, Option<ScopeId>), VecDeque<T>>;
 
 #[derive(Clone, Copy)]
 enum End {
@@ -41,7 +41,11 @@ impl<T> Default for Queue<T> {
 impl<T> Queue<T> {
     /// Adds a task.
     pub fn push(&mut self, label: &Label, task: T) {
-        let level = self.jobs.entry(label.job).or_default().entry((label.priority, label.depth));
+        let level = self.jobs.entry(label.job).or_default().entry((
+            label.priority,
+            label.depth,
+            label.scope,
+        ));
         level.or_insert_with(|| std::mem::take(&mut self.spare)).push_back(task);
         self.len += 1;
     }
@@ -61,6 +65,18 @@ impl<T> Queue<T> {
         let levels = self.jobs.remove(&job).unwrap_or_default();
         self.len -= levels.values().map(VecDeque::len).sum::<usize>();
         levels.into_values().flatten()
+    }
+
+    /// Takes every task whose scope is one of `scopes`.
+    pub fn remove_scopes(&mut self, scopes: impl Fn(ScopeId) -> bool) -> Vec<T> {
+        let mut removed = Vec::new();
+        self.jobs.retain(|_, levels| {
+            let levels_of_scopes = levels.extract_if(.., |level, _| level.2.is_some_and(&scopes));
+            removed.extend(levels_of_scopes.flat_map(|(_, tasks)| tasks));
+            !levels.is_empty()
+        });
+        self.len -= removed.len();
+        removed
     }
 
     /// Every task.
@@ -112,8 +128,13 @@ mod tests {
     fn queue(tasks: &[(u64, i32, u32)]) -> Queue<(u64, i32, u32)> {
         let mut queue = Queue::default();
         for &(job, priority, depth) in tasks {
-            let label =
-                Label { job: JobId::new(BankId::FIRST, job), kind: Kind(0), depth, priority };
+            let label = Label {
+                job: JobId::new(BankId::FIRST, job),
+                scope: None,
+                kind: Kind(0),
+                depth,
+                priority,
+            };
             queue.push(&label, (job, priority, depth));
         }
         queue

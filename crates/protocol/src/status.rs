@@ -5,6 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+pub use crate::explain::{AccountKind, Explanation, Holder, HolderKind, Holding};
 use crate::link::Address;
 use crate::tables::Usage;
 pub use crate::task::Tally;
@@ -157,6 +158,8 @@ pub enum EventKind {
     Reclaimed { worker: WorkerId, tasks: u64, handles: u64 },
     /// A table's credit is all back, and its copies are being deleted.
     TableFreed { table: TableId },
+    /// A table's clean-up task erred too often, and will not run again.
+    CleanupFailed { error: String },
     /// A job's credit is all back.
     Verdict { job: JobId, name: String, verdict: Verdict },
 }
@@ -183,6 +186,7 @@ impl fmt::Display for Event {
                 write!(f, "reclaimed {tasks} tasks and {handles} handles from {worker}")
             }
             EventKind::TableFreed { table } => write!(f, "table {table} freed"),
+            EventKind::CleanupFailed { error } => write!(f, "clean-up failed: {error}"),
             EventKind::Verdict { name, verdict, .. } => write!(f, "job {name}: {verdict}"),
         }
     }

@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{JobId, TableId};
+use crate::scope::Members;
+use crate::{AccountId, JobId, ScopeId, TableId};
 
 /// The largest encoded task or result. Anything larger belongs in a table.
 pub const MAX_PAYLOAD_BYTES: usize = 1 << 20;
@@ -32,12 +33,21 @@ impl Kind {
 pub struct Label {
     /// The job that it belongs to.
     pub job: JobId,
+    /// The innermost scope that it is in, if any.
+    pub scope: Option<ScopeId>,
     /// Its type.
     pub kind: Kind,
     /// How many ancestors it has.
     pub depth: u32,
     /// Within a job, higher runs first.
     pub priority: i32,
+}
+
+impl Label {
+    /// The account that gets the task's results: its scope, or else its job.
+    pub fn recipient(&self) -> AccountId {
+        self.scope.unwrap_or(self.job)
+    }
 }
 
 /// Where a task should run. It is a wish: if that worker is gone or swamped, another runs it.
@@ -49,6 +59,9 @@ pub enum Place {
     Key(u64),
     /// Like `Key`, but on another worker if the key maps to the parent's.
     Away(u64),
+    /// The task is the continuation of a new scope, made of the children that follow it.
+    #[doc(hidden)]
+    After(Members),
 }
 
 /// A task on its way to the bank.

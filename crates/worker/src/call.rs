@@ -48,6 +48,8 @@ pub struct Effects {
     pub tally: Tally,
     /// How long the slot was busy with it, if that is known: waiting for the books must not count.
     pub took: Option<Duration>,
+    /// Whether it cancelled its scope.
+    pub cancels: bool,
 }
 
 impl Call {
@@ -102,6 +104,7 @@ impl Effects {
         self.counters.merge(&later.counters);
         self.tally.merge(later.tally);
         self.took = later.took;
+        self.cancels |= later.cancels;
         later.clear();
     }
 
@@ -111,7 +114,7 @@ impl Effects {
         self.children.clear();
         self.emitted.clear();
         self.counters.clear();
-        (self.tally, self.took) = Default::default();
+        (self.tally, self.took, self.cancels) = Default::default();
     }
 }
 

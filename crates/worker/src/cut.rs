@@ -41,7 +41,7 @@ impl Tasks {
             .unzip();
         let staged = families.iter().zip(outputs).map(|((parent, children), emitted)| Part {
             parent: self.id(*parent),
-            job: self.held[*parent].call.label.job,
+            account: self.held[*parent].call.label.recipient(),
             children: children.iter().map(Call::spawn).collect(),
             outputs: emitted.into_iter().map(Emitted::into_output).collect(),
         });

@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, VecDeque};
 use allback_protocol::commit::Report;
 use allback_protocol::link::Time;
 use allback_protocol::queue::Queue;
-use allback_protocol::task::{Delivery, Place, TableIds};
-use allback_protocol::{JobId, TaskId};
+use allback_protocol::scope::Members;
+use allback_protocol::task::{Delivery, Label, Place, TableIds};
+use allback_protocol::{AccountId, TaskId};
 use slab::Slab;
 
 use crate::call::{self, Call, Effects, Emitted, Payload};
@@ -55,7 +56,7 @@ pub(crate) enum State {
     },
     /// Its run is over, but the bank must be told more before it is gone.
     Ending,
-    /// Its job was cancelled while it ran. The bank has it back, but it still takes up a slot.
+    /// Its job or scope was cancelled while it ran. The bank has it back, but it still takes up a slot.
     Abandoned,
 }
 
@@ -67,7 +68,7 @@ pub(crate) struct Changes {
     pub born: Vec<usize>,
     /// With their tables' ids in place of handles: this commit's shares cover them.
     pub sent: Vec<(Call, TableIds)>,
-    pub reports: BTreeMap<JobId, Report>,
+    pub reports: BTreeMap<AccountId, Report>,
     pub erred: Vec<(usize, String)>,
     pub given_up: Vec<TaskId>,
     pub bytes: usize,
@@ -161,27 +162,32 @@ impl Tasks {
     pub fn finish(&mut self, key: usize, effects: &mut Effects) {
         let task = self.remove(key);
         self.changes.finished.extend(task.id);
+        // The members of a new scope go to the bank with its continuation: only a bank can open it.
+        let mut members = 0_u32;
         for child in effects.children.drain(..) {
-            if child.place == Place::Anywhere {
+            if child.place == Place::Anywhere && members == 0 {
                 let label = child.label;
                 let key = self.bear(child, State::Waiting);
                 self.queue.push(&label, key);
             } else {
+                members = members.saturating_sub(1);
+                if let Place::After(Members(more)) = child.place {
+                    members = members.max(more);
+                }
                 self.send(child);
             }
         }
-        let job = task.call.label.job;
-        let report = self.changes.reports.entry(job).or_insert_with(|| {
-            let (tally, counters, outputs) = Default::default();
-            Report { job, tally, counters, outputs }
-        });
+        let label = task.call.label;
+        let report = self.changes.report(label.job);
         report.tally.merge(effects.tally);
         report.tally.logged += u64::from(task.id.is_some());
         report.tally.moved += u64::from(task.moved);
         report.counters.merge(&effects.counters);
-        for emitted in effects.emitted.drain(..) {
-            self.changes.bytes += emitted.bytes();
-            report.outputs.push(emitted.into_output());
+        if effects.cancels || !effects.emitted.is_empty() {
+            self.changes.bytes += effects.emitted.iter().map(Emitted::bytes).sum::<usize>();
+            let report = self.changes.report(label.recipient());
+            report.outputs.extend(effects.emitted.drain(..).map(Emitted::into_output));
+            report.cancels |= effects.cancels;
         }
     }
 
@@ -205,20 +211,22 @@ impl Tasks {
         }
     }
 
-    /// Gives the bank back every task of a cancelled job, and names the flushes that were waiting.
-    pub fn drop_job(&mut self, job: JobId) -> Vec<Ticket> {
-        self.queue.remove_job(job).for_each(drop);
-        let of_job = |key: usize| self.held[key].call.label.job == job;
-        self.changes.erred.retain(|&(key, _)| !of_job(key));
+    /// Gives the bank back every task of these jobs and scopes, which are in order, and names the
+    /// flushes that were waiting.
+    pub fn drop_cancelled(&mut self, cancelled: &[AccountId]) -> Vec<Ticket> {
+        cancelled.iter().for_each(|&job| self.queue.remove_job(job).for_each(drop));
+        self.queue.remove_scopes(|scope| cancelled.binary_search(&scope).is_ok());
+        let is_dropped = |key: usize| is_in(&self.held[key].call.label, cancelled);
+        self.changes.erred.retain(|&(key, _)| !is_dropped(key));
         let mut flushes = Vec::new();
         self.staging.retain(|staging| {
-            if let (true, Then::Flush(_, ticket)) = (of_job(staging.parent), &staging.then) {
+            if let (true, Then::Flush(_, ticket)) = (is_dropped(staging.parent), &staging.then) {
                 flushes.push(*ticket);
             }
-            !of_job(staging.parent)
+            !is_dropped(staging.parent)
         });
         for key in
-            self.held.iter().map(|(key, _)| key).filter(|&key| of_job(key)).collect::<Vec<_>>()
+            self.held.iter().map(|(key, _)| key).filter(|&key| is_dropped(key)).collect::<Vec<_>>()
         {
             let task = &mut self.held[key];
             if task.state == State::Abandoned {
@@ -265,7 +273,16 @@ impl Tasks {
     }
 }
 
+/// Whether a task's job or scope is one of `accounts`, which are in order.
+pub(crate) fn is_in(label: &Label, accounts: &[AccountId]) -> bool {
+    label.scope.iter().chain([&label.job]).any(|account| accounts.binary_search(account).is_ok())
+}
+
 impl Changes {
+    fn report(&mut self, account: AccountId) -> &mut Report {
+        self.reports.entry(account).or_insert_with(|| Report::empty(account))
+    }
+
     pub fn is_empty(&self) -> bool {
         self.finished.is_empty()
             && self.born.is_empty()

@@ -7,10 +7,10 @@ use allback_protocol::link::{Address, LinkCommand, LinkEvent, Time};
 use allback_protocol::message::{FromBank, Profile, ToBank};
 use allback_protocol::tables::{FromCatalog, ToCatalog, Usage};
 use allback_protocol::task::Delivery;
-use allback_protocol::{BankId, ClusterId, JobId, TaskId, WorkerId};
+use allback_protocol::{AccountId, BankId, ClusterId, JobId, TaskId, WorkerId};
 
 use crate::appetite::Timing;
-use crate::tasks::{FULL_BYTES, Staging, State, Tasks, Then};
+use crate::tasks::{FULL_BYTES, Staging, State, Tasks, Then, is_in};
 use crate::uplink::{Uplink, Urgency};
 use crate::{Call, Effects, Handle, Handles, Run};
 
@@ -28,9 +28,10 @@ pub struct Worker {
     tasks: Tasks,
     timing: Timing,
     stage: Stage,
-    cancelled: Vec<JobId>,
-    /// Each with the handles that must stay until the bank has seen it.
-    requests: VecDeque<(Ticket, Request, Handles)>,
+    cancelled: Vec<AccountId>,
+    requests: VecDeque<Asked>,
+    /// Requests that the bank cannot answer until another bank has.
+    put_off: Vec<Asked>,
     awaited: Awaited,
     tickets: u64,
     /// What the last commit said.
@@ -83,9 +84,11 @@ pub enum Outcome {
     Job(JobId),
     /// A table, and its length if it is pinned.
     Table(Handle, u64),
+    /// The tables in a table, with their lengths.
+    Tables(Vec<(Handle, u64)>),
     /// The bank changed nothing.
     Refused(Refusal),
-    /// The flushing task's job is ending early.
+    /// The flushing task's job or scope is ending early.
     Cancelled,
 }
 
@@ -99,11 +102,14 @@ enum Stage {
     Ended,
 }
 
+/// A request, with the handles that must stay until the bank has answered it.
+type Asked = (Ticket, Request, Handles);
+
 /// Those who wait for the commit in flight.
 #[derive(Default)]
 struct Awaited {
     flushes: Vec<Ticket>,
-    requests: Vec<Ticket>,
+    requests: Vec<Asked>,
 }
 
 struct Told {
@@ -124,6 +130,7 @@ impl Worker {
             stage: Stage::Working,
             cancelled: Vec::new(),
             requests: VecDeque::new(),
+            put_off: Vec::new(),
             awaited: Awaited::default(),
             tickets: 0,
             told: Told { appetite: Appetite { width: slots, want: slots }, had_spare: false },
@@ -195,7 +202,7 @@ impl Worker {
         }
     }
 
-    /// Whether the task's job is ending early, so that nothing it does will count.
+    /// Whether the task's job or scope is ending early, so that nothing it does will count.
     pub fn is_abandoned(&self, run: &Run) -> bool {
         self.tasks.held[run.0].state == State::Abandoned
     }
@@ -286,12 +293,8 @@ impl Worker {
                 let spare = self.spare().saturating_sub(self.timing.is_tiny().into());
                 self.tasks.shed(spare.min(tasks as usize), self.timing.wait(spare, now) > SWAMPED);
             }
-            Some(FromBank::Cancelled(jobs)) => {
-                let known = std::mem::replace(&mut self.cancelled, jobs.clone());
-                jobs.into_iter()
-                    .filter(|job| !known.contains(job))
-                    .for_each(|job| self.drop_job(job));
-            }
+            Some(FromBank::Cancelled(accounts)) => self.handle_cancelled(accounts),
+            Some(FromBank::AskAgain) => self.requests.extend(self.put_off.drain(..)),
             Some(FromBank::Catalog(message)) => self.events.push_back(Event::Catalog(message)),
             Some(FromBank::TurnedAway(reason)) => self.events.push_back(Event::TurnedAway(reason)),
             Some(FromBank::Fenced) => {
@@ -397,7 +400,7 @@ impl Worker {
         for task in tasks {
             let id = TaskId::delivered(self.uplink.deliveries);
             self.uplink.deliveries += 1;
-            if self.cancelled.contains(&task.label.job) {
+            if is_in(&task.label, &self.cancelled) {
                 self.tasks.changes.given_up.push(id);
             } else {
                 self.tasks.deliver(id, task);
@@ -408,25 +411,35 @@ impl Worker {
     fn handle_replies(&mut self, replies: Vec<Reply>) {
         let Awaited { flushes, requests } = std::mem::take(&mut self.awaited);
         self.events.extend(flushes.into_iter().map(|ticket| Event::Answered(ticket, Outcome::Ok)));
-        for (ticket, reply) in requests.into_iter().zip(replies) {
+        for (asked, reply) in requests.into_iter().zip(replies) {
             let outcome = match reply {
                 Reply::Ok => Outcome::Ok,
                 Reply::Job(job) => Outcome::Job(job),
                 Reply::Table(table, len) => Outcome::Table(self.tasks.tables.keep(table), len),
+                Reply::Tables(tables) => {
+                    let keep = |(table, len)| (self.tasks.tables.keep(table), len);
+                    Outcome::Tables(tables.into_iter().map(keep).collect())
+                }
+                Reply::Later => {
+                    self.put_off.push(asked);
+                    continue;
+                }
                 Reply::Refused(refusal) => Outcome::Refused(refusal),
             };
-            self.events.push_back(Event::Answered(ticket, outcome));
+            self.events.push_back(Event::Answered(asked.0, outcome));
         }
     }
 
-    fn drop_job(&mut self, job: JobId) {
-        let flushes = self.tasks.drop_job(job);
+    fn handle_cancelled(&mut self, accounts: Vec<AccountId>) {
+        let is_news = accounts.iter().any(|account| self.cancelled.binary_search(account).is_err());
+        self.cancelled = accounts;
+        let flushes = if is_news { self.tasks.drop_cancelled(&self.cancelled) } else { Vec::new() };
         self.events
             .extend(flushes.into_iter().map(|ticket| Event::Answered(ticket, Outcome::Cancelled)));
     }
 
     fn commit(&mut self, now: Time) {
-        let (mut room, mut named) = (REQUESTS_BYTES, Vec::new());
+        let mut room = REQUESTS_BYTES;
         let mut commit = Commit {
             appetite: self.appetite(),
             leaving: self.stage == Stage::Leaving,
@@ -435,17 +448,12 @@ impl Worker {
         while room > 0
             && let Some((ticket, request, tables)) = self.requests.pop_front()
         {
-            let payload =
-                if let Request::Submit { payload, .. } = &request { payload.len() } else { 0 };
-            room = room.saturating_sub(1024 + payload + 10 * tables.len());
-            self.awaited.requests.push(ticket);
-            commit.requests.push(request);
-            named.push(tables);
+            room = room.saturating_sub(1024 + request.payload_bytes() + 20 * tables.len());
+            commit.requests.push(request.clone());
+            self.awaited.requests.push((ticket, request, tables));
         }
         self.told = Told { appetite: commit.appetite, had_spare: self.spare() > 0 };
         let (commit, flushes) = self.tasks.cut(commit);
-        // Only now may these handles go, or this very commit could have dropped them.
-        drop(named);
         (self.awaited.flushes, self.can_drop) = (flushes, false);
         self.uplink.commit(commit, now);
     }

@@ -24,7 +24,7 @@ use tokio::sync::oneshot;
 pub use self::job::Job;
 use self::membership::Membership;
 use crate::error::check_name;
-use crate::node::{Identity, Queries};
+use crate::node::{Holds, Identity, Queries};
 use crate::{ClientOptions, Error, TableRef, Task, payload};
 
 /// A connection to a cluster. Clones share it.
@@ -114,7 +114,31 @@ impl Client {
     /// Makes a table. It returns once the bytes are on workers' disks in several failure domains.
     pub fn put(&self, bytes: impl Into<Bytes>) -> Result<TableRef, Error> {
         let bytes = bytes.into();
-        self.through_fences(|identity| identity.put(bytes.clone(), || false))
+        self.through_fences(|identity| identity.put(bytes.clone(), Holds::nothing(), || false))
+    }
+
+    /// Makes a table that contains references, as [`Context::put_with`](crate::Context::put_with) does.
+    pub fn put_with(
+        &self,
+        bytes: impl Into<Bytes>,
+        references: &[TableRef],
+    ) -> Result<TableRef, Error> {
+        self.identity()?.put(bytes.into(), Holds::references(references)?, || false)
+    }
+
+    /// Counts references to an object that is stored elsewhere, as
+    /// [`Context::put_object`](crate::Context::put_object) does. After an error, `cleanup` may run.
+    pub fn put_object(
+        &self,
+        location: impl Into<Bytes>,
+        cleanup: &impl Task,
+    ) -> Result<TableRef, Error> {
+        self.identity()?.put(location.into(), Holds::cleanup(cleanup)?, || false)
+    }
+
+    /// The references that a table was [put with](Client::put_with), in order.
+    pub fn references(&self, table: &TableRef) -> Result<Vec<TableRef>, Error> {
+        self.identity()?.references(table)
     }
 
     /// A table's bytes, fetched if need be.

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
-use allback_protocol::BankId;
 use allback_protocol::message::{Answer, Query};
-use allback_protocol::status::{ClusterStatus, Event};
+use allback_protocol::status::{ClusterStatus, Event, Explanation};
+use allback_protocol::{AccountId, BankId};
 use tokio::task::JoinSet;
 
 use super::Client;
@@ -28,6 +28,27 @@ impl Client {
             }
         }
         Ok(status)
+    }
+
+    /// Why a job has no verdict yet, or a table is not freed: who holds its credit, at every bank.
+    ///
+    /// Each bank reads all of its books for this, so it is meant for people and not for polling.
+    ///
+    /// ```no_run
+    /// # fn show(client: allback::Client) -> Result<(), allback::Error> {
+    /// println!("{}", client.explain(client.job("proof")?.id())?);
+    /// # Ok(()) }
+    /// ```
+    pub fn explain(&self, account: AccountId) -> Result<Explanation, Error> {
+        let ask = |bank: Queries| async move { bank.ask(Query::Explain(account)).await };
+        let mut whole = Explanation::new(account);
+        for (bank, answer) in self.ask_every_bank(ask)? {
+            match answer {
+                Some(Answer::Explanation(part)) => whole.merge(part),
+                _ => whole.unreachable.push(bank),
+            }
+        }
+        Ok(whole)
     }
 
     /// The events that the banks remember and, if `follow`, each new one as it happens.

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot, watch};
 
+use super::Holds;
 use crate::{Error, TableRef};
 
 pub(crate) struct Identity {
@@ -166,13 +167,27 @@ impl Identity {
     pub fn put(
         self: &Arc<Self>,
         bytes: Bytes,
+        Holds { request, tables }: Holds,
         mut is_patient: impl FnMut() -> bool,
     ) -> Result<TableRef, Error> {
         let len = bytes.len() as u64;
         self.store.check_len(len)?;
-        let table = TableRef { len, ..self.request_table(Request::OpenTable)? };
+        let Outcome::Table(handle, _) = self.request(request, tables)? else {
+            return Err(Error::Protocol);
+        };
+        let table = TableRef { handle, len };
         self.with_room(&mut is_patient, || self.store.save(table.id(), bytes.clone()))?;
         Ok(table)
+    }
+
+    pub fn references(self: &Arc<Self>, table: &TableRef) -> Result<Vec<TableRef>, Error> {
+        let outer = [table.handle.clone()].into_iter().collect();
+        match self.request(Request::KeepReferences(table.id()), outer)? {
+            Outcome::Tables(inner) => {
+                Ok(inner.into_iter().map(|(handle, len)| TableRef { handle, len }).collect())
+            }
+            _ => Err(Error::Protocol),
+        }
     }
 
     pub fn map(

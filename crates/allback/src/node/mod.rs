@@ -1,5 +1,6 @@
 //! What workers and clients have in common: a table store, and one identity after another.
 
+mod holds;
 mod identity;
 mod queries;
 
@@ -15,6 +16,7 @@ use allback_store::{Role, Store};
 use allback_worker::{Event, WorkerConfig};
 use tokio::sync::mpsc;
 
+pub(crate) use self::holds::Holds;
 pub(crate) use self::identity::{Crew, Identity};
 pub(crate) use self::queries::Queries;
 use crate::{Error, TableOptions};

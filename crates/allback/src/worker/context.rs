@@ -9,10 +9,11 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::Serialize;
 
+use super::scope::Gathered;
 use super::slot::Burst;
 use super::slots::Slots;
 use crate::error::check_name;
-use crate::node::Identity;
+use crate::node::{Holds, Identity};
 use crate::{Error, TableRef, Task, payload};
 
 /// What a running task can do.
@@ -23,11 +24,13 @@ pub struct Context {
     identity: Arc<Identity>,
     slots: Arc<Slots>,
     burst: Arc<Mutex<Burst>>,
-    label: Label,
+    pub(super) label: Label,
     pub(super) effects: Effects,
     /// Whether a call failed for a reason that is not the task's fault.
     pub(super) was_hindered: bool,
     has_mapped: bool,
+    /// What its scope left for it, while a continuation runs.
+    pub(super) gathered: Option<Gathered>,
 }
 
 impl Context {
@@ -41,7 +44,7 @@ impl Context {
     #[inline]
     pub fn spawn_at<T: Task>(&mut self, place: Place, task: &T) -> Result<(), Error> {
         let (kind, depth) = (const { Kind::of(T::NAME) }, self.label.depth.saturating_add(1));
-        let label = Label { job: self.label.job, kind, depth, priority: task.priority() };
+        let label = Label { kind, depth, priority: task.priority(), ..self.label };
         let mut call = Call { label, place, tables: Handles::new(), payload: Payload::new() };
         payload::encode_task(task, &mut call.payload, &mut call.tables)?;
         self.note(self.identity.check(&call.tables))?;
@@ -55,6 +58,9 @@ impl Context {
     /// this task flushes the same name, its children are dropped instead. So give the same name to
     /// the same children in every run, and never use one twice in a run.
     pub fn flush(&mut self, name: u64) -> Result<(), Error> {
+        if self.is_filling_scope() {
+            return Err(Error::FlushInScope);
+        }
         let children = std::mem::take(&mut self.effects.children);
         let outcome = self.identity.ask(|worker, now| {
             let mut burst = self.burst.lock();
@@ -71,8 +77,74 @@ impl Context {
     /// Makes a table. It returns once the bytes are on disks in several failure domains, and waits
     /// for as long as there are too few or they are full.
     pub fn put(&mut self, bytes: impl Into<Bytes>) -> Result<TableRef, Error> {
-        let table = self.identity.put(bytes.into(), || !self.is_cancelled());
-        self.note(table)
+        self.put_holding(bytes.into(), Holds::nothing())
+    }
+
+    /// Makes a table that contains references, and keeps their tables for as long as it lasts.
+    ///
+    /// ```no_run
+    /// # fn list(cx: &mut allback::Context) -> Result<(), allback::Error> {
+    /// let lemma = cx.put("a lemma")?;
+    /// let proof = cx.put_with("a proof that uses it", &[lemma])?;
+    ///
+    /// let used = cx.references(&proof)?;
+    /// drop(proof); // The proof is freed, and the lemma stays.
+    /// assert_eq!(&*cx.map(&used[0])?, b"a lemma");
+    /// # Ok(()) }
+    /// ```
+    pub fn put_with(
+        &mut self,
+        bytes: impl Into<Bytes>,
+        references: &[TableRef],
+    ) -> Result<TableRef, Error> {
+        self.put_holding(bytes.into(), Holds::references(references)?)
+    }
+
+    /// The references that a table was [put with](Context::put_with), in order.
+    ///
+    /// It fetches no bytes, but waits for the bank of the worker that put the table.
+    pub fn references(&mut self, table: &TableRef) -> Result<Vec<TableRef>, Error> {
+        let references = self.identity.references(table);
+        self.note(references)
+    }
+
+    /// Counts references to an object that is stored elsewhere, such as a file or a bucket key.
+    ///
+    /// The object is stood for by a table whose bytes are its `location`. When that table is freed,
+    /// `cleanup` runs at least once, on any worker, even if this job is over or deleted by then.
+    ///
+    /// Call this before making the object, so that a crash leaves nothing behind. And **give each
+    /// run a location of its own**: if this run fails, its object is cleaned up during the rerun.
+    ///
+    /// ```no_run
+    /// # use allback::{Context, Task, TaskError};
+    /// #[derive(serde::Serialize, serde::Deserialize)]
+    /// struct Remove(String);
+    ///
+    /// impl Task for Remove {
+    ///     const NAME: &'static str = "remove";
+    ///
+    ///     fn run(self, _: &mut Context) -> Result<(), TaskError> {
+    ///         match std::fs::remove_file(self.0) {
+    ///             Err(error) if error.kind() != std::io::ErrorKind::NotFound => Err(error.into()),
+    ///             _ => Ok(()),
+    ///         }
+    ///     }
+    /// }
+    ///
+    /// # fn trace(cx: &mut Context, random: u64) -> Result<(), TaskError> {
+    /// let path = format!("/nfs/traces/{random:x}");
+    /// let trace = cx.put_object(path.clone(), &Remove(path.clone()))?;
+    /// std::fs::write(path, "...")?;
+    /// cx.emit(&trace)?; // The file stays until the job is deleted.
+    /// # Ok(()) }
+    /// ```
+    pub fn put_object(
+        &mut self,
+        location: impl Into<Bytes>,
+        cleanup: &impl Task,
+    ) -> Result<TableRef, Error> {
+        self.put_holding(location.into(), Holds::cleanup(cleanup)?)
     }
 
     /// A table's bytes, fetched if need be. All tasks on a worker share one read-only copy.
@@ -87,6 +159,8 @@ impl Context {
     }
 
     /// Adds a result to the job. It may contain table references, which last until the job is deleted.
+    ///
+    /// In a [scope](Context::scope), the result goes to the scope's continuation instead.
     pub fn emit(&mut self, result: &impl Serialize) -> Result<(), Error> {
         let emitted = payload::encode_result(result)?;
         self.note(self.identity.check(&emitted.tables))?;
@@ -122,7 +196,7 @@ impl Context {
         value.clone().downcast().expect("it is filed under its type")
     }
 
-    /// Whether nothing that this run does can count any more, because its job is ending early or
+    /// Whether nothing that this run does can count any more, because its job or scope is ending early or
     /// its worker was fenced. A long task should look now and then, and return if so.
     pub fn is_cancelled(&self) -> bool {
         self.identity.has_ended()
@@ -151,8 +225,13 @@ impl Context {
         slots: Arc<Slots>,
         burst: Arc<Mutex<Burst>>,
     ) -> Self {
-        let label =
-            Label { job: JobId::new(BankId::FIRST, 0), kind: Kind(0), depth: 0, priority: 0 };
+        let label = Label {
+            job: JobId::new(BankId::FIRST, 0),
+            scope: None,
+            kind: Kind(0),
+            depth: 0,
+            priority: 0,
+        };
         Context {
             identity,
             slots,
@@ -161,12 +240,18 @@ impl Context {
             effects: Effects::default(),
             was_hindered: false,
             has_mapped: false,
+            gathered: None,
         }
     }
 
     #[inline]
     pub(super) fn begin(&mut self, label: Label) {
         (self.label, self.was_hindered, self.has_mapped) = (label, false, false);
+    }
+
+    fn put_holding(&mut self, bytes: Bytes, holds: Holds) -> Result<TableRef, Error> {
+        let table = self.identity.put(bytes, holds, || !self.is_cancelled());
+        self.note(table)
     }
 
     #[inline]

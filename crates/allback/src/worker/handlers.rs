@@ -2,10 +2,13 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+use allback_protocol::codec;
+use allback_protocol::scope::Resumption;
 use allback_protocol::task::Kind;
 use allback_worker::Handles;
 use rustc_hash::FxHashMap;
 
+use super::scope::Gathered;
 use crate::{Context, Task, TaskError, payload};
 
 #[derive(Default)]
@@ -47,7 +50,10 @@ impl Handlers {
         cx: &mut Context,
     ) -> Result<(), String> {
         let Some(Handler { name, run }) = self.by_kind.get(&kind) else {
-            return Err(self.unknown());
+            return match kind {
+                Resumption::KIND => self.resume(payload, tables, cx),
+                _ => Err(self.unknown()),
+            };
         };
         match catch_unwind(AssertUnwindSafe(|| run(payload, tables, cx))) {
             Ok(Ok(())) => Ok(()),
@@ -58,6 +64,17 @@ impl Handlers {
                 Err(format!("task `{name}` at depth {} panicked: {text}", cx.depth()))
             }
         }
+    }
+
+    /// Runs a continuation, with its scope's results at hand.
+    #[inline(never)]
+    fn resume(&self, payload: &[u8], mut tables: Handles, cx: &mut Context) -> Result<(), String> {
+        let resumption: Resumption = codec::decode(payload).map_err(|error| error.to_string())?;
+        let of_results = tables.drain(resumption.task.tables.min(tables.len())..);
+        cx.gathered = Some(Gathered::new(&resumption, of_results));
+        let result = self.run(resumption.kind, resumption.task.payload, tables, cx);
+        cx.gathered = None;
+        result
     }
 
     #[cold]

@@ -2,6 +2,7 @@
 
 mod context;
 mod handlers;
+mod scope;
 mod slot;
 mod slots;
 

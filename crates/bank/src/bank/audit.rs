@@ -1,17 +1,35 @@
 //! Opens the books to a checker. Over all banks, the credit out must equal the credit held.
 
+use std::iter::once;
+
 use allback_credit::{Issuer, Share};
 use allback_protocol::message::Lane;
 use allback_protocol::status::Event;
-use allback_protocol::{AccountId, BankId};
+use allback_protocol::{AccountId, BankId, ScopeId, TableId, WorkerId};
 
 use super::Bank;
 use super::channel::Item;
+use super::events::Stamp;
+use super::members::Staged;
 use super::parcel::Parcel;
-use super::task::Task;
 
 /// So many units of one issuer's credit for one account.
 type Credit = (AccountId, Issuer, u128);
+
+/// Where in a bank a piece of credit is.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Spot<'a> {
+    Task(WorkerId),
+    Queued,
+    Staged(WorkerId),
+    Scope(ScopeId),
+    Handle(WorkerId),
+    Pin(&'a str),
+    Result(&'a str),
+    Table(TableId),
+    InTransit(BankId),
+    Pledge,
+}
 
 impl Bank {
     /// How many log entries have been applied.
@@ -59,33 +77,82 @@ impl Bank {
 
     /// All the credit at this bank. `received` says how many of its batches another has applied.
     pub fn credit_held(&self, received: impl Fn(BankId, Lane) -> u64) -> Vec<Credit> {
-        let members = || self.members.live.values();
-        let staged = || members().flat_map(|member| member.staged.values());
-        let unplaced = staged().flat_map(|staged| &staged.children).chain(&self.backlog);
-        let tasks = (members().flat_map(|member| member.tasks.values()))
-            .chain(self.surplus.iter())
-            .chain(unplaced.flatten().map(|(_, task)| task));
-        let parcels = staged().flat_map(|staged| &staged.parcels).chain(self.parcels.values());
-        let shares = (tasks.flat_map(Task::shares))
-            .chain(parcels.flat_map(Parcel::shares))
-            .chain(members().flat_map(|member| member.handles.values()))
-            .chain(self.jobs.by_id.values().flat_map(|job| job.tables.values()))
-            .chain(self.pins.values().map(|(share, _)| share));
-
-        let mut held: Vec<_> = shares.map(credit).chain(self.ledger.credit_held()).collect();
-        for (&bank, channel) in &self.channels.by_bank {
-            for (outbox, lane) in channel.outboxes.iter().zip(Lane::ALL) {
-                for item in outbox.items_after(received(bank, lane)) {
-                    match item {
-                        Item::Task(_, task) => held.extend(task.shares().map(credit)),
-                        Item::Parcel(parcel) => held.extend(parcel.shares().map(credit)),
-                        Item::Return(sum) => held.push(sum.credit()),
-                        Item::Cancel(_) | Item::Forget(_) => {}
-                    }
-                }
-            }
-        }
+        let mut held = Vec::new();
+        self.visit_credit(received, |credit, _, _| held.push(credit));
         held
+    }
+
+    /// Shows `visit` every piece of credit here, with where it is and since when.
+    pub(super) fn visit_credit<'a>(
+        &'a self,
+        received: impl Fn(BankId, Lane) -> u64,
+        mut visit: impl FnMut(Credit, Spot<'a>, Stamp),
+    ) {
+        let unknown = Stamp::default();
+        let mut all = |shares: &mut dyn Iterator<Item = &Share>, spot, since| {
+            shares.for_each(|share| visit(credit(share), spot, since));
+        };
+        for (&id, member) in &self.members.live {
+            member
+                .tasks
+                .values()
+                .for_each(|task| all(&mut task.shares(), Spot::Task(id), task.since));
+            for Staged { children, parcels } in member.staged.values() {
+                let children = children.iter().flatten().flat_map(|(_, task)| task.shares());
+                let parcels = parcels.iter().flat_map(Parcel::shares);
+                all(&mut children.chain(parcels), Spot::Staged(id), unknown);
+            }
+            for (share, since) in member.handles.values() {
+                all(&mut once(share), Spot::Handle(id), *since);
+            }
+            let fetched = member.errands.values().flatten().flatten();
+            all(&mut fetched.map(|(share, _)| share), Spot::Handle(id), unknown);
+        }
+        let backlog = self.backlog.iter().flatten().map(|(_, task)| task);
+        for task in self.surplus.iter().chain(backlog) {
+            all(&mut task.shares(), Spot::Queued, task.since);
+        }
+        all(&mut self.opening.shares(), Spot::Queued, unknown);
+        for (&id, scope) in &self.scopes.open {
+            scope
+                .continuation
+                .iter()
+                .for_each(|task| all(&mut task.shares(), Spot::Scope(id), task.since));
+            all(&mut scope.tables.iter(), Spot::Scope(id), unknown);
+        }
+        for job in self.jobs.by_id.values() {
+            all(&mut job.tables.values(), Spot::Result(&job.name), unknown);
+        }
+        for (name, (share, _, since)) in &self.pins {
+            all(&mut once(share), Spot::Pin(name), *since);
+        }
+        for (&id, contents) in &self.contents {
+            all(&mut contents.shares(), Spot::Table(id), contents.since);
+        }
+        for (job, parcel) in &self.parcels {
+            all(&mut parcel.shares(), Spot::InTransit(job.home()), unknown);
+        }
+
+        self.ledger.pledges().for_each(|share| visit(credit(share), Spot::Pledge, unknown));
+        for sum @ (account, issuer, _) in self.ledger.unsent() {
+            visit(sum, Spot::InTransit(issuer.bank(account)), unknown);
+        }
+        for (&bank, channel) in &self.channels.by_bank {
+            let outboxes = channel.outboxes.iter().zip(Lane::ALL);
+            let items =
+                outboxes.flat_map(|(outbox, lane)| outbox.items_after(received(bank, lane)));
+            items.flat_map(credit_in).for_each(|sum| visit(sum, Spot::InTransit(bank), unknown));
+        }
+    }
+}
+
+fn credit_in(item: Item) -> Vec<Credit> {
+    match item {
+        Item::Task(_, task) => task.shares().map(credit).collect(),
+        Item::Parcel(parcel) => parcel.shares().map(credit).collect(),
+        Item::Errand(errand) => errand.shares().into_iter().map(credit).collect(),
+        Item::Return(sum) => vec![sum.credit()],
+        Item::Cancel(_) | Item::Forget(_) => Vec::new(),
     }
 }
 

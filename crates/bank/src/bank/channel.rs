@@ -8,10 +8,11 @@ use std::collections::{BTreeMap, VecDeque};
 use allback_credit::Return;
 use allback_protocol::message::{Lane, PerLane};
 use allback_protocol::task::Place;
-use allback_protocol::{BankId, JobId, codec};
+use allback_protocol::{AccountId, BankId, codec};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
+use super::contents::Errand;
 use super::parcel::Parcel;
 use super::task::Task;
 
@@ -24,10 +25,11 @@ pub(super) enum Item {
     Task(Place, Task),
     Parcel(Box<Parcel>),
     Return(Return),
-    /// The job is ending early: drop its tasks.
-    Cancel(JobId),
-    /// The cancelled job is over.
-    Forget(JobId),
+    /// The job or scope is ending early: drop its tasks.
+    Cancel(AccountId),
+    /// The cancelled job or scope is over.
+    Forget(AccountId),
+    Errand(Errand),
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]

@@ -8,6 +8,7 @@ use allback_protocol::{AccountId, TaskId, WorkerId, codec};
 use super::Bank;
 use super::members::Member;
 use super::parcel::Parcel;
+use super::scopes::Opening;
 use super::task::{Placed, Task};
 
 /// Why a commit is refused and its sender fenced. A correct worker never causes one.
@@ -46,7 +47,8 @@ impl Bank {
         commit: Commit,
         lenders: Vec<(AccountId, Lender)>,
     ) {
-        let Bank { members, pool, ledger, totals, backlog, .. } = self;
+        let now = self.events.now();
+        let Bank { members, pool, ledger, totals, backlog, cancelled, .. } = self;
         let member = members.live.get_mut(&worker).expect("the caller found it");
         member.commits += 1;
         member.appetite = commit.appetite;
@@ -60,7 +62,13 @@ impl Bank {
         }
         let mut parcels = Vec::new();
         for id in commit.finished {
-            for share in member.remove(id).into_iter().flat_map(Task::into_shares) {
+            let Some(mut task) = member.remove(id) else { continue };
+            // The worker may have dropped children of this task that were never logged.
+            if task.is_scoped && cancelled.contains(&task.job()) {
+                parcels
+                    .extend(task.scope_mut().map(|scope| Parcel::abandoning(ledger.split(scope))));
+            }
+            for share in task.into_shares() {
                 totals.shares_returned += 1;
                 pool.deposit(ledger, share);
             }
@@ -69,19 +77,19 @@ impl Bank {
                 parcels.extend(staged.parcels);
             }
         }
-        for share in commit.dropped.iter().filter_map(|table| member.handles.remove(table)) {
+        for (share, _) in commit.dropped.iter().filter_map(|table| member.handles.remove(table)) {
             totals.shares_returned += 1;
             pool.deposit(ledger, share);
         }
 
         // Credit out.
         for spawn in &commit.logged {
-            member.log(Task::accept(spawn, worker, pool, ledger));
+            member.log(Task { since: now, ..Task::accept(spawn, worker, pool, ledger) });
         }
         let sent = accept_all(&commit.sent, worker, pool, ledger);
         parcels.extend(commit.reports.into_iter().map(|report| Parcel::pack(report, pool, ledger)));
         for table in commit.kept {
-            member.keep(pool.withdraw(ledger, table), ledger);
+            member.keep(pool.withdraw(ledger, table), now, ledger);
         }
         for part in commit.staged {
             stage(member, part, worker, pool, ledger);
@@ -99,7 +107,9 @@ impl Bank {
             self.retry(task, error);
         }
         given_up.into_iter().for_each(|task| self.place_here(Place::Anywhere, task));
-        sent.into_iter().for_each(|(place, task)| self.place(place, task));
+        let mut opening = Opening::default();
+        self.place_children(sent, &mut opening);
+        opening.end(&mut self.ledger);
         parcels.into_iter().for_each(|parcel| self.send_home(parcel));
 
         self.serve(worker, commit.requests);
@@ -119,7 +129,7 @@ enum Lender {
 impl Lender {
     fn share(self, member: &mut Member, account: AccountId) -> &mut Share {
         let share = match self {
-            Lender::Handle => member.handles.get_mut(&account),
+            Lender::Handle => member.handles.get_mut(&account).map(|(share, _)| share),
             Lender::Task(id) => (member.tasks.get_mut(&id))
                 .and_then(|task| task.shares_mut().find(|share| share.account() == account)),
         };
@@ -140,12 +150,12 @@ fn check(
             return Err(Breach::Oversized);
         }
         pool.want(spawn.label.job);
-        spawn.tables.iter().for_each(|&table| pool.want(table));
+        spawn.label.scope.iter().chain(&spawn.tables).for_each(|&account| pool.want(account));
     }
-    let reports = commit.reports.iter().map(|report| (report.job, &report.outputs));
-    let parts = commit.staged.iter().map(|part| (part.job, &part.outputs));
-    for (job, outputs) in reports.chain(parts.filter(|(_, outputs)| !outputs.is_empty())) {
-        pool.want(job);
+    let reports = commit.reports.iter().map(|report| (report.account, &report.outputs));
+    let parts = commit.staged.iter().map(|part| (part.account, &part.outputs));
+    for (account, outputs) in reports.chain(parts.filter(|(_, outputs)| !outputs.is_empty())) {
+        pool.want(account);
         for Output { tables, payload } in outputs {
             if too_large(payload, tables) {
                 return Err(Breach::Oversized);
@@ -202,12 +212,11 @@ fn accept_all(
 }
 
 fn stage(member: &mut Member, part: Part, born: WorkerId, pool: &mut Pool, ledger: &mut Ledger) {
-    let Part { parent, job, children, outputs } = part;
+    let Part { parent, account, children, outputs } = part;
     let staged = member.staged.entry(parent).or_default();
     staged.children.push(accept_all(&children, born, pool, ledger));
     if !outputs.is_empty() {
-        let report =
-            Report { job, tally: Default::default(), counters: Default::default(), outputs };
+        let report = Report { outputs, ..Report::empty(account) };
         staged.parcels.push(Parcel::pack(report, pool, ledger));
     }
 }

@@ -15,9 +15,23 @@ pub(crate) struct Events {
     latest: VecDeque<Event>,
 }
 
+/// A moment by the leader's clock, to the second. Only explanations use it. The default is unknown.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Stamp(u32);
+
+impl Stamp {
+    pub fn seconds_until(self, now: Stamp) -> Option<u32> {
+        (self.0 > 0).then(|| now.0.saturating_sub(self.0))
+    }
+}
+
 impl Events {
     pub(super) fn new(bank: BankId) -> Self {
         Events { bank, unix_ms: 0, forgotten: 0, latest: VecDeque::new() }
+    }
+
+    pub(super) fn now(&self) -> Stamp {
+        Stamp((self.unix_ms / 1000) as u32)
     }
 
     pub(super) fn push(&mut self, kind: EventKind) {

@@ -54,8 +54,8 @@ impl Bank {
             return self.requeue(task);
         }
         let failure = Failure { kind: task.kind, errors: *errors, error };
-        task.tables.into_iter().for_each(|share| self.ledger.give_back(share));
-        self.send_home(Parcel { failure: Some(failure), ..Parcel::empty(task.job) });
+        let job = self.abandon(task);
+        self.send_home(Parcel { failure: Some(failure), ..Parcel::empty(job) });
     }
 
     /// Says how many tasks and handles the identity held.
@@ -66,7 +66,9 @@ impl Bank {
             let task = member.take_back(id, &mut self.ledger).expect("it was just listed");
             self.requeue(task);
         }
-        member.handles.into_values().for_each(|share| self.ledger.give_back(share));
+        member.handles.into_values().for_each(|(share, _)| self.ledger.give_back(share));
+        let fetched = member.errands.into_values().flatten().flatten();
+        fetched.for_each(|(share, _)| self.ledger.give_back(share));
         Some(held)
     }
 

@@ -10,7 +10,6 @@ use allback_protocol::task::{Counters, Kind, Output, Tally};
 use serde::{Deserialize, Serialize};
 
 use super::Bank;
-use super::channel::Item;
 use super::parcel::{Failure, Parcel};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -76,7 +75,9 @@ impl Job {
     fn reason(&self, Failure { kind, errors, error }: Failure) -> String {
         // A worker that does not know a type cannot name it, but home knows the first task's.
         let name = &self.first_task.type_name;
-        if kind == self.first_task.kind && !error.contains(name) {
+        if errors == 0 {
+            error
+        } else if kind == self.first_task.kind && !error.contains(name) {
             format!("task `{name}`: {error} ({errors} attempts)")
         } else {
             format!("{error} ({errors} attempts)")
@@ -91,9 +92,9 @@ fn output_bytes(outputs: &[Output]) -> usize {
 impl Bank {
     /// Files a parcel's contents, and only then takes its share back.
     pub(super) fn unpack(&mut self, parcel: Parcel) {
-        let id = parcel.job.account();
+        let id = parcel.share.account();
         let Some(job) = self.jobs.by_id.get_mut(&id) else {
-            return parcel.discard(&mut self.ledger);
+            return self.unpack_for_cleanup(parcel);
         };
         job.tally.merge(parcel.tally);
         job.counters.merge(&parcel.counters);
@@ -108,27 +109,21 @@ impl Bank {
             let reason = job.reason(failure);
             self.end_early(id, Verdict::Failed { reason });
         }
-        self.ledger.give_back(parcel.job);
+        self.ledger.give_back(parcel.share);
     }
 
     /// Has every bank drop the job's tasks, unless it is ending already.
     pub(super) fn end_early(&mut self, id: JobId, verdict: Verdict) {
         if let Some(job) = self.jobs.by_id.get_mut(&id).filter(|job| job.stage == Stage::Running) {
             job.stage = Stage::Ending(verdict);
-            self.broadcast(&Item::Cancel(id));
-            self.drop_tasks_of(id);
+            self.cancel(id);
         }
-    }
-
-    /// Drops the job's tasks that are here, and any that come. Workers drop theirs when told.
-    pub(super) fn drop_tasks_of(&mut self, job: JobId) {
-        self.cancelled.insert(job);
-        self.surplus.remove_job(job).for_each(|task| task.discard(&mut self.ledger));
     }
 
     /// The job's account has closed.
     pub(super) fn announce_verdict(&mut self, id: JobId) {
-        let job = self.jobs.by_id.get_mut(&id).expect("an account is a table or a job");
+        // Clean-up tasks make a job that nobody submitted or waits for.
+        let Some(job) = self.jobs.by_id.get_mut(&id) else { return };
         let verdict = match &job.stage {
             Stage::Running => Verdict::Done,
             Stage::Ending(verdict) => verdict.clone(),
@@ -136,8 +131,5 @@ impl Bank {
         };
         job.stage = Stage::Over(verdict.clone());
         self.events.push(EventKind::Verdict { job: id, name: job.name.clone(), verdict });
-        if self.cancelled.remove(&id) {
-            self.broadcast(&Item::Forget(id));
-        }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::hash::{BuildHasherDefault, Hasher};
+use std::collections::btree_map::Entry;
 
 use allback_credit::{Ledger, Share};
 use allback_protocol::commit::{Appetite, Reply};
@@ -9,6 +10,8 @@ use allback_protocol::message::Profile;
 use allback_protocol::{TableId, TaskId, WorkerId};
 use serde::{Deserialize, Serialize};
 
+use super::contents::References;
+use super::events::Stamp;
 use super::parcel::Parcel;
 use super::task::{Placed, Task};
 
@@ -37,7 +40,11 @@ pub(crate) struct Member {
     pub tasks: HashMap<TaskId, Task, BuildHasherDefault<InOrder>>,
     /// How many of `tasks` are here for their key.
     pub(super) keyed: u32,
-    pub handles: BTreeMap<TableId, Share>,
+    pub handles: BTreeMap<TableId, (Share, Stamp)>,
+    /// The tables whose references it has asked another bank for, and those once they have come.
+    pub(super) errands: BTreeMap<TableId, Option<References>>,
+    /// How many of its errands have come back.
+    pub errands_back: u64,
     pub(super) staged: BTreeMap<TaskId, Staged>,
 }
 
@@ -76,6 +83,8 @@ impl Members {
             tasks: HashMap::default(),
             keyed: 0,
             handles: BTreeMap::new(),
+            errands: BTreeMap::new(),
+            errands_back: 0,
             staged: BTreeMap::new(),
         };
         self.live.insert(id, member);
@@ -129,10 +138,23 @@ impl Member {
         ids
     }
 
+    /// A share that it holds of `table`: its handle's, or else a task's.
+    pub(super) fn share_of(&mut self, table: TableId) -> Option<&mut Share> {
+        if let Some((share, _)) = self.handles.get_mut(&table) {
+            return Some(share);
+        }
+        let shares = self.tasks.iter_mut().filter_map(|(id, task)| {
+            let tables = &mut task.tables[task.is_scoped.into()..];
+            Some((id, tables.iter_mut().find(|share| share.account() == table)?))
+        });
+        shares.min_by_key(|&(id, _)| id).map(|(_, share)| share)
+    }
+
     /// Records a handle. One share is enough however many handles there are.
-    pub(super) fn keep(&mut self, share: Share, ledger: &mut Ledger) {
-        if let Some(spare) = self.handles.insert(share.account(), share) {
-            ledger.give_back(spare);
+    pub(super) fn keep(&mut self, share: Share, now: Stamp, ledger: &mut Ledger) {
+        match self.handles.entry(share.account()) {
+            Entry::Vacant(entry) => _ = entry.insert((share, now)),
+            Entry::Occupied(_) => ledger.give_back(share),
         }
     }
 }

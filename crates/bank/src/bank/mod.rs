@@ -4,16 +4,20 @@
 //! that was restored from a snapshot has the same contents in another order.
 
 mod audit;
+mod cancel;
 pub(crate) mod channel;
 mod commit;
+mod contents;
 pub(crate) mod directory;
 mod events;
+mod explain;
 mod fence;
 mod jobs;
 pub(crate) mod members;
 mod parcel;
 mod placement;
 mod requests;
+mod scopes;
 mod task;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -27,11 +31,13 @@ use allback_protocol::{AccountId, BankId, ClusterId, JobId, TableId, codec};
 use serde::{Deserialize, Serialize};
 
 use self::channel::{Channels, Item};
+use self::contents::Contents;
 use self::directory::Directory;
-use self::events::Events;
+use self::events::{Events, Stamp};
 use self::jobs::Jobs;
 use self::members::Members;
 use self::parcel::Parcel;
+use self::scopes::{Opening, Scopes};
 use self::task::{Placed, Task};
 use crate::command::{Command, Rules};
 
@@ -52,15 +58,20 @@ pub struct Bank {
     pub(crate) surplus: Queue<Task>,
     /// The children of a very wide task, which are placed a part at a time.
     pub(crate) backlog: VecDeque<Vec<Placed>>,
-    /// Jobs that are ending early, wherever their home is.
-    pub(crate) cancelled: BTreeSet<JobId>,
+    /// The scopes whose members are in the backlog.
+    opening: Opening,
+    /// Jobs and scopes that are ending early, wherever their home is.
+    pub(crate) cancelled: BTreeSet<AccountId>,
     /// Counts on their way home, added up until the credit lane is sealed.
     parcels: BTreeMap<JobId, Parcel>,
 
     pub(crate) jobs: Jobs,
+    scopes: Scopes,
     pub(crate) catalog: Catalog,
+    /// Of those tables that hold more than bytes.
+    contents: BTreeMap<TableId, Contents>,
     /// Named tables, with their lengths.
-    pub(crate) pins: BTreeMap<String, (Share, u64)>,
+    pub(crate) pins: BTreeMap<String, (Share, u64, Stamp)>,
 
     pub(crate) directory: Directory,
     pub(crate) channels: Channels,
@@ -70,6 +81,12 @@ pub struct Bank {
     /// Empty between commits, and kept only for its memory.
     #[serde(skip)]
     pool: Pool,
+    /// Cancelled accounts that may still have tasks waiting here. Empty between entries.
+    #[serde(skip)]
+    unswept: Vec<AccountId>,
+    /// Whether this entry seals the credit lane whatever the pace. False between entries.
+    #[serde(skip)]
+    is_credit_urgent: bool,
 }
 
 /// A bank has lost state that it once acknowledged, or cannot be part of its cluster.
@@ -99,16 +116,21 @@ impl Bank {
             members: Members::default(),
             surplus: Queue::default(),
             backlog: VecDeque::new(),
+            opening: Opening::default(),
             cancelled: BTreeSet::new(),
             parcels: BTreeMap::new(),
             jobs: Jobs::default(),
+            scopes: Scopes::default(),
             catalog: Catalog::default(),
+            contents: BTreeMap::new(),
             pins: BTreeMap::new(),
             directory: Directory::default(),
             channels: Channels::default(),
             events: Events::new(id),
             totals: Totals::default(),
             pool: Pool::default(),
+            unswept: Vec::new(),
+            is_credit_urgent: false,
         }
     }
 
@@ -140,10 +162,9 @@ impl Bank {
             }
         }
         self.place_backlog();
+        self.settle(&mut effects);
         self.share_surplus();
-        for account in self.ledger.settle() {
-            effects.extend(self.close(account));
-        }
+        seal[Lane::Credit as usize] |= std::mem::take(&mut self.is_credit_urgent);
         for lane in Lane::ALL.into_iter().filter(|&lane| seal[lane as usize]) {
             self.seal(lane);
         }
@@ -156,14 +177,34 @@ impl Bank {
             || lane == Lane::Credit && (self.ledger.has_returns() || !self.parcels.is_empty())
     }
 
-    /// All of an account's credit is back. Here, and only here, a job differs from a table.
-    fn close(&mut self, account: AccountId) -> Option<Effect> {
+    /// Closes the accounts whose credit is all back, and those that close as a result.
+    fn settle(&mut self, effects: &mut Vec<Effect>) {
+        let mut cleanups = None;
+        loop {
+            self.sweep();
+            let closed = self.ledger.settle();
+            if closed.is_empty() {
+                let Some(share) = cleanups.take() else { return };
+                self.ledger.give_back(share);
+            }
+            effects.extend(closed.into_iter().filter_map(|id| self.close(id, &mut cleanups)));
+        }
+    }
+
+    /// All of an account's credit is back. Here, and only here, jobs, scopes and tables differ.
+    fn close(&mut self, account: AccountId, cleanups: &mut Option<Share>) -> Option<Effect> {
         if let Some(record) = self.catalog.close(account) {
             self.totals.tables_freed += 1;
             self.events.push(EventKind::TableFreed { table: account });
+            self.release(account, cleanups);
             return Some(Effect::Closed(account, record));
         }
-        self.announce_verdict(account);
+        if self.scopes.contains(account) {
+            self.resume(account);
+        } else {
+            self.announce_verdict(account);
+        }
+        self.forget(account);
         None
     }
 
@@ -212,8 +253,9 @@ impl Bank {
                 Ok(Item::Return(credit)) if self.ledger.expects(&credit) => {
                     self.ledger.accept(credit)
                 }
-                Ok(Item::Cancel(job)) => self.drop_tasks_of(job),
-                Ok(Item::Forget(job)) => _ = self.cancelled.remove(&job),
+                Ok(Item::Cancel(account)) => self.handle_cancel(account),
+                Ok(Item::Forget(account)) => _ = self.cancelled.remove(&account),
+                Ok(Item::Errand(errand)) => self.run_errand(errand),
                 Ok(Item::Return(credit)) => {
                     let (account, ..) = credit.credit();
                     let reason =

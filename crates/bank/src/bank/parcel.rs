@@ -1,4 +1,4 @@
-//! Results, counters and failures on their way to a job's home.
+//! Results, counters and failures on their way to the home of a job or scope.
 
 use std::collections::btree_map::Entry;
 
@@ -10,20 +10,24 @@ use serde::{Deserialize, Serialize};
 
 use super::Bank;
 use super::channel::Item;
+use super::scopes::Ending;
 
-/// News for a job's home. It holds a share of the job, so the verdict cannot overtake it.
+/// News for the home of a job or scope. It holds a share, so the closing cannot overtake it.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Parcel {
-    pub job: Share,
+    pub share: Share,
     pub tally: Tally,
     pub counters: Counters,
     pub outputs: Vec<Output>,
     /// A share for each reference in `outputs`.
     pub tables: Vec<Share>,
+    /// For a job.
     pub failure: Option<Failure>,
+    /// For a scope.
+    pub ending: Option<Ending>,
 }
 
-/// A task that erred too often.
+/// A task that erred too often, or with no `errors`, one that cannot run at all.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Failure {
     pub kind: Kind,
@@ -32,42 +36,47 @@ pub(crate) struct Failure {
 }
 
 impl Parcel {
-    pub fn empty(job: Share) -> Parcel {
+    pub fn empty(share: Share) -> Parcel {
         let (tally, counters, outputs, tables) = Default::default();
-        Parcel { job, tally, counters, outputs, tables, failure: None }
+        Parcel { share, tally, counters, outputs, tables, failure: None, ending: None }
     }
 
     /// Gives a report its shares, from `pool`.
     pub fn pack(report: Report, pool: &mut Pool, ledger: &mut Ledger) -> Parcel {
-        let Report { job, tally, counters, outputs } = report;
+        let Report { account, tally, counters, outputs, cancels } = report;
         let tables = outputs.iter().flat_map(|output| &output.tables);
         let tables = tables.map(|&table| pool.withdraw(ledger, table)).collect();
-        Parcel { job: pool.withdraw(ledger, job), tally, counters, outputs, tables, failure: None }
+        let (share, ending) =
+            (pool.withdraw(ledger, account), cancels.then_some(Ending::Cancelled));
+        Parcel { share, tally, counters, outputs, tables, failure: None, ending }
     }
 
     pub fn shares(&self) -> impl Iterator<Item = &Share> {
-        self.tables.iter().chain([&self.job])
+        self.tables.iter().chain([&self.share])
     }
 
     /// Undoes a parcel that must not arrive.
     pub fn discard(self, ledger: &mut Ledger) {
-        self.tables.into_iter().chain([self.job]).for_each(|share| ledger.give_back(share));
+        self.tables.into_iter().chain([self.share]).for_each(|share| ledger.give_back(share));
     }
 }
 
 impl Bank {
     pub(super) fn send_home(&mut self, parcel: Parcel) {
-        let job = parcel.job.account();
-        if job.home() == self.id {
+        let account = parcel.share.account();
+        if self.scopes.contains(account) {
+            return self.unpack_for_scope(parcel);
+        }
+        if account.home() == self.id {
             return self.unpack(parcel);
         }
-        if !parcel.outputs.is_empty() || parcel.failure.is_some() {
+        if !parcel.outputs.is_empty() || parcel.failure.is_some() || parcel.ending.is_some() {
             return self
                 .channels
-                .with(job.home())
+                .with(account.home())
                 .push(Lane::Work, &Item::Parcel(Box::new(parcel)));
         }
-        match self.parcels.entry(job) {
+        match self.parcels.entry(account) {
             Entry::Vacant(entry) => _ = entry.insert(parcel),
             Entry::Occupied(mut waiting) => {
                 waiting.get_mut().tally.merge(parcel.tally);

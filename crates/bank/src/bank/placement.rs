@@ -27,12 +27,13 @@ impl Bank {
     }
 
     /// Gives a task to the worker that its key maps to, or else to the surplus.
-    pub(super) fn place_here(&mut self, place: Place, task: Task) {
-        if self.cancelled.contains(&task.job()) {
-            return task.discard(&mut self.ledger);
+    pub(super) fn place_here(&mut self, place: Place, mut task: Task) {
+        if self.is_cancelled(&task) {
+            return self.drop_task(task);
         }
+        task.since = self.events.now();
         let worker = match place {
-            Place::Anywhere => None,
+            Place::Anywhere | Place::After(_) => None,
             Place::Key(key) => self.worker_for(key, None),
             Place::Away(key) => self.worker_for(key, Some(task.born)),
         };
@@ -43,13 +44,17 @@ impl Bank {
     }
 
     pub(super) fn place_backlog(&mut self) {
-        let mut placed = 0;
+        let (mut placed, mut opening) = (0, std::mem::take(&mut self.opening));
         while placed < BACKLOG_TASKS_PER_ENTRY
             && let Some(part) = self.backlog.pop_front()
         {
             placed += part.len();
-            part.into_iter().for_each(|(place, task)| self.place(place, task));
+            self.place_children(part, &mut opening);
         }
+        if self.backlog.is_empty() {
+            opening.end(&mut self.ledger);
+        }
+        self.opening = opening;
     }
 
     /// Hands out the surplus: to idle slots here, to banks that are owed, then to fill queues here.

@@ -23,12 +23,14 @@ impl Bank {
 
     fn reply(&mut self, worker: WorkerId, request: Request) -> Result<Reply, Refusal> {
         match request {
-            Request::OpenTable => {
-                let share = self.ledger.open();
-                self.catalog.open(share.account());
-                self.totals.tables_created += 1;
-                Ok(self.hand_out(worker, share, 0))
+            Request::OpenTable => Ok(Reply::Table(self.open_table(worker), 0)),
+            Request::OpenTableWith(contents) => {
+                let contents = self.gather(worker, contents)?;
+                let table = self.open_table(worker);
+                self.contents.insert(table, contents);
+                Ok(Reply::Table(table, 0))
             }
+            Request::KeepReferences(table) => self.keep_references(worker, table),
             _ if self.id != BankId::FIRST => Err(Refusal::NotFirstBank),
             Request::Submit { name, type_name, kind, tables, payload } => {
                 self.submit(worker, name, FirstTask { type_name, kind, payload }, &tables)
@@ -41,29 +43,38 @@ impl Bank {
             Request::Delete(job) => self.delete(job),
             Request::Pin { name, table, len } => {
                 let share = self.split_handle(worker, table)?;
-                if let Some((replaced, _)) = self.pins.insert(name, (share, len)) {
+                if let Some((replaced, ..)) =
+                    self.pins.insert(name, (share, len, self.events.now()))
+                {
                     self.ledger.give_back(replaced);
                 }
                 Ok(Reply::Ok)
             }
             Request::Unpin { name } => {
-                if let Some((share, _)) = self.pins.remove(&name) {
+                if let Some((share, ..)) = self.pins.remove(&name) {
                     self.ledger.give_back(share);
                 }
                 Ok(Reply::Ok)
             }
             Request::KeepPinned { name } => {
-                let (pin, len) = self.pins.get_mut(&name).ok_or(Refusal::NoSuchTable)?;
+                let (pin, len, _) = self.pins.get_mut(&name).ok_or(Refusal::NoSuchTable)?;
                 let (share, len) = (self.ledger.split(pin), *len);
-                Ok(self.hand_out(worker, share, len))
+                Ok(Reply::Table(self.hand_out(worker, share), len))
             }
             Request::KeepOutput { job, table } => {
                 let job = self.jobs.by_id.get_mut(&job).ok_or(Refusal::NoSuchJob)?;
                 let share =
                     self.ledger.split(job.tables.get_mut(&table).ok_or(Refusal::NoSuchTable)?);
-                Ok(self.hand_out(worker, share, 0))
+                Ok(Reply::Table(self.hand_out(worker, share), 0))
             }
         }
+    }
+
+    fn open_table(&mut self, worker: WorkerId) -> TableId {
+        let share = self.ledger.open();
+        self.catalog.open(share.account());
+        self.totals.tables_created += 1;
+        self.hand_out(worker, share)
     }
 
     fn submit(
@@ -83,18 +94,9 @@ impl Bank {
         if !tables.iter().all(|table| self.member(client).handles.contains_key(table)) {
             return Err(Refusal::NoSuchTable);
         }
-        let task = Task {
-            tables: tables.iter().flat_map(|&table| self.split_handle(client, table)).collect(),
-            job: self.ledger.open(),
-            kind: first_task.kind,
-            depth: 0,
-            priority: 0,
-            born: client,
-            keyed: false,
-            away: false,
-            payload: first_task.payload.as_slice().into(),
-            history: None,
-        };
+        let tables = tables.iter().flat_map(|&table| self.split_handle(client, table)).collect();
+        let task =
+            Task::first(self.ledger.open(), first_task.kind, tables, &first_task.payload, client);
         let id = task.job();
         let (tally, counters, outputs, tables) = Default::default();
         let stage = Stage::Running;
@@ -120,16 +122,15 @@ impl Bank {
     }
 
     fn split_handle(&mut self, worker: WorkerId, table: TableId) -> Result<Share, Refusal> {
-        let handle =
-            self.members.live.get_mut(&worker).and_then(|member| member.handles.get_mut(&table));
+        let handle = self.members.live.get_mut(&worker).and_then(|member| member.share_of(table));
         Ok(self.ledger.split(handle.ok_or(Refusal::NoSuchTable)?))
     }
 
-    fn hand_out(&mut self, worker: WorkerId, share: Share, len: u64) -> Reply {
+    pub(super) fn hand_out(&mut self, worker: WorkerId, share: Share) -> TableId {
         let table = share.account();
         let member = self.members.live.get_mut(&worker).expect("its commit is being applied");
-        member.keep(share, &mut self.ledger);
-        Reply::Table(table, len)
+        member.keep(share, self.events.now(), &mut self.ledger);
+        table
     }
 
     fn member(&mut self, worker: WorkerId) -> &mut Member {

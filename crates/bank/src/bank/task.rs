@@ -2,16 +2,20 @@ use std::collections::BTreeSet;
 
 use allback_credit::{Ledger, Pool, Share};
 use allback_protocol::task::{Delivery, Kind, Label, Place, Spawn};
-use allback_protocol::{JobId, WorkerId};
+use allback_protocol::{JobId, ScopeId, WorkerId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+
+use super::events::Stamp;
 
 /// An accepted task. It keeps its shares until the commit that finishes it: a rerun needs them.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Task {
     /// A task's hold on its job is a reference like those to its tables.
     pub job: Share,
+    /// So is its hold on its scope, which comes first here if it `is_scoped`.
     pub tables: SmallVec<[Share; 2]>,
+    pub is_scoped: bool,
     pub kind: Kind,
     pub depth: u32,
     pub priority: i32,
@@ -21,6 +25,8 @@ pub(crate) struct Task {
     pub keyed: bool,
     /// Whether it must not run where its parent did, as long as there is another worker.
     pub away: bool,
+    /// When it came to this bank's queue or worker.
+    pub since: Stamp,
     #[serde(with = "serde_bytes")]
     pub payload: Box<[u8]>,
     /// Most tasks have none, and pay one pointer for it.
@@ -40,17 +46,44 @@ pub(crate) type Placed = (Place, Task);
 impl Task {
     /// Accepts a spawn, with shares from `pool`.
     pub fn accept(spawn: &Spawn, born: WorkerId, pool: &mut Pool, ledger: &mut Ledger) -> Task {
-        let Label { job, kind, depth, priority } = spawn.label;
+        let Label { job, scope, kind, depth, priority } = spawn.label;
+        let tables = scope.iter().chain(&spawn.tables);
         Task {
             job: pool.withdraw(ledger, job),
-            tables: spawn.tables.iter().map(|&table| pool.withdraw(ledger, table)).collect(),
+            tables: tables.map(|&account| pool.withdraw(ledger, account)).collect(),
+            is_scoped: scope.is_some(),
             kind,
             depth,
             priority,
             born,
             keyed: false,
             away: matches!(spawn.place, Place::Away(_)),
+            since: Stamp::default(),
             payload: spawn.payload.into(),
+            history: None,
+        }
+    }
+
+    /// The first task of a job.
+    pub fn first(
+        job: Share,
+        kind: Kind,
+        tables: Vec<Share>,
+        payload: &[u8],
+        born: WorkerId,
+    ) -> Task {
+        Task {
+            job,
+            tables: tables.into(),
+            is_scoped: false,
+            kind,
+            depth: 0,
+            priority: 0,
+            born,
+            keyed: false,
+            away: false,
+            since: Stamp::default(),
+            payload: payload.into(),
             history: None,
         }
     }
@@ -59,8 +92,31 @@ impl Task {
         self.job.account()
     }
 
+    pub fn scope(&self) -> Option<ScopeId> {
+        self.is_scoped.then(|| self.tables[0].account())
+    }
+
+    /// Its share of its scope.
+    pub fn scope_mut(&mut self) -> Option<&mut Share> {
+        self.tables.first_mut().filter(|_| self.is_scoped)
+    }
+
+    /// Takes it out of its scope.
+    pub fn leave_scope(&mut self) -> Option<Share> {
+        std::mem::take(&mut self.is_scoped).then(|| self.tables.remove(0))
+    }
+
+    /// Puts it in a scope, and gives its share of the one that it was in.
+    pub fn enter_scope(&mut self, scope: Share) -> Option<Share> {
+        let left = self.leave_scope();
+        self.tables.insert(0, scope);
+        self.is_scoped = true;
+        left
+    }
+
     pub fn label(&self) -> Label {
-        Label { job: self.job(), kind: self.kind, depth: self.depth, priority: self.priority }
+        let Task { kind, depth, priority, .. } = *self;
+        Label { job: self.job(), scope: self.scope(), kind, depth, priority }
     }
 
     pub fn delivery(&self, to: WorkerId) -> Delivery<'_> {
@@ -68,7 +124,7 @@ impl Task {
             label: self.label(),
             keyed: self.keyed,
             moved: self.born != to,
-            tables: self.tables.iter().map(Share::account).collect(),
+            tables: self.tables[self.is_scoped.into()..].iter().map(Share::account).collect(),
             payload: &self.payload,
         }
     }
@@ -93,5 +149,5 @@ impl Task {
 
 #[test]
 fn a_queued_task_is_small() {
-    assert!(size_of::<Task>() <= 104, "{} bytes", size_of::<Task>());
+    assert!(size_of::<Task>() <= 112, "{} bytes", size_of::<Task>());
 }

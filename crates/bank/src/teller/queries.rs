@@ -65,6 +65,7 @@ impl Lead {
                 let referred = wish.unwrap_or_else(|| self.refer(desk, disk, now));
                 Answer::Banks(vec![bank.directory.get(referred)?.info.clone()])
             }
+            Query::Explain(account) => Answer::Explanation(bank.explain(*account)),
             Query::Directory => Answer::Banks(bank.directory.infos()),
             Query::Status => Answer::Status(Box::new(self.status(desk))),
             Query::Jobs { from } => {

@@ -6,7 +6,7 @@ use allback_protocol::link::{LinkId, Time};
 use allback_protocol::message::{FromBank, ToBank};
 use allback_protocol::pace::Pace;
 use allback_protocol::tables::{FromCatalog, Usage};
-use allback_protocol::{JobId, TaskId, WorkerId};
+use allback_protocol::{AccountId, TaskId, WorkerId};
 
 use super::Desk;
 use super::lead::Lead;
@@ -46,7 +46,8 @@ struct Line {
     deliveries: u64,
     unread_bytes: usize,
     pace: Pace,
-    cancelled: Vec<JobId>,
+    cancelled: Vec<AccountId>,
+    errands_back: u64,
 }
 
 impl Lead {
@@ -66,6 +67,7 @@ impl Lead {
             unread_bytes: 0,
             pace: Pace::default(),
             cancelled: Vec::new(),
+            errands_back: 0,
         };
         let attendance = self.workers.entry(worker).or_default();
         attendance.silent_for = Duration::ZERO;
@@ -151,6 +153,12 @@ impl Lead {
                     if has_receipt {
                         line.send_receipt(links, bank.position, pace_us, member);
                         attendance.shedding.0 = 0;
+                    }
+                    // After the receipt, which may be the one that puts the request off.
+                    if std::mem::replace(&mut line.errands_back, member.errands_back)
+                        != member.errands_back
+                    {
+                        links.send(line.link, &FromBank::AskAgain);
                     }
                 }
                 (None, Some(line)) => links.dismiss(line.link, &FromBank::Fenced),

@@ -131,6 +131,7 @@ fn event_json(event: &Event) -> Value {
         EventKind::TableFreed { table } => {
             json!({ "event": "table_freed", "table": table.to_string() })
         }
+        EventKind::CleanupFailed { error } => json!({ "event": "cleanup_failed", "error": error }),
         EventKind::Verdict { job, name, verdict } => {
             let mut json = json!({ "event": "verdict", "job": job.to_string(), "name": name });
             job::add_verdict(&mut json, verdict);

@@ -3,6 +3,7 @@
 pub mod bench;
 pub mod cluster;
 pub mod demo;
+pub mod explain;
 mod faults;
 pub mod job;
 pub mod node;

@@ -203,6 +203,16 @@ impl Up {
         processes.map(|process| process["pid"].as_u64().unwrap() as u32).collect()
     }
 
+    /// Kills a worker and the leader of a bank. `up` starts them again.
+    pub fn kill_worker_and_leader(&self, client: &Client, worker: usize, bank: usize) {
+        let mut statuses = std::iter::repeat_with(|| client.status().unwrap());
+        let mut status = statuses.find(|status| status.unreachable.is_empty()).unwrap();
+        let leader = status.banks.swap_remove(bank).leader.unwrap();
+        let leader = self.processes().into_iter().find(|process| process["address"] == leader);
+        signal(self.pids("worker")[worker], libc::SIGKILL);
+        signal(leader.unwrap()["pid"].as_u64().unwrap() as u32, libc::SIGKILL);
+    }
+
     /// How many saved copies of tables the workers' disks hold.
     pub fn table_files(&self) -> usize {
         let folders = fs::read_dir(&self.dir).unwrap().map(|entry| entry.unwrap().path());

@@ -3,7 +3,11 @@
 mod api;
 mod bad_input;
 mod commands;
+mod contents;
+mod explain;
 mod harness;
 mod membership;
+mod scheduling;
+mod scopes;
 mod tasks;
 mod workloads;

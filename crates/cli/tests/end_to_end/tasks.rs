@@ -10,7 +10,10 @@ use clap::{Args, FromArgMatches};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::contents::Link;
 use crate::harness::{Turn, eventually};
+use crate::scheduling::Chore;
+use crate::scopes::Goal;
 
 #[test]
 #[ignore = "not a test: `allback up` runs it as a worker"]
@@ -19,7 +22,7 @@ fn worker_program() {
         WorkerOptions::augment_args(clap::Command::new("worker")).try_get_matches_from(["worker"]);
     if let Ok(matches) = from_env {
         let options = WorkerOptions::from_arg_matches(&matches).unwrap();
-        Worker::new().task::<Do>().run(options).unwrap();
+        Worker::new().task::<Do>().task::<Goal>().task::<Link>().task::<Chore>().run(options).unwrap();
     }
 }
 
@@ -159,7 +162,7 @@ impl Gate {
         self.arrived()[0]
     }
 
-    fn pass(&self) {
+    pub fn pass(&self) {
         fs::write(self.0.join(std::process::id().to_string()), "").unwrap();
         while !self.0.join("open").exists() {
             thread::sleep(Duration::from_millis(10));

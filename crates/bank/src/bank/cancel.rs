@@ -1,0 +1,76 @@
+//! Drops the tasks of a job or scope that ends early. Their credit comes back as usual.
+
+use allback_credit::Share;
+use allback_protocol::AccountId;
+
+use super::Bank;
+use super::channel::Item;
+use super::parcel::Parcel;
+use super::scopes::Ending;
+use super::task::Task;
+
+impl Bank {
+    /// Has every bank drop the tasks of an account whose home is here.
+    pub(super) fn cancel(&mut self, account: AccountId) {
+        self.broadcast(&Item::Cancel(account));
+        self.handle_cancel(account);
+    }
+
+    /// Drops the account's tasks that come from now on. Workers drop theirs when told.
+    pub(super) fn handle_cancel(&mut self, account: AccountId) {
+        self.cancelled.insert(account);
+        self.unswept.push(account);
+    }
+
+    /// Drops what is here of the accounts that this entry cancelled.
+    pub(super) fn sweep(&mut self) {
+        if self.unswept.is_empty() {
+            return;
+        }
+        while let Some(account) = self.unswept.pop() {
+            self.surplus.remove_job(account).for_each(|task| self.drop_task(task));
+            self.drop_continuations(account);
+        }
+        let tasks = self.surplus.remove_scopes(|scope| self.cancelled.contains(&scope));
+        tasks.into_iter().for_each(|task| self.drop_task(task));
+    }
+
+    /// The account has closed, so none of its tasks can come any more.
+    pub(super) fn forget(&mut self, account: AccountId) {
+        if self.cancelled.remove(&account) {
+            self.broadcast(&Item::Forget(account));
+        }
+    }
+
+    pub(super) fn is_cancelled(&self, task: &Task) -> bool {
+        self.cancelled.contains(&task.job())
+            || task.scope().is_some_and(|scope| self.cancelled.contains(&scope))
+    }
+
+    /// Ends an accepted task that will never finish.
+    pub(super) fn drop_task(&mut self, task: Task) {
+        let job = self.abandon(task);
+        self.ledger.give_back(job);
+    }
+
+    /// The same, but leaves the task's share of its job to the caller.
+    ///
+    /// Its scope must not take it for finished. So unless the scope's home has cancelled it anyway,
+    /// that share goes home with a warning.
+    pub(super) fn abandon(&mut self, mut task: Task) -> Share {
+        if task.scope().is_some_and(|scope| !self.cancelled.contains(&scope))
+            && let Some(scope) = task.leave_scope()
+        {
+            self.send_home(Parcel::abandoning(scope));
+        }
+        task.tables.into_iter().for_each(|share| self.ledger.give_back(share));
+        task.job
+    }
+}
+
+impl Parcel {
+    /// Tells a scope that one of its tasks will never finish.
+    pub fn abandoning(scope: Share) -> Parcel {
+        Parcel { ending: Some(Ending::Abandoned), ..Parcel::empty(scope) }
+    }
+}

@@ -1,0 +1,62 @@
+//! Says who at this bank holds an account's credit. It reads all the books, so it is for people.
+
+use std::collections::BTreeMap;
+
+use allback_protocol::explain::{AccountKind, Explanation, Holder, HolderKind};
+use allback_protocol::{AccountId, WorkerId};
+
+use super::Bank;
+use super::audit::Spot;
+
+impl Bank {
+    pub(crate) fn explain(&self, account: AccountId) -> Explanation {
+        let now = self.events.now();
+        let mut spots = BTreeMap::<Spot, (u64, Option<u32>)>::new();
+        // Whatever has not been trimmed may still be on its way.
+        self.visit_credit(
+            |_, _| 0,
+            |(of, ..), spot, since| {
+                if of == account {
+                    let (shares, seconds) = spots.entry(spot).or_default();
+                    (*shares, *seconds) = (*shares + 1, since.seconds_until(now).max(*seconds));
+                }
+            },
+        );
+        let mut explanation =
+            Explanation { open_as: self.open_as(account), ..Explanation::new(account) };
+        for (spot, (shares, seconds)) in spots {
+            let (kind, name) = self.describe(spot);
+            explanation.add(kind, Holder { bank: self.id, name, shares, seconds });
+        }
+        explanation
+    }
+
+    fn open_as(&self, account: AccountId) -> Option<AccountKind> {
+        let is_job = self.jobs.by_id.get(&account).is_some_and(|job| job.verdict().is_none());
+        (is_job.then_some(AccountKind::Job))
+            .or(self.scopes.contains(account).then_some(AccountKind::Scope))
+            .or(self.catalog.contains(account).then_some(AccountKind::Table))
+    }
+
+    fn describe(&self, spot: Spot) -> (HolderKind, String) {
+        let member = |id: WorkerId| {
+            let profile = &self.members.live[&id].profile;
+            let role = if profile.slots > 0 { "worker" } else { "client" };
+            format!("{role} {id} (process {} on {})", profile.pid, profile.host)
+        };
+        match spot {
+            Spot::Task(id) => (HolderKind::Task, member(id)),
+            Spot::Queued => (HolderKind::Queued, format!("bank {}", self.id)),
+            Spot::Staged(id) => (HolderKind::Staged, member(id)),
+            Spot::Scope(id) => (HolderKind::Scope, format!("scope {id}")),
+            Spot::Handle(id) => (HolderKind::Handle, member(id)),
+            Spot::Pin(name) => (HolderKind::Pin, format!("pin {name}")),
+            Spot::Result(name) => (HolderKind::Result, format!("job {name}")),
+            Spot::Table(id) => (HolderKind::Table, format!("table {id}")),
+            Spot::InTransit(to) => {
+                (HolderKind::InTransit, format!("bank {} to bank {to}", self.id))
+            }
+            Spot::Pledge => (HolderKind::Pledge, format!("bank {}", self.id)),
+        }
+    }
+}

@@ -1,0 +1,193 @@
+//! The scopes that a bank is home to: accounts that run a task when their credit is all back.
+//!
+//! A task in a scope holds a share of it besides its share of the job. So counters, failures, turns
+//! and the verdict are the job's, however deeply scopes nest.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use allback_credit::{Ledger, Share};
+use allback_protocol::scope::{MAX_RESULTS_BYTES, Members, Piece, Resumption};
+use allback_protocol::task::{Output, Place};
+use allback_protocol::{AccountId, BankId, ScopeId, codec};
+use serde::{Deserialize, Serialize};
+
+use super::Bank;
+use super::parcel::{Failure, Parcel};
+use super::task::{Placed, Task};
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Scopes {
+    pub open: BTreeMap<ScopeId, Scope>,
+    /// Each scope that has a continuation, under that task's job and under its scope.
+    within: BTreeSet<(AccountId, ScopeId)>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Scope {
+    /// It holds a share of the enclosing scope. It is gone once it is certain not to run.
+    pub continuation: Option<Task>,
+    outputs: Vec<Output>,
+    /// A share for each reference in `outputs`.
+    pub tables: Vec<Share>,
+    /// What `outputs` will add to the continuation.
+    bytes: usize,
+    ending: Option<Ending>,
+}
+
+/// Why not all of a scope's tasks will finish. The later variant prevails.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Ending {
+    /// One of them asked for that. The continuation runs, and is told.
+    Cancelled,
+    /// The job is ending early. The continuation must not run on a part of the results.
+    Abandoned,
+}
+
+/// The scopes whose members are being placed, outermost first, with how many are still to come.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Opening(Vec<(Share, u32)>);
+
+impl Opening {
+    pub fn shares(&self) -> impl Iterator<Item = &Share> {
+        self.0.iter().map(|(share, _)| share)
+    }
+
+    /// No more members come, whatever their worker said.
+    pub fn end(&mut self, ledger: &mut Ledger) {
+        self.0.drain(..).for_each(|(share, _)| ledger.give_back(share));
+    }
+
+    /// Moves the next child into the innermost scope.
+    fn enclose(&mut self, task: &mut Task, ledger: &mut Ledger) {
+        let Some((scope, members)) = self.0.last_mut() else { return };
+        let left = task.enter_scope(ledger.split_among(scope, members.saturating_add(1)));
+        left.into_iter().for_each(|share| ledger.give_back(share));
+        self.0.iter_mut().for_each(|(_, members)| *members = members.saturating_sub(1));
+        while let Some((share, _)) = self.0.pop_if(|(_, members)| *members == 0) {
+            ledger.give_back(share);
+        }
+    }
+}
+
+impl Scopes {
+    pub fn contains(&self, scope: ScopeId) -> bool {
+        self.open.contains_key(&scope)
+    }
+
+    fn take_continuation(&mut self, id: ScopeId) -> Option<Task> {
+        let task = self.open.get_mut(&id)?.continuation.take()?;
+        enclosing(&task).for_each(|account| _ = self.within.remove(&(account, id)));
+        Some(task)
+    }
+}
+
+fn enclosing(task: &Task) -> impl Iterator<Item = AccountId> + use<> {
+    task.scope().into_iter().chain([task.job()])
+}
+
+impl Bank {
+    /// Places children in the order of their spawning, and opens the scopes among them.
+    pub(super) fn place_children(&mut self, children: Vec<Placed>, opening: &mut Opening) {
+        for (place, mut task) in children {
+            opening.enclose(&mut task, &mut self.ledger);
+            match place {
+                Place::After(Members(0)) => {
+                    let scope = self.open_scope(task);
+                    self.ledger.give_back(scope);
+                }
+                Place::After(Members(members)) => opening.0.push((self.open_scope(task), members)),
+                place => self.place(place, task),
+            }
+        }
+    }
+
+    fn open_scope(&mut self, mut continuation: Task) -> Share {
+        let share = self.ledger.open();
+        let id = share.account();
+        for account in enclosing(&continuation) {
+            self.scopes.within.insert((account, id));
+            self.unswept.extend(self.cancelled.get(&account));
+        }
+        continuation.since = self.events.now();
+        let (outputs, tables, bytes, ending) = Default::default();
+        let scope = Scope { continuation: Some(continuation), outputs, tables, bytes, ending };
+        self.scopes.open.insert(id, scope);
+        share
+    }
+
+    /// Files a parcel's contents, and only then takes its share back.
+    pub(super) fn unpack_for_scope(&mut self, parcel: Parcel) {
+        let id = parcel.share.account();
+        let scope = self.scopes.open.get_mut(&id).expect("the caller found it");
+        let (Some(continuation), None | Some(Ending::Cancelled)) =
+            (&mut scope.continuation, scope.ending)
+        else {
+            return parcel.discard(&mut self.ledger);
+        };
+        let bytes = |output: &Output| 4 + output.payload.len() + 24 * output.tables.len();
+        scope.bytes += parcel.outputs.iter().map(bytes).sum::<usize>();
+        scope.outputs.extend(parcel.outputs);
+        scope.tables.extend(parcel.tables);
+        scope.ending = scope.ending.max(parcel.ending);
+        self.ledger.give_back(parcel.share);
+
+        if scope.bytes > MAX_RESULTS_BYTES {
+            scope.ending = Some(Ending::Abandoned);
+            let error = format!(
+                "the results of a scope at depth {} are over the limit of {MAX_RESULTS_BYTES} \
+                 bytes: emit tables, or nest scopes",
+                continuation.depth
+            );
+            let failure = Some(Failure { kind: continuation.kind, errors: 0, error });
+            let job = self.ledger.split(&mut continuation.job);
+            self.send_home(Parcel { failure, ..Parcel::empty(job) });
+        } else if parcel.ending == Some(Ending::Cancelled) && !self.cancelled.contains(&id) {
+            self.cancel(id);
+        }
+    }
+
+    /// Drops the continuations that wait here and belong to a cancelled job or scope.
+    pub(super) fn drop_continuations(&mut self, cancelled: AccountId) {
+        let from = (cancelled, ScopeId::new(BankId::FIRST, 0));
+        let within = self.scopes.within.range(from..).take_while(|(outer, _)| *outer == cancelled);
+        for id in within.map(|&(_, id)| id).collect::<Vec<_>>() {
+            let task = self.scopes.take_continuation(id).expect("it was just listed");
+            // A job's cancellation reaches its tasks at every depth by itself.
+            if !self.cancelled.contains(&task.job()) && !self.cancelled.contains(&id) {
+                self.cancel(id);
+            }
+            self.drop_task(task);
+        }
+    }
+
+    /// The scope's account has closed: its continuation becomes a task like any other.
+    pub(super) fn resume(&mut self, id: ScopeId) {
+        let continuation = self.scopes.take_continuation(id);
+        let Scope { outputs, tables, ending, .. } =
+            self.scopes.open.remove(&id).expect("the caller found it");
+        let Some(mut task) = continuation else {
+            return tables.into_iter().for_each(|share| self.ledger.give_back(share));
+        };
+        let own = Piece {
+            tables: task.tables.len() - usize::from(task.is_scoped),
+            payload: &task.payload,
+        };
+        task.tables.extend(tables);
+        if ending == Some(Ending::Abandoned) {
+            return self.drop_task(task);
+        }
+        let results = outputs.iter();
+        let results =
+            results.map(|Output { tables, payload }| Piece { tables: tables.len(), payload });
+        let resumption = Resumption {
+            kind: task.kind,
+            task: own,
+            results: results.collect(),
+            was_cancelled: ending.is_some(),
+        };
+        let mut payload = Vec::new();
+        codec::append(&mut payload, &resumption);
+        (task.kind, task.payload) = (Resumption::KIND, payload.into());
+        self.place_here(Place::Anywhere, task);
+    }
+}

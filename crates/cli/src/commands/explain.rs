@@ -1,0 +1,37 @@
+//! `allback explain`.
+
+use allback::{AccountId, BankId, Client, ClientOptions, Error, Refusal};
+use anyhow::{Context, Result};
+use serde_json::json;
+
+use crate::exit::Exit;
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A job's name, or the id of a job, scope or table, as in 1.42
+    #[arg(value_name = "JOB-OR-TABLE")]
+    subject: String,
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+pub fn run(Args { subject, client }: Args, out: Output) -> Result<Exit> {
+    let client = Client::connect(client)?;
+    let account = match client.job(&subject) {
+        Err(Error::Refused(Refusal::NoSuchJob)) => parse_id(&subject)
+            .with_context(|| format!("`{subject}` is neither a job's name nor an id like 1.42"))?,
+        job => job?.id(),
+    };
+    let explanation = client.explain(account)?;
+    let mut json = json!(explanation);
+    json["account"] = account.to_string().into();
+    out.print(json, explanation)?;
+    Ok(Exit::Success)
+}
+
+fn parse_id(text: &str) -> Option<AccountId> {
+    let (home, serial) = text.split_once('.')?;
+    let serial = serial.parse::<u64>().ok().filter(|serial| serial >> 48 == 0)?;
+    Some(AccountId::new(BankId(home.parse().ok()?), serial))
+}

@@ -1,0 +1,192 @@
+//! Tables that contain references, and objects that are stored elsewhere.
+
+use std::fs;
+use std::path::PathBuf;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use allback::status::EventKind;
+use allback::{Client, Context, Place, TableRef, Task, TaskError};
+use serde::{Deserialize, Serialize};
+
+use crate::harness::*;
+use crate::tasks::{Do, Gate, pattern};
+
+const TWO_BANKS: &str = "--banks 2 --workers 4 --slots 8";
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Link {
+    /// Puts so many more tables, each containing the last, and emits the outermost.
+    Grow { links: u32, last: Option<TableRef>, away: bool },
+    /// Reads each table of a chain on another worker, and counts `links`.
+    Walk(TableRef),
+    /// Makes a file in the folder, passes the gate, and emits a table that contains the file.
+    Write(PathBuf, Gate),
+    Remove(PathBuf, Gate),
+}
+
+impl Task for Link {
+    const NAME: &'static str = "link";
+
+    fn run(self, cx: &mut Context) -> Result<(), TaskError> {
+        let elsewhere = Place::Away(cx.depth().into());
+        match self {
+            Link::Grow { links: 0, last, .. } => cx.emit(&last)?,
+            Link::Grow { links, last, away } => {
+                let table = cx.put_with(pattern(links as usize % 100), last.as_slice())?;
+                let is_hop = last.is_some_and(|last| last.id().home() != table.id().home());
+                cx.add("hops", is_hop.into());
+                let next = Link::Grow { links: links - 1, last: Some(table), away };
+                cx.spawn_at(if away { elsewhere } else { Place::Anywhere }, &next)?;
+            }
+            Link::Walk(table) => {
+                for inner in cx.references(&table)? {
+                    cx.spawn_at(elsewhere, &Link::Walk(inner))?;
+                }
+                cx.add("links", 1);
+                Do::Read(table).run(cx)?;
+            }
+            Link::Write(folder, gate) => {
+                let path = folder.join(format!("{}.object", fastrand::u64(..)));
+                let location = path.to_str().unwrap().to_owned();
+                let object = cx.put_object(location, &Link::Remove(path.clone(), gate.clone()))?;
+                fs::write(path, "a trace")?;
+                gate.pass();
+                let outer = cx.put_with("", &[object])?;
+                cx.emit(&outer)?;
+            }
+            Link::Remove(path, gate) => {
+                gate.pass();
+                let _ = fs::remove_file(path);
+            }
+        }
+        Ok(())
+    }
+}
+
+fn live_tables(client: &Client) -> u64 {
+    total(client, |bank| bank.tables_live)
+}
+
+/// Grows a chain, lets go of it, and says how often its links changed banks.
+fn free_a_chain(flags: &str, links: u32, away: bool) -> u64 {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, flags);
+    let client = up.client();
+    let job = client.submit("chain", &Link::Grow { links, last: None, away }).unwrap();
+    let hops = job.wait().unwrap().counters["hops"];
+    assert_eq!(live_tables(&client), links.into());
+    job.delete().unwrap();
+    let began = Instant::now();
+    up.expect_no_tables(&client);
+    println!("{links} tables with {hops} changes of bank were freed in {:.1?}", began.elapsed());
+    hops
+}
+
+#[test]
+fn a_chain_of_ten_thousand_tables_is_freed_within_thirty_seconds() {
+    free_a_chain("--banks 1 --workers 1", 10_000, false);
+}
+
+#[test]
+fn so_is_one_whose_links_alternate_between_banks() {
+    let links = if full_size() { 10_000 } else { 1000 };
+    let hops = free_a_chain("--banks 2 --workers 2", links, true);
+    assert!(hops > u64::from(links) * 9 / 10, "{hops}");
+}
+
+#[test]
+fn a_chain_is_freed_behind_its_reader_while_workers_and_leaders_are_killed() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, TWO_BANKS);
+    let client = up.client();
+    let grow = client.submit("grow", &Link::Grow { links: 600, last: None, away: true }).unwrap();
+    eventually("the chain grows", || live_tables(&client) > 100);
+    up.kill_worker_and_leader(&client, 0, 1);
+    assert!(done(&grow).counters["hops"] > 100);
+
+    let outermost = grow.results::<TableRef>().next().unwrap().unwrap();
+    let walk = client.submit("walk", &Link::Walk(outermost)).unwrap();
+    grow.delete().unwrap();
+    for (bank, live) in [(0, 500), (1, 300)] {
+        eventually("the links that were read are freed", || live_tables(&client) < live);
+        assert_eq!(walk.status().unwrap().verdict, None);
+        up.kill_worker_and_leader(&client, bank + 1, bank);
+    }
+    assert_eq!(done(&walk).counters["links"], 600);
+    up.expect_no_tables(&client);
+}
+
+#[test]
+fn an_inner_reference_outlives_the_outer_table() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, TWO_BANKS);
+    let client = up.client();
+    let (a, b) = (client.put(pattern(3)).unwrap(), client.put(pattern(5)).unwrap());
+    assert!(client.references(&a).unwrap().is_empty());
+    client.pin("outer", &client.put_with("outer", &[b.clone(), a, b]).unwrap()).unwrap();
+    drop(client);
+
+    let client = up.client();
+    let mut inner = client.references(&client.pinned("outer").unwrap()).unwrap();
+    assert_eq!(inner.iter().map(TableRef::len).collect::<Vec<_>>(), [5, 3, 5]);
+    let a = inner.swap_remove(1);
+    drop(inner);
+    client.unpin("outer").unwrap();
+    within(30, "only one table is left", || live_tables(&client) == 1);
+    assert_eq!(*client.map(&a).unwrap(), pattern(3));
+    drop(a);
+    up.expect_no_tables(&client);
+}
+
+#[test]
+fn an_object_is_cleaned_up_after_a_failed_run_and_after_its_job_is_deleted() {
+    let turn = Turn::take();
+    let (up, gate) = (Up::with_test_tasks(&turn, TWO_BANKS), Gate::new(&turn, "gate"));
+    let (client, folder) = (up.client(), turn.path("objects"));
+    fs::create_dir(&folder).unwrap();
+    let objects = || fs::read_dir(&folder).unwrap().count();
+
+    let job = client.submit("job", &Link::Write(folder.clone(), gate.clone())).unwrap();
+    signal(gate.first_arrival(), libc::SIGKILL);
+    eventually("the rerun makes another", || objects() == 2);
+    gate.open();
+    done(&job);
+    within(30, "the first run's object is removed", || objects() == 1);
+
+    let outer = job.results::<TableRef>().next().unwrap().unwrap();
+    let object = client.references(&outer).unwrap().remove(0);
+    drop(outer);
+    job.delete().unwrap();
+    within(30, "the outer table is freed", || live_tables(&client) == 1);
+    thread::sleep(Duration::from_millis(500));
+    let location = String::from_utf8(client.map(&object).unwrap().to_vec()).unwrap();
+    assert_eq!(fs::read_to_string(location).unwrap(), "a trace");
+    drop(object);
+    within(30, "the object is removed", || objects() == 0);
+    up.expect_no_tables(&client);
+}
+
+#[test]
+fn a_cleanup_survives_its_worker_and_leader_and_a_failing_one_is_reported() {
+    let turn = Turn::take();
+    let (up, gate) = (Up::with_test_tasks(&turn, TWO_BANKS), Gate::new(&turn, "gate"));
+    let (client, path) = (up.client(), turn.path("object"));
+    fs::write(&path, "").unwrap();
+    let good = client.put_object("good", &Link::Remove(path.clone(), gate.clone())).unwrap();
+    let reads = Do::All(vec![Do::Read(client.put(pattern(9)).unwrap()), Do::Fail]);
+    let bad = client.put_object("bad", &reads).unwrap();
+    drop((reads, client.put_with("", &[good, bad]).unwrap()));
+
+    signal(gate.first_arrival(), libc::SIGKILL);
+    up.kill_worker_and_leader(&client, 0, 0);
+    eventually("the clean-up runs again", || gate.arrived().len() > 1);
+    gate.open();
+    within(30, "the object is removed", || !path.exists());
+    within(30, "the failure is reported", || {
+        client.events(false).any(|event| {
+            matches!(event.unwrap().kind, EventKind::CleanupFailed { error } if error.contains("the lemma is false"))
+        })
+    });
+    up.expect_no_tables(&client);
+}

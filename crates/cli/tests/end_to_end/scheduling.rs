@@ -1,0 +1,143 @@
+//! Priorities within a job, and the fair share between jobs.
+
+use std::thread;
+use std::time::Duration;
+
+use allback::{Context, Job, Place, Task, TaskError};
+use serde::{Deserialize, Serialize};
+
+use crate::harness::*;
+
+const EIGHT_SLOTS: &str = "--banks 2 --workers 4 --slots 2";
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Chore {
+    /// Sleeps, counts `ms`, and spawns two more like it: a search that keeps any fleet busy.
+    Endless { ms: u64 },
+    /// Spawns so many of each.
+    Spawn(Vec<(u64, Chore)>),
+    /// Sleeps, and counts itself under its name.
+    Leaf { name: String, ms: u64, priority: i32 },
+    /// Emits when it ran.
+    Stamp { priority: i32 },
+    /// Spawns this by key.
+    Keyed(u64, Box<Chore>),
+}
+
+impl Task for Chore {
+    const NAME: &'static str = "chore";
+
+    fn run(self, cx: &mut Context) -> Result<(), TaskError> {
+        match self {
+            Chore::Endless { ms } => {
+                thread::sleep(Duration::from_millis(ms));
+                cx.add("ms", ms);
+                cx.spawn(&self).and(cx.spawn(&self))?;
+            }
+            Chore::Spawn(chores) => {
+                for (count, chore) in chores {
+                    (0..count).try_for_each(|_| cx.spawn(&chore))?;
+                }
+            }
+            Chore::Leaf { name, ms, .. } => {
+                thread::sleep(Duration::from_millis(ms));
+                cx.add(&name, 1);
+            }
+            Chore::Stamp { priority } => cx.emit(&(std::time::SystemTime::now(), priority))?,
+            Chore::Keyed(key, chore) => cx.spawn_at(Place::Key(key), &*chore)?,
+        }
+        Ok(())
+    }
+
+    fn priority(&self) -> i32 {
+        match self {
+            Chore::Leaf { priority, .. } | Chore::Stamp { priority } => *priority,
+            _ => 0,
+        }
+    }
+}
+
+fn counter(job: &Job, name: &str) -> u64 {
+    job.status().unwrap().counters.get(name).copied().unwrap_or(0)
+}
+
+/// The part of the slots' time that `second` gets while both jobs count 16 s more.
+fn share_of_second(first: &Job, second: &Job) -> f64 {
+    let used = || [first, second].map(|job| counter(job, "ms"));
+    let wait_for = |ms: u64| {
+        let before = used();
+        eventually("the jobs have run", || used().iter().sum::<u64>() > before.iter().sum::<u64>() + ms);
+        let after = used();
+        [0, 1].map(|job| (after[job] - before[job]) as f64)
+    };
+    wait_for(16_000);
+    let [first, second] = wait_for(16_000);
+    second / (first + second)
+}
+
+#[test]
+fn a_late_job_gets_its_share_of_a_busy_cluster_however_long_the_tasks_are() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, EIGHT_SLOTS);
+    let client = up.client();
+    let first = client.submit("first", &Chore::Endless { ms: 10 }).unwrap();
+    eventually("every worker is busy", || counter(&first, "ms") > 8000);
+    let shares = [10, 2, 50].map(|ms| {
+        let second = client.submit(&format!("{ms} ms"), &Chore::Endless { ms }).unwrap();
+        let share = share_of_second(&first, &second);
+        second.cancel().unwrap();
+        share
+    });
+    println!("the late jobs got {shares:.2?} of the time");
+    assert!(shares.iter().all(|share| (0.4..0.6).contains(share)), "{shares:?}");
+}
+
+#[test]
+fn a_short_job_is_not_held_up_by_an_endless_one() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, EIGHT_SLOTS);
+    let client = up.client();
+    let endless = client.submit("endless", &Chore::Endless { ms: 10 }).unwrap();
+    eventually("every worker is busy", || counter(&endless, "ms") > 8000);
+    let before = counter(&endless, "ms");
+    let leaf = Chore::Leaf { name: "leaves".into(), ms: 10, priority: 0 };
+    let short = client.submit("short", &Chore::Spawn(vec![(1600, leaf)])).unwrap();
+    assert_eq!(done(&short).counters["leaves"], 1600);
+    let meanwhile = counter(&endless, "ms") - before;
+    println!("the endless job got {meanwhile} ms while the short one got 16000");
+    assert!((8000..32_000).contains(&meanwhile), "{meanwhile}");
+}
+
+#[test]
+fn one_slot_runs_tasks_in_the_order_of_their_priority() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 1 --workers 1 --slots 1");
+    let stamps = (0..1000).map(|n| (1, Chore::Stamp { priority: n * 7919 % 1000 - 500 }));
+    let job = up.client().submit("job", &Chore::Spawn(stamps.collect())).unwrap();
+    done(&job);
+    let mut stamps: Vec<(std::time::SystemTime, i32)> = job.results().map(Result::unwrap).collect();
+    stamps.sort_by_key(|&(time, priority)| (time, -priority));
+    assert!(stamps.iter().map(|stamp| stamp.1).eq((-500..500).rev()));
+}
+
+#[test]
+fn the_whole_cluster_works_on_the_best_tasks_first() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, EIGHT_SLOTS);
+    let client = up.client();
+    let leaf = |name: &str, priority| Chore::Leaf { name: name.into(), ms: 10, priority };
+    // The good tasks are born with the poor ones, or on one worker when all are busy with those.
+    let at = |key, count, leaf| (1, Chore::Keyed(key, Chore::Spawn(vec![(count, leaf)]).into()));
+    let together = Chore::Spawn(vec![(8000, leaf("poor", -1)), (1600, leaf("good", 1))]);
+    let busy = (0..16).map(|key| at(key, 2000, leaf("poor", -1)));
+    let apart = Chore::Spawn(busy.chain([at(0, 1600, leaf("good", 1))]).collect());
+    let poor = [("together", together), ("apart", apart)].map(|(name, first)| {
+        let job = client.submit(name, &first).unwrap();
+        eventually("the good tasks are done", || counter(&job, "good") == 1600);
+        let poor = counter(&job, "poor");
+        job.cancel().unwrap();
+        poor
+    });
+    println!("{poor:?} poor tasks ran before the last of 1600 good ones");
+    assert!(poor.iter().all(|&poor| poor < 800), "{poor:?}");
+}

@@ -1,0 +1,47 @@
+//! Scopes, as a worker and its bank tell each other of them.
+//!
+//! A worker cannot open an account. So it lists a new scope among a task's children, continuation
+//! first, and the bank opens it when it places them. Until then they are children like any others.
+
+use serde::{Deserialize, Serialize};
+
+use crate::task::Kind;
+
+/// The most that the results of one scope may add up to. Anything larger belongs in a table.
+pub const MAX_RESULTS_BYTES: usize = 4 << 20;
+
+/// How many of the children after a continuation are in its scope, or in one nested in it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Members(pub u32);
+
+/// The payload of a continuation whose scope has closed.
+///
+/// The task's tables are those of `task`, then those of each result in turn.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Resumption<'a> {
+    /// The type of `task`.
+    pub kind: Kind,
+    /// The continuation as it was spawned.
+    #[serde(borrow)]
+    pub task: Piece<'a>,
+    /// What the scope's tasks emitted.
+    #[serde(borrow)]
+    pub results: Vec<Piece<'a>>,
+    /// Whether one of them cancelled the scope.
+    pub was_cancelled: bool,
+}
+
+impl Resumption<'_> {
+    /// The kind of every task with such a payload.
+    pub const KIND: Kind = Kind::of("\0resumption");
+}
+
+/// One of the user's values.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Piece<'a> {
+    /// How many tables it refers to.
+    pub tables: usize,
+    /// The value, encoded.
+    #[serde(with = "serde_bytes")]
+    pub payload: &'a [u8],
+}
