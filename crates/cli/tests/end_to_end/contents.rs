@@ -17,7 +17,11 @@ const TWO_BANKS: &str = "--banks 2 --workers 4 --slots 8";
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Link {
     /// Puts so many more tables, each containing the last, and emits the outermost.
-    Grow { links: u32, last: Option<TableRef>, away: bool },
+    Grow {
+        links: u32,
+        last: Option<TableRef>,
+        away: bool,
+    },
     /// Reads each table of a chain on another worker, and counts `links`.
     Walk(TableRef),
     /// Makes a file in the folder, passes the gate, and emits a table that contains the file.
@@ -75,7 +79,7 @@ fn free_a_chain(flags: &str, links: u32, away: bool) -> u64 {
     let client = up.client();
     let job = client.submit("chain", &Link::Grow { links, last: None, away }).unwrap();
     let hops = job.wait().unwrap().counters["hops"];
-    assert_eq!(live_tables(&client), links.into());
+    assert_eq!(live_tables(&client), u64::from(links));
     job.delete().unwrap();
     let began = Instant::now();
     up.expect_no_tables(&client);

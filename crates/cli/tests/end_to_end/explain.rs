@@ -22,7 +22,9 @@ fn explain_names_the_straggler_and_whatever_keeps_a_table() {
         let explanation = client.explain(job.id()).unwrap();
         explanation.holding(HolderKind::Task).is_some_and(|tasks| {
             let holder = &tasks.longest[0];
-            tasks.shares == 1 && holder.name.contains(&format!("process {pid} ")) && holder.seconds >= Some(seconds)
+            tasks.shares == 1
+                && holder.name.contains(&format!("process {pid} "))
+                && holder.seconds >= Some(seconds)
         })
     };
     eventually("the straggler has been held for a while", || names(first, 2));
@@ -31,7 +33,10 @@ fn explain_names_the_straggler_and_whatever_keeps_a_table() {
     assert!(text.contains(&format!("process {first} ")), "{text}");
 
     let json = up.run(&format!("explain {} --json", table.id())).json();
-    assert_eq!((&json["account"], &json["open_as"]), (&table.id().to_string().into(), &"table".into()));
+    assert_eq!(
+        (&json["account"], &json["open_as"]),
+        (&table.id().to_string().into(), &"table".into())
+    );
     let holder = |kind: &str| {
         let holding = json["holdings"].as_array().unwrap().iter().find(|it| it["kind"] == kind);
         holding.unwrap()["longest"][0]["name"].as_str().unwrap()
@@ -40,7 +45,9 @@ fn explain_names_the_straggler_and_whatever_keeps_a_table() {
     assert_eq!((holder("pin"), holder("table")), ("pin axioms", &*format!("table {}", outer.id())));
 
     signal(first, libc::SIGKILL);
-    eventually("its next worker is named", || gate.arrived().iter().any(|&pid| pid != first && names(pid, 0)));
+    eventually("its next worker is named", || {
+        gate.arrived().iter().any(|&pid| pid != first && names(pid, 0))
+    });
     assert_eq!(client.explain(job.id()).unwrap().open_as, Some(AccountKind::Job));
     gate.open();
     done(&job);

@@ -66,7 +66,9 @@ fn share_of_second(first: &Job, second: &Job) -> f64 {
     let used = || [first, second].map(|job| counter(job, "ms"));
     let wait_for = |ms: u64| {
         let before = used();
-        eventually("the jobs have run", || used().iter().sum::<u64>() > before.iter().sum::<u64>() + ms);
+        eventually("the jobs have run", || {
+            used().iter().sum::<u64>() > before.iter().sum::<u64>() + ms
+        });
         let after = used();
         [0, 1].map(|job| (after[job] - before[job]) as f64)
     };

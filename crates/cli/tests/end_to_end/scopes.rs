@@ -22,7 +22,10 @@ pub enum Goal {
     Nest(u32, Box<Goal>),
     /// One scope of so many tasks, which emit their numbers.
     Wide(u64),
-    Scope { then: Box<Goal>, members: Vec<Goal> },
+    Scope {
+        then: Box<Goal>,
+        members: Vec<Goal>,
+    },
     /// Does these one after the other, as one task.
     All(Vec<Goal>),
     Emit(u64),
@@ -131,7 +134,8 @@ fn a_scope_may_be_empty_or_wider_than_a_commit() {
     assert_eq!(answer(&client.submit("wide", &Goal::Wide(200_000)).unwrap()), 19_999_900_000);
 
     let inner = |members| scope(Goal::Sum(100), members);
-    let members = [inner(vec![Goal::Emit(1), inner(vec![])]), Goal::Emit(2), inner(vec![Goal::Emit(4)])];
+    let members =
+        [inner(vec![Goal::Emit(1), inner(vec![])]), Goal::Emit(2), inner(vec![Goal::Emit(4)])];
     let job = client.submit("one task", &scope(Goal::Sum(0), members)).unwrap();
     assert_eq!(answer(&job), 307);
 }
@@ -142,12 +146,15 @@ fn a_continuation_waits_for_descendants_and_gets_their_tables() {
     let (up, gate) = (Up::with_test_tasks(&turn, TWO_BANKS), Gate::new(&turn, "gate"));
     let client = up.client();
     let late = Do::All(vec![Do::Wait(gate.clone()), Do::Put { len: 20 }]);
-    let members = [Do::All(vec![Do::Count, Do::Put { len: 300 }]), Do::Away(Do::Spawn(late.into()).into())];
+    let members =
+        [Do::All(vec![Do::Count, Do::Put { len: 300 }]), Do::Away(Do::Spawn(late.into()).into())];
     let own = client.put(pattern(1)).unwrap();
     let job = client.submit("job", &scope(Goal::ReadAll(own), members.map(Goal::Do))).unwrap();
 
     gate.first_arrival();
-    eventually("counts show while the scope is open", || job.status().unwrap().counters.contains_key("tasks"));
+    eventually("counts show while the scope is open", || {
+        job.status().unwrap().counters.contains_key("tasks")
+    });
     signal(gate.first_arrival(), libc::SIGKILL);
     eventually("the task runs again", || gate.arrived().len() > 1);
     assert!(!job.status().unwrap().counters.contains_key("bytes"));
@@ -192,7 +199,9 @@ fn a_proof_cancels_its_scope_and_those_within_but_no_other() {
     bottom.first_arrival();
     proof.open();
     up.kill_worker_and_leader(&client, 0, 1);
-    eventually("the continuation runs", || job.status().unwrap().counters.contains_key("cancelled"));
+    eventually("the continuation runs", || {
+        job.status().unwrap().counters.contains_key("cancelled")
+    });
     sibling.open();
     assert_eq!(answer(&job), 35);
     let counters = done(&job).counters;
@@ -232,7 +241,7 @@ fn a_job_that_ends_early_runs_no_continuation() {
     }
     let large = scope(wait(&ran), vec![Goal::EmitBytes(900_000); 5]);
     assert!(failure(&client.submit("large", &large).unwrap()).contains("results of a scope"));
-    assert_eq!(ran.arrived(), []);
+    assert!(ran.arrived().is_empty());
 }
 
 #[test]
@@ -240,8 +249,11 @@ fn misuse_of_scopes_is_named() {
     let turn = Turn::take();
     let up = Up::with_test_tasks(&turn, "--banks 1 --workers 1");
     let client = up.client();
-    let misuses =
-        [(Goal::Cancel, "in no scope"), (Goal::Sum(0), "not the continuation"), (Goal::FlushInside, "flush after it")];
+    let misuses = [
+        (Goal::Cancel, "in no scope"),
+        (Goal::Sum(0), "not the continuation"),
+        (Goal::FlushInside, "flush after it"),
+    ];
     for (task, words) in misuses {
         assert!(failure(&client.submit(words, &task).unwrap()).contains(words));
     }

@@ -22,7 +22,13 @@ fn worker_program() {
         WorkerOptions::augment_args(clap::Command::new("worker")).try_get_matches_from(["worker"]);
     if let Ok(matches) = from_env {
         let options = WorkerOptions::from_arg_matches(&matches).unwrap();
-        Worker::new().task::<Do>().task::<Goal>().task::<Link>().task::<Chore>().run(options).unwrap();
+        Worker::new()
+            .task::<Do>()
+            .task::<Goal>()
+            .task::<Link>()
+            .task::<Chore>()
+            .run(options)
+            .unwrap();
     }
 }
 
