@@ -2,6 +2,7 @@
 
 use allback_catalog::Change;
 use allback_protocol::message::{BankInfo, Lane, PerLane, Profile};
+use allback_protocol::shelf::Pass;
 use allback_protocol::{BankId, ClusterId, WorkerId};
 use serde::{Deserialize, Serialize};
 
@@ -69,6 +70,8 @@ pub(crate) enum Command<'a> {
         to: BankId,
         tasks: u32,
     },
+    /// A worker is to have tasks from the surplus.
+    Pass(Pass),
     Catalog(Change),
     /// A caller has proved that the bank forgot something.
     Halt(String),

@@ -2,8 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::shelf::Shelf;
 use crate::task::{Counters, Kind, Output, Spawn, TableIds, Tally};
-use crate::{AccountId, JobId, TableId, TaskId};
+use crate::{AccountId, JobId, TableId, TaskId, WorkerId};
 
 /// One consistent cut through a worker's work. The bank applies it whole and once.
 ///
@@ -29,6 +30,8 @@ pub struct Commit<'a> {
     pub erred: Vec<(TaskId, String)>,
     /// Logged tasks for others to run.
     pub given_up: Vec<TaskId>,
+    /// Logged tasks for these others to run.
+    pub passed: Vec<(TaskId, WorkerId)>,
     /// Tables to which the worker keeps a handle, though none of its tasks carries them.
     pub kept: Vec<TableId>,
     /// Kept tables whose last handle is gone.
@@ -37,6 +40,8 @@ pub struct Commit<'a> {
     pub requests: Vec<Request>,
     /// How much work the worker can use.
     pub appetite: Appetite,
+    /// Now and then, what waits on the worker.
+    pub shelf: Option<Shelf>,
     /// Whether this is the identity's last commit.
     pub leaving: bool,
 }

@@ -10,6 +10,7 @@ pub mod message;
 pub mod pace;
 pub mod queue;
 pub mod scope;
+pub mod shelf;
 pub mod status;
 pub mod tables;
 pub mod task;

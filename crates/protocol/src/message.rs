@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::commit::Reply;
 use crate::explain::Explanation;
 use crate::link::Address;
+use crate::shelf::{Pass, Shelf};
 use crate::status::{BankStatus, Event, JobStatus};
 use crate::tables::{Disk, DiskId, FromCatalog, ToCatalog, Usage};
 use crate::task::{Delivery, Output};
@@ -43,6 +44,8 @@ pub enum ToBank<'a> {
     },
     /// How much work another bank has.
     Load(Load),
+    /// What waits on some of another bank's workers.
+    Shelves(Vec<(WorkerId, Shelf)>),
     /// The banks that another bank knows.
     Directory(Vec<BankInfo>),
     /// The disks of another bank's live workers.
@@ -77,6 +80,8 @@ pub enum FromBank<'a> {
     },
     /// Others are short of work: give up about this many tasks.
     Shed(u32),
+    /// Another worker has too few tasks of a job, or worse ones.
+    Pass(Pass),
     /// Every job and scope that is ending early and not over yet, in order.
     Cancelled(Vec<AccountId>),
     /// A request that was put off until [later](Reply::Later) can be answered now.

@@ -1,17 +1,19 @@
 //! The order in which tasks wait, on a worker and at a bank alike.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 
 use serde::{Deserialize, Serialize};
 
+use crate::shelf::{MAX_JOBS, Shelf, Stock};
 use crate::task::Label;
 use crate::{JobId, ScopeId};
 
 /// Waiting tasks. Jobs take turns; within a job it is highest priority first, then deepest first.
 ///
-/// Deepest first keeps the frontier small and the longest chain moving. Tasks are given away from
-/// the other end, since shallow ones tend to have the most work below them.
+/// Deepest first keeps the frontier small and the longest chain moving. Of the highest priority,
+/// the shallowest are given away, since they tend to have the most work below them.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Queue<T> {
     jobs: BTreeMap<JobId, Levels<T>>,
@@ -52,12 +54,58 @@ impl<T> Queue<T> {
 
     /// Takes the task that should run next.
     pub fn pop_next(&mut self) -> Option<T> {
-        self.pop(End::Next)
+        let job = self.take_turn()?;
+        self.pop(job, End::Next)
+    }
+
+    /// Takes the task of `job` that should run next.
+    pub fn pop_next_of(&mut self, job: JobId) -> Option<T> {
+        self.pop(job, End::Next)
     }
 
     /// Takes the task that is best given away.
     pub fn pop_last(&mut self) -> Option<T> {
-        self.pop(End::Last)
+        let job = self.take_turn()?;
+        self.pop(job, End::Last)
+    }
+
+    /// Takes the task of `job` that is best given away.
+    pub fn pop_last_of(&mut self, job: JobId) -> Option<T> {
+        self.pop(job, End::Last)
+    }
+
+    /// The jobs that have tasks here, in order.
+    pub fn jobs(&self) -> impl ExactSizeIterator<Item = JobId> {
+        self.jobs.keys().copied()
+    }
+
+    /// How many tasks of `job` have a priority over `above`. It stops counting at `enough`.
+    pub fn count(&self, job: JobId, above: Option<i32>, enough: usize) -> usize {
+        let mut tasks = 0;
+        for (priority, more) in self.best_first(job) {
+            if tasks >= enough || Some(priority) <= above {
+                break;
+            }
+            tasks += more;
+        }
+        tasks
+    }
+
+    /// A summary for a shelf of this `depth`.
+    pub fn shelf(&self, depth: u32) -> Shelf {
+        let stock = |job| {
+            let (mut tasks, mut floor) = (0, 0);
+            for (priority, more) in self.best_first(job) {
+                if tasks < depth as usize {
+                    floor = priority;
+                } else if tasks >= 16 * depth as usize {
+                    break;
+                }
+                tasks += more;
+            }
+            Stock { job, tasks: tasks.try_into().unwrap_or(u32::MAX), floor }
+        };
+        Shelf { depth, stocks: self.jobs().take(MAX_JOBS).map(stock).collect() }
     }
 
     /// Takes every task of `job`.
@@ -94,14 +142,29 @@ impl<T> Queue<T> {
         self.len == 0
     }
 
-    fn pop(&mut self, end: End) -> Option<T> {
+    /// The priority and size of each of a job's levels.
+    fn best_first(&self, job: JobId) -> impl Iterator<Item = (i32, usize)> {
+        let levels = self.jobs.get(&job).into_iter().flatten().rev();
+        levels.map(|(&(priority, ..), tasks)| (priority, tasks.len()))
+    }
+
+    fn take_turn(&mut self) -> Option<JobId> {
         let later = self.turn.and_then(|turn| self.jobs.range((Excluded(turn), Unbounded)).next());
         let job = *later.or(self.jobs.first_key_value())?.0;
         self.turn = Some(job);
+        self.turn
+    }
+
+    fn pop(&mut self, job: JobId, end: End) -> Option<T> {
         let levels = self.jobs.get_mut(&job)?;
         let mut level = match end {
             End::Next => levels.last_entry()?,
-            End::Last => levels.first_entry()?,
+            End::Last => {
+                let &(best, ..) = levels.last_key_value()?.0;
+                let (&shallowest, _) = levels.range((best, 0, None)..).next()?;
+                let Entry::Occupied(level) = levels.entry(shallowest) else { return None };
+                level
+            }
         };
         let task = match end {
             End::Next => level.get_mut().pop_back(),
@@ -147,6 +210,25 @@ mod tests {
         assert_eq!(queue.pop_last(), Some((0, 0, 1)));
         assert_eq!(queue.pop_next(), Some((0, 0, 9)));
         assert_eq!(queue.len(), 1);
+    }
+
+    #[test]
+    fn an_idle_worker_is_not_given_the_worst_task() {
+        let mut queue = queue(&[(0, -1, 0), (0, 1, 9), (0, 1, 4)]);
+        assert_eq!(queue.pop_last(), Some((0, 1, 4)));
+    }
+
+    #[test]
+    fn a_shelf_wishes_only_for_better_tasks_or_another_job() {
+        let owner = crate::WorkerId { bank: BankId::FIRST, serial: 0 };
+        let wish = |own: &[_], other: &[_]| {
+            let pass = queue(own).shelf(2).wish(owner, &queue(other).shelf(2).stocks[0]);
+            pass.map(|pass| (pass.above, pass.tasks))
+        };
+        assert_eq!(wish(&[(0, 0, 0)], &[(0, 0, 0); 99]), None);
+        assert_eq!(wish(&[], &[(0, 0, 0); 99]), None);
+        assert_eq!(wish(&[(0, 3, 0)], &[(0, 4, 0); 9]), Some((Some(3), 2)));
+        assert_eq!(wish(&[(0, 3, 0), (1, 0, 0)], &[(1, 0, 0); 9]), Some((None, 1)));
     }
 
     #[test]

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::scope::Members;
-use crate::{AccountId, JobId, ScopeId, TableId};
+use crate::{AccountId, JobId, ScopeId, TableId, WorkerId};
 
 /// The largest encoded task or result. Anything larger belongs in a table.
 pub const MAX_PAYLOAD_BYTES: usize = 1 << 20;
@@ -62,6 +62,9 @@ pub enum Place {
     /// The task is the continuation of a new scope, made of the children that follow it.
     #[doc(hidden)]
     After(Members),
+    /// On the worker that it was [passed](crate::shelf::Pass) to.
+    #[doc(hidden)]
+    With(WorkerId),
 }
 
 /// A task on its way to the bank.

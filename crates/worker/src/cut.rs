@@ -21,7 +21,7 @@ const PARTS_BYTES: usize = 1 << 20;
 impl Tasks {
     /// Fills in `commit` and encodes it. Also names the flushes that its receipt will acknowledge.
     pub fn cut(&mut self, commit: Commit<'static>) -> (Bytes, Vec<Ticket>) {
-        let Changes { finished, born, sent, reports, erred, given_up, bytes } =
+        let Changes { finished, born, sent, reports, erred, given_up, passed, bytes } =
             mem::take(&mut self.changes);
         let logged: Vec<_> = born.into_iter().filter(|&key| self.log(key)).collect();
         let erred: Vec<_> =
@@ -57,6 +57,7 @@ impl Tasks {
             flushed,
             erred: erred.iter().map(|(_, id, error)| (*id, error.clone())).collect(),
             given_up,
+            passed,
             kept,
             dropped,
             ..commit

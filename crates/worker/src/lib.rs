@@ -12,6 +12,7 @@ mod cut;
 mod handles;
 mod reader;
 mod tasks;
+mod turns;
 mod uplink;
 mod worker;
 

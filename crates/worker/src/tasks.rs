@@ -6,12 +6,14 @@ use allback_protocol::commit::Report;
 use allback_protocol::link::Time;
 use allback_protocol::queue::Queue;
 use allback_protocol::scope::Members;
+use allback_protocol::shelf::{MAX_JOBS, Pass};
 use allback_protocol::task::{Delivery, Label, Place, TableIds};
-use allback_protocol::{AccountId, TaskId};
+use allback_protocol::{AccountId, TaskId, WorkerId};
 use slab::Slab;
 
 use crate::call::{self, Call, Effects, Emitted, Payload};
 use crate::handles::Tables;
+use crate::turns::Turns;
 use crate::worker::Ticket;
 
 /// Effects larger than this are staged at the bank in parts.
@@ -29,6 +31,7 @@ pub struct Run(pub(crate) usize);
 pub(crate) struct Tasks {
     pub held: Slab<Held>,
     pub queue: Queue<usize>,
+    pub turns: Turns,
     pub tables: Tables,
     /// How many slots are taken, and how many of those by abandoned tasks.
     pub running: u32,
@@ -71,6 +74,7 @@ pub(crate) struct Changes {
     pub reports: BTreeMap<AccountId, Report>,
     pub erred: Vec<(usize, String)>,
     pub given_up: Vec<TaskId>,
+    pub passed: Vec<(TaskId, WorkerId)>,
     pub bytes: usize,
 }
 
@@ -94,6 +98,7 @@ impl Tasks {
         Tasks {
             held,
             queue,
+            turns: Turns::default(),
             tables: Tables::new(nonce),
             running: 0,
             abandoned: 0,
@@ -115,7 +120,16 @@ impl Tasks {
     }
 
     pub fn start(&mut self, now: Time) -> Option<Run> {
-        let key = self.queue.pop_next()?;
+        // Among very many jobs, looking at each would cost more than exact turns are worth.
+        let turn = match self.queue.jobs().len() {
+            2..=MAX_JOBS => self.turns.choose(self.queue.jobs()),
+            _ => None,
+        };
+        let key = match turn {
+            Some(job) => self.queue.pop_next_of(job),
+            None => self.queue.pop_next(),
+        }?;
+        self.turns.start(self.held[key].call.label.job);
         self.held[key].state = State::Running { since: now };
         self.running += 1;
         Some(Run(key))
@@ -124,12 +138,20 @@ impl Tasks {
     /// Takes on a child that a slot is running already.
     pub fn adopt(&mut self, call: Call, now: Time) -> Run {
         self.running += 1;
+        self.turns.start(call.label.job);
         Run(self.bear(call, State::Running { since: now }))
     }
 
     /// Frees the run's slot. Gives the task and when it started, unless it was abandoned.
-    pub fn stop(&mut self, Run(key): Run) -> Option<(usize, Time)> {
+    pub fn stop(&mut self, Run(key): Run, now: Option<Time>) -> Option<(usize, Time)> {
         self.running -= 1;
+        let Held { call, state, .. } = &self.held[key];
+        let has_rival = || self.queue.jobs().any(|job| job != call.label.job);
+        let took = match (*state, now) {
+            (State::Running { since }, Some(now)) if has_rival() => now.saturating_sub(since),
+            _ => Time::ZERO,
+        };
+        self.turns.stop(call.label.job, took);
         if let State::Running { since } =
             std::mem::replace(&mut self.held[key].state, State::Ending)
         {
@@ -208,6 +230,19 @@ impl Tasks {
                 return self.queue.push(&self.held[key].call.label, key);
             }
             self.give_up(key);
+        }
+    }
+
+    /// Passes waiting tasks to another worker, but keeps half of those that it asks for.
+    pub fn pass(&mut self, Pass { job, above, tasks, to }: Pass) {
+        let tasks = tasks as usize;
+        for _ in 0..tasks.min(self.queue.count(job, above, 2 * tasks) / 2) {
+            let key = self.queue.pop_last_of(job).expect("it was just counted");
+            let task = self.remove(key);
+            match task.id {
+                Some(id) => self.changes.passed.push((id, to)),
+                None => self.send(Call { place: Place::With(to), ..task.call }),
+            }
         }
     }
 
@@ -293,6 +328,7 @@ impl Changes {
     /// Whether some task cannot run until this is committed.
     pub fn is_awaited(&self) -> bool {
         !(self.sent.is_empty() && self.erred.is_empty() && self.given_up.is_empty())
+            || !self.passed.is_empty()
             || self.bytes >= FULL_BYTES / 4
     }
 }

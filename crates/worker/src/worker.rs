@@ -5,6 +5,7 @@ use allback_protocol::commit::{Appetite, Commit, Refusal, Reply, Request};
 use allback_protocol::dialer::Dialer;
 use allback_protocol::link::{Address, LinkCommand, LinkEvent, Time};
 use allback_protocol::message::{FromBank, Profile, ToBank};
+use allback_protocol::shelf::Shelf;
 use allback_protocol::tables::{FromCatalog, ToCatalog, Usage};
 use allback_protocol::task::Delivery;
 use allback_protocol::{AccountId, BankId, ClusterId, JobId, TaskId, WorkerId};
@@ -18,6 +19,9 @@ use crate::{Call, Effects, Handle, Handles, Run};
 const SWEEP: Duration = Duration::from_millis(100);
 /// A keyed task that would wait longer than this may go to an idle worker after all.
 const SWAMPED: Duration = Duration::from_millis(20);
+/// How often a commit says what waits here. A shelf should last for two or three such intervals.
+const SHELF_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_SHELF_DEPTH: u32 = 128;
 const MAX_ERROR_BYTES: usize = 4 << 10;
 /// One commit takes no more requests after this much.
 const REQUESTS_BYTES: usize = 1 << 20;
@@ -36,6 +40,7 @@ pub struct Worker {
     tickets: u64,
     /// What the last commit said.
     told: Told,
+    shelf_at: Time,
     sweep_at: Time,
     can_drop: bool,
     events: VecDeque<Event>,
@@ -134,6 +139,7 @@ impl Worker {
             awaited: Awaited::default(),
             tickets: 0,
             told: Told { appetite: Appetite { width: slots, want: slots }, had_spare: false },
+            shelf_at: Time::ZERO,
             sweep_at: Time::ZERO,
             can_drop: false,
             events: VecDeque::new(),
@@ -164,7 +170,7 @@ impl Worker {
 
     /// The task ran to completion. This empties `effects`.
     pub fn finish(&mut self, run: Run, effects: &mut Effects, now: Time) {
-        if let Some((key, since)) = self.tasks.stop(run) {
+        if let Some((key, since)) = self.tasks.stop(run, Some(now)) {
             let took = now.saturating_sub(since).min(effects.took.unwrap_or(Duration::MAX));
             self.timing.record(took, effects.tally.finished);
             self.tasks.finish_or_stage(key, effects);
@@ -178,7 +184,7 @@ impl Worker {
             effects.clear();
             return run;
         }
-        if let Some((key, since)) = self.tasks.stop(run) {
+        if let Some((key, since)) = self.tasks.stop(run, Some(now)) {
             self.timing.record(now.saturating_sub(since), effects.tally.finished);
             self.tasks.finish(key, effects);
         }
@@ -189,7 +195,7 @@ impl Worker {
 
     /// The task erred. It will run again, but this counts toward failing its job.
     pub fn fail(&mut self, run: Run, mut error: String) {
-        if let Some((key, _)) = self.tasks.stop(run) {
+        if let Some((key, _)) = self.tasks.stop(run, None) {
             error.truncate(error.floor_char_boundary(MAX_ERROR_BYTES));
             self.tasks.changes.erred.push((key, error));
         }
@@ -197,7 +203,7 @@ impl Worker {
 
     /// The task could not run through no fault of its own. It will run again.
     pub fn give_up(&mut self, run: Run) {
-        if let Some((key, _)) = self.tasks.stop(run) {
+        if let Some((key, _)) = self.tasks.stop(run, None) {
             self.tasks.give_up(key);
         }
     }
@@ -294,6 +300,10 @@ impl Worker {
                 self.tasks.shed(spare.min(tasks as usize), self.timing.wait(spare, now) > SWAMPED);
             }
             Some(FromBank::Cancelled(accounts)) => self.handle_cancelled(accounts),
+            Some(FromBank::Pass(pass)) => {
+                self.tasks.pass(pass);
+                self.shelf_at = now;
+            }
             Some(FromBank::AskAgain) => self.requests.extend(self.put_off.drain(..)),
             Some(FromBank::Catalog(message)) => self.events.push_back(Event::Catalog(message)),
             Some(FromBank::TurnedAway(reason)) => self.events.push_back(Event::TurnedAway(reason)),
@@ -442,6 +452,7 @@ impl Worker {
         let mut room = REQUESTS_BYTES;
         let mut commit = Commit {
             appetite: self.appetite(),
+            shelf: self.shelf(now),
             leaving: self.stage == Stage::Leaving,
             ..Commit::default()
         };
@@ -460,6 +471,18 @@ impl Worker {
 
     fn appetite(&self) -> Appetite {
         self.timing.appetite(self.width(), 2 * self.uplink.lazy_interval())
+    }
+
+    /// What waits here, if it is time to say so.
+    fn shelf(&mut self, now: Time) -> Option<Shelf> {
+        // The last word before a silence must be that nothing waits.
+        if now < self.shelf_at && !self.tasks.queue.is_empty() {
+            return None;
+        }
+        self.shelf_at = now + SHELF_INTERVAL;
+        self.tasks.turns.retain(self.tasks.queue.jobs());
+        let Appetite { width, want } = self.timing.appetite(self.width(), 3 * SHELF_INTERVAL);
+        Some(self.tasks.queue.shelf((want - width).clamp(1, MAX_SHELF_DEPTH.max(width))))
     }
 
     fn appetite_changed(&self) -> bool {

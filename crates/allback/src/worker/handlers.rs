@@ -68,7 +68,7 @@ impl Handlers {
 
     /// Runs a continuation, with its scope's results at hand.
     #[inline(never)]
-    fn resume(&self, payload: &[u8], mut tables: Handles, cx: &mut Context) -> Result<(), String> {
+    fn resume(&self, payload: &[u8], tables: &mut Handles, cx: &mut Context) -> Result<(), String> {
         let resumption: Resumption = codec::decode(payload).map_err(|error| error.to_string())?;
         let of_results = tables.drain(resumption.task.tables.min(tables.len())..);
         cx.gathered = Some(Gathered::new(&resumption, of_results));

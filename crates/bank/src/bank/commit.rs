@@ -2,6 +2,7 @@
 
 use allback_credit::{Ledger, Pool, Share};
 use allback_protocol::commit::{Commit, Part, Report};
+use allback_protocol::shelf::MAX_JOBS;
 use allback_protocol::task::{MAX_PAYLOAD_BYTES, Output, Place, Spawn};
 use allback_protocol::{AccountId, TaskId, WorkerId, codec};
 
@@ -44,7 +45,7 @@ impl Bank {
     fn apply_commit(
         &mut self,
         worker: WorkerId,
-        commit: Commit,
+        mut commit: Commit,
         lenders: Vec<(AccountId, Lender)>,
     ) {
         let now = self.events.now();
@@ -52,6 +53,10 @@ impl Bank {
         let member = members.live.get_mut(&worker).expect("the caller found it");
         member.commits += 1;
         member.appetite = commit.appetite;
+        if let Some(mut shelf) = commit.shelf.take() {
+            shelf.stocks.truncate(MAX_JOBS);
+            member.shelf = (member.commits, shelf);
+        }
         totals.commits += 1;
         totals.tasks_logged += spawns(&commit).count() as u64;
 
@@ -101,12 +106,15 @@ impl Bank {
         }
         let mut take_back = |id| member.take_back(id, ledger);
         let given_up: Vec<_> = commit.given_up.into_iter().filter_map(&mut take_back).collect();
+        let passed = commit.passed.into_iter().filter_map(|(id, to)| Some((to, take_back(id)?)));
+        let passed: Vec<_> = passed.collect();
         let erred =
             commit.erred.into_iter().filter_map(|(id, error)| Some((take_back(id)?, error)));
         for (task, error) in erred.collect::<Vec<_>>() {
             self.retry(task, error);
         }
         given_up.into_iter().for_each(|task| self.place_here(Place::Anywhere, task));
+        passed.into_iter().for_each(|(to, task)| self.place(Place::With(to), task));
         let mut opening = Opening::default();
         self.place_children(sent, &mut opening);
         opening.end(&mut self.ledger);

@@ -1,12 +1,13 @@
 //! The live workers and clients of a bank, and the shares that each of them holds.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, HashMap};
 use std::hash::{BuildHasherDefault, Hasher};
-use std::collections::btree_map::Entry;
 
 use allback_credit::{Ledger, Share};
 use allback_protocol::commit::{Appetite, Reply};
 use allback_protocol::message::Profile;
+use allback_protocol::shelf::Shelf;
 use allback_protocol::{TableId, TaskId, WorkerId};
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +30,8 @@ pub(crate) struct Members {
 pub(crate) struct Member {
     pub profile: Profile,
     pub appetite: Appetite,
+    /// What waited on it at the commit of this number.
+    pub shelf: (u64, Shelf),
     /// How many of its commits have been applied.
     pub commits: u64,
     /// The replies to its last commit, for as long as the receipt may have to be sent again.
@@ -76,6 +79,7 @@ impl Members {
         let member = Member {
             appetite: Appetite { width: profile.slots, want: profile.slots },
             profile,
+            shelf: Default::default(),
             commits: 0,
             replies: Vec::new(),
             delivered: 0,

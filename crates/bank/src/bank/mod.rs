@@ -154,6 +154,7 @@ impl Bank {
                 Command::Trim { to, batches } => self.channels.with(to).trim(batches),
                 Command::Seal(lane) => seal[lane as usize] = true,
                 Command::Owe { to, tasks } => self.channels.with(to).owed = tasks,
+                Command::Pass(pass) => self.pass(pass),
                 Command::Catalog(change) => {
                     self.catalog.apply(change.clone());
                     effects.push(Effect::Changed(change));

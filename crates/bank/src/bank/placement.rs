@@ -1,6 +1,7 @@
 //! Decides who runs a task. No promise depends on any choice made here.
 
 use allback_protocol::message::Lane;
+use allback_protocol::shelf::Pass;
 use allback_protocol::task::Place;
 use allback_protocol::{BankId, WorkerId};
 
@@ -17,10 +18,15 @@ const MAX_SWAMPED: usize = 4;
 impl Bank {
     /// Sends a new task to the bank that its key maps to.
     pub(super) fn place(&mut self, place: Place, task: Task) {
-        let (Place::Key(key) | Place::Away(key)) = place else {
-            return self.place_here(place, task);
+        let bank = match place {
+            Place::Anywhere | Place::After(_) => None,
+            Place::Key(key) => self.bank_for(key, false),
+            Place::Away(key) => self.bank_for(key, true),
+            Place::With(worker) => {
+                self.directory.get(worker.bank).filter(|route| route.open).map(|_| worker.bank)
+            }
         };
-        match self.bank_for(key, matches!(place, Place::Away(_))) {
+        match bank {
             Some(bank) => self.channels.with(bank).push(Lane::Work, &Item::Task(place, task)),
             None => self.place_here(place, task),
         }
@@ -36,10 +42,19 @@ impl Bank {
             Place::Anywhere | Place::After(_) => None,
             Place::Key(key) => self.worker_for(key, None),
             Place::Away(key) => self.worker_for(key, Some(task.born)),
+            Place::With(worker) => Some(worker),
         };
         match worker.and_then(|worker| self.members.live.get_mut(&worker)) {
-            Some(member) => member.deliver(task, true),
+            Some(member) => member.deliver(task, !matches!(place, Place::With(_))),
             None => self.surplus.push(&task.label(), task),
+        }
+    }
+
+    /// Passes tasks from the surplus to a worker, though it has enough of other jobs or priorities.
+    pub(super) fn pass(&mut self, Pass { job, above, tasks, to }: Pass) {
+        for _ in 0..self.surplus.count(job, above, tasks as usize).min(tasks as usize) {
+            let task = self.surplus.pop_next_of(job).expect("it was just counted");
+            self.place(Place::With(to), task);
         }
     }
 

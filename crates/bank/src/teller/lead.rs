@@ -111,6 +111,7 @@ impl Lead {
             self.count_leases(desk, listened);
             self.update_roster(desk, now);
             self.tend_peers(desk, now);
+            self.mix(desk, now);
             self.librarian.handle_timeout(&desk.bank.catalog, now);
             self.serve_librarian(desk, now);
             self.balance.is_stale = true;

@@ -4,6 +4,7 @@ mod admission;
 mod balance;
 mod lead;
 mod links;
+mod mixing;
 mod peers;
 mod proposals;
 mod queries;

@@ -87,6 +87,7 @@ impl Lead {
                 }
             }
             ToBank::Load(load) => self.handle_load(desk, from, load, now),
+            ToBank::Shelves(mut shelves) => self.grant_wishes(desk, &mut shelves),
             ToBank::Directory(banks) => {
                 let news = |info: &_| desk.bank.directory.is_news(info);
                 for info in banks.into_iter().filter(news).filter(|info| info.id != desk.bank.id) {

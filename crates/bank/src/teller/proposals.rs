@@ -93,7 +93,11 @@ impl Proposals {
             let batches = sealed - std::mem::replace(&mut self.sealed[index], sealed);
             // Batches that the bank seals out of turn must not run up a debt.
             if lane == Lane::Work || self.paces[index].ready_at() <= now + SAVINGS[index] {
-                self.paces[index].spend(BATCH_INTERVAL[index] * batches as u32, SAVINGS[index], now);
+                self.paces[index].spend(
+                    BATCH_INTERVAL[index] * batches as u32,
+                    SAVINGS[index],
+                    now,
+                );
             }
         }
         self.in_flight.pop_front().unwrap_or_default()

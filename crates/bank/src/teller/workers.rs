@@ -36,6 +36,8 @@ pub(super) struct Attendance {
     pub usage: Usage,
     /// How many tasks it was asked to shed, and until when they are expected.
     pub shedding: (u32, Time),
+    /// The commit whose shelf was last looked at.
+    pub mixed_at: u64,
 }
 
 /// A worker's link, and how far what was sent on it has come.

@@ -1,0 +1,93 @@
+//! Mixes the queues of busy workers, so that each has some tasks of every job, and good ones.
+//!
+//! Workers report their [`Shelf`] now and then. Each new report is held against the best offers of
+//! this bank and then of one other, and whatever it wishes for is passed to it.
+
+use std::collections::BTreeMap;
+
+use allback_protocol::link::Time;
+use allback_protocol::message::{FromBank, ToBank};
+use allback_protocol::shelf::{Pass, Shelf, Stock};
+use allback_protocol::{JobId, WorkerId};
+
+use super::Desk;
+use super::lead::Lead;
+use crate::Bank;
+use crate::command::Command;
+
+/// Who has tasks to pass on: a worker, or else the surplus.
+type Offer = (Option<WorkerId>, Stock);
+
+impl Lead {
+    /// The chore of each tick.
+    pub fn mix(&mut self, desk: &mut Desk, now: Time) {
+        let mut shelves = Vec::new();
+        for (&worker, attendance) in &mut self.workers {
+            let Some(member) = desk.bank.members.live.get(&worker) else { continue };
+            let (commit, shelf) = &member.shelf;
+            let is_new = std::mem::replace(&mut attendance.mixed_at, *commit) != *commit;
+            if is_new && member.appetite.want > 0 && !shelf.stocks.is_empty() {
+                shelves.push((worker, shelf.clone()));
+            }
+        }
+        desk.random.shuffle(&mut shelves);
+        self.grant_wishes(desk, &mut shelves);
+
+        let open = self.peers.values().filter(|peer| peer.is_open(now)).count();
+        let chosen = desk.random.usize(..open.max(1));
+        let peer = self.peers.values_mut().filter(|peer| peer.is_open(now)).nth(chosen);
+        if let Some(peer) = peer.filter(|_| !shelves.is_empty()) {
+            peer.dialer.send(&ToBank::Shelves(shelves), now);
+        }
+    }
+
+    /// Has tasks passed to the owners of `shelves`, and adds them to those.
+    pub fn grant_wishes(&mut self, desk: &mut Desk, shelves: &mut [(WorkerId, Shelf)]) {
+        let Some(depth) = shelves.iter().map(|(_, shelf)| shelf.depth).max() else { return };
+        for offers in offers(&desk.bank, depth).values_mut() {
+            for (worker, shelf) in &mut *shelves {
+                let others = offers.iter_mut().filter(|(from, _)| *from != Some(*worker));
+                let wishes = others.filter_map(|offer| Some((wish(shelf, *worker, offer)?, offer)));
+                let Some((pass, (from, stock))) =
+                    wishes.max_by_key(|(_, (_, stock))| (stock.floor, stock.tasks))
+                else {
+                    continue;
+                };
+                stock.tasks -= pass.tasks;
+                shelf.expect(&pass, stock.floor);
+                match from.map(|from| self.workers.get(&from).and_then(|from| from.link())) {
+                    Some(Some(link)) => _ = desk.links.send(link, &FromBank::Pass(pass)),
+                    Some(None) => {}
+                    None => self.proposals.push(&Command::Pass(pass)),
+                }
+            }
+        }
+    }
+}
+
+fn wish(shelf: &Shelf, owner: WorkerId, (from, stock): &Offer) -> Option<Pass> {
+    // A worker keeps half for itself. The surplus runs nothing, so it gives even its last task.
+    let spare = if from.is_some() { stock.tasks / 2 } else { stock.tasks };
+    let pass = shelf.wish(owner, &Stock { tasks: spare, ..*stock })?;
+    Some(Pass { tasks: pass.tasks.min(spare), ..pass })
+}
+
+/// The best few offers of each job.
+fn offers(bank: &Bank, depth: u32) -> BTreeMap<JobId, Vec<Offer>> {
+    const BEST: usize = 16;
+    let mut offers = BTreeMap::<_, Vec<Offer>>::new();
+    for mut stock in bank.surplus.shelf(depth).stocks {
+        stock.tasks = bank.surplus.count(stock.job, None, 1 << 12).min(1 << 30) as u32;
+        offers.entry(stock.job).or_default().push((None, stock));
+    }
+    for (&worker, member) in &bank.members.live {
+        for stock in member.shelf.1.stocks.iter().filter(|stock| stock.tasks > 1) {
+            offers.entry(stock.job).or_default().push((Some(worker), *stock));
+        }
+    }
+    for offers in offers.values_mut() {
+        offers.sort_by_key(|(_, stock)| std::cmp::Reverse((stock.floor, stock.tasks)));
+        offers.truncate(BEST);
+    }
+    offers
+}

@@ -1,0 +1,74 @@
+//! Shares a worker's slots among the jobs that have tasks waiting on it.
+
+use std::time::Duration;
+
+use allback_protocol::JobId;
+use rustc_hash::FxHashMap;
+
+/// The job that has the fewest slots goes next, and among equals the one that has had least time.
+///
+/// Taking turns task by task would give a job as much more as its tasks are longer.
+#[derive(Default)]
+pub(crate) struct Turns {
+    jobs: FxHashMap<JobId, Use>,
+    /// The least time that any rival has had. No job is owed time from before it competed.
+    level: Duration,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Use {
+    slots: u32,
+    time: Duration,
+}
+
+impl Turns {
+    /// Whose turn it is.
+    pub fn choose(&mut self, rivals: impl Iterator<Item = JobId>) -> Option<JobId> {
+        let mut least = Duration::MAX;
+        let uses = rivals.map(|job| {
+            let used = self.jobs.entry(job).or_default();
+            used.time = used.time.max(self.level);
+            least = least.min(used.time);
+            (*used, job)
+        });
+        let (_, job) = uses.min()?;
+        self.level = least;
+        Some(job)
+    }
+
+    pub fn start(&mut self, job: JobId) {
+        self.jobs.entry(job).or_default().slots += 1;
+    }
+
+    /// `took` counts only if another job had to wait for it.
+    pub fn stop(&mut self, job: JobId, took: Duration) {
+        let used = self.jobs.get_mut(&job).expect("a job with a slot is remembered");
+        used.slots -= 1;
+        used.time += took;
+    }
+
+    /// Forgets the jobs that have left the worker.
+    pub fn retain(&mut self, waiting: impl Iterator<Item = JobId>) {
+        let waiting: Vec<_> = waiting.collect();
+        self.jobs.retain(|job, used| used.slots > 0 || waiting.binary_search(job).is_ok());
+    }
+}
+
+#[test]
+fn one_slot_is_shared_by_time_and_a_newcomer_is_owed_nothing() {
+    let [short, long, late] = [0, 1, 2].map(|n| JobId::new(allback_protocol::BankId::FIRST, n));
+    let mut turns = Turns::default();
+    let mut run = |rivals: &[JobId], tasks| {
+        let mut ms = [0_u64; 3];
+        for _ in 0..tasks {
+            let job = turns.choose(rivals.iter().copied()).unwrap();
+            let took = if job == long { 10 } else { 1 };
+            turns.start(job);
+            turns.stop(job, Duration::from_millis(took));
+            ms[job.serial() as usize] += took;
+        }
+        ms
+    };
+    assert_eq!(run(&[short, long], 1100), [1000, 1000, 0]);
+    assert!(run(&[short, long, late], 2100).iter().all(|ms| ms.abs_diff(1000) <= 10));
+}
