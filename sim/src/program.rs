@@ -1,10 +1,13 @@
 //! What simulated users run. It is written down in advance, so the right answers are known.
 
+use std::iter::successors;
 use std::rc::Rc;
 use std::time::Duration;
 
 use allback_protocol::link::Time;
+use allback_protocol::scope::Members;
 use allback_protocol::task::Place;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 /// Names a task of the program. It is the task's payload, and may be spawned by one parent only.
 pub type TaskNo = u32;
@@ -16,6 +19,12 @@ pub enum Step {
     Work(Duration),
     /// Makes a table, and adds it to the list.
     Put,
+    /// Makes a table that contains the last two of the list, and puts it in their place.
+    PutWith,
+    /// Puts the tables that the last of the list contains in its place.
+    References,
+    /// Makes a table whose clean-up task carries the last of the list, and adds it to the list.
+    PutObject,
     /// Reads the last table of the list.
     Map,
     /// Drops the last table of the list.
@@ -24,7 +33,7 @@ pub enum Step {
     Keep(Duration),
     /// Adds a table that some task has left on the worker to the list.
     Borrow,
-    /// Adds a child.
+    /// Adds a child. If its place is `After`, it is the continuation of a scope.
     Spawn {
         /// Which task it is.
         child: TaskNo,
@@ -46,6 +55,8 @@ pub enum Step {
         /// The size of its payload beyond its name.
         padding: usize,
     },
+    /// Cancels its scope, if it is in one.
+    Cancel,
     /// Errs the first so many times that it comes here. Three or more may fail the job.
     Err(u32),
     /// Hands itself back without blame the first time that it comes here.
@@ -79,6 +90,11 @@ impl Step {
         Step::spawn_at(Place::Anywhere, child)
     }
 
+    /// A continuation, whose scope is made of the next so many children.
+    pub fn scope(then: TaskNo, members: u32) -> Step {
+        Step::spawn_at(Place::After(Members(members)), then)
+    }
+
     /// Like [`Step::spawn`], in a certain place.
     pub fn spawn_at(place: Place, child: TaskNo) -> Step {
         Step::Spawn { child, place, priority: 0, tables: 1, padding: 0 }
@@ -103,19 +119,37 @@ impl Errand {
 
 /// Every task.
 #[derive(Default)]
-pub(crate) struct Program(Vec<Rc<[Step]>>);
+pub(crate) struct Program {
+    tasks: Vec<Rc<[Step]>>,
+    /// Each task's parent, and the continuation of the scope that the parent put it in, if it did.
+    births: FxHashMap<TaskNo, (TaskNo, Option<TaskNo>)>,
+    /// The tasks that each continuation's opener put in its scope.
+    members: FxHashMap<TaskNo, Vec<TaskNo>>,
+}
 
 /// Names a result by the task and the step that emit it.
 pub(crate) type ResultName = (TaskNo, usize);
 
 impl Program {
     pub fn add(&mut self, steps: Rc<[Step]>) -> TaskNo {
-        self.0.push(steps);
-        self.0.len() as TaskNo - 1
+        let parent = self.tasks.len() as TaskNo;
+        let mut open = Vec::new();
+        for (at, (child, place)) in (0..).zip(children(&steps)) {
+            open.retain(|&(_, last)| at <= last);
+            let scope = open.last().map(|&(then, _)| then);
+            self.births.insert(child, (parent, scope));
+            scope.iter().for_each(|&then| self.members.entry(then).or_default().push(child));
+            if let Place::After(Members(members)) = place {
+                self.members.entry(child).or_default();
+                open.push((child, at + members));
+            }
+        }
+        self.tasks.push(steps);
+        parent
     }
 
     pub fn steps(&self, task: TaskNo) -> Option<Rc<[Step]>> {
-        self.0.get(task as usize).cloned()
+        self.tasks.get(task as usize).cloned()
     }
 
     /// `root` and all of its descendants.
@@ -123,18 +157,60 @@ impl Program {
         let (mut tree, mut visited) = (vec![root], 0);
         while let Some(&task) = tree.get(visited) {
             visited += 1;
-            tree.extend(self.0[task as usize].iter().filter_map(|step| match step {
-                Step::Spawn { child, .. } => Some(child),
-                _ => None,
-            }));
+            tree.extend(children(&self.tasks[task as usize]).map(|(child, _)| child));
         }
         tree
     }
 
+    /// The scope that a task is in, named by its continuation.
+    pub fn scope_of(&self, mut task: TaskNo) -> Option<TaskNo> {
+        loop {
+            match *self.births.get(&task)? {
+                (_, Some(then)) => return Some(then),
+                (parent, None) => task = parent,
+            }
+        }
+    }
+
+    pub fn is_continuation(&self, task: TaskNo) -> bool {
+        self.members.contains_key(&task)
+    }
+
+    /// The tasks in the scope of `then`, without those in scopes nested in it.
+    pub fn members(&self, then: TaskNo) -> Vec<TaskNo> {
+        let trees = self.members[&then].iter().flat_map(|&member| self.tree(member));
+        trees.filter(|&task| self.scope_of(task) == Some(then)).collect()
+    }
+
+    pub fn cancels(&self, task: TaskNo) -> bool {
+        self.tasks[task as usize].iter().any(|step| matches!(step, Step::Cancel))
+    }
+
+    /// The tasks of `root`'s job that are in a scope that gets cancelled, and so need not run.
+    pub fn optional(&self, root: TaskNo) -> FxHashSet<TaskNo> {
+        let tree = self.tree(root);
+        let cancelling = tree.iter().filter(|&&task| self.cancels(task));
+        let cancelled: Vec<_> = cancelling.filter_map(|&task| self.scope_of(task)).collect();
+        if cancelled.is_empty() {
+            return FxHashSet::default();
+        }
+        let scopes = |task| successors(self.scope_of(task), |&then| self.scope_of(then));
+        tree.into_iter()
+            .filter(|&task| scopes(task).any(|then| cancelled.contains(&then)))
+            .collect()
+    }
+
     pub fn results(&self, task: TaskNo) -> impl Iterator<Item = ResultName> {
-        let steps = self.0[task as usize].iter().enumerate();
+        let steps = self.tasks[task as usize].iter().enumerate();
         steps.filter(|(_, step)| matches!(step, Step::Emit { .. })).map(move |(at, _)| (task, at))
     }
+}
+
+fn children(steps: &[Step]) -> impl Iterator<Item = (TaskNo, Place)> {
+    steps.iter().filter_map(|step| match *step {
+        Step::Spawn { child, place, .. } => Some((child, place)),
+        _ => None,
+    })
 }
 
 /// What a task adds to its job's checksum.

@@ -56,6 +56,14 @@ report! {
         flushes,
         /// Bursts that the driver harvested.
         hand_overs,
+        /// Runs of continuations that were begun.
+        scopes,
+        /// Those of them whose scope was cancelled.
+        cancelled_scopes,
+        /// References that were taken out of a table.
+        references,
+        /// Outside objects that were cleaned up.
+        cleanups,
         /// Tables freed.
         frees,
         /// Copies of tables that were repaired.

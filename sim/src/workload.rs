@@ -21,8 +21,11 @@ pub(crate) fn draw(world: &mut World, rng: &mut Rng, span: Duration, is_heavy: b
         }
         if one_in(rng, 12) {
             let doomed = world.task([Step::Work(style.work), Step::Err(u32::MAX)]);
-            let children = [doomed, root].map(|child| style.spawn(rng, child, 0));
-            root = world.task(children);
+            let mut steps = [doomed, root].map(|child| style.spawn(rng, child, 0)).to_vec();
+            if rng.bool() {
+                steps.insert(0, Step::scope(world.task([]), 2));
+            }
+            root = world.task(steps);
         }
         let puts = one_in(rng, 3);
         world.submit(Errand {
@@ -47,6 +50,9 @@ struct Style {
     table_rarity: u32,
     result_rarity: u32,
     error_rarity: u32,
+    scope_rarity: u32,
+    cancel_rarity: u32,
+    contents_rarity: u32,
 }
 
 const NEVER: u32 = u32::MAX;
@@ -61,6 +67,9 @@ impl Style {
         table_rarity: 300,
         result_rarity: 50,
         error_rarity: 300,
+        scope_rarity: 300,
+        cancel_rarity: 1000,
+        contents_rarity: NEVER,
     };
 
     fn draw(rng: &mut Rng) -> Style {
@@ -72,6 +81,9 @@ impl Style {
             table_rarity: pick(rng, &[2, 6, NEVER]),
             result_rarity: pick(rng, &[1, 4, NEVER]),
             error_rarity: pick(rng, &[5, 30, NEVER]),
+            scope_rarity: pick(rng, &[1, 4, NEVER, NEVER]),
+            cancel_rarity: pick(rng, &[4, 20, NEVER]),
+            contents_rarity: pick(rng, &[2, 6, NEVER, NEVER]),
         }
     }
 
@@ -83,19 +95,34 @@ impl Style {
             let choices = [Step::Put, Step::Map, Step::Drop, Step::Borrow, Step::Borrow, keep];
             steps.extend((0..rng.usize(1..=3)).map(|_| pick(rng, &choices)));
         }
-        let mut left = tasks - 1;
+        if one_in(rng, self.contents_rarity) {
+            let choices = [Step::PutWith, Step::References, Step::References, Step::PutObject];
+            steps.extend((0..rng.usize(1..=2)).map(|_| pick(rng, &choices)));
+        }
+        // For each scope that is being filled, how many more children it takes.
+        let (mut left, mut open) = (tasks - 1, Vec::<usize>::new());
         for children in (1..=rng.usize(1..=self.most_children).min(left)).rev() {
             let size = if children == 1 { left } else { rng.usize(1..=left + 1 - children) };
             left -= size;
             let child = self.tree(world, rng, size);
-            steps.push(self.spawn(rng, child, 0));
-            if one_in(rng, self.flush_rarity) {
+            open.iter_mut().for_each(|members| *members -= 1);
+            if one_in(rng, self.scope_rarity) {
+                let most = open.last().copied().unwrap_or(children - 1);
+                let members = rng.usize(..=most).max(rng.usize(..=most));
+                steps.push(Step::scope(child, members as u32));
+                open.push(members);
+            } else {
+                steps.push(self.spawn(rng, child, 0));
+            }
+            open.retain(|&members| members > 0);
+            if open.is_empty() && one_in(rng, self.flush_rarity) {
                 steps.extend([Step::Flush, Step::Work(self.work.mul_f64(rng.f64()))]);
             }
         }
         if one_in(rng, self.result_rarity) {
             steps.push(Step::Emit { tables: pick(rng, &[0, 0, 1, 2]), padding: 0 });
         }
+        steps.extend(one_in(rng, self.cancel_rarity).then_some(Step::Cancel));
         if one_in(rng, self.error_rarity) {
             let error = pick(rng, &[Step::Err(1), Step::Err(2), Step::GiveUp]);
             steps.insert(rng.usize(1..=steps.len()), error);
@@ -117,6 +144,11 @@ impl Style {
             if one_in(rng, 40) {
                 steps.push(Step::Flush);
             }
+        }
+        if rng.bool() {
+            let first = steps.iter().take_while(|step| !matches!(step, Step::Flush));
+            let members = first.filter(|step| matches!(step, Step::Spawn { .. })).count();
+            steps.insert(1, Step::scope(self.tree(world, rng, 1), members as u32));
         }
         steps.extend(rng.bool().then_some(Step::Flush));
         steps.extend(one_in(rng, 4).then_some(Step::Err(1)));

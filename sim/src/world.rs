@@ -160,6 +160,7 @@ impl World {
                 self.shared.checker().check_leftovers(&left);
                 self.run(ms(100));
             }
+            self.shared.checker().check_objects();
         } else {
             self.run(Duration::from_secs(8));
         }

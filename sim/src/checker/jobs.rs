@@ -24,6 +24,8 @@ pub(super) struct Job {
     was_cancelled: bool,
     was_deleted: bool,
     verdict: Option<Verdict>,
+    /// Once it is done: the tasks of cancelled scopes, which it does not wait for.
+    optional: FxHashSet<TaskNo>,
 }
 
 pub(crate) fn job_name(root: TaskNo) -> String {
@@ -65,7 +67,9 @@ impl Checker {
 
     fn is_running(&mut self, worker: Option<WorkerId>, job: JobId, task: TaskNo) {
         self.busy_for(job, Duration::ZERO);
-        let is_late = self.job(job).verdict == Some(Verdict::Done) && self.is_live(worker);
+        let Job { verdict, optional, .. } = self.job(job);
+        let is_late =
+            *verdict == Some(Verdict::Done) && !optional.contains(&task) && self.is_live(worker);
         self.demand(!is_late, format_args!("P1: task {task} ran after job {job} was done"));
     }
 }
@@ -116,7 +120,8 @@ impl Checker {
             return;
         }
         let tasks = self.program.tree(root);
-        let mut expected: Vec<_> = tasks.iter().flat_map(|&t| self.program.results(t)).collect();
+        let unscoped = tasks.iter().filter(|&&task| self.program.scope_of(task).is_none());
+        let mut expected: Vec<_> = unscoped.flat_map(|&task| self.program.results(task)).collect();
         let name =
             |output: &Output| codec::decode(&output.payload).expect("P6: a result is damaged");
         let mut read: Vec<ResultName> = outputs.iter().map(name).collect();
@@ -126,12 +131,13 @@ impl Checker {
             expected.retain(|result| read.contains(result));
             return assert!(read == expected, "P6: job {id} has a result twice: {read:?}");
         }
-        self.check_completed(id, &tasks);
+        let optional = self.check_completed(id, root) as u64;
         let marks = || tasks.iter().map(|&task| mark(task));
         let counts = (tasks.len() as u64, marks().reduce(u64::wrapping_add), marks().max());
         let counter = |name| status.counters.get(name).copied();
         let told = (status.tally.finished, counter("sum"), counter("max"));
-        assert!(told == counts, "P2: job {id} counted {told:?}, not {counts:?}");
+        let is_within = optional > 0 && (counts.0 - optional..counts.0).contains(&told.0);
+        assert!(told == counts || is_within, "P2: job {id} counted {told:?}, not {counts:?}");
         assert!(status.results == expected.len() as u64, "P6: job {id} has the wrong results");
         // Beyond the model, what was streamed before a loss and after it need not fit together.
         self.demand(read == expected, format_args!("P6: job {id} gave {read:?}, not {expected:?}"));
@@ -146,7 +152,7 @@ impl Checker {
             Verdict::Done => {
                 self.report.done += 1;
                 let root = name.parse().expect("a job is named after its first task");
-                self.check_completed(id, &self.program.tree(root));
+                self.check_completed(id, root);
             }
             Verdict::Cancelled => {
                 assert!(job.was_cancelled, "P6: job {id} was cancelled by nobody");
@@ -161,10 +167,18 @@ impl Checker {
         }
     }
 
-    fn check_completed(&mut self, id: JobId, tasks: &[TaskNo]) {
-        let completed = &self.job(id).completed;
-        let missing = tasks.iter().find(|task| !completed.contains(task));
+    pub(super) fn has_completed(&self, job: JobId, task: TaskNo) -> bool {
+        self.jobs.get(&job).is_some_and(|job| job.completed.contains(&task))
+    }
+
+    /// Says how many of the job's tasks did not have to complete.
+    fn check_completed(&mut self, id: JobId, root: TaskNo) -> usize {
+        self.job(id).optional = self.program.optional(root);
+        let Job { completed, optional, .. } = &self.jobs[&id];
+        let mut tasks = self.program.tree(root).into_iter();
+        let missing = tasks.find(|task| !completed.contains(task) && !optional.contains(task));
         assert!(missing.is_none(), "P1: job {id} is done, but task {missing:?} has not completed");
+        optional.len()
     }
 
     fn job(&mut self, job: JobId) -> &mut Job {

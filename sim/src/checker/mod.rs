@@ -6,6 +6,7 @@
 mod books;
 mod fingerprint;
 mod jobs;
+mod scopes;
 
 use std::fmt;
 use std::rc::{Rc, Weak};
@@ -20,6 +21,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use self::books::Books;
 use self::jobs::Job;
 pub(crate) use self::jobs::job_name;
+use self::scopes::Contents;
 use crate::program::Program;
 use crate::world::Clock;
 use crate::{Report, TaskNo};
@@ -46,6 +48,7 @@ pub(crate) struct Checker {
     retired: FxHashSet<WorkerId>,
     holds: FxHashMap<TableId, Vec<Weak<Option<WorkerId>>>>,
     freed: FxHashSet<TableId>,
+    contents: Contents,
 }
 
 /// How much of the promises the faults so far have left standing.
@@ -78,6 +81,7 @@ impl Checker {
             retired: FxHashSet::default(),
             holds: FxHashMap::default(),
             freed: FxHashSet::default(),
+            contents: Contents::default(),
         }
     }
 
@@ -185,6 +189,7 @@ impl Checker {
 
     fn freed(&mut self, table: TableId) {
         self.report.frees += 1;
+        self.release_contents(table);
         assert!(self.freed.insert(table), "P3: table {table} was freed twice");
         for holder in self.holds.remove(&table).into_iter().flatten().filter_map(|h| h.upgrade()) {
             assert!(!self.is_live(*holder), "P3: table {table} was freed while {holder:?} held it");

@@ -4,6 +4,7 @@
 //! dropped when the identity ends.
 
 mod client;
+mod contents;
 mod slot;
 mod store;
 

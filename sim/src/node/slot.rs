@@ -2,10 +2,12 @@
 
 use allback_protocol::codec;
 use allback_protocol::link::Time;
-use allback_protocol::task::{Counter, Label, Place};
+use allback_protocol::scope::Resumption;
+use allback_protocol::task::{Counter, Kind, Label, Place};
 use allback_worker::{Call, Effects, Emitted, Outcome, Run, Worker};
 use serde::Serialize;
 
+use super::contents::CLEANUP;
 use super::{Identity, Table, handles};
 use crate::program::mark;
 use crate::{Step, TaskNo, ms, one_in};
@@ -59,12 +61,20 @@ impl Identity {
     }
 
     async fn run(&self, slot: usize, call: Call, effects: &mut Effects) -> Result<(), Stop> {
+        if call.label.kind == CLEANUP {
+            self.clean_up(call).await;
+            return Ok(());
+        }
         let Call { label, tables, payload, .. } = call;
         let (job, worker) = (label.job, self.state().id);
-        let task: TaskNo = codec::decode(&payload).unwrap_or(TaskNo::MAX);
+        let resumption = (label.kind == Resumption::KIND).then(|| codec::decode(&payload).ok());
+        let resumption: Option<Resumption> = resumption.flatten();
+        let own = resumption.as_ref().map_or(&payload[..], |resumption| resumption.task.payload);
+        let task: TaskNo = codec::decode(own).unwrap_or(TaskNo::MAX);
         let steps = self.shared.checker().program.steps(task);
         let steps = steps.ok_or_else(|| Stop::Erred("there is no such task".into()))?;
         self.shared.checker().started(worker, job, task);
+        self.shared.checker().resumed(job, task, resumption.as_ref());
         let mut tables: Vec<_> = tables.into_iter().map(|handle| self.hold(handle)).collect();
         let last = |tables: &[Table], count| handles(&tables[tables.len().saturating_sub(count)..]);
 
@@ -75,6 +85,20 @@ impl Identity {
                     self.sleep(time).await;
                 }
                 Step::Put => tables.extend(self.put().await),
+                Step::PutWith => {
+                    let inner = tables.split_off(tables.len().saturating_sub(2));
+                    tables.extend(self.put_with(&inner).await);
+                }
+                Step::References => {
+                    if let Some(outer) = tables.pop() {
+                        tables.extend(self.references(outer).await);
+                    }
+                }
+                Step::PutObject => {
+                    let object = self.put_object(&tables[tables.len().saturating_sub(1)..]).await;
+                    tables.extend(object);
+                }
+                Step::Cancel => effects.cancels |= label.scope.is_some(),
                 Step::Map => {
                     if let Some(table) = tables.last() {
                         self.map(table).await;
@@ -88,7 +112,8 @@ impl Identity {
                 }
                 Step::Borrow => tables.extend(self.state().kept.first().map(|kept| kept.1.clone())),
                 Step::Spawn { child, place, priority, tables: count, padding } => {
-                    let label = Label { depth: label.depth.saturating_add(1), priority, ..label };
+                    let (kind, depth) = (Kind::of("task"), label.depth.saturating_add(1));
+                    let label = Label { kind, depth, priority, ..label };
                     let (tables, payload) = (last(&tables, count), padded(&child, padding).into());
                     effects.children.push(Call { label, place, tables, payload });
                 }

@@ -35,7 +35,11 @@ impl Identity {
     pub(super) async fn put(&self) -> Option<Table> {
         let opened = self.request_table(Request::OpenTable).await;
         self.shared.checker().demand(opened.is_some(), format_args!("a table was not opened"));
-        let table = opened.as_ref()?.handle.table();
+        self.save(opened.as_ref()?.handle.table()).await;
+        opened
+    }
+
+    pub(super) async fn save(&self, table: TableId) {
         let (mut saved, mut covered, mut avoid) = (Vec::new(), Vec::new(), Vec::new());
         loop {
             let question =
@@ -62,7 +66,6 @@ impl Identity {
         }
         let saved = ToCatalog::Saved(Copies { table, digest: DIGEST, disks: saved });
         while self.ask_catalog(table, saved.clone()).await != Answer::Recorded {}
-        opened
     }
 
     /// Waits until a copy can be read, which is for ever if all were lost or deleted.

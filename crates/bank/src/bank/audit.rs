@@ -65,7 +65,10 @@ impl Bank {
             ("open books", self.credit_out().count()),
             ("staged tasks", members().map(|member| member.staged.len()).sum()),
             ("keyed tasks", members().map(|member| member.keyed as usize).sum()),
-            ("cancelled jobs", self.cancelled.len()),
+            ("cancelled jobs and scopes", self.cancelled.len()),
+            ("scopes", self.scopes.remembered()),
+            ("contents of tables", self.contents.len()),
+            ("errands", members().map(|member| member.errands.len()).sum()),
             ("items for other banks", outboxes.flat_map(|outbox| outbox.items_after(0)).count()),
         ]
     }

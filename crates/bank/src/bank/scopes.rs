@@ -74,6 +74,10 @@ impl Scopes {
         self.open.contains_key(&scope)
     }
 
+    pub fn remembered(&self) -> usize {
+        self.open.len() + self.within.len()
+    }
+
     fn take_continuation(&mut self, id: ScopeId) -> Option<Task> {
         let task = self.open.get_mut(&id)?.continuation.take()?;
         enclosing(&task).for_each(|account| _ = self.within.remove(&(account, id)));

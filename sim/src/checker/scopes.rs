@@ -1,0 +1,113 @@
+//! The promises of scopes, and of tables that hold references or a clean-up task.
+
+use allback_protocol::scope::Resumption;
+use allback_protocol::{JobId, TableId, codec};
+use rustc_hash::FxHashMap;
+
+use super::{Checker, Hold};
+use crate::TaskNo;
+use crate::program::ResultName;
+
+#[derive(Default)]
+pub(super) struct Contents {
+    /// What each open table contains. The holds last until it is freed.
+    references: FxHashMap<TableId, Vec<(TableId, Hold)>>,
+    objects: Vec<Object>,
+}
+
+#[derive(Default)]
+struct Object {
+    /// Known once the bank has answered.
+    table: Option<TableId>,
+    is_cleaned: bool,
+}
+
+impl Checker {
+    /// A task is about to run, with this from its scope.
+    pub fn resumed(&mut self, job: JobId, then: TaskNo, resumption: Option<&Resumption>) {
+        if !self.is_strict() {
+            return;
+        }
+        let is_continuation = self.program.is_continuation(then);
+        assert!(is_continuation == resumption.is_some(), "scope: task {then} is mistaken");
+        let Some(&Resumption { ref results, was_cancelled, .. }) = resumption else { return };
+        self.report.scopes += 1;
+        self.report.cancelled_scopes += u64::from(was_cancelled);
+        let members = self.program.members(then);
+        let name = |payload| codec::decode(payload).expect("scope: a result is damaged");
+        let mut got: Vec<ResultName> = results.iter().map(|result| name(result.payload)).collect();
+
+        // A nested scope's continuation is a member, and is held to the same when it runs.
+        let cancelling = members.iter().copied().filter(|&task| self.program.cancels(task));
+        let mut cancelling = cancelling.peekable();
+        assert!(
+            was_cancelled == cancelling.peek().is_some(),
+            "scope: {then} was told {was_cancelled}"
+        );
+        let is_in = |task| {
+            self.has_completed(job, task) && self.program.results(task).all(|it| got.contains(&it))
+        };
+        let is_due =
+            if was_cancelled { cancelling.any(is_in) } else { members.iter().copied().all(is_in) };
+        assert!(is_due, "scope: continuation {then} of job {job} ran early, with {got:?}");
+
+        let mut possible: Vec<_> =
+            members.iter().flat_map(|&task| self.program.results(task)).collect();
+        possible.retain(|result| got.contains(result));
+        possible.sort_unstable();
+        got.sort_unstable();
+        assert!(got == possible, "scope: continuation {then} got a stray or double in {got:?}");
+    }
+
+    /// The bank has opened `table`, which contains `references`.
+    pub fn contains(&mut self, table: TableId, references: &[TableId]) {
+        // The worker may have been fenced before it heard.
+        if !self.freed.contains(&table) {
+            let held = references.iter().map(|&inner| (inner, self.hold(None, inner))).collect();
+            self.contents.references.insert(table, held);
+        }
+    }
+
+    pub fn took_references(&mut self, table: TableId, got: &[TableId]) {
+        self.report.references += got.len() as u64;
+        let put =
+            self.contents.references.get(&table).into_iter().flatten().map(|(inner, _)| inner);
+        let is_same = put.eq(got) || self.freed.contains(&table);
+        self.demand(is_same, format_args!("P3: table {table} never contained {got:?}"));
+    }
+
+    /// Numbers an object that is about to be put.
+    pub fn new_object(&mut self) -> usize {
+        self.contents.objects.push(Object::default());
+        self.contents.objects.len() - 1
+    }
+
+    pub fn stands_for(&mut self, table: TableId, object: usize) {
+        self.contents.objects[object].table = Some(table);
+        self.check_cleanup(object);
+    }
+
+    pub fn cleaned(&mut self, object: usize) {
+        let Some(record) = self.contents.objects.get_mut(object) else { return };
+        self.report.cleanups += u64::from(!std::mem::replace(&mut record.is_cleaned, true));
+        self.check_cleanup(object);
+    }
+
+    /// Checks, once nothing is left in the cluster, that no object is left outside it.
+    pub fn check_objects(&self) {
+        let left = self.contents.objects.iter().filter(|object| !object.is_cleaned);
+        let left: Vec<_> = left.filter_map(|object| object.table).collect();
+        self.demand(left.is_empty(), format_args!("object: {left:?} were never cleaned up"));
+    }
+
+    pub(super) fn release_contents(&mut self, table: TableId) {
+        self.contents.references.remove(&table);
+    }
+
+    fn check_cleanup(&self, object: usize) {
+        if let Object { table: Some(table), is_cleaned: true } = self.contents.objects[object] {
+            let why = format_args!("object: table {table} was cleaned up before it was freed");
+            self.demand(self.freed.contains(&table), why);
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! Tables that hold references or a clean-up task.
+
+use allback_protocol::codec;
+use allback_protocol::commit::{Cleanup, Contents, Request};
+use allback_protocol::task::Kind;
+use allback_worker::{Call, Outcome};
+
+use super::{Identity, Table};
+use crate::ms;
+
+/// The payload of a task of this kind is the number of an object.
+pub(super) const CLEANUP: Kind = Kind::of("cleanup");
+
+impl Identity {
+    pub(super) async fn put_with(&self, inner: &[Table]) -> Option<Table> {
+        let references = inner.iter().map(|table| (table.handle.table(), 1)).collect();
+        let table = self.open_with(Contents { references, cleanup: None }, inner).await?;
+        self.shared.checker().contains(table.handle.table(), &ids(inner));
+        self.save(table.handle.table()).await;
+        Some(table)
+    }
+
+    pub(super) async fn put_object(&self, carried: &[Table]) -> Option<Table> {
+        let object = self.shared.checker().new_object();
+        let (tables, payload) = (ids(carried).into(), codec::encode(&object).into());
+        let cleanup = Some(Cleanup { kind: CLEANUP, tables, payload });
+        let table = self.open_with(Contents { references: Vec::new(), cleanup }, carried).await?;
+        self.shared.checker().stands_for(table.handle.table(), object);
+        self.save(table.handle.table()).await;
+        Some(table)
+    }
+
+    pub(super) async fn references(&self, outer: Table) -> Vec<Table> {
+        let id = outer.handle.table();
+        let inner = match self.request(Request::KeepReferences(id), &[outer]).await {
+            Outcome::Tables(inner) => {
+                inner.into_iter().map(|(handle, _)| self.hold(handle)).collect()
+            }
+            other => {
+                self.shared.checker().demand(false, format_args!("table {id} gave {other:?}"));
+                Vec::new()
+            }
+        };
+        self.shared.checker().took_references(id, &ids(&inner));
+        inner
+    }
+
+    pub(super) async fn clean_up(&self, Call { tables, payload, .. }: Call) {
+        let _carried: Vec<_> = tables.into_iter().map(|handle| self.hold(handle)).collect();
+        self.sleep(ms(5)).await;
+        self.shared.checker().referenced_until(self.shared.now());
+        self.shared.checker().cleaned(codec::decode(&payload).unwrap_or(usize::MAX));
+    }
+
+    async fn open_with(&self, contents: Contents, named: &[Table]) -> Option<Table> {
+        match self.request(Request::OpenTableWith(contents), named).await {
+            Outcome::Table(handle, _) => Some(self.hold(handle)),
+            other => {
+                self.shared.checker().demand(false, format_args!("opening gave {other:?}"));
+                None
+            }
+        }
+    }
+}
+
+fn ids(tables: &[Table]) -> Vec<allback_protocol::TableId> {
+    tables.iter().map(|table| table.handle.table()).collect()
+}
