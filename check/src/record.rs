@@ -226,6 +226,7 @@ pub enum Event {
     Reclaimed { worker: String },
     TableFreed { table: String },
     Verdict { name: String, verdict: allback::Verdict },
+    CleanupFailed { error: String },
 }
 
 /// A bank's status.

@@ -327,8 +327,7 @@ impl Changes {
 
     /// Whether some task cannot run until this is committed.
     pub fn is_awaited(&self) -> bool {
-        !(self.sent.is_empty() && self.erred.is_empty() && self.given_up.is_empty())
-            || !self.passed.is_empty()
+        self.sent.len() + self.erred.len() + self.given_up.len() + self.passed.len() > 0
             || self.bytes >= FULL_BYTES / 4
     }
 }
