@@ -60,4 +60,4 @@ pub use error::Error;
 pub use options::{ClientOptions, WorkerOptions};
 pub use table::TableRef;
 pub use task::{Task, TaskError};
-pub use worker::{Context, Worker};
+pub use worker::{Context, DynamicTask, Worker};

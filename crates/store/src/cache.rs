@@ -4,6 +4,7 @@
 //! Mapping the file would let later damage reach readers unchecked, or kill them with `SIGBUS`.
 
 use std::ops::{Deref, Range};
+use std::path::PathBuf;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
@@ -18,6 +19,7 @@ use rustc_hash::FxBuildHasher;
 use tokio::sync::watch;
 
 use crate::manifest::{CHUNK_BYTES, Manifest};
+use crate::memory_file::MemoryFile;
 
 /// A table's bytes, read-only and page-aligned, shared by every reader on this node.
 ///
@@ -31,12 +33,14 @@ pub(crate) struct Cache {
     pub peak_bytes: AtomicU64,
     /// Includes copies that have left the cache and are still mapped.
     pub used_bytes: Arc<AtomicU64>,
+    as_files: bool,
     copies: Mutex<LruCache<TableId, Arc<Cached>, FxBuildHasher>>,
 }
 
 /// A copy in memory, which may still be filling. Whoever holds it pins it.
 pub(crate) struct Cached {
     memory: MmapRaw,
+    file: Option<MemoryFile>,
     manifest: OnceLock<Arc<Manifest>>,
     progress: watch::Receiver<Progress>,
     /// Last, so that the budget is given back after the memory.
@@ -71,10 +75,18 @@ struct Charge(Arc<AtomicU64>, u64);
 /// Each copy is a mapping, and Linux allows a process 65,530 by default.
 const MAX_COPIES: usize = 16_384;
 
+impl Mapped {
+    /// A read-only file of these very bytes, for this user's other processes to map for as long as
+    /// this lives. There is one only under [`Options::as_files`](crate::Options::as_files).
+    pub fn path(&self) -> Option<PathBuf> {
+        self.0.file.as_ref().map(MemoryFile::path)
+    }
+}
+
 impl Cache {
-    pub fn new(budget: u64) -> Cache {
+    pub fn new(budget: u64, as_files: bool) -> Cache {
         let copies = Mutex::new(LruCache::unbounded_with_hasher(FxBuildHasher));
-        Cache { budget, peak_bytes: 0.into(), used_bytes: Arc::default(), copies }
+        Cache { budget, peak_bytes: 0.into(), used_bytes: Arc::default(), as_files, copies }
     }
 
     pub fn get(&self, table: TableId) -> Option<Arc<Cached>> {
@@ -97,7 +109,11 @@ impl Cache {
             return Ok(Claim::Wait(copy));
         }
         drop(self.evict(len)?);
-        let memory = MmapRaw::from(MmapMut::map_anon(len as usize)?);
+        let (memory, file) = if self.as_files {
+            MemoryFile::create(table, len).map(|(memory, file)| (memory, Some(file)))?
+        } else {
+            (MmapRaw::from(MmapMut::map_anon(len as usize)?), None)
+        };
         #[cfg(target_os = "linux")]
         if len >= 4 << 20 {
             let _ = memory.advise(memmap2::Advice::HugePage);
@@ -105,8 +121,13 @@ impl Cache {
         self.peak_bytes.fetch_max(self.used_bytes.fetch_add(len, Relaxed) + len, Relaxed);
         let _charge = Charge(self.used_bytes.clone(), len);
         let (progress, watcher) = watch::channel(Progress::default());
-        let copy =
-            Arc::new(Cached { memory, manifest: OnceLock::new(), progress: watcher, _charge });
+        let copy = Arc::new(Cached {
+            memory,
+            file,
+            manifest: OnceLock::new(),
+            progress: watcher,
+            _charge,
+        });
         self.copies.lock().put(table, copy.clone());
         Ok(Claim::Fill(Filler { cache: self, table, copy, progress }))
     }

@@ -16,6 +16,7 @@ mod fetch;
 mod folder;
 mod home;
 mod manifest;
+mod memory_file;
 mod node;
 mod options;
 mod peers;

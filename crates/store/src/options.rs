@@ -27,6 +27,10 @@ pub struct Options {
     /// The most table bytes to save on disk [default: until the disk is nearly full]
     #[arg(long, env = "ALLBACK_DISK_BUDGET", value_name = "SIZE", value_parser = parse_size)]
     pub disk_budget: Option<u64>,
+    /// Whether copies in memory are files that other processes can map: see
+    /// [`Mapped::path`](crate::Mapped::path). Each then takes a file descriptor. Linux only.
+    #[arg(skip)]
+    pub as_files: bool,
 }
 
 /// Whether a node keeps saved copies.
@@ -49,6 +53,7 @@ impl Default for Options {
             domain: None,
             memory_budget: 2 << 30,
             disk_budget: None,
+            as_files: false,
         }
     }
 }

@@ -134,7 +134,7 @@ async fn open(
     let mut node = Node {
         cluster: Default::default(),
         folder: None,
-        cache: Cache::new(options.memory_budget),
+        cache: Cache::new(options.memory_budget, options.as_files),
         homes: Homes::new(send),
         peers: Peers::new(security.clone()),
         fetched_bytes: 0.into(),

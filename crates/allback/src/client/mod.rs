@@ -98,6 +98,12 @@ impl Client {
         Ok(Job { client: self.clone(), id, name })
     }
 
+    /// The job with this id, unless it has been deleted.
+    pub fn job_with_id(&self, id: JobId) -> Result<Job, Error> {
+        let JobStatus { name, .. } = one_job(self.ask(Query::Job { job: id, wait: false }))?;
+        Ok(Job { client: self.clone(), id, name })
+    }
+
     /// Every job that has not been deleted, oldest first.
     pub fn jobs(&self) -> Result<Vec<JobStatus>, Error> {
         let mut jobs = Vec::<JobStatus>::new();

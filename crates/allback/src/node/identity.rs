@@ -163,6 +163,10 @@ impl Identity {
         }
     }
 
+    pub fn check_table_len(&self, len: u64) -> Result<(), Error> {
+        Ok(self.store.check_len(len)?)
+    }
+
     /// Opens a table's account, then saves its bytes. In that order, a crash leaves no orphan.
     pub fn put(
         self: &Arc<Self>,

@@ -22,7 +22,7 @@ use crate::{Error, TableRef, Task, payload};
 /// If it errs or its worker fails, they are dropped and the task runs again.
 pub struct Context {
     identity: Arc<Identity>,
-    slots: Arc<Slots>,
+    pub(super) slots: Arc<Slots>,
     burst: Arc<Mutex<Burst>>,
     pub(super) label: Label,
     pub(super) effects: Effects,
@@ -147,6 +147,11 @@ impl Context {
         self.put_holding(location.into(), Holds::cleanup(cleanup)?)
     }
 
+    /// Refuses the size of a table that [`Context::put`] would refuse, before its bytes are at hand.
+    pub fn check_table_len(&self, len: u64) -> Result<(), Error> {
+        self.identity.check_table_len(len)
+    }
+
     /// A table's bytes, fetched if need be. All tasks on a worker share one read-only copy.
     ///
     /// It waits while no copy can be reached, or while other tasks' tables fill the memory budget.
@@ -203,6 +208,12 @@ impl Context {
             || self.identity.with(|state, _| {
                 self.burst.lock().run.as_ref().is_some_and(|run| state.worker.is_abandoned(run))
             })
+    }
+
+    /// Says that this worker is at fault if the run ends in an error, so that the error does not
+    /// count toward failing the job. The task runs again.
+    pub fn excuse(&mut self) {
+        self.was_hindered = true;
     }
 
     /// How many ancestors this task has.

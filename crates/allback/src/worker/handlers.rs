@@ -8,12 +8,14 @@ use allback_protocol::task::Kind;
 use allback_worker::Handles;
 use rustc_hash::FxHashMap;
 
+use super::dynamic::{self, DynamicTask, DynamicTypes};
 use super::scope::Gathered;
 use crate::{Context, Task, TaskError, payload};
 
 #[derive(Default)]
 pub(super) struct Handlers {
     by_kind: FxHashMap<Kind, Handler>,
+    pub dynamic: DynamicTypes,
 }
 
 struct Handler {
@@ -31,6 +33,20 @@ impl Handlers {
         };
         self.insert(Kind::of(T::NAME), Handler { name: T::NAME, run });
         self.insert(payload::json_kind(T::NAME), Handler { name: T::NAME, run: run_json });
+    }
+
+    pub fn add_dynamic(&mut self, name: &str, run: Box<dynamic::Run>) {
+        if self.dynamic.by_name.is_empty() {
+            self.add::<DynamicTask>();
+        }
+        self.dynamic.by_name.insert(name.into(), run);
+        let run_json = |json: &[u8], _: &mut Handles, cx: &mut Context| {
+            let task = cx.slots.handlers.dynamic.task_from_json(cx.label.kind, json);
+            task.expect("its kind led here").run(cx)
+        };
+        // A worker has its types for as long as the process runs.
+        let name = String::from(name).leak();
+        self.insert(payload::json_kind(name), Handler { name, run: run_json });
     }
 
     fn insert(&mut self, kind: Kind, handler: Handler) {
@@ -55,13 +71,17 @@ impl Handlers {
                 _ => Err(self.unknown()),
             };
         };
+        let name = || match *name {
+            DynamicTask::NAME => dynamic::name_in(payload).unwrap_or(name),
+            name => name,
+        };
         match catch_unwind(AssertUnwindSafe(|| run(payload, tables, cx))) {
             Ok(Ok(())) => Ok(()),
-            Ok(Err(error)) => Err(format!("task `{name}` at depth {}: {error}", cx.depth())),
+            Ok(Err(error)) => Err(format!("task `{}` at depth {}: {error}", name(), cx.depth())),
             Err(panic) => {
                 let text = panic.downcast_ref::<String>().map(String::as_str);
                 let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("(no message)");
-                Err(format!("task `{name}` at depth {} panicked: {text}", cx.depth()))
+                Err(format!("task `{}` at depth {} panicked: {text}", name(), cx.depth()))
             }
         }
     }
@@ -78,8 +98,9 @@ impl Handlers {
     }
 
     #[cold]
-    fn unknown(&self) -> String {
+    pub fn unknown(&self) -> String {
         let mut names: Vec<_> = self.by_kind.values().map(|handler| handler.name).collect();
+        names.retain(|&name| name != DynamicTask::NAME);
         names.sort_unstable();
         names.dedup();
         format!("unknown task type; the worker knows only {}", names.join(", "))

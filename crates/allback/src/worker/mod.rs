@@ -1,6 +1,7 @@
 //! A process that runs tasks.
 
 mod context;
+mod dynamic;
 mod handlers;
 mod scope;
 mod slot;
@@ -19,10 +20,11 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
 pub use self::context::Context;
+pub use self::dynamic::DynamicTask;
 use self::handlers::Handlers;
 use self::slots::Slots;
 use crate::node::{Identity, Node, Post, Queries};
-use crate::{Error, Task, WorkerOptions};
+use crate::{Error, Task, TaskError, WorkerOptions};
 
 /// A bank that does not hear the goodbye in this time will fence the worker instead.
 const GOODBYE: Duration = Duration::from_secs(2);
@@ -45,6 +47,19 @@ impl Worker {
     /// If another has the same name.
     pub fn task<T: Task>(mut self) -> Self {
         self.handlers.add::<T>();
+        self
+    }
+
+    /// Adds a task type that is known only at run time. Its tasks are [`DynamicTask`]s.
+    ///
+    /// # Panics
+    /// If another has the same name.
+    pub fn dynamic_task(
+        mut self,
+        name: &str,
+        run: impl Fn(DynamicTask, &mut Context) -> Result<(), TaskError> + Send + Sync + 'static,
+    ) -> Self {
+        self.handlers.add_dynamic(name, Box::new(run));
         self
     }
 

@@ -77,7 +77,7 @@ impl Job {
         let name = &self.first_task.type_name;
         if errors == 0 {
             error
-        } else if kind == self.first_task.kind && !error.contains(name) {
+        } else if kind == self.first_task.kind && !error.starts_with("task `") {
             format!("task `{name}`: {error} ({errors} attempts)")
         } else {
             format!("{error} ({errors} attempts)")
