@@ -41,7 +41,7 @@ enum Command {
     Bench(bench::Args),
     /// Run one replica of a bank, or create a bank
     Bank(node::BankArgs),
-    /// Run a worker that knows the benchmarks' tasks
+    /// Run a worker for Python tasks, for a prover, or else for the benchmarks
     Worker(node::WorkerArgs),
     /// Start a job. Repeating this is harmless
     Submit(job::SubmitArgs),

@@ -1,6 +1,7 @@
 //! `allback bank`, `worker` and `credentials`: what runs on a cluster's machines.
 
 use std::ffi::OsString;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::thread;
 use std::time::Duration;
@@ -62,6 +63,12 @@ pub struct WorkerArgs {
     /// This is one of the processes of --count.
     #[arg(long, hide = true)]
     supervised: bool,
+    /// Run the tasks of this Python file or module. It may be repeated
+    #[arg(long, value_name = "MODULE", conflicts_with = "prover")]
+    python: Vec<OsString>,
+    /// Run tasks in this program, one process for each slot: see docs/provers.md
+    #[arg(last = true)]
+    prover: Vec<OsString>,
 }
 
 #[derive(clap::Args)]
@@ -93,6 +100,13 @@ pub fn worker(args: WorkerArgs) -> Result<Exit> {
     if let Some(count) = args.count.filter(|_| !args.supervised) {
         return supervise(&args.worker, count);
     }
+    if !args.python.is_empty() {
+        return Err(become_python_worker(&args.python));
+    }
+    if !args.prover.is_empty() {
+        allback_prover::run(args.prover, args.worker)?;
+        return Ok(Exit::Success);
+    }
     if let Some(dir) = &args.worker.tables.dir {
         meter::install(dir)
             .with_context(|| format!("cannot use the data folder {}", dir.display()))?;
@@ -108,6 +122,23 @@ pub fn credentials(CredentialsArgs { dir }: CredentialsArgs, out: Output) -> Res
         format_args!("Wrote credentials to {}.", dir.display()),
     )?;
     Ok(Exit::Success)
+}
+
+/// Replaces this process, and passes its options on in the environment. Returns only if it cannot.
+fn become_python_worker(modules: &[OsString]) -> anyhow::Error {
+    let python = std::env::var_os("ALLBACK_PYTHON").unwrap_or("python3".into());
+    let mut command = std::process::Command::new(&python);
+    command.args(["-Pm", "allback._worker"]).args(modules);
+    let matches = <crate::Cli as clap::CommandFactory>::command().get_matches();
+    let given = matches.subcommand_matches("worker").expect("this is `allback worker`");
+    for flag in <WorkerOptions as clap::Args>::augment_args(clap::Command::new("")).get_arguments()
+    {
+        if let Some((variable, values)) = flag.get_env().zip(given.get_raw(flag.get_id().as_str()))
+        {
+            command.env(variable, values.collect::<Vec<_>>().join(",".as_ref()));
+        }
+    }
+    anyhow::Error::new(command.exec()).context(format!("cannot start {}", python.display()))
 }
 
 /// A first SIGTERM drains the workers, and a second kills them.
@@ -136,7 +167,8 @@ fn supervise(options: &WorkerOptions, count: u16) -> Result<Exit> {
 fn nth_worker(options: &WorkerOptions, n: u16, count: u16) -> Result<Program> {
     let name = format!("worker-{n}");
     let mut command = vec![std::env::current_exe()?.into()];
-    command.extend(std::env::args_os().skip(1).chain(["--supervised".into()]));
+    let flags = std::env::args_os().skip(1).take_while(|word| word != "--");
+    command.extend(flags.chain(["--supervised".into()]));
     let mut set = |flag: &str, value: OsString| command.extend([flag.into(), value]);
     if let Some(dir) = &options.tables.dir {
         set("--dir", dir.join(&name).into());
@@ -148,6 +180,7 @@ fn nth_worker(options: &WorkerOptions, n: u16, count: u16) -> Result<Program> {
     if let Some(advertise) = &options.tables.advertise {
         set("--advertise", shift_port(advertise, n)?.into());
     }
+    command.extend(std::env::args_os().skip(1).skip_while(|word| word != "--"));
     Ok(Program { name, command, env: Vec::new(), log: None })
 }
 

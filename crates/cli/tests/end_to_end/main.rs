@@ -7,6 +7,7 @@ mod contents;
 mod explain;
 mod harness;
 mod membership;
+mod provers;
 mod scheduling;
 mod scopes;
 mod tasks;

@@ -1,0 +1,26 @@
+# A prover that does as each task's type says. $1 is a folder for its notes.
+notes=$1
+[ -e "$notes/broken" ] && exit 1
+echo allback 1 crash crash-once chatter err hang leave orphan pid put scribble stray flush spawn-stranger
+while read -r _ type tables _ arguments; do
+    case $type in
+    crash) echo "add lost 1" && echo "about to crash" >&2 && kill -SEGV $$ ;;
+    crash-once) echo "add runs 1" && mkdir "$notes/crashed" 2>/dev/null && kill -KILL $$ ;;
+    chatter) echo "c solving" ;;
+    err) echo "error : no proof of $arguments" && continue ;;
+    hang) sleep 600 & echo "$$ $!" >"$notes/new" && mv "$notes/new" "$notes/hanging" && wait ;;
+    leave) [ "$arguments" = 0 ] || echo "spawn leave : $((arguments - 1))" && echo done && exit ;;
+    orphan) sleep 600 & exit 7 ;;
+    pid) echo "emit : $$" ;;
+    put) printf 'put 5\nhello' && read -r _ table && echo "spawn scribble tables=$table key=1 priority=2 :" ;;
+    scribble)
+        echo "map 0" && read -r _ _ length path
+        (printf J 1<>"$path" || : >"$path") 2>/dev/null
+        echo "emit tables=0 : \"$tables $length $(cat "$path")\""
+        ;;
+    stray) echo "map 0" ;;
+    flush) echo "spawn pid :" && echo "flush 1" && read -r _ && mkdir "$notes/flushed" 2>/dev/null && exit ;;
+    spawn-stranger) echo "spawn stranger :" ;;
+    esac
+    echo done
+done

@@ -1,0 +1,184 @@
+//! `allback worker -- COMMAND`.
+
+use std::fs;
+use std::process::Command;
+use std::time::Duration;
+
+use allback::{Client, Job, TableRef, Verdict};
+
+use crate::harness::*;
+
+const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+const AWKWARD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/end_to_end/awkward_prover.sh");
+
+fn up(turn: &Turn, flags: &str, prover: &[&str]) -> Up {
+    Up::with_program(turn, flags, &[&[ALLBACK, "worker", "--"], prover].concat())
+}
+
+fn awkward(turn: &Turn) -> (Up, Client) {
+    let notes = turn.path("");
+    let up = up(turn, "--workers 1 --banks 1 --slots 1", &["sh", AWKWARD, notes.to_str().unwrap()]);
+    let client = up.client();
+    (up, client)
+}
+
+fn submit(client: &Client, task: &str, json: &str) -> Job {
+    client.submit_json(&format!("{task}-{}", fastrand::u64(..)), task, json).unwrap()
+}
+
+fn prover_pid(client: &Client) -> u32 {
+    submit(client, "pid", "0").results().next().unwrap().unwrap()
+}
+
+/// The prover that hangs, and its child.
+fn hanging(turn: &Turn) -> Vec<u32> {
+    eventually("the prover hangs", || turn.path("hanging").exists());
+    let pids = fs::read_to_string(turn.path("hanging")).unwrap();
+    pids.split_whitespace().map(|pid| pid.parse().unwrap()).collect()
+}
+
+#[test]
+fn the_c_example_counts_queens_while_workers_are_killed() {
+    let turn = Turn::take();
+    let (source, queens) = (format!("{ROOT}/examples/prover/queens.c"), turn.path("queens"));
+    let mut cc = Command::new("cc");
+    assert!(
+        cc.args(["-O2", "-Wall", "-Werror", &source, "-o"])
+            .arg(&queens)
+            .status()
+            .unwrap()
+            .success()
+    );
+    let up = up(&turn, "--workers 3 --banks 1 --slots 1", &[queens.to_str().unwrap()]);
+    let client = up.client();
+    assert_eq!(done(&submit(&client, "board", "8")).counters["solutions"], 92);
+    assert!(failure(&submit(&client, "board", "99")).contains("1 to 20 rows, not 99"));
+
+    let job = submit(&client, "board", "15");
+    eventually("the search is under way", || job.status().unwrap().tally.finished > 1000);
+    up.pids("worker").iter().take(2).for_each(|&pid| signal(pid, libc::SIGKILL));
+    let status = done(&job);
+    assert_eq!(status.counters["solutions"], 2_279_184);
+    assert!(status.tally.requeued > 0, "the kills came too late");
+    up.expect_no_tables(&client);
+}
+
+#[test]
+fn the_sample_in_the_docs_works_also_under_count() {
+    let turn = Turn::take();
+    let docs = fs::read_to_string(format!("{ROOT}/docs/provers.md")).unwrap();
+    let sample = docs.split("```").find_map(|block| block.strip_prefix("sh\n")).unwrap();
+    let up = up(&turn, "--workers 1 --banks 1 --slots 1", &["sh", "-c", sample]);
+    let _more = Process::start(up.command("worker --count 2").args(["--", "sh", "-c", sample]));
+    let client = up.client();
+    eventually("three workers have joined", || total(&client, |b| b.workers.len() as u64) == 3);
+    assert_eq!(done(&submit(&client, "sum", "[1, 100]")).counters["total"], 5050);
+}
+
+#[test]
+fn a_crash_is_charged_to_its_task_and_the_worker_carries_on() {
+    let turn = Turn::take();
+    let (up, client) = awkward(&turn);
+    let workers = up.pids("worker");
+
+    let (crash, bystander) = (submit(&client, "crash", "0"), submit(&client, "pid", "0"));
+    let reason = failure(&crash);
+    for words in ["task `crash`", "SIGSEGV", "about to crash"] {
+        assert!(reason.contains(words), "{reason}");
+    }
+    assert!(crash.status().unwrap().counters.is_empty());
+    assert_eq!(done(&bystander).tally.requeued, 0);
+
+    let status = done(&submit(&client, "crash-once", "0"));
+    assert_eq!((status.counters["runs"], status.tally.requeued), (1, 1));
+    assert_eq!(done(&submit(&client, "flush", "0")).results, 1);
+
+    for (task, json, words) in [
+        ("chatter", "0", "\"c solving\", but that is no message"),
+        ("stray", "0", "no table 0"),
+        ("orphan", "0", "exit status: 7"),
+        ("pid", "[\n]", "must be one line"),
+        ("spawn-stranger", "0", "task `stranger` at depth 1: unknown task type"),
+        ("stranger", "0", "knows only chatter, crash,"),
+    ] {
+        let reason = failure(&submit(&client, task, json));
+        assert!(reason.contains(words), "{reason}");
+    }
+    assert_eq!(up.pids("worker"), workers);
+    assert_eq!(total(&client, |bank| bank.totals.fenced), 0);
+}
+
+#[test]
+fn an_error_keeps_the_prover() {
+    let turn = Turn::take();
+    let (_up, client) = awkward(&turn);
+    let pid = prover_pid(&client);
+    assert!(
+        failure(&submit(&client, "err", "42")).contains("task `err` at depth 0: no proof of 42")
+    );
+    assert_eq!(prover_pid(&client), pid);
+}
+
+#[test]
+fn no_task_is_charged_for_a_prover_that_ends_between_tasks_or_cannot_start() {
+    let turn = Turn::take();
+    let (_up, client) = awkward(&turn);
+    let tally = done(&submit(&client, "leave", "50")).tally;
+    assert_eq!((tally.finished, tally.requeued), (51, 0));
+
+    fs::write(turn.path("broken"), "").unwrap();
+    let job = submit(&client, "pid", "0");
+    assert_eq!(job.wait_timeout(Duration::from_secs(2)).unwrap().verdict, None);
+    fs::remove_file(turn.path("broken")).unwrap();
+    done(&job);
+}
+
+#[test]
+fn tables_are_files_that_cannot_be_changed() {
+    #[derive(serde::Deserialize)]
+    struct WithTables {
+        value: String,
+        tables: Vec<TableRef>,
+    }
+    let turn = Turn::take();
+    let (up, client) = awkward(&turn);
+    let job = submit(&client, "put", "0");
+    let WithTables { value, tables } = job.results().next().unwrap().unwrap();
+    assert_eq!((&*value, &*client.map(&tables[0]).unwrap()), ("1 5 hello", &b"hello"[..]));
+    done(&job);
+    job.delete().unwrap();
+    drop(tables);
+    up.expect_no_tables(&client);
+}
+
+#[test]
+fn a_cancel_kills_the_prover_and_its_children() {
+    let turn = Turn::take();
+    let (_up, client) = awkward(&turn);
+    let job = submit(&client, "hang", "0");
+    let pids = hanging(&turn);
+    job.cancel().unwrap();
+    assert_eq!(job.wait().unwrap().verdict, Some(Verdict::Cancelled));
+    within(5, "they are gone", || pids.iter().copied().all(is_gone));
+    assert_ne!(prover_pid(&client), pids[0]);
+}
+
+#[test]
+fn a_killed_worker_takes_its_prover_along() {
+    let turn = Turn::take();
+    let (up, client) = awkward(&turn);
+    let job = submit(&client, "hang", "0");
+    let pids = hanging(&turn);
+    // Or the rerun would hang too.
+    fs::write(turn.path("broken"), "").unwrap();
+    signal(up.pids("worker")[0], libc::SIGKILL);
+    within(5, "the prover is gone", || is_gone(pids[0]));
+    signal(pids[1], libc::SIGKILL);
+    assert_eq!(job.status().unwrap().verdict, None);
+}
+
+#[test]
+fn a_program_that_is_no_prover_is_refused() {
+    run(&mut allback("worker --join 127.0.0.1:1 -- no-such-prover")).assert_error("cannot start");
+    run(&mut allback("worker --join 127.0.0.1:1 -- echo hello")).assert_error("`allback 1`");
+}

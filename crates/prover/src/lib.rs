@@ -1,0 +1,105 @@
+//! Runs tasks in a **prover**: a program in any language that speaks the protocol of
+//! `docs/provers.md` on its standard input and output.
+//!
+//! Each slot of the worker has a prover of its own, which runs one task at a time. So a crash is
+//! charged to exactly one task, and costs the worker nothing but a new process.
+//!
+//! ```text
+//!  run        one task's conversation, turned into calls on its `Context`
+//!  message    what a prover can say
+//!  process    starting, hearing and ending a prover
+//! ```
+
+mod message;
+mod process;
+mod run;
+
+use std::cell::Cell;
+use std::ffi::OsString;
+use std::io;
+use std::sync::Arc;
+
+use allback::{Context, DynamicTask, TaskError, Worker, WorkerOptions};
+
+use self::process::Process;
+
+/// Is a worker whose task types are those of the prover that `command` starts.
+pub fn run(command: Vec<OsString>, mut options: WorkerOptions) -> Result<(), Error> {
+    let (_, types) = Process::start(&command, &|| false)?;
+    let (command, mut worker) = (Arc::<[OsString]>::from(command), Worker::new());
+    for name in types {
+        let command = command.clone();
+        worker = worker.dynamic_task(&name, move |task, cx| run_task(&command, &task, cx));
+    }
+    options.tables.as_files = true;
+    Ok(worker.run(options)?)
+}
+
+/// Why a prover could not start, or could not finish its task.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The command cannot be run.
+    #[error("cannot start the prover {}: {cause}", program.display())]
+    Start {
+        /// The command's first word.
+        program: OsString,
+        /// What the operating system said.
+        cause: io::Error,
+    },
+    /// It crashed or exited.
+    #[error("the prover ended ({status}){last_words}")]
+    Ended {
+        /// Its signal or exit code.
+        status: String,
+        /// The end of its standard error.
+        last_words: String,
+        /// Whether it never read its task.
+        was_idle: bool,
+    },
+    /// It said something that the protocol does not allow.
+    #[error("the prover said {line:?}, but {problem}")]
+    Protocol {
+        /// The start of what it said.
+        line: String,
+        /// What is wrong with that.
+        problem: String,
+    },
+    /// A task from elsewhere has arguments that the protocol cannot carry.
+    #[error("the arguments of a prover's task must be one line")]
+    Arguments,
+    /// It ended its task with `error`.
+    #[error("{0}")]
+    Reported(String),
+    /// The worker could not do as the prover asked.
+    #[error(transparent)]
+    Worker(#[from] allback::Error),
+}
+
+thread_local! {
+    /// This slot's prover, between two tasks.
+    static IDLE: Cell<Option<Process>> = const { Cell::new(None) };
+}
+
+fn run_task(command: &[OsString], task: &DynamicTask, cx: &mut Context) -> Result<(), TaskError> {
+    if let Some(process) = IDLE.take() {
+        match run_in(process, task, cx) {
+            // It ended between two tasks, which is no fault of this one.
+            Err(Error::Ended { was_idle: true, .. }) => {}
+            result => return Ok(result?),
+        }
+    }
+    let started = Process::start(command, &|| cx.is_cancelled());
+    let (process, _) = started.inspect_err(|_| cx.excuse())?;
+    Ok(run_in(process, task, cx)?)
+}
+
+/// Keeps the prover only if it saw the task through. After any other end, nobody knows its state.
+fn run_in(mut process: Process, task: &DynamicTask, cx: &mut Context) -> Result<(), Error> {
+    let result = run::converse(&mut process, task, cx);
+    match &result {
+        Ok(()) | Err(Error::Reported(_)) => IDLE.set(Some(process)),
+        Err(Error::Worker(allback::Error::Cancelled)) => cx.excuse(),
+        Err(_) => {}
+    }
+    result
+}

@@ -1,0 +1,116 @@
+//! The lines that a prover writes: words, and for some a free text after ` : `.
+
+use std::collections::BTreeSet;
+use std::str::FromStr;
+
+use allback::Place;
+
+#[derive(Debug, PartialEq)]
+pub(crate) enum Message<'a> {
+    Spawn { name: &'a str, tables: Vec<usize>, priority: i32, place: Place, arguments: &'a [u8] },
+    Flush(u64),
+    Map(usize),
+    Put(u64),
+    Emit { tables: Vec<usize>, value: serde_json::Value },
+    Add(&'a str, u64),
+    Max(&'a str, u64),
+    Done,
+    Error(&'a [u8]),
+}
+
+/// What is wrong with a line.
+pub(crate) type Problem = String;
+
+/// The task types in a prover's first line.
+pub(crate) fn parse_greeting(line: &[u8]) -> Result<BTreeSet<String>, Problem> {
+    match &split(line)?.0[..] {
+        ["allback", "1", types @ ..] if !types.is_empty() => {
+            types.iter().map(|word| name(word).map(String::from)).collect()
+        }
+        _ => Err("its first line must be `allback 1` and the names of its task types".into()),
+    }
+}
+
+pub(crate) fn parse(line: &[u8]) -> Result<Message<'_>, Problem> {
+    let (words, text) = split(line)?;
+    Ok(match words[..] {
+        ["spawn", type_name, ref options @ ..] => {
+            let (mut tables, mut priority, mut place) = (Vec::new(), 0, Place::Anywhere);
+            for option in options {
+                match option.split_once('=') {
+                    Some(("tables", list)) => tables = numbers(list)?,
+                    Some(("priority", word)) => priority = number(word)?,
+                    Some(("key", word)) => place = Place::Key(number(word)?),
+                    _ => return Err(format!("`spawn` has no option `{option}`")),
+                }
+            }
+            Message::Spawn { name: name(type_name)?, tables, priority, place, arguments: text }
+        }
+        ["emit"] => Message::Emit { tables: Vec::new(), value: json(text)? },
+        ["emit", option] if let Some(list) = option.strip_prefix("tables=") => {
+            Message::Emit { tables: numbers(list)?, value: json(text)? }
+        }
+        ["flush", name] => Message::Flush(number(name)?),
+        ["map", table] => Message::Map(number(table)?),
+        ["put", len] => Message::Put(number(len)?),
+        ["add", counter, amount] => Message::Add(name(counter)?, number(amount)?),
+        ["max", counter, value] => Message::Max(name(counter)?, number(value)?),
+        ["done"] => Message::Done,
+        ["error"] => Message::Error(text),
+        _ => return Err("that is no message; logs belong on standard error".into()),
+    })
+}
+
+fn split(line: &[u8]) -> Result<(Vec<&str>, &[u8]), Problem> {
+    let (words, text) = match line.windows(2).position(|pair| pair == b" :") {
+        Some(at) => (&line[..at], &line[at + 2..]),
+        None => (line, &[][..]),
+    };
+    let words = str::from_utf8(words).map_err(|_| "words must be UTF-8")?;
+    Ok((words.split_ascii_whitespace().collect(), text.strip_prefix(b" ").unwrap_or(text)))
+}
+
+fn name(word: &str) -> Result<&str, Problem> {
+    if word.len() > 256 { Err("a name has at most 256 bytes".into()) } else { Ok(word) }
+}
+
+fn number<N: FromStr>(word: &str) -> Result<N, Problem> {
+    word.parse().map_err(|_| format!("`{word}` is not a number in range"))
+}
+
+fn numbers(list: &str) -> Result<Vec<usize>, Problem> {
+    list.split_terminator(',').map(number).collect()
+}
+
+fn json(text: &[u8]) -> Result<serde_json::Value, Problem> {
+    serde_json::from_slice(text).map_err(|error| format!("a result must be JSON: {error}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn arguments_are_passed_on_untouched() {
+        let spawn = Message::Spawn {
+            name: "goal",
+            tables: vec![2, 0],
+            priority: -3,
+            place: Place::Key(7),
+            arguments: b" a : \xff ",
+        };
+        assert_eq!(parse(b"spawn goal tables=2,0 key=7 priority=-3 :  a : \xff "), Ok(spawn));
+    }
+
+    #[test]
+    fn anything_else_is_refused() {
+        let long = format!("add {} 1", "x".repeat(257));
+        let lines = ["", "c solving", "spawn", "spawn a b", "map -1", "emit : {", "done 1", &long];
+        for line in lines {
+            assert!(parse(line.as_bytes()).is_err(), "{line}");
+        }
+        for line in ["allback 1", "allback 2 goal", "hello"] {
+            assert!(parse_greeting(line.as_bytes()).is_err(), "{line}");
+        }
+    }
+}

@@ -1,0 +1,215 @@
+//! A prover's process, and the line to it.
+
+use std::collections::BTreeSet;
+use std::ffi::OsString;
+use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
+use std::process::{Child, ChildStderr, Command, Stdio};
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use allback::MAX_PAYLOAD_BYTES;
+use parking_lot::Mutex;
+
+use crate::Error;
+use crate::message::{self, Problem};
+
+/// How often a task that waits on its prover looks whether it is still wanted.
+const POLL: Duration = Duration::from_millis(100);
+/// How long a prover that has closed its output may take to exit and to finish its last words.
+const DYING: Duration = Duration::from_millis(500);
+const LAST_WORDS_BYTES: usize = 2 << 10;
+const MAX_LINE_BYTES: usize = 2 * MAX_PAYLOAD_BYTES;
+
+/// Dropping it kills the prover, and whatever that has started.
+pub(crate) struct Process {
+    child: Child,
+    /// Its standard input and output. A socket has timeouts, and tells whether a prover that ended
+    /// had read everything; pipes do neither.
+    socket: BufReader<UnixStream>,
+    last_words: Arc<Mutex<Vec<u8>>>,
+    logger: JoinHandle<()>,
+    /// Whether it has said anything since it was given its task.
+    has_spoken: bool,
+    is_reaped: bool,
+    looked_at: Instant,
+}
+
+/// Says whether to stop waiting for the prover.
+pub(crate) type IsCancelled<'a> = &'a dyn Fn() -> bool;
+
+impl Process {
+    /// Starts a prover, and hears which task types it knows. It ends with the calling thread.
+    pub fn start(
+        command: &[OsString],
+        is_cancelled: IsCancelled,
+    ) -> Result<(Process, BTreeSet<String>), Error> {
+        let cannot = |cause| Error::Start { program: command[0].clone(), cause };
+        let mut process = Process::spawn(command).map_err(cannot)?;
+        let (began, has_warned) = (Instant::now(), std::cell::Cell::new(false));
+        let line = process.hear(&|| {
+            if began.elapsed() > Duration::from_secs(5) && !has_warned.replace(true) {
+                tracing::warn!("waiting for the prover's first line; does it flush its output?");
+            }
+            is_cancelled()
+        })?;
+        let types = message::parse_greeting(&line).map_err(|problem| breach(&line, problem))?;
+        Ok((process, types))
+    }
+
+    pub fn give_task(&mut self, parts: &[&[u8]], is_cancelled: IsCancelled) -> Result<(), Error> {
+        self.has_spoken = false;
+        self.say(parts, is_cancelled)
+    }
+
+    /// Writes one line.
+    pub fn say(&mut self, parts: &[&[u8]], is_cancelled: IsCancelled) -> Result<(), Error> {
+        let mut line = parts.concat();
+        line.push(b'\n');
+        let mut rest = &line[..];
+        while !rest.is_empty() {
+            rest = &rest[self.patiently(is_cancelled, |socket| socket.get_mut().write(rest))?..];
+        }
+        Ok(())
+    }
+
+    /// Reads one line, without its end.
+    pub fn hear(&mut self, is_cancelled: IsCancelled) -> Result<Vec<u8>, Error> {
+        let mut line = Vec::new();
+        while line.pop_if(|last| *last == b'\n').is_none() {
+            if line.len() >= MAX_LINE_BYTES {
+                return Err(breach(&line, "the line is too long: put it in a table".into()));
+            }
+            self.patiently(is_cancelled, |socket| {
+                socket.take(MAX_LINE_BYTES as u64).read_until(b'\n', &mut line)
+            })?;
+        }
+        self.has_spoken = true;
+        Ok(line)
+    }
+
+    pub fn hear_bytes(&mut self, len: u64, is_cancelled: IsCancelled) -> Result<Vec<u8>, Error> {
+        let (mut bytes, mut filled) = (vec![0; len as usize], 0);
+        while filled < bytes.len() {
+            filled += self.patiently(is_cancelled, |socket| socket.read(&mut bytes[filled..]))?;
+        }
+        Ok(bytes)
+    }
+
+    fn spawn(command: &[OsString]) -> io::Result<Process> {
+        let (ours, theirs) = UnixStream::pair()?;
+        ours.set_read_timeout(Some(POLL))?;
+        ours.set_write_timeout(Some(POLL))?;
+        let mut prover = Command::new(&command[0]);
+        prover.args(&command[1..]).stderr(Stdio::piped());
+        prover.stdin(OwnedFd::from(theirs.try_clone()?)).stdout(OwnedFd::from(theirs));
+        // In a group of its own, it does not get the Ctrl-C that asks the worker to drain.
+        prover.process_group(0);
+        #[cfg(target_os = "linux")]
+        // SAFETY: prctl is async-signal-safe, and touches no memory.
+        unsafe {
+            prover.pre_exec(|| {
+                libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL);
+                Ok(())
+            })
+        };
+        let mut child = prover.spawn()?;
+        let (stderr, last_words) = (child.stderr.take().expect("it is piped"), Arc::default());
+        let kept = Arc::clone(&last_words);
+        let logger =
+            thread::Builder::new().name("prover-log".into()).spawn(move || log(stderr, &kept))?;
+        let (socket, looked_at) = (BufReader::new(ours), Instant::now());
+        Ok(Process {
+            child,
+            socket,
+            last_words,
+            logger,
+            has_spoken: true,
+            is_reaped: false,
+            looked_at,
+        })
+    }
+
+    /// Repeats a read or write until it has moved some bytes, and says how many.
+    fn patiently(
+        &mut self,
+        is_cancelled: IsCancelled,
+        mut attempt: impl FnMut(&mut BufReader<UnixStream>) -> io::Result<usize>,
+    ) -> Result<usize, Error> {
+        loop {
+            if self.looked_at.elapsed() >= POLL {
+                self.looked_at = Instant::now();
+                if is_cancelled() {
+                    return Err(allback::Error::Cancelled.into());
+                }
+            }
+            match attempt(&mut self.socket).map_err(|error| error.kind()) {
+                Ok(0) => return Err(self.ended(false)),
+                Ok(bytes) => return Ok(bytes),
+                Err(ErrorKind::Interrupted) => {}
+                // Its own children may hold the socket open.
+                Err(ErrorKind::WouldBlock) if self.has_exited() => return Err(self.ended(false)),
+                Err(ErrorKind::WouldBlock) => {}
+                Err(_) => return Err(self.ended(!self.has_spoken)),
+            }
+        }
+    }
+
+    /// Does not reap it, so that its id still names its group.
+    fn has_exited(&self) -> bool {
+        let flags = libc::WEXITED | libc::WNOHANG | libc::WNOWAIT;
+        // SAFETY: siginfo_t is plain integers, and waitid writes only to this local.
+        unsafe {
+            let mut info: libc::siginfo_t = std::mem::zeroed();
+            libc::waitid(libc::P_PID, self.child.id(), &mut info, flags) != 0 || info.si_pid() != 0
+        }
+    }
+
+    fn ended(&mut self, was_idle: bool) -> Error {
+        let began = Instant::now();
+        while !(self.has_exited() && self.logger.is_finished()) && began.elapsed() < DYING {
+            thread::sleep(Duration::from_micros(200));
+        }
+        let status = if self.has_exited() { self.kill() } else { "it closed its output".into() };
+        let last_words = match String::from_utf8_lossy(&self.last_words.lock()).trim_end() {
+            "" => String::new(),
+            words => format!("; its last words:\n{words}"),
+        };
+        Error::Ended { status, last_words, was_idle }
+    }
+
+    /// Ends its group, and says how the prover itself ended.
+    fn kill(&mut self) -> String {
+        if !std::mem::replace(&mut self.is_reaped, true) {
+            // SAFETY: killpg touches no memory. The prover is not reaped, so the id is still its own.
+            unsafe { libc::killpg(self.child.id() as i32, libc::SIGKILL) };
+            let _ = self.child.kill();
+        }
+        self.child.wait().map_or_else(|error| error.to_string(), |status| status.to_string())
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.kill();
+    }
+}
+
+pub(crate) fn breach(line: &[u8], problem: Problem) -> Error {
+    Error::Protocol { line: String::from_utf8_lossy(&line[..line.len().min(200)]).into(), problem }
+}
+
+/// Passes a prover's standard error on to the worker's, and remembers the end of it.
+fn log(mut stderr: ChildStderr, last_words: &Mutex<Vec<u8>>) {
+    let mut buffer = [0; 4096];
+    while let Ok(len @ 1..) = stderr.read(&mut buffer) {
+        let _ = io::stderr().write_all(&buffer[..len]);
+        let mut words = last_words.lock();
+        words.extend(&buffer[..len]);
+        let excess = words.len().saturating_sub(LAST_WORDS_BYTES);
+        words.drain(..excess);
+    }
+}
