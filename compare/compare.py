@@ -21,7 +21,8 @@ FORMS = {
     "dask": {"tree": ["driven"], "chain": ["driven", "nested"]},
     "celery": {"tree": ["nested"], "chain": ["nested"]},
 }
-SYSTEMS = [*FORMS, "allback"]
+PYTHON_FORMS = {"tree": ["nested", "keyed"], "chain": ["keyed"]}
+SYSTEMS = [*FORMS, "allback", "allback-python"]
 
 
 @dataclass
@@ -94,6 +95,7 @@ def parse_args() -> argparse.Namespace:
     add("--depth", type=int, default=2_000, help="hops of the rivals' chain")
     add("--allback-tasks", type=int, default=10_000_000, help="tasks of allback's scatter")
     add("--allback-depth", type=int, default=50_000, help="hops of allback's chain")
+    add("--python-tasks", type=int, default=2_000_000, help="tasks of allback's tree in Python")
     add("--allback", type=Path, help="the binary to use, instead of building one")
     add("--only", nargs="+", choices=SYSTEMS, default=SYSTEMS, help="the systems to run")
     add("--timeout", type=float, default=600, help="seconds that one run may take")
@@ -113,6 +115,13 @@ def plan(args: argparse.Namespace):
         chain = [*bench, "chain", "--depth", str(depth), "--json"]
         yield Entry("allback", "tree", "scatter", tasks, tasks, scatter)
         yield Entry("allback", "chain", "chain", depth, 2 * depth + 1, chain)
+    if "allback-python" in args.only:
+        install = [sys.executable, "-m", "pip", "install", "--quiet", HERE.parent / "python"]
+        subprocess.run([*install, "--disable-pip-version-check"], check=True)
+        for workload, size in (("tree", args.python_tasks), ("chain", args.depth)):
+            for form in PYTHON_FORMS[workload]:
+                command = [sys.executable, "allback_python.py", f"{form}_{workload}", str(size)]
+                yield Entry("allback-python", workload, form, size, size, command)
 
 
 def build_allback() -> Path:

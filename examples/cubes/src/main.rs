@@ -1,0 +1,93 @@
+//! Cube-and-conquer SAT solving with CaDiCaL. `README.md` shows how to run it.
+
+mod cube;
+mod formula;
+mod problems;
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::SystemTime;
+
+use allback::{Client, ClientOptions, TableRef, Verdict, Worker, WorkerOptions};
+use anyhow::{Context, Result, bail, ensure};
+use clap::{Parser, value_parser};
+
+use crate::cube::Cube;
+use crate::formula::{Formula, Literal};
+
+/// Solves SAT problems on an allback cluster
+#[derive(Parser)]
+enum Command {
+    /// Run a worker
+    Worker(WorkerOptions),
+    /// Solve a DIMACS file. Exits with 10 if it has a model, and 20 if it has none
+    Solve {
+        file: PathBuf,
+        /// Split a cube that takes more conflicts than this
+        #[arg(long, default_value_t = 10_000, value_parser = value_parser!(i32).range(1..))]
+        conflicts: i32,
+        #[command(flatten)]
+        cluster: ClientOptions,
+    },
+    /// Print a formula: 1..N can be coloured so that no colour has a, b and a + b
+    Schur { colours: u8, n: u16 },
+    /// Print a formula: 1..N can be 2-coloured with no arithmetic progression of LENGTH in one colour
+    Waerden { length: u8, n: u16 },
+}
+
+fn main() -> Result<ExitCode> {
+    match Command::parse() {
+        Command::Worker(options) => Worker::new().task::<Cube>().run(options)?,
+        Command::Solve { file, conflicts, cluster } => {
+            let formula = read(&file).with_context(|| format!("cannot read {}", file.display()))?;
+            return Ok(report(solve(&formula, conflicts, &Client::connect(cluster)?)?));
+        }
+        Command::Schur { colours, n } => print!("{}", problems::schur(colours.into(), n.into())),
+        Command::Waerden { length, n } => print!("{}", problems::waerden(length.into(), n.into())),
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn read(file: &Path) -> Result<Formula> {
+    Formula::parse(&String::from_utf8_lossy(&std::fs::read(file)?))
+}
+
+/// A model, or `None` once every cube is refuted.
+fn solve(formula: &Formula, conflicts: i32, client: &Client) -> Result<Option<Vec<Literal>>> {
+    let name = format!("cubes-{}", SystemTime::UNIX_EPOCH.elapsed()?.as_micros());
+    let whole = Cube { formula: client.put(formula.to_table())?, literals: Vec::new(), conflicts };
+    let job = client.submit(&name, &whole)?;
+    println!("c job {name}");
+
+    let model = job.results::<TableRef>().next().map(|table| -> Result<Vec<_>> {
+        job.cancel()?;
+        Ok(formula::from_table(&client.map(&table?)?).collect())
+    });
+    let (model, status) = (model.transpose()?, job.wait()?);
+    job.delete()?;
+    let count = |name| status.counters.get(name).unwrap_or(&0);
+    let (split, refuted, reruns) = (count("split"), count("refuted"), status.tally.requeued);
+    println!("c {split} cubes split, {refuted} refuted, {reruns} requeued");
+
+    match (&model, status.verdict.expect("it has ended")) {
+        (Some(model), _) => ensure!(formula.is_satisfied_by(model), "a worker's model is wrong"),
+        // Only `done` says that no cube was left out.
+        (None, Verdict::Done) => {}
+        (None, verdict) => bail!("there is no answer, because the job's verdict is {verdict}"),
+    }
+    Ok(model)
+}
+
+/// As in the SAT competitions.
+fn report(model: Option<Vec<Literal>>) -> ExitCode {
+    let Some(model) = model else {
+        println!("s UNSATISFIABLE");
+        return 20.into();
+    };
+    println!("s SATISFIABLE");
+    for line in model.chunks(16) {
+        println!("v {}", line.iter().map(Literal::to_string).collect::<Vec<_>>().join(" "));
+    }
+    println!("v 0");
+    10.into()
+}

@@ -1,0 +1,57 @@
+"""Runs a tree of tasks on machines that fail, and knows when all of it is done.
+
+    @allback.task
+    def halve(cx, n):
+        if n == 1:
+            cx.add("leaves")
+        else:
+            cx.spawn(halve, n // 2)
+            cx.spawn(halve, n - n // 2)
+
+    if __name__ == "__main__":
+        with allback.LocalCluster() as cluster:
+            print(cluster.run(halve, 1_000_000).counters["leaves"])
+
+A task may run more than once, because its worker may fail. What it does through its `Context`
+counts exactly once all the same. What it does to the outside world does not.
+"""
+
+from ._client import Client, Job, JobStatus, Outcome
+from ._context import Context
+from ._local import LocalCluster
+from ._native import TableRef
+from ._task import Task, task
+from .errors import (
+    AllbackError,
+    Cancelled,
+    Fenced,
+    JobCancelled,
+    JobFailed,
+    NotFound,
+    Refused,
+    TablesFull,
+    UncountedReference,
+    Unreachable,
+)
+
+__all__ = [
+    "AllbackError",
+    "Cancelled",
+    "Client",
+    "Context",
+    "Fenced",
+    "Job",
+    "JobCancelled",
+    "JobFailed",
+    "JobStatus",
+    "LocalCluster",
+    "NotFound",
+    "Outcome",
+    "Refused",
+    "TableRef",
+    "TablesFull",
+    "Task",
+    "UncountedReference",
+    "Unreachable",
+    "task",
+]

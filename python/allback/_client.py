@@ -1,0 +1,217 @@
+"""Submits jobs, and watches them."""
+
+from __future__ import annotations
+
+import json
+import os
+import threading
+import uuid
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import suppress
+from dataclasses import dataclass
+from datetime import timedelta
+from typing import TYPE_CHECKING, Any, Literal, Self
+
+from . import _modules, _native
+from ._context import to_bytes
+from ._native import TableRef
+from ._task import P, Task
+from .errors import AllbackError, JobCancelled, JobFailed
+
+if TYPE_CHECKING:
+    from _typeshed import ReadableBuffer, StrPath
+
+
+class Client:
+    """A connection to a cluster.
+
+    Its calls wait out changes of leader and restarts of the cluster, and Ctrl-C interrupts them.
+    Jobs and pins outlive it. Its own table references do not.
+    """
+
+    def __init__(
+        self, join: str | None = None, *, credentials: StrPath | None = None, timeout: float = 15
+    ) -> None:
+        """`join` is `HOST:PORT,...`. It defaults to ALLBACK_JOIN, and `credentials` to
+        ALLBACK_CREDENTIALS. After `timeout` seconds without an answer, it raises `Unreachable`.
+        """
+        check_not_loading()
+        join = join or os.environ.get("ALLBACK_JOIN")
+        if not join:
+            raise ValueError("name the cluster's addresses, or set ALLBACK_JOIN")
+        credentials = credentials or os.environ.get("ALLBACK_CREDENTIALS")
+        self._connect(join, credentials, timeout)
+
+    def run(self, task: Task[P], /, *args: P.args, **kwargs: P.kwargs) -> Outcome:
+        """Runs a job to its end, and deletes it. Ctrl-C cancels it."""
+        job = self.submit(f"{task.name}-{uuid.uuid4().hex}", task, *args, **kwargs)
+        try:
+            results = list(job.results())
+            status = job.wait()
+        except KeyboardInterrupt:
+            # The cluster may be the very thing that the user is tired of waiting for.
+            tidying = threading.Thread(target=_discard, args=[job], daemon=True)
+            tidying.start()
+            tidying.join(2)
+            raise
+        except (JobFailed, JobCancelled):
+            job.delete()
+            raise
+        job.delete()
+        return Outcome(results, status.counters, status.tasks)
+
+    def submit(self, name: str, task: Task[P], /, *args: P.args, **kwargs: P.kwargs) -> Job:
+        """Starts a job with `task` as its first task. When this returns, the job is saved.
+
+        Repeating it is harmless: while a job of this name exists, you get that job, or `Refused`
+        if it began with a different task.
+        """
+        return Job(self._native, self._native.submit(name, task._call(args, kwargs)), name)
+
+    def submit_json(self, name: str, task: str, arguments: object) -> Job:
+        """Like `submit`, for a task that is written in Rust or run by a prover."""
+        return Job(self._native, self._native.submit_json(name, task, json.dumps(arguments)), name)
+
+    def job(self, name: str) -> Job:
+        """The job that was submitted under `name`, by any client."""
+        return Job(self._native, self._native.job(name), name)
+
+    def jobs(self) -> list[JobStatus]:
+        """Every job that has not been deleted, oldest first."""
+        return [JobStatus._of(status) for status in json.loads(self._native.jobs())]
+
+    def put(self, data: ReadableBuffer) -> TableRef:
+        """Makes a table of some bytes, or of an array's. It returns once they are saved."""
+        return self._native.put(to_bytes(data))
+
+    def map(self, table: TableRef) -> memoryview:
+        """A read-only view of a table, fetched if need be."""
+        return self._native.map(table)
+
+    def pin(self, name: str, table: TableRef) -> None:
+        """Keeps a table under a name until it is unpinned, in place of any other of that name."""
+        self._native.pin(name, table)
+
+    def unpin(self, name: str) -> None:
+        """Forgets a pin, if it exists. The table is freed once nothing else refers to it."""
+        self._native.unpin(name)
+
+    def pinned(self, name: str) -> TableRef:
+        """The table that is pinned under `name`."""
+        return self._native.pinned(name)
+
+    def status(self) -> dict[str, Any]:
+        """How every bank and worker is."""
+        status: dict[str, Any] = json.loads(self._native.status())
+        return status
+
+    def close(self) -> None:
+        """Gives up this client's table references. Its jobs carry on."""
+        self._native.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def _connect(self, join: str, credentials: StrPath | None, timeout: float) -> None:
+        self.join = join
+        self._native = _native.Client(join.split(","), credentials, timedelta(seconds=timeout))
+
+
+class Job:
+    """A submitted job. It runs whether or not anyone holds this, and is kept until deleted."""
+
+    def __init__(self, client: _native.Client, job: object, name: str) -> None:
+        self._client, self._job, self.name = client, job, name
+
+    def status(self) -> JobStatus:
+        """How it is now. Until there is a verdict, the counts lag a little behind the work."""
+        return self._wait(0)
+
+    def wait(self, timeout: float | None = None, *, check: bool = True) -> JobStatus:
+        """Waits for the verdict. By then the counters are final, and every result can be read.
+
+        With `check`, any verdict but done raises. After `timeout` seconds it raises `TimeoutError`.
+        """
+        status = self._wait(timeout)
+        if status.verdict is None:
+            raise TimeoutError(f"job {self.name} is still running")
+        if check and status.verdict == "failed":
+            raise JobFailed(status.reason)
+        if check and status.verdict == "cancelled":
+            raise JobCancelled(f"job {self.name} was cancelled")
+        return status
+
+    def results(self, *, check: bool = True) -> Iterator[Any]:
+        """Its results from the first on, as they arrive. They end as `wait` does."""
+        return self._results(self._client.results(self._job), check)
+
+    def cancel(self) -> None:
+        """Ends it early, unless it has ended. The verdict follows."""
+        self._client.cancel(self._job)
+
+    def delete(self) -> None:
+        """Forgets it and its results, and frees its name. It must have a verdict."""
+        self._client.delete(self._job)
+
+    def __repr__(self) -> str:
+        return f"<job {self.name}>"
+
+    def _results(self, results: Iterator[Any], check: bool) -> Iterator[Any]:
+        yield from results
+        self.wait(check=check)
+
+    def _wait(self, timeout: float | None) -> JobStatus:
+        limit = None if timeout is None else timedelta(seconds=max(timeout, 0))
+        return JobStatus._of(json.loads(self._client.wait(self._job, limit)))
+
+
+@dataclass(frozen=True)
+class JobStatus:
+    """A job as its bank sees it. A counter that nothing has added to reads as 0."""
+
+    name: str
+    verdict: Literal["done", "cancelled", "failed"] | None
+    reason: str | None
+    """Why it failed: the task's name and its traceback."""
+    counters: Counter[str]
+    tasks: int
+    """The tasks that have finished, each once however often it ran."""
+    requeued: int
+    """How often a task was taken back from a fenced worker, or retried after an error."""
+    result_count: int
+
+    @staticmethod
+    def _of(status: dict[str, Any]) -> JobStatus:
+        verdict, reason, tally = status["verdict"], None, status["tally"]
+        if isinstance(verdict, dict):
+            reason, verdict = verdict["failed"]["reason"], "failed"
+        counts = tally["finished"], tally["requeued"], status["results"]
+        return JobStatus(status["name"], verdict, reason, Counter(status["counters"]), *counts)
+
+
+@dataclass(frozen=True)
+class Outcome:
+    """All that a job made."""
+
+    results: list[Any]
+    counters: Counter[str]
+    tasks: int
+
+
+def _discard(job: Job) -> None:
+    with suppress(AllbackError):
+        job.cancel()
+        job.wait(check=False)
+        job.delete()
+
+
+def check_not_loading() -> None:
+    if _modules.is_loading:
+        raise AllbackError(
+            "a worker is importing this script for its tasks: "
+            'put the rest under `if __name__ == "__main__":`'
+        )

@@ -1,0 +1,63 @@
+"""Lets workers import a client's tasks, even from the script that it is running.
+
+The script is `__main__` to the client, and `queens` to a worker that imports `queens.py`. Each
+knows it by both names, so that objects of its classes can travel either way.
+"""
+
+import importlib
+import importlib.machinery
+import importlib.util
+import os
+import sys
+from collections.abc import Callable
+from pathlib import Path
+from types import ModuleType
+
+# Whether this is a worker, and it is importing its tasks.
+is_loading = False
+
+
+def of(function: Callable[..., object]) -> str | None:
+    """What `load` needs in order to define a function: a module's name or a script's path."""
+    if function.__module__ != "__main__":
+        return function.__module__
+    main = sys.modules["__main__"]
+    if main.__spec__ and main.__spec__.name != "__main__":
+        return main.__spec__.name
+    path = getattr(main, "__file__", "")
+    return os.path.abspath(path) if os.path.isfile(path) else None
+
+
+def name_main() -> None:
+    """In a client: adds the name by which workers know `__main__`."""
+    main = sys.modules["__main__"]
+    if not is_loading and getattr(main, "__file__", None):
+        name = main.__spec__.name if main.__spec__ else Path(main.__file__ or "").stem
+        sys.modules.setdefault(name, main)
+
+
+def load(modules: list[str]) -> None:
+    """In a worker: imports modules by name or path. The first is the client's `__main__`."""
+    global is_loading
+    is_loading = True
+    loaded = [_import(module) for module in modules]
+    sys.modules["__main__"] = loaded[0]
+    is_loading = False
+
+
+def _import(module: str) -> ModuleType:
+    if os.sep not in module and not module.endswith(".py"):
+        return importlib.import_module(module)
+    path = Path(module).absolute()
+    if str(path.parent) not in sys.path:
+        sys.path.insert(0, str(path.parent))
+    known = sys.modules.get(path.stem)
+    if known and getattr(known, "__file__", None) == str(path):
+        return known
+    # A script's name need not end in `.py`.
+    loader = importlib.machinery.SourceFileLoader(path.stem, str(path))
+    spec = importlib.util.spec_from_file_location(path.stem, path, loader=loader)
+    assert spec
+    script = sys.modules[path.stem] = importlib.util.module_from_spec(spec)
+    loader.exec_module(script)
+    return script

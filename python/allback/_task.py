@@ -1,0 +1,105 @@
+"""Task functions."""
+
+from __future__ import annotations
+
+import copy
+import functools
+import hashlib
+import inspect
+from collections.abc import Callable, Sequence
+from typing import TYPE_CHECKING, Any, Concatenate, Generic, ParamSpec, overload
+
+from . import _modules, _pickling
+from ._native import TableRef
+
+if TYPE_CHECKING:
+    from ._context import Context
+
+P = ParamSpec("P")
+
+# A task's name, its arguments, the tables in them, its priority and its key.
+Call = tuple[str, bytes, Sequence[TableRef], int, int | None]
+
+# Every task that this process has defined.
+TASKS: dict[str, Task[...]] = {}
+
+
+@overload
+def task(function: Callable[Concatenate[Context, P], object], /) -> Task[P]: ...
+@overload
+def task(*, name: str) -> Callable[[Callable[Concatenate[Context, P], object]], Task[P]]: ...
+
+
+def task(function: Any = None, /, *, name: str | None = None) -> Any:
+    """Makes a task of a function at the top of a module. Its first parameter is a `Context`.
+
+    The cluster knows it by `name`, which defaults to the function's. What it returns, unless that
+    is None, is a result. If it raises, it runs again; the third time, its job fails.
+    """
+    if function is None:
+        return functools.partial(task, name=name)
+    if "<locals>" in function.__qualname__:
+        raise TypeError(f"workers could not import {function.__qualname__}: move it to the top")
+    deferred = inspect.iscoroutinefunction, inspect.isgeneratorfunction, inspect.isasyncgenfunction
+    if any(test(function) for test in deferred):
+        raise TypeError(f"{function.__name__} must be a plain function, without async or yield")
+    new: Task[...] = Task(function, name or function.__name__)
+    old = TASKS.get(new.name)
+    if old and _modules.of(old.function) != _modules.of(function):
+        module = old.function.__module__
+        raise ValueError(f"{module} has a task called {new.name} too: use @task(name=...)")
+    _modules.name_main()
+    TASKS[new.name] = new
+    return new
+
+
+class Task(Generic[P]):
+    """A function that workers can run. Calling it runs it here and now, as part of the caller."""
+
+    def __init__(self, function: Callable[Concatenate[Context, P], object], name: str) -> None:
+        functools.update_wrapper(self, function)
+        self.function = function
+        self.name = name
+        self._priority = 0
+        self._key: int | None = None
+
+    def options(self, *, priority: int = 0, key: int | str | bytes | None = None) -> Task[P]:
+        """The same task, to be spawned with these options.
+
+        Among a job's tasks that wait in one place, a higher `priority` runs first. Tasks with equal
+        keys go to the same worker, unless that one is gone or swamped.
+        """
+        other = copy.copy(self)
+        other._priority, other._key = priority, None if key is None else _number(key)
+        return other
+
+    def __call__(self, cx: Context, /, *args: P.args, **kwargs: P.kwargs) -> object:
+        return self.function(cx, *args, **kwargs)
+
+    def __copy__(self) -> Task[P]:
+        other = object.__new__(Task)
+        other.__dict__.update(self.__dict__)
+        return other
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _find, (self.name, self._priority, self._key)
+
+    def __repr__(self) -> str:
+        return f"<task {self.name}>"
+
+    def _call(self, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Call:
+        arguments, tables = _pickling.dumps((args, kwargs))
+        return self.name, arguments, tables, self._priority, self._key
+
+
+def _find(name: str, priority: int, key: int | None) -> Task[...]:
+    return TASKS[name].options(priority=priority, key=key)
+
+
+def _number(key: int | str | bytes) -> int:
+    """Python's own `hash` would differ from one worker to the next."""
+    if isinstance(key, str):
+        key = key.encode()
+    if isinstance(key, bytes):
+        return int.from_bytes(hashlib.blake2b(key, digest_size=8).digest())
+    return int(key) % 2**64

@@ -1,0 +1,47 @@
+"""What can go wrong. A task need not catch any of these."""
+
+import pickle
+
+
+class AllbackError(Exception):
+    """The base of all of them."""
+
+
+class JobFailed(AllbackError):
+    """One of the job's tasks kept raising. The message has its traceback."""
+
+
+class JobCancelled(AllbackError):
+    """The job was cancelled, so its results and counters are not whole."""
+
+
+class Fenced(AllbackError):
+    """This process was silent for too long, and its table references from before then are void.
+
+    A task runs again elsewhere, and is not blamed. A client can carry on, but must put or look up
+    its tables again.
+    """
+
+
+class Cancelled(AllbackError):
+    """The task's job is ending early. The task should stop."""
+
+
+class TablesFull(AllbackError):
+    """Mapped tables fill the worker's memory budget. The task runs again, and is not blamed."""
+
+
+class Refused(AllbackError):
+    """The cluster refused a request, and changed nothing."""
+
+
+class NotFound(Refused, LookupError):
+    """There is no such job or pin."""
+
+
+class Unreachable(AllbackError, ConnectionError):
+    """No cluster answered, or it turned this client away."""
+
+
+class UncountedReference(AllbackError, pickle.PicklingError):
+    """A table reference was pickled where nothing would count the copy."""

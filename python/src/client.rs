@@ -1,0 +1,184 @@
+//! The client. Its calls block in Rust for as long as the cluster is away, so each runs on a thread
+//! of its own while the caller's looks out for Ctrl-C.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
+use std::thread;
+use std::time::Duration;
+
+use allback::{Bytes, ClientOptions, Error, JobId};
+use parking_lot::Mutex;
+use pyo3::exceptions::PyStopIteration;
+use pyo3::prelude::*;
+use pyo3::pybacked::PyBackedBytes;
+use pyo3::types::PyMemoryView;
+use serde::Serialize;
+
+use crate::error::{AllbackError, raise};
+use crate::output::Output;
+use crate::table::{self, TableRef};
+use crate::task::Call;
+
+/// Empty once it is closed. Statuses reach Python as JSON.
+#[pyclass(frozen, module = "allback._native")]
+#[derive(Clone, Default)]
+pub(crate) struct Client(Arc<Mutex<Option<allback::Client>>>);
+
+/// A job's id, which Python only hands back.
+#[pyclass(frozen, from_py_object, module = "allback._native")]
+#[derive(Clone, Copy)]
+pub(crate) struct Job(JobId);
+
+/// A job's results. One that arrives during an interrupted wait is kept for the next.
+#[pyclass(frozen, module = "allback._native")]
+pub(crate) struct Results {
+    client: Client,
+    outputs: Mutex<Receiver<Result<Output, Error>>>,
+}
+
+const POLL: Duration = Duration::from_millis(50);
+const RESULTS_AHEAD: usize = 256;
+
+#[pymethods]
+impl Client {
+    #[new]
+    fn new(
+        py: Python,
+        join: Vec<String>,
+        credentials: Option<PathBuf>,
+        connect_timeout: Duration,
+    ) -> PyResult<Self> {
+        let options = ClientOptions { credentials, connect_timeout, ..ClientOptions::new(join) };
+        let client = interruptibly(py, || Ok(()), move || allback::Client::connect(options))?;
+        Ok(Client(Arc::new(Mutex::new(Some(client)))))
+    }
+
+    fn close(&self, py: Python) {
+        let client = self.0.lock().take();
+        py.detach(|| drop(client));
+    }
+
+    fn submit(&self, py: Python, name: String, call: Call) -> PyResult<Job> {
+        let task = call.into_task();
+        self.call(py, move |client| Ok(Job(client.submit(&name, &task)?.id())))
+    }
+
+    fn submit_json(&self, py: Python, name: String, task: String, json: String) -> PyResult<Job> {
+        self.call(py, move |client| Ok(Job(client.submit_json(&name, &task, &json)?.id())))
+    }
+
+    fn job(&self, py: Python, name: String) -> PyResult<Job> {
+        self.call(py, move |client| Ok(Job(client.job(&name)?.id())))
+    }
+
+    fn jobs(&self, py: Python) -> PyResult<String> {
+        self.call(py, |client| client.jobs().map(json))
+    }
+
+    fn status(&self, py: Python) -> PyResult<String> {
+        self.call(py, |client| client.status().map(json))
+    }
+
+    fn put(&self, py: Python, bytes: PyBackedBytes) -> PyResult<TableRef> {
+        self.call(py, |client| client.put(Bytes::from_owner(bytes))).map(TableRef)
+    }
+
+    fn map<'py>(&self, py: Python<'py>, table: TableRef) -> PyResult<Bound<'py, PyMemoryView>> {
+        table::view(py, self.call(py, move |client| client.map(&table.0))?)
+    }
+
+    fn pin(&self, py: Python, name: String, table: TableRef) -> PyResult<()> {
+        self.call(py, move |client| client.pin(&name, &table.0))
+    }
+
+    fn unpin(&self, py: Python, name: String) -> PyResult<()> {
+        self.call(py, move |client| client.unpin(&name))
+    }
+
+    fn pinned(&self, py: Python, name: String) -> PyResult<TableRef> {
+        self.call(py, move |client| client.pinned(&name)).map(TableRef)
+    }
+
+    fn wait(&self, py: Python, job: Job, timeout: Option<Duration>) -> PyResult<String> {
+        self.call(py, move |client| {
+            let job = client.job_with_id(job.0)?;
+            timeout.map_or_else(|| job.wait(), |timeout| job.wait_timeout(timeout)).map(json)
+        })
+    }
+
+    fn cancel(&self, py: Python, job: Job) -> PyResult<()> {
+        self.call(py, move |client| client.job_with_id(job.0)?.cancel())
+    }
+
+    fn delete(&self, py: Python, job: Job) -> PyResult<()> {
+        self.call(py, move |client| client.job_with_id(job.0)?.delete())
+    }
+
+    fn results(&self, py: Python, job: Job) -> PyResult<Results> {
+        let job = self.call(py, move |client| client.job_with_id(job.0))?;
+        let (sender, outputs) = mpsc::sync_channel(RESULTS_AHEAD);
+        let read = move || job.results().all(|output| sender.send(output).is_ok());
+        thread::Builder::new().name("results".into()).spawn(read)?;
+        Ok(Results { client: self.clone(), outputs: Mutex::new(outputs) })
+    }
+}
+
+#[pymethods]
+impl Results {
+    fn __iter__(this: Py<Self>) -> Py<Self> {
+        this
+    }
+
+    fn __next__<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        let output = receive(py, || self.client.open().map(drop), &self.outputs)?;
+        output.ok_or_else(|| PyStopIteration::new_err(()))?.map_err(raise)?.decode(py)
+    }
+}
+
+impl Client {
+    fn open(&self) -> PyResult<allback::Client> {
+        self.0.lock().clone().ok_or_else(|| AllbackError::new_err("the client is closed"))
+    }
+
+    fn call<T: Send + 'static>(
+        &self,
+        py: Python,
+        work: impl FnOnce(&allback::Client) -> Result<T, Error> + Send + 'static,
+    ) -> PyResult<T> {
+        let client = self.open()?;
+        interruptibly(py, || self.open().map(drop), move || work(&client))
+    }
+}
+
+/// If it is interrupted, `work` carries on by itself and may still take effect.
+fn interruptibly<T: Send + 'static>(
+    py: Python,
+    check: impl Fn() -> PyResult<()>,
+    work: impl FnOnce() -> Result<T, Error> + Send + 'static,
+) -> PyResult<T> {
+    let (sender, outcome) = mpsc::channel();
+    thread::Builder::new().name("call".into()).spawn(move || _ = sender.send(work()))?;
+    let outcome = receive(py, check, &Mutex::new(outcome))?;
+    outcome.ok_or_else(|| AllbackError::new_err("the client panicked"))?.map_err(raise)
+}
+
+/// Waits for the next message, or the end of them, unless a signal's handler or `check` raises.
+fn receive<T: Send>(
+    py: Python,
+    check: impl Fn() -> PyResult<()>,
+    messages: &Mutex<Receiver<T>>,
+) -> PyResult<Option<T>> {
+    loop {
+        py.check_signals()?;
+        match py.detach(|| messages.lock().recv_timeout(POLL)) {
+            Ok(message) => return Ok(Some(message)),
+            Err(RecvTimeoutError::Disconnected) => return Ok(None),
+            Err(RecvTimeoutError::Timeout) => check()?,
+        }
+    }
+}
+
+fn json(status: impl Serialize) -> String {
+    serde_json::to_string(&status).expect("a status is plain data")
+}

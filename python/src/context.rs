@@ -1,0 +1,138 @@
+//! Lends a task's `Context` to Python, which may hold on to the loan for ever.
+
+use std::ptr::NonNull;
+use std::sync::OnceLock;
+
+use allback::{Bytes, Error};
+use parking_lot::Mutex;
+use pyo3::prelude::*;
+use pyo3::pybacked::PyBackedBytes;
+use pyo3::sync::OnceLockExt;
+use pyo3::types::{PyDict, PyMemoryView};
+
+use crate::error::{AllbackError, raise};
+use crate::output::Output;
+use crate::table::{self, TableRef};
+use crate::task::Call;
+
+#[pyclass(frozen, module = "allback._native")]
+pub(crate) struct Context(Mutex<Option<Loan>>);
+
+struct Loan(NonNull<allback::Context>);
+
+// SAFETY: it stands for a `&mut allback::Context`, which is `Send`.
+unsafe impl Send for Loan where allback::Context: Send {}
+
+impl Context {
+    /// Lends `cx` for the time of `work`.
+    pub fn lend<'py, R>(
+        py: Python<'py>,
+        cx: &mut allback::Context,
+        work: impl FnOnce(&Bound<'py, Context>) -> PyResult<R>,
+    ) -> PyResult<R> {
+        struct Recall<'py>(Bound<'py, Context>);
+        impl Drop for Recall<'_> {
+            fn drop(&mut self) {
+                self.0.get().with_loan(self.0.py(), |loan| *loan = None);
+            }
+        }
+        let lent = Recall(Bound::new(py, Context(Mutex::new(Some(Loan(cx.into())))))?);
+        work(&lent.0)
+    }
+
+    /// No thread waits for the lock while it is attached, and none attaches while it has the lock.
+    fn with_loan<R: Send>(
+        &self,
+        py: Python,
+        work: impl FnOnce(&mut Option<Loan>) -> R + Send,
+    ) -> R {
+        match self.0.try_lock() {
+            Some(mut loan) => work(&mut loan),
+            None => py.detach(|| work(&mut self.0.lock())),
+        }
+    }
+
+    /// For calls that return at once.
+    fn with<R: Send>(
+        &self,
+        py: Python,
+        work: impl FnOnce(&mut allback::Context) -> Result<R, Error> + Send,
+    ) -> PyResult<R> {
+        self.with_loan(py, |loan| draw_on(loan, work))
+    }
+
+    /// For calls that wait, during which other Python threads run.
+    fn wait<R: Send>(
+        &self,
+        py: Python,
+        work: impl FnOnce(&mut allback::Context) -> Result<R, Error> + Send,
+    ) -> PyResult<R> {
+        py.detach(|| draw_on(&mut self.0.lock(), work))
+    }
+}
+
+fn draw_on<R>(
+    loan: &mut Option<Loan>,
+    work: impl FnOnce(&mut allback::Context) -> Result<R, Error>,
+) -> PyResult<R> {
+    let loan =
+        loan.as_mut().ok_or_else(|| AllbackError::new_err("this context's task has ended"))?;
+    // SAFETY: `lend` has the context borrowed until it has emptied the loan, under the same lock
+    // that makes this use exclusive.
+    work(unsafe { loan.0.as_mut() }).map_err(raise)
+}
+
+#[pymethods]
+impl Context {
+    fn spawn(&self, py: Python, call: Call) -> PyResult<()> {
+        let (place, task) = (call.place(), call.into_task());
+        self.with(py, |cx| cx.spawn_at(place, &task))
+    }
+
+    fn flush(&self, py: Python, name: u64) -> PyResult<()> {
+        self.wait(py, |cx| cx.flush(name))
+    }
+
+    fn put(&self, py: Python, bytes: PyBackedBytes) -> PyResult<TableRef> {
+        self.wait(py, |cx| cx.put(Bytes::from_owner(bytes))).map(TableRef)
+    }
+
+    fn map<'py>(&self, py: Python<'py>, table: TableRef) -> PyResult<Bound<'py, PyMemoryView>> {
+        table::view(py, self.wait(py, |cx| cx.map(&table.0))?)
+    }
+
+    fn emit(&self, value: &Bound<PyAny>) -> PyResult<()> {
+        let output = Output::encode(value)?;
+        self.with(value.py(), |cx| cx.emit(&output))
+    }
+
+    fn add(&self, py: Python, name: &str, amount: u64) -> PyResult<()> {
+        self.with(py, |cx| check_name(name).map(|()| cx.add(name, amount)))
+    }
+
+    fn max(&self, py: Python, name: &str, value: u64) -> PyResult<()> {
+        self.with(py, |cx| check_name(name).map(|()| cx.max(name, value)))
+    }
+
+    fn kept(&self, py: Python) -> PyResult<Py<PyDict>> {
+        let kept = self.with(py, |cx| Ok(cx.kept::<OnceLock<Py<PyDict>>>()))?;
+        Ok(kept.get_or_init_py_attached(py, || PyDict::new(py).unbind()).clone_ref(py))
+    }
+
+    fn is_cancelled(&self, py: Python) -> PyResult<bool> {
+        self.with(py, |cx| Ok(cx.is_cancelled()))
+    }
+
+    fn depth(&self, py: Python) -> PyResult<u32> {
+        self.with(py, |cx| Ok(cx.depth()))
+    }
+
+    fn worker(&self, py: Python) -> PyResult<String> {
+        self.with(py, |cx| Ok(cx.worker().to_string()))
+    }
+}
+
+/// An exception, where Rust has a panic.
+fn check_name(name: &str) -> Result<(), Error> {
+    if (1..=256).contains(&name.len()) { Ok(()) } else { Err(Error::BadName(name.len())) }
+}

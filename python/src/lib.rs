@@ -1,0 +1,16 @@
+//! `allback._native`: the Rust library as Python sees it. The package in `allback/` makes it
+//! pleasant, and `allback/_native.pyi` gives its types. Neither knows anything of credit.
+
+mod client;
+mod context;
+mod error;
+mod output;
+mod table;
+mod task;
+mod worker;
+
+#[pyo3::pymodule]
+mod _native {
+    #[pymodule_export]
+    use crate::{client::Client, context::Context, table::TableRef, worker::work};
+}

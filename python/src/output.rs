@@ -1,0 +1,110 @@
+//! Results. Plain data travels as itself, so that the command line and other languages can read it.
+//! Anything else is pickled.
+
+use ciborium::Value;
+use pyo3::IntoPyObjectExt;
+use pyo3::prelude::*;
+use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyList, PyString};
+use serde::{Deserialize, Serialize};
+
+use crate::table::{self, TableRef};
+
+#[derive(Serialize, Deserialize)]
+#[serde(untagged, deny_unknown_fields)]
+pub(crate) enum Output {
+    Pickled {
+        #[serde(rename = "$pickle", with = "serde_bytes")]
+        pickle: Vec<u8>,
+        tables: Vec<allback::TableRef>,
+    },
+    /// From a prover.
+    WithTables {
+        value: Value,
+        tables: Vec<allback::TableRef>,
+    },
+    Plain(Value),
+}
+
+/// Deeper data may be cyclic.
+const PLAIN_DEPTH: u32 = 32;
+
+impl Output {
+    pub fn encode(value: &Bound<PyAny>) -> PyResult<Output> {
+        if let Some(plain) = plain(value, PLAIN_DEPTH) {
+            return Ok(Output::Plain(plain));
+        }
+        let (pickle, tables): (Bound<PyBytes>, Vec<TableRef>) =
+            pickling(value.py())?.call_method1("dumps", (value,))?.extract()?;
+        Ok(Output::Pickled { pickle: pickle.as_bytes().into(), tables: table::unwrap(tables) })
+    }
+
+    pub fn decode(self, py: Python) -> PyResult<Bound<PyAny>> {
+        match self {
+            Output::Pickled { pickle, tables } => {
+                pickling(py)?.call_method1("loads", (pickle, table::wrap(tables)))
+            }
+            Output::WithTables { value, tables } => {
+                let both = PyDict::new(py);
+                both.set_item("value", object(py, value)?)?;
+                both.set_item("tables", table::wrap(tables))?;
+                Ok(both.into_any())
+            }
+            Output::Plain(value) => object(py, value),
+        }
+    }
+}
+
+fn pickling(py: Python) -> PyResult<Bound<PyModule>> {
+    py.import("allback._pickling")
+}
+
+/// The value, if it would come back exactly as it is. A tuple or a subclass would not.
+fn plain(value: &Bound<PyAny>, depth: u32) -> Option<Value> {
+    let depth = depth.checked_sub(1)?;
+    Some(if value.is_none() {
+        Value::Null
+    } else if let Ok(truth) = value.cast_exact::<PyBool>() {
+        truth.is_true().into()
+    } else if let Ok(int) = value.cast_exact::<PyInt>() {
+        int.extract::<i64>()
+            .map(Value::from)
+            .or_else(|_| int.extract::<u64>().map(Value::from))
+            .ok()?
+    } else if let Ok(float) = value.cast_exact::<PyFloat>() {
+        float.value().into()
+    } else if let Ok(text) = value.cast_exact::<PyString>() {
+        text.to_str().ok()?.into()
+    } else if let Ok(list) = value.cast_exact::<PyList>() {
+        Value::Array(list.iter().map(|item| plain(&item, depth)).collect::<Option<_>>()?)
+    } else {
+        let entry = |(key, value): (Bound<PyAny>, _)| {
+            // With that key, it could be mistaken for a result that refers to tables.
+            let key = plain(&key, depth).filter(|key| key.as_text().is_some_and(|k| k != "tables"));
+            Some((key?, plain(&value, depth)?))
+        };
+        Value::Map(value.cast_exact::<PyDict>().ok()?.iter().map(entry).collect::<Option<_>>()?)
+    })
+}
+
+fn object(py: Python, value: Value) -> PyResult<Bound<PyAny>> {
+    match value {
+        Value::Bool(truth) => truth.into_bound_py_any(py),
+        Value::Integer(int) => i128::from(int).into_bound_py_any(py),
+        Value::Float(float) => float.into_bound_py_any(py),
+        Value::Text(text) => text.into_bound_py_any(py),
+        Value::Bytes(bytes) => bytes.into_bound_py_any(py),
+        Value::Tag(_, value) => object(py, *value),
+        Value::Array(items) => {
+            let items: PyResult<Vec<_>> = items.into_iter().map(|item| object(py, item)).collect();
+            items?.into_bound_py_any(py)
+        }
+        Value::Map(entries) => {
+            let dict = PyDict::new(py);
+            for (key, value) in entries {
+                dict.set_item(object(py, key)?, object(py, value)?)?;
+            }
+            Ok(dict.into_any())
+        }
+        _ => Ok(py.None().into_bound(py)),
+    }
+}

@@ -1,0 +1,97 @@
+//! Table references, and tables as buffers.
+
+use std::ffi::c_int;
+
+use pyo3::ffi;
+use pyo3::prelude::*;
+use pyo3::types::PyMemoryView;
+
+use crate::error::UncountedReference;
+
+/// A reference to a table: immutable bytes, saved in the cluster.
+///
+/// It may be anywhere inside a task's arguments or a result. The table is freed when no task,
+/// result, pin or live process holds a reference any more. Pickling it elsewhere is an error.
+#[pyclass(frozen, eq, hash, from_py_object, module = "allback")]
+#[derive(Clone)]
+pub(crate) struct TableRef(pub allback::TableRef);
+
+#[pymethods]
+impl TableRef {
+    /// The table's id, as events give it. An id keeps nothing alive.
+    #[getter]
+    fn id(&self) -> String {
+        self.0.id().to_string()
+    }
+
+    /// The table's size.
+    #[getter]
+    fn nbytes(&self) -> u64 {
+        self.0.len()
+    }
+
+    fn __repr__(&self) -> String {
+        format!("{:?}", self.0)
+    }
+
+    fn __reduce__(&self) -> PyResult<()> {
+        Err(UncountedReference::new_err(
+            "a table reference can only travel in a task's arguments or a result; \
+             to keep a table for later, pin it",
+        ))
+    }
+
+    fn __copy__(&self) -> Self {
+        self.clone()
+    }
+
+    fn __deepcopy__(&self, _memo: &Bound<PyAny>) -> Self {
+        self.clone()
+    }
+}
+
+impl PartialEq for TableRef {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.id() == other.0.id()
+    }
+}
+
+impl std::hash::Hash for TableRef {
+    fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
+        self.0.id().hash(state);
+    }
+}
+
+pub(crate) fn wrap(tables: Vec<allback::TableRef>) -> Vec<TableRef> {
+    tables.into_iter().map(TableRef).collect()
+}
+
+pub(crate) fn unwrap(tables: Vec<TableRef>) -> Vec<allback::TableRef> {
+    tables.into_iter().map(|table| table.0).collect()
+}
+
+/// A read-only view of the node's one copy. It stays mapped until the last view of it is gone.
+pub(crate) fn view(py: Python, mapped: allback::Mapped) -> PyResult<Bound<PyMemoryView>> {
+    PyMemoryView::from(Bound::new(py, Mapped(mapped))?.as_any())
+}
+
+#[pyclass(frozen, module = "allback")]
+struct Mapped(allback::Mapped);
+
+#[pymethods]
+impl Mapped {
+    unsafe fn __getbuffer__(
+        this: Bound<Self>,
+        view: *mut ffi::Py_buffer,
+        flags: c_int,
+    ) -> PyResult<()> {
+        let bytes: &[u8] = &this.get().0;
+        let (start, len, read_only) = (bytes.as_ptr().cast_mut().cast(), bytes.len() as isize, 1);
+        // SAFETY: Python passes a view to fill. It then owns `this`, and so the bytes, which never
+        // change. A request for a writable view is refused.
+        match unsafe { ffi::PyBuffer_FillInfo(view, this.as_ptr(), start, len, read_only, flags) } {
+            0 => Ok(()),
+            _ => Err(PyErr::fetch(this.py())),
+        }
+    }
+}

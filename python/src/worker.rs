@@ -1,0 +1,83 @@
+//! A worker whose tasks are Python functions.
+
+use std::sync::Arc;
+
+use allback::{DynamicTask, TaskError, Worker, WorkerOptions};
+use clap::Parser;
+use pyo3::ffi;
+use pyo3::prelude::*;
+use tracing_subscriber::EnvFilter;
+
+use crate::context::Context;
+use crate::error::raise;
+use crate::table;
+
+/// Works until SIGTERM or SIGINT, with options from the environment.
+///
+/// `run(context, name, arguments, tables)` runs a task, and returns its traceback if it fails.
+#[pyfunction]
+pub(crate) fn work(py: Python, names: Vec<String>, run: Py<PyAny>) -> PyResult<()> {
+    #[derive(Parser)]
+    struct Flags {
+        #[command(flatten)]
+        options: WorkerOptions,
+    }
+    let Flags { mut options } = Flags::parse_from(["allback"]);
+    // Only one thread runs Python at a time, so more slots help only tasks that wait.
+    (options.cores, options.slots) = (Some(1), options.slots.or(Some(1)));
+    let filter = EnvFilter::try_from_env("ALLBACK_LOG").unwrap_or_else(|_| "info".into());
+    let _ = tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_ansi(std::io::IsTerminal::is_terminal(&std::io::stderr()))
+        .with_writer(std::io::stderr)
+        .try_init();
+
+    let run = Arc::new(run);
+    let worker = names.iter().fold(Worker::new(), |worker, name| {
+        let run = run.clone();
+        worker.dynamic_task(name, move |task, cx| run_task(&run, task, cx))
+    });
+    py.detach(|| worker.run(options)).map_err(raise)
+}
+
+fn run_task(
+    run: &Py<PyAny>,
+    task: DynamicTask,
+    cx: &mut allback::Context,
+) -> Result<(), TaskError> {
+    THREAD_STATE.with(|_| ());
+    let DynamicTask { name, arguments, tables, .. } = task;
+    let traceback = Python::attach(|py| {
+        Context::lend(py, cx, |cx| {
+            run.call1(py, (cx, name, arguments, table::wrap(tables)))?.extract::<Option<String>>(py)
+        })
+        .unwrap_or_else(|error| Some(error.to_string()))
+    });
+    traceback.map_or(Ok(()), |traceback| Err(traceback.into()))
+}
+
+thread_local! {
+    static THREAD_STATE: ThreadState = ThreadState::new();
+}
+
+/// Python's record of a slot's thread. Unless it is kept, each task makes and destroys one, which
+/// costs more than a small task does and empties every `threading.local`.
+struct ThreadState(ffi::PyGILState_STATE, *mut ffi::PyThreadState);
+
+impl ThreadState {
+    fn new() -> Self {
+        // SAFETY: the interpreter is running, and this thread is detached before and after.
+        unsafe { ThreadState(ffi::PyGILState_Ensure(), ffi::PyEval_SaveThread()) }
+    }
+}
+
+impl Drop for ThreadState {
+    fn drop(&mut self) {
+        // SAFETY: this undoes `new` on the same thread. A worker exits without finalizing the
+        // interpreter, so that is still running.
+        unsafe {
+            ffi::PyEval_RestoreThread(self.1);
+            ffi::PyGILState_Release(self.0);
+        }
+    }
+}

@@ -1,0 +1,15 @@
+import pytest
+
+import allback
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with allback.LocalCluster(3, modules=["tasks"]) as cluster:
+        yield cluster
+
+
+@pytest.fixture(autouse=True)
+def away_from_the_source(tmp_path, monkeypatch):
+    """So that the programs that a test starts import the package as it is installed."""
+    monkeypatch.chdir(tmp_path)

@@ -1,0 +1,69 @@
+import os
+import signal
+
+import numpy as np
+import pytest
+from support import expect_no_tables, pids, processes, within
+from tasks import gate, halve
+
+import allback
+
+LEAVES = 4096
+
+
+@pytest.fixture
+def cluster():
+    with allback.LocalCluster(3, modules=["tasks"]) as cluster:
+        yield cluster
+
+
+def start(cluster):
+    squares = cluster.put(np.arange(LEAVES, dtype=np.int64) ** 2)
+    return cluster.submit("squares", halve, 0, LEAVES, pause=0.004, table=squares)
+
+
+def expect_exact(job):
+    assert sorted(job.results()) == [n * n for n in range(LEAVES)]
+    status = job.wait()
+    assert (status.counters["sum"], status.tasks) == (sum(range(LEAVES)), 2 * LEAVES - 1)
+    assert status.requeued > 0, "the faults came too late"
+
+
+def test_results_are_exact_while_workers_and_a_leader_are_killed(cluster):
+    job = start(cluster)
+    within(60, lambda: job.status().tasks > 500)
+    os.kill(pids(cluster.dir, "worker")[0], signal.SIGKILL)
+
+    within(60, lambda: job.status().tasks > 1500)
+    leader = cluster.status()["banks"][0]["leader"]
+    [leader] = [replica for replica in processes(cluster.dir) if replica["address"] == leader]
+    os.kill(leader["pid"], signal.SIGKILL)
+
+    within(60, lambda: job.status().tasks > 4000)
+    for pid in pids(cluster.dir, "worker"):
+        os.kill(pid, signal.SIGKILL)
+    expect_exact(job)
+    expect_no_tables(cluster)
+
+
+def test_a_worker_that_was_paused_and_fenced_counts_nothing_and_works_again(cluster, tmp_path):
+    job = cluster.submit("gate", gate, tmp_path)
+    [zombie] = within(60, lambda: [int(note.name) for note in tmp_path.iterdir()])
+    os.kill(zombie, signal.SIGSTOP)
+    within(60, lambda: len(list(tmp_path.iterdir())) == 2)
+    os.kill(zombie, signal.SIGCONT)
+    (tmp_path / "open").touch()
+    assert job.wait().counters == {"passed": 1}
+
+    for other in set(pids(cluster.dir, "worker")) - {zombie}:
+        os.kill(other, signal.SIGSTOP)
+    assert cluster.run(halve, 0, 100).counters["sum"] == 4950
+    assert zombie in pids(cluster.dir, "worker")
+
+
+def test_a_cluster_resumes_its_job_from_its_folder(tmp_path):
+    with allback.LocalCluster(3, dir=tmp_path, modules=["tasks"]) as cluster:
+        job = start(cluster)
+        within(60, lambda: job.status().tasks > 500)
+    with allback.LocalCluster(3, dir=tmp_path, modules=["tasks"]) as cluster:
+        expect_exact(cluster.job("squares"))

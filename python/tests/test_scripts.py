@@ -1,0 +1,146 @@
+"""Whole programs, run as a user would run them."""
+
+import os
+import re
+import signal
+import subprocess
+import sys
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+import tasks
+from support import is_gone, pids, within
+
+import allback
+
+ROOT = Path(__file__).parents[2]
+SAMPLES = [
+    pytest.param(sample, id=f"{page.name}-{number}")
+    for page in sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/*.md")])
+    for number, sample in enumerate(re.findall(r"```python\n(.*?)```", page.read_text(), re.DOTALL))
+]
+
+WAITER = """
+import sys, time, allback
+
+@allback.task
+def forever(cx):
+    print("running")
+    time.sleep(600)
+
+if __name__ == "__main__":
+    with allback.LocalCluster(1) as cluster:
+        print(cluster.dir, flush=True)
+        cluster.run(forever)
+"""
+
+PROVER = """
+import dataclasses, allback
+
+@dataclasses.dataclass
+class Goal:
+    depth: int
+
+@allback.task
+def prove(cx, goal):
+    assert isinstance(goal, Goal)
+    return Goal(goal.depth + 1)
+
+if __name__ == "__main__":
+    with allback.Client() as client:
+        assert client.run(prove, Goal(1)).results == [Goal(2)]
+"""
+
+
+@contextmanager
+def started(*args, **options):
+    command = [sys.executable, *map(str, args)]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True, **options) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def write(folder, text, name="my-script.py"):
+    (folder / name).write_text(text)
+    return folder / name
+
+
+def run(*args, **options):
+    command = [sys.executable, *args]
+    return subprocess.run(command, capture_output=True, text=True, check=False, **options)
+
+
+def test_fourteen_queens():
+    assert run(ROOT / "examples/queens.py").stdout == "365596\n"
+
+
+@pytest.mark.parametrize("sample", SAMPLES)
+def test_a_sample_in_the_docs(sample, tmp_path):
+    ran = run(write(tmp_path, sample), cwd=tmp_path)
+    assert ran.returncode == 0, ran.stderr
+
+
+@pytest.mark.parametrize("cluster_is_stuck", [False, True])
+def test_ctrl_c_ends_everything(tmp_path, cluster_is_stuck):
+    with started(write(tmp_path, WAITER), stderr=subprocess.PIPE, process_group=0) as script:
+        dir = Path(script.stdout.readline().strip())
+        assert script.stdout.readline() == "running\n"
+        nodes = pids(dir)
+        if cluster_is_stuck:
+            for pid in nodes:
+                os.kill(pid, signal.SIGSTOP)
+        os.killpg(script.pid, signal.SIGINT)
+        assert script.wait(10) == -signal.SIGINT
+        assert "KeyboardInterrupt" in script.stderr.read()
+    assert all(map(is_gone, nodes)) and not dir.exists()
+
+
+def test_ctrl_c_cancels_a_run_and_the_client_carries_on(cluster, tmp_path):
+    note = tmp_path / "note"
+    interrupt = f"until [ -e {note} ]; do sleep 0.1; done; kill -INT {os.getpid()}"
+    with subprocess.Popen(["sh", "-c", interrupt]), pytest.raises(KeyboardInterrupt):
+        cluster.run(tasks.until_cancelled, note)
+    within(5, lambda: note.read_text() == "noticed")
+    within(5, lambda: cluster.jobs() == [])
+
+
+def test_a_killed_script_leaves_no_process(tmp_path):
+    with started(write(tmp_path, WAITER), env={**os.environ, "TMPDIR": str(tmp_path)}) as script:
+        nodes = pids(script.stdout.readline().strip())
+    within(10, lambda: all(map(is_gone, nodes)))
+
+
+def test_a_script_without_a_main_guard_is_told_so(tmp_path):
+    ran = run(write(tmp_path, WAITER.replace('__name__ == "__main__"', "True")))
+    assert ran.returncode == 1
+    assert "put the rest under `if __name__" in ran.stderr
+
+
+def test_tasks_at_a_prompt_are_refused():
+    assert "use a file" in run("-c", WAITER).stderr
+
+
+def test_workers_and_client_as_on_separate_machines(tmp_path):
+    """The local cluster's own worker is stopped, so that only those of the command can answer."""
+    script = write(tmp_path, PROVER, "prover.py")
+    with allback.LocalCluster(1, modules=["tasks"]) as cluster:
+
+        def workers():
+            return [worker["pid"] for worker in cluster.status()["banks"][0]["workers"]]
+
+        os.kill(*workers(), signal.SIGSTOP)
+        within(30, lambda: not workers())
+        flags = ["--python", "prover", "--count=2", "--dir=data", "--join", cluster.join]
+        with started("-m", "allback", "worker", *flags, cwd=tmp_path) as machine:
+            within(30, lambda: len(workers()) == 2)
+            ran = run(script, env={**os.environ, "ALLBACK_JOIN": cluster.join})
+            assert ran.returncode == 0, ran.stderr
+            assert (tmp_path / "data/worker-1/tables").is_dir()
+
+            machine.terminate()
+            assert machine.wait(30) == 0
+        assert not workers()
+        assert cluster.status()["banks"][0]["totals"]["fenced"] == 1
