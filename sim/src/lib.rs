@@ -20,6 +20,7 @@
 
 mod checker;
 mod fault;
+pub mod garbage;
 mod network;
 mod node;
 mod program;

@@ -152,6 +152,8 @@ impl World {
         self.is_healed = true;
         self.shared.checker().healed();
         if self.shared.checker().is_strict() {
+            // Even if no work is left, whoever was paused or restarted must have a turn.
+            self.run(ms(500));
             while !self.shared.checker().is_winding_up() {
                 self.run(ms(50));
                 self.shared.checker().check_progress();

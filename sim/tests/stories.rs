@@ -2,7 +2,8 @@
 //!
 //! The checker watches every story, so `settle` holds it against all of the promises.
 
-use allback_sim::{Errand, Fault, Shape, Step, World, ms};
+use allback_protocol::task::Place;
+use allback_sim::{Errand, Fault, Shape, Step, TaskNo, World, ms};
 
 #[test]
 fn a_client_finds_a_leader_that_was_a_spare_when_the_client_was_set_up() {
@@ -23,8 +24,49 @@ fn a_client_finds_a_leader_that_was_a_spare_when_the_client_was_set_up() {
     }
     assert_eq!(world.leader(0), Some(spare));
 
+    // Restarted, the others remember nothing of the times when they led.
+    for seat in 0..3 {
+        world.inject(Fault::Kill(seat));
+        world.inject(Fault::Start(seat));
+        world.run(ms(1000));
+    }
+
     // The client knows only the first three addresses, and none of them leads.
     let task = world.task([Step::Work(ms(1))]);
     world.submit(Errand::new(task));
     assert_eq!(world.settle().done, 1);
+}
+
+#[test]
+fn a_leader_is_deposed_just_as_it_would_send_a_snapshot() {
+    // The race is one turn wide, so try every turn at which the leader could freeze.
+    for turns in 0..150 {
+        let mut world =
+            World::new(Shape { banks: vec![5], snapshot_after_bytes: 6000, ..Shape::default() });
+        let chain = chain(&mut world, 200);
+        world.submit(Errand::new(chain));
+        world.run_until(|world| world.report().tasks == 1);
+        let leader = world.leader(0).unwrap();
+        let followers = [(leader + 1) % 5, (leader + 2) % 5];
+
+        // Two followers fall behind the start of the log. The first has the leader take a snapshot.
+        followers.into_iter().for_each(|follower| world.inject(Fault::Kill(follower)));
+        world.run_until(|world| world.report().done == 1);
+        world.inject(Fault::Start(followers[0]));
+        world.run(ms(300));
+        world.inject(Fault::Start(followers[1]));
+        let moment = world.report().turns + turns;
+        world.run_until(|world| world.report().turns >= moment);
+
+        // The leader wakes to the second's plea and its successor's first word at once.
+        world.inject(Fault::Pause(leader));
+        world.run_until(|world| world.leader(0) != Some(leader));
+        world.settle();
+    }
+}
+
+/// Tasks that each send the next to another worker.
+fn chain(world: &mut World, length: u64) -> TaskNo {
+    let last = world.task([]);
+    (1..length).fold(last, |next, key| world.task([Step::spawn_at(Place::Away(key), next)]))
 }

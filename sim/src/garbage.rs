@@ -1,0 +1,203 @@
+//! Feeds one core whatever frames a script holds. Seeded tests and the fuzzer both write such scripts.
+//!
+//! A script is a run of encoded `(u8, bytes)`: what to do, and the frame to do it with.
+
+use std::collections::BTreeMap;
+
+use allback_bank::{Role, Settings, Teller, TellerConfig};
+use allback_protocol::commit::{Commit, Request};
+use allback_protocol::link::{LinkCommand, LinkEvent, LinkId, Time};
+use allback_protocol::message::{Caller, FromBank, Hello, Profile, ToBank};
+use allback_protocol::status::ReplicaStatus;
+use allback_protocol::task::{Kind, Place};
+use allback_protocol::{BankId, ClusterId, TableId, WorkerId, codec};
+use allback_worker::{Call, Effects, Worker, WorkerConfig};
+use bytes::Bytes;
+use fastrand::Rng;
+
+use crate::{ms, pick};
+
+/// A script of frames that mostly decode, with small numbers that tend to name something real.
+pub fn draw_script(seed: u64) -> Vec<u8> {
+    let (mut rng, mut script) = (Rng::with_seed(seed), Vec::new());
+    for _ in 0..400 {
+        let (mut frame, zeros) = (vec![rng.u8(..14) * rng.u8(..2)], pick(&mut rng, &[2, 4, 8]));
+        for _ in 0..60 {
+            let account = |serial: u64| serial << 16;
+            let rare = [u64::MAX, u32::MAX.into(), 200, account(1), account(1), account(2)];
+            let (small, rare) = (pick(&mut rng, &[1, 1, 1, 2, 3, 4, 6]), pick(&mut rng, &rare));
+            let number = if rng.u8(..5) == 0 { rare } else { small };
+            codec::append(&mut frame, &if rng.u8(..zeros) == 0 { number } else { 0 });
+        }
+        codec::append(&mut script, &(rng.u8(..), frame));
+    }
+    script
+}
+
+/// Plays two workers, a reader and a stranger to a leading teller. Says how far its log came.
+///
+/// # Panics
+/// If the teller does, or if its credit no longer adds up.
+pub fn pester_teller(script: &[u8]) -> u64 {
+    let mut settings = Settings::default();
+    settings.rules.note_units = 2;
+    let config = TellerConfig { bank: BankId::FIRST, first_bank: Vec::new(), seed: 0, settings };
+    let mut desk =
+        Desk { teller: Teller::new(config), now: Time::ZERO, lines: [None; 4], links: 0 };
+    let (address, domain) = Default::default();
+    desk.teller.handle_replicas(vec![ReplicaStatus {
+        address,
+        domain,
+        voter: true,
+        healthy: true,
+    }]);
+    desk.teller.handle_role(Role::Leader, Time::ZERO);
+    (0..3).for_each(|_| desk.wait(ms(50)));
+    // Accounts 0 and 2 are jobs. Account 1 is a table that is pinned, kept and carried by a task.
+    let table = TableId::new(BankId::FIRST, 1);
+    let submit = |name: &str, tables: &[TableId]| {
+        let (type_name, payload) = Default::default();
+        Request::Submit {
+            name: name.into(),
+            type_name,
+            kind: Kind(0),
+            tables: tables.into(),
+            payload,
+        }
+    };
+    let pin = Request::Pin { name: String::new(), table, len: 0 };
+    let requests = vec![submit("first", &[]), Request::OpenTable, submit("", &[table]), pin];
+    desk.commit(0, &codec::encode(&Commit { requests, ..Commit::default() }));
+
+    for (action, frame) in codec::decode_each::<(u8, &[u8])>(script).flatten() {
+        match action % 16 {
+            // A stranger may enrol as a bank, and then its word on credit is trusted.
+            _ if matches!(codec::decode(frame), Ok(ToBank::Batch { .. })) => {}
+            _ if desk.teller.halted().is_some() => break,
+            caller @ 0..4 => desk.send(caller.into(), Bytes::copy_from_slice(frame)),
+            4 => desk.wait(ms(action.into())),
+            _ if codec::decode::<Commit>(frame).is_ok() || action == 5 => {
+                desk.commit(usize::from(action % 2), frame);
+            }
+            _ => {}
+        }
+        desk.count_credit();
+    }
+    desk.teller.bank().position()
+}
+
+/// Plays a bank to a worker whose slots are busy meanwhile. Says how many tasks started.
+///
+/// # Panics
+/// If the worker does.
+pub fn pester_worker(script: &[u8]) -> u64 {
+    let (bank, replicas) = (BankId::FIRST, vec![String::new()]);
+    let config = WorkerConfig { bank, replicas, cluster: None, profile: profile(0), cores: 1 };
+    let (mut worker, mut now, mut link) = (Worker::new(config), Time::ZERO, LinkId::Dialed(0));
+    let (mut runs, mut started) = (Vec::new(), 0);
+    for (action, frame) in codec::decode_each::<(u8, &[u8])>(script).flatten() {
+        worker.handle_timeout(now);
+        while let Some(command) = worker.poll_link() {
+            if let LinkCommand::Dial(dialed, _) = command {
+                let (cluster, id) = (ClusterId(0), Some(WorkerId { bank, serial: 0 }));
+                let welcome = FromBank::Welcome { cluster, position: 0, worker: id };
+                worker.handle_link(&LinkEvent::Frame(dialed, codec::encode(&welcome)), now);
+                link = dialed;
+            }
+        }
+        while worker.poll_event().is_some() {}
+        match (action % 16, runs.pop_if(|_| action % 16 < 4)) {
+            (0, Some(run)) => worker.fail(run, String::new()),
+            (1, Some(run)) => worker.give_up(run),
+            (_, Some(run)) => {
+                let place = if action < 128 { Place::Anywhere } else { Place::Key(0) };
+                let children = vec![Call { place, ..worker.call(&run).clone() }; 2];
+                worker.finish(run, &mut Effects { children, ..Effects::default() }, now);
+            }
+            (4, _) => now += ms(action.into()),
+            (5 | 6, _) => {
+                let run = worker.start(now);
+                started += u64::from(run.is_some());
+                runs.extend(run);
+            }
+            (7, _) => _ = worker.request(Request::OpenTable, Default::default()),
+            // These would end the identity or the link, and with it all that there is to test.
+            _ if action != 8 && matches!(codec::decode(frame), Ok(FromBank::Fenced) | Err(_)) => {}
+            _ => worker.handle_link(&LinkEvent::Frame(link, Bytes::copy_from_slice(frame)), now),
+        }
+    }
+    started
+}
+
+/// A teller whose proposals are applied at once, and its callers.
+struct Desk {
+    teller: Teller,
+    now: Time,
+    /// Each caller's link, and how many of its commits were acknowledged.
+    lines: [Option<(LinkId, u64)>; 4],
+    links: u64,
+}
+
+impl Desk {
+    fn commit(&mut self, worker: usize, commit: &[u8]) {
+        let seq = self.lines[worker].map_or(0, |(_, commits)| commits) + 1;
+        self.send(worker, codec::encode(&ToBank::Commit { seq, commit }));
+    }
+
+    fn send(&mut self, caller: usize, frame: Bytes) {
+        let link = self.lines[caller].map_or_else(|| self.call(caller), |(link, _)| link);
+        self.teller.handle_link(LinkEvent::Frame(link, frame), self.now);
+        self.wait(ms(1));
+    }
+
+    fn call(&mut self, who: usize) -> LinkId {
+        self.links += 1;
+        let link = LinkId::Accepted(self.links);
+        self.lines[who] = Some((link, 0));
+        let caller = match who {
+            0 | 1 => Caller::Joining(profile(self.links)),
+            2 => Caller::Reader,
+            _ => return link,
+        };
+        let hello = Hello { cluster: None, bank: BankId::FIRST, position: 0, caller };
+        self.send(who, codec::encode(&ToBank::Hello(hello)));
+        link
+    }
+
+    fn wait(&mut self, time: Time) {
+        self.now += time;
+        self.teller.handle_timeout(self.now);
+        while let Some(entry) = self.teller.poll_proposal(self.now) {
+            self.teller.apply(&entry, self.now);
+        }
+        while let Some(command) = self.teller.poll_link() {
+            let (LinkCommand::Dial(to, _) | LinkCommand::Send(to, _) | LinkCommand::Close(to)) =
+                command;
+            for line in
+                self.lines.iter_mut().filter(|line| line.is_some_and(|(link, _)| link == to))
+            {
+                if let LinkCommand::Close(_) = command {
+                    *line = None;
+                } else if let LinkCommand::Send(_, frame) = &command
+                    && let Ok(FromBank::Receipt { seq, .. }) = codec::decode(frame)
+                {
+                    *line = Some((to, seq));
+                }
+            }
+        }
+    }
+
+    fn count_credit(&self) {
+        let (bank, mut balances) = (self.teller.bank(), BTreeMap::<_, i128>::new());
+        let out = bank.credit_out().map(|credit| (credit, 1));
+        let held = bank.credit_held(|_, _| 0).into_iter().map(|credit| (credit, -1));
+        for ((account, issuer, units), sign) in out.chain(held) {
+            *balances.entry((account, issuer)).or_default() += sign * units as i128;
+        }
+        assert!(balances.values().all(|&balance| balance == 0), "credit: {balances:?}");
+    }
+}
+
+fn profile(nonce: u64) -> Profile {
+    Profile { nonce, host: String::new(), pid: 0, slots: 2, disk: None }
+}

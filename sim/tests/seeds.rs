@@ -1,0 +1,53 @@
+//! A fixed sample of seeds, sized by the cores present.
+
+use allback_sim::{Report, garbage, garble, run_seeds, simulate};
+
+#[test]
+fn every_promise_holds_through_random_faults() {
+    let report = run(1500, simulate);
+    // A sample in which these never happen would prove little.
+    let Report { elections, restores, fences, cancelled, failed, flushes, hand_overs, .. } = report;
+    let rare = [restores, fences, cancelled, failed, flushes, hand_overs, report.frees];
+    assert!(rare.iter().all(|&times| times > report.seeds / 2), "{report:#?}");
+    assert!(elections > 3 * report.seeds && report.halted > 0, "{report:#?}");
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..40 {
+        assert_eq!(simulate(seed, false), simulate(seed, false), "seed {seed}");
+    }
+    assert_ne!(simulate(1, false).trail, simulate(2, false).trail);
+}
+
+#[test]
+fn damaged_frames_crash_no_bank_or_worker() {
+    run(150, garble);
+}
+
+#[test]
+fn no_frame_from_a_worker_reader_or_stranger_crashes_a_teller() {
+    let report = run(300, |seed, _| Report {
+        seeds: 1,
+        entries: garbage::pester_teller(&garbage::draw_script(seed)),
+        ..Report::default()
+    });
+    assert!(report.entries > 50 * report.seeds, "few frames reached the log: {report:#?}");
+}
+
+#[test]
+fn no_frame_crashes_a_worker() {
+    let report = run(1000, |seed, _| Report {
+        seeds: 1,
+        runs: garbage::pester_worker(&garbage::draw_script(seed)),
+        ..Report::default()
+    });
+    assert!(report.runs > report.seeds, "few frames delivered a task: {report:#?}");
+}
+
+fn run(per_core: u64, test: fn(u64, bool) -> Report) -> Report {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from).min(16);
+    let (report, failures) = run_seeds(0..per_core * cores as u64, cores, 5, test);
+    assert!(failures.is_empty(), "replay with `allback-sim --seed N --trace`: {failures:#?}");
+    report
+}
