@@ -94,7 +94,7 @@ pub fn pester_worker(script: &[u8]) -> u64 {
     let (bank, replicas) = (BankId::FIRST, vec![String::new()]);
     let config = WorkerConfig { bank, replicas, cluster: None, profile: profile(0), cores: 1 };
     let (mut worker, mut now, mut link) = (Worker::new(config), Time::ZERO, LinkId::Dialed(0));
-    let (mut runs, mut started) = (Vec::new(), 0);
+    let (mut runs, mut started, mut delivered) = (Vec::new(), 0, 0);
     for (action, frame) in codec::decode_each::<(u8, &[u8])>(script).flatten() {
         worker.handle_timeout(now);
         while let Some(command) = worker.poll_link() {
@@ -121,6 +121,13 @@ pub fn pester_worker(script: &[u8]) -> u64 {
                 runs.extend(run);
             }
             (7, _) => _ = worker.request(Request::OpenTable, Default::default()),
+            (9 | 10, _) => {
+                let tasks: Vec<_> = codec::decode_each(frame).take(2).flatten().collect();
+                let first = delivered;
+                delivered += tasks.len() as u64;
+                let frame = codec::encode(&FromBank::Deliveries { first, tasks });
+                worker.handle_link(&LinkEvent::Frame(link, frame), now);
+            }
             // These would end the identity or the link, and with it all that there is to test.
             _ if action != 8 && matches!(codec::decode(frame), Ok(FromBank::Fenced) | Err(_)) => {}
             _ => worker.handle_link(&LinkEvent::Frame(link, Bytes::copy_from_slice(frame)), now),

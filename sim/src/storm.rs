@@ -1,5 +1,6 @@
 //! One seed's run: a stretch of faults under load, then calm.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -74,8 +75,12 @@ impl Storm {
         kinds.extend([Cut, Cut, Split, BreakLink, BreakLink, Lag, SlowDisk, LoseDisk, LoseDisk]);
         let rarity = pick(&mut rng, &[1, 2, 2, 4]);
         kinds.retain(|_| one_in(&mut rng, rarity));
-        kinds.extend(one_in(&mut rng, 20).then_some(LoseBank));
-        let span = ms(pick(&mut rng, &[1000, 3000, 6000, 12_000]));
+        if one_in(&mut rng, 12) {
+            kinds.extend([LoseBank; 4]);
+        }
+        // Only in a long run is a disk away for long enough that its copies are repaired.
+        let is_long = one_in(&mut rng, 40);
+        let span = ms(if is_long { 70_000 } else { pick(&mut rng, &[1000, 3000, 6000, 12_000]) });
         let mean_gap = ms(pick(&mut rng, &[40, 200, 200, 800])).max(span / 100);
 
         let mut world = World::new(shape);
@@ -115,7 +120,9 @@ impl Storm {
     fn strike(&mut self, kind: Kind) {
         let (machine, other, count) = (self.victim(), self.victim(), self.world.machines.len());
         // Shorter and longer than an election, and than the lease.
-        let time = ms(pick(&mut self.rng, &[10, 300, 1500, 5000])).mul_f64(self.rng.f64());
+        let longest = self.span.max(ms(5000));
+        let time = pick(&mut self.rng, &[ms(10), ms(300), ms(1500), ms(5000), longest]);
+        let time = time.mul_f64(self.rng.f64());
         match kind {
             Kind::Crash => {
                 let crash = pick(&mut self.rng, &[Fault::Kill(machine), Fault::PowerOff(machine)]);
@@ -182,11 +189,21 @@ impl Storm {
     fn lose_bank(&mut self, time: Duration) {
         let replicas = self.world.replicas(self.rng.u16(..self.world.shape.banks.len() as u16));
         let lost = self.rng.usize(replicas.len() / 2 + 1..=replicas.len());
-        let at = self.world.now() + time / 4;
-        for machine in replicas.take(lost) {
-            self.world.inject(Fault::Backup(machine));
-            self.ends.extend([(at, Fault::RollBack(machine)), (at + ms(1), Fault::Start(machine))]);
+        let lost = replicas.clone().take(if self.rng.bool() { lost } else { replicas.len() });
+        lost.clone().for_each(|machine| self.world.inject(Fault::Backup(machine)));
+        self.world.run(time.min(ms(300)));
+        lost.clone().for_each(|machine| self.world.inject(Fault::RollBack(machine)));
+        let nodes = self.world.worker(0)..self.world.machines.len();
+        if !one_in(&mut self.rng, 3) {
+            // With no witness in reach, the bank lives a second history before it meets the others.
+            let bits = |machines: Range<Machine>| (1 << machines.end) - (1 << machines.start);
+            let (bank, all) = (bits(replicas), bits(0..nodes.start));
+            self.world.inject(Fault::CutSets(bank, all & !bank));
+            self.hold(Fault::CutSets(all & !bank, bank), ms(4000), Fault::Reconnect);
+            nodes.for_each(|node| self.hold(Fault::Kill(node), ms(1), Fault::Start(node)));
+            self.span = self.span.max(self.world.now() + ms(4000));
         }
+        lost.for_each(|machine| self.world.inject(Fault::Start(machine)));
         self.kinds.retain(|&kind| kind != Kind::LoseBank);
     }
 

@@ -11,7 +11,7 @@ use crate::{Errand, Step, TaskNo, World, ms, one_in, pick};
 pub(crate) fn draw(world: &mut World, rng: &mut Rng, span: Duration, is_heavy: bool) {
     let (jobs, most_tasks) = pick(rng, &[(1, 200), (3, 60), (8, 20), (25, 4)]);
     for job in 0..jobs {
-        let style = Style::draw(rng);
+        let style = Style::draw(rng, span);
         let tasks = rng.usize(1..=most_tasks);
         let mut root = style.tree(world, rng, tasks);
         if job == 0 && is_heavy {
@@ -43,6 +43,8 @@ pub(crate) fn draw(world: &mut World, rng: &mut Rng, span: Duration, is_heavy: b
 
 /// How the tasks of one job behave. Each `*_rarity` is "one in so many".
 struct Style {
+    /// The longest that a handle is left on a worker.
+    span: Duration,
     work: Duration,
     most_children: usize,
     keyed_rarity: u32,
@@ -60,6 +62,7 @@ const NEVER: u32 = u32::MAX;
 impl Style {
     /// Enough of these teach a worker that its tasks are tiny.
     const TINY: Style = Style {
+        span: Duration::ZERO,
         work: Duration::from_micros(8),
         most_children: 4,
         keyed_rarity: 300,
@@ -72,8 +75,9 @@ impl Style {
         contents_rarity: NEVER,
     };
 
-    fn draw(rng: &mut Rng) -> Style {
+    fn draw(rng: &mut Rng, span: Duration) -> Style {
         Style {
+            span,
             work: Duration::from_micros(pick(rng, &[10, 2000, 20_000, 20_000, 150_000])),
             most_children: pick(rng, &[1, 2, 3, 12]),
             keyed_rarity: pick(rng, &[1, 2, 8, NEVER]),
@@ -91,7 +95,11 @@ impl Style {
     fn tree(&self, world: &mut World, rng: &mut Rng, tasks: usize) -> TaskNo {
         let mut steps = vec![Step::Work(self.work.mul_f64(rng.f64()))];
         if one_in(rng, self.table_rarity) {
-            let keep = Step::Keep(ms(pick(rng, &[5, 100, 1500])));
+            let keep = Step::Keep(if one_in(rng, 30) {
+                self.span
+            } else {
+                ms(pick(rng, &[5, 100, 1500]))
+            });
             let choices = [Step::Put, Step::Map, Step::Drop, Step::Borrow, Step::Borrow, keep];
             steps.extend((0..rng.usize(1..=3)).map(|_| pick(rng, &choices)));
         }
