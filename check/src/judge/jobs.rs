@@ -155,14 +155,15 @@ impl Case<'_> {
         let read = read.unwrap_or(history.end);
 
         let (mut idle_since, mut stall) = (job.since, (0, read));
-        for run in self.runs.iter().filter(|run| run.began < read) {
+        // A fenced worker's run may sit in `put` for any time, and must not hide a stall.
+        let done = matches!(job.first_verdict(), Some((_, Verdict::Done)));
+        let useful = |run: &&&Run| run.began < read && !(done && run.end == Some(End::Stopped));
+        for run in self.runs.iter().filter(useful) {
             stall = stall.max((history.timeline.longest_healed(idle_since, run.began), run.began));
             idle_since = idle_since.max(run.until);
         }
         // A fenced worker's run holds nothing up, so it does not stop the clock.
-        if let (Some((_, Verdict::Done)), Some((_, results))) =
-            (job.first_verdict(), job.readings.first())
-        {
+        if let Some((_, results)) = job.readings.first().filter(|_| done) {
             let ends = results.iter().filter_map(|result| history.runs.get(&result.run));
             idle_since = ends.map(|run| run.until).fold(job.since, Time::max);
         }

@@ -36,12 +36,14 @@ pub struct Options {
 /// A client's choice of jobs. None fills the workers' slots, so no job has to wait for another.
 #[derive(clap::ValueEnum, Clone, Copy, Debug, PartialEq)]
 pub enum Mix {
-    /// Jobs of every shape but the large, and pins
+    /// Jobs of every everyday shape, cancelled ones, and pins
     Everything,
     /// Many short jobs at once
     Short,
     /// Large tables, beside a few short jobs
     Large,
+    /// Bulky tasks and swarms of tiny ones, beside a few short jobs
+    Heavy,
 }
 
 /// Runs the load until told to finish. Then it stays connected, so that leaving cannot hide a leak.
@@ -112,6 +114,7 @@ impl Mix {
         let jobs = |shapes: &[Shape]| shapes.iter().copied().map(Work::Jobs).collect::<Vec<_>>();
         match self {
             Mix::Short => jobs(&[Short; 12]),
+            Mix::Heavy => jobs(&[Bulky, Bulky, Tiny, Short, Short]),
             Mix::Large => jobs(&[Large, Short, Short]),
             Mix::Everything => {
                 let mut lanes = jobs(&[Short, Short, Short, Short, Bushy, Chain, Slow, Doomed]);
@@ -167,7 +170,8 @@ impl Load {
         let mut rng = Rng::with_seed(job);
         let size = match shape {
             Shape::Short | Shape::Slow | Shape::Large => rng.u32(1..=8),
-            Shape::Bushy | Shape::Doomed => rng.u32(20..200),
+            Shape::Bushy | Shape::Bulky | Shape::Doomed => rng.u32(20..200),
+            Shape::Tiny => rng.u32(1_000..3_000),
             Shape::Chain => rng.u32(140..200),
         };
         let held =

@@ -21,6 +21,10 @@ pub enum Shape {
     Bushy,
     /// Each task sends the next to another worker and sheds a leaf, until credit cannot be split.
     Chain,
+    /// Thousands of tasks that mostly stay where they are, and end before a bank hears of them.
+    Tiny,
+    /// Its tasks are bulky, so that the banks' logs soon need snapshots.
+    Bulky,
     /// Its last task outlasts a lease.
     Slow,
     /// Its last task always errs.

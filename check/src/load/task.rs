@@ -22,6 +22,7 @@ pub struct Step {
     span: u32,
     parent: Option<RunNumber>,
     tables: Vec<Table>,
+    ballast: String,
 }
 
 /// What a task emits.
@@ -34,7 +35,9 @@ pub struct Outcome {
 impl Step {
     /// The first task of a job.
     pub fn root(job: JobNumber, shape: Shape, size: u32, table: Option<Table>) -> Step {
-        Step { job, shape, size, index: 0, span: size, parent: None, tables: Vec::from_iter(table) }
+        let tables = Vec::from_iter(table);
+        let ballast = "x".repeat(if shape == Shape::Bulky { 128 << 10 } else { 0 });
+        Step { job, shape, size, index: 0, span: size, parent: None, tables, ballast }
     }
 }
 
@@ -76,8 +79,11 @@ impl Step {
     fn work(&mut self, cx: &mut Context, run: RunNumber) -> Result<(), Error> {
         let mut rng = Rng::with_seed(self.job.rotate_left(20) ^ u64::from(self.index));
         let spans = self.child_spans(&mut rng);
-        let flushed = if rng.u8(..10) == 0 { spans.len().div_ceil(2) } else { 0 };
-        self.use_tables(cx, run, &mut rng.fork())?;
+        let plain = self.shape == Shape::Tiny && !self.is_last() && rng.u8(..50) > 0;
+        let flushed = if !plain && rng.u8(..10) == 0 { spans.len().div_ceil(2) } else { 0 };
+        if !plain {
+            self.use_tables(cx, run, &mut rng.fork())?;
+        }
 
         let mut index = self.index + 1;
         for (child, &span) in spans.iter().enumerate() {
@@ -86,11 +92,13 @@ impl Step {
             let tables = self.tables.iter().rev().take(2).rev().cloned().collect();
             let place = match rng.u8(..4) {
                 _ if self.shape == Shape::Chain => Place::Away(rng.u64(..)),
+                _ if plain => Place::Anywhere,
                 0 => Place::Anywhere,
                 1 => Place::Key(rng.u64(..8)),
                 _ => Place::Away(rng.u64(..)),
             };
-            cx.spawn_at(place, &Step { index, span, parent, tables, ..*self })?;
+            let ballast = self.ballast.clone();
+            cx.spawn_at(place, &Step { index, span, parent, tables, ballast, ..*self })?;
             index += span;
             if child + 1 == flushed {
                 timed("flush", || cx.flush(0))?;
@@ -100,10 +108,11 @@ impl Step {
             Shape::Slow if self.is_last() => 3_000,
             Shape::Short if self.is_last() => rng.u64(2..10),
             Shape::Short | Shape::Chain => rng.u64(..2),
+            Shape::Tiny => 0,
             _ => rng.u64(..15),
         }));
 
-        let table = self.tables.last().filter(|_| rng.u8(..16) == 0).cloned();
+        let table = self.tables.last().filter(|_| !plain && rng.u8(..16) == 0).cloned();
         let counted = Counted { index: self.index, run, parent: self.parent };
         cx.emit(&Outcome { counted, table })?;
         cx.add("tasks", 1);

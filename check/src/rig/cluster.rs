@@ -23,6 +23,8 @@ use crate::record::{self, Bank, End, Entry, JobNumber, Reader, SECOND, Time, fil
 #[derive(Clone, Copy)]
 pub struct Layout {
     pub banks: u16,
+    /// Whether the last bank is left out until [`Cluster::grow`].
+    pub grows: bool,
     /// For each bank, as are `spares` and `workers`.
     pub replicas: usize,
     pub spares: usize,
@@ -34,6 +36,8 @@ pub struct Layout {
 
 pub struct Cluster {
     pub layout: Layout,
+    /// How many banks have been started.
+    pub banks: u16,
     pub nodes: Vec<Node>,
     pub rng: Rng,
     bin: PathBuf,
@@ -74,6 +78,7 @@ impl Cluster {
         system("mount -t tmpfs rig /dev/shm", "")?;
         let mut cluster = Cluster {
             layout,
+            banks: layout.banks - u16::from(layout.grows),
             nodes: Vec::new(),
             rng: Rng::with_seed(seed),
             bin: bin.to_owned(),
@@ -84,7 +89,8 @@ impl Cluster {
         cluster.plan()?;
         // One more is for the intruder.
         network::create(cluster.nodes.len() + 1)?;
-        for node in cluster.nodes.iter_mut().filter(|node| node.role != Role::Client) {
+        let banks = cluster.banks;
+        for node in cluster.nodes.iter_mut().filter(|n| n.role != Role::Client && n.bank < banks) {
             node.start()?;
         }
         ensure!(cluster.await_whole()?, "the cluster did not start");
@@ -135,10 +141,22 @@ impl Cluster {
         self.wait(30 * SECOND, |c| c.seen.banks.0 > since && c.is_whole())
     }
 
+    /// Starts the bank that was left out, and its workers.
+    pub fn grow(&mut self) -> Result<()> {
+        let bank = self.banks;
+        self.banks += 1;
+        self.nodes.iter_mut().filter(|node| node.bank == bank).try_for_each(Node::start)
+    }
+
+    /// Has the clients read again all that they were confirmed, and let go of it.
+    pub fn stop_load(&mut self, limit: Time) -> Result<()> {
+        fs::write("finish", "")?;
+        self.wait(limit, |c| c.seen.finished.len() == CLIENTS).map(drop)
+    }
+
     /// Stops the load, and waits until all is freed or P5's time for that is up.
     pub fn finish(&mut self) -> Result<()> {
-        fs::write("finish", "")?;
-        self.wait(30 * SECOND, |c| c.seen.finished.len() == CLIENTS)?;
+        self.stop_load(30 * SECOND)?;
         let since = record::now();
         self.wait(FREED_WITHIN + 3 * SECOND, |c| c.is_empty(since))?;
         // The census has yet to see the last files go.
@@ -309,7 +327,7 @@ impl Cluster {
                 .into_iter()
                 .any(|i| address(i) == *seat && self.nodes[i].pid().is_some())
         };
-        banks.len() == usize::from(self.layout.banks)
+        banks.len() == usize::from(self.banks)
             && banks
                 .iter()
                 .all(|b| b.seated.len() == self.layout.replicas && b.seated.iter().all(runs))

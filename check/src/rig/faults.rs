@@ -21,6 +21,8 @@ pub enum Fault {
     Crash(Who),
     /// SIGKILL. The cluster counts as healed without them, and gets them back only when it has coped.
     Kill(Who),
+    /// As [`Fault::Kill`], but like dead machines they go silent, and no connection is reset.
+    Vanish(Who),
     /// SIGKILL. They come back only when spares have their seats.
     Replace(Who),
     /// SIGTERM.
@@ -58,6 +60,8 @@ pub enum Fault {
     Beyond(Who, Harm),
     /// Garbage and foreign credentials on every port. This is no excuse for a delay.
     Intruder,
+    /// The last bank and its workers are added. This is no excuse either.
+    Grow,
     /// Nothing.
     Calm(Ms),
 }
@@ -96,7 +100,7 @@ pub enum Harm {
 impl Fault {
     /// Injects the fault, and returns when it is over.
     pub fn inject(self, cluster: &mut Cluster) -> Result<()> {
-        let bank = cluster.rng.u16(..cluster.layout.banks);
+        let bank = cluster.rng.u16(..cluster.banks);
         let aimed = cluster.aim()?;
         Strike { cluster, fault: self, bank, aimed }.run()
     }
@@ -124,6 +128,10 @@ impl Strike<'_> {
                 self.hit(who, |c, them| c.kill(them).and_then(|()| c.restart(them)))
             }
             Fault::Kill(who) | Fault::Replace(who) => self.kill(who),
+            Fault::Vanish(who) => {
+                self.hit(who, |c, them| start_cut(c, them, Way::Both))?;
+                self.cluster.await_verdicts().and_then(|_| network::heal())
+            }
             Fault::Drain(who) => self.hit(who, drain),
             Fault::PowerLoss(who) => self.hit(who, power_loss),
             Fault::Pause(who, ms) => self.hit(who, |c, them| {
@@ -148,7 +156,7 @@ impl Strike<'_> {
             }),
             Fault::Disk(who, harm) => self.harm(who, harm),
             Fault::Beyond(who, harm) => {
-                self.harm(who, harm).and_then(|()| self.cluster.sleep(15 * SECOND))
+                self.harm(who, harm).and_then(|()| self.cluster.sleep(10 * SECOND))
             }
             Fault::Rot(who) => self.hit(who, damage),
             Fault::FullDisk(who, ms) => self.hit(who, |c, them| full_disk(c, them, ms)),
@@ -170,6 +178,7 @@ impl Strike<'_> {
             }
             Fault::Storm(ms) => self.hit(Who::Everything, |c, them| storm(c, them, ms)),
             Fault::Intruder => self.cluster.intrude(),
+            Fault::Grow => self.cluster.grow(),
             Fault::Calm(ms) => self.cluster.sleep(time(ms)),
         }
     }
@@ -224,7 +233,16 @@ impl Strike<'_> {
     }
 
     fn write(&self, kind: String, them: &[usize], from: Time, beyond: bool) {
-        let nodes = them.iter().map(|&i| self.cluster.nodes[i].name.clone()).collect();
+        let c = &*self.cluster;
+        // To cut a whole bank off is to cut its workers and clients off from it.
+        let cuts = matches!(
+            self.fault,
+            Fault::Cut(..) | Fault::Deaf(..) | Fault::Mute(..) | Fault::Flap(..)
+        );
+        let lost = |bank| cuts && c.of_bank(bank, Role::Replica).iter().all(|i| them.contains(i));
+        let hit =
+            c.nodes.iter().enumerate().filter(|(i, node)| them.contains(i) || lost(node.bank));
+        let nodes = hit.map(|(_, node)| node.name.clone()).collect();
         record::write(Entry::Fault(record::Fault { kind, nodes, from, to: record::now(), beyond }));
     }
 

@@ -9,7 +9,7 @@ use super::faults::Fault::{self, *};
 use super::faults::Harm::*;
 use super::faults::Who::*;
 use crate::load::client::Mix;
-use crate::record::{self, Entry};
+use crate::record::{self, Entry, SECOND};
 
 pub struct Scenario {
     pub name: &'static str,
@@ -31,13 +31,13 @@ pub const QUICK: &[Scenario] = &[
     ]),
     scenario("quick-network", USUAL, 1, &[
         Cut(Machines(0), 4_000), Deaf(Worker, 4_000), Mute(Leader, 3_000), Split(Bank, OtherBanks, 3_000),
-        Flap(Leader, 4_000), Intruder,
+        Flap(Leader, 4_000), Vanish(Machines(0)), Intruder,
     ]),
     scenario("quick-disks", Layout { false_clocks: true, ..USUAL }, 1, &[
         ClockJump(Everything, YEAR), Disk(Machines(0), Old), Disk(Machines(0), Empty), Disk(Machines(0), Damaged),
         FullDisk(Machines(0), 2_000), StaleMajority,
     ]),
-    scenario("quick-five", FIVE, 1, &[Disk(Machines(1), Empty), Kill(TwoReplicas), Beyond(Bank, Old)]),
+    scenario("quick-five", Layout { mix: Mix::Heavy, ..FIVE }, 1, &[Disk(Machines(1), Empty), Kill(TwoReplicas), Beyond(Bank, Old)]),
 ];
 
 /// The rest of a full run, longest first.
@@ -57,6 +57,16 @@ pub const FULL: &[Scenario] = &[
     scenario("kills", USUAL, 3, &[
         Crash(Worker), Kill(Worker), Crash(Leader), Kill(Leader), Kill(Follower), Crash(Client), Crash(AllWorkers),
         Kill(Machines(0)), Crash(TwoReplicas), Crash(Bank), Crash(Everything), Drain(Worker), Drain(Leader),
+    ]),
+    scenario("dead-machines", USUAL, 6, &[Vanish(Machines(0)), Vanish(Worker), Vanish(Leader), Vanish(Follower)]),
+    scenario("dead-machines-five", FIVE, 12, &[Vanish(Machines(1)), Kill(Machines(1))]),
+    scenario("snapshots", Layout { mix: Mix::Heavy, ..USUAL }, 3, &[
+        Cut(Follower, 8_000), Crash(Leader), Disk(Leader, Empty), Vanish(Machines(0)), PowerLoss(Everything),
+        Disk(Follower, Damaged), Crash(AllWorkers), Disk(Leader, Old),
+    ]),
+    scenario("growth", Layout { banks: 4, grows: true, workers: 3, ..USUAL }, 1, &[
+        Grow, Calm(3_000), Cut(BankAndWorkers, 4_000), Split(Bank, OtherBanks, 4_000), Crash(AllWorkers),
+        PowerLoss(Everything), Storm(10_000), Storm(10_000),
     ]),
     scenario("power-loss", USUAL, 8, &[PowerLoss(Everything), PowerLoss(BankAndWorkers), PowerLoss(AllWorkers)]),
     scenario("pauses", USUAL, 2, &[
@@ -117,6 +127,7 @@ pub const FULL: &[Scenario] = &[
 
 const USUAL: Layout = Layout {
     banks: 2,
+    grows: false,
     replicas: 3,
     spares: 0,
     workers: 4,
@@ -149,7 +160,7 @@ impl Scenario {
             println!("{} {fault:?}", record::now());
             fault.inject(&mut cluster)?;
             if let Beyond(..) = fault {
-                return Ok(());
+                return cluster.stop_load(5 * SECOND);
             }
             let what = if !cluster.await_verdicts()? {
                 format!("jobs were stuck for 20 s after {fault:?}")
