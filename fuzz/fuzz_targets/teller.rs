@@ -1,3 +1,5 @@
 #![no_main]
 
-libfuzzer_sys::fuzz_target!(|script: &[u8]| _ = allback_sim::garbage::pester_teller(script));
+libfuzzer_sys::fuzz_target!(|script: &[u8]| {
+    allback_sim::garbage::pester_teller(script);
+});

@@ -70,3 +70,32 @@ fn chain(world: &mut World, length: u64) -> TaskNo {
     let last = world.task([]);
     (1..length).fold(last, |next, key| world.task([Step::spawn_at(Place::Away(key), next)]))
 }
+
+#[test]
+fn a_bank_that_lived_a_second_history_halts_before_its_credit_counts_twice() {
+    let shape = Shape { banks: vec![1, 1], workers: vec![Some(1)], keepers: 1, ..Shape::default() };
+    let mut world = World::new(Shape { note_units: 1, slots: 8, ..shape });
+    let (home, other, worker) = (0, 1, world.worker(0));
+    let [short, long] = [2000, 60_000].map(|time| world.task([Step::Work(ms(time))]));
+    for root in [short, long] {
+        world.submit(Errand::new(root));
+    }
+    world.run(ms(1000));
+
+    // The other bank tells home that the short task has finished, and is then rolled back.
+    world.inject(Fault::Backup(other));
+    world.run_until(|world| world.report().done == 1);
+    world.inject(Fault::RollBack(other));
+
+    // Nobody who remembers can reach it, so it runs the task again, and seals other batches.
+    world.inject(Fault::CutSets(1 << home | 1 << other, 1 << home | 1 << other));
+    world.inject(Fault::Kill(worker));
+    world.inject(Fault::Start(worker));
+    world.inject(Fault::Start(other));
+    world.run(ms(5000));
+
+    // By their numbers alone, home would take the later batches for news.
+    world.inject(Fault::Reconnect);
+    world.run(ms(3000));
+    assert_eq!((world.leader(0), world.leader(1)), (Some(home), None));
+}

@@ -90,8 +90,8 @@ pub enum FromBank<'a> {
     Catalog(FromCatalog),
     /// The answer to a query.
     Answer { id: u64, answer: Answer },
-    /// How many batches of each lane are replicated here.
-    Received { batches: PerLane<u64>, position: u64 },
+    /// Which batches of each lane are replicated here.
+    Received { received: PerLane<Prefix>, position: u64 },
 }
 
 /// Who is calling, and whom they expect.
@@ -115,8 +115,8 @@ pub enum Caller {
     Joining(Profile),
     /// One that has an identity, and has seen so many receipts and deliveries.
     Returning { worker: WorkerId, nonce: u64, commits: u64, deliveries: u64 },
-    /// Another bank, which knows so many of its batches to be replicated here.
-    Bank { info: BankInfo, batches: PerLane<u64> },
+    /// Another bank, which knows so many of its batches to be replicated here, and has these of ours.
+    Bank { info: BankInfo, batches: PerLane<u64>, received: PerLane<Prefix> },
     /// Someone with only queries.
     Reader,
 }
@@ -165,6 +165,15 @@ impl Lane {
 
 /// One `T` for each lane, indexed by `lane as usize`.
 pub type PerLane<T> = [T; 2];
+
+/// The first so many batches of a lane.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Prefix {
+    /// How many.
+    pub batches: u64,
+    /// Over all of their bytes. A bank that was rolled back seals others under the same numbers.
+    pub checksum: u32,
+}
 
 /// How much work a bank has. It is a hint, and no promise rests on it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use allback_credit::Return;
-use allback_protocol::message::{Lane, PerLane};
+use allback_protocol::message::{Lane, PerLane, Prefix};
 use allback_protocol::task::Place;
 use allback_protocol::{AccountId, BankId, codec};
 use serde::{Deserialize, Serialize};
@@ -41,23 +41,31 @@ pub(crate) struct Channels {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Channel {
     pub outboxes: PerLane<Outbox>,
-    /// How many of the other bank's batches have been applied.
-    pub received: PerLane<u64>,
+    /// The other bank's batches that have been applied.
+    pub received: PerLane<Prefix>,
     /// How many spare tasks the other bank is still to be sent.
     pub owed: u32,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Outbox {
-    /// How many batches the other bank is known to have replicated. They are forgotten.
-    pub trimmed: u64,
-    batches: VecDeque<ByteBuf>,
+    /// The batches that the other bank is known to have replicated. They are forgotten.
+    pub trimmed: Prefix,
+    /// Each with the prefix that it ends.
+    batches: VecDeque<(Prefix, ByteBuf)>,
     unsealed: ByteBuf,
 }
 
 impl Channels {
     pub(super) fn with(&mut self, bank: BankId) -> &mut Channel {
         self.by_bank.entry(bank).or_default()
+    }
+
+    /// Whether what `bank` has received is what this bank remembers sending it.
+    pub fn has_sent(&self, bank: BankId, received: PerLane<Prefix>) -> bool {
+        self.by_bank.get(&bank).map_or(received == [Prefix::default(); 2], |channel| {
+            channel.outboxes.iter().zip(received).all(|(outbox, prefix)| outbox.has_sent(prefix))
+        })
     }
 
     pub(super) fn has_unsealed(&self, lane: Lane) -> bool {
@@ -81,33 +89,65 @@ impl Channel {
 
     pub(super) fn trim(&mut self, batches: PerLane<u64>) {
         for (outbox, replicated) in self.outboxes.iter_mut().zip(batches) {
-            while outbox.trimmed < replicated && outbox.batches.pop_front().is_some() {
-                outbox.trimmed += 1;
+            let is_replicated = |(prefix, _): &mut (Prefix, _)| prefix.batches <= replicated;
+            while let Some((prefix, _)) = outbox.batches.pop_front_if(is_replicated) {
+                outbox.trimmed = prefix;
             }
         }
+    }
+
+    /// Counts a batch as received, unless it is a repeat or came too early.
+    pub(super) fn receive(&mut self, lane: Lane, seq: u64, items: &[u8]) -> bool {
+        let received = &mut self.received[lane as usize];
+        let is_next = seq == received.batches + 1;
+        if is_next {
+            *received = extend(*received, items);
+        }
+        is_next
     }
 }
 
 impl Outbox {
     /// How many batches there have been.
     pub fn sealed(&self) -> u64 {
-        self.trimmed + self.batches.len() as u64
+        self.trimmed.batches + self.batches.len() as u64
     }
 
     /// Batch `seq`, if it is sealed and not trimmed.
     pub fn batch(&self, seq: u64) -> Option<&[u8]> {
-        self.batches.get(seq.checked_sub(self.trimmed + 1)? as usize).map(|batch| batch.as_slice())
+        Some(&self.batches.get(seq.checked_sub(self.trimmed.batches + 1)? as usize)?.1)
     }
 
     /// The items after batch `seq`, sealed or not.
     pub(super) fn items_after(&self, seq: u64) -> impl Iterator<Item = Item> {
-        let batches = self.batches.iter().skip(seq.saturating_sub(self.trimmed) as usize);
+        let batches = self
+            .batches
+            .iter()
+            .skip(seq.saturating_sub(self.trimmed.batches) as usize)
+            .map(|(_, batch)| batch);
         batches.chain([&self.unsealed]).flat_map(|batch| codec::decode_each(batch).flatten())
     }
 
     fn seal(&mut self) {
         if !self.unsealed.is_empty() {
-            self.batches.push_back(std::mem::take(&mut self.unsealed));
+            let sealed = self.batches.back().map_or(self.trimmed, |(prefix, _)| *prefix);
+            let batch = std::mem::take(&mut self.unsealed);
+            self.batches.push_back((extend(sealed, &batch), batch));
         }
     }
+
+    fn has_sent(&self, prefix: Prefix) -> bool {
+        match prefix.batches.checked_sub(self.trimmed.batches) {
+            // Old news, of which nothing is left to compare.
+            None => true,
+            Some(0) => prefix == self.trimmed,
+            Some(n) => self.batches.get(n as usize - 1).is_some_and(|(ours, _)| *ours == prefix),
+        }
+    }
+}
+
+fn extend(prefix: Prefix, batch: &[u8]) -> Prefix {
+    let mut checksum = crc32fast::Hasher::new_with_initial(prefix.checksum);
+    checksum.update(batch);
+    Prefix { batches: prefix.batches + 1, checksum: checksum.finalize() }
 }

@@ -241,11 +241,9 @@ impl Bank {
 
     /// Applies another bank's batch, unless it is a repeat or came too early.
     fn receive(&mut self, from: BankId, lane: Lane, seq: u64, items: &[u8]) {
-        let received = &mut self.channels.with(from).received[lane as usize];
-        if seq != *received + 1 {
+        if !self.channels.with(from).receive(lane, seq, items) {
             return;
         }
-        *received = seq;
         self.totals.credit_messages += u64::from(lane == Lane::Credit);
         for item in codec::decode_each(items) {
             match item {

@@ -1,7 +1,7 @@
 //! Answers a hello: welcomes the caller, turns it away, or learns from it that data was lost.
 
 use allback_protocol::link::{LinkId, Time};
-use allback_protocol::message::{Caller, FromBank, Hello};
+use allback_protocol::message::{Caller, FromBank, Hello, Lane};
 use allback_protocol::{BankId, ClusterId, WorkerId};
 
 use super::Desk;
@@ -78,6 +78,10 @@ impl Lead {
     }
 }
 
+pub(super) fn unknown_batches(bank: BankId) -> String {
+    format!("bank {bank} has batches that it does not know of")
+}
+
 fn wrong_address(bank: BankId, cluster: ClusterId, hello: &Hello) -> Option<String> {
     if hello.bank != bank {
         return Some(format!("this is bank {bank}, not bank {}", hello.bank));
@@ -121,7 +125,7 @@ fn judge(bank: &Bank, hello: &Hello) -> Result<Standing, Denial> {
             remembers("deliveries", deliveries, member.delivered)?;
             Ok(Standing::Worker(worker))
         }
-        Caller::Bank { info, batches } => {
+        Caller::Bank { info, batches, received } => {
             let listed =
                 bank.directory.get(info.id).is_some_and(|route| route.info.nonce == info.nonce);
             if !listed || info.id == bank.id {
@@ -130,12 +134,12 @@ fn judge(bank: &Bank, hello: &Hello) -> Result<Standing, Denial> {
                     info.id
                 )));
             }
-            let received =
-                bank.channels.by_bank.get(&info.id).map_or([0; 2], |channel| channel.received);
-            batches
-                .iter()
-                .zip(received)
-                .try_for_each(|(&theirs, ours)| remembers("batches", theirs, ours))?;
+            for (&theirs, lane) in batches.iter().zip(Lane::ALL) {
+                remembers("batches", theirs, bank.received(info.id, lane))?;
+            }
+            if !bank.channels.has_sent(info.id, *received) {
+                return Err(Denial::Amnesia(unknown_batches(info.id)));
+            }
             Ok(Standing::Bank(info.id))
         }
         Caller::Reader => Ok(Standing::Reader),

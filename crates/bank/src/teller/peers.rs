@@ -5,9 +5,10 @@ use std::time::Duration;
 use allback_protocol::BankId;
 use allback_protocol::dialer::Dialer;
 use allback_protocol::link::{Address, LinkCommand, LinkEvent, LinkId, Time};
-use allback_protocol::message::{Caller, FromBank, Hello, Lane, Load, PerLane, ToBank};
+use allback_protocol::message::{Caller, FromBank, Hello, Lane, Load, PerLane, Prefix, ToBank};
 
 use super::Desk;
+use super::admission::unknown_batches;
 use super::lead::Lead;
 use super::links::Links;
 use crate::Bank;
@@ -46,7 +47,7 @@ struct Outgoing {
 struct Incoming {
     link: LinkId,
     proposed: PerLane<u64>,
-    acked: PerLane<u64>,
+    acked: PerLane<Prefix>,
     unacked_bytes: usize,
 }
 
@@ -55,12 +56,12 @@ impl Lead {
         self.meet_peers(desk);
         let Some(peer) = self.peers.get_mut(&bank) else { return };
         let received = received(&desk.bank, bank);
-        let incoming = Incoming { link, proposed: received, acked: received, unacked_bytes: 0 };
+        let proposed = received.map(|prefix| prefix.batches);
+        let incoming = Incoming { link, proposed, acked: received, unacked_bytes: 0 };
         if let Some(old) = peer.incoming.replace(incoming) {
             desk.links.close(old.link);
         }
-        desk.links
-            .send(link, &FromBank::Received { batches: received, position: desk.bank.position });
+        desk.links.send(link, &FromBank::Received { received, position: desk.bank.position });
         self.dial_peers(desk, now);
     }
 
@@ -122,13 +123,13 @@ impl Lead {
                     self.proposals.push(&Command::Enroll(cluster));
                 }
             }
-            FromBank::Received { batches, position } => {
+            FromBank::Received { received, .. } if !bank.channels.has_sent(id, received) => {
+                self.halt_for_amnesia(&unknown_batches(id));
+            }
+            FromBank::Received { received, position } => {
                 peer.position = peer.position.max(position);
-                if peer.handle_received(bank.channels.by_bank.get(&id), batches, now).is_none() {
-                    self.halt_for_amnesia(&format!(
-                        "bank {id} has batches that it does not know of"
-                    ));
-                }
+                let batches = received.map(|prefix| prefix.batches);
+                peer.handle_received(bank.channels.by_bank.get(&id), batches, now);
             }
             FromBank::TurnedAway(reason) => {
                 tracing::error!(%reason, "bank {id} turned this bank away")
@@ -161,7 +162,7 @@ impl Lead {
                     .outboxes
                     .iter()
                     .zip(replicated)
-                    .any(|(outbox, upto)| outbox.trimmed < upto)
+                    .any(|(outbox, upto)| outbox.trimmed.batches < upto)
                 {
                     self.proposals.push(&Command::Trim { to: id, batches: replicated });
                 }
@@ -186,10 +187,12 @@ impl Lead {
         for (&id, peer) in &mut self.peers {
             peer.dialer.handle_timeout(now, || {
                 let outboxes = bank.channels.by_bank.get(&id).map(|channel| &channel.outboxes);
-                let batches = outboxes
-                    .map_or([0; 2], |outboxes| outboxes.each_ref().map(|outbox| outbox.trimmed));
+                let batches = outboxes.map_or([0; 2], |outboxes| {
+                    outboxes.each_ref().map(|outbox| outbox.trimmed.batches)
+                });
                 let position = if bank.cluster.is_some() { peer.position } else { 0 };
-                let caller = Caller::Bank { info: own.info.clone(), batches };
+                let (info, received) = (own.info.clone(), received(bank, id));
+                let caller = Caller::Bank { info, batches, received };
                 Hello { cluster: bank.cluster, bank: id, position, caller }
             });
         }
@@ -246,27 +249,17 @@ impl Peer {
             && self.dialer.heard_at().is_some_and(|heard_at| now < heard_at + UNREACHABLE)
     }
 
-    /// Gives nothing if the other bank has more batches than this one remembers sealing.
-    fn handle_received(
-        &mut self,
-        channel: Option<&Channel>,
-        batches: PerLane<u64>,
-        now: Time,
-    ) -> Option<()> {
+    fn handle_received(&mut self, channel: Option<&Channel>, batches: PerLane<u64>, now: Time) {
         let start = |replicated| Outgoing { sent: replicated, replicated, unacked_bytes: 0 };
         let outgoing = self.outgoing.get_or_insert(batches.map(start));
-        let Some(channel) = channel else { return (batches == [0; 2]).then_some(()) };
+        let Some(channel) = channel else { return };
         for ((lane, outbox), replicated) in outgoing.iter_mut().zip(&channel.outboxes).zip(batches)
         {
-            if replicated > outbox.sealed() {
-                return None;
-            }
             (lane.replicated, lane.sent) = (replicated, lane.sent.max(replicated));
             let unacked = (replicated + 1..=lane.sent).filter_map(|seq| outbox.batch(seq));
             lane.unacked_bytes = unacked.map(<[u8]>::len).sum();
         }
         self.send_batches(channel, now);
-        Some(())
     }
 
     fn send_batches(&mut self, channel: &Channel, now: Time) {
@@ -274,7 +267,7 @@ impl Peer {
         for ((progress, outbox), lane) in outgoing.iter_mut().zip(&channel.outboxes).zip(Lane::ALL)
         {
             // What was trimmed has arrived, perhaps on an earlier link.
-            progress.sent = progress.sent.max(outbox.trimmed);
+            progress.sent = progress.sent.max(outbox.trimmed.batches);
             while progress.unacked_bytes < WINDOW_BYTES
                 && let Some(items) = outbox.batch(progress.sent + 1)
             {
@@ -291,11 +284,11 @@ impl Peer {
             self.incoming.as_mut().filter(|incoming| incoming.acked != channel.received)
         {
             (incoming.acked, incoming.unacked_bytes) = (channel.received, 0);
-            links.send(incoming.link, &FromBank::Received { batches: channel.received, position });
+            links.send(incoming.link, &FromBank::Received { received: channel.received, position });
         }
     }
 }
 
-fn received(bank: &Bank, from: BankId) -> PerLane<u64> {
-    Lane::ALL.map(|lane| bank.received(from, lane))
+fn received(bank: &Bank, from: BankId) -> PerLane<Prefix> {
+    bank.channels.by_bank.get(&from).map(|channel| channel.received).unwrap_or_default()
 }
