@@ -5,12 +5,15 @@ use std::time::Duration;
 use allback_protocol::commit::Appetite;
 use allback_protocol::link::Time;
 
-/// Tasks shorter than this cannot be waiting for anything, so slots beyond the cores only hinder.
+/// Tasks that hold a thread for less than this cannot be blocking it, so more threads than cores
+/// only hinder.
 const TINY_S: f64 = 25e-6;
 /// No one task counts for more than this toward that: it may just have lost its core.
 const OUTLIER_S: f64 = 500e-6;
 /// If no tiny task starts for this long, they were not so tiny.
 const STALL: Duration = Duration::from_millis(2);
+/// The same, for tasks that wait anyway. Looking more often would cost more than it saves.
+const STALL_WHILE_WAITING: Duration = Duration::from_millis(20);
 /// What was learned of earlier tasks says nothing after this long.
 const MEMORY: Duration = Duration::from_millis(500);
 const MAX_PREFETCH: u32 = 2048;
@@ -18,10 +21,12 @@ const MAX_PREFETCH: u32 = 2048;
 pub(crate) struct Timing {
     slots: u32,
     cores: u32,
-    /// The recent mean time of a task, without outliers.
+    /// How long a task has lately held its thread, without outliers.
     task_s: f64,
     /// The recent mean time of a run, which may be several tasks.
     run_s: Option<f64>,
+    /// Rises toward 1 when tasks step off their threads to wait, and falls when they do not.
+    waiting: f64,
     pub last_start: Time,
     last_stall: Time,
 }
@@ -32,31 +37,39 @@ impl Timing {
         Timing {
             slots,
             cores: cores.max(1),
-            task_s: 2.0 * TINY_S,
+            task_s: 0.9 * TINY_S,
             run_s: None,
+            waiting: 0.0,
             last_start,
             last_stall,
         }
     }
 
-    pub fn record(&mut self, took: Duration, tasks: u64) {
-        let run_s = took.as_secs_f64();
-        self.task_s += ((run_s / tasks.max(1) as f64).min(OUTLIER_S) - self.task_s) / 256.0;
+    /// A run of `tasks` tasks lasted `lasted`, of which it held a thread for `took`.
+    pub fn record(&mut self, lasted: Duration, took: Duration, tasks: u64) {
+        let (run_s, task_s) = (lasted.as_secs_f64(), took.as_secs_f64() / tasks.max(1) as f64);
+        self.task_s += (task_s.min(OUTLIER_S) - self.task_s) / 256.0;
         self.run_s = Some(self.run_s.map_or(run_s, |mean| mean + (run_s - mean) / 32.0));
+        self.waiting -= self.waiting / 64.0;
+    }
+
+    pub fn record_wait(&mut self) {
+        self.waiting += (1.0 - self.waiting) / 16.0;
     }
 
     /// Learns from what has not happened.
-    pub fn handle_timeout(&mut self, busy: bool, now: Time) {
-        if !busy && now > self.last_start + MEMORY {
+    pub fn handle_timeout(&mut self, running: u32, on_threads: u32, now: Time) {
+        if running == 0 && now > self.last_start + MEMORY {
             *self = Timing { last_start: self.last_start, ..Timing::new(self.slots, self.cores) };
-        } else if busy && self.is_tiny() && now >= self.stall_at() {
+        } else if on_threads > 0 && self.is_tiny() && now >= self.stall_at() {
             self.task_s += TINY_S / 3.0;
             self.last_stall = now;
         }
     }
 
     pub fn stall_at(&self) -> Time {
-        self.last_start.max(self.last_stall) + STALL
+        self.last_start.max(self.last_stall)
+            + if self.tasks_wait() { STALL_WHILE_WAITING } else { STALL }
     }
 
     pub fn is_tiny(&self) -> bool {
@@ -67,9 +80,26 @@ impl Timing {
         self.slots
     }
 
-    /// How many tasks should run at once.
-    pub fn width(&self) -> u32 {
-        if self.is_tiny() { self.slots.min(self.cores) } else { self.slots }
+    pub fn tasks_wait(&self) -> bool {
+        self.waiting > 0.25
+    }
+
+    /// How many threads should be busy at once.
+    pub fn threads(&self) -> u32 {
+        match self.run_s {
+            _ if !self.is_tiny() => self.slots,
+            // Waking a thread costs more than several tiny tasks, so as few as keep up with the slots.
+            Some(run_s) if self.tasks_wait() => {
+                let busy = f64::from(self.slots) * self.task_s / run_s;
+                ((2.0 * busy) as u32).saturating_add(1).min(self.cores).min(self.slots)
+            }
+            _ => self.slots.min(self.cores),
+        }
+    }
+
+    /// How many tasks should run at once, when `aside` of them have stepped off their threads.
+    pub fn width(&self, aside: u32) -> u32 {
+        if self.tasks_wait() || self.run_s.is_none() { self.slots } else { self.slots.min(self.threads() + aside) }
     }
 
     /// Enough to keep `width` slots busy for `horizon`.
@@ -83,7 +113,7 @@ impl Timing {
     /// How long the last of `waiting` tasks will probably wait.
     pub fn wait(&self, waiting: usize, now: Time) -> Duration {
         let expected_s =
-            self.run_s.unwrap_or(0.0) * waiting as f64 / f64::from(self.width().max(1));
+            self.run_s.unwrap_or(0.0) * waiting as f64 / f64::from(self.width(0).max(1));
         Duration::from_secs_f64(expected_s).max(now.saturating_sub(self.last_start))
     }
 }

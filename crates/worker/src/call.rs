@@ -87,6 +87,11 @@ impl Effects {
         self.children.iter().map(Call::bytes).chain(self.emitted.iter().map(Emitted::bytes)).sum()
     }
 
+    /// Whether they would change nothing.
+    pub fn is_empty(&self) -> bool {
+        self.children.is_empty() && self.emitted.is_empty() && self.counters.iter().next().is_none()
+    }
+
     /// Counts one more task, of this depth, as finished.
     #[inline]
     pub fn count_task(&mut self, depth: u32) {

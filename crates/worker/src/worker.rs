@@ -31,6 +31,8 @@ pub struct Worker {
     uplink: Uplink,
     tasks: Tasks,
     timing: Timing,
+    /// How many running tasks have stepped off their threads.
+    aside: u32,
     stage: Stage,
     cancelled: Vec<AccountId>,
     requests: VecDeque<Asked>,
@@ -132,6 +134,7 @@ impl Worker {
             tasks: Tasks::new(profile.nonce),
             uplink: Uplink::new(Dialer::new(&replicas, 0), bank, cluster, profile),
             timing: Timing::new(slots, cores),
+            aside: 0,
             stage: Stage::Working,
             cancelled: Vec::new(),
             requests: VecDeque::new(),
@@ -149,7 +152,33 @@ impl Worker {
     /// How many tasks could start now.
     pub fn startable(&self, now: Time) -> usize {
         let may_start = self.uplink.has_lease(now) && self.tasks.changes.bytes < FULL_BYTES;
-        if may_start { self.tasks.queue.len().min(self.free_slots()) } else { 0 }
+        if may_start {
+            self.tasks.queue.len().min(self.free_slots()).min(self.free_threads())
+        } else {
+            0
+        }
+    }
+
+    /// How many more threads could usefully be busy.
+    pub fn free_threads(&self) -> usize {
+        self.timing.threads().saturating_sub(self.on_threads()) as usize
+    }
+
+    /// Whether some thread is busy with a task, and is expected to be done in microseconds.
+    pub fn has_brisk_thread(&self) -> bool {
+        self.timing.is_tiny() && self.on_threads() > 0
+    }
+
+    /// A running task waits for something, and needs no core until [`Worker::step_back`].
+    pub fn step_aside(&mut self) {
+        self.aside += 1;
+        self.timing.record_wait();
+    }
+
+    /// A task that stepped aside runs on.
+    pub fn step_back(&mut self, now: Time) {
+        self.aside -= 1;
+        self.timing.last_start = now;
     }
 
     /// Starts the next task, if one can start.
@@ -165,14 +194,20 @@ impl Worker {
 
     /// Whether a slot may run the children of its task by itself, and report them as one run.
     pub fn allows_burst(&self) -> bool {
-        self.timing.is_tiny() && self.free_slots() <= self.tasks.queue.len()
+        self.timing.is_tiny()
+            && !self.timing.tasks_wait()
+            && self.free_slots() <= self.tasks.queue.len()
     }
 
     /// The task ran to completion. This empties `effects`.
     pub fn finish(&mut self, run: Run, effects: &mut Effects, now: Time) {
         if let Some((key, since)) = self.tasks.stop(run, Some(now)) {
-            let took = now.saturating_sub(since).min(effects.took.unwrap_or(Duration::MAX));
-            self.timing.record(took, effects.tally.finished);
+            let lasted = now.saturating_sub(since);
+            self.timing.record(
+                lasted,
+                effects.took.map_or(lasted, |took| took.min(lasted)),
+                effects.tally.finished,
+            );
             self.tasks.finish_or_stage(key, effects);
         }
         effects.clear();
@@ -185,7 +220,8 @@ impl Worker {
             return run;
         }
         if let Some((key, since)) = self.tasks.stop(run, Some(now)) {
-            self.timing.record(now.saturating_sub(since), effects.tally.finished);
+            let lasted = now.saturating_sub(since);
+            self.timing.record(lasted, lasted, effects.tally.finished);
             self.tasks.finish(key, effects);
         }
         effects.clear();
@@ -253,8 +289,12 @@ impl Worker {
         self.width().saturating_sub(self.tasks.running - self.tasks.abandoned) as usize
     }
 
+    fn on_threads(&self) -> u32 {
+        self.tasks.running - self.aside
+    }
+
     fn width(&self) -> u32 {
-        let width = self.timing.width().min(self.timing.slots() - self.tasks.abandoned);
+        let width = self.timing.width(self.aside).min(self.timing.slots() - self.tasks.abandoned);
         if self.stage == Stage::Working { width } else { 0 }
     }
 
@@ -296,7 +336,9 @@ impl Worker {
             }
             Some(FromBank::Shed(tasks)) => {
                 // Moving the only tiny task would cost far more than running it.
-                let spare = self.spare().saturating_sub(self.timing.is_tiny().into());
+                let spare = self
+                    .spare()
+                    .saturating_sub((self.timing.is_tiny() && !self.timing.tasks_wait()).into());
                 self.tasks.shed(spare.min(tasks as usize), self.timing.wait(spare, now) > SWAMPED);
             }
             Some(FromBank::Cancelled(accounts)) => self.handle_cancelled(accounts),
@@ -318,7 +360,7 @@ impl Worker {
     /// Does what has fallen due, a commit above all. It is cheap to call early.
     pub fn handle_timeout(&mut self, now: Time) {
         self.uplink.handle_timeout(now);
-        self.timing.handle_timeout(self.tasks.running > 0, now);
+        self.timing.handle_timeout(self.tasks.running, self.on_threads(), now);
         if now >= self.sweep_at {
             (self.can_drop, self.sweep_at) = (self.tasks.tables.can_drop(), now + SWEEP);
         }
@@ -335,8 +377,7 @@ impl Worker {
 
     /// When [`Worker::handle_timeout`] should next be called. What slots do can bring this forward.
     pub fn poll_timeout(&self) -> Time {
-        let stall_at =
-            (self.timing.is_tiny() && self.tasks.running > 0).then(|| self.timing.stall_at());
+        let stall_at = self.has_brisk_thread().then(|| self.timing.stall_at());
         let sweep_at = (self.tasks.tables.keeps_any() || self.stage == Stage::Draining)
             .then_some(self.sweep_at);
         let deadlines = [stall_at, sweep_at, Some(self.commit_at())].into_iter().flatten();

@@ -40,10 +40,18 @@ pub(crate) struct State {
 pub(crate) trait Crew: Send + Sync {
     /// Brings into the books whatever the threads have done by themselves.
     fn harvest(&self, worker: &mut Worker, now: Time);
-    /// So many tasks could start.
-    fn rouse(&self, identity: &Arc<Identity>, startable: usize);
+    /// Wakes as many threads as there is work for.
+    fn rouse(&self, identity: &Arc<Identity>, demand: Demand);
     /// The identity has ended.
     fn dismiss(&self);
+}
+
+/// What the books said about work for threads, when they were last unlocked.
+pub(crate) struct Demand {
+    pub now: Instant,
+    pub startable: usize,
+    pub free_threads: usize,
+    pub has_brisk_thread: bool,
 }
 
 impl Identity {
@@ -74,17 +82,33 @@ impl Identity {
         let mut state = self.state.lock();
         let now = self.born.elapsed();
         let result = work(&mut state, now);
-        let (due_at, startable) = (state.worker.poll_timeout(), state.worker.startable(now));
-        let is_sooner = due_at < state.wake_at;
-        state.wake_at = state.wake_at.min(due_at);
+        let worker = &state.worker;
+        let demand = Demand {
+            now: self.instant(now),
+            startable: worker.startable(now),
+            free_threads: worker.free_threads(),
+            has_brisk_thread: worker.has_brisk_thread(),
+        };
+        // The driver's timer is no finer than this, so a smaller gain is not worth waking it for.
+        let due_at = worker.poll_timeout();
+        let is_sooner = due_at < state.wake_at
+            && (due_at <= now || state.wake_at - due_at > Duration::from_millis(1));
+        if is_sooner {
+            state.wake_at = due_at;
+        }
         drop(state);
         if is_sooner {
             self.stir.notify_one();
         }
-        if let Some(crew) = self.crew.as_ref().filter(|_| startable > 0) {
-            crew.rouse(self, startable);
+        if let Some(crew) = self.crew.as_ref().filter(|_| demand.free_threads > 0) {
+            crew.rouse(self, demand);
         }
         result
+    }
+
+    /// The moment that the books call `time`.
+    pub fn instant(&self, time: Time) -> Instant {
+        self.born + time
     }
 
     /// The driver's turn with the books. Says when the next is due.
@@ -195,7 +219,7 @@ impl Identity {
     }
 
     pub fn map(
-        &self,
+        self: &Arc<Self>,
         table: &TableRef,
         mut is_patient: impl FnMut() -> bool,
     ) -> Result<Mapped, Error> {
@@ -218,7 +242,7 @@ impl Identity {
 
     /// Tries again while the store has no room and the caller `is_patient`.
     fn with_room<T, F>(
-        &self,
+        self: &Arc<Self>,
         is_patient: &mut dyn FnMut() -> bool,
         attempt: impl Fn() -> F,
     ) -> Result<T, Error>
@@ -237,14 +261,18 @@ impl Identity {
         }
     }
 
-    fn wait_for<T>(&self, work: impl Future<Output = T>) -> Result<T, Error> {
-        let mut ended = self.ended.subscribe();
-        pollster::block_on(async {
+    /// Blocks the calling thread. On a worker that is a task's, and another may take its core.
+    fn wait_for<T>(self: &Arc<Self>, work: impl Future<Output = T>) -> Result<T, Error> {
+        let (mut ended, is_task) = (self.ended.subscribe(), self.crew.is_some());
+        self.with(|state, _| is_task.then(|| state.worker.step_aside()));
+        let result = pollster::block_on(async {
             tokio::select! {
                 biased;
                 result = work => Ok(result),
                 _ = ended.wait_for(|&ended| ended) => Err(Error::Fenced),
             }
-        })
+        });
+        self.with(|state, now| is_task.then(|| state.worker.step_back(now)));
+        result
     }
 }

@@ -17,7 +17,7 @@ use allback_worker::{Event, WorkerConfig};
 use tokio::sync::mpsc;
 
 pub(crate) use self::holds::Holds;
-pub(crate) use self::identity::{Crew, Identity};
+pub(crate) use self::identity::{Crew, Demand, Identity};
 pub(crate) use self::queries::Queries;
 use crate::{Error, TableOptions};
 

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::Serialize;
 
+use super::pause::Pause;
 use super::scope::Gathered;
 use super::slot::Burst;
 use super::slots::Slots;
@@ -26,6 +27,9 @@ pub struct Context {
     burst: Arc<Mutex<Burst>>,
     pub(super) label: Label,
     pub(super) effects: Effects,
+    /// The name of the task's type.
+    pub(super) name: &'static str,
+    pub(super) pause: Option<Pause>,
     /// Whether a call failed for a reason that is not the task's fault.
     pub(super) was_hindered: bool,
     has_mapped: bool,
@@ -249,6 +253,7 @@ impl Context {
             burst,
             label,
             effects: Effects::default(),
+            name: "", pause: None,
             was_hindered: false,
             has_mapped: false,
             gathered: None,

@@ -10,6 +10,7 @@ use rustc_hash::FxHashMap;
 
 use super::dynamic::{self, DynamicTask, DynamicTypes};
 use super::scope::Gathered;
+use super::pause::Then;
 use crate::{Context, Task, TaskError, payload};
 
 #[derive(Default)]
@@ -71,19 +72,12 @@ impl Handlers {
                 _ => Err(self.unknown()),
             };
         };
+        cx.name = name;
         let name = || match *name {
             DynamicTask::NAME => dynamic::name_in(payload).unwrap_or(name),
             name => name,
         };
-        match catch_unwind(AssertUnwindSafe(|| run(payload, tables, cx))) {
-            Ok(Ok(())) => Ok(()),
-            Ok(Err(error)) => Err(format!("task `{}` at depth {}: {error}", name(), cx.depth())),
-            Err(panic) => {
-                let text = panic.downcast_ref::<String>().map(String::as_str);
-                let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("(no message)");
-                Err(format!("task `{}` at depth {} panicked: {text}", name(), cx.depth()))
-            }
-        }
+        blame(cx, |_| name(), |cx| run(payload, tables, cx))
     }
 
     /// Runs a continuation, with its scope's results at hand.
@@ -104,5 +98,30 @@ impl Handlers {
         names.sort_unstable();
         names.dedup();
         format!("unknown task type; the worker knows only {}", names.join(", "))
+    }
+}
+
+/// Runs the rest of a task that paused.
+pub(super) fn run_rest(then: Then, cx: &mut Context) -> Result<(), String> {
+    let result = blame(cx, |cx| cx.name, then);
+    cx.gathered = None;
+    result
+}
+
+/// Runs the user's code, and puts the task's name on whatever goes wrong.
+#[inline]
+fn blame<'a>(
+    cx: &mut Context,
+    name: impl FnOnce(&Context) -> &'a str,
+    code: impl FnOnce(&mut Context) -> Result<(), TaskError>,
+) -> Result<(), String> {
+    match catch_unwind(AssertUnwindSafe(|| code(cx))) {
+        Ok(Ok(())) => Ok(()),
+        Ok(Err(error)) => Err(format!("task `{}` at depth {}: {error}", name(cx), cx.depth())),
+        Err(panic) => {
+            let text = panic.downcast_ref::<String>().map(String::as_str);
+            let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("(no message)");
+            Err(format!("task `{}` at depth {} panicked: {text}", name(cx), cx.depth()))
+        }
     }
 }

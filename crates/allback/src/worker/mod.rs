@@ -4,6 +4,7 @@ mod context;
 mod dynamic;
 mod handlers;
 mod scope;
+mod pause;
 mod slot;
 mod slots;
 

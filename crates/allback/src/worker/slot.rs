@@ -13,7 +13,8 @@ use allback_protocol::task::{Label, Place};
 use allback_worker::{Call, Effects, Handles, Run, Worker};
 use parking_lot::Mutex;
 
-use super::Context;
+use super::{Context, handlers};
+use super::pause::{Pause, Paused, Then};
 use super::slots::Slots;
 use crate::node::Identity;
 
@@ -42,42 +43,66 @@ struct Input {
     tables: Handles,
 }
 
-/// How a run ended.
+/// What a thread is to do next.
+enum Work {
+    Start(Input),
+    Resume(Label, Then),
+}
+
+/// Why a run left its thread.
 enum End {
     Finished,
+    Paused(Pause),
     Erred(String),
     Hindered,
 }
 
 pub(super) fn work(identity: Arc<Identity>, slots: Arc<Slots>, burst: Arc<Mutex<Burst>>) {
     let mut cx = Context::new(identity.clone(), slots.clone(), burst.clone());
-    let (mut end, mut payload) = (None, Vec::new());
+    let (mut end, mut took, mut payload) = (None, Duration::ZERO, Vec::new());
     loop {
-        let input = identity.with(|state, now| {
+        let work = identity.with(|state, now| {
             let worker = &mut state.worker;
             match end.take() {
-                Some(end) => burst.lock().report(end, &mut cx.effects, worker, now),
+                Some(end) => {
+                    let pause = burst.lock().report(end, &mut cx, took, worker, now);
+                    pause
+                        .into_iter()
+                        .for_each(|(paused, pause)| slots.pause(&identity, paused, pause));
+                }
                 None => slots.arrive(),
             }
-            let Some(run) = worker.start(now) else {
+            let (run, work) = if let Some((paused, then)) = slots.resume(identity.instant(now)) {
+                worker.step_back(now);
+                took = paused.took;
+                paused.effects.into_iter().for_each(|effects| cx.effects = *effects);
+                (paused.run, Work::Resume(paused.label, then))
+            } else if let Some(run) = worker.start(now) {
+                took = Duration::ZERO;
+                let input = Input::new(worker.call(&run), std::mem::take(&mut payload));
+                (run, Work::Start(input))
+            } else {
                 slots.lie_down();
                 return None;
             };
-            let input = Input::new(worker.call(&run), std::mem::take(&mut payload));
             let mut burst = burst.lock();
             (burst.run, burst.is_allowed) = (Some(run), worker.allows_burst());
-            Some(input)
+            Some(work)
         });
-        match input {
-            Some(mut input) => {
-                let began = Instant::now();
-                end = Some(run_burst(&mut input, &mut cx, &slots, &burst));
-                cx.effects.took = Some(began.elapsed());
+        let Some(work) = work else { if slots.sleep() { continue } else { return } };
+        let began = Instant::now();
+        end = Some(match work {
+            Work::Start(mut input) => {
+                let end = run_burst(&mut input, &mut cx, &slots, &burst);
                 payload = input.payload;
+                end
             }
-            None if slots.sleep() => {}
-            None => return,
-        }
+            Work::Resume(label, then) => {
+                cx.begin(label);
+                conclude(handlers::run_rest(then, &mut cx), &mut cx)
+            }
+        });
+        took += began.elapsed();
     }
 }
 
@@ -86,18 +111,28 @@ fn run_burst(input: &mut Input, cx: &mut Context, slots: &Slots, burst: &Mutex<B
         cx.begin(input.label);
         let result = slots.handlers.run(input.label.kind, &input.payload, &mut input.tables, cx);
         input.tables.clear();
-        match result {
-            Ok(()) => cx.effects.count_task(input.label.depth),
-            Err(error) if cx.was_hindered => {
-                tracing::info!("{error}; it will run again");
-                std::thread::sleep(BACKOFF);
-                return End::Hindered;
-            }
-            Err(error) => return End::Erred(error),
+        match conclude(result, cx) {
+            End::Finished if burst.lock().advance(&mut cx.effects, input) => {}
+            end => return end,
         }
-        if !burst.lock().advance(&mut cx.effects, input) {
-            return End::Finished;
+    }
+}
+
+/// What it means that the user's code returned.
+#[inline]
+fn conclude(result: Result<(), String>, cx: &mut Context) -> End {
+    match (result, cx.pause.take()) {
+        (Ok(()), None) => {
+            cx.effects.count_task(cx.depth());
+            End::Finished
         }
+        (Ok(()), Some(pause)) => End::Paused(pause),
+        (Err(error), _) if cx.was_hindered => {
+            tracing::info!("{error}; it will run again");
+            std::thread::sleep(BACKOFF);
+            End::Hindered
+        }
+        (Err(error), _) => End::Erred(error),
     }
 }
 
@@ -133,22 +168,38 @@ impl Burst {
         true
     }
 
-    fn report(&mut self, end: End, effects: &mut Effects, worker: &mut Worker, now: Time) {
-        if let End::Erred(_) | End::Hindered = end {
+    /// Tells the books how the run ended. Gives it back if it has only paused.
+    fn report(
+        &mut self,
+        end: End,
+        cx: &mut Context,
+        took: Duration,
+        worker: &mut Worker,
+        now: Time,
+    ) -> Option<(Paused, Pause)> {
+        if !matches!(end, End::Finished) {
             self.harvest(worker, now);
         }
         let run = self.run.take().expect("a run is reported once");
+        let (label, effects) = (cx.label, &mut cx.effects);
+        effects.took = Some(took);
         match end {
             End::Finished if self.done.tally.finished == 0 => worker.finish(run, effects, now),
             End::Finished => {
                 self.done.absorb(effects);
                 worker.finish(run, &mut self.done, now);
             }
+            End::Paused(pause) => {
+                worker.step_aside();
+                let effects = (!effects.is_empty()).then(|| Box::new(std::mem::take(effects)));
+                return Some((Paused { run, label, effects, took }, pause));
+            }
             End::Erred(error) => worker.fail(run, error),
             End::Hindered => worker.give_up(run),
         }
         effects.clear();
         (self.current, self.bytes) = (None, 0);
+        None
     }
 }
 

@@ -69,6 +69,8 @@ pub fn run(args: Args, out: Output) -> Result<Exit> {
         }
         return Ok(Exit::Interrupted);
     };
+    // The client leaves first, while there is a cluster to hear it.
+    drop(current);
     drop(owner);
     if let Workload::Uts(uts) = workload {
         uts.compare(&mut report);

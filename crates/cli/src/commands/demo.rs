@@ -55,6 +55,7 @@ fn search(cluster: &Cluster, seed: u64) -> Result<Report> {
         // Each hop to another node waits for a disk, and the demo must be short on a slow one too.
         keyed_percent: 12,
         needle: true,
+        blocking: false,
     });
     let (progress, events) = (Progress::of(TASKS), follow_events(client.clone()));
     let mut show = Show { cluster, client: &client, progress, events, next: Fault::Worker };

@@ -8,7 +8,7 @@ use allback::{Context, Place, TableRef, Task, TaskError};
 use serde::{Deserialize, Serialize};
 
 use self::tree::{Node, Tree};
-use crate::answer::{Answer, CHECKSUM, count_task, mix};
+use crate::answer::{Answer, CHECKSUM, TASKS, mix};
 use crate::content::ByteRange;
 use crate::{Bench, BenchError, meter};
 
@@ -36,6 +36,9 @@ pub struct Search {
     /// Hide a proof in one of the deepest tasks
     #[arg(long)]
     pub needle: bool,
+    /// Have each task block a thread while it sleeps, as a prover that computes would
+    #[arg(long)]
+    pub blocking: bool,
 }
 
 impl Search {
@@ -51,8 +54,8 @@ impl Search {
         }
         let tree = Tree { seed: bench.seed(), depth };
         let work_us = (self.task_ms * 1000.0).round() as u64;
-        let Search { keyed_percent, table_bytes, needle, .. } = *self;
-        let plan = Plan { tree, work_us, keyed_percent, table_bytes, needle };
+        let Search { keyed_percent, table_bytes, needle, blocking, .. } = *self;
+        let plan = Plan { tree, work_us, keyed_percent, table_bytes, needle, blocking };
 
         let walked = tree.answer(tree.root(self.tasks, tables));
         let expected = Answer { results: self.needle.into(), ..walked };
@@ -94,16 +97,33 @@ impl Task for Start {
 impl Task for Goal {
     const NAME: &'static str = "search.goal";
 
-    fn run(mut self, cx: &mut Context) -> Result<(), TaskError> {
-        count_task(cx);
+    fn run(self, cx: &mut Context) -> Result<(), TaskError> {
+        meter::count_run();
+        if self.plan.work_us == 0 {
+            return self.expand(cx);
+        }
+        let (work, blocking) = (Duration::from_micros(self.plan.work_us), self.plan.blocking);
+        let (work, began) = (self.plan.tree.work(&self.node, work), Instant::now());
+        let then = move |cx: &mut Context| {
+            meter::count_busy(began.elapsed());
+            self.expand(cx)
+        };
+        if blocking {
+            std::thread::sleep(work);
+            then(cx)
+        } else {
+            cx.after_delay(work, then)
+        }
+    }
+}
+
+impl Goal {
+    /// All that a task does once its time is up.
+    fn expand(mut self, cx: &mut Context) -> Result<(), TaskError> {
         let (plan, tree, depth) = (self.plan, self.plan.tree, cx.depth());
         let step = tree.step(&self.node, depth);
+        cx.add(TASKS, 1);
         cx.add(CHECKSUM, step.checksum);
-        if plan.work_us > 0 {
-            let began = Instant::now();
-            std::thread::sleep(tree.work(&self.node, Duration::from_micros(plan.work_us)));
-            meter::count_busy(began.elapsed());
-        }
 
         let content = |n: usize| plan.table_bytes.content(mix(tree.seed, step.carried[n].into()));
         for n in 0..2 {
@@ -140,6 +160,7 @@ struct Plan {
     keyed_percent: u8,
     table_bytes: ByteRange,
     needle: bool,
+    blocking: bool,
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]

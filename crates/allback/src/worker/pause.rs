@@ -1,0 +1,164 @@
+//! Tasks that wait without a thread.
+//!
+//! A thread that sleeps costs tens of microseconds in the kernel, far more than the runtime spends
+//! on a task. A **paused** task keeps its slot and gives up its thread, so a few threads serve any
+//! number of tasks that mostly wait.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::pin::Pin;
+use std::sync::OnceLock;
+use std::time::{Duration, Instant};
+
+use allback_protocol::task::Label;
+use allback_worker::{Effects, Run};
+use tokio::runtime;
+
+use super::scope::Gathered;
+use crate::{Context, TaskError};
+
+impl Context {
+    /// Has this task go on with `then` once `delay` has passed, without holding a thread meanwhile.
+    ///
+    /// Return what this returns. The task keeps its slot, and is not finished until `then` has
+    /// returned, which may wait again. For tasks that mostly wait, this is many times cheaper than
+    /// blocking.
+    ///
+    /// ```
+    /// # fn run(cx: &mut allback::Context) -> Result<(), allback::TaskError> {
+    /// cx.after_delay(std::time::Duration::from_millis(43), |cx| {
+    ///     cx.add("woken", 1);
+    ///     Ok(())
+    /// })
+    /// # }
+    /// ```
+    pub fn after_delay(
+        &mut self,
+        delay: Duration,
+        then: impl FnOnce(&mut Context) -> Result<(), TaskError> + Send + 'static,
+    ) -> Result<(), TaskError> {
+        let until = Instant::now().checked_add(delay).ok_or("the delay is too long")?;
+        let lent = self.lend();
+self.ask_to_pause(Pause::Until(until, Box::new(move |cx| then(lent.restore(cx)))))
+    }
+
+    /// Like [`Context::after_delay`], but waits for a future, which runs on Tokio and must not block.
+    pub fn after<T: Send + 'static>(
+        &mut self,
+        future: impl Future<Output = T> + Send + 'static,
+        then: impl FnOnce(T, &mut Context) -> Result<(), TaskError> + Send + 'static,
+    ) -> Result<(), TaskError> {
+let lent = self.lend();
+        self.ask_to_pause(Pause::For(Box::pin(async move {
+            let output = future.await;
+            Box::new(move |cx: &mut Context| then(output, lent.restore(cx))) as Then
+        })))
+    }
+
+    fn ask_to_pause(&mut self, pause: Pause) -> Result<(), TaskError> {
+        match self.pause.replace(pause) {
+            None => Ok(()),
+            Some(_) => Err("a task can wait for only one thing at a time".into()),
+        }
+    }
+
+    fn lend(&mut self) -> Lent {
+        Lent { name: self.name, gathered: self.gathered.take().map(Box::new) }
+    }
+}
+
+/// What the rest of a task needs of its context, since it may resume on another thread.
+struct Lent {
+    name: &'static str,
+    gathered: Option<Box<Gathered>>,
+}
+
+impl Lent {
+    fn restore(self, cx: &mut Context) -> &mut Context {
+        (cx.name, cx.gathered) = (self.name, self.gathered.map(|gathered| *gathered));
+        cx
+    }
+}
+
+/// The rest of a task.
+pub(super) type Then = Box<dyn FnOnce(&mut Context) -> Result<(), TaskError> + Send>;
+
+/// What a task has asked to wait for.
+pub(super) enum Pause {
+    Until(Instant, Then),
+    For(Pin<Box<dyn Future<Output = Then> + Send>>),
+}
+
+/// A run that is not on any thread.
+pub(super) struct Paused {
+    pub run: Run,
+    pub label: Label,
+    /// What it has made so far, if anything.
+    pub effects: Option<Box<Effects>>,
+    /// How long it has been on a thread so far.
+    pub took: Duration,
+}
+
+/// The paused runs of one identity, but for those that wait for a future.
+#[derive(Default)]
+pub(super) struct Pauses {
+    /// By when they end, and then in the order that they began.
+    timed: BTreeMap<(Instant, u64), (Paused, Then)>,
+    begun: u64,
+    over: VecDeque<(Paused, Then)>,
+}
+
+impl Pauses {
+    pub fn add_timed(&mut self, until: Instant, paused: Paused, then: Then) {
+        self.begun += 1;
+        self.timed.insert((until, self.begun), (paused, then));
+    }
+
+    pub fn add_over(&mut self, paused: Paused, then: Then) {
+        self.over.push_back((paused, then));
+    }
+
+    /// When the next timed pause ends.
+    pub fn next_end(&self) -> Option<Instant> {
+        self.timed.first_key_value().map(|((until, _), _)| *until)
+    }
+
+    /// How many could resume now, counting no further than `limit`.
+    pub fn resumable(&self, limit: usize, now: Instant) -> usize {
+        self.over.len()
+            + self.timed.keys().take(limit).take_while(|(until, _)| *until <= now).count()
+    }
+
+    pub fn resume(&mut self, now: Instant) -> Option<(Paused, Then)> {
+        let timed =
+            || Some(self.timed.first_entry().filter(|first| first.key().0 <= now)?.remove());
+        self.over.pop_front().or_else(timed)
+    }
+}
+
+/// Runs `future`, and hands the rest of its task to `over`.
+///
+/// The futures of all tasks share one thread. It is not the one that carries heartbeats.
+pub(super) fn await_future(
+    future: Pin<Box<dyn Future<Output = Then> + Send>>,
+    over: impl FnOnce(Then) + Send + 'static,
+) {
+    static RUNTIME: OnceLock<runtime::Handle> = OnceLock::new();
+    let runtime = RUNTIME.get_or_init(|| {
+        let runtime = runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()
+            .expect("no runtime for futures");
+        let handle = runtime.handle().clone();
+        std::thread::spawn(move || runtime.block_on(std::future::pending::<()>()));
+        handle
+    });
+    let outcome = runtime.spawn(future);
+    runtime.spawn(async move {
+        // A panic is raised again in the task, to be charged to it.
+        over(
+            outcome.await.unwrap_or_else(|panic| {
+                Box::new(|_| std::panic::resume_unwind(panic.into_panic()))
+            }),
+        );
+    });
+}
