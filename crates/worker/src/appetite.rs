@@ -99,7 +99,11 @@ impl Timing {
 
     /// How many tasks should run at once, when `aside` of them have stepped off their threads.
     pub fn width(&self, aside: u32) -> u32 {
-        if self.tasks_wait() || self.run_s.is_none() { self.slots } else { self.slots.min(self.threads() + aside) }
+        if self.tasks_wait() || self.run_s.is_none() {
+            self.slots
+        } else {
+            self.slots.min(self.threads() + aside)
+        }
     }
 
     /// Enough to keep `width` slots busy for `horizon`.

@@ -89,7 +89,8 @@ impl Effects {
 
     /// Whether they would change nothing.
     pub fn is_empty(&self) -> bool {
-        self.children.is_empty() && self.emitted.is_empty() && self.counters.iter().next().is_none()
+        let has_counted = self.counters.iter().next().is_some();
+        self.children.is_empty() && self.emitted.is_empty() && !has_counted && !self.cancels
     }
 
     /// Counts one more task, of this depth, as finished.

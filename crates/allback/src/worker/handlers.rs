@@ -9,8 +9,8 @@ use allback_worker::Handles;
 use rustc_hash::FxHashMap;
 
 use super::dynamic::{self, DynamicTask, DynamicTypes};
-use super::scope::Gathered;
 use super::pause::Then;
+use super::scope::Gathered;
 use crate::{Context, Task, TaskError, payload};
 
 #[derive(Default)]

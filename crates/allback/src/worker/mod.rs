@@ -3,8 +3,8 @@
 mod context;
 mod dynamic;
 mod handlers;
-mod scope;
 mod pause;
+mod scope;
 mod slot;
 mod slots;
 

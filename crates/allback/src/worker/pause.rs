@@ -38,7 +38,7 @@ impl Context {
     ) -> Result<(), TaskError> {
         let until = Instant::now().checked_add(delay).ok_or("the delay is too long")?;
         let lent = self.lend();
-self.ask_to_pause(Pause::Until(until, Box::new(move |cx| then(lent.restore(cx)))))
+        self.ask_to_pause(Pause::Until(until, Box::new(move |cx| then(lent.restore(cx)))))
     }
 
     /// Like [`Context::after_delay`], but waits for a future, which runs on Tokio and must not block.
@@ -47,7 +47,7 @@ self.ask_to_pause(Pause::Until(until, Box::new(move |cx| then(lent.restore(cx)))
         future: impl Future<Output = T> + Send + 'static,
         then: impl FnOnce(T, &mut Context) -> Result<(), TaskError> + Send + 'static,
     ) -> Result<(), TaskError> {
-let lent = self.lend();
+        let lent = self.lend();
         self.ask_to_pause(Pause::For(Box::pin(async move {
             let output = future.await;
             Box::new(move |cx: &mut Context| then(output, lent.restore(cx))) as Then

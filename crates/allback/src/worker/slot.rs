@@ -13,9 +13,9 @@ use allback_protocol::task::{Label, Place};
 use allback_worker::{Call, Effects, Handles, Run, Worker};
 use parking_lot::Mutex;
 
-use super::{Context, handlers};
 use super::pause::{Pause, Paused, Then};
 use super::slots::Slots;
+use super::{Context, handlers};
 use crate::node::Identity;
 
 /// A burst ends when it has made this much, so that a harvest always fits in one commit.

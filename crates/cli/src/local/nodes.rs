@@ -92,10 +92,10 @@ impl Node {
             }
             Role::Worker => {
                 let cores = (cores() / workers).max(1) as u32;
-                // The benchmarks' tasks sleep, so many fit on a core. But each slot is a thread,
+                // The benchmarks' tasks sleep, so many fit on a core. But each slot may need a thread,
                 // and many kernels allow only 32,768 of those.
                 let (command, slots) = match options.program.is_empty() {
-                    true => (built_in("worker"), (8192 / workers as u32).clamp(1, 64)),
+                    true => (built_in("worker"), (8192 / workers as u32).clamp(1, 256)),
                     false => (options.program.clone(), cores),
                 };
                 let memory_budget = options.memory_budget.map_or(1 << 30, |budget| budget.0);
