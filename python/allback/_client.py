@@ -7,7 +7,7 @@ import os
 import threading
 import uuid
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
 from datetime import timedelta
@@ -81,9 +81,26 @@ class Client:
         """Every job that has not been deleted, oldest first."""
         return [JobStatus._of(status) for status in json.loads(self._native.jobs())]
 
-    def put(self, data: ReadableBuffer) -> TableRef:
-        """Makes a table of some bytes, or of an array's. It returns once they are saved."""
-        return self._native.put(to_bytes(data))
+    def put(self, data: ReadableBuffer, references: Iterable[TableRef] = ()) -> TableRef:
+        """Makes a table of some bytes, or of an array's. It returns once they are saved.
+
+        The table keeps those in `references` for as long as it lasts.
+        """
+        return self._native.put(to_bytes(data), list(references))
+
+    def references(self, table: TableRef) -> list[TableRef]:
+        """The references that a table was put with, in order."""
+        return self._native.references(table)
+
+    def put_object(
+        self, location: str, cleanup: Task[P], /, *args: P.args, **kwargs: P.kwargs
+    ) -> TableRef:
+        """Counts references to an object that is stored elsewhere, such as a file or a bucket key.
+
+        A table with its `location` stands for it. When that is freed, `cleanup` runs at least once.
+        Call this before making the object, and never use a location twice.
+        """
+        return self._native.put_object(location, cleanup._call(args, kwargs))
 
     def map(self, table: TableRef) -> memoryview:
         """A read-only view of a table, fetched if need be."""
@@ -148,6 +165,10 @@ class Job:
     def results(self, *, check: bool = True) -> Iterator[Any]:
         """Its results from the first on, as they arrive. They end as `wait` does."""
         return self._results(self._client.results(self._job), check)
+
+    def explain(self) -> str:
+        """Why it has no verdict yet: who holds its credit. This is for people, not for polling."""
+        return self._client.explain(self._job)
 
     def cancel(self) -> None:
         """Ends it early, unless it has ended. The verdict follows."""

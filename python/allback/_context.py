@@ -2,11 +2,14 @@
 
 from __future__ import annotations
 
+from collections.abc import Iterable, Iterator
+from contextlib import AbstractContextManager, contextmanager
 from typing import TYPE_CHECKING, Any
 
 from . import _native
 from ._native import TableRef
-from ._task import P, Task
+from ._task import Call, Child, P, Task
+from .errors import AllbackError
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
@@ -19,14 +22,41 @@ class Context:
     it raises or its worker fails, they are dropped and the task runs again.
     """
 
-    __slots__ = ("_native",)
+    __slots__ = ("_members", "_native")
 
     def __init__(self, native: _native.Context) -> None:
         self._native = native
+        # Those of the innermost `with scope`, which is spawned whole as it ends.
+        self._members: list[Child] | None = None
 
     def spawn(self, task: Task[P], /, *args: P.args, **kwargs: P.kwargs) -> None:
         """Adds a child, which starts after this task has returned. Its arguments are pickled now."""
-        self._native.spawn(task._call(args, kwargs))
+        self._spawn((task._call(args, kwargs), None))
+
+    def scope(
+        self, then: Task[P], /, *args: P.args, **kwargs: P.kwargs
+    ) -> AbstractContextManager[None]:
+        """Runs `then` once the tasks spawned in this `with`, and all their descendants, are done.
+
+        Their results go to `then` and not to the job. Nothing blocks, and scopes nest. If the block
+        raises, none of it is spawned.
+        """
+        return self._scope(then._call(args, kwargs))
+
+    def cancel_scope(self) -> None:
+        """Drops the rest of the scope that this task is in, once this task has returned.
+
+        The scope's continuation still runs, and gets this task's results. The job carries on.
+        """
+        self._native.cancel_scope()
+
+    def results(self) -> list[Any]:
+        """In a continuation: the results of its scope, in no particular order."""
+        return self._native.results()
+
+    def scope_was_cancelled(self) -> bool:
+        """In a continuation: whether a task cancelled its scope. If not, all of it has finished."""
+        return self._native.scope_was_cancelled()
 
     def flush(self, name: int) -> None:
         """Starts the children spawned so far, and waits until the cluster has accepted them.
@@ -34,18 +64,37 @@ class Context:
         They run even if this task then fails. The first flush of each `name` wins, so give the same
         name to the same children in every run, and never use one twice in a run.
         """
+        if self._members is not None:
+            raise AllbackError("a scope is flushed whole: flush after it, not inside it")
         self._native.flush(name)
 
-    def put(self, data: ReadableBuffer) -> TableRef:
-        """Makes a table of some bytes, or of an array's. It returns once they are saved."""
-        return self._native.put(to_bytes(data))
+    def put(self, data: ReadableBuffer, references: Iterable[TableRef] = ()) -> TableRef:
+        """Makes a table of some bytes, or of an array's. It returns once they are saved.
+
+        The table keeps those in `references` for as long as it lasts.
+        """
+        return self._native.put(to_bytes(data), list(references))
+
+    def references(self, table: TableRef) -> list[TableRef]:
+        """The references that a table was put with, in order."""
+        return self._native.references(table)
+
+    def put_object(
+        self, location: str, cleanup: Task[P], /, *args: P.args, **kwargs: P.kwargs
+    ) -> TableRef:
+        """Counts references to an object that is stored elsewhere, such as a file or a bucket key.
+
+        A table with its `location` stands for it. When that is freed, `cleanup` runs at least once.
+        Call this before making the object, and never use a location twice.
+        """
+        return self._native.put_object(location, cleanup._call(args, kwargs))
 
     def map(self, table: TableRef) -> memoryview:
         """A read-only view of this worker's one copy of a table, fetched if need be."""
         return self._native.map(table)
 
     def emit(self, result: object) -> None:
-        """Adds a result to the job. Tables in it last until the job is deleted."""
+        """Adds a result to this task's scope, or else to the job, which keeps any tables in it."""
         self._native.emit(result)
 
     def add(self, counter: str, amount: int = 1) -> None:
@@ -78,6 +127,22 @@ class Context:
     def worker(self) -> str:
         """The identity of the worker that it runs on."""
         return self._native.worker()
+
+    def _spawn(self, child: Child) -> None:
+        if self._members is None:
+            self._native.spawn(child)
+        else:
+            self._members.append(child)
+
+    @contextmanager
+    def _scope(self, then: Call) -> Iterator[None]:
+        members: list[Child] = []
+        outer, self._members = self._members, members
+        try:
+            yield
+        finally:
+            self._members = outer
+        self._spawn((then, members))
 
 
 def to_bytes(data: ReadableBuffer) -> bytes:

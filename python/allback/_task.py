@@ -19,6 +19,8 @@ P = ParamSpec("P")
 
 # A task's name, its arguments, the tables in them, its priority and its key.
 Call = tuple[str, bytes, Sequence[TableRef], int, int | None]
+# A call and, if it is the continuation of a scope, the members of that.
+Child = tuple[Call, "list[Child] | None"]
 
 # Every task that this process has defined.
 TASKS: dict[str, Task[...]] = {}

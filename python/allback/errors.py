@@ -24,7 +24,7 @@ class Fenced(AllbackError):
 
 
 class Cancelled(AllbackError):
-    """The task's job is ending early. The task should stop."""
+    """The task's job or scope is ending early. The task should stop."""
 
 
 class TablesFull(AllbackError):

@@ -80,8 +80,21 @@ impl Client {
         self.call(py, |client| client.status().map(json))
     }
 
-    fn put(&self, py: Python, bytes: PyBackedBytes) -> PyResult<TableRef> {
-        self.call(py, |client| client.put(Bytes::from_owner(bytes))).map(TableRef)
+    fn put(&self, py: Python, bytes: PyBackedBytes, inner: Vec<TableRef>) -> PyResult<TableRef> {
+        let (bytes, inner) = (Bytes::from_owner(bytes), table::unwrap(inner));
+        let put = move |client: &allback::Client| {
+            if inner.is_empty() { client.put(bytes) } else { client.put_with(bytes, &inner) }
+        };
+        self.call(py, put).map(TableRef)
+    }
+
+    fn put_object(&self, py: Python, location: String, cleanup: Call) -> PyResult<TableRef> {
+        let cleanup = cleanup.into_task();
+        self.call(py, move |client| client.put_object(location, &cleanup)).map(TableRef)
+    }
+
+    fn references(&self, py: Python, table: TableRef) -> PyResult<Vec<TableRef>> {
+        self.call(py, move |client| client.references(&table.0)).map(table::wrap)
     }
 
     fn map<'py>(&self, py: Python<'py>, table: TableRef) -> PyResult<Bound<'py, PyMemoryView>> {
@@ -105,6 +118,10 @@ impl Client {
             let job = client.job_with_id(job.0)?;
             timeout.map_or_else(|| job.wait(), |timeout| job.wait_timeout(timeout)).map(json)
         })
+    }
+
+    fn explain(&self, py: Python, job: Job) -> PyResult<String> {
+        self.call(py, move |client| Ok(client.explain(job.0)?.to_string()))
     }
 
     fn cancel(&self, py: Python, job: Job) -> PyResult<()> {

@@ -13,7 +13,7 @@ use pyo3::types::{PyDict, PyMemoryView};
 use crate::error::{AllbackError, raise};
 use crate::output::Output;
 use crate::table::{self, TableRef};
-use crate::task::Call;
+use crate::task::{Call, Child};
 
 #[pyclass(frozen, module = "allback._native")]
 pub(crate) struct Context(Mutex<Option<Loan>>);
@@ -84,17 +84,44 @@ fn draw_on<R>(
 
 #[pymethods]
 impl Context {
-    fn spawn(&self, py: Python, call: Call) -> PyResult<()> {
-        let (place, task) = (call.place(), call.into_task());
-        self.with(py, |cx| cx.spawn_at(place, &task))
+    fn spawn(&self, child: &Bound<PyAny>) -> PyResult<()> {
+        let (py, child) = (child.py(), Child::extract(child)?);
+        self.with(py, |cx| child.spawn(cx))
+    }
+
+    fn cancel_scope(&self, py: Python) -> PyResult<()> {
+        self.with(py, |cx| cx.cancel_scope())
+    }
+
+    fn results<'py>(&self, py: Python<'py>) -> PyResult<Vec<Bound<'py, PyAny>>> {
+        let outputs = self.with(py, |cx| cx.results::<Output>())?;
+        outputs.into_iter().map(|output| output.decode(py)).collect()
+    }
+
+    fn scope_was_cancelled(&self, py: Python) -> PyResult<bool> {
+        self.with(py, |cx| Ok(cx.scope_was_cancelled()))
     }
 
     fn flush(&self, py: Python, name: u64) -> PyResult<()> {
         self.wait(py, |cx| cx.flush(name))
     }
 
-    fn put(&self, py: Python, bytes: PyBackedBytes) -> PyResult<TableRef> {
-        self.wait(py, |cx| cx.put(Bytes::from_owner(bytes))).map(TableRef)
+    fn put(&self, py: Python, bytes: PyBackedBytes, inner: Vec<TableRef>) -> PyResult<TableRef> {
+        let (bytes, inner) = (Bytes::from_owner(bytes), table::unwrap(inner));
+        self.wait(
+            py,
+            |cx| if inner.is_empty() { cx.put(bytes) } else { cx.put_with(bytes, &inner) },
+        )
+        .map(TableRef)
+    }
+
+    fn put_object(&self, py: Python, location: String, cleanup: Call) -> PyResult<TableRef> {
+        let cleanup = cleanup.into_task();
+        self.wait(py, |cx| cx.put_object(location, &cleanup)).map(TableRef)
+    }
+
+    fn references(&self, py: Python, table: TableRef) -> PyResult<Vec<TableRef>> {
+        self.wait(py, |cx| cx.references(&table.0)).map(table::wrap)
     }
 
     fn map<'py>(&self, py: Python<'py>, table: TableRef) -> PyResult<Bound<'py, PyMemoryView>> {

@@ -1,6 +1,6 @@
 //! A task as `allback/_task.py` encodes it.
 
-use allback::{DynamicTask, Place};
+use allback::{Context, DynamicTask, Error, Place};
 use pyo3::prelude::*;
 
 use crate::table::{self, TableRef};
@@ -16,7 +16,7 @@ pub(crate) struct Call<'py>(
 );
 
 impl Call<'_> {
-    pub fn place(&self) -> Place {
+    fn place(&self) -> Place {
         self.4.map_or(Place::Anywhere, Place::Key)
     }
 
@@ -24,5 +24,30 @@ impl Call<'_> {
         let Call(name, arguments, tables, priority, _) = self;
         let (arguments, tables) = (arguments.as_bytes().into(), table::unwrap(tables));
         DynamicTask { name, arguments, tables, priority }
+    }
+}
+
+/// A task and, if it is the continuation of a scope, the members of that.
+pub(crate) struct Child {
+    place: Place,
+    task: DynamicTask,
+    members: Option<Vec<Child>>,
+}
+
+impl Child {
+    /// From `(call, members)`.
+    pub fn extract(child: &Bound<PyAny>) -> PyResult<Child> {
+        let (call, members): (Call, Option<Vec<Bound<PyAny>>>) = child.extract()?;
+        let members = members.map(|members| members.iter().map(Child::extract).collect());
+        Ok(Child { place: call.place(), task: call.into_task(), members: members.transpose()? })
+    }
+
+    pub fn spawn(&self, cx: &mut Context) -> Result<(), Error> {
+        match &self.members {
+            None => cx.spawn_at(self.place, &self.task),
+            Some(members) => {
+                cx.scope(&self.task, |cx| members.iter().try_for_each(|member| member.spawn(cx)))
+            }
+        }
     }
 }

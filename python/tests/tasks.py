@@ -3,6 +3,7 @@
 import os
 import pickle
 import time
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -133,3 +134,76 @@ def visit(cx, key, keys):
     if keys:
         cx.spawn(call.options(key=keys[0]), visit, keys[0], keys[1:])
     return None if key is None else (key, cx.worker)
+
+
+@allback.task
+def fibonacci(cx, n, pause=0.0):
+    if n < 2:
+        time.sleep(pause)
+        return n
+    with cx.scope(total):
+        cx.spawn(fibonacci, n - 1, pause)
+        cx.spawn(fibonacci, n - 2, pause)
+    return None
+
+
+@allback.task
+def total(cx):
+    return sum(cx.results())
+
+
+@allback.task
+def gather(cx, label):
+    return label, cx.scope_was_cancelled(), sorted(cx.results(), key=repr)
+
+
+def nest(cx):
+    with cx.scope(gather, "outer"):
+        cx.spawn(echo, 1)
+        with cx.scope(gather, "inner"):
+            cx.spawn(echo, 2)
+            cx.spawn(echo, 3)
+        with cx.scope(gather, "empty"):
+            pass
+        with suppress(KeyError), cx.scope(gather, "abandoned"):
+            cx.spawn(echo, 4)
+            raise KeyError
+    cx.spawn(echo, 5)
+
+
+def either(cx):
+    with cx.scope(gather, "either"):
+        cx.spawn(call, endless)
+        cx.spawn(call.options(priority=1), win)
+
+
+def endless(cx):
+    cx.spawn(call, endless)
+
+
+def win(cx):
+    cx.cancel_scope()
+    return cx.put(b"qed")
+
+
+def flush_in_scope(cx):
+    with cx.scope(total):
+        cx.flush(0)
+
+
+def build_list(cx, length):
+    rest = []
+    for n in range(length):
+        rest = [cx.put(bytes([n]), rest)]
+    return rest[0]
+
+
+@allback.task
+def remove(cx, path):
+    Path(path).unlink(missing_ok=True)
+
+
+def make_file(cx, path):
+    file = cx.put_object(path, remove, path)
+    Path(path).write_text("trace")
+    return file

@@ -4,7 +4,7 @@ import signal
 import numpy as np
 import pytest
 from support import expect_no_tables, pids, processes, within
-from tasks import gate, halve
+from tasks import fibonacci, gate, halve
 
 import allback
 
@@ -44,6 +44,15 @@ def test_results_are_exact_while_workers_and_a_leader_are_killed(cluster):
         os.kill(pid, signal.SIGKILL)
     expect_exact(job)
     expect_no_tables(cluster)
+
+
+def test_scopes_are_exact_while_every_worker_is_killed(cluster):
+    job = cluster.submit("fibonacci", fibonacci, 17, pause=0.005)
+    within(60, lambda: job.status().tasks > 1000)
+    for pid in pids(cluster.dir, "worker"):
+        os.kill(pid, signal.SIGKILL)
+    assert list(job.results()) == [1597]
+    assert job.status().requeued > 0, "the kills came too late"
 
 
 def test_a_worker_that_was_paused_and_fenced_counts_nothing_and_works_again(cluster, tmp_path):

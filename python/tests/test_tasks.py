@@ -124,6 +124,7 @@ def test_a_job_is_known_by_name_and_can_be_cancelled(cluster, tmp_path):
         job.wait(0.2)
     within(30, note.exists)
     assert job.status().verdict is None
+    assert "1 share in tasks" in job.explain()
     cluster.job("long").cancel()
     with pytest.raises(allback.JobCancelled):
         job.wait()

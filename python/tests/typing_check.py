@@ -8,6 +8,8 @@ def prove(cx: allback.Context, goal: str, lemmas: allback.TableRef, depth: int =
     cx.spawn(prove.options(priority=1), goal, cx.put(b""), depth=depth + 1)
     cx.spawn(prove, 1, lemmas)  # type: ignore[arg-type]
     cx.spawn(prove.options(key=goal), goal)  # type: ignore[call-arg]
+    with cx.scope(prove, goal):  # type: ignore[call-arg]
+        pass
 
 
 def start(client: allback.Client) -> int:

@@ -7,7 +7,11 @@ use allback::Place;
 
 #[derive(Debug, PartialEq)]
 pub(crate) enum Message<'a> {
-    Spawn { name: &'a str, tables: Vec<usize>, priority: i32, place: Place, arguments: &'a [u8] },
+    Spawn(Child<'a>),
+    Scope(Child<'a>),
+    End,
+    Cancel,
+    Results,
     Flush(u64),
     Map(usize),
     Put(u64),
@@ -16,6 +20,15 @@ pub(crate) enum Message<'a> {
     Max(&'a str, u64),
     Done,
     Error(&'a [u8]),
+}
+
+#[derive(Debug, PartialEq)]
+pub(crate) struct Child<'a> {
+    pub name: &'a str,
+    pub tables: Vec<usize>,
+    pub priority: i32,
+    pub place: Place,
+    pub arguments: &'a [u8],
 }
 
 /// What is wrong with a line.
@@ -34,18 +47,11 @@ pub(crate) fn parse_greeting(line: &[u8]) -> Result<BTreeSet<String>, Problem> {
 pub(crate) fn parse(line: &[u8]) -> Result<Message<'_>, Problem> {
     let (words, text) = split(line)?;
     Ok(match words[..] {
-        ["spawn", type_name, ref options @ ..] => {
-            let (mut tables, mut priority, mut place) = (Vec::new(), 0, Place::Anywhere);
-            for option in options {
-                match option.split_once('=') {
-                    Some(("tables", list)) => tables = numbers(list)?,
-                    Some(("priority", word)) => priority = number(word)?,
-                    Some(("key", word)) => place = Place::Key(number(word)?),
-                    _ => return Err(format!("`spawn` has no option `{option}`")),
-                }
-            }
-            Message::Spawn { name: name(type_name)?, tables, priority, place, arguments: text }
-        }
+        ["spawn", name, ref options @ ..] => Message::Spawn(child(name, options, text)?),
+        ["scope", name, ref options @ ..] => Message::Scope(child(name, options, text)?),
+        ["end"] => Message::End,
+        ["cancel"] => Message::Cancel,
+        ["results"] => Message::Results,
         ["emit"] => Message::Emit { tables: Vec::new(), value: json(text)? },
         ["emit", option] if let Some(list) = option.strip_prefix("tables=") => {
             Message::Emit { tables: numbers(list)?, value: json(text)? }
@@ -59,6 +65,19 @@ pub(crate) fn parse(line: &[u8]) -> Result<Message<'_>, Problem> {
         ["error"] => Message::Error(text),
         _ => return Err("that is no message; logs belong on standard error".into()),
     })
+}
+
+fn child<'a>(word: &'a str, options: &[&str], arguments: &'a [u8]) -> Result<Child<'a>, Problem> {
+    let (mut tables, mut priority, mut place) = (Vec::new(), 0, Place::Anywhere);
+    for option in options {
+        match option.split_once('=') {
+            Some(("tables", list)) => tables = numbers(list)?,
+            Some(("priority", word)) => priority = number(word)?,
+            Some(("key", word)) => place = Place::Key(number(word)?),
+            _ => return Err(format!("there is no option `{option}`")),
+        }
+    }
+    Ok(Child { name: name(word)?, tables, priority, place, arguments })
 }
 
 fn split(line: &[u8]) -> Result<(Vec<&str>, &[u8]), Problem> {
@@ -92,14 +111,17 @@ mod tests {
 
     #[test]
     fn arguments_are_passed_on_untouched() {
-        let spawn = Message::Spawn {
+        let child = Child {
             name: "goal",
             tables: vec![2, 0],
             priority: -3,
             place: Place::Key(7),
             arguments: b" a : \xff ",
         };
-        assert_eq!(parse(b"spawn goal tables=2,0 key=7 priority=-3 :  a : \xff "), Ok(spawn));
+        assert_eq!(
+            parse(b"spawn goal tables=2,0 key=7 priority=-3 :  a : \xff "),
+            Ok(Message::Spawn(child))
+        );
     }
 
     #[test]

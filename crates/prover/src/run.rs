@@ -2,12 +2,16 @@
 
 use std::os::unix::ffi::OsStrExt;
 
-use allback::{Context, DynamicTask, TableRef};
-use serde::Serialize;
+use allback::{Context, DynamicTask, Mapped, TableRef};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
 
 use crate::Error;
-use crate::message::{self, Message};
+use crate::message::{self, Child, Message};
 use crate::process::{Process, breach};
+
+/// Scopes that are open at once in one task. Each takes a frame of the slot's stack.
+const MAX_NESTING: u32 = 100;
 
 pub(crate) fn converse(
     process: &mut Process,
@@ -19,60 +23,108 @@ pub(crate) fn converse(
     }
     let words = format!("task {} {} : ", task.name, task.tables.len());
     process.give_task(&[words.as_bytes(), &task.arguments], &|| cx.is_cancelled())?;
+    Run { process, tables: task.tables.clone(), mapped: Vec::new() }.obey(cx, 0)
+}
 
-    // The prover names tables by their index here. Their files last for as long as they are mapped.
-    let (mut tables, mut mapped) = (task.tables.clone(), Vec::new());
-    loop {
-        let line = process.hear(&|| cx.is_cancelled())?;
-        let table = |index: usize| {
-            let missing = || breach(&line, format!("the task has no table {index}"));
-            tables.get(index).cloned().ok_or_else(missing)
-        };
-        let chosen = |indices: Vec<usize>| indices.into_iter().map(table).collect::<Result<_, _>>();
-        match message::parse(&line).map_err(|problem| breach(&line, problem))? {
-            Message::Spawn { name, tables, priority, place, arguments } => {
-                let (name, arguments, tables) = (name.into(), arguments.into(), chosen(tables)?);
-                cx.spawn_at(place, &DynamicTask { name, arguments, tables, priority })?;
-            }
-            Message::Emit { tables, value } if tables.is_empty() => cx.emit(&value)?,
-            Message::Emit { tables, value } => {
-                cx.emit(&WithTables { value, tables: chosen(tables)? })?;
-            }
-            Message::Add(counter, amount) => cx.add(counter, amount),
-            Message::Max(counter, value) => cx.max(counter, value),
-            Message::Flush(name) => {
-                cx.flush(name)?;
-                answer(process, &[b"flushed"], cx)?;
-            }
-            Message::Map(index) => {
-                let table = table(index)?;
-                let bytes = cx.map(&table)?;
-                let path = bytes.path().expect("the worker keeps its tables as files");
-                mapped.push(bytes);
-                let words = format!("file {} {} ", table.id(), table.len());
-                answer(process, &[words.as_bytes(), path.as_os_str().as_bytes()], cx)?;
-            }
-            Message::Put(len) => {
-                cx.check_table_len(len)?;
-                let bytes = process.hear_bytes(len, &|| cx.is_cancelled())?;
-                tables.push(cx.put(bytes)?);
-                answer(process, &[format!("table {}", tables.len() - 1).as_bytes()], cx)?;
-            }
-            Message::Done => return Ok(()),
-            Message::Error(text) => {
-                return Err(Error::Reported(String::from_utf8_lossy(text).into()));
+struct Run<'a> {
+    process: &'a mut Process,
+    /// The prover names tables by their index here.
+    tables: Vec<TableRef>,
+    /// A table's file lasts for as long as it is mapped.
+    mapped: Vec<Mapped>,
+}
+
+/// A result.
+#[derive(Serialize, Deserialize)]
+#[serde(untagged, deny_unknown_fields)]
+enum Output {
+    WithTables { value: Value, tables: Vec<TableRef> },
+    Plain(Value),
+}
+
+impl Run<'_> {
+    /// Until the end of the innermost of `nesting` open scopes, or else of the task.
+    fn obey(&mut self, cx: &mut Context, nesting: u32) -> Result<(), Error> {
+        loop {
+            let line = self.process.hear(&|| cx.is_cancelled())?;
+            let refuse = |problem: &str| Err(breach(&line, problem.into()));
+            match message::parse(&line).map_err(|problem| breach(&line, problem))? {
+                Message::Spawn(child) => cx.spawn_at(child.place, &self.task(&line, child)?)?,
+                Message::Scope(_) if nesting == MAX_NESTING => {
+                    return refuse("too many scopes are open");
+                }
+                Message::Scope(then) => {
+                    cx.scope(&self.task(&line, then)?, |cx| self.obey(cx, nesting + 1))?;
+                }
+                Message::Cancel => cx.cancel_scope()?,
+                Message::Results => self.tell_results(cx)?,
+                Message::Emit { tables, value } if tables.is_empty() => cx.emit(&value)?,
+                Message::Emit { tables, value } => {
+                    cx.emit(&Output::WithTables { value, tables: self.choose(&line, &tables)? })?;
+                }
+                Message::Add(counter, amount) => cx.add(counter, amount),
+                Message::Max(counter, value) => cx.max(counter, value),
+                Message::Flush(name) => {
+                    cx.flush(name)?;
+                    self.answer(cx, &[b"flushed"])?;
+                }
+                Message::Map(index) => self.map(cx, &self.choose(&line, &[index])?[0])?,
+                Message::Put(len) => self.put(cx, len)?,
+                Message::End if nesting == 0 => return refuse("no scope is open"),
+                Message::Done if nesting > 0 => return refuse("a scope lacks its `end`"),
+                Message::End | Message::Done => return Ok(()),
+                Message::Error(text) => {
+                    return Err(Error::Reported(String::from_utf8_lossy(text).into()));
+                }
             }
         }
     }
-}
 
-/// A result that refers to tables.
-#[derive(Serialize)]
-struct WithTables {
-    value: serde_json::Value,
-    tables: Vec<TableRef>,
-}
+    fn map(&mut self, cx: &mut Context, table: &TableRef) -> Result<(), Error> {
+        let bytes = cx.map(table)?;
+        let path = bytes.path().expect("the worker keeps its tables as files");
+        self.mapped.push(bytes);
+        let words = format!("file {} {} ", table.id(), table.len());
+        self.answer(cx, &[words.as_bytes(), path.as_os_str().as_bytes()])
+    }
 
-fn answer(process: &mut Process, parts: &[&[u8]], cx: &Context) -> Result<(), Error> {
-    process.say(parts, &|| cx.is_cancelled())
+    fn put(&mut self, cx: &mut Context, len: u64) -> Result<(), Error> {
+        cx.check_table_len(len)?;
+        let bytes = self.process.hear_bytes(len, &|| cx.is_cancelled())?;
+        self.tables.push(cx.put(bytes)?);
+        self.answer(cx, &[format!("table {}", self.tables.len() - 1).as_bytes()])
+    }
+
+    fn tell_results(&mut self, cx: &Context) -> Result<(), Error> {
+        let outputs = cx.results::<Output>()?;
+        let how = if cx.scope_was_cancelled() { "cancelled" } else { "done" };
+        self.answer(cx, &[format!("results {} {how}", outputs.len()).as_bytes()])?;
+        outputs.into_iter().try_for_each(|output| {
+            let (value, tables) = match output {
+                Output::WithTables { value, tables } => (value, tables),
+                Output::Plain(value) => (value, Vec::new()),
+            };
+            let line = format!("result {} {} : {value}", self.tables.len(), tables.len());
+            self.tables.extend(tables);
+            self.answer(cx, &[line.as_bytes()])
+        })
+    }
+
+    fn task(&self, line: &[u8], child: Child) -> Result<DynamicTask, Error> {
+        let Child { name, tables, priority, arguments, .. } = child;
+        let tables = self.choose(line, &tables)?;
+        Ok(DynamicTask { name: name.into(), arguments: arguments.into(), tables, priority })
+    }
+
+    fn choose(&self, line: &[u8], indices: &[usize]) -> Result<Vec<TableRef>, Error> {
+        let table = |&index: &usize| {
+            let missing = || breach(line, format!("the task has no table {index}"));
+            self.tables.get(index).cloned().ok_or_else(missing)
+        };
+        indices.iter().map(table).collect()
+    }
+
+    fn answer(&mut self, cx: &Context, parts: &[&[u8]]) -> Result<(), Error> {
+        self.process.say(parts, &|| cx.is_cancelled())
+    }
 }

@@ -1,7 +1,8 @@
 # A prover that does as each task's type says. $1 is a folder for its notes.
 notes=$1
 [ -e "$notes/broken" ] && exit 1
-echo allback 1 crash crash-once chatter err hang leave orphan pid put scribble stray flush spawn-stranger
+echo allback 1 crash crash-once chatter err hang leave orphan pid put scribble stray flush spawn-stranger \
+    either gather win unended
 while read -r _ type tables _ arguments; do
     case $type in
     crash) echo "add lost 1" && echo "about to crash" >&2 && kill -SEGV $$ ;;
@@ -21,6 +22,18 @@ while read -r _ type tables _ arguments; do
     stray) echo "map 0" ;;
     flush) echo "spawn pid :" && echo "flush 1" && read -r _ && mkdir "$notes/flushed" 2>/dev/null && exit ;;
     spawn-stranger) echo "spawn stranger :" ;;
+    either) printf 'scope gather :\nspawn pid priority=-1 :\nscope gather priority=1 :\nspawn win priority=1 :\nspawn hang priority=-2 :\nend\nend\n' ;;
+    win) printf 'put 3\nqed' && read -r _ table && echo "emit tables=$table : 1" && echo cancel ;;
+    gather)
+        echo results && read -r _ count how && values=
+        for _ in $(seq "$count"); do
+            read -r _ first tables _ value
+            [ "$tables" = 0 ] || { echo "map $first" && read -r _ _ _ path && value="\"$(cat "$path")\""; }
+            values="$values, $value"
+        done
+        echo "emit : [\"$how\"$values]"
+        ;;
+    unended) echo "scope gather :" ;;
     esac
     echo done
 done

@@ -95,6 +95,7 @@ fn a_crash_is_charged_to_its_task_and_the_worker_carries_on() {
 
     for (task, json, words) in [
         ("chatter", "0", "\"c solving\", but that is no message"),
+        ("unended", "0", "a scope lacks its `end`"),
         ("stray", "0", "no table 0"),
         ("orphan", "0", "exit status: 7"),
         ("pid", "[\n]", "must be one line"),
@@ -148,6 +149,21 @@ fn tables_are_files_that_cannot_be_changed() {
     done(&job);
     job.delete().unwrap();
     drop(tables);
+    up.expect_no_tables(&client);
+}
+
+#[test]
+fn scopes_nest_and_one_can_be_cancelled_alone() {
+    let turn = Turn::take();
+    let notes = turn.path("");
+    let up =
+        up(&turn, "--workers 1 --banks 1 --slots 3", &["sh", AWKWARD, notes.to_str().unwrap()]);
+    let client = up.client();
+    let job = submit(&client, "either", "0");
+    done(&job);
+    let outer: Vec<serde_json::Value> = job.results().next().unwrap().unwrap();
+    assert_eq!((outer.len(), &outer[0]), (3, &"done".into()), "{outer:?}");
+    assert!(outer.contains(&serde_json::json!(["cancelled", "qed"])), "{outer:?}");
     up.expect_no_tables(&client);
 }
 
