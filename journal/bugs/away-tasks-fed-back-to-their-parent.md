@@ -6,6 +6,6 @@ fed any worker, the parent's too. On 4 workers, `scatter` moved only 83% of its 
 **What found it.** `bench scatter`'s own check that 95% are logged and moved, on its first run.
 
 **The fix.** A task remembers that it must get away. When the surplus offers it to its parent's worker, it is passed on to
-the next, unless the bank has no other worker. Now 500,000 of 500,000 move. With one worker a bank, it is 92%.
+the next, unless the bank has no other worker. Now 500,000 of 500,000 move.
 
 **Regression test.** `workloads::scatter_logs_and_moves_its_tasks` in `crates/cli/tests/end_to_end`.
