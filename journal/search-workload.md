@@ -29,4 +29,5 @@ during T3L gave 111,359,804 runs for 111,345,631 tasks, while the runtime had re
 had never been logged.
 
 **The demo's chain.** With 30% keyed spawns, a chain 50,000 deep makes 15,000 durable hops in a row, and the demo took 35 s
-on two cores. A slower disk would have broken the minute, so the demo keys 12%, and took 16 s.
+on two cores. A slower disk would have broken the minute, so the demo keys 12%, and took 16 s. Those are single
+runs on a shared machine. With its 32 cores oversubscribed two to six times, the 12% demo took 28 to 43 s.
