@@ -14,6 +14,18 @@ for tool in cc c++ python3; do
     command -v $tool >/dev/null || { echo "The tests need $tool, which is not installed." >&2 && exit 1; }
 done
 
+# The status page is tested in a browser, and the docs' commands and systemd units as they are.
+missing=()
+for pair in chromedriver:chromium-driver curl:curl jq:jq script:bsdutils systemd-analyze:systemd; do
+    command -v "${pair%:*}" >/dev/null || missing+=("${pair#*:}")
+done
+if ((${#missing[@]})); then
+    command -v apt-get >/dev/null || { echo "The tests need these, as Debian names them: ${missing[*]}" >&2 && exit 1; }
+    as_root=$( ((EUID == 0)) || echo sudo)
+    step $as_root apt-get update
+    step $as_root env DEBIAN_FRONTEND=noninteractive apt-get install --yes --no-install-recommends "${missing[@]}"
+fi
+
 step cargo fmt --all --check
 step cargo clippy --locked --workspace --all-targets -- -D warnings
 step cargo test --locked --workspace

@@ -2,11 +2,10 @@
 
 use std::sync::Arc;
 
-use allback::{DynamicTask, TaskError, Worker, WorkerOptions};
+use allback::{DynamicTask, LogOptions, TaskError, Worker, WorkerOptions};
 use clap::Parser;
 use pyo3::ffi;
 use pyo3::prelude::*;
-use tracing_subscriber::EnvFilter;
 
 use crate::context::Context;
 use crate::error::raise;
@@ -21,16 +20,13 @@ pub(crate) fn work(py: Python, names: Vec<String>, run: Py<PyAny>) -> PyResult<(
     struct Flags {
         #[command(flatten)]
         options: WorkerOptions,
+        #[command(flatten)]
+        logging: LogOptions,
     }
-    let Flags { mut options } = Flags::parse_from(["allback"]);
+    let Flags { mut options, logging } = Flags::parse_from(["allback"]);
     // Only one thread runs Python at a time, so more slots help only tasks that wait.
     (options.cores, options.slots) = (Some(1), options.slots.or(Some(1)));
-    let filter = EnvFilter::try_from_env("ALLBACK_LOG").unwrap_or_else(|_| "info".into());
-    let _ = tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_ansi(std::io::IsTerminal::is_terminal(&std::io::stderr()))
-        .with_writer(std::io::stderr)
-        .try_init();
+    logging.start("info");
 
     let run = Arc::new(run);
     let worker = names.iter().fold(Worker::new(), |worker, name| {

@@ -40,6 +40,7 @@
 
 mod client;
 mod error;
+mod logging;
 mod node;
 mod options;
 mod payload;
@@ -57,6 +58,7 @@ pub use allback_store::{Mapped, Options as TableOptions, StoreError};
 pub use bytes::Bytes;
 pub use client::{Client, Job};
 pub use error::Error;
+pub use logging::{LogFormat, LogOptions};
 pub use options::{ClientOptions, WorkerOptions};
 pub use table::TableRef;
 pub use task::{Task, TaskError};

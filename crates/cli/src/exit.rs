@@ -17,9 +17,7 @@ pub enum Exit {
 pub const HELP: &str = "\
 Exit codes:
   0 success, or the job is done    3 the job failed       5 the job is still running
-  1 an error   2 bad flags         4 it was cancelled     6 a benchmark's answer is wrong
-
-Logs go to stderr. ALLBACK_LOG sets their level, as in ALLBACK_LOG=debug.";
+  1 an error   2 bad flags         4 it was cancelled     6 a benchmark's answer is wrong";
 
 impl From<Option<&Verdict>> for Exit {
     fn from(verdict: Option<&Verdict>) -> Exit {

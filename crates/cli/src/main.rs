@@ -6,12 +6,11 @@ mod interrupt;
 mod local;
 mod output;
 
-use std::io::IsTerminal;
 use std::process::ExitCode;
 
+use allback::{LogFormat, LogOptions};
 use anyhow::Result;
 use clap::{CommandFactory, Parser};
-use tracing_subscriber::EnvFilter;
 
 use crate::commands::{bench, cluster, demo, explain, job, node, up};
 use crate::exit::Exit;
@@ -29,6 +28,8 @@ struct Cli {
     /// Print JSON, one object a line
     #[arg(long, global = true, help_heading = "Output")]
     json: bool,
+    #[command(flatten)]
+    logging: LogOptions,
 }
 
 #[derive(clap::Subcommand)]
@@ -57,6 +58,8 @@ enum Command {
     Events(cluster::EventsArgs),
     /// Show who keeps a job from being done, or a table from being freed
     Explain(explain::Args),
+    /// Serve a cluster's status page and Prometheus metrics
+    Monitor(node::MonitorArgs),
     /// Make a new cluster's credentials
     Credentials(node::CredentialsArgs),
     /// Add up how often the benchmarks' tasks ran on the workers in a folder
@@ -66,20 +69,25 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let Cli { command, json } = Cli::parse();
-    start_logging(&command, json);
+    let Cli { command, json, mut logging } = Cli::parse();
+    // Nodes tell what they do. The other commands have output of their own, and log only trouble.
+    let is_node = matches!(command, Command::Bank(_) | Command::Worker(_));
+    if json && is_node {
+        logging.log_format = LogFormat::Json;
+    }
+    logging.start(if is_node { "info" } else { "warn" });
     let out = Output { json };
-    let exit = run(command, out).unwrap_or_else(|error| {
-        out.error(&error);
+    let exit = run(command, out, &logging).unwrap_or_else(|error| {
+        out.error(&error, &logging);
         Exit::Error
     });
     ExitCode::from(exit as u8)
 }
 
-fn run(command: Command, out: Output) -> Result<Exit> {
+fn run(command: Command, out: Output, logging: &LogOptions) -> Result<Exit> {
     match command {
         Command::Demo(args) => demo::run(args, out),
-        Command::Up(args) => up::run(args, out),
+        Command::Up(args) => up::run(args, out, logging),
         Command::Bench(args) => bench::run(args, out),
         Command::Bank(args) => node::bank(args, out),
         Command::Worker(args) => node::worker(args),
@@ -90,6 +98,7 @@ fn run(command: Command, out: Output) -> Result<Exit> {
         Command::Status(args) => cluster::status(args, out),
         Command::Events(args) => cluster::events(args, out),
         Command::Explain(args) => explain::run(args, out),
+        Command::Monitor(args) => node::monitor(args, out),
         Command::Credentials(args) => node::credentials(args, out),
         Command::Meter(args) => bench::meter(args, out),
         Command::Completions { shell } => {
@@ -99,20 +108,22 @@ fn run(command: Command, out: Output) -> Result<Exit> {
     }
 }
 
-/// Nodes tell what they do. The other commands have output of their own, and log only trouble.
-fn start_logging(command: &Command, json: bool) {
-    let is_node = matches!(command, Command::Bank(_) | Command::Worker(_));
-    let filter = EnvFilter::try_from_env("ALLBACK_LOG")
-        .unwrap_or_else(|_| EnvFilter::new(if is_node { "info" } else { "warn" }));
-    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
-    if json && is_node {
-        logger.json().init();
-    } else {
-        logger.with_ansi(std::io::stderr().is_terminal()).init();
-    }
-}
-
 #[test]
 fn the_flags_do_not_clash() {
     Cli::command().debug_assert();
+}
+
+#[test]
+fn what_runs_as_a_service_takes_each_setting_from_a_variable_that_the_reference_lists() {
+    let (cli, reference) = (Cli::command(), include_str!("../../../docs/reference.md"));
+    let services = ["up", "bank", "worker", "monitor"].map(|name| cli.find_subcommand(name));
+    let flags = services.into_iter().flat_map(|service| service.unwrap().get_arguments());
+    // What a worker runs is no setting.
+    let settings = flags.filter(|flag| !flag.is_positional() && flag.get_id() != "python");
+    for flag in settings.filter(|flag| !flag.is_hide_set()) {
+        let long = flag.get_long().unwrap();
+        let variable = format!("ALLBACK_{}", long.to_uppercase().replace('-', "_"));
+        assert_eq!(flag.get_env(), Some(variable.as_ref()), "--{long}");
+        assert!(reference.contains(&format!("`--{long}`")), "docs/reference.md lacks --{long}");
+    }
 }

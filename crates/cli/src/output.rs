@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::io::{self, IsTerminal, Write};
 use std::time::{Duration, Instant};
 
+use allback::LogOptions;
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use serde::Serialize;
 use serde_json::json;
@@ -21,13 +22,13 @@ impl Output {
         Ok(writeln!(io::stdout(), "{line}")?)
     }
 
-    pub fn error(self, error: &anyhow::Error) {
+    pub fn error(self, error: &anyhow::Error, logging: &LogOptions) {
         // A reader such as `head` has seen enough.
         if error.downcast_ref::<io::Error>().is_some_and(|e| e.kind() == io::ErrorKind::BrokenPipe)
         {
             return;
         }
-        note(format_args!("error: {error:#}"));
+        logging.report(format_args!("{error:#}"));
         if self.json {
             let _ = self.print(json!({ "error": format!("{error:#}") }), "");
         }

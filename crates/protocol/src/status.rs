@@ -77,6 +77,23 @@ pub struct BankStatus {
     pub pins: Vec<String>,
     /// What it has done since it was created.
     pub totals: Totals,
+    /// Its latest few fences, oldest first.
+    pub fences: Vec<Fence>,
+}
+
+/// An identity that a bank fenced.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fence {
+    /// When, by the clock of the bank's leader.
+    pub unix_ms: u64,
+    /// Which identity.
+    pub worker: WorkerId,
+    /// The machine that it ran on.
+    pub host: String,
+    /// Why.
+    pub reason: String,
+    /// How many of its tasks were requeued.
+    pub tasks: u64,
 }
 
 /// One replica of a bank.

@@ -65,7 +65,7 @@ pub(crate) async fn serve(options: Options) -> Result<(), Error> {
     let security = Security::load(options.credentials.as_deref())?;
     let (mut teller, started) = (new_teller(&options)?, Instant::now());
     let mut replication = Replication::start(&options, security.clone()).await?;
-    tracing::info!("a replica of bank {} listens on {}", options.bank, options.listen);
+    tracing::info!(bank = options.bank, address = options.listen, "a replica listens");
     let mut hub = Hub::new(Service::Bank, security);
     let (mut bridge, mut alarm, mut warn_at) = (Bridge::default(), Alarm::new(started), started);
     loop {

@@ -98,7 +98,7 @@ impl Node {
             for event in happened.drain(..) {
                 match event {
                     Event::Joined(cluster, worker) => {
-                        tracing::info!("joined as {worker}");
+                        tracing::info!(%worker, "joined");
                         self.store.joined(cluster, worker)?;
                         identity.joined(worker);
                     }

@@ -18,14 +18,13 @@ use allback_protocol::message::{Answer, Query};
 use allback_store::Role;
 use clap::Parser;
 use tokio::signal::unix::{Signal, SignalKind, signal};
-use tracing_subscriber::EnvFilter;
 
 pub use self::context::Context;
 pub use self::dynamic::DynamicTask;
 use self::handlers::Handlers;
 use self::slots::Slots;
 use crate::node::{Identity, Node, Post, Queries};
-use crate::{Error, Task, TaskError, WorkerOptions};
+use crate::{Error, LogOptions, Task, TaskError, WorkerOptions};
 
 /// A bank that does not hear the goodbye in this time will fence the worker instead.
 const GOODBYE: Duration = Duration::from_secs(2);
@@ -83,16 +82,15 @@ impl Worker {
         struct Flags {
             #[command(flatten)]
             options: WorkerOptions,
+            #[command(flatten)]
+            logging: LogOptions,
         }
-        let filter = EnvFilter::try_from_env("ALLBACK_LOG").unwrap_or_else(|_| "info".into());
-        let _ = tracing_subscriber::fmt()
-            .with_env_filter(filter)
-            .with_writer(std::io::stderr)
-            .try_init();
-        match self.run(Flags::parse().options) {
+        let Flags { options, logging } = Flags::parse();
+        logging.start("info");
+        match self.run(options) {
             Ok(()) => ExitCode::SUCCESS,
             Err(error) => {
-                eprintln!("error: {error}");
+                logging.report(error);
                 ExitCode::FAILURE
             }
         }
@@ -123,7 +121,7 @@ impl Worker {
             if is_stopping || result.is_err() {
                 return result;
             }
-            tracing::warn!("fenced by bank {}: dropping all tasks and joining anew", post.bank);
+            tracing::warn!(worker = %identity.id(), "fenced: dropping all tasks and joining anew");
         }
     }
 }

@@ -1,10 +1,11 @@
 use std::collections::VecDeque;
 
 use allback_protocol::BankId;
-use allback_protocol::status::{Event, EventKind};
+use allback_protocol::status::{Event, EventKind, Fence};
 use serde::{Deserialize, Serialize};
 
 const REMEMBERED: usize = 20_000;
+const FENCES_REMEMBERED: usize = 8;
 
 /// A bank's latest events.
 #[derive(Debug, Serialize, Deserialize)]
@@ -13,6 +14,8 @@ pub(crate) struct Events {
     pub(super) unix_ms: u64,
     forgotten: u64,
     latest: VecDeque<Event>,
+    /// Kept apart, so that a status can tell them however many tables were freed since.
+    pub fences: VecDeque<Fence>,
 }
 
 /// A moment by the leader's clock, to the second. Only explanations use it. The default is unknown.
@@ -27,7 +30,7 @@ impl Stamp {
 
 impl Events {
     pub(super) fn new(bank: BankId) -> Self {
-        Events { bank, unix_ms: 0, forgotten: 0, latest: VecDeque::new() }
+        Events { bank, unix_ms: 0, forgotten: 0, latest: VecDeque::new(), fences: VecDeque::new() }
     }
 
     pub(super) fn now(&self) -> Stamp {
@@ -40,6 +43,14 @@ impl Events {
         if self.latest.len() > REMEMBERED {
             self.latest.pop_front();
             self.forgotten += 1;
+        }
+    }
+
+    pub(super) fn push_fence(&mut self, fence: Fence) {
+        self.push(EventKind::Fenced { worker: fence.worker, reason: fence.reason.clone() });
+        self.fences.push_back(fence);
+        if self.fences.len() > FENCES_REMEMBERED {
+            self.fences.pop_front();
         }
     }
 

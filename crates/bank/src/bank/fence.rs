@@ -2,7 +2,7 @@
 
 use allback_protocol::WorkerId;
 use allback_protocol::message::Profile;
-use allback_protocol::status::EventKind;
+use allback_protocol::status::{EventKind, Fence};
 use allback_protocol::task::Place;
 
 use super::Bank;
@@ -34,9 +34,12 @@ impl Bank {
 
     /// Retires an identity against its will. Its credit is reclaimed in the same step, never before.
     pub(super) fn fence(&mut self, worker: WorkerId, reason: String) {
-        if let Some((tasks, handles)) = self.retire(worker) {
+        if let Some(host) = self.members.live.get(&worker).map(|member| member.profile.host.clone())
+            && let Some((tasks, handles)) = self.retire(worker)
+        {
             self.totals.fenced += 1;
-            self.events.push(EventKind::Fenced { worker, reason });
+            let unix_ms = self.events.unix_ms;
+            self.events.push_fence(Fence { unix_ms, worker, host, reason, tasks });
             self.events.push(EventKind::Reclaimed { worker, tasks, handles });
         }
     }

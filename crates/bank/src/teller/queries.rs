@@ -153,6 +153,7 @@ impl Lead {
             table_bytes: bank.catalog.bytes(),
             pins: bank.pins.keys().take(PAGE_ITEMS).cloned().collect(),
             totals: bank.totals,
+            fences: bank.events.fences.clone().into(),
         }
     }
 }

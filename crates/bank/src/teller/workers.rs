@@ -126,6 +126,7 @@ impl Lead {
             attendance.silent_for += listened;
             if attendance.silent_for > desk.config.settings.lease {
                 attendance.silent_for = Duration::ZERO;
+                tracing::warn!(%worker, "fencing a worker whose lease ran out");
                 self.proposals.push(&Command::Fence(worker));
             }
         }

@@ -45,6 +45,9 @@ pub fn status(args: StatusArgs, out: Output) -> Result<Exit> {
         for (w, worker) in bank.workers.iter().enumerate() {
             json["banks"][b]["workers"][w]["id"] = worker.id.to_string().into();
         }
+        for (f, fence) in bank.fences.iter().enumerate() {
+            json["banks"][b]["fences"][f]["worker"] = fence.worker.to_string().into();
+        }
     }
     let mut tables = vec![banks_table(&cluster)];
     tables.extend(args.workers.then(|| workers_table(&cluster)));

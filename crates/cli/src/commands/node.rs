@@ -1,4 +1,4 @@
-//! `allback bank`, `worker` and `credentials`: what runs on a cluster's machines.
+//! `allback bank`, `worker`, `monitor` and `credentials`: what runs on a cluster's machines.
 
 use std::ffi::OsString;
 use std::os::unix::process::CommandExt;
@@ -6,7 +6,8 @@ use std::path::PathBuf;
 use std::thread;
 use std::time::Duration;
 
-use allback::WorkerOptions;
+use allback::{Client, ClientOptions, WorkerOptions};
+use allback_monitor::Monitor;
 use allback_replica::CreateOptions;
 use allback_workloads::meter;
 use anyhow::{Context, Result};
@@ -58,7 +59,7 @@ pub struct WorkerArgs {
     worker: WorkerOptions,
     /// Run this many worker processes, and restart those that die. Each has a folder below --dir,
     /// a port from that of --listen upwards, and its part of the cores
-    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    #[arg(long, env = "ALLBACK_COUNT", value_parser = clap::value_parser!(u16).range(1..))]
     count: Option<u16>,
     /// This is one of the processes of --count.
     #[arg(long, hide = true)]
@@ -69,6 +70,14 @@ pub struct WorkerArgs {
     /// Run tasks in this program, one process for each slot: see docs/provers.md
     #[arg(last = true)]
     prover: Vec<OsString>,
+}
+
+#[derive(clap::Args)]
+pub struct MonitorArgs {
+    #[command(flatten)]
+    client: ClientOptions,
+    #[command(flatten)]
+    monitor: allback_monitor::Options,
 }
 
 #[derive(clap::Args)]
@@ -113,6 +122,13 @@ pub fn worker(args: WorkerArgs) -> Result<Exit> {
     }
     allback_workloads::worker().run(args.worker)?;
     Ok(Exit::Success)
+}
+
+pub fn monitor(args: MonitorArgs, out: Output) -> Result<Exit> {
+    let monitor = Monitor::start(&args.monitor)?;
+    let (client, url) = (Client::connect(args.client)?, monitor.url());
+    out.print(json!({ "status_page": url }), format_args!("The status page is at {url}"))?;
+    monitor.watch(&client)
 }
 
 pub fn credentials(CredentialsArgs { dir }: CredentialsArgs, out: Output) -> Result<Exit> {

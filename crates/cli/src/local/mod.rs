@@ -15,7 +15,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use allback::status::{BankStatus, ClusterStatus};
-use allback::{Client, ClientOptions};
+use allback::{Client, ClientOptions, LogOptions};
 use anyhow::{Context, Result, bail};
 use bytesize::ByteSize;
 use serde::Serialize;
@@ -46,6 +46,9 @@ pub struct Options {
     /// What to run as a worker, instead of `allback worker`.
     #[arg(skip)]
     pub program: Vec<OsString>,
+    /// How the nodes log, if not as the environment says.
+    #[arg(skip)]
+    pub logging: Option<LogOptions>,
 }
 
 /// Owns a local cluster: dropping it ends the processes, and removes a temporary folder.
@@ -64,6 +67,7 @@ pub struct Cluster {
     /// The first bank's addresses.
     pub join: Vec<String>,
     pub credentials: Option<PathBuf>,
+    pub status_page: Option<String>,
     /// The replicas, then the workers, numbered like `processes`.
     pub nodes: Arc<[Node]>,
     pub processes: Processes,
@@ -88,6 +92,7 @@ impl Owner {
         let cluster = Cluster {
             join: layout.banks[0].iter().copied().map(nodes::address).collect(),
             credentials: layout.tls.then_some(credentials),
+            status_page: None,
             nodes: nodes::of(&layout, &dir).into(),
             processes: supervisor.processes().clone(),
             dir,
@@ -132,6 +137,7 @@ impl Cluster {
         Description {
             join: self.join.join(","),
             credentials: self.credentials.as_deref(),
+            status_page: self.status_page.as_deref(),
             processes: running
                 .filter_map(|(node, pid)| Some(Process { node, pid: pid? }))
                 .collect(),
@@ -227,6 +233,8 @@ pub struct Description<'a> {
     join: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     credentials: Option<&'a Path>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    status_page: Option<&'a str>,
     processes: Vec<Process<'a>>,
 }
 

@@ -5,8 +5,10 @@
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
+use allback::LogOptions;
 use allback_replica::CreateOptions;
 use anyhow::Result;
+use clap::ValueEnum;
 use serde::Serialize;
 
 use super::layout::{Layout, cores};
@@ -78,11 +80,19 @@ impl Node {
             ("ALLBACK_DIR", Some(self.dir.clone().into())),
             ("ALLBACK_LISTEN", text(&self.address)),
             ("ALLBACK_ADVERTISE", None),
+            ("ALLBACK_COUNT", None),
             ("ALLBACK_DOMAIN", text(&self.name)),
             ("ALLBACK_BANK", text(&self.bank)),
             ("ALLBACK_JOIN", text(&cluster.join.join(","))),
             ("ALLBACK_CREDENTIALS", cluster.credentials.clone().map(Into::into)),
         ];
+        if let Some(LogOptions { log, log_format }) = &cluster.options.logging {
+            let format = log_format.to_possible_value().map(|format| format.get_name().into());
+            env.extend([
+                ("ALLBACK_LOG", log.clone().map(Into::into)),
+                ("ALLBACK_LOG_FORMAT", format),
+            ]);
+        }
         let (options, workers) = (&cluster.options, cluster.count(Role::Worker));
         let built_in = |command: &str| vec![cluster.allback.clone().into(), command.into()];
         let command = match self.role {

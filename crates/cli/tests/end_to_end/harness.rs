@@ -193,6 +193,10 @@ impl Up {
         run(&mut self.command(args))
     }
 
+    pub fn status_page(&self) -> String {
+        describe(&self.dir)["status_page"].as_str().unwrap().into()
+    }
+
     /// The processes in `cluster.json`.
     pub fn processes(&self) -> Vec<Value> {
         describe(&self.dir)["processes"].as_array().unwrap().clone()

@@ -2,11 +2,14 @@
 
 mod api;
 mod bad_input;
+mod browser;
 mod commands;
 mod contents;
+mod docs;
 mod explain;
 mod harness;
 mod membership;
+mod operators;
 mod provers;
 mod scheduling;
 mod scopes;

@@ -1,0 +1,71 @@
+//! Who may read: anyone on this machine, or anyone with the password.
+
+use std::net::{IpAddr, SocketAddr};
+use std::path::Path;
+use std::{fs, io};
+
+use axum::http::header::{AUTHORIZATION, HOST, WWW_AUTHENTICATE};
+use axum::http::uri::Authority;
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::{IntoResponse, Response};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use subtle::ConstantTimeEq;
+
+use crate::Error;
+
+#[derive(Clone)]
+pub(crate) enum Access {
+    Loopback,
+    Password(String),
+}
+
+impl Access {
+    pub fn new(address: SocketAddr, password_file: Option<&Path>) -> Result<Access, Error> {
+        match password_file {
+            Some(path) => read_password(path)
+                .map(Access::Password)
+                .map_err(|error| Error::Password(path.into(), error)),
+            None if address.ip().is_loopback() => Ok(Access::Loopback),
+            None => Err(Error::NeedsPassword(address)),
+        }
+    }
+
+    /// The answer to a request that may not read.
+    pub fn refusal(&self, headers: &HeaderMap) -> Option<Response> {
+        match self {
+            Access::Loopback if names_loopback(headers) => None,
+            Access::Loopback => {
+                let why = "Without a password, this page answers only as localhost.\n";
+                Some((StatusCode::FORBIDDEN, why).into_response())
+            }
+            Access::Password(password) if gives_password(headers, password) == Some(true) => None,
+            Access::Password(_) => {
+                let challenge = [(WWW_AUTHENTICATE, r#"Basic realm="allback", charset="UTF-8""#)];
+                Some((StatusCode::UNAUTHORIZED, challenge).into_response())
+            }
+        }
+    }
+}
+
+fn read_password(path: &Path) -> io::Result<String> {
+    match fs::read_to_string(path)?.trim() {
+        "" => Err(io::Error::other("the file is empty")),
+        password => Ok(password.into()),
+    }
+}
+
+/// A foreign site can point its own name at 127.0.0.1, and have a visitor's browser read for it.
+fn names_loopback(headers: &HeaderMap) -> bool {
+    let authority = headers.get(HOST).and_then(|host| Authority::try_from(host.as_bytes()).ok());
+    authority.is_some_and(|authority| {
+        let host = authority.host().trim_matches(['[', ']']);
+        host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
+    })
+}
+
+/// HTTP's basic scheme, which browsers and Prometheus both speak. Any user name will do.
+fn gives_password(headers: &HeaderMap, password: &str) -> Option<bool> {
+    let encoded = headers.get(AUTHORIZATION)?.as_bytes().strip_prefix(b"Basic ")?;
+    let decoded = String::from_utf8(BASE64_STANDARD.decode(encoded).ok()?).ok()?;
+    Some(decoded.split_once(':')?.1.as_bytes().ct_eq(password.as_bytes()).into())
+}

@@ -1,0 +1,103 @@
+//! A cluster's status page and Prometheus metrics.
+//!
+//! The monitor is an ordinary client that only asks questions. It takes a [`Sample`] every few
+//! seconds, keeps a short history, and answers every browser and scraper from that. So what it costs
+//! the banks does not depend on who is looking.
+
+mod access;
+mod history;
+mod metrics;
+mod sampler;
+mod server;
+mod view;
+
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::{io, thread};
+
+use allback::Client;
+use parking_lot::Mutex;
+
+use crate::access::Access;
+use crate::history::History;
+pub use crate::sampler::Sample;
+use crate::sampler::Sampler;
+
+/// Where a monitor listens, and for whom.
+#[derive(Clone, Debug, Default, clap::Args)]
+#[command(next_help_heading = "Status page and metrics")]
+#[group(id = "monitor")]
+pub struct Options {
+    /// Where to serve them [default: 127.0.0.1:7480, or any port if that is taken]
+    #[arg(long, env = "ALLBACK_HTTP", value_name = "IP:PORT")]
+    pub http: Option<SocketAddr>,
+    /// A file with the password that readers must give. Anything but loopback needs one
+    #[arg(long, env = "ALLBACK_HTTP_PASSWORD_FILE", value_name = "FILE")]
+    pub http_password_file: Option<PathBuf>,
+}
+
+/// Serves the page and the metrics, until the process ends.
+pub struct Monitor {
+    address: SocketAddr,
+    history: Arc<Mutex<History>>,
+}
+
+/// Why a monitor cannot start. Retrying cannot help.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// Strangers could have read the page.
+    #[error("{0} is not a loopback address, so the status page needs --http-password-file")]
+    NeedsPassword(SocketAddr),
+    /// The password's file is missing, unreadable or empty.
+    #[error("cannot read a password from {}", .0.display())]
+    Password(PathBuf, #[source] io::Error),
+    /// The address is taken, or is not this machine's.
+    #[error("cannot serve the status page on {0}")]
+    Listen(SocketAddr, #[source] io::Error),
+}
+
+impl Monitor {
+    /// Starts serving. There is nothing to show until it is given samples.
+    pub fn start(options: &Options) -> Result<Monitor, Error> {
+        let wanted = options.http.unwrap_or((Ipv4Addr::LOCALHOST, DEFAULT_PORT).into());
+        let access = Access::new(wanted, options.http_password_file.as_deref())?;
+        let listener = match TcpListener::bind(wanted) {
+            Err(_) if options.http.is_none() => TcpListener::bind((wanted.ip(), 0)),
+            listener => listener,
+        };
+        let history = Arc::<Mutex<History>>::default();
+        let address = listener
+            .and_then(|listener| server::start(listener, access, history.clone()))
+            .map_err(|error| Error::Listen(wanted, error))?;
+        Ok(Monitor { address, history })
+    }
+
+    /// Where a browser finds the page. The metrics are at `metrics` below it.
+    pub fn url(&self) -> String {
+        format!("http://{}/", self.address)
+    }
+
+    /// Samples a cluster for ever. While its first bank does not answer, the last sample ages.
+    pub fn watch(&self, client: &Client) -> ! {
+        let mut sampler = Sampler::default();
+        loop {
+            match sampler.sample(client) {
+                Ok(sample) => self.record(sample),
+                Err(error) => tracing::warn!(%error, "cannot sample the cluster"),
+            }
+            thread::sleep(sampler.interval());
+        }
+    }
+
+    /// Shows a sample, and adds it to the history.
+    pub fn record(&self, sample: Sample) {
+        self.history.lock().record(sample);
+    }
+}
+
+const DEFAULT_PORT: u16 = 7480;
+
+fn unix_ms() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
+}

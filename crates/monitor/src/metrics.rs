@@ -1,0 +1,117 @@
+//! The latest sample, for Prometheus. Series are per bank and per running job, never per worker.
+
+use std::fmt;
+use std::sync::Arc;
+
+use allback::status::{BankStatus, JobStatus, Verdict, WorkerStatus};
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, text};
+use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
+use prometheus_client::registry::Registry;
+
+use crate::Sample;
+use crate::history::JOBS_SHOWN;
+
+pub(crate) fn text(latest: Option<Arc<Sample>>) -> String {
+    let (mut registry, mut text) = (Registry::default(), String::new());
+    if let Some(latest) = latest {
+        let allback = registry.sub_registry_with_prefix("allback");
+        allback.register_collector(Box::new(Metrics(latest)));
+    }
+    text::encode(&mut text, &registry).expect("writing to a string cannot fail");
+    text
+}
+
+/// A metric's type, name and help, and how to read it from a `T`.
+type Figure<T> = (MetricType, &'static str, &'static str, fn(&T) -> u64);
+
+#[rustfmt::skip]
+const OF_BANK: &[Figure<BankStatus>] = &[
+    (Gauge, "replicas", "Replicas with a seat, and spares", |b| b.replicas.len() as u64),
+    (Gauge, "replicas_voting", "Replicas that vote and that the leader hears from",
+        |b| b.replicas.iter().filter(|replica| replica.voter && replica.healthy).count() as u64),
+    (Gauge, "workers", "Live workers", |b| b.workers.len() as u64),
+    (Gauge, "slots", "Tasks that its workers may run at once", |b| sum(b, |w| w.slots.into())),
+    (Gauge, "tasks_held", "Logged tasks that run or wait on its workers", |b| b.tasks_held),
+    (Gauge, "tasks_surplus", "Tasks that wait at the bank", |b| b.tasks_surplus),
+    (Gauge, "tables", "Live tables whose home it is", |b| b.tables_live),
+    (Gauge, "table_bytes", "The size of those tables, each counted once", |b| b.table_bytes),
+    (Gauge, "table_memory_bytes", "Table bytes in its workers' memory", |b| sum(b, |w| w.usage.memory_bytes)),
+    (Gauge, "table_budget_bytes", "Its workers' memory budgets", |b| sum(b, |w| w.usage.budget_bytes)),
+    (Gauge, "table_saved_bytes", "Saved copies on its workers' disks", |b| sum(b, |w| w.usage.saved_bytes)),
+    (Counter, "log_entries", "Log entries applied", |b| b.position),
+    (Counter, "commits", "Commits applied", |b| b.totals.commits),
+    (Counter, "tasks_logged", "Tasks accepted from its workers", |b| b.totals.tasks_logged),
+    (Counter, "tables_created", "Tables opened", |b| b.totals.tables_created),
+    (Counter, "tables_freed", "Tables freed", |b| b.totals.tables_freed),
+    (Counter, "fences", "Identities fenced", |b| b.totals.fenced),
+    (Counter, "shares_returned", "Shares that tasks and handles gave up", |b| b.totals.shares_returned),
+    (Counter, "credit_messages", "Batches of credit from other banks", |b| b.totals.credit_messages),
+];
+
+const OF_JOB: &[Figure<JobStatus>] = &[
+    (Counter, "job_tasks_finished", "Tasks finished, each once", |j| j.tally.finished),
+    (Counter, "job_tasks_requeued", "Tasks reclaimed or retried", |j| j.tally.requeued),
+    (Counter, "job_results", "Results that can be read", |j| j.results),
+    (Gauge, "job_depth", "The depth of the deepest finished task", |j| j.tally.max_depth.into()),
+];
+
+#[derive(Debug)]
+struct Metrics(Arc<Sample>);
+
+impl Collector for Metrics {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let (Sample { unix_ms, cluster, jobs, .. }, encoder) = (&*self.0, &mut encoder);
+        let help = "When the cluster last answered";
+        let mut time = encoder.encode_descriptor("sample_time_seconds", help, None, Gauge)?;
+        time.encode_gauge(&(*unix_ms as f64 / 1000.0))?;
+
+        let up = cluster.banks.iter().map(|bank| (bank.id.to_string(), 1));
+        let down = cluster.unreachable.iter().map(|bank| (bank.to_string(), 0));
+        family(encoder, (Gauge, "bank_up", "Whether it answered"), "bank", up.chain(down))?;
+        for &(kind, name, help, of) in OF_BANK {
+            let values = cluster.banks.iter().map(|bank| (bank.id.to_string(), of(bank)));
+            family(encoder, (kind, name, help), "bank", values)?;
+        }
+
+        let count = |name| jobs.iter().filter(|job| state(job) == name).count() as u64;
+        let states = ["running", "done", "cancelled", "failed"].map(|s| (s.into(), count(s)));
+        family(encoder, (Gauge, "jobs", "Jobs that are not deleted"), "state", states)?;
+        for &(kind, name, help, of) in OF_JOB {
+            let running = self.0.running().take(JOBS_SHOWN);
+            // Prometheus keeps the label `job` for itself.
+            family(encoder, (kind, name, help), "name", running.map(|j| (j.name.clone(), of(j))))?;
+        }
+        Ok(())
+    }
+}
+
+fn family(
+    encoder: &mut DescriptorEncoder,
+    (kind, name, help): (MetricType, &str, &str),
+    label: &str,
+    values: impl IntoIterator<Item = (String, u64)>,
+) -> fmt::Result {
+    let mut family = encoder.encode_descriptor(name, help, None, kind)?;
+    values.into_iter().try_for_each(|(which, value)| {
+        let labels = [(label, which)];
+        let mut series = family.encode_family(&labels)?;
+        match kind {
+            Counter => series.encode_counter::<[(&str, &str); 0], _, u64>(&value, None),
+            _ => series.encode_gauge(&(value as f64)),
+        }
+    })
+}
+
+fn sum(bank: &BankStatus, of: fn(&WorkerStatus) -> u64) -> u64 {
+    bank.workers.iter().map(of).fold(0, u64::saturating_add)
+}
+
+fn state(job: &JobStatus) -> &'static str {
+    match job.verdict {
+        None => "running",
+        Some(Verdict::Done) => "done",
+        Some(Verdict::Cancelled) => "cancelled",
+        Some(Verdict::Failed { .. }) => "failed",
+    }
+}

@@ -1,0 +1,82 @@
+//! The history as `page/page.js` reads it.
+
+use std::cmp::Reverse;
+
+use allback::status::{Explanation, Fence, JobStatus, Verdict, WorkerStatus};
+use serde_json::{Value, json};
+
+use crate::history::{Bank, History, Job};
+
+const FENCES_SHOWN: usize = 8;
+
+/// Null until there is a sample.
+pub(crate) fn of(history: &History, now_ms: u64) -> Value {
+    let Some(latest) = &history.latest else { return Value::Null };
+    let mut fences: Vec<_> = history.banks.values().flat_map(|bank| &bank.status.fences).collect();
+    fences.sort_by_key(|fence| Reverse(fence.unix_ms));
+    json!({
+        "now_ms": now_ms,
+        "sampled_ms": latest.unix_ms,
+        "points": history.cluster,
+        "unreachable": latest.cluster.unreachable,
+        "banks": Value::from_iter(history.banks.values().map(bank)),
+        "jobs": Value::from_iter(latest.shown().map(|status| job(status, &history.jobs[&status.id]))),
+        "jobs_running": latest.running().count(),
+        "jobs_in_all": latest.jobs.len(),
+        "fences": Value::from_iter(fences.into_iter().take(FENCES_SHOWN).map(fence)),
+    })
+}
+
+fn bank(Bank { status, logged_per_s, .. }: &Bank) -> Value {
+    json!({
+        "id": status.id,
+        "leader": status.leader,
+        "replicas": status.replicas,
+        "logged_per_s": logged_per_s,
+        "frontier": status.tasks_held + status.tasks_surplus,
+        "tables": status.tables_live,
+        "table_bytes": status.table_bytes,
+        "totals": status.totals,
+        "workers": Value::from_iter(status.workers.iter().map(worker)),
+    })
+}
+
+/// A list, since there may be thousands and names would double their size.
+fn worker(WorkerStatus { id, host, pid, slots, tasks, usage, .. }: &WorkerStatus) -> Value {
+    let (memory, budget, saved) = (usage.memory_bytes, usage.budget_bytes, usage.saved_bytes);
+    json!([id.to_string(), host, pid, slots, tasks, memory, budget, saved])
+}
+
+fn job(status: &JobStatus, job: &Job) -> Value {
+    let (state, reason) = match &status.verdict {
+        None => ("running", None),
+        Some(Verdict::Done) => ("done", None),
+        Some(Verdict::Cancelled) => ("cancelled", None),
+        Some(Verdict::Failed { reason }) => ("failed", Some(reason)),
+    };
+    json!({
+        "id": status.id.to_string(),
+        "name": status.name,
+        "state": state,
+        "reason": reason,
+        "tally": status.tally,
+        "results": status.results,
+        "points": job.points,
+        "credit": job.credit.as_ref().map(|(unix_ms, explanation)| credit(*unix_ms, explanation)),
+    })
+}
+
+fn credit(unix_ms: u64, Explanation { holdings, unreachable, .. }: &Explanation) -> Value {
+    let holdings = holdings.iter().map(|holding| {
+        let mut json = json!(holding);
+        json["words"] = holding.kind.to_string().into();
+        json
+    });
+    json!({ "unix_ms": unix_ms, "holdings": Value::from_iter(holdings), "unreachable": unreachable })
+}
+
+fn fence(fence: &Fence) -> Value {
+    let mut json = json!(fence);
+    json["worker"] = fence.worker.to_string().into();
+    json
+}
