@@ -66,6 +66,21 @@ pub enum Entry {
         last: bool,
     },
 
+    /// One table was put with a reference to another.
+    Contains {
+        outer: String,
+        inner: String,
+    },
+    /// A table stands for an outside object.
+    Object {
+        table: String,
+        seed: u64,
+    },
+    /// The cleanup task of that object ran.
+    CleanedUp {
+        seed: u64,
+    },
+
     // Tasks and clients.
     /// A client or a shelf has dropped its reference.
     Released {

@@ -65,6 +65,11 @@ fn judge_line(line: &Line, history: &History, report: &mut Report) {
             (Promise::Service, format!("an intruder got in: {how}"))
         }
         Entry::Waited { call, since } if tolerated => {
+            // A machine that has vanished still runs, and waits for as long as it is gone.
+            let node = history.processes.get(&line.process).map_or("", |process| process.node);
+            if history.timeline.has_vanished(node, line.at) {
+                return;
+            }
             let wait = history.timeline.longest_healed(*since, line.at);
             return report.worst_call.raise(wait, line.at, || call.clone());
         }

@@ -28,6 +28,7 @@ pub fn judge(history: &History, report: &mut Report) {
         freed_in_time(history, report, &format!("table {table}"), life.ended, line.at);
     }
     files_go(history, report, &lives);
+    objects_go(history, report, &lives);
     if let Some(finished) = history.clients_finished.filter(|_| history.is_within_model()) {
         nothing_is_left(history, report, finished);
     }
@@ -105,7 +106,37 @@ fn lives<'a>(history: &'a History) -> HashMap<&'a str, Life> {
             held(table, 0, job.first_verdict().map_or(history.end, |(at, _)| at));
         }
     }
+    // A table is younger than those that it contains, so newest first reaches every depth.
+    for line in history.lines.iter().rev() {
+        if let Entry::Contains { outer, inner } = &line.entry {
+            let Life { needed, ended } = *lives.entry(outer).or_default();
+            lives.entry(inner).or_default().held(needed, ended);
+        }
+    }
     lives
+}
+
+/// An outside object is cleaned up when its table is no longer needed, and not before.
+fn objects_go(history: &History, report: &mut Report, lives: &HashMap<&str, Life>) {
+    let mut cleaned = HashMap::new();
+    for line in history.lines {
+        if let Entry::CleanedUp { seed } = line.entry {
+            cleaned.entry(seed).or_insert(line.at);
+        }
+    }
+    for line in history.lines.iter().filter(|_| history.is_within_model()) {
+        let Entry::Object { table, seed } = &line.entry else { continue };
+        let Some(life) = lives.get(table.as_str()) else { continue };
+        let what = format!("the object of table {table}");
+        match (cleaned.get(seed), history.clients_finished) {
+            (Some(&at), _) if history.surely_before(at, life.needed) => {
+                report.broken(Promise::P3, at, format!("{what} was cleaned up early"));
+            }
+            (Some(&at), _) => freed_in_time(history, report, &what, life.ended, at),
+            (None, Some(finished)) => is_left(history, report, &what, finished, history.end),
+            (None, None) => {}
+        }
+    }
 }
 
 /// Every file that the census saw goes in time: copies, and the drafts of half-finished puts.

@@ -32,6 +32,12 @@ impl Timeline {
         self.faults.iter().any(|fault| (from..=to).contains(&fault.from))
     }
 
+    /// Whether the latest fault was that this node went silent.
+    pub fn has_vanished(&self, node: &str, at: Time) -> bool {
+        let latest = self.faults.iter().rfind(|fault| fault.from < at);
+        latest.is_some_and(|fault| fault.kind == "Vanish" && fault.nodes.iter().any(|n| n == node))
+    }
+
     /// Whether a fault was on this node at some point between two times.
     pub fn hits(&self, node: &str, from: Time, to: Time) -> bool {
         let mut then = self.faults.iter().filter(|fault| fault.from <= to && fault.to >= from);

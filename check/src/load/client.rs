@@ -217,7 +217,8 @@ impl Load {
     }
 
     fn put(&self, rng: &mut Rng) -> Option<Held> {
-        allowed("put", Table::put(everyday_len(rng), |bytes| self.client.put(bytes))).map(Held::new)
+        allowed("put", Table::put(everyday_len(rng), |bytes, _| self.client.put(bytes)))
+            .map(Held::new)
     }
 
     fn follow(&self, job: JobNumber) {
@@ -275,7 +276,8 @@ impl Load {
             Chore::Pin { table, seed } => {
                 let read = persist(|| {
                     let reference = self.client.pinned(&table)?;
-                    Table { reference, seed }.verify(|reference| self.client.map(reference))
+                    Table { reference, seed, inner: None }
+                        .verify(|reference| self.client.map(reference))
                 });
                 if let Err(error) = read {
                     record::write(Entry::Missing { what: format!("pin {table}: {error}") });

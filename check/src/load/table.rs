@@ -11,18 +11,20 @@ use crate::record::{self, Entry};
 pub struct Table {
     pub reference: TableRef,
     pub seed: u64,
+    /// The seed of the table that this one contains a reference to.
+    pub inner: Option<u64>,
 }
 
 impl Table {
-    /// Makes a table of `len` new bytes with `put`.
+    /// Makes a table of `len` new bytes with `put`, which also gets their seed.
     pub fn put(
         len: usize,
-        put: impl FnOnce(Vec<u8>) -> Result<TableRef, Error>,
+        put: impl FnOnce(Vec<u8>, u64) -> Result<TableRef, Error>,
     ) -> Result<Table, Error> {
         // The seed carries the length, so that a table cut short does not verify.
         let seed = fastrand::u64(..) << 32 | len as u64;
         let bytes = contents(seed);
-        Ok(Table { reference: timed("put", || put(bytes))?, seed })
+        Ok(Table { reference: timed("put", || put(bytes, seed))?, seed, inner: None })
     }
 
     /// Reads the table with `map`, and records anything but the right bytes.

@@ -9,7 +9,7 @@ use anyhow::Result;
 use parking_lot::Mutex;
 
 use super::table::{Held, Table};
-use super::task::Step;
+use super::task::{CleanUp, Step};
 
 /// Works until SIGTERM.
 pub fn run(options: WorkerOptions) -> Result<()> {
@@ -20,7 +20,7 @@ pub fn run(options: WorkerOptions) -> Result<()> {
         libc::mallopt(libc::M_MMAP_THRESHOLD, 128 << 10);
     }
     std::thread::spawn(clear_shelves);
-    Ok(Worker::new().task::<Step>().run(options)?)
+    Ok(Worker::new().task::<Step>().task::<CleanUp>().run(options)?)
 }
 
 /// References that a worker keeps between tasks and hands to those of later jobs.

@@ -65,6 +65,8 @@ struct Seen {
     /// When and where the last task of some job last ended.
     last_task: (Time, String),
     finished: HashSet<usize>,
+    /// Outside objects that were made, and those that were cleaned up.
+    objects: (HashSet<u64>, HashSet<u64>),
     /// When a worker's memory was last seen to be clean, and not to be.
     memory: (Time, Time),
 }
@@ -338,6 +340,7 @@ impl Cluster {
         let ((at, banks), (clean, dirty)) = (&self.seen.banks, self.seen.memory);
         let mut disks = self.nodes.iter().filter_map(|node| node.disk.as_ref());
         *at > since
+            && self.seen.objects.0.is_subset(&self.seen.objects.1)
             && banks.iter().all(|bank| bank.tables_live == 0)
             && clean > since.max(dirty) + SECOND / 2
             && disks.all(|disk| files_below(&disk.dir().join("tables")).is_empty())
@@ -366,6 +369,8 @@ impl Seen {
             Entry::Ended { last: true, end: End::Completed, .. } => {
                 self.last_task = (at, self.nodes.get(&process).cloned().unwrap_or_default());
             }
+            Entry::Object { seed, .. } => _ = self.objects.0.insert(seed),
+            Entry::CleanedUp { seed } => _ = self.objects.1.insert(seed),
             Entry::Finished => _ = self.finished.insert(process),
             Entry::Memory { bytes, files: 0, .. } if bytes < LARGE_TABLE_BYTES as u64 => {
                 self.memory.0 = at
