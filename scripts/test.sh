@@ -29,5 +29,6 @@ fi
 step cargo fmt --all --check
 step cargo clippy --locked --workspace --all-targets -- -D warnings
 step cargo test --locked --workspace
+step sim/planted/run --check
 step check/quick.sh
 step python/test.sh

@@ -65,6 +65,34 @@ fn a_leader_is_deposed_just_as_it_would_send_a_snapshot() {
     }
 }
 
+#[test]
+fn a_zombie_finishes_a_task_that_was_rerun_and_only_one_run_counts() {
+    let mut world = World::new(Shape::default());
+    let child = world.task([Step::Emit { tables: 0, padding: 0 }]);
+    let root = world.task([Step::Work(ms(100)), Step::spawn(child)]);
+    let (zombie, other) = (world.worker(0), world.worker(1));
+    world.inject(Fault::Kill(other));
+    world.submit(Errand::new(root));
+    world.run_until(|world| world.report().runs == 1);
+
+    world.inject(Fault::Pause(zombie));
+    world.inject(Fault::Start(other));
+    world.run_until(|world| world.report().runs == 2);
+    world.inject(Fault::Start(zombie));
+    let report = world.settle();
+    assert_eq!((report.done, report.fences, report.tasks), (1, 1, 2));
+}
+
+#[test]
+fn a_rerun_flushes_again_and_its_children_are_not_doubled() {
+    let mut world = World::new(Shape::default());
+    let child = world.task([Step::Emit { tables: 0, padding: 0 }]);
+    let root = world.task([Step::spawn(child), Step::Flush, Step::Err(2)]);
+    world.submit(Errand::new(root));
+    let report = world.settle();
+    assert_eq!((report.done, report.flushes, report.runs), (1, 3, 4));
+}
+
 /// Tasks that each send the next to another worker.
 fn chain(world: &mut World, length: u64) -> TaskNo {
     let last = world.task([]);
