@@ -60,6 +60,10 @@ impl Formula {
     pub fn to_table(&self) -> Vec<u8> {
         to_table(&self.0)
     }
+
+    pub fn from_table(bytes: &[u8]) -> Formula {
+        Formula(from_table(bytes))
+    }
 }
 
 /// DIMACS.
@@ -77,8 +81,8 @@ pub fn to_table(literals: &[Literal]) -> Vec<u8> {
     literals.iter().flat_map(|literal| literal.to_le_bytes()).collect()
 }
 
-pub fn from_table(bytes: &[u8]) -> impl Iterator<Item = Literal> {
-    bytes.as_chunks().0.iter().copied().map(Literal::from_le_bytes)
+pub fn from_table(bytes: &[u8]) -> Vec<Literal> {
+    bytes.as_chunks().0.iter().copied().map(Literal::from_le_bytes).collect()
 }
 
 #[cfg(test)]

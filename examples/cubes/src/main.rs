@@ -3,6 +3,7 @@
 mod cube;
 mod formula;
 mod problems;
+mod split;
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -61,7 +62,7 @@ fn solve(formula: &Formula, conflicts: i32, client: &Client) -> Result<Option<Ve
 
     let model = job.results::<TableRef>().next().map(|table| -> Result<Vec<_>> {
         job.cancel()?;
-        Ok(formula::from_table(&client.map(&table?)?).collect())
+        Ok(formula::from_table(&client.map(&table?)?))
     });
     let (model, status) = (model.transpose()?, job.wait()?);
     job.delete()?;

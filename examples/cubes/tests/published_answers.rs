@@ -28,12 +28,12 @@ fn four_sum_free_colours_reach_44_and_not_45() {
 #[test]
 fn van_der_waerdens_w_2_5_is_178_even_while_workers_are_killed() {
     let cluster = Cluster::start();
-    let model = finish(cluster.solve("waerden 5 177", 1000)).model.expect("177 has a colouring");
+    let model = finish(cluster.solve("waerden 5 177", 10_000)).model.expect("177 has a colouring");
     for (first, step) in (0..177).flat_map(|a| (1..=(176 - a) / 4).map(move |step| (a, step))) {
         assert!((1..5).any(|i| model[first + i * step] != model[first]), "{first}, {step}");
     }
 
-    let solving = cluster.solve("waerden 5 178", 1000);
+    let solving = cluster.solve("waerden 5 178", 10_000);
     for (victims, after_cubes) in [(1, 10), (3, 40)] {
         within(120, "cubes are being solved", || {
             cluster.client.jobs().unwrap().iter().any(|job| job.tally.finished >= after_cubes)
