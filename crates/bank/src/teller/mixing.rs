@@ -15,6 +15,9 @@ use super::lead::Lead;
 use crate::Bank;
 use crate::command::Command;
 
+/// With more jobs than this, each has less of a worker, so its stock there lasts for more looks.
+const JOBS_PER_LOOK: usize = 8;
+
 /// Who has tasks to pass on: a worker, or else the surplus.
 type Offer = (Option<WorkerId>, Stock);
 
@@ -44,7 +47,9 @@ impl Lead {
     /// Has tasks passed to the owners of `shelves`, and adds them to those.
     pub fn grant_wishes(&mut self, desk: &mut Desk, shelves: &mut [(WorkerId, Shelf)]) {
         let Some(depth) = shelves.iter().map(|(_, shelf)| shelf.depth).max() else { return };
-        for offers in offers(&desk.bank, depth).values_mut() {
+        let mut jobs: Vec<_> = offers(&desk.bank, depth).into_values().collect();
+        desk.random.shuffle(&mut jobs);
+        for offers in jobs.iter_mut().take(JOBS_PER_LOOK) {
             for (worker, shelf) in &mut *shelves {
                 let others = offers.iter_mut().filter(|(from, _)| *from != Some(*worker));
                 let wishes = others.filter_map(|offer| Some((wish(shelf, *worker, offer)?, offer)));
