@@ -1,0 +1,51 @@
+//! Races of scopes and nested tables that random seeds hardly ever reach.
+
+use allback_protocol::task::Place;
+use allback_sim::{Errand, Fault, Shape, Step, World, ms};
+
+/// Three banks with a worker each, all up and known to each other.
+fn three_banks() -> World {
+    let workers = vec![Some(0), Some(1), Some(2)];
+    let mut world =
+        World::new(Shape { banks: vec![1; 3], workers, keepers: 3, ..Shape::default() });
+    world.run(ms(3000));
+    world
+}
+
+#[test]
+fn a_scope_is_not_done_because_a_worker_dropped_a_task_that_was_never_logged() {
+    // Some pair of keys puts the scope's home at the third bank and its task at the second.
+    for (home, member) in (0..8).flat_map(|home| (0..8).map(move |member| (home, member))) {
+        let mut world = three_banks();
+        let mut chain = world.task([]);
+        for _ in 0..2000 {
+            chain = world.task([Step::Work(ms(1) / 5), Step::spawn(chain)]);
+        }
+        let then = world.task([]);
+        let opener = world.task([Step::scope(then, 1), Step::spawn_at(Place::Key(member), chain)]);
+        let root = world.task([Step::spawn_at(Place::Key(home), opener)]);
+        world.submit(Errand { cancels_after: Some(ms(300)), ..Errand::new(root) });
+
+        // The scope's credit comes home before word of the cancellation does.
+        world.run(ms(200));
+        world.inject(Fault::Cut(world.replicas(0).start, world.replicas(2).start));
+        world.run(ms(1000));
+        // If the chain is at the third bank too, it finishes, and the continuation may run.
+        assert_eq!(world.settle().cancelled, 1);
+    }
+}
+
+#[test]
+fn references_fetched_for_a_worker_that_has_stopped_are_given_back_at_its_fence() {
+    for paused_after in (0..150).map(ms) {
+        let mut world = three_banks();
+        let reader = world.task([Step::References, Step::Map]);
+        let root = world.task([Step::Put, Step::PutWith, Step::spawn_at(Place::Away(0), reader)]);
+        world.submit(Errand::new(root));
+        world.run(paused_after);
+        (0..3).for_each(|worker| world.inject(Fault::Pause(world.worker(worker))));
+        world.run(ms(3500));
+        let report = world.settle();
+        assert!(report.done == 1 && report.references > 0);
+    }
+}
