@@ -6,6 +6,7 @@ import { brief, bytes, clock, duration, el, exact, plural, styled, sum, table, w
 const STALE_MS = 10_000;
 /** With more workers than this, their squares shrink. */
 const CROWD = 400;
+const MOST_ACROSS = 125;
 
 const $ = (selector) => document.querySelector(selector);
 const show = (selector, ...children) => $(selector).replaceChildren(...children);
@@ -176,6 +177,10 @@ function drawBanks(workers) {
   show("#banks-note", "each mark is a worker");
   show("#legend", ends[0], el(`span.cells.${hue}`, [0, 1, 2, 3, 4].map(cell)), ends[1]);
   $("#banks").classList.toggle("crowded", workers.length > CROWD);
+  const most = Math.max(1, ...view.banks.map((bank) => bank.workers.length));
+  const lines = Math.ceil(most / MOST_ACROSS);
+  styled($("#banks"), "--across", Math.ceil(most / lines));
+  styled($("#banks"), "--tall", lines > 1 ? "7px" : "13px");
 }
 
 const describe = ({ id, host, pid, slots, tasks, memory, budget, saved }) =>
