@@ -11,7 +11,9 @@ use crate::Handle;
 pub type Handles = SmallVec<[Handle; 2]>;
 
 /// A user's value, encoded. A small one needs no allocation.
-pub type Payload = SmallVec<[u8; 56]>;
+///
+/// No larger, because a [`Call`] is moved several times a task and `memcpy` starts at 128 bytes.
+pub type Payload = SmallVec<[u8; 32]>;
 
 /// Everything needed to run a task.
 #[derive(Clone, Debug)]

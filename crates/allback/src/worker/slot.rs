@@ -111,15 +111,17 @@ fn run_burst(input: &mut Input, cx: &mut Context, slots: &Slots, burst: &Mutex<B
         cx.begin(input.label);
         let result = slots.handlers.run(input.label.kind, &input.payload, &mut input.tables, cx);
         input.tables.clear();
-        match conclude(result, cx) {
-            End::Finished if burst.lock().advance(&mut cx.effects, input) => {}
-            end => return end,
+        if result.is_err() || cx.pause.is_some() {
+            return conclude(result, cx);
+        }
+        cx.effects.count_task(input.label.depth);
+        if !burst.lock().advance(&mut cx.effects, input) {
+            return End::Finished;
         }
     }
 }
 
 /// What it means that the user's code returned.
-#[inline]
 fn conclude(result: Result<(), String>, cx: &mut Context) -> End {
     match (result, cx.pause.take()) {
         (Ok(()), None) => {

@@ -10,6 +10,7 @@ mod explain;
 mod harness;
 mod membership;
 mod operators;
+mod pauses;
 mod provers;
 mod scheduling;
 mod scopes;

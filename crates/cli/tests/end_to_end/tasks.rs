@@ -48,6 +48,11 @@ pub enum Do {
     Spawn(Box<Do>),
     Flush(u64),
     Count,
+    /// Waits this many milliseconds without a thread, then does this as part of the same task.
+    After(u64, Box<Do>),
+    /// The same, by way of a future.
+    Await(u64, Box<Do>),
+    PanicInFuture,
     Wait(Gate),
     /// Spawns itself until it is cancelled.
     Forever(TableRef),
@@ -101,6 +106,14 @@ impl Task for Do {
             Do::Spawn(task) => cx.spawn(&*task)?,
             Do::Flush(name) => cx.flush(name)?,
             Do::Count => cx.add("tasks", 1),
+            Do::After(ms, rest) => cx.after_delay(Duration::from_millis(ms), |cx| rest.run(cx))?,
+            Do::Await(ms, rest) => {
+                let future = async move { tokio::time::sleep(Duration::from_millis(ms)).await };
+                cx.after(future, |(), cx| rest.run(cx))?;
+            }
+            Do::PanicInFuture => {
+                cx.after(async { panic!("the future is bleak") }, |(), _| Ok(()))?
+            }
             Do::Wait(gate) => gate.pass(),
             Do::Forever(_) => {
                 thread::sleep(Duration::from_millis(1));

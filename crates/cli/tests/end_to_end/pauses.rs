@@ -1,0 +1,61 @@
+//! Tasks that wait without holding a thread.
+
+use std::time::{Duration, Instant};
+
+use allback::status::Verdict;
+
+use crate::harness::*;
+use crate::tasks::Do;
+
+fn children(count: usize, child: Do) -> Do {
+    Do::All(vec![Do::Spawn(child.into()); count])
+}
+
+fn threads(pid: u32) -> usize {
+    std::fs::read_dir(format!("/proc/{pid}/task")).unwrap().count()
+}
+
+#[test]
+fn thousands_of_tasks_wait_at_once_on_a_few_threads() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 1 --workers 2 --slots 1000");
+    let twice = Do::After(500, Do::Await(500, Do::Count.into()).into());
+    let began = Instant::now();
+    let job = up.client().submit("job", &children(2000, twice)).unwrap();
+    assert_eq!(done(&job).counters["tasks"], 2000);
+    assert!(began.elapsed() >= Duration::from_secs(1), "the tasks did not wait");
+    for pid in up.pids("worker") {
+        assert!(threads(pid) < 200, "{} threads", threads(pid));
+    }
+}
+
+#[test]
+fn what_a_task_did_before_it_paused_counts_once_though_its_worker_is_killed() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 2 --workers 4 --slots 8");
+    let child =
+        Do::All(vec![Do::Count, Do::Spawn(Do::Count.into()), Do::After(100, Do::Count.into())]);
+    let job = up.client().submit("job", &children(1000, child)).unwrap();
+    eventually("the job is under way", || job.status().unwrap().tally.finished > 200);
+    up.pids("worker").into_iter().for_each(|pid| signal(pid, libc::SIGKILL));
+    let status = done(&job);
+    assert_eq!(status.counters["tasks"], 3000);
+    assert!(status.tally.requeued > 0);
+}
+
+#[test]
+fn a_paused_task_can_fail_or_be_cancelled() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 1 --workers 1 --slots 2");
+    let client = up.client();
+    for (task, words) in
+        [(Do::After(1, Do::Fail.into()), "lemma is false"), (Do::PanicInFuture, "bleak")]
+    {
+        let reason = failure(&client.submit(words, &task).unwrap());
+        assert!(reason.contains(words) && reason.contains("`do`"), "{reason}");
+    }
+    let job = client.submit("long", &Do::After(3_600_000, Do::Count.into())).unwrap();
+    assert_eq!(job.wait_timeout(Duration::from_millis(300)).unwrap().verdict, None);
+    job.cancel().unwrap();
+    assert_eq!(job.wait().unwrap().verdict, Some(Verdict::Cancelled));
+}
