@@ -10,7 +10,7 @@ slots, 2 banks) neither worked. Balancing only fed *idle* workers, and a search 
 | poor tasks run before the last of 1,600 good ones, born together | 4,752 | 24 |
 | the same, the good ones born on one busy worker | 4,809 | 117 |
 
-One run each. There were three causes:
+One run each; over 40 later runs on two cores, the last two rows ranged from 12 to 35 and from 60 to 428. There were three causes:
 
 1. Nothing moved between busy workers, or from a bank's surplus to one.
 2. Tasks were given away from the queue's far end, which is the *lowest* priority.

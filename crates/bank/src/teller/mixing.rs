@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use allback_protocol::link::Time;
 use allback_protocol::message::{FromBank, ToBank};
+use allback_protocol::queue::Queue;
 use allback_protocol::shelf::{Pass, Shelf, Stock};
 use allback_protocol::{JobId, WorkerId};
 
@@ -46,8 +47,10 @@ impl Lead {
 
     /// Has tasks passed to the owners of `shelves`, and adds them to those.
     pub fn grant_wishes(&mut self, desk: &mut Desk, shelves: &mut [(WorkerId, Shelf)]) {
-        let Some(depth) = shelves.iter().map(|(_, shelf)| shelf.depth).max() else { return };
-        let mut jobs: Vec<_> = offers(&desk.bank, depth).into_values().collect();
+        if shelves.is_empty() {
+            return;
+        }
+        let mut jobs: Vec<_> = offers(&desk.bank).into_values().collect();
         desk.random.shuffle(&mut jobs);
         for offers in jobs.iter_mut().take(JOBS_PER_LOOK) {
             for (worker, shelf) in &mut *shelves {
@@ -78,11 +81,10 @@ fn wish(shelf: &Shelf, owner: WorkerId, (from, stock): &Offer) -> Option<Pass> {
 }
 
 /// The best few offers of each job.
-fn offers(bank: &Bank, depth: u32) -> BTreeMap<JobId, Vec<Offer>> {
+fn offers(bank: &Bank) -> BTreeMap<JobId, Vec<Offer>> {
     const BEST: usize = 16;
     let mut offers = BTreeMap::<_, Vec<Offer>>::new();
-    for mut stock in bank.surplus.shelf(depth).stocks {
-        stock.tasks = bank.surplus.count(stock.job, None, 1 << 12).min(1 << 30) as u32;
+    for stock in stocks_of_surplus(&bank.surplus) {
         offers.entry(stock.job).or_default().push((None, stock));
     }
     for (&worker, member) in &bank.members.live {
@@ -95,4 +97,27 @@ fn offers(bank: &Bank, depth: u32) -> BTreeMap<JobId, Vec<Offer>> {
         offers.truncate(BEST);
     }
     offers
+}
+
+/// A worker soon runs its own few good tasks. The surplus does not, so it is judged by its best.
+fn stocks_of_surplus<T>(surplus: &Queue<T>) -> impl Iterator<Item = Stock> {
+    let tasks = |job| surplus.count(job, None, 1 << 12).min(1 << 30) as u32;
+    surplus.shelf(1).stocks.into_iter().map(move |stock| Stock { tasks: tasks(stock.job), ..stock })
+}
+
+#[test]
+fn one_good_task_among_poor_ones_in_the_surplus_is_wished_for() {
+    use allback_protocol::BankId;
+    use allback_protocol::task::{Kind, Label};
+
+    let queue = |priorities: &[i32]| {
+        let (mut queue, job) = (Queue::default(), JobId::new(BankId::FIRST, 0));
+        for &priority in priorities {
+            queue.push(&Label { job, scope: None, kind: Kind(0), depth: 0, priority }, ());
+        }
+        queue
+    };
+    let (busy, owner) = (queue(&[-1; 99]).shelf(3), WorkerId { bank: BankId::FIRST, serial: 0 });
+    let offer = (None, stocks_of_surplus(&queue(&[-1, -1, 0, -1, -1])).next().unwrap());
+    assert_eq!(wish(&busy, owner, &offer).map(|pass| pass.above), Some(Some(-1)));
 }
