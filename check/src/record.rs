@@ -191,6 +191,10 @@ pub enum Entry {
 
     // Whoever injects the faults.
     Fault(Fault),
+    /// A machine that had vanished is about to be heard again.
+    Back {
+        node: String,
+    },
     /// A process ended by itself.
     Exited {
         node: String,

@@ -141,12 +141,17 @@ fn objects_go(history: &History, report: &mut Report, lives: &HashMap<&str, Life
 
 /// Every file that the census saw goes in time: copies, and the drafts of half-finished puts.
 fn files_go(history: &History, report: &mut Report, lives: &HashMap<&str, Life>) {
+    let returns = history.lines.iter().filter_map(|line| match &line.entry {
+        Entry::Started { node, .. } | Entry::Back { node } => Some((node.as_str(), line.at)),
+        _ => None,
+    });
+    let returns: Vec<(&str, Time)> = returns.collect();
     let mut judge = |node: &str, file: &str, appeared: Time, until: Time| {
         let table = file.split(".draft").next().unwrap_or(file);
         let ended = lives.get(table).map_or(appeared, |life| life.ended);
-        // Nobody can delete a file on a machine whose worker is down.
-        let starts = history.processes.values().filter(|p| p.node == node && p.started < until);
-        let since = starts.map(|process| process.started).fold(ended, Time::max);
+        // Nobody can delete a file on a machine that is gone, or whose worker is down.
+        let returns = returns.iter().filter(|&&(back, at)| back == node && at < until);
+        let since = returns.map(|&(_, at)| at).fold(ended, Time::max);
         freed_in_time(history, report, &format!("file {file} on {node}"), since, until);
     };
     let mut present = BTreeMap::new();

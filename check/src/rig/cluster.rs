@@ -61,6 +61,8 @@ struct Seen {
     /// Jobs without a verdict, but for the slow ones, and the process that waits for each.
     open_jobs: HashMap<JobNumber, usize>,
     confirmed: HashSet<JobNumber>,
+    /// The highest task of each job that has begun. Reruns do not raise it.
+    reach: HashMap<JobNumber, u32>,
     verdicts: u64,
     /// When and where the last task of some job last ended.
     last_task: (Time, String),
@@ -129,8 +131,14 @@ impl Cluster {
                 c.seen.verdicts > verdicts
                     && open.iter().all(|job| !c.seen.open_jobs.contains_key(job))
             };
-            if !self.wait(20 * SECOND, settled)? {
-                return Ok(false);
+            // On a slow machine a chain takes long and breaks no promise, so long as it moves.
+            let reach =
+                |c: &Cluster| open.iter().filter_map(|job| c.seen.reach.get(job)).sum::<u32>();
+            let mut reached = reach(self);
+            while !self.wait(20 * SECOND, settled)? {
+                if std::mem::replace(&mut reached, reach(self)) == reached {
+                    return Ok(false);
+                }
             }
         }
         Ok(true)
@@ -362,6 +370,12 @@ impl Seen {
                 self.open_jobs.insert(job, process);
             }
             Entry::Submitted { job } => _ = self.confirmed.insert(job),
+            Entry::Began { job, index, .. } => {
+                self.reach
+                    .entry(job)
+                    .and_modify(|reach| *reach = index.max(*reach))
+                    .or_insert(index);
+            }
             Entry::Refused { job } => _ = self.open_jobs.remove(&job),
             Entry::Verdict { job, .. } => {
                 self.verdicts += u64::from(self.open_jobs.remove(&job).is_some())

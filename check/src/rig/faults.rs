@@ -129,8 +129,13 @@ impl Strike<'_> {
             }
             Fault::Kill(who) | Fault::Replace(who) => self.kill(who),
             Fault::Vanish(who) => {
-                self.hit(who, |c, them| start_cut(c, them, Way::Both))?;
-                self.cluster.await_verdicts().and_then(|_| network::heal())
+                let them = self.find(who)?;
+                self.record(&them, |c| start_cut(c, &them, Way::Both))?;
+                self.cluster.await_verdicts()?;
+                for &i in &them {
+                    record::write(Entry::Back { node: self.cluster.nodes[i].name.clone() });
+                }
+                network::heal()
             }
             Fault::Drain(who) => self.hit(who, drain),
             Fault::PowerLoss(who) => self.hit(who, power_loss),
