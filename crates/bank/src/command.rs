@@ -48,6 +48,11 @@ pub(crate) enum Command<'a> {
         #[serde(with = "serde_bytes")]
         commit: &'a [u8],
     },
+    /// Whether the worker has fallen silent. It is given no more tasks meanwhile, but keeps those it has.
+    Attend {
+        worker: WorkerId,
+        is_absent: bool,
+    },
     /// The worker missed its lease.
     Fence(WorkerId),
     /// Another bank's batch.

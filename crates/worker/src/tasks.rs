@@ -186,9 +186,13 @@ impl Tasks {
         self.changes.finished.extend(task.id);
         // The members of a new scope go to the bank with its continuation: only a bank can open it.
         let mut members = 0_u32;
-        for child in effects.children.drain(..) {
+        let mut children = effects.children.drain(..).peekable();
+        while let Some(child) = children.next() {
             if child.place == Place::Anywhere && members == 0 {
-                let label = child.label;
+                // The last child takes over its parent's slot, ahead of deeper tasks. Otherwise a long
+                // chain waits behind its own side branches, or is given away at every step.
+                let depth = if children.peek().is_none() { u32::MAX } else { child.label.depth };
+                let label = Label { depth, ..child.label };
                 let key = self.bear(child, State::Waiting);
                 self.queue.push(&label, key);
             } else {
@@ -199,6 +203,7 @@ impl Tasks {
                 self.send(child);
             }
         }
+        drop(children);
         let label = task.call.label;
         let report = self.changes.report(label.job);
         report.tally.merge(effects.tally);

@@ -132,18 +132,23 @@ impl Uplink {
     /// When a commit may be sent.
     pub fn ready_at(&self, urgency: Urgency) -> Time {
         let [tasks, caller] = self.paces.map(|pace| pace.ready_at());
+        let lazy = self.committed_at + self.lazy_interval();
         match urgency {
             _ if self.in_flight.is_some() || self.dialer.leader().is_none() => Time::MAX,
-            Urgency::Tasks => tasks,
-            Urgency::Caller => tasks.min(caller),
-            Urgency::Nobody => self.committed_at + self.lazy_interval(),
+            Urgency::Tasks => tasks.min(lazy),
+            Urgency::Caller => tasks.min(caller).min(lazy),
+            Urgency::Nobody => lazy,
         }
     }
 
     pub fn commit(&mut self, commit: Bytes, now: Time) {
+        let was_due = now >= self.committed_at + self.lazy_interval();
         (self.in_flight, self.committed_at) = (Some(commit), now);
-        let pace = usize::from(self.paces[0].ready_at() > now);
-        self.paces[pace].spend(self.interval, SAVINGS, now);
+        // A commit that was due anyway is free, or those would use up the pace of the urgent ones.
+        if !was_due {
+            let pace = usize::from(self.paces[0].ready_at() > now);
+            self.paces[pace].spend(self.interval, SAVINGS, now);
+        }
         self.send_in_flight(now);
     }
 

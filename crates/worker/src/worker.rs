@@ -45,6 +45,8 @@ pub struct Worker {
     shelf_at: Time,
     sweep_at: Time,
     can_drop: bool,
+    /// Whether the bank has sent tasks from its surplus since the last commit, and so may have more.
+    was_fed: bool,
     events: VecDeque<Event>,
 }
 
@@ -145,6 +147,7 @@ impl Worker {
             shelf_at: Time::ZERO,
             sweep_at: Time::ZERO,
             can_drop: false,
+            was_fed: false,
             events: VecDeque::new(),
         }
     }
@@ -388,7 +391,10 @@ impl Worker {
     pub fn commit_at(&self) -> Time {
         let Tasks { changes, staging, queue, .. } = &self.tasks;
         // The bank can send work, or announce the verdict, only if it knows that we ran dry.
-        let ran_dry = || !changes.finished.is_empty() && queue.is_empty() && self.free_slots() > 0;
+        let ran_dry = || {
+            let is_heeded = self.tasks.running == 0 || self.was_fed && self.free_slots() > 0;
+            !changes.finished.is_empty() && queue.is_empty() && is_heeded
+        };
         // And it can ask for work only if it knows that we have some.
         let has_spare = || !changes.born.is_empty() && !self.told.had_spare && self.spare() > 0;
         let urgency = if self.stage == Stage::Ended {
@@ -451,6 +457,7 @@ impl Worker {
         for task in tasks {
             let id = TaskId::delivered(self.uplink.deliveries);
             self.uplink.deliveries += 1;
+            self.was_fed |= !task.keyed;
             if is_in(&task.label, &self.cancelled) {
                 self.tasks.changes.given_up.push(id);
             } else {
@@ -507,6 +514,7 @@ impl Worker {
         self.told = Told { appetite: commit.appetite, had_spare: self.spare() > 0 };
         let (commit, flushes) = self.tasks.cut(commit);
         (self.awaited.flushes, self.can_drop) = (flushes, false);
+        self.was_fed = false;
         self.uplink.commit(commit, now);
     }
 

@@ -52,7 +52,7 @@ impl Bank {
         let Bank { members, pool, ledger, totals, backlog, cancelled, .. } = self;
         let member = members.live.get_mut(&worker).expect("the caller found it");
         member.commits += 1;
-        member.appetite = commit.appetite;
+        (member.appetite, member.absence) = (commit.appetite, None);
         if let Some(mut shelf) = commit.shelf.take() {
             shelf.stocks.truncate(MAX_JOBS);
             member.shelf = (member.commits, shelf);

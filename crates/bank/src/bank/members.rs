@@ -30,6 +30,8 @@ pub(crate) struct Members {
 pub(crate) struct Member {
     pub profile: Profile,
     pub appetite: Appetite,
+    /// While it is absent its appetite is none, and this is what it was before.
+    pub absence: Option<Appetite>,
     /// What waited on it at the commit of this number.
     pub shelf: (u64, Shelf),
     /// How many of its commits have been applied.
@@ -80,6 +82,7 @@ impl Members {
             appetite: Appetite { width: profile.slots, want: profile.slots },
             profile,
             shelf: Default::default(),
+            absence: None,
             commits: 0,
             replies: Vec::new(),
             delivered: 0,
@@ -92,6 +95,13 @@ impl Members {
             staged: BTreeMap::new(),
         };
         self.live.insert(id, member);
+    }
+
+    pub(super) fn attend(&mut self, id: WorkerId, is_absent: bool) {
+        let Some(member) = self.live.get_mut(&id) else { return };
+        let appetite = member.absence.take().unwrap_or(member.appetite);
+        (member.appetite, member.absence) =
+            if is_absent { (Appetite::default(), Some(appetite)) } else { (appetite, None) };
     }
 
     pub(super) fn remove(&mut self, id: WorkerId) -> Option<Member> {

@@ -149,6 +149,7 @@ impl Bank {
                 Command::Route { bank, open } => self.directory.route(bank, open),
                 Command::Join(profile) => self.join(profile),
                 Command::Commit { worker, seq, commit } => self.commit(worker, seq, commit),
+                Command::Attend { worker, is_absent } => self.members.attend(worker, is_absent),
                 Command::Fence(worker) => self.fence(worker, "it missed its lease".into()),
                 Command::Batch { from, lane, seq, items } => self.receive(from, lane, seq, items),
                 Command::Trim { to, batches } => self.channels.with(to).trim(batches),

@@ -1,5 +1,6 @@
 //! Decides who runs a task. No promise depends on any choice made here.
 
+use allback_protocol::commit::Appetite;
 use allback_protocol::message::Lane;
 use allback_protocol::shelf::Pass;
 use allback_protocol::task::Place;
@@ -144,13 +145,16 @@ impl Bank {
         let key = mix(mix(key));
         let (worker, member) =
             self.seated_from(bucket(key, self.members.seats.len()), avoid).next()?;
-        if !is_swamped(member) {
+        if !is_backed_up(member) {
             return Some(worker);
         }
         // A hot key spills over everyone, not only over its neighbours.
         let start = mix(key ^ self.totals.tasks_logged ^ self.surplus.len() as u64) as u32;
-        let mut others = self.seated_from(start as usize, avoid).take(MAX_SWAMPED);
-        others.find(|(_, member)| !is_swamped(member)).map(|(worker, _)| worker)
+        let others = || self.seated_from(start as usize, avoid).take(MAX_SWAMPED);
+        let idle = others().find(|(_, other)| other.held() < other.appetite.width);
+        let with_room =
+            || [(worker, member)].into_iter().chain(others()).find(|(_, it)| !is_swamped(it));
+        idle.or_else(with_room).map(|(worker, _)| worker)
     }
 
     /// The workers that take tasks, once around the seats from `seat` on.
@@ -168,6 +172,14 @@ impl Bank {
     }
 }
 
+/// Whether a task would have to wait there for longer than a commit takes. It is then better off on
+/// an idle worker: it may be the one that a long chain is waiting for.
+fn is_backed_up(member: &Member) -> bool {
+    let Appetite { width, want } = member.appetite;
+    member.held() >= width.saturating_add((want.saturating_sub(width) / 2).max(8))
+}
+
+/// Whether it has so many keyed tasks that more are better off anywhere.
 fn is_swamped(member: &Member) -> bool {
     member.keyed >= member.appetite.want.saturating_mul(2).max(32)
 }

@@ -16,11 +16,13 @@ use crate::bank::members::Member;
 use crate::command::Command;
 
 /// What one commit costs the bank. Its workers are told to pace themselves so that they share it.
-const COMMIT_INTERVAL_US: u32 = 125;
+const COMMIT_INTERVAL_US: u32 = 100;
 const MAX_PACE_US: u32 = 100_000;
 /// Deliveries that no receipt carries are paced too, since each costs a packet and wakes a worker.
 /// This many may follow each other at once after a quiet spell.
 const DELIVERY_BURST: u32 = 4;
+/// A worker that has missed two pings is probably gone, and tasks sent there would wait for its fence.
+const ABSENCE: Duration = Duration::from_millis(900);
 /// A frame of deliveries this large takes no more.
 const FRAME_BYTES: usize = 256 << 10;
 /// No more is delivered while this much is unread.
@@ -121,9 +123,14 @@ impl Lead {
 
     /// Fences those whose lease has run out. Only the log entry does it; this merely proposes.
     pub fn count_leases(&mut self, desk: &Desk, listened: Duration) {
-        for &worker in desk.bank.members.live.keys() {
+        for (&worker, member) in &desk.bank.members.live {
             let attendance = self.workers.entry(worker).or_default();
             attendance.silent_for += listened;
+            let has_hung_up = attendance.link().is_some_and(|link| !desk.links.is_open(link));
+            let is_absent = has_hung_up || attendance.silent_for > ABSENCE;
+            if is_absent != member.absence.is_some() {
+                self.proposals.push(&Command::Attend { worker, is_absent });
+            }
             if attendance.silent_for > desk.config.settings.lease {
                 attendance.silent_for = Duration::ZERO;
                 tracing::warn!(%worker, "fencing a worker whose lease ran out");
@@ -145,7 +152,9 @@ impl Lead {
                 (Some(member), Some(line)) => {
                     let has_receipt = line.receipts < member.commits;
                     if line.deliveries < member.delivered {
-                        if has_receipt || line.pace.ready_at() <= now {
+                        if has_receipt {
+                            line.send_deliveries(links, worker, member);
+                        } else if line.pace.ready_at() <= now {
                             line.send_deliveries(links, worker, member);
                             line.pace.spend(interval, interval * DELIVERY_BURST, now);
                         } else {
