@@ -46,9 +46,9 @@ pub struct Effects {
     pub emitted: Vec<Emitted>,
     /// What it counted.
     pub counters: Counters,
-    /// How many tasks it finished, and how deep. A slot may run several as one.
+    /// How many tasks it finished, and how deep. A thread may run several as one.
     pub tally: Tally,
-    /// How long the slot was busy with it, if that is known: waiting for the books must not count.
+    /// How long a thread was busy with it, if that is known: waiting for the books must not count.
     pub took: Option<Duration>,
     /// Whether it cancelled its scope.
     pub cancels: bool,

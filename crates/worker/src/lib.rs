@@ -1,6 +1,6 @@
 //! A worker's books, without sockets, threads or clocks.
 //!
-//! A [`Worker`] is one identity at one bank. Slots [start](Worker::start) its tasks and
+//! A [`Worker`] is one identity at one bank. Threads [start](Worker::start) its tasks and
 //! [finish](Worker::finish) them; it tells the bank in commits. It holds no credit itself: the bank
 //! keeps a share for each task and handle that the worker has told it of.
 //!

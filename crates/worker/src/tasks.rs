@@ -21,7 +21,7 @@ const STAGE_BYTES: usize = 512 << 10;
 /// While the next commit is this large, no task starts and all effects are staged.
 pub(crate) const FULL_BYTES: usize = 4 << 20;
 
-/// A task that a slot is running. Dropping it finishes nothing: only [`Worker::finish`] does.
+/// A task that has a slot, and is running or paused. Dropping it finishes nothing: only [`Worker::finish`] does.
 ///
 /// [`Worker::finish`]: crate::Worker::finish
 #[derive(Debug)]
@@ -135,7 +135,7 @@ impl Tasks {
         Some(Run(key))
     }
 
-    /// Takes on a child that a slot is running already.
+    /// Takes on a child that a thread is running already.
     pub fn adopt(&mut self, call: Call, now: Time) -> Run {
         self.running += 1;
         self.turns.start(call.label.job);

@@ -1,0 +1,86 @@
+//! When the worker commits, and what it says besides its tasks.
+
+use std::time::Duration;
+
+use allback_protocol::commit::{Appetite, Commit};
+use allback_protocol::link::Time;
+use allback_protocol::shelf::Shelf;
+
+use super::{Stage, Told, Worker};
+use crate::tasks::Tasks;
+use crate::uplink::Urgency;
+
+/// How often a commit says what waits here. A shelf should last for two or three such intervals.
+const SHELF_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_SHELF_DEPTH: u32 = 128;
+/// One commit takes no more requests after this much.
+const REQUESTS_BYTES: usize = 1 << 20;
+
+impl Worker {
+    /// When the next commit is due.
+    pub fn commit_at(&self) -> Time {
+        let Tasks { changes, staging, queue, .. } = &self.tasks;
+        // The bank can send work, or announce the verdict, only if it knows that we ran dry.
+        let ran_dry = || {
+            let is_heeded = self.tasks.running == 0 || self.was_fed && self.free_slots() > 0;
+            !changes.finished.is_empty() && queue.is_empty() && is_heeded
+        };
+        // And it can ask for work only if it knows that we have some.
+        let has_spare = || !changes.born.is_empty() && !self.told.had_spare && self.spare() > 0;
+        let urgency = if self.stage == Stage::Ended {
+            return Time::MAX;
+        } else if !staging.is_empty() || !self.requests.is_empty() || self.stage == Stage::Leaving {
+            Urgency::Caller
+        } else if changes.is_awaited() || ran_dry() || has_spare() {
+            Urgency::Tasks
+        } else if !changes.is_empty() || self.can_drop || self.appetite_changed() {
+            Urgency::Nobody
+        } else {
+            return Time::MAX;
+        };
+        self.uplink.ready_at(urgency)
+    }
+
+    pub(super) fn commit(&mut self, now: Time) {
+        let mut room = REQUESTS_BYTES;
+        let mut commit = Commit {
+            appetite: self.appetite(),
+            shelf: self.shelf(now),
+            leaving: self.stage == Stage::Leaving,
+            ..Commit::default()
+        };
+        while room > 0
+            && let Some((ticket, request, tables)) = self.requests.pop_front()
+        {
+            room = room.saturating_sub(1024 + request.payload_bytes() + 20 * tables.len());
+            commit.requests.push(request.clone());
+            self.awaited.requests.push((ticket, request, tables));
+        }
+        self.told = Told { appetite: commit.appetite, had_spare: self.spare() > 0 };
+        let (commit, flushes) = self.tasks.cut(commit);
+        (self.awaited.flushes, self.can_drop) = (flushes, false);
+        self.was_fed = false;
+        self.uplink.commit(commit, now);
+    }
+
+    fn appetite(&self) -> Appetite {
+        self.timing.appetite(self.width(), 2 * self.uplink.lazy_interval())
+    }
+
+    /// What waits here, if it is time to say so.
+    fn shelf(&mut self, now: Time) -> Option<Shelf> {
+        // The last word before a silence must be that nothing waits.
+        if now < self.shelf_at && !self.tasks.queue.is_empty() {
+            return None;
+        }
+        self.shelf_at = now + SHELF_INTERVAL;
+        self.tasks.turns.retain(self.tasks.queue.jobs());
+        let Appetite { width, want } = self.timing.appetite(self.width(), 3 * SHELF_INTERVAL);
+        Some(self.tasks.queue.shelf((want - width).clamp(1, MAX_SHELF_DEPTH.max(width))))
+    }
+
+    fn appetite_changed(&self) -> bool {
+        let (now, told) = (self.appetite(), self.told.appetite);
+        now.width != told.width || now.want < told.want / 2
+    }
+}

@@ -1,0 +1,178 @@
+//! What the bank says, and what falls due. Whoever owns the link and the clock calls this.
+
+use std::time::Duration;
+
+use allback_protocol::commit::Reply;
+use allback_protocol::link::{Address, LinkCommand, LinkEvent, Time};
+use allback_protocol::message::{FromBank, ToBank};
+use allback_protocol::tables::{ToCatalog, Usage};
+use allback_protocol::task::Delivery;
+use allback_protocol::{AccountId, BankId, TaskId};
+
+use super::{Awaited, Event, Outcome, Stage, Worker};
+use crate::tasks::{Tasks, is_in};
+
+/// How often to look whether the last handle to a kept table has gone.
+const SWEEP: Duration = Duration::from_millis(100);
+/// A keyed task that would wait longer than this may go to an idle worker after all.
+const SWAMPED: Duration = Duration::from_millis(20);
+
+impl Worker {
+    /// Takes what happened on a link.
+    pub fn handle_link(&mut self, event: &LinkEvent, now: Time) {
+        let message = self.uplink.dialer.handle_link(event, now);
+        self.uplink.renew_lease();
+        match message.filter(|_| self.stage != Stage::Ended) {
+            Some(FromBank::Welcome { cluster, position, worker: Some(worker) }) => {
+                self.cancelled.clear();
+                if self.uplink.handle_welcome(cluster, position, worker, now) {
+                    self.events.push_back(Event::Joined(cluster, worker));
+                }
+            }
+            Some(FromBank::Deliveries { first, tasks }) if first == self.uplink.deliveries => {
+                if let LinkEvent::Frame(_, frame) = event {
+                    self.uplink.handle_read(frame.len(), now);
+                }
+                self.handle_deliveries(tasks);
+            }
+            Some(FromBank::Receipt { seq, position, pace_us, replies }) => {
+                let is_awaited = self.uplink.handle_receipt(seq, position, pace_us);
+                if is_awaited {
+                    self.handle_replies(replies);
+                }
+            }
+            Some(FromBank::Shed(tasks)) => {
+                // Moving the only tiny task would cost far more than running it.
+                let spare = self
+                    .spare()
+                    .saturating_sub((self.timing.is_tiny() && !self.timing.tasks_wait()).into());
+                self.tasks.shed(spare.min(tasks as usize), self.timing.wait(spare, now) > SWAMPED);
+            }
+            Some(FromBank::Cancelled(accounts)) => self.handle_cancelled(accounts),
+            Some(FromBank::Pass(pass)) => {
+                self.tasks.pass(pass);
+                self.shelf_at = now;
+            }
+            Some(FromBank::AskAgain) => self.requests.extend(self.put_off.drain(..)),
+            Some(FromBank::Catalog(message)) => self.events.push_back(Event::Catalog(message)),
+            Some(FromBank::TurnedAway(reason)) => self.events.push_back(Event::TurnedAway(reason)),
+            Some(FromBank::Fenced) => {
+                self.stage = Stage::Ended;
+                self.events.push_back(Event::Fenced);
+            }
+            _ => {}
+        }
+    }
+
+    /// Does what has fallen due, a commit above all. It is cheap to call early.
+    pub fn handle_timeout(&mut self, now: Time) {
+        self.uplink.handle_timeout(now);
+        self.timing.handle_timeout(self.tasks.running, self.on_threads(), now);
+        if now >= self.sweep_at {
+            (self.can_drop, self.sweep_at) = (self.tasks.tables.can_drop(), now + SWEEP);
+        }
+        if self.stage == Stage::Draining {
+            self.tasks.shed(usize::MAX, true);
+            if self.tasks.held.len() == self.tasks.abandoned as usize {
+                self.stage = Stage::Leaving;
+            }
+        }
+        if self.commit_at() <= now {
+            self.commit(now);
+        }
+    }
+
+    /// When [`Worker::handle_timeout`] should next be called. What runs do can bring this forward.
+    pub fn poll_timeout(&self) -> Time {
+        let stall_at = self.has_brisk_thread().then(|| self.timing.stall_at());
+        let sweep_at = (self.tasks.tables.keeps_any() || self.stage == Stage::Draining)
+            .then_some(self.sweep_at);
+        let deadlines = [stall_at, sweep_at, Some(self.commit_at())].into_iter().flatten();
+        deadlines.fold(self.uplink.dialer.poll_timeout(), Time::min)
+    }
+
+    /// What to ask of the network.
+    pub fn poll_link(&mut self) -> Option<LinkCommand> {
+        self.uplink.dialer.poll_link()
+    }
+
+    /// What has happened.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    /// Whether the bank has been heard from lately.
+    pub fn has_lease(&self, now: Time) -> bool {
+        self.uplink.has_lease(now)
+    }
+
+    /// How much it keeps for tasks, tables and jobs. Once those are gone, this comes down to zero.
+    pub fn remembered(&self) -> usize {
+        let Tasks { held, queue, tables, staging, changes, .. } = &self.tasks;
+        let tasks = held.len() + queue.len() + staging.len() + changes.bytes;
+        tasks + tables.remembered() + self.cancelled.len()
+    }
+
+    /// Where the bank's replicas are, as far as is known.
+    pub fn replicas(&self) -> Vec<Address> {
+        self.uplink.dialer.addresses()
+    }
+
+    /// Adds replicas to try.
+    pub fn learn_replicas(&mut self, addresses: &[Address]) {
+        self.uplink.dialer.learn(addresses);
+    }
+
+    /// Sends a message toward the catalog of `home`. It may be lost.
+    pub fn send_to_catalog(&mut self, home: BankId, message: ToCatalog, now: Time) {
+        self.uplink.dialer.send(&ToBank::ForCatalog { home, message }, now);
+    }
+
+    /// Tells the bank how many table bytes this node holds. It may be lost.
+    pub fn send_usage(&mut self, usage: Usage, now: Time) {
+        self.uplink.dialer.send(&ToBank::Usage(usage), now);
+    }
+
+    fn handle_deliveries(&mut self, tasks: Vec<Delivery>) {
+        for task in tasks {
+            let id = TaskId::delivered(self.uplink.deliveries);
+            self.uplink.deliveries += 1;
+            self.was_fed |= !task.keyed;
+            if is_in(&task.label, &self.cancelled) {
+                self.tasks.changes.given_up.push(id);
+            } else {
+                self.tasks.deliver(id, task);
+            }
+        }
+    }
+
+    fn handle_replies(&mut self, replies: Vec<Reply>) {
+        let Awaited { flushes, requests } = std::mem::take(&mut self.awaited);
+        self.events.extend(flushes.into_iter().map(|ticket| Event::Answered(ticket, Outcome::Ok)));
+        for (asked, reply) in requests.into_iter().zip(replies) {
+            let outcome = match reply {
+                Reply::Ok => Outcome::Ok,
+                Reply::Job(job) => Outcome::Job(job),
+                Reply::Table(table, len) => Outcome::Table(self.tasks.tables.keep(table), len),
+                Reply::Tables(tables) => {
+                    let keep = |(table, len)| (self.tasks.tables.keep(table), len);
+                    Outcome::Tables(tables.into_iter().map(keep).collect())
+                }
+                Reply::Later => {
+                    self.put_off.push(asked);
+                    continue;
+                }
+                Reply::Refused(refusal) => Outcome::Refused(refusal),
+            };
+            self.events.push_back(Event::Answered(asked.0, outcome));
+        }
+    }
+
+    fn handle_cancelled(&mut self, accounts: Vec<AccountId>) {
+        let is_news = accounts.iter().any(|account| self.cancelled.binary_search(account).is_err());
+        self.cancelled = accounts;
+        let flushes = if is_news { self.tasks.drop_cancelled(&self.cancelled) } else { Vec::new() };
+        self.events
+            .extend(flushes.into_iter().map(|ticket| Event::Answered(ticket, Outcome::Cancelled)));
+    }
+}

@@ -1,0 +1,132 @@
+//! A task's run, from its start to its end. The threads that run tasks call this.
+
+use std::collections::VecDeque;
+
+use allback_protocol::link::Time;
+
+use super::{Event, Outcome, Ticket, Worker};
+use crate::tasks::{FULL_BYTES, Staging, State, Then};
+use crate::{Call, Effects, Run};
+
+const MAX_ERROR_BYTES: usize = 4 << 10;
+
+impl Worker {
+    /// How many tasks could start now.
+    pub fn startable(&self, now: Time) -> usize {
+        let may_start = self.uplink.has_lease(now) && self.tasks.changes.bytes < FULL_BYTES;
+        if may_start {
+            self.tasks.queue.len().min(self.free_slots()).min(self.free_threads())
+        } else {
+            0
+        }
+    }
+
+    /// How many more threads could usefully be busy.
+    pub fn free_threads(&self) -> usize {
+        self.timing.threads().saturating_sub(self.on_threads()) as usize
+    }
+
+    /// Whether some thread is busy with a task, and is expected to be done in microseconds.
+    pub fn has_brisk_thread(&self) -> bool {
+        self.timing.is_tiny() && self.on_threads() > 0
+    }
+
+    /// A running task waits for something, and needs no core until [`Worker::step_back`].
+    pub fn step_aside(&mut self) {
+        self.aside += 1;
+        self.timing.record_wait();
+    }
+
+    /// A task that stepped aside runs on.
+    pub fn step_back(&mut self, now: Time) {
+        self.aside -= 1;
+        self.timing.last_start = now;
+    }
+
+    /// Starts the next task, if one can start.
+    pub fn start(&mut self, now: Time) -> Option<Run> {
+        (self.startable(now) > 0).then(|| self.timing.last_start = now)?;
+        self.tasks.start(now)
+    }
+
+    /// What `run` is to run.
+    pub fn call(&self, run: &Run) -> &Call {
+        &self.tasks.held[run.0].call
+    }
+
+    /// Whether a thread may run the children of its task by itself, and report them as one run.
+    pub fn allows_burst(&self) -> bool {
+        self.timing.is_tiny()
+            && !self.timing.tasks_wait()
+            && self.free_slots() <= self.tasks.queue.len()
+    }
+
+    /// The task ran to completion. This empties `effects`.
+    pub fn finish(&mut self, run: Run, effects: &mut Effects, now: Time) {
+        if let Some((key, since)) = self.tasks.stop(run, Some(now)) {
+            let lasted = now.saturating_sub(since);
+            self.timing.record(
+                lasted,
+                effects.took.map_or(lasted, |took| took.min(lasted)),
+                effects.tally.finished,
+            );
+            self.tasks.finish_or_stage(key, effects);
+        }
+        effects.clear();
+    }
+
+    /// Like [`Worker::finish`], but one more child, `next`, is running in the same slot already.
+    pub fn hand_over(&mut self, run: Run, effects: &mut Effects, next: Call, now: Time) -> Run {
+        if self.is_abandoned(&run) {
+            effects.clear();
+            return run;
+        }
+        if let Some((key, since)) = self.tasks.stop(run, Some(now)) {
+            let lasted = now.saturating_sub(since);
+            self.timing.record(lasted, lasted, effects.tally.finished);
+            self.tasks.finish(key, effects);
+        }
+        effects.clear();
+        self.timing.last_start = now;
+        self.tasks.adopt(next, now)
+    }
+
+    /// The task erred. It will run again, but this counts toward failing its job.
+    pub fn fail(&mut self, run: Run, mut error: String) {
+        if let Some((key, _)) = self.tasks.stop(run, None) {
+            error.truncate(error.floor_char_boundary(MAX_ERROR_BYTES));
+            self.tasks.changes.erred.push((key, error));
+        }
+    }
+
+    /// The task could not run through no fault of its own. It will run again.
+    pub fn give_up(&mut self, run: Run) {
+        if let Some((key, _)) = self.tasks.stop(run, None) {
+            self.tasks.give_up(key);
+        }
+    }
+
+    /// Whether the task's job or scope is ending early, so that nothing it does will count.
+    pub fn is_abandoned(&self, run: &Run) -> bool {
+        self.tasks.held[run.0].state == State::Abandoned
+    }
+
+    /// Has the bank accept `children` now, unless an earlier run of the task flushed this `name`.
+    ///
+    /// The run must wait for the answer.
+    pub fn flush(&mut self, run: &Run, name: u64, children: Vec<Call>) -> Ticket {
+        let ticket = self.ticket();
+        if self.is_abandoned(run) {
+            self.events.push_back(Event::Answered(ticket, Outcome::Cancelled));
+        } else {
+            let (children, then) = (children.into(), Then::Flush(name, ticket));
+            self.tasks.staging.push_back(Staging {
+                parent: run.0,
+                children,
+                emitted: VecDeque::new(),
+                then,
+            });
+        }
+        ticket
+    }
+}
