@@ -1,6 +1,9 @@
-//! The replica: what goes into Raft, and what comes out of it.
+//! The replica: its state, and the calls that drive it.
 
+mod divergence;
 mod election;
+mod letters;
+mod ready;
 mod roll_call;
 mod seats;
 mod snapshots;
@@ -10,14 +13,13 @@ use std::time::Duration;
 
 use allback_protocol::link::{Address, LinkCommand, LinkEvent, Time};
 use bytes::Bytes;
-use raft::eraftpb::{self, MessageType};
 use raft::{RawNode, StateRole};
 
 use crate::log::Log;
 use crate::members::{FIRST_REAL_ID, Id, Members};
 use crate::peers::{News, Peers};
-use crate::wire::{Kind, Message, Name, Presence, RaftMessage};
-use crate::{Append, Config, Diverged, Entry, Output, Position, Saved, Term, Write};
+use crate::wire::{Message, Name, Presence};
+use crate::{Config, Diverged, Entry, Output, Position, Saved, Term, Write};
 
 /// One replica's part in keeping a bank's log.
 ///
@@ -55,8 +57,6 @@ const TICK: Duration = Duration::from_millis(100);
 /// A leader steps down if no majority has answered within this many ticks.
 const QUORUM_TICKS: usize = 8;
 const MAX_APPENDS_IN_FLIGHT: usize = 64;
-/// A bulk link with more than this on its way is busy enough without repeats.
-const BUSY_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, PartialEq)]
 enum Role {
@@ -248,59 +248,6 @@ impl Consensus {
         self.members.is_seated(self.id())
     }
 
-    fn handle_letter(&mut self, from: Name, message: Message) {
-        match message {
-            Message::Raft(message) => self.handle_raft(from, message),
-            Message::RollCall { term, last } => self.answer_roll_call(from.id, term, last),
-            Message::Present { term } => self.count_present(from.id, term),
-            Message::Chunk { term, of, total_bytes, offset, bytes } => {
-                if let Some(snapshot) = self.snapshots.assemble(of, total_bytes, offset, &bytes) {
-                    self.install(from, term, snapshot);
-                }
-            }
-        }
-    }
-
-    fn handle_raft(&mut self, from: Name, mut message: RaftMessage) {
-        let last_index = self.last().index;
-        let is_current = message.term >= self.term();
-        match message.kind {
-            Kind::AskPreVote | Kind::AskVote if !self.may_elect(message.commit) => return,
-            // Raft learns the commit index from this, but not the term. A deposed leader that we
-            // still accept could then contradict that index, and look like lost data.
-            Kind::AskPreVote if message.term > self.term() + 1 => {
-                message.commit = Position::default()
-            }
-            Kind::Append if self.is_congested => return,
-            Kind::Append if is_current => {
-                if let Some(lost) = message.positions().find(|&at| self.contradicts_commit(at)) {
-                    return self.halt(self.config.address.clone(), lost.index);
-                }
-            }
-            Kind::Heartbeat if is_current && message.commit.index > last_index => return,
-            Kind::Appended if message.term == self.term() && message.at.index > last_index => {
-                return;
-            }
-            // Raft would answer this by sending more, though the last lot has not arrived.
-            Kind::Alive
-                if message.term == self.term()
-                    && self.peers.backlog(from.id).is_some_and(|(_, bytes)| bytes > BUSY_BYTES) =>
-            {
-                if let Some(progress) = self.node.raft.mut_prs().get_mut(from.id) {
-                    progress.recent_active = true;
-                }
-                return;
-            }
-            _ => {}
-        }
-        let is_from_leader = is_current && matches!(message.kind, Kind::Append | Kind::Heartbeat);
-        // The only error is an answer from a process that is no longer a member.
-        let _ = self.node.step(message.into_raft(from.id, self.id()));
-        if is_from_leader {
-            self.heard_from_leader(from);
-        }
-    }
-
     /// Does everything that has become possible.
     fn advance(&mut self) {
         if !std::mem::take(&mut self.is_dirty) || self.diverged.is_some() {
@@ -326,117 +273,10 @@ impl Consensus {
         self.role == Role::Follower(None) || self.members.is_joint() || self.has_learners()
     }
 
-    /// Takes from Raft what to write, send and apply. Returns whether there was anything.
-    fn drain_raft(&mut self) -> bool {
-        let mut found = false;
-        loop {
-            self.release_held();
-            self.announce_role();
-            if !self.node.has_ready() {
-                return found;
-            }
-            found = true;
-            let mut ready = self.node.ready();
-            // A leader's appends leave before its own write, so that the disks work side by side.
-            ready.take_messages().into_iter().for_each(|message| self.send(message));
-            if !ready.snapshot().is_empty() {
-                self.finish_install();
-            }
-            let entries: Vec<Entry> = ready.take_entries().into_iter().map(Into::into).collect();
-            self.node.mut_store().append(&entries);
-            let mut members_changed = false;
-            for entry in ready.take_committed_entries() {
-                members_changed |= entry.entry_type != eraftpb::EntryType::EntryNormal;
-                self.apply(entry.into());
-            }
-            // The commit index on disk may lag, but not behind a change of members, or else a roll
-            // call would wait for replicas that are long gone.
-            let (term, commit) =
-                (ready.hs().map_or(self.disk.term, |hs| hs.term), self.committed());
-            if !entries.is_empty() || term != self.disk.term || members_changed {
-                self.disk.term = term;
-                self.disk.write(Write::Append(Append { term, commit: commit.index, entries }));
-            }
-            self.disk.hold(Held::Ready(ready.number()));
-            for message in ready.take_persisted_messages() {
-                // This one vouches for nothing, and a slow disk should not depose a leader.
-                if message.msg_type == MessageType::MsgHeartbeatResponse {
-                    self.send(message);
-                } else if message.msg_type == MessageType::MsgSnapshot {
-                    // Only a leader that has since been deposed leaves one here.
-                } else {
-                    let to = message.to;
-                    self.disk
-                        .hold(Held::Letter(to, Message::Raft(RaftMessage::from_raft(message))));
-                }
-            }
-            self.node.advance_append_async(ready);
-        }
-    }
-
-    fn release_held(&mut self) {
-        let written = self.disk.written;
-        while let Some((_, held)) = self.disk.held.pop_front_if(|(after, _)| *after <= written) {
-            match held {
-                Held::Ready(number) => self.node.on_persist_ready(number),
-                Held::Letter(to, message) => _ = self.peers.send(to, message),
-            }
-        }
-        if self.applied.index <= self.node.raft.raft_log.persisted {
-            self.node.advance_apply_to(self.applied.index);
-        }
-    }
-
-    fn send(&mut self, message: eraftpb::Message) {
-        let (to, kind) = (message.to, message.msg_type);
-        if kind == MessageType::MsgSnapshot {
-            self.start_transfer(to);
-        } else if !self.peers.send(to, Message::Raft(RaftMessage::from_raft(message)))
-            && kind == MessageType::MsgAppend
-        {
-            self.node.report_unreachable(to);
-        }
-    }
-
     fn append(&mut self, entry: Entry) {
         assert!(self.node.raft.append_entry(&mut [entry.into()]), "Raft was given no size limit");
         self.node.raft.bcast_append();
         self.is_dirty = true;
-    }
-
-    fn apply(&mut self, entry: Entry) {
-        self.applied = entry.position;
-        self.snapshots.count(&entry, &self.config.settings);
-        if let Some(members) = entry.members() {
-            self.set_members(members);
-        } else if !entry.data.is_empty() {
-            self.outputs.push_back(Output::Apply(entry.data));
-        }
-    }
-
-    fn announce_role(&mut self) {
-        let role = if self.is_leader() && self.applied.term == self.term() {
-            Role::Leader(self.term())
-        } else {
-            Role::Follower(self.leader_address().filter(|_| !self.is_leader()).cloned())
-        };
-        if role == self.role {
-            return;
-        }
-        tracing::debug!(term = self.term(), leader = ?self.leader_address(), "the leader changed");
-        self.is_stirred = true;
-        match &role {
-            Role::Leader(term) => {
-                if matches!(self.role, Role::Leader(_)) {
-                    self.outputs.push_back(Output::Follow(None));
-                }
-                self.seats.take_office(self.clock.now);
-                self.report_replicas();
-                self.outputs.push_back(Output::Lead(*term));
-            }
-            Role::Follower(leader) => self.outputs.push_back(Output::Follow(leader.clone())),
-        }
-        self.role = role;
     }
 
     fn keep_links(&mut self) {
@@ -460,32 +300,6 @@ impl Consensus {
             committed: self.committed(),
             founding: (self.term() == 1 && lineage.is_some()).then(|| self.members.clone()),
         }
-    }
-
-    /// A leader has every entry that was committed up to its term. If a replica knows of one that
-    /// it lacks, more disks went bad than the bank can bear.
-    fn check_nothing_is_lost(&mut self) {
-        let is_lost = |at: Position| at.index > self.last().index || self.contradicts(at);
-        let is_witness = |peer: &&Presence| peer.term <= self.term() && is_lost(peer.committed);
-        let witness = self.peers.present().find(is_witness).filter(|_| self.is_leader());
-        if let Some(witness) = witness {
-            self.halt(witness.name.address.clone(), witness.committed.index);
-        }
-    }
-
-    fn contradicts_commit(&self, at: Position) -> bool {
-        at.index <= self.node.raft.raft_log.committed && self.contradicts(at)
-    }
-
-    /// Whether our log has another entry in that place.
-    fn contradicts(&self, at: Position) -> bool {
-        self.node.raft.raft_log.term(at.index).is_ok_and(|term| term != 0 && term != at.term)
-    }
-
-    fn halt(&mut self, witness: Address, index: u64) {
-        self.diverged = Some(Diverged { witness, index });
-        self.step_down();
-        self.announce_role();
     }
 
     fn id(&self) -> Id {
