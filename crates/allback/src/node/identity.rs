@@ -7,15 +7,13 @@ use std::time::{Duration, Instant};
 use allback_protocol::WorkerId;
 use allback_protocol::commit::Request;
 use allback_protocol::link::Time;
-use allback_store::{Mapped, Store, StoreError};
+use allback_store::Store;
 use allback_worker::{Handle, Handles, Outcome, Ticket, Worker, WorkerConfig};
-use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot, watch};
 
-use super::Holds;
-use crate::{Error, TableRef};
+use crate::Error;
 
 pub(crate) struct Identity {
     state: Mutex<State>,
@@ -23,7 +21,7 @@ pub(crate) struct Identity {
     /// Those of this node's identities so far, of which this is the last.
     nonces: RangeInclusive<u64>,
     id: OnceLock<WorkerId>,
-    store: Store,
+    pub(super) store: Store,
     crew: Option<Box<dyn Crew>>,
     stir: Notify,
     ended: watch::Sender<bool>,
@@ -179,57 +177,6 @@ impl Identity {
         self.ask(|worker, _| worker.request(request, tables))
     }
 
-    /// A request whose answer is a table.
-    pub fn request_table(self: &Arc<Self>, request: Request) -> Result<TableRef, Error> {
-        match self.request(request, Handles::new())? {
-            Outcome::Table(handle, len) => Ok(TableRef { handle, len }),
-            _ => Err(Error::Protocol),
-        }
-    }
-
-    pub fn check_table_len(&self, len: u64) -> Result<(), Error> {
-        Ok(self.store.check_len(len)?)
-    }
-
-    /// Opens a table's account, then saves its bytes. In that order, a crash leaves no orphan.
-    pub fn put(
-        self: &Arc<Self>,
-        bytes: Bytes,
-        Holds { request, tables }: Holds,
-        mut is_patient: impl FnMut() -> bool,
-    ) -> Result<TableRef, Error> {
-        let len = bytes.len() as u64;
-        self.store.check_len(len)?;
-        let Outcome::Table(handle, _) = self.request(request, tables)? else {
-            return Err(Error::Protocol);
-        };
-        let table = TableRef { handle, len };
-        self.with_room(&mut is_patient, || self.store.save(table.id(), bytes.clone()))?;
-        Ok(table)
-    }
-
-    pub fn references(self: &Arc<Self>, table: &TableRef) -> Result<Vec<TableRef>, Error> {
-        let outer = [table.handle.clone()].into_iter().collect();
-        match self.request(Request::KeepReferences(table.id()), outer)? {
-            Outcome::Tables(inner) => {
-                Ok(inner.into_iter().map(|(handle, len)| TableRef { handle, len }).collect())
-            }
-            _ => Err(Error::Protocol),
-        }
-    }
-
-    pub fn map(
-        self: &Arc<Self>,
-        table: &TableRef,
-        mut is_patient: impl FnMut() -> bool,
-    ) -> Result<Mapped, Error> {
-        self.check(std::slice::from_ref(&table.handle))?;
-        match self.store.try_map(table.id()) {
-            Some(mapped) => Ok(mapped),
-            None => self.with_room(&mut is_patient, || self.store.map(table.id(), table.len)),
-        }
-    }
-
     /// Refuses handles for which the bank holds no share in this identity's name.
     #[inline]
     pub fn check(&self, handles: &[Handle]) -> Result<(), Error> {
@@ -240,29 +187,8 @@ impl Identity {
         }
     }
 
-    /// Tries again while the store has no room and the caller `is_patient`.
-    fn with_room<T, F>(
-        self: &Arc<Self>,
-        is_patient: &mut dyn FnMut() -> bool,
-        attempt: impl Fn() -> F,
-    ) -> Result<T, Error>
-    where
-        F: Future<Output = Result<T, StoreError>>,
-    {
-        loop {
-            match self.wait_for(attempt())? {
-                Err(full @ StoreError::TablesFull { .. }) if is_patient() => {
-                    tracing::warn!("{full}; waiting")
-                }
-                // Our share was taken back, so the fence has happened even if we have not heard.
-                Err(StoreError::Freed(_)) => return Err(Error::Fenced),
-                result => return Ok(result?),
-            }
-        }
-    }
-
     /// Blocks the calling thread. On a worker that is a task's, and another may take its core.
-    fn wait_for<T>(self: &Arc<Self>, work: impl Future<Output = T>) -> Result<T, Error> {
+    pub(super) fn wait_for<T>(self: &Arc<Self>, work: impl Future<Output = T>) -> Result<T, Error> {
         let (mut ended, is_task) = (self.ended.subscribe(), self.crew.is_some());
         self.with(|state, _| is_task.then(|| state.worker.step_aside()));
         let result = pollster::block_on(async {

@@ -1,8 +1,8 @@
 //! What workers and clients have in common: a table store, and one identity after another.
 
-mod holds;
 mod identity;
 mod queries;
+mod tables;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -16,9 +16,9 @@ use allback_store::{Role, Store};
 use allback_worker::{Event, WorkerConfig};
 use tokio::sync::mpsc;
 
-pub(crate) use self::holds::Holds;
 pub(crate) use self::identity::{Crew, Demand, Identity};
 pub(crate) use self::queries::Queries;
+pub(crate) use self::tables::Holds;
 use crate::{Error, TableOptions};
 
 /// How often the bank is told of a change in the table bytes held.

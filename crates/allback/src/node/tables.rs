@@ -1,0 +1,120 @@
+//! Making and reading tables: the bank keeps the account, and the store the bytes.
+
+use std::sync::Arc;
+
+use allback_protocol::commit::{Cleanup, Contents, Request};
+use allback_protocol::task::Kind;
+use allback_store::{Mapped, StoreError};
+use allback_worker::{Handle, Handles, Outcome, Payload};
+use bytes::Bytes;
+
+use super::Identity;
+use crate::{Error, TableRef, Task, payload};
+
+/// What a new table is to hold besides its bytes.
+pub(crate) struct Holds {
+    /// The request that opens its account.
+    request: Request,
+    /// The tables that the request names.
+    tables: Handles,
+}
+
+impl Holds {
+    pub fn nothing() -> Holds {
+        Holds { request: Request::OpenTable, tables: Handles::new() }
+    }
+
+    pub fn references(references: &[TableRef]) -> Result<Holds, Error> {
+        let tables = references.iter().map(|table| table.handle.clone()).collect();
+        payload::check_size(&[], &tables)?;
+        let references = references.iter().map(|table| (table.id(), table.len)).collect();
+        Ok(Holds {
+            request: Request::OpenTableWith(Contents { references, cleanup: None }),
+            tables,
+        })
+    }
+
+    pub fn cleanup<T: Task>(task: &T) -> Result<Holds, Error> {
+        let (mut payload, mut tables) = (Payload::new(), Handles::new());
+        payload::encode_task(task, &mut payload, &mut tables)?;
+        let ids = tables.iter().map(Handle::table).collect();
+        let cleanup =
+            Some(Cleanup { kind: Kind::of(T::NAME), tables: ids, payload: payload.to_vec() });
+        let contents = Contents { references: Vec::new(), cleanup };
+        Ok(Holds { request: Request::OpenTableWith(contents), tables })
+    }
+}
+
+impl Identity {
+    pub fn check_table_len(&self, len: u64) -> Result<(), Error> {
+        Ok(self.store.check_len(len)?)
+    }
+
+    /// Opens a table's account, then saves its bytes. In that order, a crash leaves no orphan.
+    pub fn put(
+        self: &Arc<Self>,
+        bytes: Bytes,
+        Holds { request, tables }: Holds,
+        mut is_patient: impl FnMut() -> bool,
+    ) -> Result<TableRef, Error> {
+        let len = bytes.len() as u64;
+        self.store.check_len(len)?;
+        let Outcome::Table(handle, _) = self.request(request, tables)? else {
+            return Err(Error::Protocol);
+        };
+        let table = TableRef { handle, len };
+        self.with_room(&mut is_patient, || self.store.save(table.id(), bytes.clone()))?;
+        Ok(table)
+    }
+
+    pub fn references(self: &Arc<Self>, table: &TableRef) -> Result<Vec<TableRef>, Error> {
+        let outer = [table.handle.clone()].into_iter().collect();
+        match self.request(Request::KeepReferences(table.id()), outer)? {
+            Outcome::Tables(inner) => {
+                Ok(inner.into_iter().map(|(handle, len)| TableRef { handle, len }).collect())
+            }
+            _ => Err(Error::Protocol),
+        }
+    }
+
+    pub fn map(
+        self: &Arc<Self>,
+        table: &TableRef,
+        mut is_patient: impl FnMut() -> bool,
+    ) -> Result<Mapped, Error> {
+        self.check(std::slice::from_ref(&table.handle))?;
+        match self.store.try_map(table.id()) {
+            Some(mapped) => Ok(mapped),
+            None => self.with_room(&mut is_patient, || self.store.map(table.id(), table.len)),
+        }
+    }
+
+    /// A request whose answer is a table.
+    pub fn request_table(self: &Arc<Self>, request: Request) -> Result<TableRef, Error> {
+        match self.request(request, Handles::new())? {
+            Outcome::Table(handle, len) => Ok(TableRef { handle, len }),
+            _ => Err(Error::Protocol),
+        }
+    }
+
+    /// Tries again while the store has no room and the caller `is_patient`.
+    fn with_room<T, F>(
+        self: &Arc<Self>,
+        is_patient: &mut dyn FnMut() -> bool,
+        attempt: impl Fn() -> F,
+    ) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, StoreError>>,
+    {
+        loop {
+            match self.wait_for(attempt())? {
+                Err(full @ StoreError::TablesFull { .. }) if is_patient() => {
+                    tracing::warn!("{full}; waiting")
+                }
+                // Our share was taken back, so the fence has happened even if we have not heard.
+                Err(StoreError::Freed(_)) => return Err(Error::Fenced),
+                result => return Ok(result?),
+            }
+        }
+    }
+}
