@@ -5,8 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allback_protocol::link::Time;
-use allback_protocol::scope::Members;
-use allback_protocol::task::Place;
+use allback_protocol::task::{Members, Place};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 /// Names a task of the program. It is the task's payload, and may be spawned by one parent only.

@@ -10,15 +10,11 @@ use crate::task::Kind;
 /// The most that the results of one scope may add up to. Anything larger belongs in a table.
 pub const MAX_RESULTS_BYTES: usize = 4 << 20;
 
-/// How many of the children after a continuation are in its scope, or in one nested in it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Members(pub u32);
-
 /// The payload of a continuation whose scope has closed.
 ///
 /// The task's tables are those of `task`, then those of each result in turn.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Resumption<'a> {
+pub struct Continuation<'a> {
     /// The type of `task`.
     pub kind: Kind,
     /// The continuation as it was spawned.
@@ -31,9 +27,9 @@ pub struct Resumption<'a> {
     pub was_cancelled: bool,
 }
 
-impl Resumption<'_> {
+impl Continuation<'_> {
     /// The kind of every task with such a payload.
-    pub const KIND: Kind = Kind::of("\0resumption");
+    pub const KIND: Kind = Kind::of("\0continuation");
 }
 
 /// One of the user's values.

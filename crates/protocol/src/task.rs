@@ -3,7 +3,6 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::scope::Members;
 use crate::{AccountId, JobId, ScopeId, TableId, WorkerId};
 
 /// The largest encoded task or result. Anything larger belongs in a table.
@@ -66,6 +65,10 @@ pub enum Place {
     #[doc(hidden)]
     With(WorkerId),
 }
+
+/// How many of the children after a continuation are in its scope, or in one nested in it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Members(pub u32);
 
 /// A task on its way to the bank.
 #[derive(Debug, Serialize, Deserialize)]

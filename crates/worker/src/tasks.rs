@@ -5,9 +5,8 @@ use std::collections::{BTreeMap, VecDeque};
 use allback_protocol::commit::Report;
 use allback_protocol::link::Time;
 use allback_protocol::queue::Queue;
-use allback_protocol::scope::Members;
 use allback_protocol::shelf::{MAX_JOBS, Pass};
-use allback_protocol::task::{Delivery, Label, Place, TableIds};
+use allback_protocol::task::{Delivery, Label, Members, Place, TableIds};
 use allback_protocol::{AccountId, TaskId, WorkerId};
 use slab::Slab;
 

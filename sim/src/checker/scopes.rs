@@ -1,6 +1,6 @@
 //! The promises of scopes, and of tables that hold references or a clean-up task.
 
-use allback_protocol::scope::Resumption;
+use allback_protocol::scope::Continuation;
 use allback_protocol::{JobId, TableId, codec};
 use rustc_hash::FxHashMap;
 
@@ -24,13 +24,13 @@ struct Object {
 
 impl Checker {
     /// A task is about to run, with this from its scope.
-    pub fn resumed(&mut self, job: JobId, then: TaskNo, resumption: Option<&Resumption>) {
+    pub fn continued(&mut self, job: JobId, then: TaskNo, continuation: Option<&Continuation>) {
         if !self.is_strict() {
             return;
         }
         let is_continuation = self.program.is_continuation(then);
-        assert!(is_continuation == resumption.is_some(), "scope: task {then} is mistaken");
-        let Some(&Resumption { ref results, was_cancelled, .. }) = resumption else { return };
+        assert!(is_continuation == continuation.is_some(), "scope: task {then} is mistaken");
+        let Some(&Continuation { ref results, was_cancelled, .. }) = continuation else { return };
         self.report.scopes += 1;
         self.report.cancelled_scopes += u64::from(was_cancelled);
         let members = self.program.members(then);

@@ -2,7 +2,7 @@
 
 use allback_protocol::codec;
 use allback_protocol::link::Time;
-use allback_protocol::scope::Resumption;
+use allback_protocol::scope::Continuation;
 use allback_protocol::task::{Counter, Kind, Label, Place};
 use allback_worker::{Call, Effects, Emitted, Outcome, Run, Worker};
 use serde::Serialize;
@@ -67,14 +67,15 @@ impl Identity {
         }
         let Call { label, tables, payload, .. } = call;
         let (job, worker) = (label.job, self.state().id);
-        let resumption = (label.kind == Resumption::KIND).then(|| codec::decode(&payload).ok());
-        let resumption: Option<Resumption> = resumption.flatten();
-        let own = resumption.as_ref().map_or(&payload[..], |resumption| resumption.task.payload);
+        let continuation = (label.kind == Continuation::KIND).then(|| codec::decode(&payload).ok());
+        let continuation: Option<Continuation> = continuation.flatten();
+        let own =
+            continuation.as_ref().map_or(&payload[..], |continuation| continuation.task.payload);
         let task: TaskNo = codec::decode(own).unwrap_or(TaskNo::MAX);
         let steps = self.shared.checker().program.steps(task);
         let steps = steps.ok_or_else(|| Stop::Erred("there is no such task".into()))?;
         self.shared.checker().started(worker, job, task);
-        self.shared.checker().resumed(job, task, resumption.as_ref());
+        self.shared.checker().continued(job, task, continuation.as_ref());
         let mut tables: Vec<_> = tables.into_iter().map(|handle| self.hold(handle)).collect();
         let last = |tables: &[Table], count| handles(&tables[tables.len().saturating_sub(count)..]);
 

@@ -3,7 +3,7 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use allback_protocol::codec;
-use allback_protocol::scope::Resumption;
+use allback_protocol::scope::Continuation;
 use allback_protocol::task::Kind;
 use allback_worker::Handles;
 use rustc_hash::FxHashMap;
@@ -68,7 +68,7 @@ impl Handlers {
     ) -> Result<(), String> {
         let Some(Handler { name, run }) = self.by_kind.get(&kind) else {
             return match kind {
-                Resumption::KIND => self.resume(payload, tables, cx),
+                Continuation::KIND => self.run_continuation(payload, tables, cx),
                 _ => Err(self.unknown()),
             };
         };
@@ -82,11 +82,17 @@ impl Handlers {
 
     /// Runs a continuation, with its scope's results at hand.
     #[inline(never)]
-    fn resume(&self, payload: &[u8], tables: &mut Handles, cx: &mut Context) -> Result<(), String> {
-        let resumption: Resumption = codec::decode(payload).map_err(|error| error.to_string())?;
-        let of_results = tables.drain(resumption.task.tables.min(tables.len())..);
-        cx.gathered = Some(Gathered::new(&resumption, of_results));
-        let result = self.run(resumption.kind, resumption.task.payload, tables, cx);
+    fn run_continuation(
+        &self,
+        payload: &[u8],
+        tables: &mut Handles,
+        cx: &mut Context,
+    ) -> Result<(), String> {
+        let continuation: Continuation =
+            codec::decode(payload).map_err(|error| error.to_string())?;
+        let of_results = tables.drain(continuation.task.tables.min(tables.len())..);
+        cx.gathered = Some(Gathered::new(&continuation, of_results));
+        let result = self.run(continuation.kind, continuation.task.payload, tables, cx);
         cx.gathered = None;
         result
     }

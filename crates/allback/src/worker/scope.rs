@@ -1,7 +1,7 @@
 //! What a task can do with scopes.
 
-use allback_protocol::scope::{Members, Piece, Resumption};
-use allback_protocol::task::Place;
+use allback_protocol::scope::{Continuation, Piece};
+use allback_protocol::task::{Members, Place};
 use allback_worker::{Emitted, Handle};
 use serde::de::DeserializeOwned;
 
@@ -115,11 +115,10 @@ pub(super) struct Gathered {
 
 impl Gathered {
     /// `tables` are those of each result in turn.
-    pub fn new(resumption: &Resumption, mut tables: impl Iterator<Item = Handle>) -> Gathered {
-        let results = resumption.results.iter().map(|&Piece { tables: count, payload }| Emitted {
-            tables: tables.by_ref().take(count).collect(),
-            payload: payload.into(),
+    pub fn new(continuation: &Continuation, mut tables: impl Iterator<Item = Handle>) -> Gathered {
+        let results = continuation.results.iter().map(|&Piece { tables: count, payload }| {
+            Emitted { tables: tables.by_ref().take(count).collect(), payload: payload.into() }
         });
-        Gathered { results: results.collect(), was_cancelled: resumption.was_cancelled }
+        Gathered { results: results.collect(), was_cancelled: continuation.was_cancelled }
     }
 }

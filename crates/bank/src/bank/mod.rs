@@ -202,7 +202,7 @@ impl Bank {
             return Some(Effect::Closed(account, record));
         }
         if self.scopes.contains(account) {
-            self.resume(account);
+            self.queue_continuation(account);
         } else {
             self.announce_verdict(account);
         }

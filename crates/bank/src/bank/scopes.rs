@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use allback_credit::{Ledger, Share};
-use allback_protocol::scope::{MAX_RESULTS_BYTES, Members, Piece, Resumption};
-use allback_protocol::task::{Output, Place};
+use allback_protocol::scope::{Continuation, MAX_RESULTS_BYTES, Piece};
+use allback_protocol::task::{Members, Output, Place};
 use allback_protocol::{AccountId, BankId, ScopeId, codec};
 use serde::{Deserialize, Serialize};
 
@@ -165,11 +165,11 @@ impl Bank {
     }
 
     /// The scope's account has closed: its continuation becomes a task like any other.
-    pub(super) fn resume(&mut self, id: ScopeId) {
-        let continuation = self.scopes.take_continuation(id);
+    pub(super) fn queue_continuation(&mut self, id: ScopeId) {
+        let waiting = self.scopes.take_continuation(id);
         let Scope { outputs, tables, ending, .. } =
             self.scopes.open.remove(&id).expect("the caller found it");
-        let Some(mut task) = continuation else {
+        let Some(mut task) = waiting else {
             return tables.into_iter().for_each(|share| self.ledger.give_back(share));
         };
         let own = Piece {
@@ -183,15 +183,15 @@ impl Bank {
         let results = outputs.iter();
         let results =
             results.map(|Output { tables, payload }| Piece { tables: tables.len(), payload });
-        let resumption = Resumption {
+        let continuation = Continuation {
             kind: task.kind,
             task: own,
             results: results.collect(),
             was_cancelled: ending.is_some(),
         };
         let mut payload = Vec::new();
-        codec::append(&mut payload, &resumption);
-        (task.kind, task.payload) = (Resumption::KIND, payload.into());
+        codec::append(&mut payload, &continuation);
+        (task.kind, task.payload) = (Continuation::KIND, payload.into());
         self.place_here(Place::Anywhere, task);
     }
 }
