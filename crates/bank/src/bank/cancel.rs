@@ -5,8 +5,8 @@ use allback_protocol::AccountId;
 
 use super::Bank;
 use super::channel::Item;
+use super::parcel::Ending;
 use super::parcel::Parcel;
-use super::scopes::Ending;
 use super::task::Task;
 
 impl Bank {

@@ -12,7 +12,7 @@ use allback_protocol::{AccountId, BankId, codec};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use super::contents::Errand;
+use super::errand::Errand;
 use super::parcel::Parcel;
 use super::task::Task;
 

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Bank;
 use super::channel::Item;
+use super::errand::{Errand, References};
 use super::events::Stamp;
 use super::parcel::Parcel;
 use super::task::Task;
@@ -25,9 +26,6 @@ pub(super) struct Contents {
     pub since: Stamp,
 }
 
-/// A share of each of some tables, with its length.
-pub(crate) type References = Vec<(Share, u64)>;
-
 #[derive(Debug, Serialize, Deserialize)]
 struct Cleanup {
     kind: Kind,
@@ -35,34 +33,10 @@ struct Cleanup {
     payload: Vec<u8>,
 }
 
-/// Fetches the references in a table from its home, for a worker of another bank.
-#[derive(Debug, Serialize, Deserialize)]
-pub(super) enum Errand {
-    /// The share keeps the table, and so what it contains, until home has split them.
-    Out {
-        worker: WorkerId,
-        table: Share,
-    },
-    Back {
-        worker: WorkerId,
-        table: TableId,
-        references: References,
-    },
-}
-
 impl Contents {
     pub fn shares(&self) -> impl Iterator<Item = &Share> {
         let cleanup = self.cleanup.iter().flat_map(|cleanup| &cleanup.tables);
         self.references.iter().map(|(share, _)| share).chain(cleanup)
-    }
-}
-
-impl Errand {
-    pub fn shares(&self) -> Vec<&Share> {
-        match self {
-            Errand::Out { table, .. } => vec![table],
-            Errand::Back { references, .. } => references.iter().map(|(share, _)| share).collect(),
-        }
     }
 }
 

@@ -1,16 +1,9 @@
 //! Results, counters and failures on their way to the home of a job or scope.
 
-use std::collections::btree_map::Entry;
-
 use allback_credit::{Ledger, Pool, Share};
 use allback_protocol::commit::Report;
-use allback_protocol::message::Lane;
 use allback_protocol::task::{Counters, Kind, Output, Tally};
 use serde::{Deserialize, Serialize};
-
-use super::Bank;
-use super::channel::Item;
-use super::scopes::Ending;
 
 /// News for the home of a job or scope. It holds a share, so the closing cannot overtake it.
 #[derive(Debug, Serialize, Deserialize)]
@@ -33,6 +26,15 @@ pub(crate) struct Failure {
     pub kind: Kind,
     pub errors: u32,
     pub error: String,
+}
+
+/// Why not all of a scope's tasks will finish. The later variant prevails.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Ending {
+    /// One of them asked for that. The continuation runs, and is told.
+    Cancelled,
+    /// The job is ending early. The continuation must not run on a part of the results.
+    Abandoned,
 }
 
 impl Parcel {
@@ -58,31 +60,5 @@ impl Parcel {
     /// Undoes a parcel that must not arrive.
     pub fn discard(self, ledger: &mut Ledger) {
         self.tables.into_iter().chain([self.share]).for_each(|share| ledger.give_back(share));
-    }
-}
-
-impl Bank {
-    pub(super) fn send_home(&mut self, parcel: Parcel) {
-        let account = parcel.share.account();
-        if self.scopes.contains(account) {
-            return self.unpack_for_scope(parcel);
-        }
-        if account.home() == self.id {
-            return self.unpack(parcel);
-        }
-        if !parcel.outputs.is_empty() || parcel.failure.is_some() || parcel.ending.is_some() {
-            return self
-                .channels
-                .with(account.home())
-                .push(Lane::Work, &Item::Parcel(Box::new(parcel)));
-        }
-        match self.parcels.entry(account) {
-            Entry::Vacant(entry) => _ = entry.insert(parcel),
-            Entry::Occupied(mut waiting) => {
-                waiting.get_mut().tally.merge(parcel.tally);
-                waiting.get_mut().counters.merge(&parcel.counters);
-                parcel.discard(&mut self.ledger);
-            }
-        }
     }
 }

@@ -12,7 +12,7 @@ use allback_protocol::{AccountId, BankId, ScopeId, codec};
 use serde::{Deserialize, Serialize};
 
 use super::Bank;
-use super::parcel::{Failure, Parcel};
+use super::parcel::{Ending, Failure, Parcel};
 use super::task::{Placed, Task};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -32,15 +32,6 @@ pub(super) struct Scope {
     /// What `outputs` will add to the continuation.
     bytes: usize,
     ending: Option<Ending>,
-}
-
-/// Why not all of a scope's tasks will finish. The later variant prevails.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Ending {
-    /// One of them asked for that. The continuation runs, and is told.
-    Cancelled,
-    /// The job is ending early. The continuation must not run on a part of the results.
-    Abandoned,
 }
 
 /// The scopes whose members are being placed, outermost first, with how many are still to come.
