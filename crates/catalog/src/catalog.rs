@@ -2,6 +2,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use allback_protocol::TableId;
+use allback_protocol::link::Time;
 use allback_protocol::tables::{Copies, Digest, DiskId};
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +13,8 @@ pub struct Catalog {
     /// The last table opened. Serials ascend, so an earlier one that has no record has closed.
     newest: Option<TableId>,
     bytes: u64,
+    /// For how long each absent disk has been waited for, so that a new leader can carry on.
+    pub(crate) absences: Vec<(DiskId, Time)>,
 }
 
 /// What is known about one open table.
@@ -32,6 +35,8 @@ pub enum Change {
     Found(DiskId, Vec<TableId>),
     /// This disk no longer has these tables.
     Lost(DiskId, Vec<TableId>),
+    /// These disks, and no others, have been without a live worker for so long.
+    Absent(Vec<(DiskId, Time)>),
 }
 
 impl Catalog {
@@ -61,6 +66,7 @@ impl Catalog {
                     disks.into_iter().for_each(|disk| record.add(disk));
                 }
             }
+            Change::Absent(absences) => self.absences = absences,
             Change::Found(disk, tables) => self.update(tables, |record| record.add(disk)),
             Change::Lost(disk, tables) => {
                 self.update(tables, |record| record.disks.retain(|&other| other != disk));

@@ -125,6 +125,7 @@ impl Librarian {
                 std::slice::from_ref(&copies.table)
             }
             Change::Found(_, tables) | Change::Lost(_, tables) => tables,
+            Change::Absent(_) => return,
         };
         for &table in changed {
             if let Some(record) = catalog.get(table) {
@@ -147,6 +148,7 @@ impl Librarian {
 
     /// Does the regular work. Call it about every 50 ms.
     pub fn handle_timeout(&mut self, catalog: &Catalog, now: Time) {
+        self.repairs.inherit(catalog, now);
         let frees = std::mem::take(&mut self.frees);
         self.send_lists(frees, FromCatalog::Free);
         if now >= self.sweep.starts {
@@ -281,6 +283,10 @@ impl Librarian {
             let finished = std::mem::replace(&mut self.sweep, next);
             self.send_lists(finished.expected, FromCatalog::Expect);
             self.repairs.end_sweep(&self.roster, now);
+            let absences = self.repairs.absences(now);
+            if absences != catalog.absences {
+                self.actions.push_back(Action::Propose(Change::Absent(absences)));
+            }
             self.trees.retain(|_, tree| now < tree.last_joined + TREE_MEMORY);
         }
     }

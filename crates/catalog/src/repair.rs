@@ -10,8 +10,10 @@ use crate::{Catalog, Record};
 /// Decides which tables need another copy, and when their turn comes.
 pub(crate) struct Repairs {
     copies: usize,
-    /// When each disk that a record names was first found without a live worker.
-    absent_since: BTreeMap<DiskId, Time>,
+    /// When each disk that a record names was first found without a live worker, and for how long
+    /// earlier leaders had waited for it by then.
+    absent_since: BTreeMap<DiskId, (Time, Time)>,
+    has_inherited: bool,
     /// The absent disks that no record has named in this sweep so far.
     unnamed: BTreeSet<DiskId>,
     /// Tables in need, those with the fewest live copies first.
@@ -34,7 +36,27 @@ const MIN_BYTES: u64 = 200_000;
 impl Repairs {
     pub fn new(copies: usize, now: Time) -> Repairs {
         let (absent_since, unnamed, queue, ordered) = Default::default();
-        Repairs { copies, absent_since, unnamed, queue, ordered, next_turn: now }
+        Repairs {
+            copies,
+            absent_since,
+            has_inherited: false,
+            unnamed,
+            queue,
+            ordered,
+            next_turn: now,
+        }
+    }
+
+    /// Takes over the graces that were running when this term began.
+    pub fn inherit(&mut self, catalog: &Catalog, now: Time) {
+        if !std::mem::replace(&mut self.has_inherited, true) {
+            self.absent_since.extend(catalog.absences.iter().map(|&(id, gone)| (id, (now, gone))));
+        }
+    }
+
+    /// What the next leader should inherit. It stops changing once every grace is over.
+    pub fn absences(&self, now: Time) -> Vec<(DiskId, Time)> {
+        self.absent_since.iter().map(|(&id, &since)| (id, absence(since, now))).collect()
     }
 
     /// Queues `table` if it needs a copy.
@@ -101,7 +123,10 @@ impl Repairs {
                 live.push(keeper);
             } else {
                 self.unnamed.remove(&disk);
-                absences.push(now.saturating_sub(*self.absent_since.entry(disk).or_insert(now)));
+                absences.push(absence(
+                    *self.absent_since.entry(disk).or_insert((now, Time::ZERO)),
+                    now,
+                ));
             }
         }
         let domains = live.iter().map(|(_, disk)| &disk.domain).collect::<BTreeSet<_>>().len();
@@ -109,4 +134,8 @@ impl Repairs {
         let expected_back = absences.into_iter().filter(|&absence| absence < grace).count();
         (domains > 0 && domains + expected_back < self.copies).then_some(live)
     }
+}
+
+fn absence((since, before): (Time, Time), now: Time) -> Time {
+    GRACE.min(before + now.saturating_sub(since))
 }

@@ -133,6 +133,27 @@ fn repair_waits_out_a_cut_and_then_keeps_to_its_rate() {
 }
 
 #[test]
+fn the_grace_runs_on_while_leaders_come_and_go() {
+    let mut bank = Bank::new();
+    bank.save(table(0), 1000, [0, 1, 2]);
+    let mut term = |first_worker| {
+        bank.librarian = Librarian::new(HOME, 3, 1, bank.now);
+        bank.roster(first_worker..10, |n| n);
+        let mut has_repaired = false;
+        for action in bank.wait(Time::from_secs(10)) {
+            has_repaired |= matches!(action, Action::Send(_, FromCatalog::Repair(..)));
+            if let Action::Propose(change) = action {
+                bank.catalog.apply(change);
+            }
+        }
+        has_repaired
+    };
+    // A disk that came back gets its whole grace again.
+    assert!(![1, 1, 1, 1, 0, 1, 1, 1, 1].into_iter().any(&mut term));
+    assert!([1, 1, 1].into_iter().any(term));
+}
+
+#[test]
 fn a_last_copy_gets_little_grace() {
     let mut bank = Bank::new();
     bank.roster(2..10, |n| n);
