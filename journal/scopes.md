@@ -21,6 +21,13 @@ before the cancellation does. The scope closes, and its continuation runs on hal
 So such a share goes home in a parcel that says so. The same goes for a *finished* task of a cancelled job, because its
 worker may have dropped children that were never logged.
 
+## Does a deep cancellation break P5?
+
+It was suspected to, since it goes down a level at a time. It cannot: an open scope that has not heard has a task to run,
+or a nested scope that has, and a scope that has heard closes without waiting for those in it. So continuations run
+upwards until they meet the cancellation. In the simulator, with 5,000 levels spread over two banks, they met after
+1,776 continuations, and the verdict came 6 ms after the last task (`sim/tests/scopes.rs`).
+
 ## Opening a scope without waiting
 
 A worker cannot open an account, and asking first would cost each scope a round trip in a slot. Instead the continuation

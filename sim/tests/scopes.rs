@@ -49,3 +49,23 @@ fn references_fetched_for_a_worker_that_has_stopped_are_given_back_at_its_fence(
         assert!(report.done == 1 && report.references > 0);
     }
 }
+
+/// A cancellation goes down a level at a time, for far longer than P5 allows a cluster to be idle.
+#[test]
+fn tasks_run_while_a_cancellation_goes_down_thousands_of_scopes() {
+    let workers = vec![Some(0), Some(1)];
+    let mut world = World::new(Shape { banks: vec![1; 2], workers, ..Shape::default() });
+    world.run(ms(3000));
+    let mut opener = world.task([]);
+    for level in 0..5000 {
+        let then = world.task([]);
+        opener = world.task([Step::scope(then, 1), Step::spawn_at(Place::Away(level), opener)]);
+    }
+    let canceller = world.task([Step::Work(ms(15_000)), Step::Cancel]);
+    let then = world.task([]);
+    let root = world.task([Step::scope(then, 2), Step::spawn(canceller), Step::spawn(opener)]);
+    world.submit(Errand::new(root));
+    let report = world.settle();
+    println!("{report:?}");
+    assert!(report.done == 1 && report.cancelled_scopes == 1);
+}
