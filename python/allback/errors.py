@@ -40,7 +40,7 @@ class NotFound(Refused, LookupError):
 
 
 class Unreachable(AllbackError, ConnectionError):
-    """No cluster answered, or it turned this client away."""
+    """No cluster answered, it turned this client away, or a task's worker cannot reach a table."""
 
 
 class UncountedReference(AllbackError, pickle.PicklingError):

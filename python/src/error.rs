@@ -21,9 +21,10 @@ pub(crate) fn raise(error: Error) -> PyErr {
         Error::Table(StoreError::TablesFull { .. }) => TablesFull::new_err(text),
         Error::Refused(Refusal::NoSuchJob | Refusal::NoSuchTable) => NotFound::new_err(text),
         Error::Refused(_) => Refused::new_err(text),
-        Error::Unreachable { .. } | Error::TurnedAway(_) | Error::Net(_) => {
-            Unreachable::new_err(text)
-        }
+        Error::Table(StoreError::Stalled { .. })
+        | Error::Unreachable { .. }
+        | Error::TurnedAway(_)
+        | Error::Net(_) => Unreachable::new_err(text),
         Error::Oversized(_) | Error::BadName(_) | Error::Table(StoreError::OverBudget { .. }) => {
             PyValueError::new_err(text)
         }

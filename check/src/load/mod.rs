@@ -63,7 +63,7 @@ fn is_expected(error: &allback::Error) -> bool {
         error,
         Error::Fenced
             | Error::Cancelled
-            | Error::Table(StoreError::TablesFull { .. })
+            | Error::Table(StoreError::TablesFull { .. } | StoreError::Stalled { .. })
             | Error::Refused(Refusal::JobsFull)
     )
 }

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::shelf::Shelf;
-use crate::task::{Counters, Kind, Output, Spawn, TableIds, Tally};
-use crate::{AccountId, JobId, TableId, TaskId, WorkerId};
+use crate::task::{Counters, Kind, Output, Place, Spawn, TableIds, Tally};
+use crate::{AccountId, JobId, TableId, TaskId};
 
 /// One consistent cut through a worker's work. The bank applies it whole and once.
 ///
@@ -30,8 +30,8 @@ pub struct Commit<'a> {
     pub erred: Vec<(TaskId, String)>,
     /// Logged tasks for others to run.
     pub given_up: Vec<TaskId>,
-    /// Logged tasks for these others to run.
-    pub passed: Vec<(TaskId, WorkerId)>,
+    /// Logged tasks to run in these places.
+    pub passed: Vec<(TaskId, Place)>,
     /// Tables to which the worker keeps a handle, though none of its tasks carries them.
     pub kept: Vec<TableId>,
     /// Kept tables whose last handle is gone.

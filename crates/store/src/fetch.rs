@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 use crate::cache::{Claim, Filler};
 use crate::home::Patience;
 use crate::node::Node;
-use crate::peers::Exchange;
+use crate::peers::{Exchange, STALLED_AFTER, Stall};
 use crate::source::Source;
 use crate::wire::{Failure, Reply, Request, SERVER_SILENCE, Wish, recv_chunk, recv_reply};
 use crate::{Mapped, StoreError};
@@ -32,6 +32,11 @@ pub(crate) async fn map(node: Arc<Node>, table: TableId, len: u64) -> Result<Map
                 if let Some(mapped) = copy.map().await {
                     return Ok(mapped);
                 }
+                // Otherwise the readers of one table would each stall in turn.
+                if started.elapsed() >= STALLED_AFTER {
+                    let reason = "another reader gave up fetching it".into();
+                    return Err(StoreError::Stalled { table, reason });
+                }
             }
             Err(_) if started.elapsed() < FULL_WAIT => sleep(FULL_RETRY).await,
             Err(why) => return Err(StoreError::TablesFull { table, reason: why.to_string() }),
@@ -41,7 +46,7 @@ pub(crate) async fn map(node: Arc<Node>, table: TableId, len: u64) -> Result<Map
 
 /// Each source carries on where the last one failed.
 async fn fill(node: &Node, table: TableId, mut filler: Filler<'_>) -> Result<Mapped, StoreError> {
-    let mut patience = Patience::new();
+    let (mut patience, mut stall) = (Patience::new(), Stall::default());
     loop {
         if read_own_copy(node, table, &mut filler).await.is_ok() {
             return Ok(filler.finish());
@@ -62,9 +67,12 @@ async fn fill(node: &Node, table: TableId, mut filler: Filler<'_>) -> Result<Map
         let mut why = "no live worker has a saved copy".to_owned();
         for source in sources {
             let mut get = Get { node, from: source.id, table, digest, filler: &mut filler };
-            match node.peers.call(&source, &mut get).await {
-                Ok(()) => return Ok(filler.finish()),
-                Err(failure) => why = format!("the worker at {}: {failure}", source.address),
+            let Err(failure) = node.peers.call(&source, &mut get).await else {
+                return Ok(filler.finish());
+            };
+            why = format!("the worker at {}: {failure}", source.address);
+            if stall.is_hopeless(&failure, filler.next_chunk()) {
+                return Err(StoreError::Stalled { table, reason: why });
             }
             tracing::debug!("cannot fetch table {table} from {why}");
         }

@@ -23,11 +23,30 @@ pub(crate) trait Exchange {
     fn run(&mut self, on: &mut Connection) -> impl Future<Output = Result<(), Failure>> + Send;
 }
 
+/// Notices that a transfer keeps failing. One that is merely slow never fails.
+#[derive(Default)]
+pub(crate) struct Stall {
+    /// How far the transfer had come when it first failed there, and when that was.
+    since: Option<(usize, Instant)>,
+}
+
+/// Longer than it takes to fence a dead worker, which is no reason to give up.
+pub(crate) const STALLED_AFTER: Duration = Duration::from_secs(4);
 const MAX_IDLE: usize = 96;
 /// A little less than servers wait.
 const IDLE_TIME: Duration = CLIENT_SILENCE.saturating_sub(Duration::from_secs(2));
 /// By then a dead worker has been fenced, and homes no longer name it.
 const SUSPICION: Duration = Duration::from_secs(4);
+
+impl Stall {
+    /// Notes a failure at this `progress`, and says whether it is time to give up.
+    pub fn is_hopeless(&mut self, failure: &Failure, progress: usize) -> bool {
+        self.since.take_if(|(reached, _)| *reached != progress);
+        // Whoever refuses has been reached, and would refuse any other node too.
+        !matches!(failure, Failure::Refused(_))
+            && self.since.get_or_insert((progress, Instant::now())).1.elapsed() >= STALLED_AFTER
+    }
+}
 
 impl Peers {
     pub fn new(security: Security) -> Peers {

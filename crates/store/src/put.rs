@@ -16,7 +16,7 @@ use crate::folder::Draft;
 use crate::home::Patience;
 use crate::manifest::Manifest;
 use crate::node::{Node, blocking};
-use crate::peers::Exchange;
+use crate::peers::{Exchange, Stall};
 use crate::source::Source;
 use crate::wire::{Failure, Refusal, Reply, Request, Wish, recv_reply};
 
@@ -78,7 +78,8 @@ async fn save_copies(
     source: &Source,
 ) -> Result<Vec<DiskId>, StoreError> {
     let (mut saved, mut covered, mut avoid) = (Vec::new(), Vec::new(), node.peers.suspects());
-    let (started, mut patience) = (Instant::now(), Patience::new());
+    let (started, mut patience, mut stall) = (Instant::now(), Patience::new(), Stall::default());
+    let explain = |(disk, why): &(Disk, Failure)| format!("the worker at {}: {why}", disk.address);
     let mut failures: Vec<(Disk, Failure)> = Vec::new();
     loop {
         let question = ToCatalog::Place { table, covered: covered.clone(), avoid: avoid.clone() };
@@ -89,7 +90,7 @@ async fn save_copies(
         let (mut disks, copies) = node.homes.ask(table, question, placement).await?;
         // The answer may be to an earlier question.
         disks.retain(|disk| !covered.contains(&disk.domain) && !saved.contains(&disk.id));
-        let exhausted = disks.is_empty();
+        let (exhausted, earlier_failures) = (disks.is_empty(), failures.len());
         for (disk, outcome) in save_on_each(node, disks, table, source).await {
             if let Err(failure) = outcome {
                 tracing::debug!("cannot save table {table} at {}: {failure}", disk.address);
@@ -103,11 +104,14 @@ async fn save_copies(
         if saved.len() >= copies {
             return Ok(saved);
         }
+        let mut latest = failures[earlier_failures..].iter();
+        if let Some(last) = latest.find(|(_, why)| stall.is_hopeless(why, saved.len())) {
+            return Err(StoreError::Stalled { table, reason: explain(last) });
+        }
         if !exhausted {
             continue;
         }
 
-        let explain = |(disk, why): &(Disk, _)| format!("the worker at {}: {why}", disk.address);
         let full =
             failures.iter().find(|(_, why)| matches!(why, Failure::Refused(Refusal::Disk(_))));
         if let Some(full) = full.filter(|_| started.elapsed() > FULL_WAIT) {

@@ -87,8 +87,8 @@ impl Store {
     /// Saves the bytes of a table whose account the caller has opened and holds a share of.
     ///
     /// It returns once they are on disks in enough failure domains and home has recorded that. It
-    /// waits for as long as there are too few domains. After [`StoreError::TablesFull`] it may be
-    /// called again with the same bytes.
+    /// waits for as long as there are too few domains. After [`StoreError::TablesFull`] or
+    /// [`StoreError::Stalled`] it may be called again with the same bytes.
     pub async fn save(&self, table: TableId, bytes: Bytes) -> Result<(), StoreError> {
         self.check_len(bytes.len() as u64)?;
         self.thread.run(put::put(self.node.clone(), table, bytes)).await
@@ -96,8 +96,9 @@ impl Store {
 
     /// Maps a saved table of `len` bytes that the caller holds a share of.
     ///
-    /// It waits for as long as no copy can be reached. If mapped tables leave no room for it, it
-    /// waits briefly and then gives [`StoreError::TablesFull`].
+    /// It waits for as long as no live worker has a copy. It waits briefly and then gives
+    /// [`StoreError::Stalled`] if it can reach none of those that have, or
+    /// [`StoreError::TablesFull`] if mapped tables leave no room.
     pub async fn map(&self, table: TableId, len: u64) -> Result<Mapped, StoreError> {
         if let Some(mapped) = self.try_map(table) {
             return Ok(mapped);

@@ -7,7 +7,7 @@ use allback_protocol::link::Time;
 use allback_protocol::queue::Queue;
 use allback_protocol::shelf::{MAX_JOBS, Pass};
 use allback_protocol::task::{Delivery, Label, Members, Place, TableIds};
-use allback_protocol::{AccountId, TaskId, WorkerId};
+use allback_protocol::{AccountId, TaskId};
 use slab::Slab;
 
 use crate::call::{self, Call, Effects, Emitted, Payload};
@@ -73,7 +73,7 @@ pub(crate) struct Changes {
     pub reports: BTreeMap<AccountId, Report>,
     pub erred: Vec<(usize, String)>,
     pub given_up: Vec<TaskId>,
-    pub passed: Vec<(TaskId, WorkerId)>,
+    pub passed: Vec<(TaskId, Place)>,
     pub bytes: usize,
 }
 
@@ -242,11 +242,16 @@ impl Tasks {
         let tasks = tasks as usize;
         for _ in 0..tasks.min(self.queue.count(job, above, 2 * tasks) / 2) {
             let key = self.queue.pop_last_of(job).expect("it was just counted");
-            let task = self.remove(key);
-            match task.id {
-                Some(id) => self.changes.passed.push((id, to)),
-                None => self.send(Call { place: Place::With(to), ..task.call }),
-            }
+            self.pass_to(key, Place::With(to));
+        }
+    }
+
+    /// Has the bank place a task that is not running or queued.
+    pub fn pass_to(&mut self, key: usize, place: Place) {
+        let task = self.remove(key);
+        match task.id {
+            Some(id) => self.changes.passed.push((id, place)),
+            None => self.send(Call { place, ..task.call }),
         }
     }
 

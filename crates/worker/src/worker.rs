@@ -32,6 +32,8 @@ pub struct Worker {
     put_off: Vec<Asked>,
     awaited: Awaited,
     tickets: u64,
+    /// Sends each task that is given up somewhere else.
+    away_key: u64,
     /// What the last commit said.
     told: Told,
     shelf_at: Time,
@@ -125,6 +127,7 @@ impl Worker {
         let slots = profile.slots;
         Worker {
             tasks: Tasks::new(profile.nonce),
+            away_key: profile.nonce,
             uplink: Uplink::new(Dialer::new(&replicas, 0), bank, cluster, profile),
             timing: Timing::new(slots, cores),
             aside: 0,

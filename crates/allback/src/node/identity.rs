@@ -22,7 +22,7 @@ pub(crate) struct Identity {
     nonces: RangeInclusive<u64>,
     id: OnceLock<WorkerId>,
     pub(super) store: Store,
-    crew: Option<Box<dyn Crew>>,
+    pub(super) crew: Option<Box<dyn Crew>>,
     stir: Notify,
     ended: watch::Sender<bool>,
 }

@@ -111,6 +111,10 @@ impl Identity {
                 Err(full @ StoreError::TablesFull { .. }) if is_patient() => {
                     tracing::warn!("{full}; waiting")
                 }
+                // A task is better off on another worker, but a client has nowhere to go.
+                Err(stalled @ StoreError::Stalled { .. }) if self.crew.is_none() => {
+                    tracing::warn!("{stalled}; waiting")
+                }
                 // Our share was taken back, so the fence has happened even if we have not heard.
                 Err(StoreError::Freed(_)) => return Err(Error::Fenced),
                 result => return Ok(result?),

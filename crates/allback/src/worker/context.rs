@@ -80,6 +80,9 @@ impl Context {
 
     /// Makes a table. It returns once the bytes are on disks in several failure domains, and waits
     /// for as long as there are too few or they are full.
+    ///
+    /// If this worker cannot reach them, it gives [`StoreError::Stalled`]. A task that passes that
+    /// on runs again on another worker, without blame.
     pub fn put(&mut self, bytes: impl Into<Bytes>) -> Result<TableRef, Error> {
         self.put_holding(bytes.into(), Holds::nothing())
     }
@@ -158,9 +161,10 @@ impl Context {
 
     /// A table's bytes, fetched if need be. All tasks on a worker share one read-only copy.
     ///
-    /// It waits while no copy can be reached, or while other tasks' tables fill the memory budget.
+    /// It waits while no live worker has a copy, or while other tasks' tables fill the memory budget.
     /// A task that has mapped something already might be waiting for itself, so it gets
     /// [`StoreError::TablesFull`] instead; if it passes that on, it runs again without blame.
+    /// The same goes for [`StoreError::Stalled`], when this worker cannot reach the copies.
     pub fn map(&mut self, table: &TableRef) -> Result<Mapped, Error> {
         let mapped = self.identity.map(table, || !self.has_mapped && !self.is_cancelled());
         self.has_mapped |= mapped.is_ok();
@@ -280,8 +284,10 @@ impl Context {
     /// Remembers a failure that must not count toward failing the job.
     #[inline]
     fn note<T>(&mut self, result: Result<T, Error>) -> Result<T, Error> {
-        if let Err(Error::Fenced | Error::Cancelled | Error::Table(StoreError::TablesFull { .. })) =
-            result
+        use StoreError::{Stalled, TablesFull};
+        if let Err(
+            Error::Fenced | Error::Cancelled | Error::Table(TablesFull { .. } | Stalled { .. }),
+        ) = result
         {
             self.was_hindered = true;
         }

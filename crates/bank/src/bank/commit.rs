@@ -114,7 +114,12 @@ impl Bank {
             self.retry(task, error);
         }
         given_up.into_iter().for_each(|task| self.place_here(Place::Anywhere, task));
-        passed.into_iter().for_each(|(to, task)| self.place(Place::With(to), task));
+        for (place, mut task) in passed {
+            if let Place::Away(_) = place {
+                (task.born, task.away) = (worker, true);
+            }
+            self.place(place, task);
+        }
         let mut opening = Opening::default();
         self.place_children(sent, &mut opening);
         opening.end(&mut self.ledger);

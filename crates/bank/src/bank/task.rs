@@ -19,7 +19,7 @@ pub(crate) struct Task {
     pub kind: Kind,
     pub depth: u32,
     pub priority: i32,
-    /// Where its parent ran.
+    /// Where its parent ran, or where it was last hindered.
     pub born: WorkerId,
     /// Whether it is with its present worker for its key.
     pub keyed: bool,

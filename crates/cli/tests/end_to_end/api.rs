@@ -253,3 +253,28 @@ fn a_task_may_block_for_much_longer_than_the_lease() {
     gate.open();
     assert_eq!((done(&job).tally.requeued, gate.arrived().len()), (0, 1));
 }
+
+#[test]
+fn tasks_leave_a_worker_that_hears_its_bank_but_cannot_reach_the_tables() {
+    use crate::harness::{Process, free_address};
+    let (turn, this) = (Turn::take(), std::env::current_exe().unwrap());
+    let program = [this.to_str().unwrap(), "--exact", "tasks::worker_program", "--ignored"];
+    // The only worker with a disk tells the others an address where nothing listens.
+    let hidden = format!("ALLBACK_ADVERTISE={}", free_address());
+    let up = Up::with_program(&turn, "--workers 1", &[&["env", &hidden], &program[..]].concat());
+    let client = up.client();
+    let put = client.submit("put", &Do::Put { len: 100 }).unwrap();
+    done(&put);
+    let table = put.results::<TableRef>().next().unwrap().unwrap();
+
+    let mut command = std::process::Command::new(program[0]);
+    let _cut_off = Process::start(command.args(&program[1..]).env("ALLBACK_JOIN", &up.join));
+    eventually("it has joined", || total(&client, |bank| bank.workers.len() as u64) == 2);
+    // Wherever the first task runs, each of these comes to both workers.
+    let away = |task| Do::Away(Box::new(task));
+    let uses = [Do::Read(table.clone()), Do::Read(table), Do::Put { len: 100 }];
+    let tasks = uses.into_iter().flat_map(|task| [away(task.clone()), away(away(task))]);
+    let job = client.submit("use", &Do::All(tasks.collect())).unwrap();
+    let status = job.wait_timeout(Duration::from_secs(30)).unwrap();
+    assert_eq!(status.verdict, Some(Verdict::Done));
+}

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use allback_protocol::link::Time;
+use allback_protocol::task::Place;
 
 use super::{Event, Outcome, Ticket, Worker};
 use crate::tasks::{FULL_BYTES, Staging, State, Then};
@@ -99,10 +100,12 @@ impl Worker {
         }
     }
 
-    /// The task could not run through no fault of its own. It will run again.
+    /// The task could not run through no fault of its own. It will run again, on another worker if
+    /// there is one: this one is idle and hungry, and may well be what was wrong.
     pub fn give_up(&mut self, run: Run) {
         if let Some((key, _)) = self.tasks.stop(run, None) {
-            self.tasks.give_up(key);
+            self.away_key = self.away_key.wrapping_add(1);
+            self.tasks.pass_to(key, Place::Away(self.away_key));
         }
     }
 
