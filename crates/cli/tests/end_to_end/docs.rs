@@ -1,4 +1,4 @@
-//! Runs the samples in docs/. A page's `sh` blocks are one script, and each line of its `text`
+//! Runs the samples in the docs. A page's `sh` blocks are one script, and each line of its `text`
 //! blocks must be among what that prints. Those of concepts.md are doctests of the credit crate.
 
 use std::fs::{self, File};
@@ -8,6 +8,16 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use crate::harness::*;
+
+#[test]
+fn the_readmes_programs_are_the_examples_and_its_commands_work() {
+    let (turn, page) = (Turn::take(), read("README.md"));
+    for (language, example) in [("rust", "primes.rs"), ("python", "queens.py")] {
+        let program = read(&format!("examples/{example}"));
+        assert_eq!(blocks(&page, language).next(), Some(program.split_once("\n\n").unwrap().1));
+    }
+    follow(&turn, &page, "");
+}
 
 #[test]
 fn the_tutorial_works() {
@@ -51,7 +61,7 @@ pub fn read(path: &str) -> String {
 /// Runs a page's commands after `prelude`, in a folder that looks like a checkout after a build.
 fn follow(turn: &Turn, page: &str, prelude: &str) {
     let built = Path::new(ALLBACK).parent().unwrap();
-    assert!(built.join("examples/subsets").exists(), "first run `cargo build --example subsets`");
+    assert!(built.join("examples/subsets").exists(), "first run `cargo build --examples`");
     fs::create_dir(turn.path("target")).unwrap();
     symlink(built, turn.path("target/release")).unwrap();
     symlink(repository().join("deploy"), turn.path("deploy")).unwrap();
