@@ -9,8 +9,8 @@ use postcard::ser_flavors::Flavor;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::Error;
-use crate::table::with_tables;
+use crate::table::{OpenPassage, with_tables};
+use crate::{Context, Error, Task, TaskError};
 
 /// What a reference counts for toward the size of a payload.
 const REFERENCE_BYTES: usize = 10;
@@ -26,17 +26,28 @@ pub(crate) fn encode_task(
     payload: &mut Payload,
     tables: &mut Handles,
 ) -> Result<(), Error> {
-    with_tables(tables, || postcard::serialize_with_flavor(task, Append(payload)))
-        .map_err(encoding)?;
+    let passage = OpenPassage::new(tables);
+    task.serialize(&mut postcard::Serializer { output: Append(payload) }).map_err(encoding)?;
+    drop(passage);
     check_size(payload, tables)
 }
 
+/// Decodes a task and runs it. They are one step so that the task is not moved in between, which
+/// costs a tiny task more than decoding does.
 #[inline]
-pub(crate) fn decode_task<T: DeserializeOwned>(
+pub(crate) fn run_task<T: Task>(
     payload: &[u8],
     tables: &mut Handles,
-) -> Result<T, Error> {
-    with_tables(tables, || postcard::from_bytes(payload)).map_err(encoding)
+    cx: &mut Context,
+) -> Result<(), TaskError> {
+    let passage = OpenPassage::new(tables);
+    match T::deserialize(&mut postcard::Deserializer::from_bytes(payload)) {
+        Ok(task) => {
+            drop(passage);
+            task.run(cx)
+        }
+        Err(error) => Err(encoding(error).into()),
+    }
 }
 
 pub(crate) fn encode_result(result: &impl Serialize) -> Result<Emitted, Error> {

@@ -66,28 +66,41 @@ thread_local! {
     static BESIDE: RefCell<Handles> = const { RefCell::new(Handles::new_const()) };
 }
 
-/// Lets references be encoded and decoded during `work`. Those decoded come from `tables`, and those
-/// encoded are added to it.
+/// Lets references be encoded and decoded during `work`.
 #[inline]
 pub(crate) fn with_tables<R>(tables: &mut Handles, work: impl FnOnce() -> R) -> R {
-    /// Closes the passage again even if the user's serde code panics.
-    struct Guard<'a>(&'a mut Handles);
-    impl Drop for Guard<'_> {
-        #[inline]
-        fn drop(&mut self) {
-            if PASSAGE.replace(Passage::Closed) == Passage::Used {
-                BESIDE.with_borrow_mut(|beside| std::mem::swap(beside, self.0));
-            }
+    let _open = OpenPassage::new(tables);
+    work()
+}
+
+/// While this lives, references that are decoded come from its tables, and those that are encoded
+/// are added to them. It closes the passage even if the user's serde code panics.
+pub(crate) struct OpenPassage<'a>(&'a mut Handles);
+
+impl<'a> OpenPassage<'a> {
+    #[inline]
+    pub fn new(tables: &'a mut Handles) -> Self {
+        if tables.is_empty() {
+            PASSAGE.set(Passage::Open);
+        } else {
+            PASSAGE.set(Passage::Used);
+            swap_beside(tables);
+        }
+        OpenPassage(tables)
+    }
+}
+
+impl Drop for OpenPassage<'_> {
+    #[inline]
+    fn drop(&mut self) {
+        if PASSAGE.replace(Passage::Closed) == Passage::Used {
+            swap_beside(self.0);
         }
     }
-    if tables.is_empty() {
-        PASSAGE.set(Passage::Open);
-    } else {
-        PASSAGE.set(Passage::Used);
-        BESIDE.with_borrow_mut(|beside| std::mem::swap(beside, tables));
-    }
-    let _guard = Guard(tables);
-    work()
+}
+
+fn swap_beside(tables: &mut Handles) {
+    BESIDE.with_borrow_mut(|beside| std::mem::swap(beside, tables));
 }
 
 const UNCOUNTED: &str = "a table reference can only travel in a task or a result";

@@ -6,12 +6,11 @@ use allback_protocol::{BankId, JobId, WorkerId};
 use allback_store::{Mapped, StoreError};
 use allback_worker::{Call, Effects, Handles, Payload};
 use bytes::Bytes;
-use parking_lot::Mutex;
 use serde::Serialize;
 
 use super::pause::Pause;
 use super::scope::Gathered;
-use super::slot::Burst;
+use super::slot::BurstLock;
 use super::slots::Slots;
 use crate::error::check_name;
 use crate::node::{Holds, Identity};
@@ -24,7 +23,7 @@ use crate::{Error, TableRef, Task, payload};
 pub struct Context {
     identity: Arc<Identity>,
     pub(super) slots: Arc<Slots>,
-    burst: Arc<Mutex<Burst>>,
+    burst: Arc<BurstLock>,
     pub(super) label: Label,
     pub(super) effects: Effects,
     /// The name of the task's type.
@@ -49,11 +48,17 @@ impl Context {
     pub fn spawn_at<T: Task>(&mut self, place: Place, task: &T) -> Result<(), Error> {
         let (kind, depth) = (const { Kind::of(T::NAME) }, self.label.depth.saturating_add(1));
         let label = Label { kind, depth, priority: task.priority(), ..self.label };
-        let mut call = Call { label, place, tables: Handles::new(), payload: Payload::new() };
-        payload::encode_task(task, &mut call.payload, &mut call.tables)?;
-        self.note(self.identity.check(&call.tables))?;
-        self.effects.children.push(call);
-        Ok(())
+        let call = Call { label, place, tables: Handles::new(), payload: Payload::new() };
+        // Encoded where it will stay: moving bytes that were just written stalls the processor.
+        let Call { payload, tables, .. } = self.effects.children.push_mut(call);
+        match payload::encode_task(task, payload, tables).and_then(|()| self.identity.check(tables))
+        {
+            Ok(()) => Ok(()),
+            Err(error) => {
+                self.effects.children.pop();
+                self.note(Err(error))
+            }
+        }
     }
 
     /// Starts the children spawned so far, and waits until the cluster has accepted them.
@@ -239,11 +244,7 @@ impl Context {
         self.identity.id()
     }
 
-    pub(super) fn new(
-        identity: Arc<Identity>,
-        slots: Arc<Slots>,
-        burst: Arc<Mutex<Burst>>,
-    ) -> Self {
+    pub(super) fn new(identity: Arc<Identity>, slots: Arc<Slots>, burst: Arc<BurstLock>) -> Self {
         let label = Label {
             job: JobId::new(BankId::FIRST, 0),
             scope: None,

@@ -26,13 +26,10 @@ struct Handler {
 
 impl Handlers {
     pub fn add<T: Task>(&mut self) {
-        let run = |payload: &[u8], tables: &mut Handles, cx: &mut Context| {
-            payload::decode_task::<T>(payload, tables)?.run(cx)
-        };
         let run_json = |payload: &[u8], _: &mut Handles, cx: &mut Context| {
             serde_json::from_slice::<T>(payload)?.run(cx)
         };
-        self.insert(Kind::of(T::NAME), Handler { name: T::NAME, run });
+        self.insert(Kind::of(T::NAME), Handler { name: T::NAME, run: payload::run_task::<T> });
         self.insert(payload::json_kind(T::NAME), Handler { name: T::NAME, run: run_json });
     }
 

@@ -11,7 +11,6 @@ use std::time::{Duration, Instant};
 use allback_protocol::link::Time;
 use allback_protocol::task::{Label, Place};
 use allback_worker::{Call, Effects, Handles, Run, Worker};
-use parking_lot::Mutex;
 
 use super::pause::{Pause, Paused, Then};
 use super::slots::Slots;
@@ -23,6 +22,10 @@ const BURST_BYTES: usize = 32 << 10;
 /// A task that was stopped through no fault of its own waits this long before it is handed back.
 const BACKOFF: Duration = Duration::from_millis(100);
 
+/// A slot takes this lock for every task, and the driver seldom does. Unlike a lock that can put a
+/// thread to sleep, it is released by a plain store.
+pub(super) type BurstLock = spin::mutex::SpinMutex<Burst, spin::Yield>;
+
 /// What a slot has done that the books do not show yet.
 #[derive(Default)]
 pub(super) struct Burst {
@@ -31,8 +34,8 @@ pub(super) struct Burst {
     /// The effects of that task and of its descendants that have finished here.
     done: Effects,
     bytes: usize,
-    /// The descendant that is really running.
-    current: Option<Call>,
+    /// Whether what is really running is a descendant: the last of the children in `done`.
+    has_descended: bool,
     is_allowed: bool,
 }
 
@@ -57,7 +60,7 @@ enum End {
     Hindered,
 }
 
-pub(super) fn work(identity: Arc<Identity>, slots: Arc<Slots>, burst: Arc<Mutex<Burst>>) {
+pub(super) fn work(identity: Arc<Identity>, slots: Arc<Slots>, burst: Arc<BurstLock>) {
     let mut cx = Context::new(identity.clone(), slots.clone(), burst.clone());
     let (mut end, mut took, mut payload) = (None, Duration::ZERO, Vec::new());
     loop {
@@ -106,7 +109,7 @@ pub(super) fn work(identity: Arc<Identity>, slots: Arc<Slots>, burst: Arc<Mutex<
     }
 }
 
-fn run_burst(input: &mut Input, cx: &mut Context, slots: &Slots, burst: &Mutex<Burst>) -> End {
+fn run_burst(input: &mut Input, cx: &mut Context, slots: &Slots, burst: &BurstLock) -> End {
     loop {
         cx.begin(input.label);
         let result = slots.handlers.run(input.label.kind, &input.payload, &mut input.tables, cx);
@@ -141,7 +144,7 @@ fn conclude(result: Result<(), String>, cx: &mut Context) -> End {
 impl Burst {
     /// Puts the finished tasks in the books, so that the one that is running becomes the run.
     pub fn harvest(&mut self, worker: &mut Worker, now: Time) {
-        if let Some(current) = self.current.take() {
+        if let Some(current) = self.take_current() {
             self.run =
                 self.run.take().map(|run| worker.hand_over(run, &mut self.done, current, now));
             // The books may have something more pressing by now.
@@ -162,12 +165,24 @@ impl Burst {
         if self.bytes > BURST_BYTES {
             return false;
         }
+        self.drop_current();
         self.done.absorb(effects);
-        self.current = self.done.children.pop();
-        let Some(next) = &self.current else { return false };
+        let Some(next) = self.done.children.last() else { return false };
+        self.has_descended = true;
         self.bytes -= next.bytes();
         input.load(next);
         true
+    }
+
+    fn take_current(&mut self) -> Option<Call> {
+        std::mem::take(&mut self.has_descended).then(|| self.done.children.pop())?
+    }
+
+    /// Like [`Burst::take_current`], without moving it first.
+    #[inline]
+    fn drop_current(&mut self) {
+        let current = usize::from(std::mem::take(&mut self.has_descended));
+        self.done.children.truncate(self.done.children.len() - current);
     }
 
     /// Tells the books how the run ended. Gives it back if it has only paused.
@@ -188,6 +203,7 @@ impl Burst {
         match end {
             End::Finished if self.done.tally.finished == 0 => worker.finish(run, effects, now),
             End::Finished => {
+                self.drop_current();
                 self.done.absorb(effects);
                 worker.finish(run, &mut self.done, now);
             }
@@ -200,7 +216,7 @@ impl Burst {
             End::Hindered => worker.give_up(run),
         }
         effects.clear();
-        (self.current, self.bytes) = (None, 0);
+        self.bytes = 0;
         None
     }
 }

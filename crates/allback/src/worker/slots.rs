@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 
 use super::handlers::Handlers;
 use super::pause::{self, Pause, Paused, Pauses, Then};
-use super::slot::{self, Burst};
+use super::slot::{self, BurstLock};
 use crate::node::{Crew, Demand, Identity};
 
 /// Provers recurse deeply, and a stack costs only what is used of it.
@@ -31,7 +31,7 @@ pub(super) struct Slots {
 struct Roster {
     /// How many more threads may be started.
     unstarted: u32,
-    bursts: Vec<Arc<Mutex<Burst>>>,
+    bursts: Vec<Arc<BurstLock>>,
     /// The last to fall asleep is woken first, while its caches are warm.
     asleep: Vec<Thread>,
     /// How many have been woken and not yet looked for work.
@@ -146,7 +146,7 @@ impl Crew for Arc<Slots> {
                 thread.unpark();
             } else if roster.unstarted > 0 {
                 let (identity, slots, burst) =
-                    (identity.clone(), self.clone(), Arc::<Mutex<Burst>>::default());
+                    (identity.clone(), self.clone(), Arc::<BurstLock>::default());
                 roster.bursts.push(burst.clone());
                 let thread = thread::Builder::new().name("slot".into()).stack_size(STACK_BYTES);
                 match thread.spawn(move || slot::work(identity, slots, burst)) {
