@@ -20,7 +20,7 @@ pub(crate) fn json_kind(type_name: &str) -> Kind {
     Kind::of(&format!("{type_name} as JSON"))
 }
 
-#[inline]
+#[inline(always)]
 pub(crate) fn encode_task(
     task: &impl Serialize,
     payload: &mut Payload,
@@ -78,20 +78,37 @@ pub(crate) fn encoding(error: impl ToString) -> Error {
 /// Has postcard write straight into a task's payload.
 struct Append<'a>(&'a mut Payload);
 
+impl Append<'_> {
+    /// What outgrows the inline bytes gets enough at once for most tasks.
+    #[cold]
+    fn grow(&mut self, more: usize) {
+        self.0.reserve(more.max(64));
+    }
+}
+
 impl Flavor for Append<'_> {
     type Output = ();
 
     #[inline]
     fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-        self.0.push(byte);
-        Ok(())
+        self.try_extend(&[byte])
     }
 
-    #[inline]
+    /// Inlined, a field of fixed size is copied without a call. `extend_from_slice` makes two.
+    #[inline(always)]
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        match bytes {
-            &[byte] => self.0.push(byte),
-            _ => self.0.extend_from_slice(bytes),
+        let len = self.0.len();
+        if bytes.len() > self.0.capacity() - len {
+            self.grow(bytes.len());
+        }
+        // SAFETY: there is room for `bytes` after `len`, and they are written before they count.
+        unsafe {
+            let end = self.0.as_mut_ptr().add(len);
+            match bytes {
+                &[byte] => end.write(byte),
+                _ => end.copy_from_nonoverlapping(bytes.as_ptr(), bytes.len()),
+            }
+            self.0.set_len(len + bytes.len());
         }
         Ok(())
     }

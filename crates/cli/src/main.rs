@@ -16,8 +16,9 @@ use crate::commands::{bench, cluster, demo, explain, job, node, up};
 use crate::exit::Exit;
 use crate::output::Output;
 
+/// A bank frees and allocates payloads in no order, which this does best (journal/bank-speed.md).
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// Runs huge searches on machines that fail, knows when they are done, and frees their tables
 #[derive(Parser)]

@@ -1,5 +1,7 @@
 //! Tasks and what they produce, as a worker and its bank tell each other of them.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -156,19 +158,18 @@ impl Counter {
 
 /// A job's named counters. Jobs have few, so a list beats a map.
 ///
-/// A cleared counter keeps its name, so that counting allocates nothing in the long run.
+/// A cleared counter keeps its name, so that counting allocates nothing in the long run. Merging
+/// shares the name, so that the next merge knows it by its address.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Counters(Vec<(Box<str>, Option<Counter>)>);
+pub struct Counters(Vec<(Arc<str>, Option<Counter>)>);
 
 impl Counters {
     /// Folds `change` into the counter called `name`.
-    #[inline]
+    #[inline(always)] // The name is usually a constant, which is then compared without a call.
     pub fn count(&mut self, name: &str, change: Counter) {
         match self.0.iter_mut().find(|(known, _)| **known == *name) {
-            Some((_, Some(Counter::Sum(sum)))) => *sum = sum.wrapping_add(change.value()),
-            Some((_, Some(Counter::Max(max)))) => *max = change.value().max(*max),
-            Some((_, cleared)) => *cleared = Some(change),
-            None => self.0.push((name.into(), Some(change))),
+            Some((_, counter)) => fold(counter, change),
+            None => self.introduce(name.into(), change),
         }
     }
 
@@ -176,8 +177,10 @@ impl Counters {
     #[inline]
     pub fn merge(&mut self, other: &Counters) {
         for (name, change) in &other.0 {
-            if let Some(change) = change {
-                self.count(name, *change);
+            let Some(change) = *change else { continue };
+            match self.0.iter_mut().find(|(known, _)| Arc::ptr_eq(known, name) || known == name) {
+                Some((_, counter)) => fold(counter, change),
+                None => self.introduce(name.clone(), change),
             }
         }
     }
@@ -195,5 +198,19 @@ impl Counters {
     /// Every counter's name and value.
     pub fn iter(&self) -> impl Iterator<Item = (&str, u64)> {
         self.0.iter().filter_map(|(name, counter)| Some((&**name, counter.as_ref()?.value())))
+    }
+
+    #[cold]
+    fn introduce(&mut self, name: Arc<str>, value: Counter) {
+        self.0.push((name, Some(value)));
+    }
+}
+
+#[inline]
+fn fold(counter: &mut Option<Counter>, change: Counter) {
+    match counter {
+        Some(Counter::Sum(sum)) => *sum = sum.wrapping_add(change.value()),
+        Some(Counter::Max(max)) => *max = change.value().max(*max),
+        None => *counter = Some(change),
     }
 }

@@ -16,7 +16,7 @@ const STALL: Duration = Duration::from_millis(2);
 const STALL_WHILE_WAITING: Duration = Duration::from_millis(20);
 /// What was learned of earlier tasks says nothing after this long.
 const MEMORY: Duration = Duration::from_millis(500);
-const MAX_PREFETCH: u32 = 2048;
+const MAX_PREFETCH: u32 = 4096;
 
 pub(crate) struct Timing {
     slots: u32,

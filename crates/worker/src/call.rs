@@ -103,7 +103,7 @@ impl Effects {
     }
 
     /// Moves all of `later` into these.
-    #[inline]
+    #[inline(always)] // Part of every tiny task.
     pub fn absorb(&mut self, later: &mut Effects) {
         if !later.children.is_empty() || !later.emitted.is_empty() {
             self.children.append(&mut later.children);
@@ -113,7 +113,7 @@ impl Effects {
         self.tally.merge(later.tally);
         self.took = later.took;
         self.cancels |= later.cancels;
-        later.clear();
+        later.clear_counts();
     }
 
     /// Empties them, and keeps their memory.
@@ -121,6 +121,11 @@ impl Effects {
     pub fn clear(&mut self) {
         self.children.clear();
         self.emitted.clear();
+        self.clear_counts();
+    }
+
+    #[inline]
+    fn clear_counts(&mut self) {
         self.counters.clear();
         (self.tally, self.took, self.cancels) = Default::default();
     }

@@ -1,5 +1,6 @@
 //! The task types that a worker knows.
 
+use std::any::Any;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use allback_protocol::codec;
@@ -55,7 +56,7 @@ impl Handlers {
     }
 
     /// Runs a task. An error names it, and says what went wrong.
-    #[inline]
+    #[inline(always)] // Part of every tiny task.
     pub fn run(
         &self,
         kind: Kind,
@@ -120,11 +121,19 @@ fn blame<'a>(
 ) -> Result<(), String> {
     match catch_unwind(AssertUnwindSafe(|| code(cx))) {
         Ok(Ok(())) => Ok(()),
-        Ok(Err(error)) => Err(format!("task `{}` at depth {}: {error}", name(cx), cx.depth())),
-        Err(panic) => {
-            let text = panic.downcast_ref::<String>().map(String::as_str);
-            let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("(no message)");
-            Err(format!("task `{}` at depth {} panicked: {text}", name(cx), cx.depth()))
-        }
+        Ok(Err(error)) => Err(describe_error(name(cx), cx.depth(), error)),
+        Err(panic) => Err(describe_panic(name(cx), cx.depth(), panic)),
     }
+}
+
+#[cold]
+fn describe_error(name: &str, depth: u32, error: TaskError) -> String {
+    format!("task `{name}` at depth {depth}: {error}")
+}
+
+#[cold]
+fn describe_panic(name: &str, depth: u32, panic: Box<dyn Any + Send>) -> String {
+    let text = panic.downcast_ref::<String>().map(String::as_str);
+    let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("(no message)");
+    format!("task `{name}` at depth {depth} panicked: {text}")
 }

@@ -113,7 +113,9 @@ fn run_burst(input: &mut Input, cx: &mut Context, slots: &Slots, burst: &BurstLo
     loop {
         cx.begin(input.label);
         let result = slots.handlers.run(input.label.kind, &input.payload, &mut input.tables, cx);
-        input.tables.clear();
+        if !input.tables.is_empty() {
+            input.tables.clear();
+        }
         if result.is_err() || cx.pause.is_some() {
             return conclude(result, cx);
         }
@@ -228,7 +230,7 @@ impl Input {
         input
     }
 
-    #[inline]
+    #[inline(always)]
     fn load(&mut self, call: &Call) {
         self.label = call.label;
         self.payload.clear();
