@@ -20,6 +20,11 @@ use crate::output::Output;
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
+/// Without a thread of its own, the allocator gives nothing back while the process is idle.
+// SAFETY: the allocator reads this symbol as a pointer to a C string, and nothing else defines it.
+#[unsafe(export_name = "_rjem_malloc_conf")]
+static ALLOCATOR_SETTINGS: &[u8; 48] = b"background_thread:true,max_background_threads:1\0";
+
 /// Runs huge searches on machines that fail, knows when they are done, and frees their tables
 #[derive(Parser)]
 #[command(name = "allback", version, after_help = exit::HELP, args_override_self = true)]
