@@ -26,3 +26,16 @@ None of these changed a limit of P5.
   is back, as it did already for a worker that was down.
 - The rig gave up on jobs that were open 20 s after a fault, which nobody promises: on a busy machine a chain of 190
   hops took 16 s without ever stalling. It now gives up after 20 s in which they got no further.
+
+These three were reviewed independently, by someone who wrote neither the check nor the changes. Each is as strict as
+the promises demand, and nothing had to be tightened.
+
+- *Fences.* The promises allow a fence after 2.5 s of silence, whichever side of the cut is called its victim. The rule
+  applies only to cuts that take in every replica of the node's own bank, and no clock of P5 looks at who was hit.
+- *Frees.* P5's clock starts at the last fault's end. `Back` is recorded before the network heals, so the clock starts
+  early if anything, and only for files on that machine. Every other file is still timed from the moment of the silence.
+- *Slow jobs.* This decides only when the rig stops waiting. Every job is still held to 5 s without a run, and to having
+  a verdict, from the record. Reruns do not count as getting further, so a job that goes round in circles is still
+  reported, and the wait is bounded by the job's size.
+
+The same commits made one rule stricter: a run that was stopped no longer hides a stall.
