@@ -42,8 +42,8 @@ A table's home keeps a share of each table in it. Two options lost:
 - *Let the outer table's share cover an inner reference.* No message is needed, but whoever walks a list keeps its head,
   and so all of it.
 - *Open a table at the home of what it contains.* Any chain is then freed in one log entry. But `put` would wait for
-  another bank, and all tables that contain one popular table would share a home. Not built. It is the remedy if
-  chains across banks turn out to matter.
+  another bank, and all tables that contain one popular table would share a home. So this is done only past 64 levels
+  ([bugs/chain-freed-a-round-trip-at-a-time.md](bugs/chain-freed-a-round-trip-at-a-time.md)).
 
 A worker of another bank gets inner references by an errand on the ordinary channel. Its request is put off, and asked
 again when the bank says so, which needs no second numbered stream from bank to worker.
@@ -67,7 +67,7 @@ On a 32-core machine that other work kept at a load of 30 to 100, in the tests' 
 | scopes nested 10,000 deep, there and back | 38 s |
 | 5,000 scopes, each cancelled by one of its two tasks, cluster start included | 0.4 s |
 | a chain of 10,000 tables at one bank, until the last file is gone | 5.7 s |
-| the same with 9,997 changes of bank | 16.5 s |
+| the same with 9,997 changes of bank, before deep tables shared a home | 16.5 s |
 
 What all this costs a job that uses none of it, the fair share included: user CPU seconds of the whole cluster for 2 million
 empty tasks, in release builds, alternately, six runs each. The machine was too busy (a load of 120) to compare wall times.

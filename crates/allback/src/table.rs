@@ -23,6 +23,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 pub struct TableRef {
     pub(crate) handle: Handle,
     pub(crate) len: u64,
+    /// About how many levels of tables it contains. It decides only where outer tables are homed.
+    pub(crate) nesting: u32,
 }
 
 impl TableRef {
@@ -48,6 +50,7 @@ impl TableRef {
 struct Mention {
     table_index: usize,
     len: u64,
+    nesting: u32,
 }
 
 /// What this thread is doing with a payload. Most payloads have no references, and for those this
@@ -115,15 +118,15 @@ impl Serialize for TableRef {
             tables.push(self.handle.clone());
             tables.len() - 1
         });
-        Mention { table_index, len: self.len }.serialize(serializer)
+        Mention { table_index, len: self.len, nesting: self.nesting }.serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for TableRef {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let Mention { table_index, len } = Mention::deserialize(deserializer)?;
+        let Mention { table_index, len, nesting } = Mention::deserialize(deserializer)?;
         let handle = BESIDE.with_borrow(|tables| tables.get(table_index).cloned());
-        Ok(TableRef { handle: handle.ok_or_else(|| de::Error::custom(UNCOUNTED))?, len })
+        Ok(TableRef { handle: handle.ok_or_else(|| de::Error::custom(UNCOUNTED))?, len, nesting })
     }
 }
 

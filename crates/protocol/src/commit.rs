@@ -102,6 +102,9 @@ pub enum Request {
     OpenTable,
     /// The same for a table that holds something until it is freed.
     OpenTableWith(Contents),
+    /// The same, but at the home of one of the references, so that both are freed in one step.
+    /// No two such requests of a worker have the same `nonce`.
+    OpenTableBeside { table: TableId, references: Vec<(TableId, u64)>, nonce: u64 },
     /// Keeps a handle to each table that this one contains.
     KeepReferences(TableId),
     /// Starts a job, unless the same was submitted under this name before.

@@ -14,7 +14,15 @@ pub(super) const CLEANUP: Kind = Kind::of("cleanup");
 impl Identity {
     pub(super) async fn put_with(&self, inner: &[Table]) -> Option<Table> {
         let references = inner.iter().map(|table| (table.handle.table(), 1)).collect();
-        let table = self.open_with(Contents { references, cleanup: None }, inner).await?;
+        // No simulated chain is deep enough to need a home beside its last link, so toss a coin.
+        let nonce = self.shared.rng().u64(..);
+        let request = match inner.first().filter(|_| nonce.is_multiple_of(2)) {
+            Some(table) => {
+                Request::OpenTableBeside { table: table.handle.table(), references, nonce }
+            }
+            None => Request::OpenTableWith(Contents { references, cleanup: None }),
+        };
+        let table = self.open_with(request, inner).await?;
         self.shared.checker().contains(table.handle.table(), &ids(inner));
         self.save(table.handle.table()).await;
         Some(table)
@@ -24,7 +32,12 @@ impl Identity {
         let object = self.shared.checker().new_object();
         let (tables, payload) = (ids(carried).into(), codec::encode(&object).into());
         let cleanup = Some(Cleanup { kind: CLEANUP, tables, payload });
-        let table = self.open_with(Contents { references: Vec::new(), cleanup }, carried).await?;
+        let table = self
+            .open_with(
+                Request::OpenTableWith(Contents { references: Vec::new(), cleanup }),
+                carried,
+            )
+            .await?;
         self.shared.checker().stands_for(table.handle.table(), object);
         self.save(table.handle.table()).await;
         Some(table)
@@ -52,8 +65,8 @@ impl Identity {
         self.shared.checker().cleaned(codec::decode(&payload).unwrap_or(usize::MAX));
     }
 
-    async fn open_with(&self, contents: Contents, named: &[Table]) -> Option<Table> {
-        match self.request(Request::OpenTableWith(contents), named).await {
+    async fn open_with(&self, request: Request, named: &[Table]) -> Option<Table> {
+        match self.request(request, named).await {
             Outcome::Table(handle, _) => Some(self.hold(handle)),
             other => {
                 self.shared.checker().demand(false, format_args!("opening gave {other:?}"));

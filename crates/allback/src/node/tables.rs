@@ -1,6 +1,7 @@
 //! Making and reading tables: the bank keeps the account, and the store the bytes.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use allback_protocol::commit::{Cleanup, Contents, Request};
 use allback_protocol::task::Kind;
@@ -17,21 +18,33 @@ pub(crate) struct Holds {
     request: Request,
     /// The tables that the request names.
     tables: Handles,
+    nesting: u32,
 }
+
+/// A table that is nested deeper than this is homed with the deepest table in it. Freeing a chain
+/// takes a round trip for each change of home, and staying at one takes a round trip for each put.
+const MAX_ROAMING_NESTING: u32 = 64;
 
 impl Holds {
     pub fn nothing() -> Holds {
-        Holds { request: Request::OpenTable, tables: Handles::new() }
+        Holds { request: Request::OpenTable, tables: Handles::new(), nesting: 0 }
     }
 
     pub fn references(references: &[TableRef]) -> Result<Holds, Error> {
         let tables = references.iter().map(|table| table.handle.clone()).collect();
         payload::check_size(&[], &tables)?;
+        let deepest = references.iter().max_by_key(|table| table.nesting);
+        let nesting = deepest.map_or(0, |table| table.nesting.saturating_add(1));
         let references = references.iter().map(|table| (table.id(), table.len)).collect();
-        Ok(Holds {
-            request: Request::OpenTableWith(Contents { references, cleanup: None }),
-            tables,
-        })
+        let request = match deepest.filter(|_| nesting > MAX_ROAMING_NESTING) {
+            Some(deepest) => {
+                static NONCES: AtomicU64 = AtomicU64::new(0);
+                let nonce = NONCES.fetch_add(1, Relaxed);
+                Request::OpenTableBeside { table: deepest.id(), references, nonce }
+            }
+            None => Request::OpenTableWith(Contents { references, cleanup: None }),
+        };
+        Ok(Holds { request, tables, nesting })
     }
 
     pub fn cleanup<T: Task>(task: &T) -> Result<Holds, Error> {
@@ -41,7 +54,7 @@ impl Holds {
         let cleanup =
             Some(Cleanup { kind: Kind::of(T::NAME), tables: ids, payload: payload.to_vec() });
         let contents = Contents { references: Vec::new(), cleanup };
-        Ok(Holds { request: Request::OpenTableWith(contents), tables })
+        Ok(Holds { request: Request::OpenTableWith(contents), tables, nesting: 0 })
     }
 }
 
@@ -54,7 +67,7 @@ impl Identity {
     pub fn put(
         self: &Arc<Self>,
         bytes: Bytes,
-        Holds { request, tables }: Holds,
+        Holds { request, tables, nesting }: Holds,
         mut is_patient: impl FnMut() -> bool,
     ) -> Result<TableRef, Error> {
         let len = bytes.len() as u64;
@@ -62,7 +75,7 @@ impl Identity {
         let Outcome::Table(handle, _) = self.request(request, tables)? else {
             return Err(Error::Protocol);
         };
-        let table = TableRef { handle, len };
+        let table = TableRef { handle, len, nesting };
         self.with_room(&mut is_patient, || self.store.save(table.id(), bytes.clone()))?;
         Ok(table)
     }
@@ -71,7 +84,11 @@ impl Identity {
         let outer = [table.handle.clone()].into_iter().collect();
         match self.request(Request::KeepReferences(table.id()), outer)? {
             Outcome::Tables(inner) => {
-                Ok(inner.into_iter().map(|(handle, len)| TableRef { handle, len }).collect())
+                let nesting = table.nesting.saturating_sub(1);
+                Ok(inner
+                    .into_iter()
+                    .map(|(handle, len)| TableRef { handle, len, nesting })
+                    .collect())
             }
             _ => Err(Error::Protocol),
         }
@@ -92,7 +109,7 @@ impl Identity {
     /// A request whose answer is a table.
     pub fn request_table(self: &Arc<Self>, request: Request) -> Result<TableRef, Error> {
         match self.request(request, Handles::new())? {
-            Outcome::Table(handle, len) => Ok(TableRef { handle, len }),
+            Outcome::Table(handle, len) => Ok(TableRef { handle, len, nesting: 0 }),
             _ => Err(Error::Protocol),
         }
     }

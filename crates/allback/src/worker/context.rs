@@ -114,7 +114,7 @@ impl Context {
 
     /// The references that a table was [put with](Context::put_with), in order.
     ///
-    /// It fetches no bytes, but waits for the bank of the worker that put the table.
+    /// It fetches no bytes, but waits for the bank that is the table's home.
     pub fn references(&mut self, table: &TableRef) -> Result<Vec<TableRef>, Error> {
         let references = self.identity.references(table);
         self.note(references)

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Bank;
 use super::channel::Item;
-use super::errand::{Errand, References};
+use super::errand::{Errand, Purpose, References};
 use super::events::Stamp;
 use super::parcel::Parcel;
 use super::task::Task;
@@ -41,6 +41,45 @@ impl Contents {
 }
 
 impl Bank {
+    /// Opens a table here. Its `contents`, if any, are kept until it is freed.
+    pub(super) fn open_table(&mut self, contents: Option<Contents>) -> Share {
+        let share = self.ledger.open();
+        self.catalog.open(share.account());
+        self.contents.extend(contents.map(|contents| (share.account(), contents)));
+        self.totals.tables_created += 1;
+        share
+    }
+
+    /// Has the home of `table`, which is among `references`, open a table that contains them.
+    pub(super) fn open_table_beside(
+        &mut self,
+        worker: WorkerId,
+        table: TableId,
+        references: Vec<(TableId, u64)>,
+        nonce: u64,
+    ) -> Result<Reply, Refusal> {
+        let purpose = Purpose::Opening(nonce);
+        let member = self.members.live.get_mut(&worker).expect("its commit is being applied");
+        let share = if let Some(errand) = member.errands.get_mut(&purpose) {
+            let Some((share, _)) = errand.as_mut().and_then(Vec::pop) else {
+                return Ok(Reply::Later);
+            };
+            member.errands.remove(&purpose);
+            share
+        } else {
+            references.iter().find(|(inner, _)| *inner == table).ok_or(Refusal::NoSuchTable)?;
+            let contents = self.gather(worker, commit::Contents { references, cleanup: None })?;
+            if table.home() != self.id {
+                self.member(worker).errands.insert(purpose, None);
+                let errand = Errand::Open { worker, nonce, contents: contents.into() };
+                self.channels.with(table.home()).push(Lane::Work, &Item::Errand(errand));
+                return Ok(Reply::Later);
+            }
+            self.open_table(Some(contents))
+        };
+        Ok(Reply::Table(self.hand_out(worker, share), 0))
+    }
+
     /// Splits shares off the worker's for all that a new table is to hold.
     ///
     /// The table's own account is not open yet, so tables cannot form a cycle.
@@ -79,16 +118,17 @@ impl Bank {
         table: TableId,
     ) -> Result<Reply, Refusal> {
         let member = self.members.live.get_mut(&worker).expect("its commit is being applied");
+        let purpose = Purpose::References(table);
         let references = if table.home() == self.id {
             member.share_of(table).ok_or(Refusal::NoSuchTable)?;
             self.split_references(table)
-        } else if let Some(errand) = member.errands.get_mut(&table) {
+        } else if let Some(errand) = member.errands.get_mut(&purpose) {
             let Some(references) = errand.take() else { return Ok(Reply::Later) };
-            member.errands.remove(&table);
+            member.errands.remove(&purpose);
             references
         } else {
             let share = self.ledger.split(member.share_of(table).ok_or(Refusal::NoSuchTable)?);
-            member.errands.insert(table, None);
+            member.errands.insert(purpose, None);
             let errand = Item::Errand(Errand::Out { worker, table: share });
             self.channels.with(table.home()).push(Lane::Work, &errand);
             return Ok(Reply::Later);
@@ -101,15 +141,21 @@ impl Bank {
         match errand {
             Errand::Out { worker, table: share } => {
                 let table = share.account();
-                let errand =
-                    Errand::Back { worker, table, references: self.split_references(table) };
+                let (purpose, references) =
+                    (Purpose::References(table), self.split_references(table));
+                let errand = Errand::Back { worker, purpose, references };
                 self.channels.with(worker.bank).push(Lane::Work, &Item::Errand(errand));
                 self.ledger.give_back(share);
             }
-            Errand::Back { worker, table, references } => {
+            Errand::Open { worker, nonce, contents } => {
+                let references = vec![(self.open_table(Some(*contents)), 0)];
+                let errand = Errand::Back { worker, purpose: Purpose::Opening(nonce), references };
+                self.channels.with(worker.bank).push(Lane::Work, &Item::Errand(errand));
+            }
+            Errand::Back { worker, purpose, references } => {
                 match self.members.live.get_mut(&worker) {
                     Some(member) => {
-                        member.errands.insert(table, Some(references));
+                        member.errands.insert(purpose, Some(references));
                         member.errands_back += 1;
                     }
                     None => {

@@ -1,13 +1,23 @@
-//! The references in a table, on their way from its home to another bank.
+//! What a bank has a table's home do for one of its own workers.
 
 use allback_credit::Share;
 use allback_protocol::{TableId, WorkerId};
 use serde::{Deserialize, Serialize};
 
+use super::contents::Contents;
+
 /// A share of each of some tables, with its length.
 pub(crate) type References = Vec<(Share, u64)>;
 
-/// Fetches the references in a table from its home, for a worker of another bank.
+/// Tells a worker's errands apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Purpose {
+    References(TableId),
+    /// With the request's nonce.
+    Opening(u64),
+}
+
+/// Fetches shares for a worker of another bank: of the tables in a table, or of a new table.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Errand {
     /// The share keeps the table, and so what it contains, until home has split them.
@@ -15,9 +25,14 @@ pub(super) enum Errand {
         worker: WorkerId,
         table: Share,
     },
+    Open {
+        worker: WorkerId,
+        nonce: u64,
+        contents: Box<Contents>,
+    },
     Back {
         worker: WorkerId,
-        table: TableId,
+        purpose: Purpose,
         references: References,
     },
 }
@@ -26,6 +41,7 @@ impl Errand {
     pub fn shares(&self) -> Vec<&Share> {
         match self {
             Errand::Out { table, .. } => vec![table],
+            Errand::Open { contents, .. } => contents.shares().collect(),
             Errand::Back { references, .. } => references.iter().map(|(share, _)| share).collect(),
         }
     }

@@ -11,7 +11,7 @@ use allback_protocol::shelf::Shelf;
 use allback_protocol::{TableId, TaskId, WorkerId};
 use serde::{Deserialize, Serialize};
 
-use super::errand::References;
+use super::errand::{Purpose, References};
 use super::events::Stamp;
 use super::parcel::Parcel;
 use super::task::{Placed, Task};
@@ -46,8 +46,8 @@ pub(crate) struct Member {
     /// How many of `tasks` are here for their key.
     pub(super) keyed: u32,
     pub handles: BTreeMap<TableId, (Share, Stamp)>,
-    /// The tables whose references it has asked another bank for, and those once they have come.
-    pub(super) errands: BTreeMap<TableId, Option<References>>,
+    /// What it has asked other banks for, with the shares once they have come.
+    pub(super) errands: BTreeMap<Purpose, Option<References>>,
     /// How many of its errands have come back.
     pub errands_back: u64,
     pub(super) staged: BTreeMap<TaskId, Staged>,

@@ -23,12 +23,17 @@ impl Bank {
 
     fn reply(&mut self, worker: WorkerId, request: Request) -> Result<Reply, Refusal> {
         match request {
-            Request::OpenTable => Ok(Reply::Table(self.open_table(worker), 0)),
+            Request::OpenTable => {
+                let share = self.open_table(None);
+                Ok(Reply::Table(self.hand_out(worker, share), 0))
+            }
             Request::OpenTableWith(contents) => {
                 let contents = self.gather(worker, contents)?;
-                let table = self.open_table(worker);
-                self.contents.insert(table, contents);
-                Ok(Reply::Table(table, 0))
+                let share = self.open_table(Some(contents));
+                Ok(Reply::Table(self.hand_out(worker, share), 0))
+            }
+            Request::OpenTableBeside { table, references, nonce } => {
+                self.open_table_beside(worker, table, references, nonce)
             }
             Request::KeepReferences(table) => self.keep_references(worker, table),
             _ if self.id != BankId::FIRST => Err(Refusal::NotFirstBank),
@@ -68,13 +73,6 @@ impl Bank {
                 Ok(Reply::Table(self.hand_out(worker, share), 0))
             }
         }
-    }
-
-    fn open_table(&mut self, worker: WorkerId) -> TableId {
-        let share = self.ledger.open();
-        self.catalog.open(share.account());
-        self.totals.tables_created += 1;
-        self.hand_out(worker, share)
     }
 
     fn submit(
@@ -133,7 +131,7 @@ impl Bank {
         table
     }
 
-    fn member(&mut self, worker: WorkerId) -> &mut Member {
+    pub(super) fn member(&mut self, worker: WorkerId) -> &mut Member {
         self.members.live.get_mut(&worker).expect("its commit is being applied")
     }
 }

@@ -19,7 +19,8 @@ pub enum Link {
     /// Puts so many more tables, each containing the last, and emits the outermost.
     Grow {
         links: u32,
-        last: Option<TableRef>,
+        /// With the bank of the worker that put it.
+        last: Option<(TableRef, u16)>,
         away: bool,
     },
     /// Reads each table of a chain on another worker, and counts `links`.
@@ -35,12 +36,14 @@ impl Task for Link {
     fn run(self, cx: &mut Context) -> Result<(), TaskError> {
         let elsewhere = Place::Away(cx.depth().into());
         match self {
-            Link::Grow { links: 0, last, .. } => cx.emit(&last)?,
+            Link::Grow { links: 0, last, .. } => cx.emit(&last.map(|(table, _)| table))?,
             Link::Grow { links, last, away } => {
+                let ((last, last_bank), bank) = (last.unzip(), cx.worker().bank.0);
+                cx.add("hops", last_bank.is_some_and(|last| last != bank).into());
                 let table = cx.put_with(pattern(links as usize % 100), last.as_slice())?;
-                let is_hop = last.is_some_and(|last| last.id().home() != table.id().home());
-                cx.add("hops", is_hop.into());
-                let next = Link::Grow { links: links - 1, last: Some(table), away };
+                let has_new_home = last.is_some_and(|last| last.id().home() != table.id().home());
+                cx.add("new homes", has_new_home.into());
+                let next = Link::Grow { links: links - 1, last: Some((table, bank)), away };
                 cx.spawn_at(if away { elsewhere } else { Place::Anywhere }, &next)?;
             }
             Link::Walk(table) => {
@@ -78,7 +81,10 @@ fn free_a_chain(flags: &str, links: u32, away: bool) -> u64 {
     let up = Up::with_test_tasks(&turn, flags);
     let client = up.client();
     let job = client.submit("chain", &Link::Grow { links, last: None, away }).unwrap();
-    let hops = job.wait().unwrap().counters["hops"];
+    let counters = job.wait().unwrap().counters;
+    // Each costs a round trip, however short those are on one machine.
+    assert!(counters["new homes"] <= 64, "{counters:?}");
+    let hops = counters["hops"];
     assert_eq!(live_tables(&client), u64::from(links));
     job.delete().unwrap();
     let began = Instant::now();
