@@ -42,7 +42,7 @@ def main(modules: list[str]) -> NoReturn:
         print(f"error: {error}", file=sys.stderr, flush=True)
         os._exit(1)
     sys.stdout.flush()
-    # Slots may still be in tasks that were handed back, so the interpreter must not be finalized.
+    # Threads may still be in tasks that were handed back, so the interpreter must not be finalized.
     os._exit(0)
 
 

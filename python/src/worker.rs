@@ -56,7 +56,7 @@ thread_local! {
     static THREAD_STATE: ThreadState = ThreadState::new();
 }
 
-/// Python's record of a slot's thread. Unless it is kept, each task makes and destroys one, which
+/// Python's record of a task thread. Unless it is kept, each task makes and destroys one, which
 /// costs more than a small task does and empties every `threading.local`.
 struct ThreadState(ffi::PyGILState_STATE, *mut ffi::PyThreadState);
 

@@ -32,7 +32,7 @@ pub struct WorkerOptions {
     /// [default: --cores]
     #[arg(long, env = "ALLBACK_SLOTS", value_parser = clap::value_parser!(u32).range(1..=65_536))]
     pub slots: Option<u32>,
-    /// How many slots run at once while tasks take only microseconds [default: the machine's cores]
+    /// How many threads run at once while tasks take only microseconds [default: the machine's cores]
     #[arg(long, env = "ALLBACK_CORES", value_parser = clap::value_parser!(u32).range(1..=1024))]
     pub cores: Option<u32>,
     /// How long running tasks may take to finish after SIGTERM. The rest run again elsewhere

@@ -5,8 +5,8 @@
 
 mod client;
 mod contents;
-mod slot;
 mod store;
+mod thread;
 
 use std::cell::{RefCell, RefMut};
 use std::collections::BTreeMap;
@@ -23,8 +23,8 @@ use allback_protocol::{BankId, TableId, WorkerId, tables};
 use allback_worker::{Event, Handle, Outcome, Reader, Ticket, Worker, WorkerConfig};
 
 pub(crate) use self::client::Diary;
-use self::slot::Burst;
 pub(crate) use self::store::Disk;
+use self::thread::Burst;
 use crate::Machine;
 use crate::checker::Hold;
 use crate::network::{Network, Port};

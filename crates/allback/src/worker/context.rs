@@ -8,10 +8,10 @@ use allback_worker::{Call, Effects, Handles, Payload};
 use bytes::Bytes;
 use serde::Serialize;
 
+use super::burst::BurstLock;
 use super::pause::Pause;
 use super::scope::Gathered;
-use super::slot::BurstLock;
-use super::slots::Slots;
+use super::threads::Threads;
 use crate::error::check_name;
 use crate::node::{Holds, Identity};
 use crate::{Error, TableRef, Task, payload};
@@ -22,7 +22,7 @@ use crate::{Error, TableRef, Task, payload};
 /// If it errs or its worker fails, they are dropped and the task runs again.
 pub struct Context {
     identity: Arc<Identity>,
-    pub(super) slots: Arc<Slots>,
+    pub(super) threads: Arc<Threads>,
     burst: Arc<BurstLock>,
     pub(super) label: Label,
     pub(super) effects: Effects,
@@ -209,7 +209,7 @@ impl Context {
     /// Table references belong here and not in a `static`: this starts afresh when the worker is
     /// fenced, which is when they become void.
     pub fn kept<T: Default + Send + Sync + 'static>(&self) -> Arc<T> {
-        let mut kept = self.slots.kept.lock();
+        let mut kept = self.threads.kept.lock();
         let value = kept.entry(TypeId::of::<T>()).or_insert_with(|| Arc::new(T::default()));
         value.clone().downcast().expect("it is filed under its type")
     }
@@ -244,7 +244,11 @@ impl Context {
         self.identity.id()
     }
 
-    pub(super) fn new(identity: Arc<Identity>, slots: Arc<Slots>, burst: Arc<BurstLock>) -> Self {
+    pub(super) fn new(
+        identity: Arc<Identity>,
+        threads: Arc<Threads>,
+        burst: Arc<BurstLock>,
+    ) -> Self {
         let label = Label {
             job: JobId::new(BankId::FIRST, 0),
             scope: None,
@@ -254,7 +258,7 @@ impl Context {
         };
         Context {
             identity,
-            slots,
+            threads,
             burst,
             label,
             effects: Effects::default(),

@@ -27,10 +27,10 @@ impl Task for DynamicTask {
     const NAME: &'static str = "dynamic";
 
     fn run(self, cx: &mut Context) -> Result<(), TaskError> {
-        let slots = cx.slots.clone();
-        match slots.handlers.dynamic.by_name.get(&self.name) {
+        let threads = cx.threads.clone();
+        match threads.handlers.dynamic.by_name.get(&self.name) {
             Some(run) => run(self, cx),
-            None => Err(slots.handlers.unknown().into()),
+            None => Err(threads.handlers.unknown().into()),
         }
     }
 

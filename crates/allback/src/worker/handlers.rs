@@ -40,7 +40,7 @@ impl Handlers {
         }
         self.dynamic.by_name.insert(name.into(), run);
         let run_json = |json: &[u8], _: &mut Handles, cx: &mut Context| {
-            let task = cx.slots.handlers.dynamic.task_from_json(cx.label.kind, json);
+            let task = cx.threads.handlers.dynamic.task_from_json(cx.label.kind, json);
             task.expect("its kind led here").run(cx)
         };
         // A worker has its types for as long as the process runs.

@@ -1,12 +1,13 @@
 //! A process that runs tasks.
 
+mod burst;
 mod context;
 mod dynamic;
 mod handlers;
 mod pause;
 mod scope;
-mod slot;
-mod slots;
+mod thread;
+mod threads;
 
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -22,7 +23,7 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 pub use self::context::Context;
 pub use self::dynamic::DynamicTask;
 use self::handlers::Handlers;
-use self::slots::Slots;
+use self::threads::Threads;
 use crate::node::{Identity, Node, Post, Queries};
 use crate::{Error, LogOptions, Task, TaskError, WorkerOptions};
 
@@ -110,7 +111,7 @@ impl Worker {
             .unwrap_or(std::thread::available_parallelism().map_or(1, |n| n.get() as u32));
         let (slots, handlers) = (options.slots.unwrap_or(cores), Arc::new(self.handlers));
         loop {
-            let crew = Slots::new(handlers.clone(), slots);
+            let crew = Threads::new(handlers.clone(), slots);
             let identity = node.new_identity(&post, Some(Box::new(crew)), slots, cores);
             let mut is_stopping = false;
             let result = tokio::select! {

@@ -1,4 +1,4 @@
-//! A slot, which runs the steps of tasks, singly or in bursts.
+//! A simulated thread, which runs the steps of tasks, singly or in bursts. Each slot has one.
 
 use allback_protocol::codec;
 use allback_protocol::link::Time;
@@ -14,7 +14,7 @@ use crate::{Step, TaskNo, ms, one_in};
 
 const BURST_BYTES: usize = 32 << 10;
 
-/// What a slot has done that the books do not show yet.
+/// What a thread has done that the books do not show yet.
 #[derive(Default)]
 pub(super) struct Burst {
     /// The task that the books think is running.

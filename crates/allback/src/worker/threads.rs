@@ -1,4 +1,7 @@
 //! A worker's threads. They start when first needed, so an idle worker is small.
+//!
+//! A slot is a place for one running task, and the books count those. A task needs a thread only
+//! while it is not paused, so there are at most as many threads as slots, and often far fewer.
 
 use std::any::{Any, TypeId};
 use std::sync::Arc;
@@ -10,9 +13,10 @@ use allback_worker::Worker;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
+use super::burst::BurstLock;
 use super::handlers::Handlers;
 use super::pause::{self, Pause, Paused, Pauses, Then};
-use super::slot::{self, BurstLock};
+use super::thread::work;
 use crate::node::{Crew, Demand, Identity};
 
 /// Provers recurse deeply, and a stack costs only what is used of it.
@@ -20,9 +24,9 @@ const STACK_BYTES: usize = 16 << 20;
 /// Whoever sees work wakes at most this many, and they wake more if there is still work.
 const FAN_OUT: usize = 2;
 
-/// The slots of one identity. A fenced identity's threads finish their tasks in vain and end, while
-/// the next identity has threads of its own.
-pub(super) struct Slots {
+/// The threads of one identity. Those of a fenced one finish their tasks in vain and end, while the
+/// next identity has its own.
+pub(super) struct Threads {
     pub handlers: Arc<Handlers>,
     pub kept: Mutex<FxHashMap<TypeId, Arc<dyn Any + Send + Sync>>>,
     roster: Mutex<Roster>,
@@ -42,10 +46,10 @@ struct Roster {
     is_dismissed: bool,
 }
 
-impl Slots {
-    pub fn new(handlers: Arc<Handlers>, slots: u32) -> Arc<Slots> {
+impl Threads {
+    pub fn new(handlers: Arc<Handlers>, limit: u32) -> Arc<Threads> {
         let roster = Roster {
-            unstarted: slots,
+            unstarted: limit,
             bursts: Vec::new(),
             asleep: Vec::new(),
             waking: 0,
@@ -53,7 +57,7 @@ impl Slots {
             alarm: None,
             is_dismissed: false,
         };
-        Arc::new(Slots { handlers, kept: Mutex::default(), roster: Mutex::new(roster) })
+        Arc::new(Threads { handlers, kept: Mutex::default(), roster: Mutex::new(roster) })
     }
 
     /// The calling thread was woken, and is looking for work. Call it with the books locked.
@@ -66,9 +70,9 @@ impl Slots {
         match pause {
             Pause::Until(until, then) => self.roster.lock().pauses.add_timed(until, paused, then),
             Pause::For(future) => {
-                let (slots, identity) = (self.clone(), identity.clone());
+                let (threads, identity) = (self.clone(), identity.clone());
                 pause::await_future(future, move |then| {
-                    slots.roster.lock().pauses.add_over(paused, then);
+                    threads.roster.lock().pauses.add_over(paused, then);
                     identity.with(|_, _| ());
                 });
             }
@@ -88,7 +92,7 @@ impl Slots {
         roster.asleep.push(me);
     }
 
-    /// Waits to be woken after [`Slots::lie_down`]. Says whether there is still work to look for.
+    /// Waits to be woken after [`Threads::lie_down`]. Says whether there is still work to look for.
     pub fn sleep(&self) -> bool {
         let me = thread::current().id();
         loop {
@@ -123,7 +127,7 @@ impl Roster {
     }
 }
 
-impl Crew for Arc<Slots> {
+impl Crew for Arc<Threads> {
     fn harvest(&self, worker: &mut Worker, now: Time) {
         for burst in &self.roster.lock().bursts {
             burst.lock().harvest(worker, now);
@@ -145,18 +149,18 @@ impl Crew for Arc<Slots> {
                 drop(roster);
                 thread.unpark();
             } else if roster.unstarted > 0 {
-                let (identity, slots, burst) =
+                let (identity, threads, burst) =
                     (identity.clone(), self.clone(), Arc::<BurstLock>::default());
                 roster.bursts.push(burst.clone());
-                let thread = thread::Builder::new().name("slot".into()).stack_size(STACK_BYTES);
-                match thread.spawn(move || slot::work(identity, slots, burst)) {
+                let thread = thread::Builder::new().name("tasks".into()).stack_size(STACK_BYTES);
+                match thread.spawn(move || work(identity, threads, burst)) {
                     Ok(_) => {
                         (roster.unstarted, roster.waking) =
                             (roster.unstarted - 1, roster.waking + 1)
                     }
                     Err(error) => {
                         roster.bursts.pop();
-                        tracing::warn!("cannot start a thread for another slot: {error}");
+                        tracing::warn!("cannot start another thread for tasks: {error}");
                     }
                 }
             }
