@@ -1,0 +1,53 @@
+# The journal
+
+One page for each decision: the problem, the options with their numbers, and what failed. The figures are those of the
+time; [docs/performance.md](../docs/performance.md) has the current ones.
+
+## Credit
+
+- [One mechanism](one-mechanism.md): how garbage collection becomes termination detection.
+- [Credit that cannot be split](unsplittable-credit.md): pledges against the known ways, and what exact fractions taught us.
+- [The collector](collector.md): how an account's home keeps up with the returns of a whole fleet.
+- [Crashes](crashes.md): why workers hold no credit.
+- [Scopes](scopes.md): scopes, nested tables and outside objects as accounts.
+
+## Banks
+
+- [Which Raft library](raft-library.md), and what we do about its faults.
+- [A replica that comes back](replica-restart.md): a new id at every start, and the roll call.
+- [The replica's log](replica-log.md): our own segments, against the libraries.
+
+## Tasks and tables
+
+- [A fair share, and priorities](fair-share.md), on a cluster where no worker is ever idle.
+- [Where table bytes live](table-storage.md): a checked copy in memory, not a mapped file.
+- [One table, read everywhere at once](hot-tables.md): the readers form a tree.
+
+## People and other languages
+
+- [Python](python.md): how thin a layer can be.
+- [Provers](provers.md): a process for each slot, lines of text, and sealed files.
+- [Cube-and-conquer](cube-and-conquer.md): what the SAT example splits on.
+- [The status page](status-page.md), and how it costs the banks next to nothing.
+
+## Checking and measuring
+
+- [A model of credit](credit-model.md), with commits and fencing, on every schedule.
+- [The black-box check](black-box-check.md): the promises from outside, and where the check itself was wrong.
+- [The shape of `search`](search-workload.md), the main benchmark.
+
+## Bugs
+
+Each says what happened, what found it, and what fixed it.
+
+- [`Place::Away` tasks ran on their parent's worker](bugs/away-tasks-fed-back-to-their-parent.md).
+- [A chain of tables across banks was freed a round trip at a time](bugs/chain-freed-a-round-trip-at-a-time.md).
+- [Callers could not find a leader that had been a spare](bugs/followers-kept-the-leader-secret.md).
+- [One good task waited in a bank's surplus while every worker ran poor ones](bugs/good-task-starved-in-the-surplus.md).
+- [Each new leader restarted the grace before a repair](bugs/grace-restarted-by-each-leader.md).
+- [Running out of threads failed a job](bugs/no-thread-failed-the-job.md).
+- [A bank that was rolled back could return the same credit twice](bugs/second-history.md).
+- [A second job never started on a busy cluster](bugs/second-job-starved.md).
+- [A leader crashed if it was deposed just as it would send a snapshot](bugs/snapshot-from-a-deposed-leader.md).
+- [A split vote left a bank without a leader for over a second](bugs/split-vote.md).
+- [Tasks waited for ever on a worker that was cut off from other workers](bugs/tasks-waited-on-a-half-cut-worker.md).
