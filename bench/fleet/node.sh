@@ -1,0 +1,47 @@
+#!/usr/bin/env bash
+# Starts this machine's part of the fleet of docs/performance-fleet.md. Run it on every machine.
+#
+#   BANK_HOSTS="b0 b1 ... b29" node.sh banks   HOST DIR
+#   BANK_HOSTS="b0 b1 ... b29" node.sh workers HOST DIR [FIRST-KILL]
+#
+# HOST is this machine's name and DIR an empty folder. ALLBACK_CREDENTIALS must be set. With FIRST-KILL, a
+# Unix time, the machine's workers are killed then and every 500 s after, and are back 5 s later.
+set -euo pipefail
+role=$1 host=$2 dir=$3
+read -ra hosts <<<"$BANK_HOSTS"
+
+address() { echo "${hosts[($1 * 3 + $2) % ${#hosts[@]}]}:$((7400 + $1))"; }
+peers() { echo "$(address "$1" 0),$(address "$1" 1),$(address "$1" 2)"; }
+
+banks() {
+    for bank in $(seq 0 $((${BANKS:-20} - 1))); do
+        for seat in 0 1 2; do
+            local own
+            own=$(address "$bank" $seat)
+            [ "${own%:*}" = "$host" ] || continue
+            [ $seat != 0 ] || allback bank create --dir "$dir/b$bank" --bank "$bank" --peers "$(peers "$bank")"
+            while :; do
+                allback bank --dir "$dir/b$bank" --bank "$bank" --join "$(peers 0)" \
+                    --listen "0.0.0.0:${own#*:}" --advertise "$own" || sleep 0.5
+            done &
+        done
+    done
+    wait
+}
+
+workers() {
+    local kill_at=${1:-}
+    while :; do
+        allback worker --join "$(peers 0)" --count "${WORKERS:-40}" --slots "${SLOTS:-8}" --dir "$dir" \
+            --listen 0.0.0.0:8000 --advertise "$host" --domain "$host" --connect-timeout 120s &
+        [ -n "$kill_at" ] || break
+        sleep $((kill_at - $(date +%s)))
+        # shellcheck disable=SC2046
+        kill -KILL $! $(pgrep -P $!)
+        sleep 5
+        kill_at=$((kill_at + 500))
+    done
+    wait
+}
+
+"$role" "${@:4}"
