@@ -10,7 +10,7 @@ step() {
 
 cargo fmt --version >/dev/null 2>&1 || step rustup component add rustfmt
 cargo clippy --version >/dev/null 2>&1 || step rustup component add clippy
-for tool in cc c++ python3; do
+for tool in cc c++ make python3; do
     command -v $tool >/dev/null || { echo "The tests need $tool, which is not installed." >&2 && exit 1; }
 done
 
