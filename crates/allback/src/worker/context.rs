@@ -31,7 +31,7 @@ pub struct Context {
     pub(super) pause: Option<Pause>,
     /// Whether a call failed for a reason that is not the task's fault.
     pub(super) was_hindered: bool,
-    has_mapped: bool,
+    pub(super) has_mapped: bool,
     /// What its scope left for it, while a continuation runs.
     pub(super) gathered: Option<Gathered>,
 }

@@ -62,19 +62,23 @@ impl Context {
     }
 
     fn lend(&mut self) -> Lent {
-        Lent { name: self.name, gathered: self.gathered.take().map(Box::new) }
+        let Context { name, was_hindered, has_mapped, .. } = *self;
+        Lent { name, was_hindered, has_mapped, gathered: self.gathered.take().map(Box::new) }
     }
 }
 
 /// What the rest of a task needs of its context, since it may resume on another thread.
 struct Lent {
     name: &'static str,
+    was_hindered: bool,
+    has_mapped: bool,
     gathered: Option<Box<Gathered>>,
 }
 
 impl Lent {
     fn restore(self, cx: &mut Context) -> &mut Context {
         (cx.name, cx.gathered) = (self.name, self.gathered.map(|gathered| *gathered));
+        (cx.was_hindered, cx.has_mapped) = (self.was_hindered, self.has_mapped);
         cx
     }
 }

@@ -59,3 +59,22 @@ fn a_paused_task_can_fail_or_be_cancelled() {
     job.cancel().unwrap();
     assert_eq!(job.wait().unwrap().verdict, Some(Verdict::Cancelled));
 }
+
+#[test]
+fn a_task_that_paused_with_a_table_mapped_does_not_wait_for_itself() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 1 --workers 1 --memory-budget 3MB");
+    let client = up.client();
+    let put = || client.put(vec![7; 2_000_000]).unwrap();
+    let job = client.submit("job", &Do::Overfill(put(), put())).unwrap();
+    assert_eq!(job.wait_timeout(Duration::from_secs(20)).unwrap().verdict, Some(Verdict::Done));
+}
+
+#[test]
+fn a_task_that_was_hindered_before_it_paused_is_not_blamed() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 1 --workers 1");
+    let task = Do::All(vec![Do::Excuse, Do::After(1, Do::Fail.into())]);
+    let job = up.client().submit("job", &task).unwrap();
+    assert_eq!(job.wait_timeout(Duration::from_secs(2)).unwrap().verdict, None);
+}

@@ -53,6 +53,9 @@ pub enum Do {
     /// The same, by way of a future.
     Await(u64, Box<Do>),
     PanicInFuture,
+    /// Maps the first table, pauses, and expects to be refused the second.
+    Overfill(TableRef, TableRef),
+    Excuse,
     Wait(Gate),
     /// Spawns itself until it is cancelled.
     Forever(TableRef),
@@ -114,6 +117,14 @@ impl Task for Do {
             Do::PanicInFuture => {
                 cx.after(async { panic!("the future is bleak") }, |(), _| Ok(()))?
             }
+            Do::Overfill(first, second) => {
+                let mapped = cx.map(&first)?;
+                cx.after_delay(Duration::from_millis(1), move |cx| {
+                    assert!(cx.map(&second).is_err() && !mapped.is_empty());
+                    Ok(())
+                })?;
+            }
+            Do::Excuse => cx.excuse(),
             Do::Wait(gate) => gate.pass(),
             Do::Forever(_) => {
                 thread::sleep(Duration::from_millis(1));
