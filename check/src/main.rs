@@ -11,6 +11,7 @@ mod record;
 mod rig;
 mod watcher;
 
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -47,6 +48,14 @@ enum Command {
 enum Part {
     /// Runs tasks
     Worker(allback::WorkerOptions),
+    /// Runs tasks as a prover, for `allback worker -- ...`
+    Prover,
+    /// Becomes a program that keeps no record, such as `allback worker`, once its start is noted
+    Exec {
+        program: PathBuf,
+        #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+        arguments: Vec<String>,
+    },
     /// Submits jobs and pins tables
     Client(load::client::Options),
     /// Follows the banks' events and status
@@ -108,6 +117,10 @@ impl Part {
         record::start(record)?;
         match self {
             Part::Worker(options) => load::worker::run(options),
+            Part::Prover => load::prover::run(),
+            Part::Exec { program, arguments } => {
+                Err(std::process::Command::new(program).args(arguments).exec().into())
+            }
             Part::Client(options) => load::client::run(options, record),
             Part::Watcher(options) => watcher::run(options),
             Part::Census { workers } => census::run(&workers),

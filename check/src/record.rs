@@ -66,6 +66,23 @@ pub enum Entry {
         last: bool,
     },
 
+    /// A run will never finish, and only a cancel can end it.
+    Straggles {
+        run: RunNumber,
+    },
+    /// A run is about to cancel its scope.
+    Cancels {
+        run: RunNumber,
+        scope: Members,
+    },
+    /// What a run of a continuation was given.
+    Gathered {
+        run: RunNumber,
+        scope: Members,
+        cancelled: bool,
+        results: Vec<Counted>,
+    },
+
     /// One table was put with a reference to another.
     Contains {
         outer: String,
@@ -234,6 +251,21 @@ pub struct Counted {
     pub run: RunNumber,
     /// The run that spawned it, unless that flushed it and so need not count itself.
     pub parent: Option<RunNumber>,
+}
+
+/// A scope, by its tasks: those from the first index up to the second, which is its continuation's.
+#[derive(Serialize, Deserialize, Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Members(pub u32, pub u32);
+
+impl Members {
+    pub fn contains(self, index: u32) -> bool {
+        (self.0..self.1).contains(&index)
+    }
+
+    /// Whether `other` is nested in it.
+    pub fn encloses(self, other: Members) -> bool {
+        self.contains(other.1)
+    }
 }
 
 /// A bank's event.

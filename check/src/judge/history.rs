@@ -6,7 +6,9 @@ use allback::Verdict;
 
 use super::timeline::Timeline;
 use crate::load::{Shape, job_number};
-use crate::record::{Counted, End, Entry, Event, JobNumber, Line, RunNumber, Status, Time};
+use crate::record::{
+    Counted, End, Entry, Event, JobNumber, Line, Members, RunNumber, Status, Time,
+};
 
 pub struct History<'a> {
     pub lines: &'a [Line],
@@ -51,6 +53,18 @@ pub struct Job<'a> {
     pub result_tables: HashSet<&'a str>,
     /// Every time that the watcher heard the verdict.
     pub announcements: Vec<(Time, &'a Verdict)>,
+    /// The runs that tried to cancel a scope.
+    pub cancels: HashMap<RunNumber, Members>,
+    pub gatherings: Vec<Gathering<'a>>,
+}
+
+/// What one run of a continuation was given.
+pub struct Gathering<'a> {
+    pub at: Time,
+    pub run: RunNumber,
+    pub scope: Members,
+    pub cancelled: bool,
+    pub results: &'a [Counted],
 }
 
 pub struct Run<'a> {
@@ -61,6 +75,7 @@ pub struct Run<'a> {
     /// When it ended, or else the last sign of life from its process.
     pub until: Time,
     pub end: Option<End>,
+    pub straggles: bool,
 }
 
 impl<'a> History<'a> {
@@ -106,12 +121,26 @@ impl<'a> History<'a> {
         match &line.entry {
             &Entry::Began { run, job, index, ref worker } => {
                 let until = self.processes.get(&line.process).map_or(at, |p| p.last_line);
-                self.runs.insert(run, Run { job, index, worker, began: at, until, end: None });
+                let (end, straggles) = (None, false);
+                self.runs.insert(run, Run { job, index, worker, began: at, until, end, straggles });
                 self.job(job).runs.push(run);
             }
             Entry::Ended { run, end, .. } => {
                 if let Some(run) = self.runs.get_mut(run) {
                     (run.until, run.end) = (at, Some(*end));
+                }
+            }
+            Entry::Straggles { run } => {
+                self.runs.entry(*run).and_modify(|run| run.straggles = true);
+            }
+            &Entry::Cancels { run, scope } => {
+                if let Some(job) = self.runs.get(&run).map(|run| run.job) {
+                    self.job(job).cancels.insert(run, scope);
+                }
+            }
+            &Entry::Gathered { run, scope, cancelled, ref results } => {
+                if let Some(job) = self.runs.get(&run).map(|run| run.job) {
+                    self.job(job).gatherings.push(Gathering { at, run, scope, cancelled, results });
                 }
             }
             Entry::Submitting { job, shape, size, table } => {
@@ -170,6 +199,21 @@ impl<'a> History<'a> {
 }
 
 impl<'a> Job<'a> {
+    /// The scopes whose continuations were told of a cancel.
+    pub fn pruned(&self) -> impl Iterator<Item = Members> {
+        self.gatherings.iter().filter(|g| g.cancelled).map(|gathering| gathering.scope)
+    }
+
+    /// Whether a cancelled scope may have dropped this task.
+    pub fn may_drop(&self, index: u32) -> bool {
+        self.pruned().any(|scope| scope.contains(index))
+    }
+
+    /// The tasks that P1 and P2 cover.
+    pub fn owed(&self) -> impl Iterator<Item = u32> {
+        (0..self.size).filter(|&index| !self.may_drop(index))
+    }
+
     /// Every verdict that anyone saw.
     pub fn verdicts(&self) -> impl Iterator<Item = (Time, &'a Verdict)> {
         let read = self.statuses.iter().map(|&(at, status)| (at, &status.verdict));

@@ -62,15 +62,15 @@ impl Case<'_> {
         let in_time = |run: &&&Run| !self.history.surely_before(done, run.until);
         let completed = self.runs.iter().filter(|run| run.end == Some(End::Completed));
         let finished: HashSet<u32> = completed.filter(in_time).map(|run| run.index).collect();
-        if let Some(index) = (0..self.job.size).find(|index| !finished.contains(index)) {
+        if let Some(index) = self.job.owed().find(|index| !finished.contains(index)) {
             self.broken(Promise::P1, done, format!("was done before task {index} had finished"));
         }
 
         self.report.jobs_done += 1;
-        self.report.tasks += u64::from(self.job.size);
+        self.report.tasks += self.job.owed().count() as u64;
         // Planned errors are the load's doing, and say nothing of what faults cost.
-        self.report.runs +=
-            self.runs.iter().filter(|run| run.end != Some(End::Erred)).count() as u64;
+        let runs = self.runs.iter().filter(|run| run.end != Some(End::Erred));
+        self.report.runs += runs.filter(|run| !self.job.may_drop(run.index)).count() as u64;
         if self.job.shape == Some(Shape::Short) {
             self.report.short_jobs += 1;
             // Its last moments begin with the first run of the task that starts last.
@@ -110,7 +110,7 @@ impl Case<'_> {
         if indices.len() < results.len() {
             self.broken(Promise::P2, at, "has a task that counted twice".into());
         }
-        if let Some(index) = (0..self.job.size).find(|index| done && !indices.contains(index)) {
+        if let Some(index) = self.job.owed().find(|index| done && !indices.contains(index)) {
             self.broken(Promise::P6, at, format!("is done, and lacks the result of task {index}"));
         }
         let counted: HashSet<_> = results.iter().map(|result| result.run).collect();
@@ -121,6 +121,8 @@ impl Case<'_> {
                 Some(run) if done && self.history.surely_before(verdict_at, run.until) => {
                     self.broken(Promise::P1, at, format!("was done while task {index} still ran"));
                 }
+                // A cancel may overtake the result of a parent, and not that of its child.
+                Some(_) if self.job.may_drop(index) => {}
                 Some(_) if done && parent.is_some_and(|parent| !counted.contains(&parent)) => {
                     self.broken(Promise::P2, at, format!("task {index} is a dropped run's child"));
                 }
@@ -134,7 +136,15 @@ impl Case<'_> {
         let expected =
             BTreeMap::from([("index", size.saturating_sub(1)), ("runs", runs), ("tasks", size)]);
         let counter = |name: &str| status.counters.get(name).copied().unwrap_or(0);
-        let exact = status.finished == size && expected.iter().all(|(name, n)| counter(name) == *n);
+        let exact = if self.job.pruned().next().is_none() {
+            status.finished == size && expected.iter().all(|(name, n)| counter(name) == *n)
+        } else {
+            // Tasks that finished before they heard are counted, though their results may be dropped.
+            let completed = self.runs.iter().filter(|run| run.end == Some(End::Completed));
+            let completed: HashSet<u32> = completed.map(|run| run.index).collect();
+            (results.len()..=completed.len()).contains(&(counter("tasks") as usize))
+                && status.finished == counter("tasks")
+        };
         if status.results != results.len() as u64 || (done && !exact) {
             let read = results.len();
             self.broken(
@@ -158,7 +168,7 @@ impl Case<'_> {
         // A fenced worker's run may sit in `put` for any time, and must not hide a stall.
         let done = matches!(job.first_verdict(), Some((_, Verdict::Done)));
         let useful = |run: &&&Run| run.began < read && !(done && run.end == Some(End::Stopped));
-        for run in self.runs.iter().filter(useful) {
+        for run in self.runs.iter().filter(useful).filter(|run| !run.straggles) {
             stall = stall.max((history.timeline.longest_healed(idle_since, run.began), run.began));
             idle_since = idle_since.max(run.until);
         }

@@ -4,6 +4,7 @@ mod fences;
 mod history;
 mod jobs;
 pub mod report;
+mod scopes;
 mod tables;
 #[cfg(test)]
 mod tests;
@@ -29,6 +30,7 @@ pub fn judge(lines: &[Line], skew: Time) -> Report {
         *report.faults.entry(fault.kind.clone()).or_default() += 1;
     }
     jobs::judge(&history, &mut report);
+    scopes::judge(&history, &mut report);
     tables::judge(&history, &mut report);
     fences::judge(&history, &mut report);
     for line in lines {

@@ -33,6 +33,9 @@ pub struct Report {
     pub tasks: u64,
     pub runs: u64,
     pub tables: u64,
+    /// Runs of continuations, and how many of them were told of a cancel.
+    pub continuations: u64,
+    pub cancelled_scopes: u64,
     pub fences: u64,
     pub wrongly_fenced: Vec<(Time, String)>,
     pub worst_done: Worst,
@@ -151,6 +154,7 @@ fn totals(reports: &[&Report]) -> String {
     format!(
         "Faults: {}. Intrusions tried: {}.\n\
          Load: {} tasks, {} tables and {} short jobs, of which {} were struck in their last moments.\n\
+         Continuations: {}, of which {} followed a cancel.\n\
          The most memory left in a worker: {} MiB.\n",
         faults.join(", "),
         sum(|report| report.intrusions),
@@ -158,6 +162,8 @@ fn totals(reports: &[&Report]) -> String {
         sum(|report| report.tables),
         sum(|report| report.short_jobs),
         sum(|report| report.struck_at_the_end),
+        sum(|report| report.continuations),
+        sum(|report| report.cancelled_scopes),
         reports.iter().map(|report| report.memory_left >> 20).max().unwrap_or(0),
     )
 }

@@ -65,9 +65,10 @@ fn lives<'a>(history: &'a History) -> HashMap<&'a str, Life> {
                     if history.counted.contains(number) { run.until } else { 0 },
                     run.until,
                 );
-                // A job that ends early drops tasks that never ran, and so never showed their tables.
-                match history.jobs[&run.job].first_verdict() {
-                    Some((_, Verdict::Done)) => {}
+                // A cancel or a failure drops tasks that never ran, and so never showed their tables.
+                let job = &history.jobs[&run.job];
+                match job.first_verdict() {
+                    Some((_, Verdict::Done)) if job.cancels.is_empty() => {}
                     other => held(table, 0, other.map_or(history.end, |(at, _)| at)),
                 }
             }

@@ -8,13 +8,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
-use allback::{Client, ClientOptions, Error, Job, Refusal};
+use allback::{Client, ClientOptions, Error, Job, Refusal, Verdict};
 use anyhow::Result;
 use fastrand::Rng;
 
 use super::table::{Held, Table, everyday_len};
 use super::task::{Outcome, Step};
-use super::{Shape, is_expected, job_name, timed};
+use super::tree::Branch;
+use super::{Shape, is_expected, job_name, prover, timed};
 use crate::record::{self, Entry, JobNumber, Reader, Status};
 
 /// What a client does.
@@ -33,7 +34,7 @@ pub struct Options {
     pub until: PathBuf,
 }
 
-/// A client's choice of jobs. None fills the workers' slots, so no job has to wait for another.
+/// A client's choice of jobs. Only `Crowded` fills the workers' slots, and its tasks are short.
 #[derive(clap::ValueEnum, Clone, Copy, Debug, PartialEq)]
 pub enum Mix {
     /// Jobs of every everyday shape, cancelled ones, and pins
@@ -44,6 +45,12 @@ pub enum Mix {
     Large,
     /// Bulky tasks and swarms of tiny ones, beside a few short jobs
     Heavy,
+    /// Tasks that wait without a thread or cancel their scopes, in jobs that may be cancelled too
+    Pruning,
+    /// Tasks of several priorities, for workers with so few slots that the jobs must share them
+    Crowded,
+    /// Jobs for workers that run `record prover`
+    Provers,
 }
 
 /// Runs the load until told to finish. Then it stays connected, so that leaving cannot hide a leak.
@@ -54,6 +61,7 @@ pub fn run(options: Options, record: &record::Options) -> Result<()> {
         client: Client::connect(options.cluster)?,
         next_job: AtomicU64::new(first.max(past.last_job) + 1),
         until: options.until,
+        mix: options.mix,
     };
     let mut lanes: Vec<Lane> = options.mix.lanes().into_iter().map(Lane::new).collect();
     let count = lanes.len();
@@ -81,6 +89,7 @@ struct Load {
     client: Client,
     next_job: AtomicU64,
     until: PathBuf,
+    mix: Mix,
 }
 
 /// A thread that does one kind of work, one piece at a time.
@@ -93,7 +102,7 @@ struct Lane {
 #[derive(Clone, Copy)]
 enum Work {
     Jobs(Shape),
-    CancelledJobs,
+    CancelledJobs(Shape),
     Pins,
 }
 
@@ -118,7 +127,22 @@ impl Mix {
             Mix::Large => jobs(&[Large, Short, Short]),
             Mix::Everything => {
                 let mut lanes = jobs(&[Short, Short, Short, Short, Bushy, Chain, Slow, Doomed]);
-                lanes.extend([Work::CancelledJobs, Work::Pins]);
+                lanes.extend([Work::CancelledJobs(Bushy), Work::Pins]);
+                lanes
+            }
+            Mix::Pruning => {
+                let mut lanes = jobs(&[Short, Short, Waiting, Waiting, Pruned, Pruned]);
+                lanes.extend([Pruned, Waiting].map(Work::CancelledJobs));
+                lanes
+            }
+            Mix::Crowded => {
+                let mut lanes = jobs(&[Ranked, Ranked, Ranked]);
+                lanes.push(Work::CancelledJobs(Ranked));
+                lanes
+            }
+            Mix::Provers => {
+                let mut lanes = jobs(&[Short, Short, Short, Bushy, Pruned, Slow, Doomed]);
+                lanes.extend([Work::CancelledJobs(Pruned), Work::Pins]);
                 lanes
             }
         }
@@ -135,7 +159,7 @@ impl Lane {
             let (chore, rest_ms) = match self.work {
                 Work::Jobs(Shape::Short) => (load.submit(Shape::Short, false), 40),
                 Work::Jobs(shape) => (load.submit(shape, false), 600),
-                Work::CancelledJobs => (load.submit(Shape::Bushy, true), 600),
+                Work::CancelledJobs(shape) => (load.submit(shape, true), 600),
                 Work::Pins => (load.pin(), 400),
             };
             match chore {
@@ -171,22 +195,37 @@ impl Load {
         let size = match shape {
             Shape::Short | Shape::Slow | Shape::Large => rng.u32(1..=8),
             Shape::Bushy | Shape::Bulky | Shape::Doomed => rng.u32(20..200),
+            Shape::Waiting | Shape::Pruned => rng.u32(20..200),
+            Shape::Ranked => rng.u32(300..1_000),
             Shape::Tiny => rng.u32(1_000..3_000),
             Shape::Chain => rng.u32(140..200),
         };
-        let held =
-            if shape == Shape::Chain || rng.u8(..8) == 0 { self.put(&mut rng) } else { None };
+        let with_table = self.mix != Mix::Provers && (shape == Shape::Chain || rng.u8(..8) == 0);
+        let held = if with_table { self.put(&mut rng) } else { None };
         let table = held.as_ref().map(|held| held.table().id());
         record::write(Entry::Submitting { job, shape, size, table: table.clone() });
         let since = record::now();
-        let root = Step::root(job, shape, size, held.as_ref().map(|held| held.table().clone()));
-        let Some(handle) = allowed("submit", self.client.submit(&job_name(job), &root)) else {
+        let (name, branch) = (job_name(job), Branch::root(job, shape, size));
+        let root = Step::root(branch, held.as_ref().map(|held| held.table().clone()));
+        let submit = || match self.mix {
+            Mix::Provers => {
+                let json = serde_json::json!(prover::Step { branch, tables: Vec::new() });
+                self.client.submit_json(&name, prover::TASK_TYPE, &json.to_string())
+            }
+            _ => self.client.submit(&name, &root),
+        };
+        let Some(handle) = allowed("submit", submit()) else {
             record::write(Entry::Refused { job });
             return Some(Chore::MaybeJob(job));
         };
         record::write(Entry::Submitted { job });
         if let Some(table) = table {
             record::write(Entry::Used { table, since });
+        }
+        if shape == Shape::Waiting
+            && allowed("submit again", submit()).is_some_and(|again| again.id() != handle.id())
+        {
+            record::write(Entry::Surprise { what: format!("job {job} was started twice") });
         }
         // From here on only the task, which may be in flight, keeps the table.
         drop((root, held));
@@ -232,6 +271,12 @@ impl Load {
         let Some(verdict) = status.verdict else {
             return record::write(Entry::Surprise { what: "wait gave no verdict".into() });
         };
+        if let (Mix::Provers, Verdict::Failed { reason }) = (self.mix, &verdict)
+            && !reason.contains("planned")
+        {
+            let what = format!("job {job} failed without its prover's last words: {reason}");
+            record::write(Entry::Surprise { what });
+        }
         let (finished, results, counters) =
             (status.tally.finished, status.results, status.counters);
         record::write(Entry::Verdict {
@@ -242,6 +287,9 @@ impl Load {
     }
 
     fn read_results(&self, job: JobNumber, handle: &Job, verify_tables: bool) {
+        if self.mix == Mix::Provers {
+            return read_provers_results(job, handle);
+        }
         confirmed(job, || {
             let outcomes: Vec<Outcome> = handle.results().collect::<Result<_, _>>()?;
             let tables = || outcomes.iter().filter_map(|outcome| outcome.table.as_ref());
@@ -303,6 +351,20 @@ impl Load {
             Err(error) => record::write(Entry::Surprise { what: format!("delete: {error}") }),
         }
     }
+}
+
+fn read_provers_results(job: JobNumber, handle: &Job) {
+    confirmed(job, || {
+        let (mut results, mut tables) = (Vec::new(), Vec::new());
+        for result in handle.results_json() {
+            let outcome = prover::Outcome::parse(&result?);
+            let outcome = outcome.map_err(|error| Error::Encoding(error.to_string()))?;
+            results.push(outcome.counted);
+            tables.extend(outcome.table);
+        }
+        record::write(Entry::Results { job, results, tables });
+        Ok(())
+    });
 }
 
 /// Repeats a call for as long as it gives errors that a client can carry on from.

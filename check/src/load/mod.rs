@@ -4,8 +4,10 @@
 //! the judge knows the right answer from `n` alone.
 
 pub mod client;
+pub mod prover;
 mod table;
 mod task;
+mod tree;
 pub mod worker;
 
 use serde::{Deserialize, Serialize};
@@ -31,6 +33,12 @@ pub enum Shape {
     Doomed,
     /// Its first task makes a table so large that one forgotten copy shows in a worker's memory.
     Large,
+    /// Its tasks wait without a thread, between spawning and emitting.
+    Waiting,
+    /// Half of its tasks open scopes, and some cancel them.
+    Pruned,
+    /// Hundreds of tasks of seven priorities.
+    Ranked,
 }
 
 /// The size of a [`Shape::Large`] job's table.

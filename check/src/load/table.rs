@@ -21,8 +21,7 @@ impl Table {
         len: usize,
         put: impl FnOnce(Vec<u8>, u64) -> Result<TableRef, Error>,
     ) -> Result<Table, Error> {
-        // The seed carries the length, so that a table cut short does not verify.
-        let seed = fastrand::u64(..) << 32 | len as u64;
+        let seed = new_seed(len);
         let bytes = contents(seed);
         Ok(Table { reference: timed("put", || put(bytes, seed))?, seed, inner: None })
     }
@@ -77,7 +76,13 @@ pub fn everyday_len(rng: &mut fastrand::Rng) -> usize {
     if rng.u8(..50) == 0 { rng.usize(1 << 20..3 << 20) } else { rng.usize(..32 << 10) }
 }
 
-fn contents(seed: u64) -> Vec<u8> {
+/// The seed carries the length, so that a table cut short does not verify.
+pub fn new_seed(len: usize) -> u64 {
+    fastrand::u64(..) << 32 | len as u64
+}
+
+/// The bytes of the table with this seed.
+pub fn contents(seed: u64) -> Vec<u8> {
     let mut bytes = vec![0; seed as u32 as usize];
     fastrand::Rng::with_seed(seed).fill(&mut bytes);
     bytes

@@ -1,28 +1,22 @@
 //! The tasks of the load.
 
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use allback::{Context, Error, Place, Task, TaskError};
 use fastrand::Rng;
 use serde::{Deserialize, Serialize};
 
 use super::table::{Table, everyday_len};
+use super::tree::{Branch, Duty, Spawn};
 use super::worker::Shelf;
 use super::{LARGE_TABLE_BYTES, Shape, is_expected, timed};
-use crate::record::{self, Counted, End, Entry, JobNumber, RunNumber};
+use crate::record::{self, Counted, End, Entry, RunNumber};
 
-/// Task `index` of a job. Its subtree is the tasks `index..index + span`.
+/// One task of a job.
 #[derive(Serialize, Deserialize)]
 pub struct Step {
-    job: JobNumber,
-    shape: Shape,
-    size: u32,
-    index: u32,
-    span: u32,
-    parent: Option<RunNumber>,
-    /// Whether it is the continuation of a scope, whose results it passes on.
-    gathers: bool,
+    branch: Branch,
     tables: Vec<Table>,
     ballast: String,
 }
@@ -40,20 +34,9 @@ pub struct Outcome {
 
 impl Step {
     /// The first task of a job.
-    pub fn root(job: JobNumber, shape: Shape, size: u32, table: Option<Table>) -> Step {
-        let tables = Vec::from_iter(table);
-        let ballast = "x".repeat(if shape == Shape::Bulky { 128 << 10 } else { 0 });
-        Step {
-            job,
-            shape,
-            size,
-            index: 0,
-            span: size,
-            parent: None,
-            gathers: false,
-            tables,
-            ballast,
-        }
+    pub fn root(branch: Branch, table: Option<Table>) -> Step {
+        let ballast = "x".repeat(if branch.shape == Shape::Bulky { 128 << 10 } else { 0 });
+        Step { branch, tables: Vec::from_iter(table), ballast }
     }
 }
 
@@ -69,18 +52,133 @@ impl Task for CleanUp {
 impl Task for Step {
     const NAME: &'static str = "step";
 
-    fn run(mut self, cx: &mut Context) -> Result<(), TaskError> {
-        let run = fastrand::u64(..1 << 48);
+    fn run(self, cx: &mut Context) -> Result<(), TaskError> {
+        let mut run = Run::begin(self, cx);
+        if run.step.branch.duty == Duty::Straggle {
+            return run.straggle(cx);
+        }
+        if let Err(error) = run.first_half(cx) {
+            return run.end(Err(error));
+        }
+        let length = run.step.branch.length(&mut run.rng);
+        match run.step.branch.shape {
+            Shape::Waiting => run.wait_twice(cx, length / 2),
+            Shape::Pruned | Shape::Ranked if run.rng.bool() => run.wait_twice(cx, length / 2),
+            _ => {
+                sleep(length);
+                run.finish(cx)
+            }
+        }
+    }
+
+    fn priority(&self) -> i32 {
+        self.branch.priority()
+    }
+}
+
+/// Longer than P5 allows, so it shows if a verdict or a continuation waits for a dropped task.
+const STRAGGLER_IS_DEAF_FOR: Duration = Duration::from_secs(7);
+
+/// One run of a step. Its end is recorded when it is dropped, as the runtime may do while it waits.
+struct Run {
+    step: Step,
+    number: RunNumber,
+    rng: Rng,
+    /// Whether it leaves tables alone, and spawns in the simplest way.
+    plain: bool,
+    end: End,
+}
+
+impl Drop for Run {
+    fn drop(&mut self) {
+        let last = self.step.branch.is_last();
+        record::write(Entry::Ended { run: self.number, end: self.end, last });
+    }
+}
+
+impl Run {
+    fn begin(step: Step, cx: &Context) -> Run {
+        let (run, branch) = (fastrand::u64(..1 << 48), step.branch);
         let worker = cx.worker().to_string();
-        record::write(Entry::Began { run, job: self.job, index: self.index, worker });
-        for table in &self.tables {
+        record::write(Entry::Began { run, job: branch.job, index: branch.index, worker });
+        for table in &step.tables {
             record::write(Entry::Holds { run: Some(run), table: table.id() });
         }
+        let mut rng = branch.rng();
+        let plain = match branch.shape {
+            Shape::Tiny => !branch.is_last() && rng.u8(..50) > 0,
+            // A `put` may wait for seconds, and these tasks have few slots to share.
+            Shape::Ranked => true,
+            _ => false,
+        };
+        Run { step, number: run, rng, plain, end: End::Stopped }
+    }
 
-        let outcome = self.work(cx, run);
-        // Erring this late shows whether a failed run's children and results are really dropped.
-        let errs = (self.shape == Shape::Doomed && self.is_last()) || fastrand::u32(..500) == 0;
-        let end = match &outcome {
+    fn first_half(&mut self, cx: &mut Context) -> Result<(), Error> {
+        if !self.plain {
+            let mut rng = self.rng.fork();
+            self.use_tables(cx, &mut rng)?;
+        }
+        self.spawn_children(cx)
+    }
+
+    /// Waits in both of the ways that need no thread.
+    fn wait_twice(self, cx: &mut Context, each: Duration) -> Result<(), TaskError> {
+        let since = Instant::now();
+        cx.after_delay(each, move |cx| {
+            if since.elapsed() < each {
+                let what = format!("a delay of {each:?} ended after {:?}", since.elapsed());
+                record::write(Entry::Surprise { what });
+            }
+            let future = async move {
+                tokio::time::sleep(each).await;
+                self
+            };
+            cx.after(future, Run::finish)
+        })
+    }
+
+    fn straggle(self, cx: &Context) -> Result<(), TaskError> {
+        record::write(Entry::Straggles { run: self.number });
+        sleep(STRAGGLER_IS_DEAF_FOR);
+        while !cx.is_cancelled() {
+            sleep(Duration::from_millis(20));
+        }
+        self.end(Err(Error::Cancelled))
+    }
+
+    fn finish(mut self, cx: &mut Context) -> Result<(), TaskError> {
+        let outcome = self.second_half(cx);
+        self.end(outcome)
+    }
+
+    fn second_half(&mut self, cx: &mut Context) -> Result<(), Error> {
+        let (run, branch) = (self.number, self.step.branch);
+        let table = self.step.tables.last().filter(|_| !self.plain && self.rng.u8(..16) == 0);
+        cx.emit(&Outcome { counted: branch.counted(run), table: table.cloned() })?;
+        cx.add("tasks", 1);
+        cx.add("runs", run);
+        cx.max("index", branch.index.into());
+        if let Some(scope) = branch.gathers {
+            let outcomes = cx.results::<Outcome>()?;
+            let results = outcomes.iter().map(|outcome| outcome.counted).collect();
+            let cancelled = cx.scope_was_cancelled();
+            record::write(Entry::Gathered { run, scope, cancelled, results });
+            for outcome in outcomes {
+                cx.emit(&outcome)?;
+                outcome.table.into_iter().for_each(|table| self.hold(table));
+            }
+        }
+        if let Some(scope) = branch.cancels(&mut self.rng) {
+            record::write(Entry::Cancels { run, scope });
+            cx.cancel_scope()?;
+        }
+        Ok(())
+    }
+
+    fn end(mut self, outcome: Result<(), Error>) -> Result<(), TaskError> {
+        let errs = self.step.branch.errs();
+        self.end = match &outcome {
             Ok(()) if errs => End::Erred,
             Ok(()) => End::Completed,
             Err(error) if is_expected(error) => End::Stopped,
@@ -89,7 +187,6 @@ impl Task for Step {
                 End::Erred
             }
         };
-        record::write(Entry::Ended { run, end, last: self.is_last() });
         outcome?;
         match errs {
             true if fastrand::bool() => std::panic::resume_unwind(Box::new("a planned panic")),
@@ -97,87 +194,45 @@ impl Task for Step {
             false => Ok(()),
         }
     }
-}
 
-impl Step {
-    /// Every run of a task draws the same numbers, so it has the same children.
-    fn work(&mut self, cx: &mut Context, run: RunNumber) -> Result<(), Error> {
-        let mut rng = Rng::with_seed(self.job.rotate_left(20) ^ u64::from(self.index));
-        let plain = self.shape == Shape::Tiny && !self.is_last() && rng.u8(..50) > 0;
-        if !plain {
-            self.use_tables(cx, run, &mut rng.fork())?;
-        }
-        self.spawn_children(cx, run, plain, &mut rng)?;
-        sleep(Duration::from_millis(match self.shape {
-            Shape::Slow if self.is_last() => 3_000,
-            Shape::Short if self.is_last() => rng.u64(2..10),
-            Shape::Short | Shape::Chain => rng.u64(..2),
-            Shape::Tiny => 0,
-            _ => rng.u64(..15),
-        }));
+    fn spawn_children(&mut self, cx: &mut Context) -> Result<(), Error> {
+        let Run { step, rng, plain, .. } = self;
+        let mut branches = step.branch.children(self.number, rng);
+        let place = |_| match rng.u8(..4) {
+            _ if step.branch.shape == Shape::Chain => Place::Away(rng.u64(..)),
+            _ if *plain => Place::Anywhere,
+            0 => Place::Anywhere,
+            1 => Place::Key(rng.u64(..8)),
+            _ => Place::Away(rng.u64(..)),
+        };
+        let places: Vec<Place> = (0..branches.len()).map(place).collect();
+        let how = step.branch.arrange(&mut branches, *plain, rng);
+        // Newer references push older ones out, so that tables die in the middle of a job.
+        let tables = &step.tables[step.tables.len().saturating_sub(2)..];
+        let child = |branch| Step { branch, tables: tables.into(), ballast: step.ballast.clone() };
+        let children = Vec::from_iter(places.into_iter().zip(branches.into_iter().map(child)));
 
-        let table = self.tables.last().filter(|_| !plain && rng.u8(..16) == 0).cloned();
-        let counted = Counted { index: self.index, run, parent: self.parent };
-        cx.emit(&Outcome { counted, table })?;
-        cx.add("tasks", 1);
-        cx.add("runs", run);
-        cx.max("index", self.index.into());
-        // A continuation that starts too early leaves its job short of these results.
-        for outcome in if self.gathers { cx.results::<Outcome>()? } else { Vec::new() } {
-            cx.emit(&outcome)?;
-            outcome.table.into_iter().for_each(|table| self.hold(run, table));
-        }
-        Ok(())
-    }
-
-    fn spawn_children(
-        &self,
-        cx: &mut Context,
-        run: RunNumber,
-        plain: bool,
-        rng: &mut Rng,
-    ) -> Result<(), Error> {
-        let (mut children, mut index) = (Vec::new(), self.index + 1);
-        for span in self.child_spans(rng) {
-            let place = match rng.u8(..4) {
-                _ if self.shape == Shape::Chain => Place::Away(rng.u64(..)),
-                _ if plain => Place::Anywhere,
-                0 => Place::Anywhere,
-                1 => Place::Key(rng.u64(..8)),
-                _ => Place::Away(rng.u64(..)),
-            };
-            // Newer references push older ones out, so that tables die in the middle of a job.
-            let tables = self.tables.iter().rev().take(2).rev().cloned().collect();
-            let (parent, ballast) = (Some(run), self.ballast.clone());
-            children.push((
-                place,
-                Step { index, span, parent, gathers: false, tables, ballast, ..*self },
-            ));
-            index += span;
-        }
         let spawn = |cx: &mut Context, children: &[(Place, Step)]| {
             children.iter().try_for_each(|(place, child)| cx.spawn_at(*place, child))
         };
-        match (rng.u8(..10), &mut children[..]) {
-            (0, [first, rest @ ..]) if !plain => {
-                first.1.parent = None;
-                spawn(cx, std::slice::from_ref(first))?;
+        match (how, &children[..]) {
+            (Spawn::FlushFirst, [_, rest @ ..]) => {
+                spawn(cx, &children[..1])?;
                 timed("flush", || cx.flush(0))?;
                 spawn(cx, rest)
             }
-            (1, [members @ .., (_, then)]) if !plain => {
-                then.gathers = true;
+            (Spawn::LastGathers, [members @ .., (_, then)]) => {
                 cx.scope(then, |cx| spawn(cx, members))
             }
             (_, children) => spawn(cx, children),
         }
     }
 
-    fn use_tables(&mut self, cx: &mut Context, run: RunNumber, rng: &mut Rng) -> Result<(), Error> {
-        let shelf = cx.kept::<Shelf>();
-        let large = self.shape == Shape::Large;
-        let new = match (rng.u8(..60), self.tables.first()) {
-            _ if large && self.index > 0 => None,
+    fn use_tables(&mut self, cx: &mut Context, rng: &mut Rng) -> Result<(), Error> {
+        let (shelf, branch) = (cx.kept::<Shelf>(), self.step.branch);
+        let large = branch.shape == Shape::Large;
+        let new = match (rng.u8(..60), self.step.tables.first()) {
+            _ if large && branch.index > 0 => None,
             _ if large => Some(Table::put(LARGE_TABLE_BYTES, |bytes, _| cx.put(bytes))?),
             (0, Some(inner)) => {
                 let references = std::slice::from_ref(&inner.reference);
@@ -200,11 +255,11 @@ impl Step {
             if !large && rng.u8(..4) == 0 {
                 shelf.keep(&table);
             }
-            self.hold(run, table);
+            self.hold(table);
         }
         // The last task always reads, since by then the fewest references are left.
-        if large || self.is_last() || rng.u8(..8) == 0 {
-            for table in &self.tables {
+        if large || branch.is_last() || rng.u8(..8) == 0 {
+            for table in &self.step.tables {
                 table.verify(|reference| cx.map(reference))?;
                 let Some(seed) = table.inner else { continue };
                 let [reference] = &cx.references(&table.reference)?[..] else {
@@ -220,27 +275,8 @@ impl Step {
     }
 
     /// Keeps a table until the run has ended.
-    fn hold(&mut self, run: RunNumber, table: Table) {
-        record::write(Entry::Holds { run: Some(run), table: table.id() });
-        self.tables.push(table);
-    }
-
-    fn child_spans(&self, rng: &mut Rng) -> Vec<u32> {
-        let mut left = self.span - 1;
-        let mut spans = Vec::new();
-        while left > 0 {
-            let span = match (self.shape, spans.len()) {
-                (Shape::Chain, 0) => 1,
-                (Shape::Chain, _) | (_, 3) => left,
-                _ => rng.u32(1..=left),
-            };
-            spans.push(span);
-            left -= span;
-        }
-        spans
-    }
-
-    fn is_last(&self) -> bool {
-        self.index + 1 == self.size
+    fn hold(&mut self, table: Table) {
+        record::write(Entry::Holds { run: Some(self.number), table: table.id() });
+        self.step.tables.push(table);
     }
 }

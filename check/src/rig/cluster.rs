@@ -29,10 +29,23 @@ pub struct Layout {
     pub replicas: usize,
     pub spares: usize,
     pub workers: usize,
-    pub mix: Mix,
+    pub slots: usize,
+    pub load: Load,
     /// Whether the nodes run under libfaketime.
     pub false_clocks: bool,
 }
+
+/// What the workers and clients run.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Load {
+    /// This program, and for [`Mix::Provers`] `allback worker` with this program as its prover.
+    Rust(Mix),
+    /// `load.py`, under the interpreter that [`PYTHON`] names.
+    Python,
+}
+
+/// The variable that names the interpreter, to `allback worker` as well.
+pub const PYTHON: &str = "ALLBACK_PYTHON";
 
 pub struct Cluster {
     pub layout: Layout,
@@ -48,6 +61,8 @@ pub struct Cluster {
 /// The port on which replicas and workers listen.
 const PORT: u16 = 7400;
 const CLIENTS: usize = 2;
+/// A prover goes by its worker's name and this.
+const PROVER: &str = "-prover";
 
 /// The address of node `i`, with its port.
 pub fn address(i: usize) -> String {
@@ -78,6 +93,7 @@ impl Cluster {
     pub fn start(layout: Layout, bin: &Path, seed: u64) -> Result<Cluster> {
         record::start(&record::Options { record: "record".into(), node: "rig".into() })?;
         fs::create_dir("logs")?;
+        fs::write("load.py", include_str!("../../load.py"))?;
         system("mount -t tmpfs rig /run", "")?;
         system("mount -t tmpfs rig /dev/shm", "")?;
         let mut cluster = Cluster {
@@ -117,7 +133,8 @@ impl Cluster {
         self.follow()?;
         let now = record::now();
         self.poll(SECOND, Duration::from_micros(200), |c| c.seen.last_task.0 > now)?;
-        Ok(self.nodes.iter().position(|node| node.name == self.seen.last_task.1))
+        let worker = self.seen.last_task.1.trim_end_matches(PROVER);
+        Ok(self.nodes.iter().position(|node| node.name == worker))
     }
 
     /// Injects nothing until the jobs that a fault may have hit have their verdicts, so that the
@@ -223,7 +240,7 @@ impl Cluster {
     }
 
     fn plan(&mut self) -> Result<()> {
-        let Layout { banks, replicas, spares, workers, mix, .. } = self.layout;
+        let Layout { banks, replicas, spares, workers, slots, load, .. } = self.layout;
         let seats =
             |first: usize| (first..first + replicas).map(address).collect::<Vec<_>>().join(",");
         let join = format!("--credentials credentials --join {}", seats(0));
@@ -251,16 +268,30 @@ impl Cluster {
         let (patient, mut census) = (format!("{join} --connect-timeout 10m"), BTreeSet::new());
         for (bank, i) in (0..banks).flat_map(|bank| (0..workers).map(move |i| (bank, i))) {
             let place = format!("--dir DIR --listen ADDRESS --domain NAME --bank {bank}");
-            let size = "--slots 64 --cores 2 --memory-budget 400MiB";
-            let line = format!("allback-check record {node} worker {place} {size} {patient}");
+            let flags =
+                format!("{place} --slots {slots} --cores 2 --memory-budget 400MiB {patient}");
+            let line = match load {
+                Load::Rust(Mix::Provers) => format!(
+                    "allback-check record {node} exec BIN/allback worker {flags} \
+                     -- BIN/allback-check record {node}{PROVER} prover"
+                ),
+                Load::Rust(_) => format!("allback-check record {node} worker {flags}"),
+                Load::Python => format!("allback worker --python load.py {flags}"),
+            };
             let worker = self.add(format!("worker-{bank}-{i}"), Role::Worker, bank, &line)?;
             census.insert(format!("{}={}", worker.name, worker.disk()?.dir().display()));
         }
-        let mix = mix.to_possible_value().context("an unnamed mix")?;
         let first_seed = self.rng.u16(1..60_000);
         for (i, seed) in (first_seed..).take(CLIENTS).enumerate() {
-            let load = format!("--mix {} --seed {seed} --until finish", mix.get_name());
-            let line = format!("allback-check record {node} client {load} {patient}");
+            let flags = format!("--seed {seed} --until finish");
+            let line = match load {
+                Load::Rust(mix) => {
+                    let mix = mix.to_possible_value().context("an unnamed mix")?;
+                    let mix = mix.get_name();
+                    format!("allback-check record {node} client --mix {mix} {flags} {patient}")
+                }
+                Load::Python => format!("{} load.py {flags} {join}", std::env::var(PYTHON)?),
+            };
             self.add(format!("client-{i}"), Role::Client, 0, &line)?;
         }
         let census = format!("census {}", Vec::from_iter(census).join(" "));
@@ -275,7 +306,7 @@ impl Cluster {
         Ok(())
     }
 
-    /// Adds a node that runs `line`, in which NAME, DIR and ADDRESS stand for its own.
+    /// Adds a node that runs `line`, in which NAME, DIR, ADDRESS and BIN stand for its own.
     fn add(&mut self, name: String, role: Role, bank: u16, line: &str) -> Result<&Node> {
         let i = self.nodes.len();
         let mut node = Node::new(i, name, role, bank)?;
@@ -283,7 +314,9 @@ impl Cluster {
             node.disk.as_ref().map(|disk| disk.dir().display().to_string()).unwrap_or_default();
         let line =
             line.replace("NAME", &node.name).replace("DIR", &dir).replace("ADDRESS", &address(i));
-        let mut words = line.split_whitespace();
+        let bin = self.bin.display().to_string();
+        let mut words = line.split_whitespace().map(|word| word.replace("BIN", &bin));
+        node.command.env("CHECK_RECORD", "record").env("CHECK_NODE", &node.name);
         if self.layout.false_clocks && role != Role::Witness {
             node.set_clock(0)?;
             let file = format!("FAKETIME_TIMESTAMP_FILE={}", node.clock_file());

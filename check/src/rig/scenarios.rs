@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::Result;
 
-use super::cluster::{Cluster, Layout};
+use super::cluster::{Cluster, Layout, Load};
 use super::faults::Fault::{self, *};
 use super::faults::Harm::*;
 use super::faults::Who::*;
@@ -37,7 +37,7 @@ pub const QUICK: &[Scenario] = &[
         ClockJump(Everything, YEAR), Disk(Machines(0), Old), Disk(Machines(0), Empty), Disk(Machines(0), Damaged),
         FullDisk(Machines(0), 2_000), StaleMajority,
     ]),
-    scenario("quick-five", Layout { mix: Mix::Heavy, ..FIVE }, 1, &[Disk(Machines(1), Empty), Kill(TwoReplicas), Beyond(Bank, Old)]),
+    scenario("quick-five", Layout { load: Load::Rust(Mix::Heavy), ..FIVE }, 1, &[Disk(Machines(1), Empty), Kill(TwoReplicas), Beyond(Bank, Old)]),
 ];
 
 /// The rest of a full run, longest first.
@@ -46,6 +46,14 @@ pub const FULL: &[Scenario] = &[
     scenario("long-cuts", USUAL, 1, &[Cut(Machines(0), 65_000), Split(Bank, OtherBanks, 65_000)]),
     scenario("long-one-way", USUAL, 1, &[Deaf(BankAndWorkers, 65_000), Mute(Machines(0), 65_000)]),
     scenario("long-flap-and-pause", USUAL, 1, &[Flap(Machines(0), 65_000), Pause(Machines(0), 65_000)]),
+    scenario("pruning-processes", PRUNING, 2, PROCESSES),
+    scenario("pruning-network", PRUNING, 2, NETWORK),
+    scenario("crowded-processes", CROWDED, 1, PROCESSES),
+    scenario("crowded-network", CROWDED, 1, NETWORK),
+    scenario("provers-processes", PROVERS, 2, PROCESSES),
+    scenario("provers-network", PROVERS, 1, NETWORK),
+    scenario("python-processes", PYTHON, 2, PROCESSES),
+    scenario("python-network", PYTHON, 1, NETWORK),
     scenario("last-moments-workers", SHORT, 12, &[
         Crash(Worker), Crash(Worker), Crash(Worker), Crash(Client), Crash(Worker), Crash(AllWorkers), Kill(Worker),
     ]),
@@ -60,7 +68,7 @@ pub const FULL: &[Scenario] = &[
     ]),
     scenario("dead-machines", USUAL, 6, &[Vanish(Machines(0)), Vanish(Worker), Vanish(Leader), Vanish(Follower)]),
     scenario("dead-machines-five", FIVE, 12, &[Vanish(Machines(1)), Kill(Machines(1))]),
-    scenario("snapshots", Layout { mix: Mix::Heavy, ..USUAL }, 3, &[
+    scenario("snapshots", Layout { load: Load::Rust(Mix::Heavy), ..USUAL }, 3, &[
         Cut(Follower, 8_000), Crash(Leader), Disk(Leader, Empty), Vanish(Machines(0)), PowerLoss(Everything),
         Disk(Follower, Damaged), Crash(AllWorkers), Disk(Leader, Old),
     ]),
@@ -108,7 +116,7 @@ pub const FULL: &[Scenario] = &[
     scenario("repair", Layout { spares: 1, ..ONE_BANK }, 1, &[
         Replace(Leader), Disk(Workers(0, 1), Empty), Calm(55_000), Disk(Workers(1, 3), Empty), Replace(Follower),
     ]),
-    scenario("large-tables", Layout { mix: Mix::Large, workers: 4, ..ONE_BANK }, 2, &[
+    scenario("large-tables", Layout { load: Load::Rust(Mix::Large), workers: 4, ..ONE_BANK }, 2, &[
         Calm(2_000), Crash(Worker), Pause(Worker, 4_000), Crash(Leader), Cut(Worker, 4_000), Calm(4_000),
     ]),
     scenario("clocks", Layout { false_clocks: true, ..USUAL }, 2, &[
@@ -125,18 +133,36 @@ pub const FULL: &[Scenario] = &[
     scenario("beyond-every-copy", ONE_BANK, 1, &[Beyond(AllWorkers, Empty)]),
 ];
 
+/// With [`NETWORK`], a bit of everything, for the loads that try one feature each.
+#[rustfmt::skip]
+const PROCESSES: &[Fault] = &[
+    Crash(Worker), Crash(Leader), Crash(AllWorkers), Crash(AllWorkers), Crash(AllWorkers), Crash(Client),
+    Pause(Worker, 4_000), Pause(Leader, 2_000), Kill(Machines(0)), Drain(Worker), PowerLoss(Everything),
+    Disk(Machines(0), Old), Disk(Machines(0), Empty),
+];
+#[rustfmt::skip]
+const NETWORK: &[Fault] = &[
+    Cut(Worker, 4_000), Split(Bank, OtherBanks, 4_000), Mute(Leader, 3_000), Deaf(Worker, 4_000), Cut(Client, 4_000),
+    Vanish(Machines(0)), Flap(BankAndWorkers, 5_000), Lossy(10, 4_000), Storm(10_000),
+];
+
 const USUAL: Layout = Layout {
     banks: 2,
     grows: false,
     replicas: 3,
     spares: 0,
     workers: 4,
-    mix: Mix::Everything,
+    slots: 64,
+    load: Load::Rust(Mix::Everything),
     false_clocks: false,
 };
-const SHORT: Layout = Layout { mix: Mix::Short, ..USUAL };
+const SHORT: Layout = Layout { load: Load::Rust(Mix::Short), ..USUAL };
 const ONE_BANK: Layout = Layout { banks: 1, workers: 5, ..USUAL };
 const FIVE: Layout = Layout { replicas: 5, ..ONE_BANK };
+const PRUNING: Layout = Layout { load: Load::Rust(Mix::Pruning), ..USUAL };
+const CROWDED: Layout = Layout { slots: 4, load: Load::Rust(Mix::Crowded), ..USUAL };
+const PROVERS: Layout = Layout { slots: 16, load: Load::Rust(Mix::Provers), ..USUAL };
+const PYTHON: Layout = Layout { slots: 32, load: Load::Python, ..USUAL };
 const YEAR: i64 = 365 * 24 * 3_600;
 
 const fn scenario(
@@ -149,6 +175,10 @@ const fn scenario(
 }
 
 impl Scenario {
+    pub fn needs_python(&self) -> bool {
+        self.layout.load == Load::Python
+    }
+
     /// Plays the scenario in the working directory. The process must have namespaces of its own.
     pub fn play(&self, bin: &Path, seed: u64) -> Result<()> {
         let seed =

@@ -8,7 +8,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 
-use super::cluster::libfaketime;
+use super::cluster::{PYTHON, libfaketime};
 use super::scenarios::{FULL, QUICK, Scenario};
 use super::system;
 use crate::judge::judge;
@@ -22,6 +22,9 @@ pub struct Options {
     /// The folder with the `allback` and `allback-check` to put to the test [default: this program's]
     #[arg(long)]
     bin: Option<PathBuf>,
+    /// An interpreter that has the Python package, built from the same tree
+    #[arg(long, default_value = "python/.venv/bin/python")]
+    python: PathBuf,
     /// Where to keep each scenario's record and logs
     #[arg(long, default_value = "target/check")]
     out: PathBuf,
@@ -49,6 +52,10 @@ pub fn run(options: &Options) -> Result<bool> {
     };
     let scenarios: Vec<&Scenario> = FULL.iter().chain(QUICK).filter(chosen).collect();
     ensure!(!scenarios.is_empty(), "no scenario has such a name");
+    if scenarios.iter().any(|scenario| scenario.needs_python()) {
+        system(&format!("{} -I -", options.python.display()), "import allback")
+            .context("the Python package is missing: run python/test.sh, or give --python")?;
+    }
 
     let jobs = options.jobs.unwrap_or(std::thread::available_parallelism()?.get() / 3).max(1);
     let (waiting, reports) = (Mutex::new(scenarios.iter()), Mutex::new(Vec::new()));
@@ -91,7 +98,7 @@ pub fn play(name: &str, bin: &Path, seed: u64) -> Result<()> {
 
 fn run_one(name: &str, options: &Options, bin: &Path) -> Report {
     let (started, dir) = (Instant::now(), options.out.join(name));
-    let played = play_apart(name, &dir, bin, options.seed);
+    let played = play_apart(name, &dir, bin, options);
     let lines = Reader::new(&dir.join("record")).read();
     let mut report = lines.as_ref().map(|lines| judge(lines, 0)).unwrap_or_default();
     for error in [played.err(), lines.err()].into_iter().flatten() {
@@ -103,14 +110,15 @@ fn run_one(name: &str, options: &Options, bin: &Path) -> Report {
     report
 }
 
-fn play_apart(name: &str, dir: &Path, bin: &Path, seed: u64) -> Result<()> {
+fn play_apart(name: &str, dir: &Path, bin: &Path, options: &Options) -> Result<()> {
     fs::remove_dir_all(dir).ok();
     fs::create_dir_all(dir)?;
     let output = Command::new("unshare")
         .args(["--mount", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"])
         .arg(std::env::current_exe()?)
-        .args(["play", name, &seed.to_string()])
+        .args(["play", name, &options.seed.to_string()])
         .arg(bin)
+        .env(PYTHON, std::path::absolute(&options.python)?)
         .current_dir(dir)
         .stdout(File::create(dir.join("faults.log"))?)
         .output()?;

@@ -1,0 +1,130 @@
+//! The tree of a job, which tasks in Rust and provers grow alike.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use serde::{Deserialize, Serialize};
+
+use super::Shape;
+use crate::record::{Counted, JobNumber, Members, RunNumber};
+
+/// Task `index` of a job. Its subtree is the tasks `index..index + span`.
+#[derive(Serialize, Deserialize, Clone, Copy)]
+pub struct Branch {
+    pub job: JobNumber,
+    pub shape: Shape,
+    pub size: u32,
+    pub index: u32,
+    span: u32,
+    pub parent: Option<RunNumber>,
+    /// The innermost scope that it is in.
+    scope: Option<Members>,
+    /// The scope whose continuation it is, and whose results it passes on.
+    pub gathers: Option<Members>,
+    pub duty: Duty,
+}
+
+/// What a task does about its scope.
+#[derive(Serialize, Deserialize, Clone, Copy, PartialEq)]
+pub enum Duty {
+    Work,
+    Cancel,
+    /// It never finishes, so its job ends only if a sibling's cancel really drops it.
+    Straggle,
+}
+
+impl Branch {
+    pub fn root(job: JobNumber, shape: Shape, size: u32) -> Branch {
+        let (parent, scope, gathers, duty) = (None, None, None, Duty::Work);
+        Branch { job, shape, size, index: 0, span: size, parent, scope, gathers, duty }
+    }
+
+    /// Every run of a task draws the same numbers, so it has the same children.
+    pub fn rng(&self) -> Rng {
+        Rng::with_seed(self.job.rotate_left(20) ^ u64::from(self.index))
+    }
+
+    pub fn is_last(&self) -> bool {
+        self.index + 1 == self.size
+    }
+
+    pub fn children(&self, run: RunNumber, rng: &mut Rng) -> Vec<Branch> {
+        let (mut children, mut index) = (Vec::new(), self.index + 1);
+        while index < self.index + self.span {
+            let left = self.index + self.span - index;
+            let span = match (self.shape, children.len()) {
+                (Shape::Chain, 0) => 1,
+                (Shape::Chain, _) | (_, 3) => left,
+                _ => rng.u32(1..=left),
+            };
+            let (parent, gathers, duty) = (Some(run), None, Duty::Work);
+            children.push(Branch { index, span, parent, gathers, duty, ..*self });
+            index += span;
+        }
+        children
+    }
+
+    /// Chooses how to spawn the children, and tells them.
+    pub fn arrange(&self, children: &mut [Branch], plain: bool, rng: &mut Rng) -> Spawn {
+        let scopes = if self.shape == Shape::Pruned { 5 } else { 1 };
+        match (rng.u8(..10), children) {
+            (0, [first, ..]) if !plain => {
+                first.parent = None;
+                Spawn::FlushFirst
+            }
+            (draw, [members @ .., then]) if !plain && draw <= scopes => {
+                then.gathers = Some(Members(self.index + 1, then.index));
+                members.iter_mut().for_each(|member| member.scope = then.gathers);
+                if let (Shape::Pruned, [first, second, ..]) = (self.shape, members)
+                    && rng.u8(..24) == 0
+                {
+                    (first.duty, second.duty) = (Duty::Straggle, Duty::Cancel);
+                }
+                Spawn::LastGathers
+            }
+            _ => Spawn::Plainly,
+        }
+    }
+
+    /// The scope that it cancels, if any.
+    pub fn cancels(&self, rng: &mut Rng) -> Option<Members> {
+        let by_chance = self.shape == Shape::Pruned && rng.u8(..10) == 0;
+        self.scope.filter(|_| by_chance || self.duty == Duty::Cancel)
+    }
+
+    pub fn priority(&self) -> i32 {
+        match self.shape {
+            Shape::Ranked | Shape::Pruned => self.rng().fork().i32(-3..=3),
+            _ => 0,
+        }
+    }
+
+    /// How long it works.
+    pub fn length(&self, rng: &mut Rng) -> Duration {
+        Duration::from_millis(match self.shape {
+            Shape::Slow if self.is_last() => 3_000,
+            Shape::Waiting if self.is_last() && rng.u8(..8) == 0 => 3_000,
+            Shape::Short if self.is_last() => rng.u64(2..10),
+            Shape::Short | Shape::Chain => rng.u64(..2),
+            Shape::Tiny => 0,
+            _ => rng.u64(..15),
+        })
+    }
+
+    /// Whether this run is to err. It does so late, which shows whether its effects are dropped.
+    pub fn errs(&self) -> bool {
+        (self.shape == Shape::Doomed && self.is_last()) || fastrand::u32(..500) == 0
+    }
+
+    pub fn counted(&self, run: RunNumber) -> Counted {
+        Counted { index: self.index, run, parent: self.parent }
+    }
+}
+
+/// How a task spawns its children.
+pub enum Spawn {
+    Plainly,
+    FlushFirst,
+    /// The last is the continuation of a scope that the others are in.
+    LastGathers,
+}
