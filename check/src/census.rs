@@ -51,7 +51,9 @@ impl Worker {
     }
 
     fn is_run_with(&self, arguments: &[String]) -> bool {
-        arguments.windows(2).any(|pair| pair[0] == "--dir" && Path::new(&pair[1]) == self.dir)
+        let flags = arguments.windows(2).filter(|pair| pair[0] == "--dir").map(|pair| &*pair[1]);
+        let variables = arguments.iter().filter_map(|word| word.strip_prefix("ALLBACK_DIR="));
+        flags.chain(variables).any(|dir| Path::new(dir) == self.dir)
     }
 
     /// A file that is deleted but still open or mapped keeps its space.
@@ -72,10 +74,12 @@ impl Worker {
     }
 }
 
+/// Each with its arguments, and then its environment.
 fn processes() -> impl Iterator<Item = (u32, Vec<String>)> {
     fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(|entry| {
         let pid = entry.file_name().to_str()?.parse().ok()?;
-        let arguments = fs::read_to_string(entry.path().join("cmdline")).ok()?;
+        let read = |file| fs::read_to_string(entry.path().join(file));
+        let arguments = read("cmdline").ok()? + &read("environ").unwrap_or_default();
         Some((pid, arguments.split('\0').map(String::from).collect()))
     })
 }

@@ -7,7 +7,7 @@ use allback::Verdict;
 use super::judge;
 use super::report::Promise::{self, *};
 use crate::load::Shape;
-use crate::record::{Bank, Counted, End, Entry, Event, Fault, Line, Status};
+use crate::record::{Bank, Counted, End, Entry, Event, Fault, Line, Members, Status};
 
 #[test]
 fn a_sound_record_passes() {
@@ -79,6 +79,29 @@ fn only_a_cluster_that_lost_too_much_and_stopped_may_forget() {
 }
 
 #[test]
+fn a_continuation_runs_on_a_part_of_its_results() {
+    assert_eq!(Record::sound().and(250, gathered(false, &[FIRST])).broken(), []);
+    assert_eq!(Record::sound().and(250, gathered(false, &[])).broken(), [P6]);
+    assert_eq!(Record::sound().and(250, gathered(false, &[FIRST, FIRST])).broken(), [P2]);
+}
+
+#[test]
+fn a_continuation_is_told_of_a_cancel_if_and_only_if_there_was_one() {
+    let cancelling = || Record::sound().and(105, Entry::Cancels { run: 10, scope: SCOPE });
+    assert_eq!(cancelling().and(250, gathered(true, &[FIRST])).broken(), []);
+    assert_eq!(cancelling().and(250, gathered(true, &[])).broken(), [P6]);
+    assert_eq!(cancelling().and(250, gathered(false, &[FIRST])).broken(), [P6]);
+    assert_eq!(Record::sound().and(250, gathered(true, &[FIRST])).broken(), [P6]);
+}
+
+#[test]
+fn a_straggler_hides_no_stall() {
+    let began = Entry::Began { run: 30, job: 1, index: 1, worker: "w".into() };
+    let record = Record::sound().delayed(200, 5_000).and(120, began);
+    assert_eq!(record.and(121, Entry::Straggles { run: 30 }).broken(), [P5]);
+}
+
+#[test]
 fn an_empty_record_proves_nothing() {
     assert_eq!(Record(Vec::new()).broken(), [Evidence]);
 }
@@ -139,6 +162,14 @@ impl Record {
         let line = |(at, entry)| Line { process: 0, at: at * 1000, entry };
         judge(&self.0.into_iter().map(line).collect::<Vec<_>>(), 0).violations.into_keys().collect()
     }
+}
+
+/// The sound record's first task, taken as a scope whose continuation is the second.
+const SCOPE: Members = Members(0, 1);
+const FIRST: Counted = Counted { index: 0, run: 10, parent: None };
+
+fn gathered(cancelled: bool, results: &[Counted]) -> Entry {
+    Entry::Gathered { run: 20, scope: SCOPE, cancelled, results: results.into() }
 }
 
 fn submitting(job: u64) -> Entry {

@@ -74,6 +74,8 @@ pub enum Who {
     /// The bank's workers `from..to`. Lost disks are aimed so, to keep within what P7 allows.
     Workers(usize, usize),
     AllWorkers,
+    /// All workers but the bank's first.
+    OtherWorkers,
     Leader,
     Follower,
     Followers,
@@ -260,6 +262,9 @@ impl Strike<'_> {
             Who::Worker => vec![self.aimed.unwrap_or(workers[0])],
             Who::Workers(from, to) => workers[from..to].to_vec(),
             Who::AllWorkers => c.all(Role::Worker),
+            Who::OtherWorkers => {
+                c.all(Role::Worker).into_iter().filter(|&i| i != workers[0]).collect()
+            }
             Who::Leader => vec![seats[0]],
             Who::Follower => vec![seats[1]],
             Who::Followers => seats[1..].to_vec(),

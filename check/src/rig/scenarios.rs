@@ -54,6 +54,9 @@ pub const FULL: &[Scenario] = &[
     scenario("provers-network", PROVERS, 1, NETWORK),
     scenario("python-processes", PYTHON, 2, PROCESSES),
     scenario("python-network", PYTHON, 1, NETWORK),
+    scenario("stalled-transfers", USUAL, 1, STALLS),
+    scenario("stalled-provers", PROVERS, 1, STALLS),
+    scenario("stalled-python", PYTHON, 1, STALLS),
     scenario("last-moments-workers", SHORT, 12, &[
         Crash(Worker), Crash(Worker), Crash(Worker), Crash(Client), Crash(Worker), Crash(AllWorkers), Kill(Worker),
     ]),
@@ -145,6 +148,10 @@ const NETWORK: &[Fault] = &[
     Cut(Worker, 4_000), Split(Bank, OtherBanks, 4_000), Mute(Leader, 3_000), Deaf(Worker, 4_000), Cut(Client, 4_000),
     Vanish(Machines(0)), Flap(BankAndWorkers, 5_000), Lossy(10, 4_000), Storm(10_000),
 ];
+
+/// Workers hear their bank, but not each other.
+const STALLS: &[Fault] =
+    &[Split(Workers(0, 1), OtherWorkers, 12_000), Split(Workers(0, 2), Workers(2, 4), 12_000)];
 
 const USUAL: Layout = Layout {
     banks: 2,
