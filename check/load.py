@@ -110,7 +110,7 @@ def step(cx, branch, tables):
         if (branch.shape == "Doomed" and last) or random.randrange(500) == 0:
             raise PlannedError("a planned error")
         end = "Completed"
-    except EXPECTED:
+    except (*EXPECTED, allback.Unreachable):  # The last is Rust's `Stalled`.
         end = "Stopped"
         raise
     except PlannedError:
