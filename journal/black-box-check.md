@@ -39,3 +39,26 @@ the promises demand, and nothing had to be tightened.
   reported, and the wait is bounded by the job's size.
 
 The same commits made one rule stricter: a run that was stopped no longer hides a stall.
+
+## The second round
+
+The promises were listed again by someone else, and the check was extended to cancelled scopes, tasks that wait without a
+thread, priorities, provers and Python. They got new shapes and scenarios, and the old ones kept their jobs and faults.
+
+**A cancelled scope has no one right answer.** Which tasks it drops is a race, so a job's size no longer says what its results
+must be. Each continuation therefore records what it was given, and only a scope whose continuation holds the result of a
+run that cancelled it may lack anything. A runtime that ignored every cancel but told the continuation would still pass, so
+some members never finish, and P5's clock runs as if they were not there.
+
+**Provers and Python write the same record,** so the judge has no rule of their own. A prover goes by another name than
+its worker, since a node's start resets the clock on its files, and provers start often.
+
+Trial runs, before the one that `docs/faults.md` reports, failed in these ways. None was a broken promise.
+
+- Every continuation in Python failed as an "unknown task type". The package had been built a few commits before the
+  banks. Built from one tree, it passed. So the protocol's version does not tell such builds apart.
+- The census found no Python worker, which is given its folder in the environment and not as a flag.
+- The Python load took `Unreachable` in a task for an undocumented error. The API says that this is how a stalled transfer
+  shows. Such a run now counts as stopped, so a job that fails of it is still a violation.
+- A paused worker died of SIGHUP just as the shell that had started the check exited, and once the machine's disk filled up
+  under the records.
