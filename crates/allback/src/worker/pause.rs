@@ -47,6 +47,8 @@ impl Context {
         future: impl Future<Output = T> + Send + 'static,
         then: impl FnOnce(T, &mut Context) -> Result<(), TaskError> + Send + 'static,
     ) -> Result<(), TaskError> {
+        // A machine that is out of threads is not the task's fault.
+        start_futures().inspect_err(|_| self.excuse())?;
         let lent = self.lend();
         self.ask_to_pause(Pause::For(Box::pin(async move {
             let output = future.await;
@@ -139,6 +141,23 @@ impl Pauses {
     }
 }
 
+static FUTURES: OnceLock<runtime::Handle> = OnceLock::new();
+
+fn start_futures() -> std::io::Result<()> {
+    if FUTURES.get().is_none() {
+        let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
+        let thread = std::thread::Builder::new().name("futures".into());
+        // Of two that start at once, the second ends again.
+        thread.spawn(move || {
+            if FUTURES.set(runtime.handle().clone()).is_ok() {
+                runtime.block_on(std::future::pending::<()>());
+            }
+        })?;
+        FUTURES.wait();
+    }
+    Ok(())
+}
+
 /// Runs `future`, and hands the rest of its task to `over`.
 ///
 /// The futures of all tasks share one thread. It is not the one that carries heartbeats.
@@ -146,16 +165,7 @@ pub(super) fn await_future(
     future: Pin<Box<dyn Future<Output = Then> + Send>>,
     over: impl FnOnce(Then) + Send + 'static,
 ) {
-    static RUNTIME: OnceLock<runtime::Handle> = OnceLock::new();
-    let runtime = RUNTIME.get_or_init(|| {
-        let runtime = runtime::Builder::new_current_thread()
-            .enable_all()
-            .build()
-            .expect("no runtime for futures");
-        let handle = runtime.handle().clone();
-        std::thread::spawn(move || runtime.block_on(std::future::pending::<()>()));
-        handle
-    });
+    let runtime = FUTURES.get().expect("it was started when the task asked to wait");
     let outcome = runtime.spawn(future);
     runtime.spawn(async move {
         // A panic is raised again in the task, to be charged to it.
