@@ -44,6 +44,7 @@ Each says what happened, what found it, and what fixed it.
 - [A chain of tables across banks was freed a round trip at a time](bugs/chain-freed-a-round-trip-at-a-time.md).
 - [Callers could not find a leader that had been a spare](bugs/followers-kept-the-leader-secret.md).
 - [One good task waited in a bank's surplus while every worker ran poor ones](bugs/good-task-starved-in-the-surplus.md).
+- [A full log disk failed a job](bugs/full-log-failed-the-job.md).
 - [Each new leader restarted the grace before a repair](bugs/grace-restarted-by-each-leader.md).
 - [Running out of threads failed a job](bugs/no-thread-failed-the-job.md).
 - [A bank that was rolled back could return the same credit twice](bugs/second-history.md).

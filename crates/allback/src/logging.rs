@@ -35,6 +35,8 @@ impl LogOptions {
     pub fn start(&self, default_filter: &str) {
         let filter = EnvFilter::new(self.log.as_deref().unwrap_or(default_filter));
         let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+        // Otherwise a line that cannot be written is a panic, in whichever task or thread logged it.
+        let logger = logger.log_internal_errors(false);
         let _ = match self.log_format {
             LogFormat::Text => logger.with_ansi(io::stderr().is_terminal()).try_init(),
             LogFormat::Json => logger.json().flatten_event(true).try_init(),

@@ -7,6 +7,7 @@ mod commands;
 mod contents;
 mod docs;
 mod explain;
+mod full_log;
 mod harness;
 mod membership;
 mod operators;
