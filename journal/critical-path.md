@@ -1,0 +1,52 @@
+# The main job is bound by its chains
+
+## The problem, and how we knew
+
+On 4,000 workers of 8 slots, with 10 ms tasks, a search of depth 200 ran at 3.0 million tasks a second, 94% of what the
+slots allow. One shaped like the main job, with 40,000 tasks to each level, ran at 0.9 million with half of the slots empty.
+Its depth grew by one level every 30 ms. With 50,000 levels, that pace is the whole run, however many machines there are. A
+level should take 10 ms and a bit; on the idle fleet it took 14.
+
+## What we tried
+
+Each row is one run on 4,000 workers. Times include the start and the tail of a short run, so only differences count.
+
+| guess | experiment | ms a level | |
+|---|---|---|---|
+| | 16 million tasks, depth 400, 2 tables | 35.0 | |
+| chains wait for a free slot | 32 slots instead of 8 | 35.0 | wrong |
+| chains wait for their `put`s | 2,400 tables instead of 2 | 34.0 | wrong |
+| pauses end late | mean time slept, from the meters: 10.2 ms | | wrong |
+| it is all keyed hops | no keyed spawns at all (depth 200) | 28.0 | partly |
+| chains queue behind hot keys; idle commits use up the pace | spill to idle workers sooner; free lazy commits; 100 µs for 125 (depth 600) | 37.0 | no gain seen |
+| **chains wait behind their own side branches** | the last child takes over its parent's slot (depth 600) | 32.9 | right |
+
+The run without keys gave it away: 11% of tasks still moved. A worker runs its deepest task first and sheds its shallowest.
+A chain's side branches soon get deeper than the chain, so the chain's next task was the last to be run and the first to
+be given away, at step after step. Now a task's last child starts at once in the slot that its parent left, as in Go's
+and Tokio's schedulers. In the steady part of the run a level went from 30 ms to 25, and the rate from 0.93 to 1.14 million.
+
+It helps because `search` spawns its chain's next task last. A program that spawns it first gains nothing, and should give
+it a priority. On 200 workers on one machine, `lab/scheduling/deepest-first` showed no clear difference.
+
+We kept the changes that showed no gain, since each removes a wait that we could see in the code, but we have no figure
+that supports them.
+
+## Dead workers
+
+With a machine killed every 5 s, half a percent of the workers are dead but not yet fenced at any moment, and a chain
+that is keyed to one waits for the lease. By our estimate that would have cost 7%. So a worker whose link closes, or that
+misses two pings, gets no new tasks from then on; it keeps those it has until it is fenced. We did not run without this.
+
+## What is left
+
+In the main run a level took 28 ms: 10 for the task, and most of the rest in the 30% of steps that are keyed. Under load a hop
+takes 34 ms, against 5 on the idle fleet, because the chain's worker is busy with a side branch and has used up its
+[pace](pacing.md).
+
+And for the first 170 s the chains hardly moved at all. The quarter of the tree that grows from the root is deeper than they
+are at that point, so it had every slot. That is a tenth of the run, and no rule that knows only depths can fix it.
+
+The design that avoids the problem is to let a keyed child start before its parent's commit is durable, as local children
+do. A hop would then cost one network trip. But a lost commit would have to undo work on other workers, and a fence
+would no longer be one entry in one log. We did not build it.
