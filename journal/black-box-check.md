@@ -62,3 +62,7 @@ Trial runs, before the one that `docs/faults.md` reports, failed in these ways. 
   shows. Such a run now counts as stopped, so a job that fails of it is still a violation.
 - A paused worker died of SIGHUP just as the shell that had started the check exited, and once the machine's disk filled up
   under the records.
+
+On real machines the script that injected the faults was the weak part, as `docs/faults.md` tells. Next time, ask who leads
+once and from one place, and after each restart record whether every process is really there. Without that, one replica's
+absence could not be put down to the script or to the runtime.
