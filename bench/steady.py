@@ -5,6 +5,7 @@ every 10 s as CSV, and the totals on stderr.
     bench/steady.py [MINUTES] > bench/data/steady.csv
 """
 
+import contextlib
 import itertools
 import sys
 import threading
@@ -20,8 +21,10 @@ def sample(cluster, start, over):
     print("seconds,name,pid,memory_bytes,disk_bytes")
     while not over.wait(10):
         for p in cluster.processes():
-            row = [round(time.monotonic() - start), p["name"], p["pid"], memory_bytes(p["pid"]), folder_bytes(p["dir"])]
-            print(*row, sep=",", flush=True)
+            # A process that has just died, or a full disk, costs one sample and not the rest.
+            with contextlib.suppress(OSError):
+                sizes = memory_bytes(p["pid"]), folder_bytes(p["dir"])
+                print(round(time.monotonic() - start), p["name"], p["pid"], *sizes, sep=",", flush=True)
 
 
 def main(minutes=60):

@@ -16,10 +16,12 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [Which Raft library](raft-library.md), and what we do about its faults.
 - [A replica that comes back](replica-restart.md): a new id at every start, and the roll call.
 - [The replica's log](replica-log.md): our own segments, against the libraries.
+- [Getting `scatter` over a million tasks a second](bank-speed.md): the allocator, and how far ahead workers are fed.
 
 ## Tasks and tables
 
 - [A fair share, and priorities](fair-share.md), on a cluster where no worker is ever idle.
+- [What a tiny task costs](tiny-tasks.md), and why `uts` misses half of rayon.
 - [Where table bytes live](table-storage.md): a checked copy in memory, not a mapped file.
 - [One table, read everywhere at once](hot-tables.md): the readers form a tree.
 
@@ -35,6 +37,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [A model of credit](credit-model.md), with commits and fencing, on every schedule.
 - [The black-box check](black-box-check.md): the promises from outside, and where the check itself was wrong.
 - [The shape of `search`](search-workload.md), the main benchmark.
+- [The baseline](baseline.md): the first version that ran every workload, and its figures.
 
 ## Bugs
 
