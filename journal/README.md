@@ -20,6 +20,10 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 
 ## Tasks and tables
 
+- [Tasks that wait without a thread](waiting-without-a-thread.md): why a slot is no longer a thread.
+- [The critical path](critical-path.md): the main job is bound by its chains.
+- [Pacing commits](pacing.md), and how large a bank should be.
+- [Stealing against pushing](stealing-and-locality.md), and running tasks where their tables are.
 - [A fair share, and priorities](fair-share.md), on a cluster where no worker is ever idle.
 - [What a tiny task costs](tiny-tasks.md), and why `uts` misses half of rayon.
 - [Where table bytes live](table-storage.md): a checked copy in memory, not a mapped file.
@@ -46,10 +50,11 @@ Each says what happened, what found it, and what fixed it.
 - [`Place::Away` tasks ran on their parent's worker](bugs/away-tasks-fed-back-to-their-parent.md).
 - [A chain of tables across banks was freed a round trip at a time](bugs/chain-freed-a-round-trip-at-a-time.md).
 - [Callers could not find a leader that had been a spare](bugs/followers-kept-the-leader-secret.md).
-- [One good task waited in a bank's surplus while every worker ran poor ones](bugs/good-task-starved-in-the-surplus.md).
 - [A full log disk failed a job](bugs/full-log-failed-the-job.md).
+- [One good task waited in a bank's surplus while every worker ran poor ones](bugs/good-task-starved-in-the-surplus.md).
 - [Each new leader restarted the grace before a repair](bugs/grace-restarted-by-each-leader.md).
 - [Running out of threads failed a job](bugs/no-thread-failed-the-job.md).
+- [A pause made a task's context forget two things](bugs/pause-forgot-what-the-task-had-met.md).
 - [A bank that was rolled back could return the same credit twice](bugs/second-history.md).
 - [A second job never started on a busy cluster](bugs/second-job-starved.md).
 - [A leader crashed if it was deposed just as it would send a snapshot](bugs/snapshot-from-a-deposed-leader.md).
