@@ -27,7 +27,7 @@ be given away, at step after step. Now a task's last child starts at once in the
 and Tokio's schedulers. In the steady part of the run a level went from 30 ms to 25, and the rate from 0.93 to 1.14 million.
 
 It helps because `search` spawns its chain's next task last. A program that spawns it first gains nothing, and should give
-it a priority. On 200 workers on one machine, `lab/scheduling/deepest-first` showed no clear difference.
+it a priority. On 200 workers on one machine, `lab/scheduling/deepest-first.patch` showed no clear difference.
 
 We kept the changes that showed no gain, since each removes a wait that we could see in the code, but we have no figure
 that supports them.
