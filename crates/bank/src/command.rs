@@ -34,6 +34,8 @@ pub(crate) enum Command<'a> {
     },
     /// The first bank has admitted this one.
     Enroll(ClusterId),
+    /// Whether the bank has restarted, and not all others have vouched for its history yet.
+    Doubt(bool),
     /// News for the directory.
     Learn(BankInfo),
     /// Whether keyed tasks should go to `bank`: it can be reached and has workers.

@@ -52,6 +52,7 @@ pub struct Bank {
     pub(crate) nonce: Option<u64>,
     pub(crate) cluster: Option<ClusterId>,
     pub(crate) halt: Option<Halt>,
+    pub(crate) is_in_doubt: bool,
     rules: Rules,
     ledger: Ledger,
 
@@ -113,6 +114,7 @@ impl Bank {
             nonce: None,
             cluster: None,
             halt: None,
+            is_in_doubt: false,
             rules,
             ledger: Ledger::new(id, rules.note_units),
             members: Members::default(),
@@ -147,6 +149,7 @@ impl Bank {
                 Command::Clock { unix_ms } => self.events.unix_ms = unix_ms,
                 Command::Found { nonce, rules } => self.found(nonce, rules),
                 Command::Enroll(cluster) => _ = self.cluster.get_or_insert(cluster),
+                Command::Doubt(is_in_doubt) => self.is_in_doubt = is_in_doubt,
                 Command::Learn(info) => self.learn(info),
                 Command::Route { bank, open } => self.directory.route(bank, open),
                 Command::Join(profile) => self.join(profile),

@@ -26,6 +26,8 @@ pub(super) struct Lead {
     /// When the first of the deliveries that wait for their pace may go.
     pub deliveries_due: Time,
     pub peers: BTreeMap<BankId, Peer>,
+    /// Whether batches are held back, both ways, until the other banks have vouched for this one.
+    pub doubts: bool,
     pub balance: Balance,
     pub queries: Queries,
     pub librarian: Librarian,
@@ -43,6 +45,7 @@ impl Lead {
             workers: BTreeMap::new(),
             deliveries_due: Time::MAX,
             peers: BTreeMap::new(),
+            doubts: true,
             balance: Balance::default(),
             queries: Queries::default(),
             librarian: Librarian::new(bank.id, config.settings.copies, random.u64(..), now),
@@ -53,6 +56,7 @@ impl Lead {
             lead.proposals
                 .push(&Command::Found { nonce: random.u64(..), rules: config.settings.rules });
         }
+        lead.begin_doubt(desk);
         lead.handle_timeout(desk, Some(Duration::ZERO), now);
         lead
     }
@@ -110,6 +114,7 @@ impl Lead {
             desk.links.waiting().into_iter().for_each(|link| self.consider(desk, link));
             self.count_leases(desk, listened);
             self.update_roster(desk, now);
+            self.resolve_doubt(desk, now);
             self.tend_peers(desk, now);
             self.mix(desk, now);
             self.librarian.handle_timeout(&desk.bank.catalog, now);

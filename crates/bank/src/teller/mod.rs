@@ -2,6 +2,7 @@
 
 mod admission;
 mod balance;
+mod doubt;
 mod lead;
 mod links;
 mod mixing;
@@ -19,6 +20,7 @@ use allback_protocol::message::{FromBank, ToBank};
 use allback_protocol::status::ReplicaStatus;
 use bytes::Bytes;
 
+use self::doubt::Continuity;
 use self::lead::Lead;
 use self::links::{Links, Standing};
 use crate::{Bank, Halt, Rules};
@@ -84,6 +86,7 @@ struct Desk {
     config: TellerConfig,
     bank: Bank,
     links: Links,
+    continuity: Continuity,
     replicas: Vec<ReplicaStatus>,
     /// Whom it follows. Callers may not know that address: the leader may have been a spare.
     leader: Option<Address>,
@@ -95,7 +98,8 @@ impl Teller {
     pub fn new(config: TellerConfig) -> Self {
         let (bank, random) = (Bank::new(config.bank), fastrand::Rng::with_seed(config.seed));
         let (links, replicas, leader) = Default::default();
-        let desk = Desk { config, bank, links, replicas, leader, random };
+        let continuity = Continuity::default();
+        let desk = Desk { config, bank, links, continuity, replicas, leader, random };
         Teller { desk, lead: None, ticked_at: Time::ZERO }
     }
 
@@ -145,6 +149,7 @@ impl Teller {
 
     /// Takes a change of role.
     pub fn handle_role(&mut self, role: Role, now: Time) {
+        self.desk.continuity.handle_role(role != Role::Follower { leader: None }, now);
         if let Role::Follower { leader } = role {
             self.step_down();
             self.desk.leader = leader;

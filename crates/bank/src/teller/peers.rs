@@ -34,6 +34,8 @@ pub(super) struct Peer {
     pub told_load: Option<(Load, Time)>,
     pub has_roster: bool,
     told_directory: Option<u64>,
+    /// The banks that it knows, once it has said.
+    knows: Option<Vec<BankId>>,
 }
 
 #[derive(Clone, Copy)]
@@ -49,6 +51,8 @@ struct Incoming {
     proposed: PerLane<u64>,
     acked: PerLane<Prefix>,
     unacked_bytes: usize,
+    /// Whether a batch came while this bank was in doubt.
+    was_ignored: bool,
 }
 
 impl Lead {
@@ -57,7 +61,8 @@ impl Lead {
         let Some(peer) = self.peers.get_mut(&bank) else { return };
         let received = received(&desk.bank, bank);
         let proposed = received.map(|prefix| prefix.batches);
-        let incoming = Incoming { link, proposed, acked: received, unacked_bytes: 0 };
+        let incoming =
+            Incoming { link, proposed, acked: received, unacked_bytes: 0, was_ignored: false };
         if let Some(old) = peer.incoming.replace(incoming) {
             desk.links.close(old.link);
         }
@@ -80,8 +85,10 @@ impl Lead {
         };
         match message {
             ToBank::Ping => {}
+            ToBank::Batch { .. } if self.doubts => incoming.was_ignored = true,
             ToBank::Batch { lane, seq, items } if items.len() <= 2 * WINDOW_BYTES => {
-                if seq == incoming.proposed[lane as usize] + 1 {
+                // What came on an earlier link may have been applied since this one opened.
+                if seq == incoming.proposed[lane as usize].max(desk.bank.received(from, lane)) + 1 {
                     incoming.proposed[lane as usize] = seq;
                     incoming.unacked_bytes += items.len();
                     self.proposals.push(&Command::Batch { from, lane, seq, items });
@@ -90,6 +97,7 @@ impl Lead {
             ToBank::Load(load) => self.handle_load(desk, from, load, now),
             ToBank::Shelves(mut shelves) => self.grant_wishes(desk, &mut shelves),
             ToBank::Directory(banks) => {
+                peer.knows = Some(banks.iter().map(|info| info.id).collect());
                 let news = |info: &_| desk.bank.directory.is_news(info);
                 for info in banks.into_iter().filter(news).filter(|info| info.id != desk.bank.id) {
                     self.proposals.push(&Command::Learn(info));
@@ -129,7 +137,11 @@ impl Lead {
             FromBank::Received { received, position } => {
                 peer.position = peer.position.max(position);
                 let batches = received.map(|prefix| prefix.batches);
-                peer.handle_received(bank.channels.by_bank.get(&id), batches, now);
+                let channel = bank.channels.by_bank.get(&id);
+                peer.handle_received(channel, batches);
+                if let Some(channel) = channel.filter(|_| !self.doubts) {
+                    peer.send_batches(channel, now);
+                }
             }
             FromBank::TurnedAway(reason) => {
                 tracing::error!(%reason, "bank {id} turned this bank away")
@@ -140,6 +152,9 @@ impl Lead {
 
     /// Sends new batches, and acknowledges those that fill a window.
     pub fn update_peers(&mut self, desk: &mut Desk, now: Time) {
+        if self.doubts {
+            return;
+        }
         for (id, peer) in &mut self.peers {
             let Some(channel) = desk.bank.channels.by_bank.get(id) else { continue };
             peer.send_batches(channel, now);
@@ -167,7 +182,7 @@ impl Lead {
                     self.proposals.push(&Command::Trim { to: id, batches: replicated });
                 }
             }
-            let open = peer.is_open(now);
+            let open = peer.is_open(now) && !self.doubts;
             if bank.directory.get(id).is_some_and(|route| route.open != open) {
                 self.proposals.push(&Command::Route { bank: id, open });
             }
@@ -240,6 +255,7 @@ impl Peer {
             told_load: None,
             has_roster: false,
             told_directory: None,
+            knows: None,
         }
     }
 
@@ -249,7 +265,20 @@ impl Peer {
             && self.dialer.heard_at().is_some_and(|heard_at| now < heard_at + UNREACHABLE)
     }
 
-    fn handle_received(&mut self, channel: Option<&Channel>, batches: PerLane<u64>, now: Time) {
+    /// Whether it has only batches that `bank` remembers sending, and knows no bank that `bank` forgot.
+    pub fn vouches(&self, bank: &Bank) -> bool {
+        let all_listed = |ids: &Vec<BankId>| ids.iter().all(|&id| bank.directory.get(id).is_some());
+        self.outgoing.is_some() && self.knows.as_ref().is_some_and(all_listed)
+    }
+
+    /// Has it dial anew, and so send again the batches that were ignored.
+    pub fn ask_again(&self, links: &mut Links) {
+        if let Some(incoming) = self.incoming.as_ref().filter(|incoming| incoming.was_ignored) {
+            links.close(incoming.link);
+        }
+    }
+
+    fn handle_received(&mut self, channel: Option<&Channel>, batches: PerLane<u64>) {
         let start = |replicated| Outgoing { sent: replicated, replicated, unacked_bytes: 0 };
         let outgoing = self.outgoing.get_or_insert(batches.map(start));
         let Some(channel) = channel else { return };
@@ -259,7 +288,6 @@ impl Peer {
             let unacked = (replicated + 1..=lane.sent).filter_map(|seq| outbox.batch(seq));
             lane.unacked_bytes = unacked.map(<[u8]>::len).sum();
         }
-        self.send_batches(channel, now);
     }
 
     fn send_batches(&mut self, channel: &Channel, now: Time) {
