@@ -66,3 +66,10 @@ Trial runs, before the one that `docs/faults.md` reports, failed in these ways. 
 On real machines the script that injected the faults was the weak part, as `docs/faults.md` tells. Next time, ask who leads
 once and from one place, and after each restart record whether every process is really there. Without that, one replica's
 absence could not be put down to the script or to the runtime.
+
+## Reviews of the second round
+
+Reviewed by someone who wrote none of them. Counting `Stalled`, and Python's `Unreachable`, as a stopped run is as strict: the docs allow
+that error, and the job must still end exactly and in time. Counting the two unplanned outages as faults is right for the first, in which a
+majority really was dead. It is not for the second, whose cause is unknown, so that run does not count as a pass, and it was run again with
+the script mended.

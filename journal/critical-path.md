@@ -3,7 +3,7 @@
 ## The problem, and how we knew
 
 On 4,000 workers of 8 slots, with 10 ms tasks, a search of depth 200 ran at 3.0 million tasks a second, 94% of what the
-slots allow. One shaped like the main job, with 40,000 tasks to each level, ran at 0.9 million with half of the slots empty.
+slots allow. One shaped like the main job, with 40,000 tasks to each level, ran at 0.9 million with most of the slots empty.
 Its depth grew by one level every 30 ms. With 50,000 levels, that pace is the whole run, however many machines there are. A
 level should take 10 ms and a bit; on the idle fleet it took 14.
 

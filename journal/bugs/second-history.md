@@ -12,7 +12,7 @@ witness always spoke up first. Once it also killed the witnesses and cut the ban
 **The fix.** Each lane keeps a running CRC-32 of its batches. The receiver shows its own in every hello and
 acknowledgement, and a sender that does not recognise it halts before it sends or takes a batch on that link.
 
-**What remains.** Only a bank that took the lost batches is a witness. If that one stays out of reach, credit from the lost
-history can still come back by way of a third bank. No run has shown this.
+**What remained.** Only a bank that took the lost batches is a witness, so credit from the lost history could still come back by way of a
+third bank. We wrote that no run had shown this. [One then did.](third-bank.md)
 
 **Regression test.** `a_bank_that_lived_a_second_history_halts_before_its_credit_counts_twice` in `sim/tests/stories.rs`.
