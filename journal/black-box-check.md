@@ -70,6 +70,6 @@ absence could not be put down to the script or to the runtime.
 ## Reviews of the second round
 
 Reviewed by someone who wrote none of them. Counting `Stalled`, and Python's `Unreachable`, as a stopped run is as strict: the docs allow
-that error, and the job must still end exactly and in time. Counting the two unplanned outages as faults is right for the first, in which a
+that error, and the job must still end exactly and in time. So is finding a worker's process by `ALLBACK_DIR`, which only widens the census. Counting the two unplanned outages as faults is right for the first, in which a
 majority really was dead. It is not for the second, whose cause is unknown, so that run does not count as a pass, and it was run again with
 the script mended.
