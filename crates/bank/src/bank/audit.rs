@@ -10,7 +10,7 @@ use allback_protocol::{AccountId, BankId, ScopeId, TableId, WorkerId};
 use super::Bank;
 use super::channel::Item;
 use super::events::Stamp;
-use super::members::Staged;
+use super::identities::Staged;
 use super::parcel::Parcel;
 
 /// So many units of one issuer's credit for one account.
@@ -52,13 +52,13 @@ impl Bank {
 
     /// How many workers and clients are live.
     pub fn identities(&self) -> usize {
-        self.members.live.len()
+        self.identities.live.len()
     }
 
     /// How much it keeps for jobs, tables and tasks. Once those are gone, all of this is zero.
     pub fn remembered(&self) -> Vec<(&'static str, usize)> {
         let outboxes = self.channels.by_bank.values().flat_map(|channel| &channel.outboxes);
-        let members = || self.members.live.values();
+        let identities = || self.identities.live.values();
         vec![
             ("jobs", self.jobs.by_id.len() + self.jobs.by_name.len()),
             ("bytes of jobs", self.jobs.bytes),
@@ -66,12 +66,12 @@ impl Bank {
             ("bytes of tables", self.catalog.bytes() as usize),
             ("shares", self.credit_held(|_, _| 0).len()),
             ("open books", self.credit_out().count()),
-            ("staged tasks", members().map(|member| member.staged.len()).sum()),
-            ("keyed tasks", members().map(|member| member.keyed as usize).sum()),
+            ("staged tasks", identities().map(|identity| identity.staged.len()).sum()),
+            ("keyed tasks", identities().map(|identity| identity.keyed as usize).sum()),
             ("cancelled jobs and scopes", self.cancelled.len()),
             ("scopes", self.scopes.remembered()),
             ("contents of tables", self.contents.len()),
-            ("errands", members().map(|member| member.errands.len()).sum()),
+            ("errands", identities().map(|identity| identity.errands.len()).sum()),
             ("items for other banks", outboxes.flat_map(|outbox| outbox.items_after(0)).count()),
         ]
     }
@@ -98,20 +98,20 @@ impl Bank {
         let mut all = |shares: &mut dyn Iterator<Item = &Share>, spot, since| {
             shares.for_each(|share| visit(credit(share), spot, since));
         };
-        for (&id, member) in &self.members.live {
-            member
+        for (&id, identity) in &self.identities.live {
+            identity
                 .tasks
                 .values()
                 .for_each(|task| all(&mut task.shares(), Spot::Task(id), task.since));
-            for Staged { children, parcels } in member.staged.values() {
+            for Staged { children, parcels } in identity.staged.values() {
                 let children = children.iter().flatten().flat_map(|(_, task)| task.shares());
                 let parcels = parcels.iter().flat_map(Parcel::shares);
                 all(&mut children.chain(parcels), Spot::Staged(id), unknown);
             }
-            for (share, since) in member.handles.values() {
+            for (share, since) in identity.handles.values() {
                 all(&mut once(share), Spot::Handle(id), *since);
             }
-            let fetched = member.errands.values().flatten().flatten();
+            let fetched = identity.errands.values().flatten().flatten();
             all(&mut fetched.map(|(share, _)| share), Spot::Handle(id), unknown);
         }
         let backlog = self.backlog.iter().flatten().map(|(_, task)| task);

@@ -7,7 +7,7 @@ use allback_protocol::task::{MAX_PAYLOAD_BYTES, Output, Place, Spawn};
 use allback_protocol::{AccountId, TaskId, WorkerId, codec};
 
 use super::Bank;
-use super::members::Member;
+use super::identities::Identity;
 use super::parcel::Parcel;
 use super::scopes::Opening;
 use super::task::{Placed, Task};
@@ -28,11 +28,11 @@ enum Breach {
 impl Bank {
     /// Applies a worker's next commit. Repeats, and commits of the fenced, change nothing.
     pub(super) fn commit(&mut self, worker: WorkerId, seq: u64, commit: &[u8]) {
-        if self.members.live.get(&worker).is_none_or(|member| seq != member.commits + 1) {
+        if self.identities.live.get(&worker).is_none_or(|identity| seq != identity.commits + 1) {
             return;
         }
         let checked = codec::decode(commit).map_err(Breach::from).and_then(|commit| {
-            let lenders = check(&self.members.live[&worker], &commit, &mut self.pool)?;
+            let lenders = check(&self.identities.live[&worker], &commit, &mut self.pool)?;
             Ok((commit, lenders))
         });
         match checked {
@@ -49,25 +49,25 @@ impl Bank {
         lenders: Vec<(AccountId, Lender)>,
     ) {
         let now = self.events.now();
-        let Bank { members, pool, ledger, totals, backlog, cancelled, .. } = self;
-        let member = members.live.get_mut(&worker).expect("the caller found it");
-        member.commits += 1;
-        (member.appetite, member.absence) = (commit.appetite, None);
+        let Bank { identities, pool, ledger, totals, backlog, cancelled, .. } = self;
+        let identity = identities.live.get_mut(&worker).expect("the caller found it");
+        identity.commits += 1;
+        (identity.appetite, identity.absence) = (commit.appetite, None);
         if let Some(mut shelf) = commit.shelf.take() {
             shelf.stocks.truncate(MAX_JOBS);
-            member.shelf = (member.commits, shelf);
+            identity.shelf = (identity.commits, shelf);
         }
         totals.commits += 1;
         totals.tasks_logged += spawns(&commit).count() as u64;
 
         // Credit in.
         for (account, lender) in lenders {
-            let share = ledger.split(lender.share(member, account));
+            let share = ledger.split(lender.share(identity, account));
             pool.deposit(ledger, share);
         }
         let mut parcels = Vec::new();
         for id in commit.finished {
-            let Some(mut task) = member.remove(id) else { continue };
+            let Some(mut task) = identity.remove(id) else { continue };
             // The worker may have dropped children of this task that were never logged.
             if task.is_scoped && cancelled.contains(&task.job()) {
                 parcels
@@ -77,34 +77,34 @@ impl Bank {
                 totals.shares_returned += 1;
                 pool.deposit(ledger, share);
             }
-            if let Some(staged) = member.staged.remove(&id) {
+            if let Some(staged) = identity.staged.remove(&id) {
                 backlog.extend(staged.children);
                 parcels.extend(staged.parcels);
             }
         }
-        for (share, _) in commit.dropped.iter().filter_map(|table| member.handles.remove(table)) {
+        for (share, _) in commit.dropped.iter().filter_map(|table| identity.handles.remove(table)) {
             totals.shares_returned += 1;
             pool.deposit(ledger, share);
         }
 
         // Credit out.
         for spawn in &commit.logged {
-            member.log(Task { since: now, ..Task::accept(spawn, worker, pool, ledger) });
+            identity.log(Task { since: now, ..Task::accept(spawn, worker, pool, ledger) });
         }
         let sent = accept_all(&commit.sent, worker, pool, ledger);
         parcels.extend(commit.reports.into_iter().map(|report| Parcel::pack(report, pool, ledger)));
         for table in commit.kept {
-            member.keep(pool.withdraw(ledger, table), now, ledger);
+            identity.keep(pool.withdraw(ledger, table), now, ledger);
         }
         for part in commit.staged {
-            stage(member, part, worker, pool, ledger);
+            stage(identity, part, worker, pool, ledger);
         }
 
         // Shares that only move.
         for (parent, name) in commit.flushed {
-            backlog.extend(flush(member, parent, name, ledger));
+            backlog.extend(flush(identity, parent, name, ledger));
         }
-        let mut take_back = |id| member.take_back(id, ledger);
+        let mut take_back = |id| identity.take_back(id, ledger);
         let given_up: Vec<_> = commit.given_up.into_iter().filter_map(&mut take_back).collect();
         let passed = commit.passed.into_iter().filter_map(|(id, to)| Some((to, take_back(id)?)));
         let passed: Vec<_> = passed.collect();
@@ -140,10 +140,10 @@ enum Lender {
 }
 
 impl Lender {
-    fn share(self, member: &mut Member, account: AccountId) -> &mut Share {
+    fn share(self, identity: &mut Identity, account: AccountId) -> &mut Share {
         let share = match self {
-            Lender::Handle => member.handles.get_mut(&account).map(|(share, _)| share),
-            Lender::Task(id) => (member.tasks.get_mut(&id))
+            Lender::Handle => identity.handles.get_mut(&account).map(|(share, _)| share),
+            Lender::Task(id) => (identity.tasks.get_mut(&id))
                 .and_then(|task| task.shares_mut().find(|share| share.account() == account)),
         };
         share.expect("the lender was checked")
@@ -152,7 +152,7 @@ impl Lender {
 
 /// Tells `pool` what the commit wants, and finds a source for all of it. It moves no credit.
 fn check(
-    member: &Member,
+    identity: &Identity,
     commit: &Commit,
     pool: &mut Pool,
 ) -> Result<Vec<(AccountId, Lender)>, Breach> {
@@ -179,29 +179,29 @@ fn check(
     commit.kept.iter().for_each(|&table| pool.want(table));
 
     for id in &commit.finished {
-        let task = member.tasks.get(id).ok_or(Breach::UnknownTask)?;
+        let task = identity.tasks.get(id).ok_or(Breach::UnknownTask)?;
         task.shares().for_each(|share| pool.promise(share.account()));
     }
     for Part { parent, .. } in &commit.staged {
-        let mut logged_now = (member.logged..).map(TaskId::local).take(commit.logged.len());
-        let held = member.tasks.contains_key(parent) || logged_now.any(|id| id == *parent);
+        let mut logged_now = (identity.logged..).map(TaskId::local).take(commit.logged.len());
+        let held = identity.tasks.contains_key(parent) || logged_now.any(|id| id == *parent);
         if !held || commit.finished.contains(parent) {
             return Err(Breach::UnknownTask);
         }
     }
-    let dropped = commit.dropped.iter().filter(|table| member.handles.contains_key(table));
+    let dropped = commit.dropped.iter().filter(|table| identity.handles.contains_key(table));
     dropped.for_each(|&table| pool.promise(table));
 
     // Rarely, what ended does not cover what began: a task flushed, or passed on a kept handle.
     let mut task_ids = None;
     let mut find_lender = |account| {
-        if member.handles.contains_key(&account) {
+        if identity.handles.contains_key(&account) {
             return Some(Lender::Handle);
         }
         let holds =
-            |id: &&TaskId| member.tasks[*id].shares().any(|share| share.account() == account);
+            |id: &&TaskId| identity.tasks[*id].shares().any(|share| share.account() == account);
         task_ids
-            .get_or_insert_with(|| member.task_ids())
+            .get_or_insert_with(|| identity.task_ids())
             .iter()
             .find(holds)
             .map(|&id| Lender::Task(id))
@@ -224,9 +224,15 @@ fn accept_all(
     spawns.iter().map(|spawn| (spawn.place, Task::accept(spawn, born, pool, ledger))).collect()
 }
 
-fn stage(member: &mut Member, part: Part, born: WorkerId, pool: &mut Pool, ledger: &mut Ledger) {
+fn stage(
+    identity: &mut Identity,
+    part: Part,
+    born: WorkerId,
+    pool: &mut Pool,
+    ledger: &mut Ledger,
+) {
     let Part { parent, account, children, outputs } = part;
-    let staged = member.staged.entry(parent).or_default();
+    let staged = identity.staged.entry(parent).or_default();
     staged.children.push(accept_all(&children, born, pool, ledger));
     if !outputs.is_empty() {
         let report = Report { outputs, ..Report::empty(account) };
@@ -235,9 +241,14 @@ fn stage(member: &mut Member, part: Part, born: WorkerId, pool: &mut Pool, ledge
 }
 
 /// Releases the children that `parent` has staged, unless an earlier run flushed this name.
-fn flush(member: &mut Member, parent: TaskId, name: u64, ledger: &mut Ledger) -> Vec<Vec<Placed>> {
-    let Some(task) = member.tasks.get_mut(&parent) else { return Vec::new() };
-    let staged = member.staged.get_mut(&parent);
+fn flush(
+    identity: &mut Identity,
+    parent: TaskId,
+    name: u64,
+    ledger: &mut Ledger,
+) -> Vec<Vec<Placed>> {
+    let Some(task) = identity.tasks.get_mut(&parent) else { return Vec::new() };
+    let staged = identity.staged.get_mut(&parent);
     let children = staged.map(|staged| std::mem::take(&mut staged.children)).unwrap_or_default();
     if task.history.get_or_insert_default().flushed.insert(name) {
         return children;

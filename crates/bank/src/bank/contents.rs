@@ -59,18 +59,18 @@ impl Bank {
         nonce: u64,
     ) -> Result<Reply, Refusal> {
         let purpose = Purpose::Opening(nonce);
-        let member = self.members.live.get_mut(&worker).expect("its commit is being applied");
-        let share = if let Some(errand) = member.errands.get_mut(&purpose) {
+        let identity = self.identities.live.get_mut(&worker).expect("its commit is being applied");
+        let share = if let Some(errand) = identity.errands.get_mut(&purpose) {
             let Some((share, _)) = errand.as_mut().and_then(Vec::pop) else {
                 return Ok(Reply::Later);
             };
-            member.errands.remove(&purpose);
+            identity.errands.remove(&purpose);
             share
         } else {
             references.iter().find(|(inner, _)| *inner == table).ok_or(Refusal::NoSuchTable)?;
             let contents = self.gather(worker, commit::Contents { references, cleanup: None })?;
             if table.home() != self.id {
-                self.member(worker).errands.insert(purpose, None);
+                self.identity(worker).errands.insert(purpose, None);
                 let errand = Errand::Open { worker, nonce, contents: contents.into() };
                 self.channels.with(table.home()).push(Lane::Work, &Item::Errand(errand));
                 return Ok(Reply::Later);
@@ -88,17 +88,18 @@ impl Bank {
         worker: WorkerId,
         commit::Contents { references, cleanup }: commit::Contents,
     ) -> Result<Contents, Refusal> {
-        let member = self.members.live.get_mut(&worker).expect("its commit is being applied");
+        let identity = self.identities.live.get_mut(&worker).expect("its commit is being applied");
         let of_cleanup = cleanup.iter().flat_map(|cleanup| &cleanup.tables);
         let mut named = references.iter().map(|(table, _)| table).chain(of_cleanup);
         let payload_bytes = cleanup.as_ref().map_or(0, |cleanup| cleanup.payload.len());
         if payload_bytes.max(5 * named.clone().count()) > MAX_PAYLOAD_BYTES {
             return Err(Refusal::Oversized);
         }
-        if !named.all(|&table| member.share_of(table).is_some()) {
+        if !named.all(|&table| identity.share_of(table).is_some()) {
             return Err(Refusal::NoSuchTable);
         }
-        let mut split = |table| self.ledger.split(member.share_of(table).expect("it was checked"));
+        let mut split =
+            |table| self.ledger.split(identity.share_of(table).expect("it was checked"));
         Ok(Contents {
             references: references.into_iter().map(|(table, len)| (split(table), len)).collect(),
             cleanup: cleanup.map(|commit::Cleanup { kind, tables, payload }| Cleanup {
@@ -117,18 +118,18 @@ impl Bank {
         worker: WorkerId,
         table: TableId,
     ) -> Result<Reply, Refusal> {
-        let member = self.members.live.get_mut(&worker).expect("its commit is being applied");
+        let identity = self.identities.live.get_mut(&worker).expect("its commit is being applied");
         let purpose = Purpose::References(table);
         let references = if table.home() == self.id {
-            member.share_of(table).ok_or(Refusal::NoSuchTable)?;
+            identity.share_of(table).ok_or(Refusal::NoSuchTable)?;
             self.split_references(table)
-        } else if let Some(errand) = member.errands.get_mut(&purpose) {
+        } else if let Some(errand) = identity.errands.get_mut(&purpose) {
             let Some(references) = errand.take() else { return Ok(Reply::Later) };
-            member.errands.remove(&purpose);
+            identity.errands.remove(&purpose);
             references
         } else {
-            let share = self.ledger.split(member.share_of(table).ok_or(Refusal::NoSuchTable)?);
-            member.errands.insert(purpose, None);
+            let share = self.ledger.split(identity.share_of(table).ok_or(Refusal::NoSuchTable)?);
+            identity.errands.insert(purpose, None);
             let errand = Item::Errand(Errand::Out { worker, table: share });
             self.channels.with(table.home()).push(Lane::Work, &errand);
             return Ok(Reply::Later);
@@ -153,10 +154,10 @@ impl Bank {
                 self.channels.with(worker.bank).push(Lane::Work, &Item::Errand(errand));
             }
             Errand::Back { worker, purpose, references } => {
-                match self.members.live.get_mut(&worker) {
-                    Some(member) => {
-                        member.errands.insert(purpose, Some(references));
-                        member.errands_back += 1;
+                match self.identities.live.get_mut(&worker) {
+                    Some(identity) => {
+                        identity.errands.insert(purpose, Some(references));
+                        identity.errands_back += 1;
                     }
                     None => {
                         references.into_iter().for_each(|(share, _)| self.ledger.give_back(share))

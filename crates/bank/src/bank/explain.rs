@@ -39,17 +39,17 @@ impl Bank {
     }
 
     fn describe(&self, spot: Spot) -> (HolderKind, String) {
-        let member = |id: WorkerId| {
-            let profile = &self.members.live[&id].profile;
+        let identity = |id: WorkerId| {
+            let profile = &self.identities.live[&id].profile;
             let role = if profile.slots > 0 { "worker" } else { "client" };
             format!("{role} {id} (process {} on {})", profile.pid, profile.host)
         };
         match spot {
-            Spot::Task(id) => (HolderKind::Task, member(id)),
+            Spot::Task(id) => (HolderKind::Task, identity(id)),
             Spot::Queued => (HolderKind::Queued, format!("bank {}", self.id)),
-            Spot::Staged(id) => (HolderKind::Staged, member(id)),
+            Spot::Staged(id) => (HolderKind::Staged, identity(id)),
             Spot::Scope(id) => (HolderKind::Scope, format!("scope {id}")),
-            Spot::Handle(id) => (HolderKind::Handle, member(id)),
+            Spot::Handle(id) => (HolderKind::Handle, identity(id)),
             Spot::Pin(name) => (HolderKind::Pin, format!("pin {name}")),
             Spot::Result(name) => (HolderKind::Result, format!("job {name}")),
             Spot::Table(id) => (HolderKind::Table, format!("table {id}")),

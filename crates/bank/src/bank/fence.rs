@@ -11,7 +11,7 @@ use super::task::Task;
 
 impl Bank {
     pub(super) fn join(&mut self, profile: Profile) {
-        if self.members.with_nonce(profile.nonce).is_some() {
+        if self.identities.with_nonce(profile.nonce).is_some() {
             return;
         }
         // A data folder has one worker at a time, so the last one is gone: why wait for its lease?
@@ -19,22 +19,23 @@ impl Bank {
         let same_disk =
             |other: &Profile| disk_of(other).is_some() && disk_of(other) == disk_of(&profile);
         if let Some((&last, _)) =
-            self.members.live.iter().find(|(_, last)| same_disk(&last.profile))
+            self.identities.live.iter().find(|(_, last)| same_disk(&last.profile))
         {
             self.fence(last, "it was restarted".into());
         }
-        let worker = WorkerId { bank: self.id, serial: self.members.joined };
+        let worker = WorkerId { bank: self.id, serial: self.identities.joined };
         self.events.push(EventKind::Joined {
             worker,
             host: profile.host.clone(),
             pid: profile.pid,
         });
-        self.members.add(worker, profile);
+        self.identities.add(worker, profile);
     }
 
     /// Retires an identity against its will. Its credit is reclaimed in the same step, never before.
     pub(super) fn fence(&mut self, worker: WorkerId, reason: String) {
-        if let Some(host) = self.members.live.get(&worker).map(|member| member.profile.host.clone())
+        if let Some(host) =
+            self.identities.live.get(&worker).map(|identity| identity.profile.host.clone())
             && let Some((tasks, handles)) = self.retire(worker)
         {
             self.totals.fenced += 1;
@@ -63,14 +64,14 @@ impl Bank {
 
     /// Says how many tasks and handles the identity held.
     fn retire(&mut self, worker: WorkerId) -> Option<(u64, u64)> {
-        let mut member = self.members.remove(worker)?;
-        let held = (member.tasks.len() as u64, member.handles.len() as u64);
-        for id in member.task_ids() {
-            let task = member.take_back(id, &mut self.ledger).expect("it was just listed");
+        let mut identity = self.identities.remove(worker)?;
+        let held = (identity.tasks.len() as u64, identity.handles.len() as u64);
+        for id in identity.task_ids() {
+            let task = identity.take_back(id, &mut self.ledger).expect("it was just listed");
             self.requeue(task);
         }
-        member.handles.into_values().for_each(|(share, _)| self.ledger.give_back(share));
-        let fetched = member.errands.into_values().flatten().flatten();
+        identity.handles.into_values().for_each(|(share, _)| self.ledger.give_back(share));
+        let fetched = identity.errands.into_values().flatten().flatten();
         fetched.for_each(|(share, _)| self.ledger.give_back(share));
         Some(held)
     }

@@ -14,8 +14,8 @@ mod events;
 mod explain;
 mod fence;
 mod homeward;
+pub(crate) mod identities;
 mod jobs;
-pub(crate) mod members;
 mod parcel;
 mod placement;
 mod requests;
@@ -36,8 +36,8 @@ use self::channel::{Channels, Item};
 use self::contents::Contents;
 use self::directory::Directory;
 use self::events::{Events, Stamp};
+use self::identities::Identities;
 use self::jobs::Jobs;
-use self::members::Members;
 use self::parcel::Parcel;
 use self::scopes::{Opening, Scopes};
 use self::task::{Placed, Task};
@@ -56,7 +56,7 @@ pub struct Bank {
     rules: Rules,
     ledger: Ledger,
 
-    pub(crate) members: Members,
+    pub(crate) identities: Identities,
     /// Tasks that no worker holds.
     pub(crate) surplus: Queue<Task>,
     /// The children of a very wide task, which are placed a part at a time.
@@ -117,7 +117,7 @@ impl Bank {
             is_in_doubt: false,
             rules,
             ledger: Ledger::new(id, rules.note_units),
-            members: Members::default(),
+            identities: Identities::default(),
             surplus: Queue::default(),
             backlog: VecDeque::new(),
             opening: Opening::default(),
@@ -154,7 +154,7 @@ impl Bank {
                 Command::Route { bank, open } => self.directory.route(bank, open),
                 Command::Join(profile) => self.join(profile),
                 Command::Commit { worker, seq, commit } => self.commit(worker, seq, commit),
-                Command::Attend { worker, is_absent } => self.members.attend(worker, is_absent),
+                Command::Attend { worker, is_absent } => self.identities.attend(worker, is_absent),
                 Command::Fence(worker) => self.fence(worker, "it missed its lease".into()),
                 Command::Batch { from, lane, seq, items } => self.receive(from, lane, seq, items),
                 Command::Trim { to, batches } => self.channels.with(to).trim(batches),

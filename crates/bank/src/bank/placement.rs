@@ -8,7 +8,7 @@ use allback_protocol::{BankId, WorkerId};
 
 use super::Bank;
 use super::channel::Item;
-use super::members::Member;
+use super::identities::Identity;
 use super::task::Task;
 
 /// How much of the backlog one entry places, so that no entry takes long.
@@ -45,8 +45,8 @@ impl Bank {
             Place::Away(key) => self.worker_for(key, Some(task.born)),
             Place::With(worker) => Some(worker),
         };
-        match worker.and_then(|worker| self.members.live.get_mut(&worker)) {
-            Some(member) => member.deliver(task, !matches!(place, Place::With(_))),
+        match worker.and_then(|worker| self.identities.live.get_mut(&worker)) {
+            Some(identity) => identity.deliver(task, !matches!(place, Place::With(_))),
             None => self.surplus.push(&task.label(), task),
         }
     }
@@ -75,9 +75,9 @@ impl Bank {
 
     /// Hands out the surplus: to idle slots here, to banks that are owed, then to fill queues here.
     pub(super) fn share_surplus(&mut self) {
-        self.feed(|member| member.appetite.width);
+        self.feed(|identity| identity.appetite.width);
         self.pay_owed();
-        self.feed(|member| member.appetite.want);
+        self.feed(|identity| identity.appetite.want);
     }
 
     fn pay_owed(&mut self) {
@@ -87,7 +87,7 @@ impl Bank {
                 && let Some(task) = self.surplus.pop_last()
             {
                 channel.owed -= 1;
-                if task.away && task.born.bank == bank && !self.members.seats.is_empty() {
+                if task.away && task.born.bank == bank && !self.identities.buckets.is_empty() {
                     staying.push(task);
                 } else {
                     channel.push(Lane::Work, &Item::Task(Place::Anywhere, task));
@@ -98,37 +98,38 @@ impl Bank {
     }
 
     /// Fills workers up to `limit`, evenly and the emptiest first.
-    fn feed(&mut self, limit: impl Fn(&Member) -> u32) {
+    fn feed(&mut self, limit: impl Fn(&Identity) -> u32) {
         if self.surplus.is_empty() {
             return;
         }
-        let members = self.members.live.iter_mut();
+        let identities = self.identities.live.iter_mut();
         let mut hungry: Vec<_> =
-            members.filter(|(_, member)| member.held() < limit(member)).collect();
+            identities.filter(|(_, identity)| identity.held() < limit(identity)).collect();
         // Among equals, whoever was given least so far, so that short jobs spread out.
-        hungry.sort_by_key(|(_, member)| (member.held(), member.delivered));
-        let mut left =
-            self.surplus.len() + hungry.iter().map(|(_, member)| member.tasks.len()).sum::<usize>();
+        hungry.sort_by_key(|(_, identity)| (identity.held(), identity.delivered));
+        let mut left = self.surplus.len()
+            + hungry.iter().map(|(_, identity)| identity.tasks.len()).sum::<usize>();
         let (mut others, mut homecoming) = (hungry.len(), Vec::new());
-        for (&worker, member) in hungry {
-            let level = left.div_ceil(others).min(limit(member) as usize).max(member.tasks.len());
+        for (&worker, identity) in hungry {
+            let level =
+                left.div_ceil(others).min(limit(identity) as usize).max(identity.tasks.len());
             for task in
-                std::iter::from_fn(|| self.surplus.pop_next()).take(level - member.tasks.len())
+                std::iter::from_fn(|| self.surplus.pop_next()).take(level - identity.tasks.len())
             {
                 if task.away && task.born == worker {
                     homecoming.push(task);
                 } else {
-                    member.deliver(task, false);
+                    identity.deliver(task, false);
                 }
             }
             (left, others) = (left.saturating_sub(level), others - 1);
         }
         for (n, task) in (self.position..).zip(homecoming) {
             let worker = self
-                .seated_from(n as usize, Some(task.born))
+                .workers_from(n as usize, Some(task.born))
                 .next()
                 .map_or(task.born, |(worker, _)| worker);
-            self.members.live.get_mut(&worker).expect("it was just seen").deliver(task, true);
+            self.identities.live.get_mut(&worker).expect("it was just seen").deliver(task, true);
         }
     }
 
@@ -136,52 +137,53 @@ impl Bank {
     fn bank_for(&self, key: u64, away: bool) -> Option<BankId> {
         let routes = self.directory.routes();
         let first = bucket(mix(key), routes.len());
-        let alone = away && self.members.seats.len() < 2;
+        let alone = away && self.identities.buckets.len() < 2;
         let tried = routes.iter().cycle().skip(first).take(if alone { routes.len() } else { 1 });
         tried.into_iter().find(|route| route.open).map(|route| route.info.id)
     }
 
     fn worker_for(&self, key: u64, avoid: Option<WorkerId>) -> Option<WorkerId> {
         let key = mix(mix(key));
-        let (worker, member) =
-            self.seated_from(bucket(key, self.members.seats.len()), avoid).next()?;
-        if !is_backed_up(member) {
+        let (worker, identity) =
+            self.workers_from(bucket(key, self.identities.buckets.len()), avoid).next()?;
+        if !is_backed_up(identity) {
             return Some(worker);
         }
         // A hot key spills over everyone, not only over its neighbours.
         let start = mix(key ^ self.totals.tasks_logged ^ self.surplus.len() as u64) as u32;
-        let others = || self.seated_from(start as usize, avoid).take(MAX_SWAMPED);
+        let others = || self.workers_from(start as usize, avoid).take(MAX_SWAMPED);
         let idle = others().find(|(_, other)| other.held() < other.appetite.width);
         let with_room =
-            || [(worker, member)].into_iter().chain(others()).find(|(_, it)| !is_swamped(it));
+            || [(worker, identity)].into_iter().chain(others()).find(|(_, it)| !is_swamped(it));
         idle.or_else(with_room).map(|(worker, _)| worker)
     }
 
-    /// The workers that take tasks, once around the seats from `seat` on.
-    fn seated_from(
+    /// The workers that take tasks, once around the buckets from `bucket` on.
+    fn workers_from(
         &self,
-        seat: usize,
+        bucket: usize,
         avoid: Option<WorkerId>,
-    ) -> impl Iterator<Item = (WorkerId, &Member)> {
-        let (before, after) = self.members.seats.split_at(seat % self.members.seats.len().max(1));
+    ) -> impl Iterator<Item = (WorkerId, &Identity)> {
+        let (before, after) =
+            self.identities.buckets.split_at(bucket % self.identities.buckets.len().max(1));
         let workers =
             after.iter().chain(before).flatten().filter(move |&&worker| Some(worker) != avoid);
         workers
-            .map(|worker| (*worker, &self.members.live[worker]))
-            .filter(|(_, member)| member.appetite.want > 0)
+            .map(|worker| (*worker, &self.identities.live[worker]))
+            .filter(|(_, identity)| identity.appetite.want > 0)
     }
 }
 
 /// Whether a task would have to wait there for longer than a commit takes. It is then better off on
 /// an idle worker: it may be the one that a long chain is waiting for.
-fn is_backed_up(member: &Member) -> bool {
-    let Appetite { width, want } = member.appetite;
-    member.held() >= width.saturating_add((want.saturating_sub(width) / 2).max(8))
+fn is_backed_up(identity: &Identity) -> bool {
+    let Appetite { width, want } = identity.appetite;
+    identity.held() >= width.saturating_add((want.saturating_sub(width) / 2).max(8))
 }
 
 /// Whether it has so many keyed tasks that more are better off anywhere.
-fn is_swamped(member: &Member) -> bool {
-    member.keyed >= member.appetite.want.saturating_mul(2).max(32)
+fn is_swamped(identity: &Identity) -> bool {
+    identity.keyed >= identity.appetite.want.saturating_mul(2).max(32)
 }
 
 /// Spreads similar keys far apart (the finaliser of SplitMix64).

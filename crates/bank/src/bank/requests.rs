@@ -7,8 +7,8 @@ use allback_protocol::task::Place;
 use allback_protocol::{BankId, JobId, TableId, WorkerId};
 
 use super::Bank;
+use super::identities::Identity;
 use super::jobs::{FirstTask, Job, Stage};
-use super::members::Member;
 use super::task::Task;
 
 /// Past this, new jobs are refused. Running ones never are: that would deadlock them.
@@ -18,7 +18,7 @@ impl Bank {
     pub(super) fn serve(&mut self, worker: WorkerId, requests: Vec<Request>) {
         let replies = requests.into_iter().map(|request| self.reply(worker, request));
         let replies = replies.map(|reply| reply.unwrap_or_else(Reply::Refused)).collect();
-        self.member(worker).replies = replies;
+        self.identity(worker).replies = replies;
     }
 
     fn reply(&mut self, worker: WorkerId, request: Request) -> Result<Reply, Refusal> {
@@ -89,7 +89,7 @@ impl Bank {
         if self.jobs.bytes > MAX_JOB_BYTES {
             return Err(Refusal::JobsFull);
         }
-        if !tables.iter().all(|table| self.member(client).handles.contains_key(table)) {
+        if !tables.iter().all(|table| self.identity(client).handles.contains_key(table)) {
             return Err(Refusal::NoSuchTable);
         }
         let tables = tables.iter().flat_map(|&table| self.split_handle(client, table)).collect();
@@ -120,18 +120,19 @@ impl Bank {
     }
 
     fn split_handle(&mut self, worker: WorkerId, table: TableId) -> Result<Share, Refusal> {
-        let handle = self.members.live.get_mut(&worker).and_then(|member| member.share_of(table));
+        let handle =
+            self.identities.live.get_mut(&worker).and_then(|identity| identity.share_of(table));
         Ok(self.ledger.split(handle.ok_or(Refusal::NoSuchTable)?))
     }
 
     pub(super) fn hand_out(&mut self, worker: WorkerId, share: Share) -> TableId {
         let table = share.account();
-        let member = self.members.live.get_mut(&worker).expect("its commit is being applied");
-        member.keep(share, self.events.now(), &mut self.ledger);
+        let identity = self.identities.live.get_mut(&worker).expect("its commit is being applied");
+        identity.keep(share, self.events.now(), &mut self.ledger);
         table
     }
 
-    pub(super) fn member(&mut self, worker: WorkerId) -> &mut Member {
-        self.members.live.get_mut(&worker).expect("its commit is being applied")
+    pub(super) fn identity(&mut self, worker: WorkerId) -> &mut Identity {
+        self.identities.live.get_mut(&worker).expect("its commit is being applied")
     }
 }

@@ -112,17 +112,17 @@ fn judge(bank: &Bank, hello: &Hello) -> Result<Standing, Denial> {
     remembers("log entries", hello.position, bank.position)?;
     match &hello.caller {
         Caller::Joining(profile) => {
-            bank.members.with_nonce(profile.nonce).map(Standing::Worker).ok_or(Denial::Fenced)
+            bank.identities.with_nonce(profile.nonce).map(Standing::Worker).ok_or(Denial::Fenced)
         }
         &Caller::Returning { worker, nonce, commits, deliveries } => {
             let WorkerId { serial, .. } = worker;
-            remembers("identities", u64::from(serial) + 1, bank.members.joined.into())?;
-            let member = bank.members.live.get(&worker).ok_or(Denial::Fenced)?;
-            if member.profile.nonce != nonce {
+            remembers("identities", u64::from(serial) + 1, bank.identities.joined.into())?;
+            let identity = bank.identities.live.get(&worker).ok_or(Denial::Fenced)?;
+            if identity.profile.nonce != nonce {
                 return Err(Denial::Amnesia(format!("it gave identity {worker} out twice")));
             }
-            remembers("commits", commits, member.commits)?;
-            remembers("deliveries", deliveries, member.delivered)?;
+            remembers("commits", commits, identity.commits)?;
+            remembers("deliveries", deliveries, identity.delivered)?;
             Ok(Standing::Worker(worker))
         }
         Caller::Bank { info, batches, received } => {

@@ -74,9 +74,11 @@ impl Lead {
     }
 
     fn survey(&self, desk: &Desk, now: Time) -> Survey {
-        let (members, surplus) = (&desk.bank.members.live, desk.bank.surplus.len() as u64);
-        let width: u64 = members.values().map(|member| u64::from(member.appetite.width)).sum();
-        let tasks = surplus + members.values().map(|member| u64::from(member.held())).sum::<u64>();
+        let (identities, surplus) = (&desk.bank.identities.live, desk.bank.surplus.len() as u64);
+        let width: u64 =
+            identities.values().map(|identity| u64::from(identity.appetite.width)).sum();
+        let tasks =
+            surplus + identities.values().map(|identity| u64::from(identity.held())).sum::<u64>();
         let others = || self.peers.values().filter(|peer| peer.is_open(now)).map(|peer| peer.load);
         let fleet_width = width + others().map(|load| u64::from(load.width)).sum::<u64>();
         let fleet_tasks = tasks + others().map(|load| u64::from(load.tasks)).sum::<u64>();
@@ -84,10 +86,10 @@ impl Lead {
             fleet_tasks.saturating_sub(fleet_width) as f64 / fleet_width.max(1) as f64;
 
         let (mut lack, mut excess) = (0, Vec::new());
-        for (&worker, member) in members {
-            let (width, held) = (f64::from(member.appetite.width), u64::from(member.held()));
+        for (&worker, identity) in identities {
+            let (width, held) = (f64::from(identity.appetite.width), u64::from(identity.held()));
             let target =
-                ((width * (1.0 + queue_per_slot / 2.0)) as u64).min(member.appetite.want.into());
+                ((width * (1.0 + queue_per_slot / 2.0)) as u64).min(identity.appetite.want.into());
             lack += target.saturating_sub(held);
             excess.extend((held > target).then(|| (worker, held - target)));
         }

@@ -33,7 +33,7 @@ pub(super) struct Lead {
     pub librarian: Librarian,
     /// The disks of every bank's workers, as last heard.
     pub rosters: BTreeMap<BankId, Vec<(WorkerId, Disk)>>,
-    /// The version of the members that this bank's own roster shows.
+    /// The version of the identities that this bank's own roster shows.
     pub roster_version: Option<(u32, usize)>,
 }
 
@@ -153,12 +153,12 @@ impl Lead {
     }
 
     fn update_roster(&mut self, desk: &Desk, now: Time) {
-        let members = &desk.bank.members;
-        if self.roster_version.replace(members.version()) != Some(members.version()) {
-            let disks = members
+        let identities = &desk.bank.identities;
+        if self.roster_version.replace(identities.version()) != Some(identities.version()) {
+            let disks = identities
                 .live
                 .iter()
-                .filter_map(|(&id, member)| Some((id, member.profile.disk.clone()?)));
+                .filter_map(|(&id, identity)| Some((id, identity.profile.disk.clone()?)));
             let roster: Vec<_> = disks.collect();
             if self.rosters.get(&desk.bank.id) != Some(&roster) {
                 self.peers.values_mut().for_each(|peer| peer.has_roster = false);

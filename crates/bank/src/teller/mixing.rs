@@ -27,10 +27,10 @@ impl Lead {
     pub fn mix(&mut self, desk: &mut Desk, now: Time) {
         let mut shelves = Vec::new();
         for (&worker, attendance) in &mut self.workers {
-            let Some(member) = desk.bank.members.live.get(&worker) else { continue };
-            let (commit, shelf) = &member.shelf;
+            let Some(identity) = desk.bank.identities.live.get(&worker) else { continue };
+            let (commit, shelf) = &identity.shelf;
             let is_new = std::mem::replace(&mut attendance.mixed_at, *commit) != *commit;
-            if is_new && member.appetite.want > 0 && !shelf.stocks.is_empty() {
+            if is_new && identity.appetite.want > 0 && !shelf.stocks.is_empty() {
                 shelves.push((worker, shelf.clone()));
             }
         }
@@ -87,8 +87,8 @@ fn offers(bank: &Bank) -> BTreeMap<JobId, Vec<Offer>> {
     for stock in stocks_of_surplus(&bank.surplus) {
         offers.entry(stock.job).or_default().push((None, stock));
     }
-    for (&worker, member) in &bank.members.live {
-        for stock in member.shelf.1.stocks.iter().filter(|stock| stock.tasks > 1) {
+    for (&worker, identity) in &bank.identities.live {
+        for stock in identity.shelf.1.stocks.iter().filter(|stock| stock.tasks > 1) {
             offers.entry(stock.job).or_default().push((Some(worker), *stock));
         }
     }

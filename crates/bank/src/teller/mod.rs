@@ -112,7 +112,7 @@ impl Teller {
     pub fn remembered(&self) -> usize {
         self.lead.as_ref().map_or(0, |lead| {
             let gone =
-                lead.workers.keys().filter(|id| !self.desk.bank.members.live.contains_key(id));
+                lead.workers.keys().filter(|id| !self.desk.bank.identities.live.contains_key(id));
             gone.count() + lead.queries.waiting() + lead.librarian.remembered()
         })
     }

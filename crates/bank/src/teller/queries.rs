@@ -128,14 +128,15 @@ impl Lead {
 
     fn status(&self, desk: &Desk) -> BankStatus {
         let bank = &desk.bank;
-        let workers = bank.members.live.iter().filter(|(_, member)| member.profile.slots > 0);
-        let workers = workers.map(|(&id, member)| WorkerStatus {
+        let workers =
+            bank.identities.live.iter().filter(|(_, identity)| identity.profile.slots > 0);
+        let workers = workers.map(|(&id, identity)| WorkerStatus {
             id,
-            host: member.profile.host.clone(),
-            pid: member.profile.pid,
-            slots: member.profile.slots,
-            tasks: member.held().into(),
-            handles: member.handles.len() as u64,
+            host: identity.profile.host.clone(),
+            pid: identity.profile.pid,
+            slots: identity.profile.slots,
+            tasks: identity.held().into(),
+            handles: identity.handles.len() as u64,
             usage: self.workers.get(&id).map(|attendance| attendance.usage).unwrap_or_default(),
         });
         let workers: Vec<_> = workers.collect();

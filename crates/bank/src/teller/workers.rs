@@ -12,7 +12,7 @@ use super::Desk;
 use super::lead::Lead;
 use super::links::Links;
 use crate::Bank;
-use crate::bank::members::Member;
+use crate::bank::identities::Identity;
 use crate::command::Command;
 
 /// What one commit costs the bank. Its workers are told to pace themselves so that they share it.
@@ -94,8 +94,8 @@ impl Lead {
         message: ToBank,
         now: Time,
     ) {
-        let (Some(attendance), Some(member)) =
-            (self.workers.get_mut(&worker), desk.bank.members.live.get(&worker))
+        let (Some(attendance), Some(identity)) =
+            (self.workers.get_mut(&worker), desk.bank.identities.live.get(&worker))
         else {
             return;
         };
@@ -104,14 +104,14 @@ impl Lead {
         match message {
             ToBank::Ping => {}
             ToBank::Commit { seq, commit } if commit.len() <= MAX_COMMIT_BYTES => {
-                if seq == member.commits + 1 && seq > line.proposed {
+                if seq == identity.commits + 1 && seq > line.proposed {
                     line.proposed = seq;
                     self.proposals.push(&Command::Commit { worker, seq, commit });
                 }
             }
             ToBank::Read(bytes) => {
                 line.unread_bytes = line.unread_bytes.saturating_sub(bytes as usize);
-                line.send_deliveries(&mut desk.links, worker, member);
+                line.send_deliveries(&mut desk.links, worker, identity);
             }
             ToBank::Usage(usage) => attendance.usage = usage,
             ToBank::ForCatalog { home, message } => {
@@ -123,12 +123,12 @@ impl Lead {
 
     /// Fences those whose lease has run out. Only the log entry does it; this merely proposes.
     pub fn count_leases(&mut self, desk: &Desk, listened: Duration) {
-        for (&worker, member) in &desk.bank.members.live {
+        for (&worker, identity) in &desk.bank.identities.live {
             let attendance = self.workers.entry(worker).or_default();
             attendance.silent_for += listened;
             let has_hung_up = attendance.link().is_some_and(|link| !desk.links.is_open(link));
             let is_absent = has_hung_up || attendance.silent_for > ABSENCE;
-            if is_absent != member.absence.is_some() {
+            if is_absent != identity.absence.is_some() {
                 self.proposals.push(&Command::Attend { worker, is_absent });
             }
             if attendance.silent_for > desk.config.settings.lease {
@@ -143,19 +143,19 @@ impl Lead {
     pub fn update_workers(&mut self, desk: &mut Desk, now: Time) {
         let Desk { bank, links, .. } = desk;
         let pace_us =
-            (bank.members.live.len() as u32).saturating_mul(COMMIT_INTERVAL_US).min(MAX_PACE_US);
+            (bank.identities.live.len() as u32).saturating_mul(COMMIT_INTERVAL_US).min(MAX_PACE_US);
         let interval = Duration::from_micros(pace_us.into()) / 2;
         self.deliveries_due = Time::MAX;
         self.workers.retain(|&worker, attendance| {
-            let member = bank.members.live.get(&worker);
-            match (member, &mut attendance.line) {
-                (Some(member), Some(line)) => {
-                    let has_receipt = line.receipts < member.commits;
-                    if line.deliveries < member.delivered {
+            let identity = bank.identities.live.get(&worker);
+            match (identity, &mut attendance.line) {
+                (Some(identity), Some(line)) => {
+                    let has_receipt = line.receipts < identity.commits;
+                    if line.deliveries < identity.delivered {
                         if has_receipt {
-                            line.send_deliveries(links, worker, member);
+                            line.send_deliveries(links, worker, identity);
                         } else if line.pace.ready_at() <= now {
-                            line.send_deliveries(links, worker, member);
+                            line.send_deliveries(links, worker, identity);
                             line.pace.spend(interval, interval * DELIVERY_BURST, now);
                         } else {
                             self.deliveries_due = self.deliveries_due.min(line.pace.ready_at());
@@ -163,12 +163,12 @@ impl Lead {
                     }
                     line.send_cancelled(links, bank);
                     if has_receipt {
-                        line.send_receipt(links, bank.position, pace_us, member);
+                        line.send_receipt(links, bank.position, pace_us, identity);
                         attendance.shedding.0 = 0;
                     }
                     // After the receipt, which may be the one that puts the request off.
-                    if std::mem::replace(&mut line.errands_back, member.errands_back)
-                        != member.errands_back
+                    if std::mem::replace(&mut line.errands_back, identity.errands_back)
+                        != identity.errands_back
                     {
                         links.send(line.link, &FromBank::AskAgain);
                     }
@@ -176,7 +176,7 @@ impl Lead {
                 (None, Some(line)) => links.dismiss(line.link, &FromBank::Fenced),
                 (_, None) => {}
             }
-            member.is_some()
+            identity.is_some()
         });
     }
 }
@@ -194,18 +194,24 @@ impl Attendance {
 }
 
 impl Line {
-    fn send_receipt(&mut self, links: &mut Links, position: u64, pace_us: u32, member: &Member) {
-        self.receipts = member.commits;
-        let (seq, replies) = (member.commits, member.replies.clone());
+    fn send_receipt(
+        &mut self,
+        links: &mut Links,
+        position: u64,
+        pace_us: u32,
+        identity: &Identity,
+    ) {
+        self.receipts = identity.commits;
+        let (seq, replies) = (identity.commits, identity.replies.clone());
         links.send(self.link, &FromBank::Receipt { seq, position, pace_us, replies });
     }
 
-    fn send_deliveries(&mut self, links: &mut Links, worker: WorkerId, member: &Member) {
-        while self.deliveries < member.delivered && self.unread_bytes < WINDOW_BYTES {
+    fn send_deliveries(&mut self, links: &mut Links, worker: WorkerId, identity: &Identity) {
+        while self.deliveries < identity.delivered && self.unread_bytes < WINDOW_BYTES {
             let (first, mut tasks, mut bytes) = (self.deliveries, Vec::new(), 0);
-            while self.deliveries < member.delivered && bytes < FRAME_BYTES {
+            while self.deliveries < identity.delivered && bytes < FRAME_BYTES {
                 // A worker cannot have finished what it never received, unless it lied.
-                let Some(task) = member.tasks.get(&TaskId::delivered(self.deliveries)) else {
+                let Some(task) = identity.tasks.get(&TaskId::delivered(self.deliveries)) else {
                     return links.close(self.link);
                 };
                 bytes += 16 + task.payload.len() + 8 * task.tables.len();

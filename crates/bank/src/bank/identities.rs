@@ -17,17 +17,17 @@ use super::parcel::Parcel;
 use super::task::{Placed, Task};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Members {
+pub(crate) struct Identities {
     /// How many identities there have been.
     pub joined: u32,
-    pub live: BTreeMap<WorkerId, Member>,
-    /// Keys map to seats. A newcomer takes a vacant one, so other workers keep their keys.
-    pub(super) seats: Vec<Option<WorkerId>>,
+    pub live: BTreeMap<WorkerId, Identity>,
+    /// Keys map to buckets. A newcomer takes a vacant one, so other workers keep their keys.
+    pub(super) buckets: Vec<Option<WorkerId>>,
 }
 
 /// One live identity.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Member {
+pub(crate) struct Identity {
     pub profile: Profile,
     pub appetite: Appetite,
     /// While it is absent its appetite is none, and this is what it was before.
@@ -60,9 +60,9 @@ pub(super) struct Staged {
     pub parcels: Vec<Parcel>,
 }
 
-impl Members {
+impl Identities {
     pub fn with_nonce(&self, nonce: u64) -> Option<WorkerId> {
-        self.live.iter().find(|(_, member)| member.profile.nonce == nonce).map(|(&id, _)| id)
+        self.live.iter().find(|(_, identity)| identity.profile.nonce == nonce).map(|(&id, _)| id)
     }
 
     /// Changes whenever someone joins or goes.
@@ -73,12 +73,12 @@ impl Members {
     pub(super) fn add(&mut self, id: WorkerId, profile: Profile) {
         self.joined += 1;
         if profile.slots > 0 {
-            match self.seats.iter_mut().find(|seat| seat.is_none()) {
+            match self.buckets.iter_mut().find(|bucket| bucket.is_none()) {
                 Some(vacant) => *vacant = Some(id),
-                None => self.seats.push(Some(id)),
+                None => self.buckets.push(Some(id)),
             }
         }
-        let member = Member {
+        let identity = Identity {
             appetite: Appetite { width: profile.slots, want: profile.slots },
             profile,
             shelf: Default::default(),
@@ -94,24 +94,24 @@ impl Members {
             errands_back: 0,
             staged: BTreeMap::new(),
         };
-        self.live.insert(id, member);
+        self.live.insert(id, identity);
     }
 
     pub(super) fn attend(&mut self, id: WorkerId, is_absent: bool) {
-        let Some(member) = self.live.get_mut(&id) else { return };
-        let appetite = member.absence.take().unwrap_or(member.appetite);
-        (member.appetite, member.absence) =
+        let Some(identity) = self.live.get_mut(&id) else { return };
+        let appetite = identity.absence.take().unwrap_or(identity.appetite);
+        (identity.appetite, identity.absence) =
             if is_absent { (Appetite::default(), Some(appetite)) } else { (appetite, None) };
     }
 
-    pub(super) fn remove(&mut self, id: WorkerId) -> Option<Member> {
-        self.seats.iter_mut().for_each(|seat| _ = seat.take_if(|seated| *seated == id));
-        while self.seats.pop_if(|seat| seat.is_none()).is_some() {}
+    pub(super) fn remove(&mut self, id: WorkerId) -> Option<Identity> {
+        self.buckets.iter_mut().for_each(|bucket| _ = bucket.take_if(|owner| *owner == id));
+        while self.buckets.pop_if(|bucket| bucket.is_none()).is_some() {}
         self.live.remove(&id)
     }
 }
 
-impl Member {
+impl Identity {
     /// How many logged tasks it holds, running or not.
     pub fn held(&self) -> u32 {
         self.tasks.len() as u32
