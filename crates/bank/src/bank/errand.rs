@@ -4,10 +4,7 @@ use allback_credit::Share;
 use allback_protocol::{TableId, WorkerId};
 use serde::{Deserialize, Serialize};
 
-use super::contents::Contents;
-
-/// A share of each of some tables, with its length.
-pub(crate) type References = Vec<(Share, u64)>;
+use super::contents::{Contents, References};
 
 /// Tells a worker's errands apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

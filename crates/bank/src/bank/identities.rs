@@ -11,7 +11,8 @@ use allback_protocol::shelf::Shelf;
 use allback_protocol::{TableId, TaskId, WorkerId};
 use serde::{Deserialize, Serialize};
 
-use super::errand::{Purpose, References};
+use super::contents::References;
+use super::errand::Purpose;
 use super::events::Stamp;
 use super::parcel::Parcel;
 use super::task::{Placed, Task};

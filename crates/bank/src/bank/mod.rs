@@ -20,6 +20,7 @@ mod parcel;
 mod placement;
 mod requests;
 mod scopes;
+mod tables;
 mod task;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

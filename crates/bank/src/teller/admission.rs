@@ -5,7 +5,7 @@ use allback_protocol::message::{Caller, FromBank, Hello, Lane};
 use allback_protocol::{BankId, ClusterId, WorkerId};
 
 use super::Desk;
-use super::lead::Lead;
+use super::lead::{Lead, unknown_batches};
 use super::links::Standing;
 use super::proposals::Waiter;
 use crate::Bank;
@@ -71,15 +71,6 @@ impl Lead {
             _ => {}
         }
     }
-
-    pub fn halt_for_amnesia(&mut self, proof: &str) {
-        let reason = format!("it has lost state that it acknowledged ({proof})");
-        self.proposals.push(&Command::Halt(reason));
-    }
-}
-
-pub(super) fn unknown_batches(bank: BankId) -> String {
-    format!("bank {bank} has batches that it does not know of")
 }
 
 fn wrong_address(bank: BankId, cluster: ClusterId, hello: &Hello) -> Option<String> {

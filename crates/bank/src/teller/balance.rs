@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use allback_protocol::link::Time;
 use allback_protocol::message::{FromBank, Load, ToBank};
-use allback_protocol::pace::Pace;
 use allback_protocol::{BankId, WorkerId};
 
 use super::Desk;
@@ -24,19 +23,6 @@ const SAVINGS: Duration = Duration::from_millis(2);
 const REFRESH: Duration = Duration::from_millis(100);
 /// A worker that has shed nothing by now is not going to.
 const SHED_PATIENCE: Duration = Duration::from_millis(40);
-
-#[derive(Default)]
-pub(super) struct Balance {
-    /// Whether anything changed since the last look.
-    pub is_stale: bool,
-    pace: Pace,
-}
-
-impl Balance {
-    pub fn poll_timeout(&self) -> Time {
-        if self.is_stale { self.pace.ready_at() } else { Time::MAX }
-    }
-}
 
 /// How this bank's workers stand against their targets.
 struct Survey {

@@ -1,14 +1,22 @@
 //! What a replica does with links and time. Only the leader does more than keep callers waiting.
+//!
+//! A leader's state is in `lead`, which is made of `attendance`, `peer`, `readers` and `proposals`.
+//! The other modules each add one duty to it, and `term` calls them.
 
 mod admission;
+mod attendance;
 mod balance;
 mod doubt;
 mod lead;
 mod links;
 mod mixing;
+mod peer;
 mod peers;
 mod proposals;
 mod queries;
+mod readers;
+mod tables;
+mod term;
 mod workers;
 
 use std::time::Duration;
@@ -113,7 +121,7 @@ impl Teller {
         self.lead.as_ref().map_or(0, |lead| {
             let gone =
                 lead.workers.keys().filter(|id| !self.desk.bank.identities.live.contains_key(id));
-            gone.count() + lead.queries.waiting() + lead.librarian.remembered()
+            gone.count() + lead.readers.waiting.len() + lead.librarian.remembered()
         })
     }
 

@@ -1,59 +1,18 @@
 //! The leader's side of each other bank. Each of two banks dials the other, and sends on that link.
 
-use std::time::Duration;
-
 use allback_protocol::BankId;
-use allback_protocol::dialer::Dialer;
-use allback_protocol::link::{Address, LinkCommand, LinkEvent, LinkId, Time};
-use allback_protocol::message::{Caller, FromBank, Hello, Lane, Load, PerLane, Prefix, ToBank};
+use allback_protocol::link::{LinkCommand, LinkEvent, LinkId, Time};
+use allback_protocol::message::{Caller, FromBank, Hello, PerLane, Prefix, ToBank};
 
 use super::Desk;
-use super::admission::unknown_batches;
-use super::lead::Lead;
+use super::lead::{Lead, unknown_batches};
 use super::links::Links;
+use super::peer::{Incoming, Peer, WINDOW_BYTES};
 use crate::Bank;
-use crate::bank::channel::Channel;
 use crate::command::Command;
 
-/// No more is sent in a lane while this much is unacknowledged.
-const WINDOW_BYTES: usize = 4 << 20;
 /// Batches are acknowledged once a tick, or after this much.
 const ACK_BYTES: usize = WINDOW_BYTES / 4;
-/// Keyed tasks are not sent to a bank that has been quiet for this long.
-const UNREACHABLE: Duration = Duration::from_millis(700);
-
-pub(super) struct Peer {
-    pub dialer: Dialer,
-    /// The highest position that it has shown.
-    position: u64,
-    /// How far our batches have come, once it has said where to begin on this link.
-    outgoing: Option<PerLane<Outgoing>>,
-    incoming: Option<Incoming>,
-    pub load: Load,
-    /// What it was last told of our load, and when.
-    pub told_load: Option<(Load, Time)>,
-    pub has_roster: bool,
-    told_directory: Option<u64>,
-    /// The banks that it knows, once it has said.
-    knows: Option<Vec<BankId>>,
-}
-
-#[derive(Clone, Copy)]
-struct Outgoing {
-    sent: u64,
-    replicated: u64,
-    unacked_bytes: usize,
-}
-
-/// The link on which its batches come.
-struct Incoming {
-    link: LinkId,
-    proposed: PerLane<u64>,
-    acked: PerLane<Prefix>,
-    unacked_bytes: usize,
-    /// Whether a batch came while this bank was in doubt.
-    was_ignored: bool,
-}
 
 impl Lead {
     pub fn connect_peer(&mut self, desk: &mut Desk, bank: BankId, link: LinkId, now: Time) {
@@ -240,79 +199,6 @@ impl Lead {
             if peer.dialer.leader().is_none() {
                 peer.dialer.learn(addresses);
             }
-        }
-    }
-}
-
-impl Peer {
-    fn new(addresses: &[Address], first_link: u64) -> Peer {
-        Peer {
-            dialer: Dialer::new(addresses, first_link),
-            position: 0,
-            outgoing: None,
-            incoming: None,
-            load: Load::default(),
-            told_load: None,
-            has_roster: false,
-            told_directory: None,
-            knows: None,
-        }
-    }
-
-    /// Whether tasks sent there would be run soon.
-    pub fn is_open(&self, now: Time) -> bool {
-        self.load.width > 0
-            && self.dialer.heard_at().is_some_and(|heard_at| now < heard_at + UNREACHABLE)
-    }
-
-    /// Whether it has only batches that `bank` remembers sending, and knows no bank that `bank` forgot.
-    pub fn vouches(&self, bank: &Bank) -> bool {
-        let all_listed = |ids: &Vec<BankId>| ids.iter().all(|&id| bank.directory.get(id).is_some());
-        self.outgoing.is_some() && self.knows.as_ref().is_some_and(all_listed)
-    }
-
-    /// Has it dial anew, and so send again the batches that were ignored.
-    pub fn ask_again(&self, links: &mut Links) {
-        if let Some(incoming) = self.incoming.as_ref().filter(|incoming| incoming.was_ignored) {
-            links.close(incoming.link);
-        }
-    }
-
-    fn handle_received(&mut self, channel: Option<&Channel>, batches: PerLane<u64>) {
-        let start = |replicated| Outgoing { sent: replicated, replicated, unacked_bytes: 0 };
-        let outgoing = self.outgoing.get_or_insert(batches.map(start));
-        let Some(channel) = channel else { return };
-        for ((lane, outbox), replicated) in outgoing.iter_mut().zip(&channel.outboxes).zip(batches)
-        {
-            (lane.replicated, lane.sent) = (replicated, lane.sent.max(replicated));
-            let unacked = (replicated + 1..=lane.sent).filter_map(|seq| outbox.batch(seq));
-            lane.unacked_bytes = unacked.map(<[u8]>::len).sum();
-        }
-    }
-
-    fn send_batches(&mut self, channel: &Channel, now: Time) {
-        let Some(outgoing) = &mut self.outgoing else { return };
-        for ((progress, outbox), lane) in outgoing.iter_mut().zip(&channel.outboxes).zip(Lane::ALL)
-        {
-            // What was trimmed has arrived, perhaps on an earlier link.
-            progress.sent = progress.sent.max(outbox.trimmed.batches);
-            while progress.unacked_bytes < WINDOW_BYTES
-                && let Some(items) = outbox.batch(progress.sent + 1)
-            {
-                progress.sent += 1;
-                progress.unacked_bytes += items.len();
-                self.dialer.send(&ToBank::Batch { lane, seq: progress.sent, items }, now);
-            }
-        }
-    }
-
-    /// Says what has been applied here, and so replicated.
-    fn acknowledge(&mut self, channel: &Channel, position: u64, links: &mut Links) {
-        if let Some(incoming) =
-            self.incoming.as_mut().filter(|incoming| incoming.acked != channel.received)
-        {
-            (incoming.acked, incoming.unacked_bytes) = (channel.received, 0);
-            links.send(incoming.link, &FromBank::Received { received: channel.received, position });
         }
     }
 }

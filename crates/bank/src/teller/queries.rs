@@ -1,10 +1,9 @@
 //! Answers readers from the books. Some queries wait until there is something to say.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use allback_protocol::BankId;
-use allback_protocol::link::{LinkId, Time};
+use allback_protocol::link::Time;
 use allback_protocol::message::{Answer, FromBank, Query};
 use allback_protocol::status::{BankStatus, WorkerStatus};
 use allback_protocol::tables::DiskId;
@@ -19,29 +18,9 @@ const MAX_WAITING: usize = 100_000;
 /// By now a referred worker shows in its bank's roster.
 const REFERRAL_MEMORY: Duration = Duration::from_secs(1);
 
-#[derive(Default)]
-pub(super) struct Queries {
-    waiting: Vec<(LinkId, u64, Query)>,
-    referrals: VecDeque<(Time, BankId)>,
-}
-
-impl Queries {
-    pub fn push(&mut self, link: LinkId, id: u64, query: Query) {
-        self.waiting.push((link, id, query));
-    }
-
-    pub fn waiting(&self) -> usize {
-        self.waiting.len()
-    }
-
-    pub fn withdraw(&mut self, link: LinkId, id: u64) {
-        self.waiting.retain(|waiting| (waiting.0, waiting.1) != (link, id));
-    }
-}
-
 impl Lead {
     pub fn answer_queries(&mut self, desk: &mut Desk, now: Time) {
-        let mut waiting = std::mem::take(&mut self.queries.waiting);
+        let mut waiting = std::mem::take(&mut self.readers.waiting);
         for (link, ..) in waiting.iter().skip(MAX_WAITING) {
             desk.links.close(*link);
         }
@@ -53,7 +32,7 @@ impl Lead {
             desk.links.send(link, &FromBank::Answer { id, answer });
             false
         });
-        self.queries.waiting = waiting;
+        self.readers.waiting = waiting;
     }
 
     fn answer(&mut self, desk: &Desk, query: &Query, now: Time) -> Option<Answer> {
@@ -112,7 +91,7 @@ impl Lead {
         {
             return bank;
         }
-        let referrals = &mut self.queries.referrals;
+        let referrals = &mut self.readers.referrals;
         while referrals.pop_front_if(|(at, _)| now > *at + REFERRAL_MEMORY).is_some() {}
         let reachable =
             |bank: &BankId| self.peers.get(bank).is_none_or(|peer| peer.dialer.leader().is_some());

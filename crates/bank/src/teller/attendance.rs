@@ -1,0 +1,91 @@
+//! What the leader keeps for each identity: how long it has been silent, and what it has been sent.
+
+use std::time::Duration;
+
+use allback_protocol::link::{LinkId, Time};
+use allback_protocol::message::FromBank;
+use allback_protocol::pace::Pace;
+use allback_protocol::tables::{FromCatalog, Usage};
+use allback_protocol::{AccountId, TaskId, WorkerId};
+
+use super::links::Links;
+use crate::Bank;
+use crate::bank::identities::Identity;
+
+/// A frame of deliveries this large takes no more.
+const FRAME_BYTES: usize = 256 << 10;
+/// No more is delivered while this much is unread.
+const WINDOW_BYTES: usize = 4 << 20;
+
+/// What the leader has heard from a live identity during this term.
+#[derive(Default)]
+pub(super) struct Attendance {
+    pub silent_for: Duration,
+    pub line: Option<Line>,
+    pub usage: Usage,
+    /// How many tasks it was asked to shed, and until when they are expected.
+    pub shedding: (u32, Time),
+    /// The commit whose shelf was last looked at.
+    pub mixed_at: u64,
+}
+
+/// A worker's link, and how far what was sent on it has come.
+pub(super) struct Line {
+    pub link: LinkId,
+    pub proposed: u64,
+    pub receipts: u64,
+    pub deliveries: u64,
+    pub unread_bytes: usize,
+    pub pace: Pace,
+    pub cancelled: Vec<AccountId>,
+    pub errands_back: u64,
+}
+
+impl Attendance {
+    pub fn link(&self) -> Option<LinkId> {
+        self.line.as_ref().map(|line| line.link)
+    }
+
+    pub fn send_from_catalog(&self, links: &mut Links, message: FromCatalog) {
+        if let Some(link) = self.link() {
+            links.send(link, &FromBank::Catalog(message));
+        }
+    }
+}
+
+impl Line {
+    pub fn send_receipt(
+        &mut self,
+        links: &mut Links,
+        position: u64,
+        pace_us: u32,
+        identity: &Identity,
+    ) {
+        self.receipts = identity.commits;
+        let (seq, replies) = (identity.commits, identity.replies.clone());
+        links.send(self.link, &FromBank::Receipt { seq, position, pace_us, replies });
+    }
+
+    pub fn send_deliveries(&mut self, links: &mut Links, worker: WorkerId, identity: &Identity) {
+        while self.deliveries < identity.delivered && self.unread_bytes < WINDOW_BYTES {
+            let (first, mut tasks, mut bytes) = (self.deliveries, Vec::new(), 0);
+            while self.deliveries < identity.delivered && bytes < FRAME_BYTES {
+                // A worker cannot have finished what it never received, unless it lied.
+                let Some(task) = identity.tasks.get(&TaskId::delivered(self.deliveries)) else {
+                    return links.close(self.link);
+                };
+                bytes += 16 + task.payload.len() + 8 * task.tables.len();
+                tasks.push(task.delivery(worker));
+                self.deliveries += 1;
+            }
+            self.unread_bytes += links.send(self.link, &FromBank::Deliveries { first, tasks });
+        }
+    }
+
+    pub fn send_cancelled(&mut self, links: &mut Links, bank: &Bank) {
+        if !self.cancelled.iter().eq(&bank.cancelled) {
+            self.cancelled = bank.cancelled.iter().copied().collect();
+            links.send(self.link, &FromBank::Cancelled(self.cancelled.clone()));
+        }
+    }
+}

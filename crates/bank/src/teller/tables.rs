@@ -1,0 +1,74 @@
+//! Connects the librarian to the log, and to the workers of every bank.
+
+use allback_catalog::Action;
+use allback_protocol::link::Time;
+use allback_protocol::message::ToBank;
+use allback_protocol::tables::{Disk, FromCatalog, ToCatalog};
+use allback_protocol::{BankId, WorkerId};
+
+use super::Desk;
+use super::lead::Lead;
+use crate::command::Command;
+
+impl Lead {
+    pub fn update_roster(&mut self, desk: &Desk, now: Time) {
+        let identities = &desk.bank.identities;
+        if self.roster_version.replace(identities.version()) != Some(identities.version()) {
+            let disks = identities
+                .live
+                .iter()
+                .filter_map(|(&id, identity)| Some((id, identity.profile.disk.clone()?)));
+            let roster: Vec<_> = disks.collect();
+            if self.rosters.get(&desk.bank.id) != Some(&roster) {
+                self.peers.values_mut().for_each(|peer| peer.has_roster = false);
+                self.handle_roster(desk.bank.id, roster, now);
+            }
+        }
+    }
+
+    pub fn handle_roster(&mut self, bank: BankId, roster: Vec<(WorkerId, Disk)>, now: Time) {
+        self.librarian.handle_roster(bank, roster.clone(), now);
+        self.rosters.insert(bank, roster);
+    }
+
+    /// Passes a worker's message on to the catalog of `home`.
+    pub fn pass_to_catalog(
+        &mut self,
+        desk: &mut Desk,
+        from: WorkerId,
+        home: BankId,
+        message: ToCatalog,
+        now: Time,
+    ) {
+        if home == desk.bank.id {
+            self.librarian.handle_message(from, message, &desk.bank.catalog, now);
+            self.serve_librarian(desk, now);
+        } else if let Some(peer) = self.peers.get_mut(&home) {
+            peer.dialer.send(&ToBank::FromWorker(from, message), now);
+        }
+    }
+
+    /// Passes a catalog's message on to a worker of any bank.
+    pub fn pass_to_worker(
+        &mut self,
+        desk: &mut Desk,
+        to: WorkerId,
+        message: FromCatalog,
+        now: Time,
+    ) {
+        if let Some(attendance) = self.workers.get(&to) {
+            attendance.send_from_catalog(&mut desk.links, message);
+        } else if let Some(peer) = self.peers.get_mut(&to.bank) {
+            peer.dialer.send(&ToBank::ToWorker(to, message), now);
+        }
+    }
+
+    pub fn serve_librarian(&mut self, desk: &mut Desk, now: Time) {
+        while let Some(action) = self.librarian.poll() {
+            match action {
+                Action::Send(to, message) => self.pass_to_worker(desk, to, message, now),
+                Action::Propose(change) => self.proposals.push(&Command::Catalog(change)),
+            }
+        }
+    }
+}

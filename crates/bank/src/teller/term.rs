@@ -1,0 +1,133 @@
+//! One term as leader: hands each message, applied entry and tick to the part that deals with it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use allback_catalog::Librarian;
+use allback_protocol::link::{LinkId, Time};
+use allback_protocol::message::{BankInfo, ToBank};
+
+use super::Desk;
+use super::lead::{Balance, Lead};
+use super::links::Standing;
+use super::proposals::{Proposals, Waiter};
+use super::readers::Readers;
+use crate::Bank;
+use crate::bank::Effect;
+use crate::command::Command;
+
+impl Lead {
+    pub fn new(desk: &mut Desk, now: Time) -> Lead {
+        let Desk { bank, config, random, .. } = desk;
+        let mut lead = Lead {
+            proposals: Proposals::new(bank),
+            workers: BTreeMap::new(),
+            deliveries_due: Time::MAX,
+            peers: BTreeMap::new(),
+            doubts: true,
+            balance: Balance::default(),
+            readers: Readers::default(),
+            librarian: Librarian::new(bank.id, config.settings.copies, random.u64(..), now),
+            rosters: BTreeMap::new(),
+            roster_version: None,
+        };
+        if bank.nonce.is_none() {
+            lead.proposals
+                .push(&Command::Found { nonce: random.u64(..), rules: config.settings.rules });
+        }
+        lead.begin_doubt(desk);
+        lead.handle_timeout(desk, Some(Duration::ZERO), now);
+        lead
+    }
+
+    pub fn handle_message(
+        &mut self,
+        desk: &mut Desk,
+        link: LinkId,
+        from: Standing,
+        message: ToBank,
+        now: Time,
+    ) {
+        match (from, message) {
+            (Standing::Worker(worker), message) => {
+                self.handle_worker(desk, worker, link, message, now)
+            }
+            (Standing::Bank(bank), message) => self.handle_peer(desk, bank, link, message, now),
+            (Standing::Reader, ToBank::Query { id, query }) => {
+                self.proposals.wait(Waiter::Query(link, id, query));
+            }
+            (Standing::Reader, ToBank::Withdraw(id)) => self.readers.withdraw(link, id),
+            (_, ToBank::Ping) => {}
+            _ => desk.links.close(link),
+        }
+    }
+
+    /// Tells everyone what the last entry means for them.
+    pub fn handle_applied(&mut self, desk: &mut Desk, effects: Vec<Effect>, now: Time) {
+        for waiter in self.proposals.handle_applied(&desk.bank, now) {
+            match waiter {
+                Waiter::Hello(link) => self.admit(desk, link, now),
+                Waiter::Query(link, id, query) => self.readers.push(link, id, query),
+            }
+        }
+        self.update_peers(desk, now);
+        self.update_workers(desk, now);
+        self.answer_queries(desk, now);
+        for effect in effects {
+            match effect {
+                Effect::Changed(change) => {
+                    self.librarian.handle_applied(&change, &desk.bank.catalog, now)
+                }
+                Effect::Closed(table, record) => self.librarian.handle_closed(table, record, now),
+            }
+        }
+        self.serve_librarian(desk, now);
+        self.balance.is_stale = true;
+        self.rebalance(desk, now);
+    }
+
+    /// `listened` is given once a tick.
+    pub fn handle_timeout(&mut self, desk: &mut Desk, listened: Option<Duration>, now: Time) {
+        if let Some(listened) = listened {
+            self.list_self(desk);
+            desk.links.waiting().into_iter().for_each(|link| self.consider(desk, link));
+            self.count_leases(desk, listened);
+            self.update_roster(desk, now);
+            self.resolve_doubt(desk, now);
+            self.tend_peers(desk, now);
+            self.mix(desk, now);
+            self.librarian.handle_timeout(&desk.bank.catalog, now);
+            self.serve_librarian(desk, now);
+            self.balance.is_stale = true;
+        }
+        if now >= self.deliveries_due {
+            self.update_workers(desk, now);
+        }
+        self.dial_peers(desk, now);
+        self.rebalance(desk, now);
+    }
+
+    pub fn poll_timeout(&self, bank: &Bank) -> Time {
+        let dialers = self.peers.values().map(|peer| peer.dialer.poll_timeout());
+        let others = [self.proposals.poll_timeout(bank), self.balance.poll_timeout()];
+        dialers.chain(others).fold(self.deliveries_due, Time::min)
+    }
+
+    /// Keeps this bank's entry in the directory up to date.
+    fn list_self(&mut self, desk: &Desk) {
+        let (bank, replicas) = (&desk.bank, desk.addresses());
+        let listed = bank.directory.get(bank.id).map(|route| &route.info);
+        if let Some(nonce) = bank.nonce
+            && !replicas.is_empty()
+            && listed.is_none_or(|info| info.replicas != replicas)
+        {
+            let version = listed.map_or(0, |info| info.version + 1);
+            self.proposals.push(&Command::Learn(BankInfo {
+                id: bank.id,
+                nonce,
+                version,
+                replicas,
+            }));
+        }
+    }
+}
