@@ -1,7 +1,7 @@
 # A model of credit with commits and fencing
 
 Property tests show that ledgers keep their sums. They cannot show that the rules around them are enough: what a commit
-may do, what a fence takes back, and what must hold a share. `models/src/credit.rs` checks those on every schedule of a
+may do, what a fence takes back, and what must hold a share. `models/src/credit` checks those on every schedule of a
 small cluster, with `stateright`.
 
     cargo test -p allback-models --test credit -- --nocapture              # about 10 s on two cores
