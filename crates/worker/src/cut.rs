@@ -13,7 +13,7 @@ use bytes::Bytes;
 
 use crate::call::{Call, Emitted};
 use crate::tasks::{Changes, State, Tasks, Then};
-use crate::worker::Ticket;
+use crate::ticket::Ticket;
 
 /// One commit stages no more after this much.
 const PARTS_BYTES: usize = 1 << 20;

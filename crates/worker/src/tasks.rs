@@ -12,8 +12,8 @@ use slab::Slab;
 
 use crate::call::{self, Call, Effects, Emitted, Payload};
 use crate::handles::Tables;
+use crate::ticket::Ticket;
 use crate::turns::Turns;
-use crate::worker::Ticket;
 
 /// Effects larger than this are staged at the bank in parts.
 const STAGE_BYTES: usize = 512 << 10;

@@ -15,6 +15,7 @@ use allback_protocol::{AccountId, BankId, ClusterId, JobId, WorkerId};
 
 use crate::appetite::Timing;
 use crate::tasks::Tasks;
+use crate::ticket::Ticket;
 use crate::uplink::Uplink;
 use crate::{Handle, Handles};
 
@@ -73,10 +74,6 @@ pub enum Event {
     /// A replica said that this worker does not belong there.
     TurnedAway(String),
 }
-
-/// Names a flush or a request until it is answered.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Ticket(u64);
 
 /// How a flush or a request went.
 #[derive(Debug)]

@@ -5,8 +5,9 @@ use std::collections::VecDeque;
 use allback_protocol::link::Time;
 use allback_protocol::task::Place;
 
-use super::{Event, Outcome, Ticket, Worker};
+use super::{Event, Outcome, Worker};
 use crate::tasks::{FULL_BYTES, Staging, State, Then};
+use crate::ticket::Ticket;
 use crate::{Call, Effects, Run};
 
 const MAX_ERROR_BYTES: usize = 4 << 10;
