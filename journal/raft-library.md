@@ -15,7 +15,7 @@ functions: a storm of 60 faults on up to 7 replicas, 1 to 45 simulated seconds, 
 **What we do about its faults.**
 
 - *Protobuf never parses input.* Messages are translated to our own types (`wire.rs`), only the eight kinds that we
-  use can arrive, and a change of members is our own encoding inside an entry that `raft` does not open.
+  use can arrive, and a change of seating is our own encoding inside an entry that `raft` does not open.
 - *It panics on impossible messages*, such as a commit index past the log. They are checked before it sees them, and a
   test garbles frames at random.
 - *Its election timeout comes from the thread's generator.* It is set to "never", and we call `campaign` from a seeded

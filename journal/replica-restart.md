@@ -1,6 +1,6 @@
 # A replica that comes back
 
-**The problem.** Raft assumes that a member never forgets. A disk that was restored from an image, or lost its last
+**The problem.** Raft assumes that a replica never forgets. A disk that was restored from an image, or lost its last
 writes, looks perfectly sound from inside. The model (`models/src/restart.rs`) loses a committed entry in six steps
 with plain Raft, and in six if the restarted replica is only barred from voting: it can still acknowledge a deposed
 leader.
@@ -15,8 +15,8 @@ disk holds neither an id nor a vote, only a term and a log, which a new id may u
 
 **Options that we did not take.**
 
-- *Keep the id, and recover as in Viewstamped Replication.* It needs no change of members, but a promise made just
-  before the crash can be forgotten, and mending that means tracking every member's restarts: fresh ids by another name.
+- *Keep the id, and recover as in Viewstamped Replication.* It needs no change of seating, but a promise made just
+  before the crash can be forgotten, and mending that means tracking every replica's restarts: fresh ids by another name.
 - *A roll call of a majority*, or of all but one, so that a bank could come back from a power loss without a machine
   that stays dead. The missing disk may be the only good one with the last entry. So we wait, say for whom, and accept
   a blank replica at that address as the operator's word that its disk is gone.
@@ -29,13 +29,13 @@ disk holds neither an id nor a vote, only a term and a log, which a new id may u
 | every seat's answer | the caller and a rolled-back replica overrule the one that has the entry |
 | comparing logs | the caller lacks the entry |
 | calling ids that were learned beforehand | two calls overlap: a replica answers one, forgets, and answers the other (11 steps, two restarts) |
-| retiring the old members | a process that was replaced but still runs helps one who answered to win an ordinary election |
+| retiring the old seating | a process that was replaced but still runs helps one who answered to win an ordinary election |
 
-Our first idea, "hear from every member, then take the best log", has only the first two.
+Our first idea, "hear from every replica, then take the best log", has only the first two.
 
 **What the model leaves out**, and how the code deals with it:
 
-- *Who is "every seat"* when the last change of members may or may not be committed? The joint one of the two.
+- *Who is "every seat"* when the last change of seating may or may not be committed? The joint one of the two.
 - *The best log may be a learner's*, if a leader sent an entry and died before its own sync. So after 1.5 s a replica
   without a seat may hold the roll call too. It steps down once the seats are handed out.
 - *A majority of blank disks* is refused, since it is known to be beyond the rule. A majority of *old* ones cannot be

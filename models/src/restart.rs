@@ -1,6 +1,6 @@
 //! The rule for replicas that come back, on a bank of three seats.
 //!
-//! It is Raft with changes of members that take effect when applied, as in the `raft` crate, plus
+//! It is Raft with changes of seating that take effect when applied, as in the `raft` crate, plus
 //! what `crates/consensus` adds: a fresh id at every start, joint consensus to give it a seat, and
 //! the roll call. There are no clocks: anyone may stand for election or hold a roll call at any
 //! moment, and a leader goes on leading for as long as it hears nothing, as if paused or cut off.
@@ -43,8 +43,8 @@ pub enum Flaw {
     LogsNotCompared,
     /// A roll call goes to whoever is at each address, not to ids that were learned beforehand.
     CallsAddresses,
-    /// Those who answered a roll call may still elect by the old members.
-    OldMembersLiveOn,
+    /// Those who answered a roll call may still elect by the old seating.
+    OldSeatingLivesOn,
     /// Not a flaw of the rule but its limit: a majority of the disks go bad at once.
     TwoBadDisks,
 }
@@ -57,7 +57,7 @@ pub enum Action {
     HoldRollCall { caller: usize, term: u8 },
     Ask { candidate: usize, voter: usize },
     Propose(usize),
-    ChangeMembers(usize),
+    ChangeSeating(usize),
     Replicate { leader: usize, follower: usize },
     Restart(usize),
     RestartOnOldDisk { seat: usize, entries: usize },
@@ -102,7 +102,7 @@ enum Role {
     },
     /// For each seat, which start of it acknowledged how many entries.
     Leader {
-        members: Members,
+        seating: Seating,
         acks: [(u8, usize); 3],
     },
 }
@@ -112,7 +112,7 @@ type Ids = [u8; 3];
 
 /// Joint, unless the two are the same.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-struct Members {
+struct Seating {
     voters: Ids,
     outgoing: Ids,
 }
@@ -122,8 +122,8 @@ struct Entry {
     term: u8,
     /// Stands for the contents, in case a flaw lets two lead in one term.
     author: u8,
-    /// The members from this entry on.
-    members: Members,
+    /// The seating from this entry on.
+    seating: Seating,
 }
 
 impl Model for RestartModel {
@@ -133,7 +133,7 @@ impl Model for RestartModel {
     fn init_states(&self) -> Vec<State> {
         let mut processes: Vec<_> =
             (0..3).map(|seat| Process::new(seat, 0, 1, vec![], 0)).collect();
-        processes[0].role = Role::Leader { members: Members::default(), acks: [(0, 0); 3] };
+        processes[0].role = Role::Leader { seating: Seating::default(), acks: [(0, 0); 3] };
         vec![State { processes, committed: vec![], restarts: 0, lost: false }]
     }
 
@@ -141,7 +141,7 @@ impl Model for RestartModel {
         for (n, process) in state.processes.iter().enumerate() {
             let others = (0..state.processes.len()).filter(|&other| other != n);
             if let Role::Leader { .. } = process.role {
-                actions.extend([Action::Propose(n), Action::ChangeMembers(n)]);
+                actions.extend([Action::Propose(n), Action::ChangeSeating(n)]);
                 actions.extend(others.map(|follower| Action::Replicate { leader: n, follower }));
             } else {
                 let terms = process.term + 1..=self.terms;
@@ -179,11 +179,11 @@ impl Model for RestartModel {
             Action::Ask { candidate, voter } => self.ask(&mut state, candidate, voter)?,
             Action::Propose(n) => {
                 let leader = &mut state.processes[n];
-                leader.append(leader.members_at(leader.log.len()));
+                leader.append(leader.seating_at(leader.log.len()));
             }
-            Action::ChangeMembers(n) => {
+            Action::ChangeSeating(n) => {
                 let ids = state.ids_seen_by(n);
-                state.processes[n].change_members(ids)?;
+                state.processes[n].change_seating(ids)?;
             }
             Action::Replicate { leader, follower } => state.replicate(leader, follower)?,
             Action::Restart(seat) => self.restart(&mut state, seat, None),
@@ -204,11 +204,11 @@ impl Model for RestartModel {
         vec![
             Property::always(NOTHING_LOST, |_, state: &State| !state.lost),
             Property::sometimes("a replica rejoins by joint consensus", |_, state: &State| {
-                state.committed.iter().any(|entry| entry.members.voters != entry.members.outgoing)
+                state.committed.iter().any(|entry| entry.seating.voters != entry.seating.outgoing)
             }),
             Property::sometimes("a roll call follows two restarts", |_, state: &State| {
                 let is_fresh = |ids: Ids| ids.iter().filter(|&&start| start > 0).count() >= 2;
-                state.committed.iter().any(|entry| is_fresh(entry.members.outgoing))
+                state.committed.iter().any(|entry| is_fresh(entry.seating.outgoing))
             }),
         ]
     }
@@ -222,7 +222,7 @@ impl RestartModel {
     fn may_elect(&self, voter: &Process, candidate: &Process) -> bool {
         let committed_term = candidate.log[..candidate.commit].last().map_or(0, |entry| entry.term);
         let is_barred = self.has(Flaw::OnlyItsVoteIsBarred) && voter.bad_disk;
-        !is_barred && (committed_term >= voter.promised || self.has(Flaw::OldMembersLiveOn))
+        !is_barred && (committed_term >= voter.promised || self.has(Flaw::OldSeatingLivesOn))
     }
 
     fn campaign(&self, process: &mut Process) -> Option<()> {
@@ -242,10 +242,10 @@ impl RestartModel {
         let is_as_good = candidate.last() >= voter.last();
         match candidate.role {
             Role::Candidate { mut votes } => {
-                let members = candidate.members_at(candidate.commit);
+                let seating = candidate.seating_at(candidate.commit);
                 let is_free = candidate.term > voter.term
                     || (candidate.term == voter.term && !voter.has_voted);
-                if !(members.seats(voter)
+                if !(seating.seats(voter)
                     && is_free
                     && is_as_good
                     && self.may_elect(voter, candidate))
@@ -256,8 +256,8 @@ impl RestartModel {
                 voter.has_voted = true;
                 votes[voter.seat] = Some(voter.start);
                 candidate.role = Role::Candidate { votes };
-                if members.has_quorum(|seat, start| votes[seat] == Some(start)) {
-                    candidate.lead(members, candidate.members_at(candidate.log.len()));
+                if seating.has_quorum(|seat, start| votes[seat] == Some(start)) {
+                    candidate.lead(seating, candidate.seating_at(candidate.log.len()));
                 }
             }
             Role::Caller { mut ids, mut answered } => {
@@ -274,8 +274,8 @@ impl RestartModel {
                 (ids[voter.seat], answered[voter.seat]) = (voter.start, true);
                 candidate.role = Role::Caller { ids, answered };
                 if answered == [true; 3] || self.has(Flaw::MajorityRollCall) {
-                    let members = Members { voters: ids, outgoing: ids };
-                    candidate.lead(members, members);
+                    let seating = Seating { voters: ids, outgoing: ids };
+                    candidate.lead(seating, seating);
                 }
             }
             _ => return None,
@@ -314,7 +314,7 @@ impl State {
     fn replicate(&mut self, n: usize, follower: usize) -> Option<()> {
         let is_usurped = follower == 3;
         let [leader, follower] = self.processes.get_disjoint_mut([n, follower]).ok()?;
-        let Role::Leader { members, acks } = &mut leader.role else { return None };
+        let Role::Leader { seating, acks } = &mut leader.role else { return None };
         if follower.term > leader.term || follower.seat == leader.seat {
             return None;
         }
@@ -334,10 +334,10 @@ impl State {
         acks[leader.seat] = (leader.start, length);
         acks[follower.seat] = (follower.start, length);
         let has_all = |seat, start| acks[seat] == (start, length);
-        if members.has_quorum(has_all)
+        if seating.has_quorum(has_all)
             && leader.log.last().is_some_and(|last| last.term == leader.term)
         {
-            (leader.commit, *members) = (length, leader.log[length - 1].members);
+            (leader.commit, *seating) = (length, leader.log[length - 1].seating);
             leader.bad_disk &= n == 3;
             self.lost |= self.committed.iter().zip(&leader.log).any(|(a, b)| a != b);
             if length > self.committed.len() {
@@ -368,12 +368,12 @@ impl Process {
         (self.log.last().map_or(0, |entry| entry.term), self.log.len())
     }
 
-    fn members_at(&self, entries: usize) -> Members {
-        self.log[..entries].last().map_or(Members::default(), |entry| entry.members)
+    fn seating_at(&self, entries: usize) -> Seating {
+        self.log[..entries].last().map_or(Seating::default(), |entry| entry.seating)
     }
 
     fn is_seated(&self) -> bool {
-        self.members_at(self.commit).seats(self)
+        self.seating_at(self.commit).seats(self)
     }
 
     fn follow(&mut self, term: u8) {
@@ -386,28 +386,28 @@ impl Process {
         (self.has_voted, self.promised) = (true, term);
     }
 
-    /// Takes office, counting by `members`, with a first entry that names `first`.
-    fn lead(&mut self, members: Members, first: Members) {
-        self.role = Role::Leader { members, acks: [(0, 0); 3] };
+    /// Takes office, counting by `seating`, with a first entry that names `first`.
+    fn lead(&mut self, seating: Seating, first: Seating) {
+        self.role = Role::Leader { seating, acks: [(0, 0); 3] };
         self.append(first);
     }
 
-    fn append(&mut self, members: Members) {
-        self.log.push(Entry { term: self.term, author: self.seat as u8, members });
+    fn append(&mut self, seating: Seating) {
+        self.log.push(Entry { term: self.term, author: self.seat as u8, seating });
     }
 
     /// Leaves joint consensus, or enters it to give the seats to `ids`.
-    fn change_members(&mut self, ids: Ids) -> Option<()> {
-        let now = self.members_at(self.commit);
+    fn change_seating(&mut self, ids: Ids) -> Option<()> {
+        let now = self.seating_at(self.commit);
         let is_settled = self.log[..self.commit].last().is_some_and(|last| last.term == self.term)
-            && now == self.members_at(self.log.len());
+            && now == self.seating_at(self.log.len());
         let voters = if now.voters == now.outgoing { ids } else { now.voters };
-        let next = Members { voters, outgoing: now.voters };
+        let next = Seating { voters, outgoing: now.voters };
         (is_settled && next != now).then(|| self.append(next))
     }
 }
 
-impl Members {
+impl Seating {
     fn seats(&self, process: &Process) -> bool {
         [self.voters, self.outgoing].iter().any(|ids| ids[process.seat] == process.start)
     }

@@ -35,7 +35,7 @@ fn every_flaw_is_caught() {
         (Flaw::MajorityRollCall, SMALL),
         (Flaw::LogsNotCompared, SMALL),
         (Flaw::CallsAddresses, SMALL),
-        (Flaw::OldMembersLiveOn, USURPED),
+        (Flaw::OldSeatingLivesOn, USURPED),
         (Flaw::TwoBadDisks, SMALL),
     ] {
         let checker = RestartModel { flaw: Some(flaw), ..model }.checker().threads(threads());

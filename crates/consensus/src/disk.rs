@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::Term;
-use crate::members::{BadSeats, Members};
+use crate::seating::{BadSeats, Seating};
 
 /// All that is on a replica's disk. The default is a blank disk.
 ///
@@ -62,8 +62,8 @@ pub struct Position {
 pub struct Entry {
     /// Its place.
     pub position: Position,
-    /// Whether `data` is a change of members, not something for the state machine.
-    pub(crate) is_members: bool,
+    /// Whether `data` is a change of seating, not something for the state machine.
+    pub(crate) is_seating: bool,
     /// Its contents.
     pub data: Bytes,
 }
@@ -73,7 +73,7 @@ pub struct Entry {
 pub struct Snapshot {
     /// The last entry that it covers.
     pub position: Position,
-    pub(crate) members: Members,
+    pub(crate) seating: Seating,
     /// The state machine's bytes. They may be huge, so serde skips them: store them separately.
     #[serde(skip)]
     pub data: Bytes,
@@ -92,7 +92,7 @@ impl Saved {
     ///
     /// `lineage` must be random: it tells this bank from any other created at the same addresses.
     pub fn new_bank(lineage: u64, addresses: &[Address]) -> Result<Saved, BadSeats> {
-        let entries = vec![Entry::founding(&Members::founding(lineage, addresses)?)];
+        let entries = vec![Entry::founding(&Seating::founding(lineage, addresses)?)];
         Ok(Saved { term: 1, commit: 1, snapshot: None, entries })
     }
 
@@ -173,17 +173,17 @@ impl MemoryDisk {
 
 impl Entry {
     /// The first entry of a bank's log.
-    pub(crate) fn founding(members: &Members) -> Entry {
-        Entry::of_members(Position { term: 1, index: 1 }, members)
+    pub(crate) fn founding(seating: &Seating) -> Entry {
+        Entry::of_seating(Position { term: 1, index: 1 }, seating)
     }
 
-    pub(crate) fn of_members(position: Position, members: &Members) -> Entry {
-        Entry { position, is_members: true, data: codec::encode(members) }
+    pub(crate) fn of_seating(position: Position, seating: &Seating) -> Entry {
+        Entry { position, is_seating: true, data: codec::encode(seating) }
     }
 
-    /// The members that it installs, if it is a well-formed change of members.
-    pub(crate) fn members(&self) -> Option<Members> {
-        self.is_members.then(|| codec::decode(&self.data).ok().filter(Members::is_valid))?
+    /// The seating that it installs, if it is a well-formed change of seating.
+    pub(crate) fn seating(&self) -> Option<Seating> {
+        self.is_seating.then(|| codec::decode(&self.data).ok().filter(Seating::is_valid))?
     }
 
     /// Roughly what it takes up, in memory or on disk.

@@ -6,7 +6,7 @@
 //!
 //! # Every start is suspect
 //!
-//! Raft is safe only if no member ever forgets, and a replica cannot tell that its disk is old. So
+//! Raft is safe only if no replica ever forgets, and a replica cannot tell that its disk is old. So
 //! **a Raft id lives no longer than its process**. A bank has a fixed number of *seats*, each an
 //! address, and every start draws a new id that holds no seat. It gets one in either of two ways:
 //!
@@ -20,9 +20,9 @@
 
 mod disk;
 mod log;
-mod members;
 mod node;
 mod peers;
+mod seating;
 mod wire;
 
 use std::time::Duration;
@@ -33,8 +33,8 @@ use allback_protocol::status::ReplicaStatus;
 use bytes::Bytes;
 
 pub use disk::{Append, Entry, MemoryDisk, Position, Saved, Snapshot, Write};
-pub use members::BadSeats;
 pub use node::Consensus;
+pub use seating::BadSeats;
 
 /// Who a replica is.
 #[derive(Clone, Debug)]
@@ -90,7 +90,7 @@ pub type Term = u64;
 #[derive(Clone, Debug)]
 pub struct Ticket {
     position: Position,
-    members: members::Members,
+    seating: seating::Seating,
 }
 
 /// Why a replica knows of no leader. It keeps trying, but may need an operator's help.

@@ -133,10 +133,10 @@ impl raft::Storage for Log {
 }
 
 impl From<Entry> for eraftpb::Entry {
-    fn from(Entry { position: Position { term, index }, is_members, data }: Entry) -> Self {
-        // Raft must know which entries change the members, but it never looks inside ours.
+    fn from(Entry { position: Position { term, index }, is_seating, data }: Entry) -> Self {
+        // Raft must know which entries change the seating, but it never looks inside ours.
         let entry_type =
-            if is_members { EntryType::EntryConfChangeV2 } else { EntryType::EntryNormal };
+            if is_seating { EntryType::EntryConfChangeV2 } else { EntryType::EntryNormal };
         eraftpb::Entry { entry_type, term, index, data, ..Default::default() }
     }
 }
@@ -145,7 +145,7 @@ impl From<eraftpb::Entry> for Entry {
     fn from(entry: eraftpb::Entry) -> Self {
         Entry {
             position: Position { term: entry.term, index: entry.index },
-            is_members: entry.entry_type != EntryType::EntryNormal,
+            is_seating: entry.entry_type != EntryType::EntryNormal,
             data: entry.data,
         }
     }

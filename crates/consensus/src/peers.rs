@@ -9,7 +9,7 @@ use std::time::Duration;
 use allback_protocol::codec;
 use allback_protocol::link::{Address, LinkCommand, LinkEvent, LinkId, Time};
 
-use crate::members::Id;
+use crate::seating::Id;
 use crate::wire::{Answer, Frame, Lane, Message, Name, Presence};
 
 const HELLO_EVERY: Duration = Duration::from_millis(200);

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
-use crate::members::{Id, Members};
+use crate::seating::{Id, Seating};
 use crate::{Entry, Position, Snapshot, Term};
 
 /// A frame from the replica that dialed the link.
@@ -57,7 +57,7 @@ pub struct Presence {
     pub last: Position,
     pub committed: Position,
     /// The seats of a bank that has been created and has never voted, for blank replicas to copy.
-    pub founding: Option<Members>,
+    pub founding: Option<Seating>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -158,7 +158,7 @@ impl Message {
                 is_number(*term)
                     && is_number(of.position.index)
                     && (1..=*term).contains(&of.position.term)
-                    && of.members.is_valid()
+                    && of.seating.is_valid()
             }
         }
     }
@@ -205,7 +205,7 @@ impl RaftMessage {
             && self.positions().zip(&self.entries).all(|(before, entry)| {
                 entry.position.index == before.index + 1
                     && (before.term.max(1)..=self.term).contains(&entry.position.term)
-                    && entry.is_members == entry.members().is_some()
+                    && entry.is_seating == entry.seating().is_some()
             })
     }
 }

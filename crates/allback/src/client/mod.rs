@@ -1,7 +1,7 @@
 //! Submits jobs, and watches them and the cluster.
 
 mod job;
-mod membership;
+mod keeper;
 mod watch;
 
 use std::collections::BTreeMap;
@@ -22,7 +22,7 @@ use tokio::runtime;
 use tokio::sync::oneshot;
 
 pub use self::job::Job;
-use self::membership::Membership;
+use self::keeper::Keeper;
 use crate::error::check_name;
 use crate::node::{Holds, Identity, Queries};
 use crate::{ClientOptions, Error, TableRef, Task, payload};
@@ -37,7 +37,7 @@ pub struct Client(Arc<Shared>);
 
 struct Shared {
     /// Made when first needed: a client that only asks questions needs no identity.
-    membership: Mutex<Option<Membership>>,
+    keeper: Mutex<Option<Keeper>>,
     first_bank: Queries,
     other_banks: Mutex<BTreeMap<BankId, Queries>>,
     options: ClientOptions,
@@ -56,9 +56,9 @@ impl Client {
             let (options, security) = (options.clone(), security.clone());
             async move { Queries::connect(&options, None, &security).await }
         })?;
-        let (membership, other_banks) = Default::default();
+        let (keeper, other_banks) = Default::default();
         Ok(Client(Arc::new(Shared {
-            membership,
+            keeper,
             first_bank,
             other_banks,
             options,
@@ -216,10 +216,10 @@ impl Client {
     }
 
     fn identity(&self) -> Result<Arc<Identity>, Error> {
-        let mut membership = self.0.membership.lock();
-        match &*membership {
-            Some(membership) => Ok(membership.identity()),
-            None => Ok(membership.insert(Membership::start(&self.0)?).identity()),
+        let mut keeper = self.0.keeper.lock();
+        match &*keeper {
+            Some(keeper) => Ok(keeper.identity()),
+            None => Ok(keeper.insert(Keeper::start(&self.0)?).identity()),
         }
     }
 

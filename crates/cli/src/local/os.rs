@@ -11,7 +11,7 @@ pub fn signal(pid: Pid, signal: i32) {
     unsafe { libc::kill(pid as i32, signal) };
 }
 
-/// Kills a process group, and waits for those of its members that are our children.
+/// Kills a process group, and waits for those of its processes that are our children.
 pub fn kill_group(group: Pid) {
     // SAFETY: killpg touches no memory.
     unsafe { libc::killpg(group as i32, libc::SIGKILL) };

@@ -3,13 +3,13 @@
 mod api;
 mod bad_input;
 mod browser;
+mod come_and_go;
 mod commands;
 mod contents;
 mod docs;
 mod explain;
 mod full_log;
 mod harness;
-mod membership;
 mod operators;
 mod pauses;
 mod provers;

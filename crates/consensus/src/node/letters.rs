@@ -54,7 +54,7 @@ impl Consensus {
             _ => {}
         }
         let is_from_leader = is_current && matches!(message.kind, Kind::Append | Kind::Heartbeat);
-        // The only error is an answer from a process that is no longer a member.
+        // The only error is an answer from a process that is no longer in the seating.
         let _ = self.node.step(message.into_raft(from.id, self.id()));
         if is_from_leader {
             self.heard_from_leader(from);

@@ -16,8 +16,8 @@ use bytes::Bytes;
 use raft::{RawNode, StateRole};
 
 use crate::log::Log;
-use crate::members::{FIRST_REAL_ID, Id, Members};
 use crate::peers::{News, Peers};
+use crate::seating::{FIRST_REAL_ID, Id, Seating};
 use crate::wire::{Message, Name, Presence};
 use crate::{Config, Diverged, Entry, Output, Position, Saved, Term, Write};
 
@@ -33,9 +33,9 @@ pub struct Consensus {
     peers: Peers,
     rng: fastrand::Rng,
     clock: Clock,
-    /// The last entry that was put out, and the members as of that entry.
+    /// The last entry that was put out, and the seating as of that entry.
     applied: Position,
-    members: Members,
+    seating: Seating,
     /// The last [`Output::Lead`] or [`Output::Follow`].
     role: Role,
     election: election::Election,
@@ -131,7 +131,7 @@ impl Consensus {
             }),
             clock: Clock { now: Time::ZERO, outside: now, tick_at: TICK },
             applied,
-            members: Members::default(),
+            seating: Seating::default(),
             role: Role::Follower(None),
             election: Default::default(),
             roll_call: Default::default(),
@@ -208,7 +208,7 @@ impl Consensus {
     pub fn propose(&mut self, term: Term, entry: Bytes) {
         assert!(!entry.is_empty(), "an empty entry would never be applied");
         if self.role == Role::Leader(term) && self.is_leader() && self.term() == term {
-            self.append(Entry { position: Position::default(), is_members: false, data: entry });
+            self.append(Entry { position: Position::default(), is_seating: false, data: entry });
         }
     }
 
@@ -245,7 +245,7 @@ impl Consensus {
 
     /// Whether this run of the replica has caught up and been given its seat.
     pub fn is_seated(&self) -> bool {
-        self.members.is_seated(self.id())
+        self.seating.is_seated(self.id())
     }
 
     /// Does everything that has become possible.
@@ -270,7 +270,7 @@ impl Consensus {
     }
 
     fn is_unsettled(&self) -> bool {
-        self.role == Role::Follower(None) || self.members.is_joint() || self.has_learners()
+        self.role == Role::Follower(None) || self.seating.is_joint() || self.has_learners()
     }
 
     fn append(&mut self, entry: Entry) {
@@ -281,14 +281,14 @@ impl Consensus {
 
     fn keep_links(&mut self) {
         let roll = self.roll();
-        let members = roll.seated().chain(self.members.seated()).map(|member| &member.address);
-        let wanted = members.chain(&self.config.peers).cloned().collect();
+        let seated = roll.seated().chain(self.seating.seated()).map(|replica| &replica.address);
+        let wanted = seated.chain(&self.config.peers).cloned().collect();
         self.peers.keep(wanted, self.clock.now);
     }
 
     fn presence(&self) -> Presence {
         let (last, is_blank) = (self.last(), self.node.raft.raft_log.persisted == 0);
-        let lineage = (!self.members.voters.is_empty()).then_some(self.members.lineage);
+        let lineage = (!self.seating.voters.is_empty()).then_some(self.seating.lineage);
         let address = self.config.address.clone();
         Presence {
             name: Name { bank: self.config.bank, lineage, address, id: self.id() },
@@ -298,7 +298,7 @@ impl Consensus {
             blank: is_blank,
             last,
             committed: self.committed(),
-            founding: (self.term() == 1 && lineage.is_some()).then(|| self.members.clone()),
+            founding: (self.term() == 1 && lineage.is_some()).then(|| self.seating.clone()),
         }
     }
 

@@ -25,16 +25,16 @@ impl Consensus {
             }
             let entries: Vec<Entry> = ready.take_entries().into_iter().map(Into::into).collect();
             self.node.mut_store().append(&entries);
-            let mut members_changed = false;
+            let mut seating_changed = false;
             for entry in ready.take_committed_entries() {
-                members_changed |= entry.entry_type != eraftpb::EntryType::EntryNormal;
+                seating_changed |= entry.entry_type != eraftpb::EntryType::EntryNormal;
                 self.apply(entry.into());
             }
-            // The commit index on disk may lag, but not behind a change of members, or else a roll
+            // The commit index on disk may lag, but not behind a change of seating, or else a roll
             // call would wait for replicas that are long gone.
             let (term, commit) =
                 (ready.hs().map_or(self.disk.term, |hs| hs.term), self.committed());
-            if !entries.is_empty() || term != self.disk.term || members_changed {
+            if !entries.is_empty() || term != self.disk.term || seating_changed {
                 self.disk.term = term;
                 self.disk.write(Write::Append(Append { term, commit: commit.index, entries }));
             }
@@ -107,8 +107,8 @@ impl Consensus {
     fn apply(&mut self, entry: Entry) {
         self.applied = entry.position;
         self.snapshots.count(&entry, &self.config.settings);
-        if let Some(members) = entry.members() {
-            self.set_members(members);
+        if let Some(seating) = entry.seating() {
+            self.set_seating(seating);
         } else if !entry.data.is_empty() {
             self.outputs.push_back(Output::Apply(entry.data));
         }

@@ -9,7 +9,7 @@
 //! 2. Each answers only if the term is new to it and the caller's log is at least as good as its
 //!    own. It saves the term first.
 //! 3. Having answered, it takes no part in electing anyone who has not seen an entry of that term
-//!    or a later one committed. That ends the old membership, whose ids may be partly alive.
+//!    or a later one committed. That ends the old seating, whose ids may be partly alive.
 //! 4. With every answer in, the caller leads. Its first entry gives the seats to those who
 //!    answered, and is committed by a majority of them.
 //!
@@ -22,7 +22,7 @@ use allback_protocol::link::{Address, Time};
 use raft::INVALID_ID;
 
 use super::{Consensus, Held};
-use crate::members::{Id, Member, Members};
+use crate::seating::{Id, Replica, Seating};
 use crate::wire::{Message, Presence};
 use crate::{Entry, Position, Term, Waiting};
 
@@ -40,8 +40,8 @@ pub struct RollCall {
 
 struct Call {
     term: Term,
-    /// The members if it succeeds.
-    members: Members,
+    /// The seating if it succeeds.
+    seating: Seating,
     unanswered: BTreeSet<Id>,
 }
 
@@ -73,12 +73,12 @@ impl Consensus {
 
     /// The seats that a roll call must hear from.
     ///
-    /// The last change of members in our log may or may not have been committed, so the roll must
-    /// cover the members from before it and after it. If they differ, one of the two is joint and
+    /// The last change of seating in our log may or may not have been committed, so the roll must
+    /// cover the seatings from before it and after it. If they differ, one of the two is joint and
     /// includes the other.
-    pub(super) fn roll(&self) -> Members {
-        let changes = self.node.store().after(self.applied.index).filter_map(Entry::members);
-        changes.fold(self.members.clone(), |roll, next| {
+    pub(super) fn roll(&self) -> Seating {
+        let changes = self.node.store().after(self.applied.index).filter_map(Entry::seating);
+        changes.fold(self.seating.clone(), |roll, next| {
             if roll.is_joint() && !next.is_joint() { roll } else { next }
         })
     }
@@ -94,17 +94,17 @@ impl Consensus {
     }
 
     /// False if so many of these ids have been succeeded that the rest can never be a majority.
-    pub(super) fn may_have_quorum(&self, members: &Members) -> bool {
-        members.has_quorum(|m| self.peers.at(&m.address).is_none_or(|there| there.name.id == m.id))
+    pub(super) fn may_have_quorum(&self, seating: &Seating) -> bool {
+        seating.has_quorum(|r| self.peers.at(&r.address).is_none_or(|there| there.name.id == r.id))
     }
 
     /// Begins, ends or abandons a roll call, as needed. Returns whether one is under way.
     pub(super) fn tend_roll_call(&mut self, is_overdue: bool) -> bool {
-        let is_there = |m: &Member| self.peers.at(&m.address).is_some_and(|p| p.name.id == m.id);
+        let is_there = |r: &Replica| self.peers.at(&r.address).is_some_and(|p| p.name.id == r.id);
         let call = self.roll_call.call.take().filter(|call| call.term == self.term());
         match call {
-            Some(call) if call.unanswered.is_empty() => self.win_roll_call(&call.members),
-            Some(call) if !is_overdue && call.members.seated().all(is_there) => {
+            Some(call) if call.unanswered.is_empty() => self.win_roll_call(&call.seating),
+            Some(call) if !is_overdue && call.seating.seated().all(is_there) => {
                 self.roll_call.call = Some(call);
             }
             _ => return self.consider_roll_call(),
@@ -142,8 +142,8 @@ impl Consensus {
         if self.last().index > 0 || self.term() > 1 {
             return;
         }
-        let has_our_seat = |members: &&Members| {
-            members.is_valid() && members.seated().any(|seat| seat.address == self.config.address)
+        let has_our_seat = |seating: &&Seating| {
+            seating.is_valid() && seating.seated().any(|seat| seat.address == self.config.address)
         };
         let offered = self.peers.present().filter_map(|p| p.founding.as_ref()).find(has_our_seat);
         if let Some(entry) = offered.map(Entry::founding) {
@@ -172,11 +172,11 @@ impl Consensus {
         if !(is_best && (has_seat && is_needed || self.clock.now >= since + LAST_RESORT)) {
             return false;
         }
-        let members = self.reseat(roll);
-        let unanswered = members.seated().map(|m| m.id).filter(|&id| id != self.id()).collect();
+        let seating = self.reseat(roll);
+        let unanswered = seating.seated().map(|r| r.id).filter(|&id| id != self.id()).collect();
         tracing::info!(term, "holding a roll call");
         self.promise(term, self.id());
-        self.roll_call.call = Some(Call { term, members, unanswered });
+        self.roll_call.call = Some(Call { term, seating, unanswered });
         self.is_stirred = true;
         self.repeat_roll_call();
         self.release_held();
@@ -184,10 +184,10 @@ impl Consensus {
     }
 
     /// Who is at each seat, if all answer, none has a leader and enough of them have data.
-    fn all_present(&self, roll: &Members) -> Option<Vec<&Presence>> {
+    fn all_present(&self, roll: &Seating) -> Option<Vec<&Presence>> {
         let present: Vec<_> =
-            roll.seated().map(|m| self.peers.at(&m.address)).collect::<Option<_>>()?;
-        let has_data = |m: &Member| self.peers.at(&m.address).is_some_and(|there| !there.blank);
+            roll.seated().map(|r| self.peers.at(&r.address)).collect::<Option<_>>()?;
+        let has_data = |r: &Replica| self.peers.at(&r.address).is_some_and(|there| !there.blank);
         // In a new bank, wait until all have the first entry: they cannot copy it once we vote.
         let enough_data =
             if self.term() == 1 { roll.seated().all(has_data) } else { roll.has_quorum(has_data) };
@@ -196,15 +196,15 @@ impl Consensus {
     }
 
     /// Gives each seat to the process that is there now.
-    fn reseat(&self, mut members: Members) -> Members {
-        for seat in members.voters.iter_mut().chain(&mut members.outgoing) {
+    fn reseat(&self, mut seating: Seating) -> Seating {
+        for seat in seating.voters.iter_mut().chain(&mut seating.outgoing) {
             *seat = self.peers.at(&seat.address).expect("all are present").into();
         }
-        members.learners.clear();
-        if !members.is_seated(self.id()) {
-            members.learners.push((&self.presence()).into());
+        seating.learners.clear();
+        if !seating.is_seated(self.id()) {
+            seating.learners.push((&self.presence()).into());
         }
-        members
+        seating
     }
 
     fn promise(&mut self, term: Term, caller: Id) {
@@ -215,15 +215,15 @@ impl Consensus {
         self.drain_raft();
     }
 
-    fn win_roll_call(&mut self, members: &Members) {
-        self.configure_raft(members);
+    fn win_roll_call(&mut self, seating: &Seating) {
+        self.configure_raft(seating);
         let raft = &mut self.node.raft;
         raft.state = raft::StateRole::Candidate;
         raft.become_leader();
         // The change takes the place of Raft's empty first entry, so that no entry of this term can
         // be committed without it.
         let position = Position { term: raft.term, index: raft.raft_log.last_index() };
-        raft.raft_log.append(&[Entry::of_members(position, members).into()]);
+        raft.raft_log.append(&[Entry::of_seating(position, seating).into()]);
         raft.pending_conf_index = position.index;
         raft.bcast_append();
     }

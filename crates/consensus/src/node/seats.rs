@@ -12,7 +12,7 @@ use allback_protocol::status::ReplicaStatus;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2};
 
 use super::{Consensus, Role};
-use crate::members::{Id, Member, Members};
+use crate::seating::{Id, Replica, Seating};
 use crate::wire::Presence;
 use crate::{Entry, Output, Position};
 
@@ -37,16 +37,16 @@ impl Seats {
 
 impl Consensus {
     pub(super) fn has_learners(&self) -> bool {
-        !self.members.learners.is_empty()
+        !self.seating.learners.is_empty()
     }
 
-    /// Adopts the members of an entry or a snapshot that is being applied.
-    pub(super) fn set_members(&mut self, members: Members) {
+    /// Adopts the seating of an entry or a snapshot that is being applied.
+    pub(super) fn set_seating(&mut self, seating: Seating) {
         // The winner of a roll call counts by its own first entry already, not by earlier ones.
         if !self.is_leader() || self.has_taken_seats() {
-            self.configure_raft(&members);
+            self.configure_raft(&seating);
         }
-        self.members = members;
+        self.seating = seating;
         self.seats.catch_up_to = self.applied.index;
         self.is_stirred = true;
         if self.is_leader() && self.has_taken_seats() && !self.is_seated() {
@@ -54,7 +54,7 @@ impl Consensus {
         }
     }
 
-    /// Proposes the next change of members, if we lead and one is due.
+    /// Proposes the next change of seating, if we lead and one is due.
     pub(super) fn fill_seats(&mut self) {
         if self.role != Role::Leader(self.term()) || !self.is_leader() {
             return;
@@ -63,41 +63,41 @@ impl Consensus {
         if self.node.raft.has_pending_conf() {
             return;
         }
-        let next = self.next_members();
-        if next != self.members && next.is_valid() {
-            let addresses = |side: &[Member]| side.iter().map(|m| m.address.clone()).collect();
+        let next = self.next_seating();
+        if next != self.seating && next.is_valid() {
+            let addresses = |side: &[Replica]| side.iter().map(|r| r.address.clone()).collect();
             let [voters, learners]: [Vec<_>; 2] =
                 [&next.voters, &next.learners].map(|s| addresses(s));
-            tracing::info!(?voters, ?learners, joint = next.is_joint(), "changing the members");
+            tracing::info!(?voters, ?learners, joint = next.is_joint(), "changing the seating");
             self.node.raft.pending_conf_index = self.last().index + 1;
-            self.append(Entry::of_members(Position::default(), &next));
+            self.append(Entry::of_seating(Position::default(), &next));
         }
     }
 
-    /// Makes Raft count by `members`. Raft only takes differences, so this goes by way of joint
-    /// consensus. On a leader, whose members change one step at a time, it comes to that one step.
-    pub(super) fn configure_raft(&mut self, members: &Members) {
-        let ids = |side: &[Member]| side.iter().map(|member| member.id).collect::<BTreeSet<_>>();
-        let (voters, outgoing) = (ids(&members.voters), ids(&members.outgoing));
+    /// Makes Raft count by `seating`. Raft only takes differences, so this goes by way of joint
+    /// consensus. On a leader, whose seating changes one step at a time, it comes to that one step.
+    pub(super) fn configure_raft(&mut self, seating: &Seating) {
+        let ids = |side: &[Replica]| side.iter().map(|replica| replica.id).collect::<BTreeSet<_>>();
+        let (voters, outgoing) = (ids(&seating.voters), ids(&seating.outgoing));
         let before = self.node.raft.prs().conf().to_conf_state();
-        if members.is_joint()
+        if seating.is_joint()
             && voters == before.voters.iter().copied().collect()
             && outgoing == before.voters_outgoing.iter().copied().collect()
-            && members.learners.iter().map(|learner| &learner.id).eq(&before.learners)
+            && seating.learners.iter().map(|learner| &learner.id).eq(&before.learners)
         {
             // The winner of a roll call has these already, and must not leave them even briefly.
             return;
         }
         if before.voters.is_empty() {
-            let first = [(ConfChangeType::AddNode, members.voters[0].id)];
+            let first = [(ConfChangeType::AddNode, seating.voters[0].id)];
             self.change_raft(ConfChangeTransition::Auto, first);
         } else if !before.voters_outgoing.is_empty() {
             self.change_raft(ConfChangeTransition::Auto, []);
         }
-        if self.enter_joint(if members.is_joint() { &outgoing } else { &voters }) {
+        if self.enter_joint(if seating.is_joint() { &outgoing } else { &voters }) {
             self.change_raft(ConfChangeTransition::Auto, []);
         }
-        let learners = ids(&members.learners);
+        let learners = ids(&seating.learners);
         for id in self.node.raft.prs().conf().to_conf_state().learners {
             if !learners.contains(&id) && !voters.contains(&id) {
                 self.change_raft(ConfChangeTransition::Auto, [(ConfChangeType::RemoveNode, id)]);
@@ -134,12 +134,12 @@ impl Consensus {
         };
         let changes = changes.into_iter().map(single).collect();
         let change = ConfChangeV2 { transition, changes, ..Default::default() };
-        self.node.apply_conf_change(&change).expect("the members were checked to be valid");
+        self.node.apply_conf_change(&change).expect("the seating was checked to be valid");
     }
 
-    fn next_members(&self) -> Members {
-        let mut next = Members { outgoing: Vec::new(), ..self.members.clone() };
-        if self.members.is_joint() {
+    fn next_seating(&self) -> Seating {
+        let mut next = Seating { outgoing: Vec::new(), ..self.seating.clone() };
+        if self.seating.is_joint() {
             return next;
         }
         next.learners.clear();
@@ -149,7 +149,7 @@ impl Consensus {
             let Some(successor) = self.successor(&planned, seat) else { continue };
             planned[seat] = successor.clone();
             if self.has_caught_up(&successor) {
-                next.outgoing.clone_from(&self.members.voters);
+                next.outgoing.clone_from(&self.seating.voters);
                 next.voters[seat] = successor;
             } else {
                 next.learners.push(successor);
@@ -158,7 +158,7 @@ impl Consensus {
         next
     }
 
-    fn successor(&self, voters: &[Member], seat: usize) -> Option<Member> {
+    fn successor(&self, voters: &[Replica], seat: usize) -> Option<Replica> {
         let holder = &voters[seat];
         if let Some(there) = self.peers.at(&holder.address) {
             return (there.name.id != holder.id).then(|| there.into());
@@ -175,7 +175,7 @@ impl Consensus {
             voters.iter().all(|voter| voter.address != spare.name.address)
                 && (!is_shared(&spare.domain) || is_shared(&holder.domain))
         });
-        let is_learner = |id| self.members.learners.iter().any(|learner| learner.id == id);
+        let is_learner = |id| self.seating.learners.iter().any(|learner| learner.id == id);
         spares
             .max_by_key(|spare| (is_learner(spare.name.id), !is_shared(&spare.domain)))
             .map(Into::into)
@@ -183,22 +183,22 @@ impl Consensus {
 
     fn spares(&self) -> impl Iterator<Item = &Presence> {
         let has_seat =
-            |p: &Presence| self.members.voters.iter().any(|m| m.address == p.name.address);
+            |p: &Presence| self.seating.voters.iter().any(|r| r.address == p.name.address);
         self.peers.present().filter(move |presence| !has_seat(presence))
     }
 
-    fn has_caught_up(&self, learner: &Member) -> bool {
+    fn has_caught_up(&self, learner: &Replica) -> bool {
         let progress = self.node.raft.prs().get(learner.id);
         progress.is_some_and(|progress| progress.matched >= self.seats.catch_up_to)
     }
 
     pub(super) fn report_replicas(&mut self) {
-        let voters = self.members.voters.iter().map(|voter| ReplicaStatus {
+        let voters = self.seating.voters.iter().map(|voter| ReplicaStatus {
             address: voter.address.clone(),
             domain: voter.domain.clone(),
             voter: true,
             healthy: self.peers.at(&voter.address).is_some_and(|there| there.name.id == voter.id)
-                && (!self.members.is_joint() || self.members.outgoing.contains(voter)),
+                && (!self.seating.is_joint() || self.seating.outgoing.contains(voter)),
         });
         let spares = self.spares().map(|spare| ReplicaStatus {
             address: spare.name.address.clone(),
@@ -214,9 +214,9 @@ impl Consensus {
     }
 }
 
-impl From<&Presence> for Member {
-    fn from(presence: &Presence) -> Member {
+impl From<&Presence> for Replica {
+    fn from(presence: &Presence) -> Replica {
         let Presence { name, domain, .. } = presence;
-        Member { id: name.id, address: name.address.clone(), domain: domain.clone() }
+        Replica { id: name.id, address: name.address.clone(), domain: domain.clone() }
     }
 }

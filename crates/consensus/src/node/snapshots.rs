@@ -9,7 +9,7 @@ use raft::eraftpb::{self, MessageType};
 use raft::{ProgressState, SnapshotStatus};
 
 use super::Consensus;
-use crate::members::Id;
+use crate::seating::Id;
 use crate::wire::{Message, Name};
 use crate::{Entry, Output, Settings, Snapshot, Term, Ticket, Write};
 
@@ -82,7 +82,7 @@ impl Consensus {
     pub fn handle_snapshot(&mut self, ticket: Ticket, data: Bytes) {
         self.snapshots.taking = None;
         self.snapshots.last_bytes = data.len();
-        let snapshot = Snapshot { position: ticket.position, members: ticket.members, data };
+        let snapshot = Snapshot { position: ticket.position, seating: ticket.seating, data };
         if self.node.store().snapshot_wanted.take() && self.is_leader() {
             self.node.mut_store().on_offer = Some(snapshot.clone());
             self.snapshots.offer_ends_at = self.clock.now + OFFER_FOR;
@@ -108,7 +108,7 @@ impl Consensus {
         let is_due = snapshots.log_bytes as f64 > due_bytes;
         if (is_due || self.node.store().snapshot_wanted.get()) && snapshots.taking.is_none() {
             (snapshots.taking, snapshots.log_bytes) = (Some(self.applied.index), 0);
-            let ticket = Ticket { position: self.applied, members: self.members.clone() };
+            let ticket = Ticket { position: self.applied, seating: self.seating.clone() };
             self.outputs.push_back(Output::Snapshot(ticket));
         }
 
@@ -138,8 +138,8 @@ impl Consensus {
         if self.contradicts_commit(snapshot.position) {
             return self.halt(self.config.address.clone(), snapshot.position.index);
         }
-        // Raft refuses a snapshot whose members do not include us, as one from before a roll call
-        // would not. The real members are put back before Raft can act on these.
+        // Raft refuses a snapshot whose seating does not include us, as one from before a roll call
+        // would not. The real seating is put back before Raft can act on this.
         let mut stand_in = eraftpb::Snapshot::from(snapshot.position);
         stand_in.mut_metadata().mut_conf_state().voters.push(self.id());
         let msg_type = MessageType::MsgSnapshot;
@@ -165,7 +165,7 @@ impl Consensus {
     pub(super) fn restore(&mut self, snapshot: Snapshot) {
         (self.snapshots.last_bytes, self.snapshots.log_bytes) = (snapshot.data.len(), 0);
         self.applied = snapshot.position;
-        self.set_members(snapshot.members);
+        self.set_seating(snapshot.seating);
         self.outputs.push_back(Output::Restore(snapshot.data));
     }
 

@@ -17,7 +17,7 @@ pub type Id = u64;
 pub const FIRST_REAL_ID: Id = 1 << 8;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Member {
+pub struct Replica {
     pub id: Id,
     pub address: Address,
     pub domain: String,
@@ -25,28 +25,28 @@ pub struct Member {
 
 /// The default is what a blank replica knows: nobody.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Members {
+pub struct Seating {
     /// Drawn when the bank was created, so that the logs of two creations are never mixed.
     pub lineage: u64,
-    pub voters: Vec<Member>,
+    pub voters: Vec<Replica>,
     /// During joint consensus, the voters from before the change. Otherwise empty.
-    pub outgoing: Vec<Member>,
-    pub learners: Vec<Member>,
+    pub outgoing: Vec<Replica>,
+    pub learners: Vec<Replica>,
 }
 
-impl Members {
-    pub fn founding(lineage: u64, addresses: &[Address]) -> Result<Members, BadSeats> {
+impl Seating {
+    pub fn founding(lineage: u64, addresses: &[Address]) -> Result<Seating, BadSeats> {
         let distinct: BTreeSet<_> = addresses.iter().collect();
         if distinct.len() != addresses.len() || ![1, 3, 5].contains(&addresses.len()) {
             return Err(BadSeats(addresses.to_vec()));
         }
-        let seat = |(address, id): (&Address, Id)| Member {
+        let seat = |(address, id): (&Address, Id)| Replica {
             id,
             address: address.clone(),
             domain: String::new(),
         };
         let voters = addresses.iter().zip(1..).map(seat).collect();
-        Ok(Members { lineage, voters, ..Members::default() })
+        Ok(Seating { lineage, voters, ..Seating::default() })
     }
 
     pub fn is_joint(&self) -> bool {
@@ -54,17 +54,17 @@ impl Members {
     }
 
     /// Everyone whose vote counts. During joint consensus, some appear twice.
-    pub fn seated(&self) -> impl Iterator<Item = &Member> {
+    pub fn seated(&self) -> impl Iterator<Item = &Replica> {
         self.voters.iter().chain(&self.outgoing)
     }
 
     pub fn is_seated(&self, id: Id) -> bool {
-        self.seated().any(|member| member.id == id)
+        self.seated().any(|replica| replica.id == id)
     }
 
     /// Whether those who pass the test are a majority, on both sides of a joint consensus.
-    pub fn has_quorum(&self, test: impl Fn(&Member) -> bool) -> bool {
-        let majority = |side: &[Member]| 2 * side.iter().filter(|m| test(m)).count() > side.len();
+    pub fn has_quorum(&self, test: impl Fn(&Replica) -> bool) -> bool {
+        let majority = |side: &[Replica]| 2 * side.iter().filter(|r| test(r)).count() > side.len();
         majority(&self.voters) && (!self.is_joint() || majority(&self.outgoing))
     }
 
@@ -73,7 +73,7 @@ impl Members {
         let everyone = || self.seated().chain(&self.learners);
         !self.voters.is_empty()
             && everyone().count() <= 32
-            && everyone().all(|member| member.id != 0)
+            && everyone().all(|replica| replica.id != 0)
             && self.learners.iter().all(|learner| !self.is_seated(learner.id))
     }
 }
