@@ -4,7 +4,7 @@ use allback_consensus::{MemoryDisk, Saved};
 use allback_protocol::BankId;
 
 use crate::checker::Trust;
-use crate::node::Disk;
+use crate::disk::Disk;
 use crate::replica::Folder;
 use crate::world::Role;
 use crate::{Machine, World};

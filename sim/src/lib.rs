@@ -7,18 +7,20 @@
 //! A story scripts the same [`World`] by hand:
 //!
 //! ```
-//! use allback_sim::{Errand, Fault, Shape, Step, World, ms};
+//! use allback_sim::{Mission, Fault, Shape, Step, World, ms};
 //!
 //! let mut world = World::new(Shape::default());
 //! let child = world.task([Step::Work(ms(500))]);
 //! let root = world.task([Step::spawn(child), Step::Flush, Step::Work(ms(500))]);
-//! world.submit(Errand::new(root));
+//! world.submit(Mission::new(root));
 //! world.run_until(|world| world.report().runs == 2);
 //! world.inject(Fault::Blackout);
 //! assert_eq!(world.settle().done, 1);
 //! ```
 
 mod checker;
+mod clock;
+mod disk;
 mod fault;
 pub mod garbage;
 mod network;
@@ -28,13 +30,15 @@ mod replica;
 mod report;
 mod seeds;
 mod shape;
+mod shared;
 mod storm;
+mod trace;
 mod workload;
 mod world;
 
 pub use fault::Fault;
 pub use network::Machine;
-pub use program::{Errand, Step, TaskNo};
+pub use program::{Mission, Step, TaskNo};
 pub use report::Report;
 pub use seeds::{Failure, run_seeds};
 pub use shape::Shape;

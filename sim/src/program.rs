@@ -64,7 +64,7 @@ pub enum Step {
 
 /// What a client does about one job: it submits it, checks its results and verdict, and deletes it.
 #[derive(Clone, Debug)]
-pub struct Errand {
+pub struct Mission {
     /// The job's first task.
     pub root: TaskNo,
     /// When the client begins.
@@ -100,10 +100,10 @@ impl Step {
     }
 }
 
-impl Errand {
+impl Mission {
     /// Submits at once, and does nothing unusual.
-    pub fn new(root: TaskNo) -> Errand {
-        Errand {
+    pub fn new(root: TaskNo) -> Mission {
+        Mission {
             root,
             at: Time::ZERO,
             puts: false,

@@ -11,7 +11,7 @@ use allback_replica::Bridge;
 
 use crate::Machine;
 use crate::network::{Network, Port};
-use crate::world::Shared;
+use crate::shared::Shared;
 
 /// A replica's disk, which outlives its processes.
 #[derive(Default)]

@@ -5,7 +5,7 @@ use std::time::Duration;
 use allback_protocol::task::Place;
 use fastrand::Rng;
 
-use crate::{Errand, Step, TaskNo, World, ms, one_in, pick};
+use crate::{Mission, Step, TaskNo, World, ms, one_in, pick};
 
 /// Gives `world` jobs that begin at any time within `span`. Heavy ones have megabytes of effects.
 pub(crate) fn draw(world: &mut World, rng: &mut Rng, span: Duration, is_heavy: bool) {
@@ -28,7 +28,7 @@ pub(crate) fn draw(world: &mut World, rng: &mut Rng, span: Duration, is_heavy: b
             root = world.task(steps);
         }
         let puts = one_in(rng, 3);
-        world.submit(Errand {
+        world.submit(Mission {
             root,
             at: span.mul_f64(rng.f64()),
             puts,

@@ -1,23 +1,22 @@
 //! The machines, and the loop that gives each its turn.
 
-use std::cell::{Cell, RefCell, RefMut};
 use std::collections::BTreeMap;
-use std::fmt;
 use std::rc::Rc;
 use std::time::Duration;
 
 use allback_bank::{Rules, Settings, TellerConfig};
 use allback_consensus::{self as consensus, MemoryDisk, Saved};
-use allback_protocol::link::{Address, LinkEvent, Time};
-use allback_protocol::message::{FromBank, ToBank};
-use allback_protocol::{BankId, codec, commit};
+use allback_protocol::BankId;
+use allback_protocol::link::{Address, Time};
 use fastrand::Rng;
 
-use crate::checker::Checker;
-use crate::network::{Network, Port, address};
-use crate::node::{Diary, Disk, Duty, Node};
+use crate::disk::Disk;
+use crate::network::{Network, address};
+use crate::node::{Diary, Duty, Node};
 use crate::replica::{Folder, Replica};
-use crate::{Errand, Machine, Report, Shape, Step, TaskNo, ms};
+use crate::shared::Shared;
+use crate::trace::trace;
+use crate::{Machine, Mission, Report, Shape, Step, TaskNo, ms};
 
 /// A cluster with its users, and the checker that watches them.
 ///
@@ -30,7 +29,7 @@ pub struct World {
     /// When each machine is next due. Never, if it is paused or has no process.
     pub(crate) due_at: Vec<Time>,
     is_healed: bool,
-    errands: usize,
+    missions: usize,
 }
 
 pub(crate) struct Computer {
@@ -43,19 +42,6 @@ pub(crate) struct Computer {
 pub(crate) enum Role {
     Replica { bank: BankId, folder: Box<Folder>, process: Option<Box<Replica>> },
     Node { duty: Duty, process: Option<Box<Node>> },
-}
-
-/// What every part of the world can reach.
-pub(crate) struct Shared {
-    pub disks: RefCell<BTreeMap<Machine, Disk>>,
-    clock: Rc<Clock>,
-    rng: RefCell<Rng>,
-    checker: RefCell<Checker>,
-}
-
-pub(crate) struct Clock {
-    now: Cell<Time>,
-    traces: bool,
 }
 
 /// What a turn takes, so that time passes even while a process is always due.
@@ -90,20 +76,18 @@ impl World {
         }
         for _ in 0..shape.clients {
             first.push(roles.len());
-            roles.push(Role::Node { duty: Duty::Errands(Vec::new()), process: None });
+            roles.push(Role::Node { duty: Duty::Missions(Vec::new()), process: None });
         }
 
-        let clock = Rc::new(Clock { now: Cell::default(), traces: shape.trace });
-        let checker = RefCell::new(Checker::new(shape.banks.len(), clock.clone()));
         let computer = |role| Computer { role, is_paused: false, spins: 0 };
         let mut world = World {
             network: Network::new(roles.len(), shape.delay, rng.fork()),
-            shared: Rc::new(Shared { disks: disks.into(), clock, rng: rng.into(), checker }),
+            shared: Rc::new(Shared::new(&shape, disks, rng)),
             due_at: vec![Time::MAX; roles.len()],
             machines: roles.into_iter().map(computer).collect(),
             shape,
             is_healed: false,
-            errands: 0,
+            missions: 0,
         };
         first.into_iter().for_each(|machine| world.start(machine));
         world
@@ -114,14 +98,14 @@ impl World {
         self.shared.checker().program.add(steps.into_iter().collect())
     }
 
-    /// Gives the next client an errand.
-    pub fn submit(&mut self, errand: Errand) {
-        self.shared.checker().expect_rounds(errand.rounds, errand.at.max(self.now()));
-        let machine = self.client(self.errands % self.shape.clients);
-        self.errands += 1;
+    /// Gives the next client a mission.
+    pub fn submit(&mut self, mission: Mission) {
+        self.shared.checker().expect_rounds(mission.rounds, mission.at.max(self.now()));
+        let machine = self.client(self.missions % self.shape.clients);
+        self.missions += 1;
         if let Role::Node { duty, process } = &mut self.machines[machine].role {
-            if let Duty::Errands(diaries) = duty {
-                diaries.push(Diary::new(errand));
+            if let Duty::Missions(diaries) = duty {
+                diaries.push(Diary::new(mission));
             }
             process.iter_mut().for_each(|node| node.set_duty(duty.clone()));
         }
@@ -207,7 +191,7 @@ impl World {
         let (mut machine, due_at) =
             first.map(|(machine, at)| (machine, *at)).expect("it has machines");
         let at = due_at.min(self.network.due_at());
-        self.shared.clock.now.set(at.min(end).max(self.now()));
+        self.shared.clock.advance_to(at.min(end));
         if at > end {
             return false;
         }
@@ -359,55 +343,4 @@ impl World {
             .or((identities != nodes)
                 .then(|| format!("{nodes} nodes have {identities} identities")))
     }
-}
-
-impl Shared {
-    pub fn now(&self) -> Time {
-        self.clock.now()
-    }
-
-    pub fn trace(&self, what: fmt::Arguments) {
-        self.clock.trace(what);
-    }
-
-    pub fn rng(&self) -> RefMut<'_, Rng> {
-        self.rng.borrow_mut()
-    }
-
-    pub fn checker(&self) -> RefMut<'_, Checker> {
-        self.checker.borrow_mut()
-    }
-}
-
-impl Clock {
-    pub fn now(&self) -> Time {
-        self.now.get()
-    }
-
-    pub fn trace(&self, what: fmt::Arguments) {
-        if self.traces {
-            println!("{:10.6} {:.600}", self.now().as_secs_f64(), what.to_string());
-        }
-    }
-}
-
-/// Prints what a machine is about to read, except for consensus.
-fn trace(shared: &Shared, machine: Machine, (port, event): &(Port, LinkEvent)) {
-    use allback_protocol::link::LinkId::{Accepted, Dialed};
-    let (link, what) = match event {
-        _ if *port == Port::Consensus => return,
-        LinkEvent::Closed(link) => (link, "closed".into()),
-        LinkEvent::Frame(link @ Dialed(_), frame) => (
-            link,
-            codec::decode::<FromBank>(frame).map_or_else(|e| e.to_string(), |m| format!("{m:?}")),
-        ),
-        LinkEvent::Frame(link @ Accepted(_), frame) => match codec::decode(frame) {
-            Ok(ToBank::Commit { seq, commit }) => {
-                (link, format!("Commit {seq} {:?}", codec::decode::<commit::Commit>(commit).ok()))
-            }
-            Ok(ToBank::Batch { lane, seq, .. }) => (link, format!("Batch {lane:?} {seq}")),
-            other => (link, other.map_or_else(|e| e.to_string(), |m| format!("{m:?}"))),
-        },
-    };
-    shared.trace(format_args!("m{machine} {port:?} {link:?}: {what}"));
 }

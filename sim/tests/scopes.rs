@@ -1,7 +1,7 @@
 //! Races of scopes and nested tables that random seeds hardly ever reach.
 
 use allback_protocol::task::Place;
-use allback_sim::{Errand, Fault, Shape, Step, World, ms};
+use allback_sim::{Fault, Mission, Shape, Step, World, ms};
 
 /// Three banks with a worker each, all up and known to each other.
 fn three_banks() -> World {
@@ -24,7 +24,7 @@ fn a_scope_is_not_done_because_a_worker_dropped_a_task_that_was_never_logged() {
         let then = world.task([]);
         let opener = world.task([Step::scope(then, 1), Step::spawn_at(Place::Key(member), chain)]);
         let root = world.task([Step::spawn_at(Place::Key(home), opener)]);
-        world.submit(Errand { cancels_after: Some(ms(300)), ..Errand::new(root) });
+        world.submit(Mission { cancels_after: Some(ms(300)), ..Mission::new(root) });
 
         // The scope's credit comes home before word of the cancellation does.
         world.run(ms(200));
@@ -41,7 +41,7 @@ fn references_fetched_for_a_worker_that_has_stopped_are_given_back_at_its_fence(
         let mut world = three_banks();
         let reader = world.task([Step::References, Step::Map]);
         let root = world.task([Step::Put, Step::PutWith, Step::spawn_at(Place::Away(0), reader)]);
-        world.submit(Errand::new(root));
+        world.submit(Mission::new(root));
         world.run(paused_after);
         (0..3).for_each(|worker| world.inject(Fault::Pause(world.worker(worker))));
         world.run(ms(3500));
@@ -64,7 +64,7 @@ fn tasks_run_while_a_cancellation_goes_down_thousands_of_scopes() {
     let canceller = world.task([Step::Work(ms(15_000)), Step::Cancel]);
     let then = world.task([]);
     let root = world.task([Step::scope(then, 2), Step::spawn(canceller), Step::spawn(opener)]);
-    world.submit(Errand::new(root));
+    world.submit(Mission::new(root));
     let report = world.settle();
     println!("{report:?}");
     assert!(report.done == 1 && report.cancelled_scopes == 1);

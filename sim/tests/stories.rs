@@ -3,7 +3,7 @@
 //! The checker watches every story, so `settle` holds it against all of the promises.
 
 use allback_protocol::task::Place;
-use allback_sim::{Errand, Fault, Shape, Step, TaskNo, World, ms};
+use allback_sim::{Fault, Mission, Shape, Step, TaskNo, World, ms};
 
 #[test]
 fn a_client_finds_a_leader_that_was_a_spare_when_the_client_was_set_up() {
@@ -33,7 +33,7 @@ fn a_client_finds_a_leader_that_was_a_spare_when_the_client_was_set_up() {
 
     // The client knows only the first three addresses, and none of them leads.
     let task = world.task([Step::Work(ms(1))]);
-    world.submit(Errand::new(task));
+    world.submit(Mission::new(task));
     assert_eq!(world.settle().done, 1);
 }
 
@@ -44,7 +44,7 @@ fn a_leader_is_deposed_just_as_it_would_send_a_snapshot() {
         let mut world =
             World::new(Shape { banks: vec![5], snapshot_after_bytes: 6000, ..Shape::default() });
         let chain = chain(&mut world, 200);
-        world.submit(Errand::new(chain));
+        world.submit(Mission::new(chain));
         world.run_until(|world| world.report().tasks == 1);
         let leader = world.leader(0).unwrap();
         let followers = [(leader + 1) % 5, (leader + 2) % 5];
@@ -72,7 +72,7 @@ fn a_zombie_finishes_a_task_that_was_rerun_and_only_one_run_counts() {
     let root = world.task([Step::Work(ms(100)), Step::spawn(child)]);
     let (zombie, other) = (world.worker(0), world.worker(1));
     world.inject(Fault::Kill(other));
-    world.submit(Errand::new(root));
+    world.submit(Mission::new(root));
     world.run_until(|world| world.report().runs == 1);
 
     world.inject(Fault::Pause(zombie));
@@ -88,7 +88,7 @@ fn a_rerun_flushes_again_and_its_children_are_not_doubled() {
     let mut world = World::new(Shape::default());
     let child = world.task([Step::Emit { tables: 0, padding: 0 }]);
     let root = world.task([Step::spawn(child), Step::Flush, Step::Err(2)]);
-    world.submit(Errand::new(root));
+    world.submit(Mission::new(root));
     let report = world.settle();
     assert_eq!((report.done, report.flushes, report.runs), (1, 3, 4));
 }
@@ -106,7 +106,7 @@ fn a_bank_that_lived_a_second_history_halts_before_its_credit_counts_twice() {
     let (home, other, worker) = (0, 1, world.worker(0));
     let [short, long] = [2000, 60_000].map(|time| world.task([Step::Work(ms(time))]));
     for root in [short, long] {
-        world.submit(Errand::new(root));
+        world.submit(Mission::new(root));
     }
     world.run(ms(1000));
 
@@ -135,7 +135,7 @@ fn a_restarted_bank_returns_no_credit_while_a_witness_is_out_of_reach() {
     let mut world = World::new(shape);
     let (restarted, witness) = (1, 2);
     let task = world.task([Step::Work(ms(2000))]);
-    world.submit(Errand::new(task));
+    world.submit(Mission::new(task));
     world.run(ms(1000));
 
     // For all that it knows, it gave this very task to the witness and was then rolled back.

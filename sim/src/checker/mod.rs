@@ -22,8 +22,8 @@ use self::books::Books;
 use self::jobs::Job;
 pub(crate) use self::jobs::job_name;
 use self::scopes::Contents;
+use crate::clock::Clock;
 use crate::program::Program;
-use crate::world::Clock;
 use crate::{Report, TaskNo};
 
 /// The limits of P5.
@@ -40,7 +40,7 @@ pub(crate) struct Checker {
     /// The end of the last task's work, or when a client last got further.
     busy_until: Time,
     referenced_until: Time,
-    /// How many rounds of errands clients have yet to finish.
+    /// How many rounds of missions clients have yet to finish.
     rounds: u32,
     jobs: FxHashMap<JobId, Job>,
     /// The job that each first task was last submitted as.
@@ -155,7 +155,7 @@ impl Checker {
         self.busy_until = self.busy_until.max(self.clock.now());
     }
 
-    /// Whether the faults and the errands are all over.
+    /// Whether the faults and the missions are all over.
     pub fn is_winding_up(&self) -> bool {
         self.rounds == 0 && self.healed_at.is_some()
     }

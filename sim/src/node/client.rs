@@ -1,4 +1,4 @@
-//! A client's errands. One that loses its identity or its process starts them over.
+//! A client's missions. One that loses its identity or its process starts them over.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -12,28 +12,28 @@ use allback_worker::Outcome;
 
 use super::{Identity, Table};
 use crate::checker::{Hold, job_name};
-use crate::{Errand, ms};
+use crate::{Mission, ms};
 
-/// An errand, and what its client has written down about it.
+/// A mission, and what its client has written down about it.
 pub(crate) struct Diary {
-    errand: Errand,
+    mission: Mission,
     /// A pin that was confirmed.
     pin: Option<(String, TableId, Hold)>,
 }
 
 impl Diary {
-    pub fn new(errand: Errand) -> Rc<RefCell<Diary>> {
-        Rc::new(RefCell::new(Diary { errand, pin: None }))
+    pub fn new(mission: Mission) -> Rc<RefCell<Diary>> {
+        Rc::new(RefCell::new(Diary { mission, pin: None }))
     }
 }
 
 impl Identity {
-    pub(super) async fn run_errand(self, diary: Rc<RefCell<Diary>>) {
-        let errand = diary.borrow().errand.clone();
-        self.sleep(errand.at.saturating_sub(self.shared.now())).await;
-        while diary.borrow().errand.rounds > 0 {
-            if self.run_round(&errand, &diary).await.is_some() {
-                diary.borrow_mut().errand.rounds -= 1;
+    pub(super) async fn run_mission(self, diary: Rc<RefCell<Diary>>) {
+        let mission = diary.borrow().mission.clone();
+        self.sleep(mission.at.saturating_sub(self.shared.now())).await;
+        while diary.borrow().mission.rounds > 0 {
+            if self.run_round(&mission, &diary).await.is_some() {
+                diary.borrow_mut().mission.rounds -= 1;
                 self.shared.checker().round_is_over();
             } else {
                 self.sleep(ms(300)).await;
@@ -60,20 +60,20 @@ impl Identity {
     }
 
     /// Gives nothing if it must start over, because an earlier attempt deleted the job meanwhile.
-    async fn run_round(&self, errand: &Errand, diary: &RefCell<Diary>) -> Option<()> {
+    async fn run_round(&self, mission: &Mission, diary: &RefCell<Diary>) -> Option<()> {
         let mut table = self.pinned(diary).await;
-        if errand.puts && table.is_none() {
+        if mission.puts && table.is_none() {
             table = self.put().await;
-            if errand.pins {
+            if mission.pins {
                 self.pin(table.as_ref()?, diary).await;
             }
         }
-        let job = self.submit(errand, table.as_slice()).await?;
-        if errand.repeats {
-            self.submit(errand, table.as_slice()).await?;
+        let job = self.submit(mission, table.as_slice()).await?;
+        if mission.repeats {
+            self.submit(mission, table.as_slice()).await?;
         }
         drop(table);
-        if let Some(time) = errand.cancels_after {
+        if let Some(time) = mission.cancels_after {
             self.sleep(time).await;
             self.shared.checker().cancelling(job);
             self.request(Request::Cancel(job), &[]).await;
@@ -81,15 +81,15 @@ impl Identity {
 
         let asked_at = self.shared.now();
         let mut outputs = Vec::new();
-        if errand.streams {
+        if mission.streams {
             outputs = self.outputs(job).await?;
         }
         let status = self.wait(job).await?;
         self.shared.checker().heard_verdict(job, asked_at);
-        if !errand.streams {
+        if !mission.streams {
             outputs = self.outputs(job).await?;
         }
-        self.shared.checker().read_job(errand.root, &status, &outputs);
+        self.shared.checker().read_job(mission.root, &status, &outputs);
         for &table in outputs.iter().flat_map(|output| &output.tables).take(3) {
             let kept = self.request_table(Request::KeepOutput { job, table }).await;
             self.map(&self.unless_deleted(job, kept)?).await;
@@ -104,17 +104,17 @@ impl Identity {
         Some(())
     }
 
-    async fn submit(&self, errand: &Errand, tables: &[Table]) -> Option<JobId> {
+    async fn submit(&self, mission: &Mission, tables: &[Table]) -> Option<JobId> {
         let request = Request::Submit {
-            name: job_name(errand.root),
+            name: job_name(mission.root),
             type_name: "task".into(),
             kind: Kind::of("task"),
             tables: tables.iter().map(|table| table.handle.table()).collect(),
-            payload: codec::encode(&errand.root).into(),
+            payload: codec::encode(&mission.root).into(),
         };
         match self.request(request, tables).await {
             Outcome::Job(job) => {
-                self.shared.checker().submitted(errand.root, job);
+                self.shared.checker().submitted(mission.root, job);
                 Some(job)
             }
             other => {

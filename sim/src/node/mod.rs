@@ -23,18 +23,18 @@ use allback_protocol::{BankId, TableId, WorkerId, tables};
 use allback_worker::{Event, Handle, Outcome, Reader, Ticket, Worker, WorkerConfig};
 
 pub(crate) use self::client::Diary;
-pub(crate) use self::store::Disk;
 use self::thread::Burst;
 use crate::Machine;
 use crate::checker::Hold;
+use crate::disk::Disk;
 use crate::network::{Network, Port};
-use crate::world::Shared;
+use crate::shared::Shared;
 
 /// What a machine's process is for.
 #[derive(Clone)]
 pub(crate) enum Duty {
     Work { wish: Option<BankId>, slots: u32 },
-    Errands(Vec<Rc<RefCell<Diary>>>),
+    Missions(Vec<Rc<RefCell<Diary>>>),
 }
 
 pub(crate) struct Node {
@@ -46,8 +46,8 @@ pub(crate) struct Node {
     config: Option<WorkerConfig>,
     identity: Option<Identity>,
     threads: Vec<Pin<Box<dyn Future<Output = ()>>>>,
-    /// How many of the duty's errands have a thread.
-    errands: usize,
+    /// How many of the duty's missions have a thread.
+    missions: usize,
     is_draining: bool,
 }
 
@@ -100,7 +100,7 @@ impl Node {
             config,
             identity,
             threads,
-            errands: 0,
+            missions: 0,
             is_draining: false,
         }
     }
@@ -203,21 +203,21 @@ impl Node {
         };
         let (shared, state) = (self.shared.clone(), Rc::new(RefCell::new(state)));
         let identity = Identity { machine: self.machine, born: shared.now(), shared, state };
-        (self.threads, self.errands) = (Vec::new(), 0);
+        (self.threads, self.missions) = (Vec::new(), 0);
         for slot in 0..slots {
             self.threads.push(Box::pin(identity.clone().work(slot)));
         }
         match self.duty {
             Duty::Work { .. } => self.threads.push(Box::pin(identity.clone().audit_regularly())),
-            Duty::Errands(_) => self.threads.push(Box::pin(identity.clone().tidy_up())),
+            Duty::Missions(_) => self.threads.push(Box::pin(identity.clone().tidy_up())),
         }
         self.identity = Some(identity);
     }
 
     fn run_threads(&mut self, identity: &Identity) {
-        if let Duty::Errands(diaries) = &self.duty {
-            for diary in &diaries[std::mem::replace(&mut self.errands, diaries.len())..] {
-                self.threads.push(Box::pin(identity.clone().run_errand(diary.clone())));
+        if let Duty::Missions(diaries) = &self.duty {
+            for diary in &diaries[std::mem::replace(&mut self.missions, diaries.len())..] {
+                self.threads.push(Box::pin(identity.clone().run_mission(diary.clone())));
             }
         }
         let mut context = Context::from_waker(Waker::noop());

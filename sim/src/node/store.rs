@@ -4,32 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use allback_protocol::TableId;
 use allback_protocol::commit::Request;
-use allback_protocol::tables::{self, Answer, Copies, Digest, DiskId, FromCatalog, ToCatalog};
+use allback_protocol::tables::{self, Answer, Copies, Digest, FromCatalog, ToCatalog};
 
 use super::{Identity, State, Table};
-use crate::network::address;
-use crate::{Machine, ms};
-
-/// A worker's disk, which outlives its processes.
-pub(crate) struct Disk {
-    pub id: DiskId,
-    pub tables: BTreeSet<TableId>,
-    /// Whether its worker runs and is not paused.
-    pub is_served: bool,
-    machine: Machine,
-}
+use crate::disk::Disk;
+use crate::ms;
 
 const DIGEST: Digest = Digest { len: 1 << 20, checksum: [0; 32] };
-
-impl Disk {
-    pub fn new(machine: Machine, id: u64) -> Disk {
-        Disk { id: DiskId(id), tables: BTreeSet::new(), is_served: false, machine }
-    }
-
-    pub fn profile(&self) -> tables::Disk {
-        tables::Disk { id: self.id, address: address(self.machine), domain: address(self.machine) }
-    }
-}
 
 impl Identity {
     pub(super) async fn put(&self) -> Option<Table> {

@@ -1,0 +1,45 @@
+//! What every process of the simulation can reach.
+
+use std::cell::{RefCell, RefMut};
+use std::collections::BTreeMap;
+use std::fmt;
+use std::rc::Rc;
+
+use allback_protocol::link::Time;
+use fastrand::Rng;
+
+use crate::checker::Checker;
+use crate::clock::Clock;
+use crate::disk::Disk;
+use crate::{Machine, Shape};
+
+pub(crate) struct Shared {
+    pub disks: RefCell<BTreeMap<Machine, Disk>>,
+    pub clock: Rc<Clock>,
+    rng: RefCell<Rng>,
+    checker: RefCell<Checker>,
+}
+
+impl Shared {
+    pub fn new(shape: &Shape, disks: BTreeMap<Machine, Disk>, rng: Rng) -> Shared {
+        let clock = Rc::new(Clock::new(shape.trace));
+        let checker = Checker::new(shape.banks.len(), clock.clone());
+        Shared { disks: disks.into(), clock, rng: rng.into(), checker: checker.into() }
+    }
+
+    pub fn now(&self) -> Time {
+        self.clock.now()
+    }
+
+    pub fn trace(&self, what: fmt::Arguments) {
+        self.clock.trace(what);
+    }
+
+    pub fn rng(&self) -> RefMut<'_, Rng> {
+        self.rng.borrow_mut()
+    }
+
+    pub fn checker(&self) -> RefMut<'_, Checker> {
+        self.checker.borrow_mut()
+    }
+}
