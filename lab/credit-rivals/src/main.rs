@@ -6,14 +6,15 @@
 //! cargo run --release -p credit-rivals -- collector
 //! ```
 
+mod entrants;
 mod fleet;
 mod schemes;
 mod tree;
 
 use clap::{Parser, ValueEnum};
 
+use crate::entrants::{BORROWING, Entrant, FIRST_PLEDGES, FRACTIONS, PLEDGES};
 use crate::fleet::{Exhausted, Figures, Setup, Summing};
-use crate::schemes::{BORROWING, Entrant, FIRST_PLEDGES, FRACTIONS, PLEDGES};
 use crate::tree::Tree;
 
 #[derive(Parser)]
@@ -66,7 +67,7 @@ fn rivals(args: &Args, tree: Tree) {
         "sums at the busiest bank",
         "hops to unwind (worst)",
     ]);
-    for entrant in schemes::ALL.into_iter().filter(|entrant| entrant.name.contains(&args.only)) {
+    for entrant in entrants::ALL.into_iter().filter(|entrant| entrant.name.contains(&args.only)) {
         let name = entrant.name;
         let runs = match measure(args, entrant, tree, Summing::Every(1)) {
             Ok(runs) => runs,
@@ -149,11 +150,11 @@ mod tests {
             (Tree::Deep { roots: 50, mean_children: 0.0 }, 51),
         ];
         for (tree, tasks) in trees {
-            for entrant in schemes::ALL {
+            for entrant in entrants::ALL {
                 for summing in [Summing::Never, Summing::Every(1), Summing::Every(10)] {
                     let run =
                         (entrant.run)(Setup { tree, banks: 5, note_units: 32, summing, seed: 1 });
-                    let expected = (entrant.name != schemes::HALVING.name).then_some(tasks);
+                    let expected = (entrant.name != entrants::HALVING.name).then_some(tasks);
                     assert_eq!(run.ok().map(|run| run.tasks), expected, "{}", entrant.name);
                 }
             }

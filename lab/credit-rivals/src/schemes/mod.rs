@@ -2,15 +2,13 @@
 //!
 //! Each pools the shares of a commit and adds up its returns as far as its arithmetic allows.
 
-mod cells;
-mod counting;
-mod fractions;
-mod pledges;
-mod units;
+pub mod cells;
+pub mod counting;
+pub mod fractions;
+pub mod pledges;
+pub mod units;
 
 use serde::Serialize;
-
-use crate::fleet::{Exhausted, Figures, Setup, run};
 
 /// One bank's part in a scheme.
 pub trait Scheme: Serialize {
@@ -57,24 +55,6 @@ pub enum Stall {
 
 /// The bank that opens the account.
 pub const HOME: usize = 0;
-
-#[derive(Clone, Copy)]
-pub struct Entrant {
-    pub name: &'static str,
-    pub run: fn(Setup) -> Result<Figures, Exhausted>,
-}
-
-pub const ALL: [Entrant; 7] =
-    [HALVING, FRACTIONS, BORROWING, CELLS, COUNTING, FIRST_PLEDGES, PLEDGES];
-pub const HALVING: Entrant = Entrant { name: "plain halving", run: run::<units::Halving> };
-pub const FRACTIONS: Entrant =
-    Entrant { name: "exact fractions", run: run::<fractions::Fractions> };
-pub const BORROWING: Entrant = Entrant { name: "borrow from home", run: run::<units::Borrowing> };
-pub const CELLS: Entrant = Entrant { name: "indirection cells", run: run::<cells::ManyCells> };
-pub const COUNTING: Entrant = Entrant { name: "counting by bank", run: run::<counting::Counting> };
-pub const FIRST_PLEDGES: Entrant =
-    Entrant { name: "pledges, first design", run: run::<cells::OneCell> };
-pub const PLEDGES: Entrant = Entrant { name: "pledge and reissue", run: run::<pledges::Pledges> };
 
 /// Divides `units` among `holders` as evenly as can be.
 fn divide(units: u64, holders: usize) -> impl Iterator<Item = u64> {
