@@ -7,28 +7,30 @@ import os
 import threading
 import uuid
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import dataclass
 from datetime import timedelta
 from typing import TYPE_CHECKING, Any, Literal, Self
 
 from . import _modules, _native
-from ._context import to_bytes
 from ._native import TableRef
+from ._tables import Tables
 from ._task import P, Task
 from .errors import AllbackError, JobCancelled, JobFailed
 
 if TYPE_CHECKING:
-    from _typeshed import ReadableBuffer, StrPath
+    from _typeshed import StrPath
 
 
-class Client:
+class Client(Tables):
     """A connection to a cluster.
 
     Its calls wait out changes of leader and restarts of the cluster, and Ctrl-C interrupts them.
     Jobs and pins outlive it. Its own table references do not.
     """
+
+    _native: _native.Client
 
     def __init__(
         self, join: str | None = None, *, credentials: StrPath | None = None, timeout: float = 15
@@ -80,31 +82,6 @@ class Client:
     def jobs(self) -> list[JobStatus]:
         """Every job that has not been deleted, oldest first."""
         return [JobStatus._of(status) for status in json.loads(self._native.jobs())]
-
-    def put(self, data: ReadableBuffer, references: Iterable[TableRef] = ()) -> TableRef:
-        """Makes a table of some bytes, or of an array's. It returns once they are saved.
-
-        The table keeps those in `references` for as long as it lasts.
-        """
-        return self._native.put(to_bytes(data), list(references))
-
-    def references(self, table: TableRef) -> list[TableRef]:
-        """The references that a table was put with, in order."""
-        return self._native.references(table)
-
-    def put_object(
-        self, location: str, cleanup: Task[P], /, *args: P.args, **kwargs: P.kwargs
-    ) -> TableRef:
-        """Counts references to an object that is stored elsewhere, such as a file or a bucket key.
-
-        A table with its `location` stands for it. When that is freed, `cleanup` runs at least once.
-        Call this before making the object, and never use a location twice.
-        """
-        return self._native.put_object(location, cleanup._call(args, kwargs))
-
-    def map(self, table: TableRef) -> memoryview:
-        """A read-only view of a table, fetched if need be."""
-        return self._native.map(table)
 
     def pin(self, name: str, table: TableRef) -> None:
         """Keeps a table under a name until it is unpinned, in place of any other of that name."""

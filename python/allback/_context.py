@@ -2,20 +2,17 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from . import _native
-from ._native import TableRef
+from ._tables import Tables
 from ._task import Call, Child, P, Task
 from .errors import AllbackError
 
-if TYPE_CHECKING:
-    from _typeshed import ReadableBuffer
 
-
-class Context:
+class Context(Tables):
     """A task's first argument.
 
     Children, results and counts take effect together, and exactly once, when the task returns. If
@@ -23,6 +20,8 @@ class Context:
     """
 
     __slots__ = ("_members", "_native")
+
+    _native: _native.Context
 
     def __init__(self, native: _native.Context) -> None:
         self._native = native
@@ -67,31 +66,6 @@ class Context:
         if self._members is not None:
             raise AllbackError("a scope is flushed whole: flush after it, not inside it")
         self._native.flush(name)
-
-    def put(self, data: ReadableBuffer, references: Iterable[TableRef] = ()) -> TableRef:
-        """Makes a table of some bytes, or of an array's. It returns once they are saved.
-
-        The table keeps those in `references` for as long as it lasts.
-        """
-        return self._native.put(to_bytes(data), list(references))
-
-    def references(self, table: TableRef) -> list[TableRef]:
-        """The references that a table was put with, in order."""
-        return self._native.references(table)
-
-    def put_object(
-        self, location: str, cleanup: Task[P], /, *args: P.args, **kwargs: P.kwargs
-    ) -> TableRef:
-        """Counts references to an object that is stored elsewhere, such as a file or a bucket key.
-
-        A table with its `location` stands for it. When that is freed, `cleanup` runs at least once.
-        Call this before making the object, and never use a location twice.
-        """
-        return self._native.put_object(location, cleanup._call(args, kwargs))
-
-    def map(self, table: TableRef) -> memoryview:
-        """A read-only view of this worker's one copy of a table, fetched if need be."""
-        return self._native.map(table)
 
     def emit(self, result: object) -> None:
         """Adds a result to this task's scope, or else to the job, which keeps any tables in it."""
@@ -143,8 +117,3 @@ class Context:
         finally:
             self._members = outer
         self._spawn((then, members))
-
-
-def to_bytes(data: ReadableBuffer) -> bytes:
-    """Copies whatever could change while it is being saved."""
-    return data if type(data) is bytes else memoryview(data).tobytes()
