@@ -80,6 +80,8 @@ struct Mapped(allback::Mapped);
 
 #[pymethods]
 impl Mapped {
+    /// # Safety
+    /// `view` must point to a buffer that may be written, as it does when Python calls this.
     unsafe fn __getbuffer__(
         this: Bound<Self>,
         view: *mut ffi::Py_buffer,

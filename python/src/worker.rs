@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use allback::{DynamicTask, LogOptions, TaskError, Worker, WorkerOptions};
+use allback::{DynamicTask, TaskError, Worker, WorkerFlags};
 use clap::Parser;
 use pyo3::ffi;
 use pyo3::prelude::*;
@@ -16,14 +16,7 @@ use crate::table;
 /// `run(context, name, arguments, tables)` runs a task, and returns its traceback if it fails.
 #[pyfunction]
 pub(crate) fn work(py: Python, names: Vec<String>, run: Py<PyAny>) -> PyResult<()> {
-    #[derive(Parser)]
-    struct Flags {
-        #[command(flatten)]
-        options: WorkerOptions,
-        #[command(flatten)]
-        logging: LogOptions,
-    }
-    let Flags { mut options, logging } = Flags::parse_from(["allback"]);
+    let WorkerFlags { mut options, logging } = WorkerFlags::parse_from(["allback"]);
     // Only one thread runs Python at a time, so more slots help only tasks that wait.
     (options.cores, options.slots) = (Some(1), options.slots.or(Some(1)));
     logging.start("info");

@@ -59,7 +59,7 @@ pub use bytes::Bytes;
 pub use client::{Client, Job};
 pub use error::Error;
 pub use logging::{LogFormat, LogOptions};
-pub use options::{ClientOptions, WorkerOptions};
+pub use options::{ClientOptions, WorkerFlags, WorkerOptions};
 pub use table::TableRef;
 pub use task::{Task, TaskError};
 pub use worker::{Context, DynamicTask, Worker};

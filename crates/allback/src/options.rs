@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use crate::TableOptions;
+use crate::{LogOptions, TableOptions};
 
 /// How to reach a cluster.
 #[derive(Clone, Debug, clap::Args)]
@@ -42,6 +42,18 @@ pub struct WorkerOptions {
     /// Where it keeps tables.
     #[command(flatten)]
     pub tables: TableOptions,
+}
+
+/// A worker program's whole command line, as [`Worker::main`](crate::Worker::main) reads it.
+#[derive(Clone, Debug, clap::Parser)]
+#[command(about = "Runs tasks for an allback cluster", long_about = None)]
+pub struct WorkerFlags {
+    /// How it runs.
+    #[command(flatten)]
+    pub options: WorkerOptions,
+    /// How it logs.
+    #[command(flatten)]
+    pub logging: LogOptions,
 }
 
 impl ClientOptions {

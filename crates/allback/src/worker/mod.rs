@@ -25,7 +25,7 @@ pub use self::dynamic::DynamicTask;
 use self::handlers::Handlers;
 use self::threads::Threads;
 use crate::node::{Identity, Node, Post, Queries};
-use crate::{Error, LogOptions, Task, TaskError, WorkerOptions};
+use crate::{Error, Task, TaskError, WorkerFlags, WorkerOptions};
 
 /// A bank that does not hear the goodbye in this time will fence the worker instead.
 const GOODBYE: Duration = Duration::from_secs(2);
@@ -78,15 +78,7 @@ impl Worker {
     /// Is the whole of a worker's `main`: takes options from flags and the environment, logs to
     /// standard error, and [runs](Worker::run).
     pub fn main(self) -> ExitCode {
-        /// Runs tasks for an allback cluster
-        #[derive(Parser)]
-        struct Flags {
-            #[command(flatten)]
-            options: WorkerOptions,
-            #[command(flatten)]
-            logging: LogOptions,
-        }
-        let Flags { options, logging } = Flags::parse();
+        let WorkerFlags { options, logging } = WorkerFlags::parse();
         logging.start("info");
         match self.run(options) {
             Ok(()) => ExitCode::SUCCESS,
