@@ -1,7 +1,7 @@
 //! Submits jobs, and watches them and the cluster.
 
 mod job;
-mod keeper;
+mod succession;
 mod watch;
 
 use std::collections::BTreeMap;
@@ -22,7 +22,7 @@ use tokio::runtime;
 use tokio::sync::oneshot;
 
 pub use self::job::Job;
-use self::keeper::Keeper;
+use self::succession::Succession;
 use crate::error::check_name;
 use crate::node::{Holds, Identity, Queries};
 use crate::{ClientOptions, Error, TableRef, Task, payload};
@@ -37,7 +37,7 @@ pub struct Client(Arc<Shared>);
 
 struct Shared {
     /// Made when first needed: a client that only asks questions needs no identity.
-    keeper: Mutex<Option<Keeper>>,
+    succession: Mutex<Option<Succession>>,
     first_bank: Queries,
     other_banks: Mutex<BTreeMap<BankId, Queries>>,
     options: ClientOptions,
@@ -56,9 +56,9 @@ impl Client {
             let (options, security) = (options.clone(), security.clone());
             async move { Queries::connect(&options, None, &security).await }
         })?;
-        let (keeper, other_banks) = Default::default();
+        let (succession, other_banks) = Default::default();
         Ok(Client(Arc::new(Shared {
-            keeper,
+            succession,
             first_bank,
             other_banks,
             options,
@@ -216,10 +216,10 @@ impl Client {
     }
 
     fn identity(&self) -> Result<Arc<Identity>, Error> {
-        let mut keeper = self.0.keeper.lock();
-        match &*keeper {
-            Some(keeper) => Ok(keeper.identity()),
-            None => Ok(keeper.insert(Keeper::start(&self.0)?).identity()),
+        let mut succession = self.0.succession.lock();
+        match &*succession {
+            Some(succession) => Ok(succession.identity()),
+            None => Ok(succession.insert(Succession::start(&self.0)?).identity()),
         }
     }
 

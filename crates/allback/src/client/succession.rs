@@ -15,16 +15,16 @@ use crate::{Error, TableOptions};
 /// A bank that does not hear the goodbye in this time will fence the client instead.
 const GOODBYE: Duration = Duration::from_secs(1);
 
-/// Keeps one identity after another, for as long as the client lives.
-pub(super) struct Keeper {
+/// One identity after another, for as long as the client lives.
+pub(super) struct Succession {
     /// Emptied when the client leaves.
     current: Arc<Mutex<Option<Arc<Identity>>>>,
     /// Disconnects once it has left.
     left: Receiver<()>,
 }
 
-impl Keeper {
-    pub fn start(client: &Shared) -> Result<Keeper, Error> {
+impl Succession {
+    pub fn start(client: &Shared) -> Result<Succession, Error> {
         // A client maps what its user asks for, and nothing competes with that.
         let options = TableOptions { memory_budget: 16 << 30, ..TableOptions::default() };
         let mut node =
@@ -36,7 +36,7 @@ impl Keeper {
         let mut identity = node.new_identity(&post, None, 0, 0);
         let (current, (leaving, left)) =
             (Arc::new(Mutex::new(Some(identity.clone()))), mpsc::channel());
-        let keeper = Keeper { current: current.clone(), left };
+        let succession = Succession { current: current.clone(), left };
         client.background.runtime.spawn(async move {
             loop {
                 if let Err(error) = node.drive(&identity, &mut post).await {
@@ -48,7 +48,7 @@ impl Keeper {
                 std::mem::replace(&mut identity, current.clone()).end();
             }
         });
-        Ok(keeper)
+        Ok(succession)
     }
 
     pub fn identity(&self) -> Arc<Identity> {
@@ -56,7 +56,7 @@ impl Keeper {
     }
 }
 
-impl Drop for Keeper {
+impl Drop for Succession {
     fn drop(&mut self) {
         let identity = self.current.lock().take();
         identity.inspect(|identity| identity.with(|state, _| state.worker.leave()));
