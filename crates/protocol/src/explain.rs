@@ -5,6 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::count::Count;
 use crate::{AccountId, BankId};
 
 /// How many holders of each kind are named. The rest are only counted.
@@ -139,9 +140,9 @@ impl fmt::Display for Explanation {
             None => write!(f, "account {account} is open"),
         }?;
         for Holding { kind, shares, holders, longest } in &self.holdings {
-            write!(f, "\n  {} in {kind}", Shares(*shares))?;
+            write!(f, "\n  {} in {kind}", Count(*shares, "share"))?;
             for Holder { name, shares, seconds, .. } in longest {
-                write!(f, "\n    {name}: {}", Shares(*shares))?;
+                write!(f, "\n    {name}: {}", Count(*shares, "share"))?;
                 seconds.map_or(Ok(()), |seconds| write!(f, ", held for {}", Age(seconds)))?;
             }
             if *holders > longest.len() as u64 {
@@ -168,14 +169,6 @@ impl fmt::Display for HolderKind {
             HolderKind::InTransit => "messages between banks",
             HolderKind::Pledge => "pledges, which return once the rest has",
         })
-    }
-}
-
-struct Shares(u64);
-
-impl fmt::Display for Shares {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} share{}", self.0, if self.0 == 1 { "" } else { "s" })
     }
 }
 

@@ -2,6 +2,7 @@
 
 pub mod codec;
 pub mod commit;
+mod count;
 pub mod dialer;
 pub mod explain;
 mod ids;

@@ -5,6 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::count::Count;
 pub use crate::explain::{AccountKind, Explanation, Holder, HolderKind, Holding};
 use crate::link::Address;
 use crate::tables::Usage;
@@ -200,7 +201,8 @@ impl fmt::Display for Event {
             EventKind::Left { worker } => write!(f, "left {worker}"),
             EventKind::Fenced { worker, reason } => write!(f, "fenced {worker}: {reason}"),
             EventKind::Reclaimed { worker, tasks, handles } => {
-                write!(f, "reclaimed {tasks} tasks and {handles} handles from {worker}")
+                let (tasks, handles) = (Count(*tasks, "task"), Count(*handles, "handle"));
+                write!(f, "reclaimed {tasks} and {handles} from {worker}")
             }
             EventKind::TableFreed { table } => write!(f, "table {table} freed"),
             EventKind::CleanupFailed { error } => write!(f, "clean-up failed: {error}"),

@@ -136,14 +136,17 @@ fn describe(report: &Report) -> String {
         false => format!("WRONG: {}", report.problems.join("; ")),
     };
     let reruns = count(figure("runs").saturating_sub(report.tasks));
-    let requeued = count(report.tasks_requeued);
+    let requeued = match report.tasks_requeued {
+        1 => "1 task".into(),
+        tasks => format!("{} tasks", count(tasks)),
+    };
     let freed = report.tables_created.saturating_sub(report.tables_live);
     let (created, peak) = (report.tables_created, DecimalBytes(report.peak_table_bytes));
     let rows = [
         ("verdict", format!("{} after {:.1} s", report.verdict, report.seconds)),
         ("tasks", format!("{}: {check}", count(report.tasks))),
         ("proofs", format!("{}, at depth {}", figure("proofs"), count(report.max_depth))),
-        ("reruns", format!("{reruns}, with {requeued} tasks taken back from the killed worker")),
+        ("reruns", format!("{reruns}, with {requeued} taken back from the killed worker")),
         ("tables", format!("{freed} of {created} freed, at most {peak} live at once")),
     ];
     output::table(rows.map(|(name, value)| [name.into(), value]))
