@@ -15,8 +15,6 @@ use anyhow::{Context, Result};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
-use crate::load::Shape;
-
 /// Microseconds since 1970, by a clock that never jumps.
 pub type Time = u64;
 /// One second of [`Time`].
@@ -223,6 +221,33 @@ pub enum Entry {
         how: String,
         got_in: bool,
     },
+}
+
+/// What kind of tree a job is.
+#[derive(Serialize, Deserialize, Clone, Copy, Debug, PartialEq)]
+pub enum Shape {
+    /// A few tasks, over in milliseconds.
+    Short,
+    /// Hundreds of tasks.
+    Bushy,
+    /// Each task sends the next to another worker and sheds a leaf, until credit cannot be split.
+    Chain,
+    /// Thousands of tasks that mostly stay where they are, and end before a bank hears of them.
+    Tiny,
+    /// Its tasks are bulky, so that the banks' logs soon need snapshots.
+    Bulky,
+    /// Its last task outlasts a lease.
+    Slow,
+    /// Its last task always errs.
+    Doomed,
+    /// Its first task makes a table so large that one forgotten copy shows in a worker's memory.
+    Large,
+    /// Its tasks wait without a thread, between spawning and emitting.
+    Waiting,
+    /// Half of its tasks open scopes, and some cancel them.
+    Pruned,
+    /// Hundreds of tasks of seven priorities.
+    Ranked,
 }
 
 /// How a run ended.

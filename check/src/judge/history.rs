@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use allback::Verdict;
 
 use super::timeline::Timeline;
-use crate::load::{Shape, job_number};
+use crate::load::job_number;
 use crate::record::{
-    Counted, End, Entry, Event, JobNumber, Line, Members, RunNumber, Status, Time,
+    Counted, End, Entry, Event, JobNumber, Line, Members, RunNumber, Shape, Status, Time,
 };
 
 pub struct History<'a> {

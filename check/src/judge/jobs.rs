@@ -7,8 +7,7 @@ use allback::Verdict;
 use super::DONE_WITHIN;
 use super::history::{History, Job, Run};
 use super::report::{Promise, Report, seconds};
-use crate::load::Shape;
-use crate::record::{Counted, End, JobNumber, Time};
+use crate::record::{Counted, End, JobNumber, Shape, Time};
 
 pub fn judge(history: &History, report: &mut Report) {
     for (&number, job) in &history.jobs {

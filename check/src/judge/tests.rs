@@ -6,8 +6,7 @@ use allback::Verdict;
 
 use super::judge;
 use super::report::Promise::{self, *};
-use crate::load::Shape;
-use crate::record::{Bank, Counted, End, Entry, Event, Fault, Line, Members, Status};
+use crate::record::{Bank, Counted, End, Entry, Event, Fault, Line, Members, Shape, Status};
 
 #[test]
 fn a_sound_record_passes() {

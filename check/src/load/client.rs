@@ -15,8 +15,8 @@ use fastrand::Rng;
 use super::table::{Held, Table, everyday_len};
 use super::task::{Outcome, Step};
 use super::tree::Branch;
-use super::{Shape, is_expected, job_name, prover, timed};
-use crate::record::{self, Entry, JobNumber, Reader, Status};
+use super::{is_expected, job_name, prover, timed};
+use crate::record::{self, Entry, JobNumber, Reader, Shape, Status};
 
 /// What a client does.
 #[derive(clap::Args)]

@@ -5,43 +5,15 @@
 
 pub mod client;
 pub mod prover;
+mod shelf;
 mod table;
 mod task;
 mod tree;
 pub mod worker;
 
-use serde::{Deserialize, Serialize};
-
 use crate::record::{self, Entry, JobNumber, SECOND};
 
-/// What kind of tree a job is.
-#[derive(Serialize, Deserialize, Clone, Copy, Debug, PartialEq)]
-pub enum Shape {
-    /// A few tasks, over in milliseconds.
-    Short,
-    /// Hundreds of tasks.
-    Bushy,
-    /// Each task sends the next to another worker and sheds a leaf, until credit cannot be split.
-    Chain,
-    /// Thousands of tasks that mostly stay where they are, and end before a bank hears of them.
-    Tiny,
-    /// Its tasks are bulky, so that the banks' logs soon need snapshots.
-    Bulky,
-    /// Its last task outlasts a lease.
-    Slow,
-    /// Its last task always errs.
-    Doomed,
-    /// Its first task makes a table so large that one forgotten copy shows in a worker's memory.
-    Large,
-    /// Its tasks wait without a thread, between spawning and emitting.
-    Waiting,
-    /// Half of its tasks open scopes, and some cancel them.
-    Pruned,
-    /// Hundreds of tasks of seven priorities.
-    Ranked,
-}
-
-/// The size of a [`Shape::Large`] job's table.
+/// The size of a [`Large`](record::Shape::Large) job's table.
 pub const LARGE_TABLE_BYTES: usize = 96 << 20;
 
 /// The name under which a job is submitted.

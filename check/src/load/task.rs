@@ -7,11 +7,11 @@ use allback::{Context, Error, Place, Task, TaskError};
 use fastrand::Rng;
 use serde::{Deserialize, Serialize};
 
+use super::shelf::Shelf;
 use super::table::{Table, everyday_len};
 use super::tree::{Branch, Duty, Spawn};
-use super::worker::Shelf;
-use super::{LARGE_TABLE_BYTES, Shape, is_expected, timed};
-use crate::record::{self, Counted, End, Entry, RunNumber};
+use super::{LARGE_TABLE_BYTES, is_expected, timed};
+use crate::record::{self, Counted, End, Entry, RunNumber, Shape};
 
 /// One task of a job.
 #[derive(Serialize, Deserialize)]

@@ -5,8 +5,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use serde::{Deserialize, Serialize};
 
-use super::Shape;
-use crate::record::{Counted, JobNumber, Members, RunNumber};
+use crate::record::{Counted, JobNumber, Members, RunNumber, Shape};
 
 /// Task `index` of a job. Its subtree is the tasks `index..index + span`.
 #[derive(Serialize, Deserialize, Clone, Copy)]

@@ -15,9 +15,9 @@ use fastrand::Rng;
 use super::node::{Node, Role};
 use super::{network, system};
 use crate::judge::FREED_WITHIN;
+use crate::load::LARGE_TABLE_BYTES;
 use crate::load::client::Mix;
-use crate::load::{LARGE_TABLE_BYTES, Shape};
-use crate::record::{self, Bank, End, Entry, JobNumber, Reader, SECOND, Time, files_below};
+use crate::record::{self, Bank, End, Entry, JobNumber, Reader, SECOND, Shape, Time, files_below};
 
 /// What a cluster is made of.
 #[derive(Clone, Copy)]
