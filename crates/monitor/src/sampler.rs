@@ -66,7 +66,7 @@ impl Sampler {
 /// Roughly how much a bank reads to explain anything.
 fn entries(bank: &BankStatus) -> u64 {
     let handles: u64 = bank.workers.iter().map(|worker| worker.handles).sum();
-    bank.tasks_held + bank.tasks_surplus + bank.tables_live + handles
+    bank.tasks_held + bank.tasks_surplus + bank.tasks_staged + bank.tables_live + handles
 }
 
 /// Spaces explanations out by how much they make a bank read.

@@ -9,6 +9,7 @@ mod ids;
 pub mod link;
 pub mod message;
 pub mod pace;
+pub mod pack;
 pub mod queue;
 pub mod scope;
 pub mod shelf;

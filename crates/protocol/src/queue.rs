@@ -1,11 +1,13 @@
 //! The order in which tasks wait, on a worker and at a bank alike.
 
+use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::pack::Pile;
 use crate::shelf::{MAX_JOBS, Shelf, Stock};
 use crate::task::Label;
 use crate::{JobId, ScopeId};
@@ -21,12 +23,12 @@ pub struct Queue<T> {
     turn: Option<JobId>,
     len: usize,
     /// An emptied level, kept so that a chain does not allocate at every step.
-    #[serde(skip, default = "VecDeque::new")]
-    spare: VecDeque<T>,
+    #[serde(skip, default = "Pile::default")]
+    spare: Pile<T>,
 }
 
 /// One job's tasks by priority, depth and scope. No level is empty.
-type Levels<T> = BTreeMap<(i32, u32, Option<ScopeId>), VecDeque<T>>;
+type Levels<T> = BTreeMap<(i32, u32, Option<ScopeId>), Pile<T>>;
 
 #[derive(Clone, Copy)]
 enum End {
@@ -36,11 +38,11 @@ enum End {
 
 impl<T> Default for Queue<T> {
     fn default() -> Self {
-        Queue { jobs: BTreeMap::new(), turn: None, len: 0, spare: VecDeque::new() }
+        Queue { jobs: BTreeMap::new(), turn: None, len: 0, spare: Pile::default() }
     }
 }
 
-impl<T> Queue<T> {
+impl<T: Serialize + DeserializeOwned> Queue<T> {
     /// Adds a task.
     pub fn push(&mut self, label: &Label, task: T) {
         let level = self.jobs.entry(label.job).or_default().entry((
@@ -48,7 +50,7 @@ impl<T> Queue<T> {
             label.depth,
             label.scope,
         ));
-        level.or_insert_with(|| std::mem::take(&mut self.spare)).push_back(task);
+        level.or_insert_with(|| std::mem::take(&mut self.spare)).push(task);
         self.len += 1;
     }
 
@@ -111,8 +113,8 @@ impl<T> Queue<T> {
     /// Takes every task of `job`.
     pub fn remove_job(&mut self, job: JobId) -> impl Iterator<Item = T> + use<T> {
         let levels = self.jobs.remove(&job).unwrap_or_default();
-        self.len -= levels.values().map(VecDeque::len).sum::<usize>();
-        levels.into_values().flatten()
+        self.len -= levels.values().map(Pile::len).sum::<usize>();
+        levels.into_values().flat_map(Pile::into_values)
     }
 
     /// Takes every task whose scope is one of `scopes`.
@@ -120,16 +122,16 @@ impl<T> Queue<T> {
         let mut removed = Vec::new();
         self.jobs.retain(|_, levels| {
             let levels_of_scopes = levels.extract_if(.., |level, _| level.2.is_some_and(&scopes));
-            removed.extend(levels_of_scopes.flat_map(|(_, tasks)| tasks));
+            removed.extend(levels_of_scopes.flat_map(|(_, tasks)| tasks.into_values()));
             !levels.is_empty()
         });
         self.len -= removed.len();
         removed
     }
 
-    /// Every task.
-    pub fn iter(&self) -> impl Iterator<Item = &T> {
-        self.jobs.values().flat_map(|levels| levels.values().flatten())
+    /// Shows `visit` every task.
+    pub fn visit(&self, mut visit: impl FnMut(&T)) {
+        self.jobs.values().flat_map(Levels::values).for_each(|level| level.visit(&mut visit));
     }
 
     /// How many tasks wait.
@@ -167,12 +169,12 @@ impl<T> Queue<T> {
             }
         };
         let task = match end {
-            End::Next => level.get_mut().pop_back(),
-            End::Last => level.get_mut().pop_front(),
+            End::Next => level.get_mut().pop_newest(),
+            End::Last => level.get_mut().pop_old(),
         };
         if level.get().is_empty() {
             self.spare = level.remove();
-            self.spare.shrink_to(16);
+            self.spare.shrink();
             if levels.is_empty() {
                 self.jobs.remove(&job);
             }

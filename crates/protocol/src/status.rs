@@ -68,6 +68,8 @@ pub struct BankStatus {
     pub workers: Vec<WorkerStatus>,
     /// Tasks that wait for a worker.
     pub tasks_surplus: u64,
+    /// Children that it has been told of, and that wait for their parent to finish or flush.
+    pub tasks_staged: u64,
     /// Logged tasks that its workers hold.
     pub tasks_held: u64,
     /// Open tables whose home it is.

@@ -104,9 +104,10 @@ impl Bank {
                 .values()
                 .for_each(|task| all(&mut task.shares(), Spot::Task(id), task.since));
             for Staged { children, parcels } in identity.staged.values() {
-                let children = children.iter().flatten().flat_map(|(_, task)| task.shares());
-                let parcels = parcels.iter().flat_map(Parcel::shares);
-                all(&mut children.chain(parcels), Spot::Staged(id), unknown);
+                for part in children {
+                    part.visit(|(_, task)| all(&mut task.shares(), Spot::Staged(id), unknown));
+                }
+                all(&mut parcels.iter().flat_map(Parcel::shares), Spot::Staged(id), unknown);
             }
             for (share, since) in identity.handles.values() {
                 all(&mut once(share), Spot::Handle(id), *since);
@@ -114,9 +115,9 @@ impl Bank {
             let fetched = identity.errands.values().flatten().flatten();
             all(&mut fetched.map(|(share, _)| share), Spot::Handle(id), unknown);
         }
-        let backlog = self.backlog.iter().flatten().map(|(_, task)| task);
-        for task in self.surplus.iter().chain(backlog) {
-            all(&mut task.shares(), Spot::Queued, task.since);
+        self.surplus.visit(|task| all(&mut task.shares(), Spot::Queued, task.since));
+        for part in &self.backlog {
+            part.visit(|(_, task)| all(&mut task.shares(), Spot::Queued, task.since));
         }
         all(&mut self.opening.shares(), Spot::Queued, unknown);
         for (&id, scope) in &self.scopes.open {

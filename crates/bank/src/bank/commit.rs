@@ -2,6 +2,7 @@
 
 use allback_credit::{Ledger, Pool, Share};
 use allback_protocol::commit::{Commit, Part, Report};
+use allback_protocol::pack::Pack;
 use allback_protocol::shelf::MAX_JOBS;
 use allback_protocol::task::{MAX_PAYLOAD_BYTES, Output, Place, Spawn};
 use allback_protocol::{AccountId, TaskId, WorkerId, codec};
@@ -91,7 +92,7 @@ impl Bank {
         for spawn in &commit.logged {
             identity.log(Task { since: now, ..Task::accept(spawn, worker, pool, ledger) });
         }
-        let sent = accept_all(&commit.sent, worker, pool, ledger);
+        let sent = accept_all(&commit.sent, worker, pool, ledger).collect();
         parcels.extend(commit.reports.into_iter().map(|report| Parcel::pack(report, pool, ledger)));
         for table in commit.kept {
             identity.keep(pool.withdraw(ledger, table), now, ledger);
@@ -220,8 +221,8 @@ fn accept_all(
     born: WorkerId,
     pool: &mut Pool,
     ledger: &mut Ledger,
-) -> Vec<Placed> {
-    spawns.iter().map(|spawn| (spawn.place, Task::accept(spawn, born, pool, ledger))).collect()
+) -> impl Iterator<Item = Placed> {
+    spawns.iter().map(move |spawn| (spawn.place, Task::accept(spawn, born, pool, ledger)))
 }
 
 fn stage(
@@ -233,7 +234,7 @@ fn stage(
 ) {
     let Part { parent, account, children, outputs } = part;
     let staged = identity.staged.entry(parent).or_default();
-    staged.children.push(accept_all(&children, born, pool, ledger));
+    staged.children.push(Pack::new(accept_all(&children, born, pool, ledger), usize::MAX));
     if !outputs.is_empty() {
         let report = Report { outputs, ..Report::empty(account) };
         staged.parcels.push(Parcel::pack(report, pool, ledger));
@@ -246,13 +247,13 @@ fn flush(
     parent: TaskId,
     name: u64,
     ledger: &mut Ledger,
-) -> Vec<Vec<Placed>> {
+) -> Vec<Pack<Placed>> {
     let Some(task) = identity.tasks.get_mut(&parent) else { return Vec::new() };
     let staged = identity.staged.get_mut(&parent);
     let children = staged.map(|staged| std::mem::take(&mut staged.children)).unwrap_or_default();
     if task.history.get_or_insert_default().flushed.insert(name) {
         return children;
     }
-    children.into_iter().flatten().for_each(|(_, child)| child.discard(ledger));
+    children.into_iter().flat_map(Pack::unpack).for_each(|(_, child)| child.discard(ledger));
     Vec::new()
 }

@@ -7,6 +7,7 @@ use std::hash::{BuildHasherDefault, Hasher};
 use allback_credit::{Ledger, Share};
 use allback_protocol::commit::{Appetite, Reply};
 use allback_protocol::message::Profile;
+use allback_protocol::pack::Pack;
 use allback_protocol::shelf::Shelf;
 use allback_protocol::{TableId, TaskId, WorkerId};
 use serde::{Deserialize, Serialize};
@@ -57,7 +58,7 @@ pub(crate) struct Identity {
 /// What an unfinished task has made. It is undone if the task has to run again.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Staged {
-    pub children: Vec<Vec<Placed>>,
+    pub children: Vec<Pack<Placed>>,
     pub parcels: Vec<Parcel>,
 }
 
@@ -118,6 +119,11 @@ impl Identity {
         self.tasks.len() as u32
     }
 
+    /// How many children its unfinished tasks have staged.
+    pub fn staged_children(&self) -> usize {
+        self.staged.values().flat_map(|staged| &staged.children).map(Pack::len).sum()
+    }
+
     /// Hands it a task. The teller sends it, and sends it again until the worker has it.
     pub(super) fn deliver(&mut self, mut task: Task, keyed: bool) {
         task.keyed = keyed;
@@ -140,7 +146,10 @@ impl Identity {
     /// Takes a task back unfinished, and undoes what its run staged.
     pub(super) fn take_back(&mut self, id: TaskId, ledger: &mut Ledger) -> Option<Task> {
         if let Some(Staged { children, parcels }) = self.staged.remove(&id) {
-            children.into_iter().flatten().for_each(|(_, child)| child.discard(ledger));
+            children
+                .into_iter()
+                .flat_map(Pack::unpack)
+                .for_each(|(_, child)| child.discard(ledger));
             parcels.into_iter().for_each(|parcel| parcel.discard(ledger));
         }
         self.remove(id)

@@ -28,6 +28,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use allback_catalog::{Catalog, Change, Record};
 use allback_credit::{Ledger, Pool, Share};
 use allback_protocol::message::{BankInfo, Lane, PerLane};
+use allback_protocol::pack::Pack;
 use allback_protocol::queue::Queue;
 use allback_protocol::status::{EventKind, Totals};
 use allback_protocol::{AccountId, BankId, ClusterId, JobId, TableId, codec};
@@ -61,7 +62,7 @@ pub struct Bank {
     /// Tasks that no worker holds.
     pub(crate) surplus: Queue<Task>,
     /// The children of a very wide task, which are placed a part at a time.
-    pub(crate) backlog: VecDeque<Vec<Placed>>,
+    pub(crate) backlog: VecDeque<Pack<Placed>>,
     /// The scopes whose members are in the backlog.
     opening: Opening,
     /// Jobs and scopes that are ending early, wherever their home is.

@@ -65,7 +65,7 @@ impl Bank {
             && let Some(part) = self.backlog.pop_front()
         {
             placed += part.len();
-            self.place_children(part, &mut opening);
+            self.place_children(part.unpack(), &mut opening);
         }
         if self.backlog.is_empty() {
             opening.end(&mut self.ledger);

@@ -10,6 +10,8 @@ use allback_protocol::message::{FromBank, ToBank};
 use allback_protocol::queue::Queue;
 use allback_protocol::shelf::{Pass, Shelf, Stock};
 use allback_protocol::{JobId, WorkerId};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use super::Desk;
 use super::lead::Lead;
@@ -100,7 +102,9 @@ fn offers(bank: &Bank) -> BTreeMap<JobId, Vec<Offer>> {
 }
 
 /// A worker soon runs its own few good tasks. The surplus does not, so it is judged by its best.
-fn stocks_of_surplus<T>(surplus: &Queue<T>) -> impl Iterator<Item = Stock> {
+fn stocks_of_surplus(
+    surplus: &Queue<impl Serialize + DeserializeOwned>,
+) -> impl Iterator<Item = Stock> {
     let tasks = |job| surplus.count(job, None, 1 << 12).min(1 << 30) as u32;
     surplus.shelf(1).stocks.into_iter().map(move |stock| Stock { tasks: tasks(stock.job), ..stock })
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use allback_protocol::BankId;
 use allback_protocol::link::Time;
 use allback_protocol::message::{Answer, FromBank, Query};
+use allback_protocol::pack::Pack;
 use allback_protocol::status::{BankStatus, WorkerStatus};
 use allback_protocol::tables::DiskId;
 
@@ -125,8 +126,9 @@ impl Lead {
             leader: None,
             replicas: desk.replicas.clone(),
             position: bank.position,
-            tasks_surplus: (bank.surplus.len() + bank.backlog.iter().map(Vec::len).sum::<usize>())
+            tasks_surplus: (bank.surplus.len() + bank.backlog.iter().map(Pack::len).sum::<usize>())
                 as u64,
+            tasks_staged: bank.identities.live.values().map(|it| it.staged_children() as u64).sum(),
             tasks_held: workers.iter().map(|worker| worker.tasks).sum(),
             workers,
             tables_live: bank.catalog.len() as u64,

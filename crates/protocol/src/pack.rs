@@ -1,0 +1,207 @@
+//! Tasks that will wait for long are kept encoded, in less than a third of the memory.
+
+use std::collections::VecDeque;
+use std::marker::PhantomData;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::codec;
+
+/// Values in their encoded form. Any credit in them lives on in the bytes.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Pack<T> {
+    len: usize,
+    #[serde(with = "serde_bytes")]
+    bytes: Box<[u8]>,
+    of: PhantomData<T>,
+}
+
+impl<T> Pack<T> {
+    /// How many values it holds.
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    /// Whether it holds none.
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+}
+
+impl<T: Serialize + DeserializeOwned> Pack<T> {
+    /// Packs `values` in order, and takes no more of them once it has `enough_bytes`.
+    pub fn new(values: impl IntoIterator<Item = T>, enough_bytes: usize) -> Self {
+        let (mut len, mut bytes) = (0, Vec::new());
+        for value in values {
+            codec::append(&mut bytes, &value);
+            len += 1;
+            if bytes.len() >= enough_bytes {
+                break;
+            }
+        }
+        Pack { len, bytes: bytes.into(), of: PhantomData }
+    }
+
+    /// Gives the values back.
+    pub fn unpack(self) -> Vec<T> {
+        let mut values = Vec::with_capacity(self.len);
+        values.extend(self.copies());
+        values
+    }
+
+    /// Shows `visit` each value.
+    pub fn visit(&self, mut visit: impl FnMut(&T)) {
+        self.copies().for_each(|value| visit(&value));
+    }
+
+    fn copies(&self) -> impl Iterator<Item = T> {
+        codec::decode_each(&self.bytes).map(|value| value.expect("it was encoded here"))
+    }
+}
+
+/// A stack whose bottom is packed, if it is tall.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Pile<T> {
+    /// The top, oldest first.
+    loose: VecDeque<T>,
+    packs: Vec<Pack<T>>,
+    /// How many are in `packs`.
+    packed: usize,
+}
+
+/// More than a busy worker holds or one commit brings, so that only what really waits is packed.
+const MAX_LOOSE: usize = 8192;
+/// Small enough to pack or unpack without holding anything up.
+const PACK_BYTES: usize = 64 << 10;
+
+impl<T> Default for Pile<T> {
+    fn default() -> Self {
+        Pile { loose: VecDeque::new(), packs: Vec::new(), packed: 0 }
+    }
+}
+
+impl<T> Pile<T> {
+    pub fn len(&self) -> usize {
+        self.loose.len() + self.packed
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// Lets go of nearly all the memory of a pile that is empty.
+    pub fn shrink(&mut self) {
+        self.loose.shrink_to(16);
+        self.packs.shrink_to_fit();
+    }
+}
+
+impl<T: Serialize + DeserializeOwned> Pile<T> {
+    #[inline]
+    pub fn push(&mut self, value: T) {
+        if self.loose.len() == MAX_LOOSE {
+            self.pack();
+        }
+        self.loose.push_back(value);
+    }
+
+    /// Takes the newest.
+    #[inline]
+    pub fn pop_newest(&mut self) -> Option<T> {
+        self.top().pop_back()
+    }
+
+    /// Takes the oldest of the top. In a pile that is not tall, that is the oldest of all.
+    #[inline]
+    pub fn pop_old(&mut self) -> Option<T> {
+        self.top().pop_front()
+    }
+
+    /// Shows `visit` each value, oldest first.
+    pub fn visit(&self, mut visit: impl FnMut(&T)) {
+        self.packs.iter().for_each(|pack| pack.visit(&mut visit));
+        self.loose.iter().for_each(visit);
+    }
+
+    /// Each value, oldest first. It unpacks them only as they are wanted.
+    pub fn into_values(self) -> impl Iterator<Item = T> {
+        self.packs.into_iter().flat_map(Pack::unpack).chain(self.loose)
+    }
+
+    #[inline]
+    fn top(&mut self) -> &mut VecDeque<T> {
+        if self.loose.is_empty() {
+            self.unpack();
+        }
+        &mut self.loose
+    }
+
+    #[cold]
+    fn pack(&mut self) {
+        // Half at most, or a pile could be packed and unpacked at every step.
+        let oldest = std::iter::from_fn(|| self.loose.pop_front()).take(MAX_LOOSE / 2);
+        let pack = Pack::new(oldest, PACK_BYTES);
+        self.packed += pack.len();
+        self.packs.push(pack);
+    }
+
+    #[cold]
+    fn unpack(&mut self) {
+        if let Some(pack) = self.packs.pop() {
+            self.packed -= pack.len();
+            self.loose.extend(pack.copies());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    const TALL: usize = 10 * MAX_LOOSE;
+
+    fn tall_pile() -> Pile<usize> {
+        let mut pile = Pile::default();
+        (0..TALL).for_each(|n| pile.push(n));
+        pile
+    }
+
+    #[test]
+    fn a_tall_pile_is_mostly_packed_and_keeps_its_order_through_a_snapshot() {
+        let mut pile: Pile<usize> = codec::decode(&codec::encode(&tall_pile())).unwrap();
+        assert!(pile.loose.len() <= MAX_LOOSE && pile.len() == TALL);
+        let mut seen = Vec::new();
+        pile.visit(|&n| seen.push(n));
+        assert!(seen.into_iter().eq(0..TALL));
+        assert!(tall_pile().into_values().eq(0..TALL));
+        assert!(std::iter::from_fn(|| pile.pop_newest()).eq((0..TALL).rev()));
+        assert!(pile.is_empty());
+    }
+
+    #[test]
+    fn nothing_is_lost_or_doubled_as_a_pile_grows_and_shrinks_at_both_ends() {
+        let (mut pile, mut inside, mut fresh) = (Pile::default(), BTreeSet::new(), 0_u64..);
+        for (pushes, pops) in [(TALL, TALL / 2), (MAX_LOOSE + 1, 3), (5, TALL / 2), (TALL, 0)] {
+            for n in fresh.by_ref().take(pushes) {
+                pile.push(n);
+                inside.insert(n);
+            }
+            for step in 0..pops {
+                let popped = if step % 3 == 0 { pile.pop_old() } else { pile.pop_newest() };
+                assert!(inside.remove(&popped.unwrap()));
+                assert_eq!(pile.len(), inside.len());
+            }
+        }
+        assert!(pile.into_values().eq(inside));
+    }
+
+    #[test]
+    fn large_values_are_packed_a_few_at_a_time() {
+        let mut values = std::iter::repeat_n("x".repeat(PACK_BYTES / 2), 5);
+        assert_eq!(Pack::new(&mut values, PACK_BYTES).unpack().len(), 2);
+        assert_eq!(values.len(), 3);
+    }
+}
