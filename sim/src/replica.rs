@@ -132,7 +132,7 @@ impl Replica {
                     shared.checker().report.restores += 1;
                     continue;
                 }
-                Output::Lead(term) => {
+                Output::Lead { term, .. } => {
                     shared.checker().report.elections += 1;
                     self.leads = Some(term);
                 }

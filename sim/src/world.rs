@@ -175,6 +175,11 @@ impl World {
         self.replicas(bank).filter_map(term).max().map(|(_, machine)| machine)
     }
 
+    /// Whether a bank has a leader that exchanges batches with the other banks.
+    pub fn trades(&self, bank: u16) -> bool {
+        self.leader(bank).and_then(|leader| self.replica(leader)).is_some_and(|r| r.teller.trades())
+    }
+
     /// The machine of the `n`th worker.
     pub fn worker(&self, n: usize) -> Machine {
         self.client(0) - self.shape.workers.len() + n

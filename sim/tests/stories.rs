@@ -127,25 +127,3 @@ fn a_bank_that_lived_a_second_history_halts_before_its_credit_counts_twice() {
     world.run(ms(3000));
     assert_eq!((world.leader(0), world.leader(1)), (Some(home), None));
 }
-
-#[test]
-fn a_restarted_bank_returns_no_credit_while_a_witness_is_out_of_reach() {
-    let shape =
-        Shape { banks: vec![1, 1, 1], workers: vec![Some(1)], keepers: 1, ..Shape::default() };
-    let mut world = World::new(shape);
-    let (restarted, witness) = (1, 2);
-    let task = world.task([Step::Work(ms(2000))]);
-    world.submit(Mission::new(task));
-    world.run(ms(1000));
-
-    // For all that it knows, it gave this very task to the witness and was then rolled back.
-    world.inject(Fault::CutSets(1 << restarted | 1 << witness, 1 << restarted | 1 << witness));
-    world.inject(Fault::Kill(restarted));
-    world.inject(Fault::Start(restarted));
-    world.run(ms(8000));
-    assert_eq!(world.report().done, 0);
-
-    world.inject(Fault::Reconnect);
-    world.run(ms(3000));
-    assert_eq!(world.report().done, 1);
-}

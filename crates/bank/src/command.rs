@@ -34,8 +34,10 @@ pub(crate) enum Command<'a> {
     },
     /// The first bank has admitted this one.
     Enroll(ClusterId),
-    /// Whether the bank has restarted, and not all others have vouched for its history yet.
-    Doubt(bool),
+    /// Every other bank has vouched for the history that this one took from its disks.
+    Vouched {
+        roll_call: u64,
+    },
     /// News for the directory.
     Learn(BankInfo),
     /// Whether keyed tasks should go to `bank`: it can be reached and has workers.

@@ -75,7 +75,13 @@ pub enum Output {
     Snapshot(Ticket),
     /// This replica leads, and every earlier entry has been applied. Each proposal made for this
     /// term is applied once and in order, unless [`Output::Follow`] comes first.
-    Lead(Term),
+    Lead {
+        /// The term in which it leads.
+        term: Term,
+        /// The term of the last roll call. Only a roll call has to trust the disks: whatever was
+        /// committed since is in this log, however many of them were rolled back.
+        roll_call: Term,
+    },
     /// This replica does not lead. The one at this address may.
     Follow(Option<Address>),
     /// The replicas, as the leader sees them now. One with a seat is healthy if it answers and has

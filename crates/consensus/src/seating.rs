@@ -5,6 +5,8 @@ use std::collections::BTreeSet;
 use allback_protocol::link::Address;
 use serde::{Deserialize, Serialize};
 
+use crate::Term;
+
 /// Addresses that a bank cannot be created with.
 #[derive(Debug, thiserror::Error)]
 #[error("a bank needs 1, 3 or 5 different replica addresses, not [{}]", .0.join(", "))]
@@ -28,6 +30,8 @@ pub struct Replica {
 pub struct Seating {
     /// Drawn when the bank was created, so that the logs of two creations are never mixed.
     pub lineage: u64,
+    /// The term of the last roll call that was won.
+    pub roll_call: Term,
     pub voters: Vec<Replica>,
     /// During joint consensus, the voters from before the change. Otherwise empty.
     pub outgoing: Vec<Replica>,

@@ -129,7 +129,7 @@ impl Bank {
             match output? {
                 Output::Apply(_) if leads => self.in_flight -= 1,
                 Output::Follow(_) if leads => (self.leader, self.in_flight) = (None, 0),
-                Output::Lead(term) => {
+                Output::Lead { term, .. } => {
                     (self.leader, self.in_flight) = (Some((n, term)), 0);
                     self.elections += 1;
                 }

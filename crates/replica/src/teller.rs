@@ -34,9 +34,9 @@ impl Bridge {
             Output::Snapshot(ticket) => {
                 return Ok(Some(Request::Snapshot(ticket, teller.snapshot().into())));
             }
-            Output::Lead(term) => {
+            Output::Lead { term, roll_call } => {
                 self.term = Some(term);
-                teller.handle_role(Role::Leader, now);
+                teller.handle_role(Role::Leader { roll_call }, now);
             }
             Output::Follow(leader) => {
                 self.term = None;

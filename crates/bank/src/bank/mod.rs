@@ -54,7 +54,8 @@ pub struct Bank {
     pub(crate) nonce: Option<u64>,
     pub(crate) cluster: Option<ClusterId>,
     pub(crate) halt: Option<Halt>,
-    pub(crate) is_in_doubt: bool,
+    /// The last roll call after which every other bank has vouched for this one.
+    pub(crate) vouched_roll_call: u64,
     rules: Rules,
     ledger: Ledger,
 
@@ -116,7 +117,7 @@ impl Bank {
             nonce: None,
             cluster: None,
             halt: None,
-            is_in_doubt: false,
+            vouched_roll_call: 0,
             rules,
             ledger: Ledger::new(id, rules.note_units),
             identities: Identities::default(),
@@ -151,7 +152,7 @@ impl Bank {
                 Command::Clock { unix_ms } => self.events.unix_ms = unix_ms,
                 Command::Found { nonce, rules } => self.found(nonce, rules),
                 Command::Enroll(cluster) => _ = self.cluster.get_or_insert(cluster),
-                Command::Doubt(is_in_doubt) => self.is_in_doubt = is_in_doubt,
+                Command::Vouched { roll_call } => self.vouched_roll_call = roll_call,
                 Command::Learn(info) => self.learn(info),
                 Command::Route { bank, open } => self.directory.route(bank, open),
                 Command::Join(profile) => self.join(profile),

@@ -20,8 +20,8 @@ pub(super) struct Lead {
     /// When the first of the deliveries that wait for their pace may go.
     pub deliveries_due: Time,
     pub peers: BTreeMap<BankId, Peer>,
-    /// Whether batches are held back, both ways, until the other banks have vouched for this one.
-    pub doubts: bool,
+    /// The last roll call, until the other banks have vouched for what this one took from its disks.
+    pub doubted_roll_call: Option<u64>,
     pub balance: Balance,
     pub readers: Readers,
     pub librarian: Librarian,
@@ -46,6 +46,11 @@ impl Balance {
 }
 
 impl Lead {
+    /// Whether batches are held back, both ways.
+    pub fn doubts(&self) -> bool {
+        self.doubted_roll_call.is_some()
+    }
+
     pub fn halt_for_amnesia(&mut self, proof: &str) {
         let reason = format!("it has lost state that it acknowledged ({proof})");
         self.proposals.push(&Command::Halt(reason));

@@ -28,7 +28,6 @@ use allback_protocol::message::{FromBank, ToBank};
 use allback_protocol::status::ReplicaStatus;
 use bytes::Bytes;
 
-use self::doubt::Continuity;
 use self::lead::Lead;
 use self::links::{Links, Standing};
 use crate::{Bank, Halt, Rules};
@@ -81,7 +80,10 @@ impl Default for Settings {
 pub enum Role {
     /// It leads, and has applied every earlier entry. Its proposals are applied in order, each
     /// once, until it is told that it follows.
-    Leader,
+    Leader {
+        /// The term of the last roll call, in which the bank had to trust its disks.
+        roll_call: u64,
+    },
     /// It does not lead.
     Follower {
         /// Who does, if that is known.
@@ -94,7 +96,6 @@ struct Desk {
     config: TellerConfig,
     bank: Bank,
     links: Links,
-    continuity: Continuity,
     replicas: Vec<ReplicaStatus>,
     /// Whom it follows. Callers may not know that address: the leader may have been a spare.
     leader: Option<Address>,
@@ -106,8 +107,7 @@ impl Teller {
     pub fn new(config: TellerConfig) -> Self {
         let (bank, random) = (Bank::new(config.bank), fastrand::Rng::with_seed(config.seed));
         let (links, replicas, leader) = Default::default();
-        let continuity = Continuity::default();
-        let desk = Desk { config, bank, links, continuity, replicas, leader, random };
+        let desk = Desk { config, bank, links, replicas, leader, random };
         Teller { desk, lead: None, ticked_at: Time::ZERO }
     }
 
@@ -123,6 +123,11 @@ impl Teller {
                 lead.workers.keys().filter(|id| !self.desk.bank.identities.live.contains_key(id));
             gone.count() + lead.readers.waiting.len() + lead.librarian.remembered()
         })
+    }
+
+    /// Whether it leads, and exchanges batches with the other banks: it is not in doubt.
+    pub fn trades(&self) -> bool {
+        self.lead.as_ref().is_some_and(|lead| !lead.doubts())
     }
 
     /// Why the bank has stopped for good, if it has.
@@ -157,16 +162,19 @@ impl Teller {
 
     /// Takes a change of role.
     pub fn handle_role(&mut self, role: Role, now: Time) {
-        self.desk.continuity.handle_role(role != Role::Follower { leader: None }, now);
-        if let Role::Follower { leader } = role {
-            self.step_down();
-            self.desk.leader = leader;
-            if self.desk.leader.is_some() {
-                self.desk.links.broadcast(&FromBank::Replicas(self.desk.addresses()));
+        match role {
+            Role::Follower { leader } => {
+                self.step_down();
+                self.desk.leader = leader;
+                if self.desk.leader.is_some() {
+                    self.desk.links.broadcast(&FromBank::Replicas(self.desk.addresses()));
+                }
             }
-        } else if self.lead.is_none() && self.halted().is_none() {
-            (self.ticked_at, self.desk.leader) = (now, None);
-            self.lead = Some(Lead::new(&mut self.desk, now));
+            Role::Leader { roll_call } if self.lead.is_none() && self.halted().is_none() => {
+                (self.ticked_at, self.desk.leader) = (now, None);
+                self.lead = Some(Lead::new(&mut self.desk, roll_call, now));
+            }
+            Role::Leader { .. } => {}
         }
     }
 

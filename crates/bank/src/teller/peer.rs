@@ -23,6 +23,8 @@ pub(super) struct Peer {
     /// How far our batches have come, once it has said where to begin on this link.
     pub outgoing: Option<PerLane<Outgoing>>,
     pub incoming: Option<Incoming>,
+    /// How many of its batches are in the log or on their way there, whichever links they came on.
+    pub proposed: PerLane<u64>,
     pub load: Load,
     /// What it was last told of our load, and when.
     pub told_load: Option<(Load, Time)>,
@@ -42,20 +44,21 @@ pub(super) struct Outgoing {
 /// The link on which its batches come.
 pub(super) struct Incoming {
     pub link: LinkId,
-    pub proposed: PerLane<u64>,
-    pub acked: PerLane<Prefix>,
+    /// What it was last told to have arrived. It sends nothing until it has been told once.
+    pub acked: Option<PerLane<Prefix>>,
     pub unacked_bytes: usize,
     /// Whether a batch came while this bank was in doubt.
     pub was_ignored: bool,
 }
 
 impl Peer {
-    pub fn new(addresses: &[Address], first_link: u64) -> Peer {
+    pub fn new(addresses: &[Address], first_link: u64, received: PerLane<Prefix>) -> Peer {
         Peer {
             dialer: Dialer::new(addresses, first_link),
             position: 0,
             outgoing: None,
             incoming: None,
+            proposed: received.map(|prefix| prefix.batches),
             load: Load::default(),
             told_load: None,
             has_roster: false,
@@ -112,12 +115,16 @@ impl Peer {
     }
 
     /// Says what has been applied here, and so replicated.
-    pub fn acknowledge(&mut self, channel: &Channel, position: u64, links: &mut Links) {
-        if let Some(incoming) =
-            self.incoming.as_mut().filter(|incoming| incoming.acked != channel.received)
-        {
-            (incoming.acked, incoming.unacked_bytes) = (channel.received, 0);
-            links.send(incoming.link, &FromBank::Received { received: channel.received, position });
+    pub fn acknowledge(&mut self, received: PerLane<Prefix>, position: u64, links: &mut Links) {
+        let Some(incoming) = &mut self.incoming else { return };
+        let is_due = match incoming.acked {
+            Some(acked) => acked != received,
+            // The first word on a link vouches for that bank, so it must cover all that came before.
+            None => received.map(|prefix| prefix.batches) == self.proposed,
+        };
+        if is_due {
+            (incoming.acked, incoming.unacked_bytes) = (Some(received), 0);
+            links.send(incoming.link, &FromBank::Received { received, position });
         }
     }
 }

@@ -18,14 +18,11 @@ impl Lead {
     pub fn connect_peer(&mut self, desk: &mut Desk, bank: BankId, link: LinkId, now: Time) {
         self.meet_peers(desk);
         let Some(peer) = self.peers.get_mut(&bank) else { return };
-        let received = received(&desk.bank, bank);
-        let proposed = received.map(|prefix| prefix.batches);
-        let incoming =
-            Incoming { link, proposed, acked: received, unacked_bytes: 0, was_ignored: false };
+        let incoming = Incoming { link, acked: None, unacked_bytes: 0, was_ignored: false };
         if let Some(old) = peer.incoming.replace(incoming) {
             desk.links.close(old.link);
         }
-        desk.links.send(link, &FromBank::Received { received, position: desk.bank.position });
+        peer.acknowledge(received(&desk.bank, bank), desk.bank.position, &mut desk.links);
         self.dial_peers(desk, now);
     }
 
@@ -38,17 +35,17 @@ impl Lead {
         message: ToBank,
         now: Time,
     ) {
+        let doubts = self.doubts();
         let Some(peer) = self.peers.get_mut(&from) else { return };
         let Some(incoming) = peer.incoming.as_mut().filter(|incoming| incoming.link == link) else {
             return;
         };
         match message {
             ToBank::Ping => {}
-            ToBank::Batch { .. } if self.doubts => incoming.was_ignored = true,
+            ToBank::Batch { .. } if doubts => incoming.was_ignored = true,
             ToBank::Batch { lane, seq, items } if items.len() <= 2 * WINDOW_BYTES => {
-                // What came on an earlier link may have been applied since this one opened.
-                if seq == incoming.proposed[lane as usize].max(desk.bank.received(from, lane)) + 1 {
-                    incoming.proposed[lane as usize] = seq;
+                if seq == peer.proposed[lane as usize] + 1 {
+                    peer.proposed[lane as usize] = seq;
                     incoming.unacked_bytes += items.len();
                     self.proposals.push(&Command::Batch { from, lane, seq, items });
                 }
@@ -75,6 +72,7 @@ impl Lead {
 
     /// Takes what happened on a link that this bank dialed.
     pub fn handle_dialed(&mut self, desk: &mut Desk, event: &LinkEvent, now: Time) {
+        let doubts = self.doubts();
         let mut peers = self.peers.iter_mut();
         let Some((id, message, peer)) =
             peers.find_map(|(&id, peer)| Some((id, peer.dialer.handle_link(event, now)?, peer)))
@@ -98,7 +96,7 @@ impl Lead {
                 let batches = received.map(|prefix| prefix.batches);
                 let channel = bank.channels.by_bank.get(&id);
                 peer.handle_received(channel, batches);
-                if let Some(channel) = channel.filter(|_| !self.doubts) {
+                if let Some(channel) = channel.filter(|_| !doubts) {
                     peer.send_batches(channel, now);
                 }
             }
@@ -111,14 +109,14 @@ impl Lead {
 
     /// Sends new batches, and acknowledges those that fill a window.
     pub fn update_peers(&mut self, desk: &mut Desk, now: Time) {
-        if self.doubts {
+        if self.doubts() {
             return;
         }
         for (id, peer) in &mut self.peers {
             let Some(channel) = desk.bank.channels.by_bank.get(id) else { continue };
             peer.send_batches(channel, now);
             if peer.incoming.as_ref().is_some_and(|incoming| incoming.unacked_bytes >= ACK_BYTES) {
-                peer.acknowledge(channel, desk.bank.position, &mut desk.links);
+                peer.acknowledge(channel.received, desk.bank.position, &mut desk.links);
             }
         }
     }
@@ -126,10 +124,10 @@ impl Lead {
     /// The chores of each tick.
     pub fn tend_peers(&mut self, desk: &mut Desk, now: Time) {
         self.meet_peers(desk);
-        let Desk { bank, links, .. } = desk;
+        let (Desk { bank, links, .. }, doubts) = (desk, self.doubts());
         for (&id, peer) in &mut self.peers {
             if let Some(channel) = bank.channels.by_bank.get(&id) {
-                peer.acknowledge(channel, bank.position, links);
+                peer.acknowledge(channel.received, bank.position, links);
                 let replicated =
                     peer.outgoing.map_or([0; 2], |lanes| lanes.map(|lane| lane.replicated));
                 if channel
@@ -141,7 +139,7 @@ impl Lead {
                     self.proposals.push(&Command::Trim { to: id, batches: replicated });
                 }
             }
-            let open = peer.is_open(now) && !self.doubts;
+            let open = peer.is_open(now) && !doubts;
             if bank.directory.get(id).is_some_and(|route| route.open != open) {
                 self.proposals.push(&Command::Route { bank: id, open });
             }
@@ -192,10 +190,9 @@ impl Lead {
         for (id, addresses) in
             listed.chain([(BankId::FIRST, &config.first_bank)]).filter(|(id, _)| *id != bank.id)
         {
-            let peer = self
-                .peers
-                .entry(id)
-                .or_insert_with(|| Peer::new(addresses, links.reserve_dialed()));
+            let peer = self.peers.entry(id).or_insert_with(|| {
+                Peer::new(addresses, links.reserve_dialed(), received(bank, id))
+            });
             if peer.dialer.leader().is_none() {
                 peer.dialer.learn(addresses);
             }

@@ -17,14 +17,14 @@ use crate::bank::Effect;
 use crate::command::Command;
 
 impl Lead {
-    pub fn new(desk: &mut Desk, now: Time) -> Lead {
+    pub fn new(desk: &mut Desk, roll_call: u64, now: Time) -> Lead {
         let Desk { bank, config, random, .. } = desk;
         let mut lead = Lead {
             proposals: Proposals::new(bank),
             workers: BTreeMap::new(),
             deliveries_due: Time::MAX,
             peers: BTreeMap::new(),
-            doubts: true,
+            doubted_roll_call: (roll_call != bank.vouched_roll_call).then_some(roll_call),
             balance: Balance::default(),
             readers: Readers::default(),
             librarian: Librarian::new(bank.id, config.settings.copies, random.u64(..), now),
@@ -35,7 +35,6 @@ impl Lead {
             lead.proposals
                 .push(&Command::Found { nonce: random.u64(..), rules: config.settings.rules });
         }
-        lead.begin_doubt(desk);
         lead.handle_timeout(desk, Some(Duration::ZERO), now);
         lead
     }

@@ -73,7 +73,8 @@ impl Consensus {
                 }
                 self.seats.take_office(self.clock.now);
                 self.report_replicas();
-                self.outputs.push_back(Output::Lead(*term));
+                let roll_call = self.seating.roll_call;
+                self.outputs.push_back(Output::Lead { term: *term, roll_call });
             }
             Role::Follower(leader) => self.outputs.push_back(Output::Follow(leader.clone())),
         }

@@ -172,7 +172,7 @@ impl Consensus {
         if !(is_best && (has_seat && is_needed || self.clock.now >= since + LAST_RESORT)) {
             return false;
         }
-        let seating = self.reseat(roll);
+        let seating = Seating { roll_call: term, ..self.reseat(roll) };
         let unanswered = seating.seated().map(|r| r.id).filter(|&id| id != self.id()).collect();
         tracing::info!(term, "holding a roll call");
         self.promise(term, self.id());

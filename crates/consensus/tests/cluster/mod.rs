@@ -325,7 +325,7 @@ impl Cluster {
                 Output::Snapshot(ticket) => {
                     process.consensus.handle_snapshot(ticket, codec::encode(&process.state));
                 }
-                Output::Lead(term) => {
+                Output::Lead { term, .. } => {
                     assert_eq!(process.leads.replace(term), None, "led twice without following");
                     self.leads += 1;
                 }

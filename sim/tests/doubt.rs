@@ -1,0 +1,155 @@
+//! Stories of a bank that has restarted, and so may have been rolled back.
+//!
+//! Each has three banks: the home of the jobs, the one that restarts, which has the only worker, and a
+//! witness. For all that the restarted bank knows, it gave its tasks to the witness and forgot it.
+//! The patches in `sim/planted/stories` take the cures out again.
+
+use allback_sim::{Errand, Fault, Machine, Shape, Step, World, ms};
+
+const HOME: u16 = 0;
+const RESTARTED: u16 = 1;
+const WITNESS: u16 = 2;
+
+#[test]
+fn a_restarted_bank_returns_no_credit_while_a_witness_is_out_of_reach() {
+    let mut world = running_a_task(0, 1);
+    let replica = world.leader(RESTARTED).unwrap();
+    cut_off_the_witness(&mut world);
+    world.inject(Fault::Kill(replica));
+    world.inject(Fault::Start(replica));
+    is_done_only_with_the_witness(world);
+}
+
+#[test]
+fn a_replica_that_outlived_the_other_two_doubts_all_the_same() {
+    let mut world = running_a_task(0, 3);
+    let (_, followers) = leader_and_followers(&world);
+    cut_off_the_witness(&mut world);
+
+    // The survivor has the best log. But the others may have gone on without it, and been rolled back.
+    followers.iter().for_each(|&follower| world.inject(Fault::Kill(follower)));
+    world.run(ms(1500));
+    followers.iter().for_each(|&follower| world.inject(Fault::Start(follower)));
+    is_done_only_with_the_witness(world);
+}
+
+#[test]
+fn a_leader_that_froze_before_its_first_word_leaves_the_doubt_to_the_next() {
+    let mut world = running_a_task(0, 3);
+    let (leader, followers) = leader_and_followers(&world);
+    cut_off_the_witness(&mut world);
+    followers.iter().for_each(|&follower| world.inject(Fault::Kill(follower)));
+    world.run(ms(1500));
+    world.inject(Fault::Kill(leader));
+    world.replicas(RESTARTED).for_each(|replica| world.inject(Fault::Start(replica)));
+
+    // With the best log it wins the roll call, but its teller never gets to hear of that.
+    world.inject(Fault::Stall(leader, ms(60_000)));
+    world.run(ms(5000));
+    assert_eq!(world.leader(RESTARTED), None);
+    world.inject(Fault::Kill(leader));
+    is_done_only_with_the_witness(world);
+}
+
+#[test]
+fn an_ordinary_change_of_leader_needs_no_witness() {
+    let mut world = running_a_task(0, 3);
+    cut_off_the_witness(&mut world);
+    for replica in world.replicas(RESTARTED) {
+        world.inject(Fault::Kill(replica));
+        world.inject(Fault::Start(replica));
+        world.run(ms(1000));
+    }
+    world.run_until(|world| world.report().done == 1);
+}
+
+#[test]
+fn a_batch_from_before_a_restart_arrives_just_after_the_new_hello() {
+    for seed in 0..40 {
+        let mut world = with_a_late_batch(seed);
+        let replica = world.leader(RESTARTED).unwrap();
+        cut_off_the_witness(&mut world);
+        world.inject(Fault::Kill(replica));
+        world.inject(Fault::Lag(replica, ms(0)));
+        world.inject(Fault::Start(replica));
+
+        // In doubt, it does not send the batch again. Home must still expect the one after it.
+        world.run(ms(4000));
+        assert_eq!(world.settle().done, 2);
+    }
+}
+
+#[test]
+fn no_bank_vouches_while_a_batch_of_the_lost_history_is_in_its_log() {
+    for seed in 0..40 {
+        let mut world = with_a_late_batch(seed);
+        let replica = world.leader(RESTARTED).unwrap();
+        world.inject(Fault::RollBack(replica));
+        world.inject(Fault::Lag(replica, ms(0)));
+        world.inject(Fault::Kill(world.worker(0)));
+        world.inject(Fault::Start(replica));
+
+        // If the batch was not lost on its way, it gives the bank away. That must come first.
+        let was_vouched_for = std::cell::Cell::new(false);
+        let end = world.now() + ms(4000);
+        world.run_until(|world| {
+            was_vouched_for.set(was_vouched_for.get() || world.trades(RESTARTED));
+            world.now() >= end
+        });
+        let has_halted = world.leader(RESTARTED).is_none();
+        assert_ne!(has_halted, was_vouched_for.get(), "seed {seed}");
+    }
+}
+
+fn three_banks(seed: u64, seats: usize) -> World {
+    let (banks, workers) = (vec![1, seats, 1], vec![Some(RESTARTED)]);
+    World::new(Shape { seed, banks, workers, keepers: 1, ..Shape::default() })
+}
+
+/// The task has a second left to run.
+fn running_a_task(seed: u64, seats: usize) -> World {
+    let mut world = three_banks(seed, seats);
+    let task = world.task([Step::Work(ms(4000))]);
+    world.submit(Errand::new(task));
+    world.run_until(|world| world.report().runs == 1);
+    world.run(ms(3000));
+    world
+}
+
+/// One of two jobs has just ended, and its credit is on a slow way to a home with a slow disk.
+fn with_a_late_batch(seed: u64) -> World {
+    let mut world = three_banks(seed, 1);
+    for time in [2000, 4000] {
+        let task = world.task([Step::Work(ms(time))]);
+        world.submit(Errand::new(task));
+    }
+    world.run_until(|world| world.report().runs == 2);
+    world.run(ms(1990));
+    let [home, replica] = [HOME, RESTARTED].map(|bank| world.leader(bank).unwrap());
+    world.inject(Fault::Backup(replica));
+    world.inject(Fault::Lag(replica, ms(200)));
+    world.inject(Fault::SlowDisk(home, ms(400)));
+    world.run(ms(30));
+    world
+}
+
+fn leader_and_followers(world: &World) -> (Machine, Vec<Machine>) {
+    let leader = world.leader(RESTARTED).unwrap();
+    (leader, world.replicas(RESTARTED).filter(|&replica| replica != leader).collect())
+}
+
+fn cut_off_the_witness(world: &mut World) {
+    let [restarted, witness] =
+        [RESTARTED, WITNESS].map(|bank| world.replicas(bank).map(|machine| 1 << machine).sum());
+    world.inject(Fault::CutSets(restarted, witness));
+    world.inject(Fault::CutSets(witness, restarted));
+}
+
+#[track_caller]
+fn is_done_only_with_the_witness(mut world: World) {
+    world.run(ms(10_000));
+    assert_eq!(world.report().done, 0);
+    world.inject(Fault::Reconnect);
+    world.run(ms(3000));
+    assert_eq!(world.report().done, 1);
+}
