@@ -60,7 +60,9 @@ fn an_ordinary_change_of_leader_needs_no_witness() {
         world.inject(Fault::Start(replica));
         world.run(ms(1000));
     }
-    world.run_until(|world| world.report().done == 1);
+    let task = world.task([]);
+    world.submit(Errand::new(task));
+    world.run_until(|world| world.report().done == 2);
 }
 
 #[test]
