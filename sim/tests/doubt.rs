@@ -4,7 +4,7 @@
 //! witness. For all that the restarted bank knows, it gave its tasks to the witness and forgot it.
 //! The patches in `sim/planted/stories` take the cures out again.
 
-use allback_sim::{Errand, Fault, Machine, Shape, Step, World, ms};
+use allback_sim::{Fault, Machine, Mission, Shape, Step, World, ms};
 
 const HOME: u16 = 0;
 const RESTARTED: u16 = 1;
@@ -61,7 +61,7 @@ fn an_ordinary_change_of_leader_needs_no_witness() {
         world.run(ms(1000));
     }
     let task = world.task([]);
-    world.submit(Errand::new(task));
+    world.submit(Mission::new(task));
     world.run_until(|world| world.report().done == 2);
 }
 
@@ -112,7 +112,7 @@ fn three_banks(seed: u64, seats: usize) -> World {
 fn running_a_task(seed: u64, seats: usize) -> World {
     let mut world = three_banks(seed, seats);
     let task = world.task([Step::Work(ms(4000))]);
-    world.submit(Errand::new(task));
+    world.submit(Mission::new(task));
     world.run_until(|world| world.report().runs == 1);
     world.run(ms(3000));
     world
@@ -123,7 +123,7 @@ fn with_a_late_batch(seed: u64) -> World {
     let mut world = three_banks(seed, 1);
     for time in [2000, 4000] {
         let task = world.task([Step::Work(ms(time))]);
-        world.submit(Errand::new(task));
+        world.submit(Mission::new(task));
     }
     world.run_until(|world| world.report().runs == 2);
     world.run(ms(1990));
