@@ -51,16 +51,44 @@ pub enum Flaw {
 
 /// One step. Processes are named by their place in [`State`]: a seat, or 3 for a usurped process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[allow(missing_docs, reason = "the names say it")]
 pub enum Action {
+    /// A process stands in an ordinary election.
     Campaign(usize),
-    HoldRollCall { caller: usize, term: u8 },
-    Ask { candidate: usize, voter: usize },
+    /// A process stands in an election that needs every seat.
+    HoldRollCall {
+        /// The process.
+        caller: usize,
+        /// The term that it would lead.
+        term: u8,
+    },
+    /// A request for a vote, or a roll call, arrives and is answered.
+    Ask {
+        /// Who asks.
+        candidate: usize,
+        /// Who is asked.
+        voter: usize,
+    },
+    /// A leader appends an entry.
     Propose(usize),
+    /// A leader appends the next change of seating.
     ChangeSeating(usize),
-    Replicate { leader: usize, follower: usize },
+    /// A follower takes the leader's log.
+    Replicate {
+        /// Who sends.
+        leader: usize,
+        /// Who receives.
+        follower: usize,
+    },
+    /// A process is succeeded by another on the same disk.
     Restart(usize),
-    RestartOnOldDisk { seat: usize, entries: usize },
+    /// The same, but the disk has been rolled back.
+    RestartOnOldDisk {
+        /// Whose disk.
+        seat: usize,
+        /// How much of the log is left.
+        entries: usize,
+    },
+    /// A process on a blank disk takes over a seat's address, while the old one runs on.
     Usurp(usize),
 }
 

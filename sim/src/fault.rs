@@ -1,3 +1,5 @@
+//! What can be done to a world, and undone.
+
 use std::time::Duration;
 
 use allback_consensus::{MemoryDisk, Saved};

@@ -1,3 +1,5 @@
+//! What happened in one world, or in many.
+
 use std::time::Duration;
 
 /// Declares [`Report`] and how two of them add up, so that the two cannot drift apart.

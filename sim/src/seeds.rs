@@ -1,3 +1,5 @@
+//! Runs many seeds, on every core.
+
 use std::ops::Range;
 use std::panic::catch_unwind;
 use std::sync::Mutex;

@@ -1,3 +1,5 @@
+//! The size and settings of a world.
+
 use std::time::Duration;
 
 use fastrand::Rng;

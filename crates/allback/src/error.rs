@@ -1,3 +1,5 @@
+//! What can go wrong in a call of the public API.
+
 use std::time::Duration;
 
 use allback_net::NetError;

@@ -1,3 +1,5 @@
+//! The log of a process.
+
 use std::fmt::Display;
 use std::io::{self, IsTerminal, Write};
 

@@ -1,3 +1,5 @@
+//! The settings of clients and workers. Each is also a flag and a variable.
+
 use std::path::PathBuf;
 use std::time::Duration;
 

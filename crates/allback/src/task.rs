@@ -1,3 +1,5 @@
+//! What users implement.
+
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 

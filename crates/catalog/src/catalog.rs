@@ -1,3 +1,5 @@
+//! The replicated list of open tables.
+
 use std::collections::BTreeMap;
 use std::ops::Bound;
 

@@ -1,3 +1,5 @@
+//! Answers workers' questions about tables, and tells them what to copy and to delete.
+
 use std::collections::{BTreeMap, VecDeque};
 
 use allback_protocol::link::Time;

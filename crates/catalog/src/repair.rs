@@ -1,3 +1,5 @@
+//! Replaces the copies on disks that stay away.
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use allback_protocol::TableId;

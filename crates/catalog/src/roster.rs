@@ -1,3 +1,5 @@
+//! Which disks can be reached now.
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use allback_protocol::tables::{Disk, DiskId};

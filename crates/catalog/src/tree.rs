@@ -1,3 +1,5 @@
+//! Spreads a table that many want at once.
+
 use std::hash::BuildHasher;
 
 use allback_protocol::WorkerId;

@@ -1,3 +1,5 @@
+//! Opens accounts, splits shares, takes them back, and notices when all are.
+
 use std::collections::BTreeMap;
 use std::mem;
 

@@ -1,3 +1,5 @@
+//! Lets new tasks inherit the credit of finished ones, without a word to its issuer.
+
 use rustc_hash::FxHashMap;
 
 use crate::{AccountId, Ledger, Share};

@@ -1,3 +1,5 @@
+//! A share, and the names of its account and its issuer.
+
 use std::fmt;
 use std::num::NonZeroU64;
 

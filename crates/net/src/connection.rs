@@ -1,3 +1,5 @@
+//! One connection, and how to dial it.
+
 use std::io;
 use std::time::Duration;
 

@@ -1,3 +1,5 @@
+//! What can go wrong with a connection.
+
 use std::io;
 use std::path::PathBuf;
 
@@ -6,32 +8,64 @@ use allback_protocol::link::{Address, MAX_FRAME_BYTES};
 
 /// Why a connection could not be made or kept. [`NetError::is_refusal`] says if retrying can help.
 #[derive(Debug, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages say it")]
 pub enum NetError {
+    /// The credentials cannot be read or written.
     #[error("cannot use the credentials at {}: {reason}", path.display())]
-    Credentials { path: PathBuf, reason: String },
+    Credentials {
+        /// The file or folder.
+        path: PathBuf,
+        /// What is wrong with it.
+        reason: String,
+    },
+    /// Plain text is for loopback only.
     #[error("{0} is not a loopback address: reaching other machines needs credentials")]
     NeedsCredentials(Address),
+    /// The address is misspelled.
     #[error("{0:?} is not an address: expected HOST:PORT")]
     BadAddress(Address),
+    /// The port may be taken.
     #[error("cannot listen on {address}: {cause}")]
-    Listen { address: Address, cause: io::Error },
+    Listen {
+        /// Where it was to listen.
+        address: Address,
+        /// What the operating system said.
+        cause: io::Error,
+    },
+    /// The peer is down or cut off, or its name is unknown.
     #[error("cannot reach {address}: {cause}")]
-    Unreachable { address: Address, cause: io::Error },
+    Unreachable {
+        /// What was dialed.
+        address: Address,
+        /// What the operating system said.
+        cause: io::Error,
+    },
+    /// Some other program is at the other end.
     #[error("{0} is not an allback node")]
     NotAllback(Address),
+    /// The peer runs another release.
     #[error("{peer} speaks protocol version {version}, and this node version {VERSION}")]
-    OtherVersion { peer: Address, version: u32 },
+    OtherVersion {
+        /// Its address.
+        peer: Address,
+        /// Its [`VERSION`].
+        version: u32,
+    },
+    /// Only the peer uses TLS.
     #[error("{0} uses credentials, and this node has none")]
     PeerHasCredentials(Address),
+    /// Only this node uses TLS.
     #[error("{0} has no credentials, and this node requires them")]
     PeerLacksCredentials(Address),
+    /// One side did not trust the other's certificate.
     #[error("{0} has the credentials of another cluster")]
     OtherCluster(Address),
+    /// A frame that was to be sent or received is too long.
     #[error("a frame of {0} bytes is over the limit of {MAX_FRAME_BYTES}")]
     FrameTooLarge(usize),
+    /// The connection ended.
     #[error("the peer closed the connection")]
     Closed,
+    /// The connection broke.
     #[error(transparent)]
     Io(#[from] io::Error),
 }

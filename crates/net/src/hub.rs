@@ -1,3 +1,5 @@
+//! Many links, served by one thread.
+
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;

@@ -1,3 +1,5 @@
+//! The answering side of connections.
+
 use std::io;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};

@@ -1,3 +1,5 @@
+//! A cluster's credentials, and TLS with them.
+
 use std::fmt::{self, Display};
 use std::fs::{self, OpenOptions};
 use std::io::{self, Write};

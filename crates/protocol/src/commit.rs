@@ -96,7 +96,6 @@ pub struct Appetite {
 
 /// Something that a worker or client asks of its bank. Jobs and pins are asked of the first bank.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-#[allow(missing_docs, reason = "the variants say what their fields are")]
 pub enum Request {
     /// Opens a table's account, and keeps a handle to it.
     OpenTable,
@@ -104,23 +103,59 @@ pub enum Request {
     OpenTableWith(Contents),
     /// The same, but at the home of one of the references, so that both are freed in one step.
     /// No two such requests of a worker have the same `nonce`.
-    OpenTableBeside { table: TableId, references: Vec<(TableId, u64)>, nonce: u64 },
+    OpenTableBeside {
+        /// The reference whose home it is to have.
+        table: TableId,
+        /// The tables that it contains, with their lengths.
+        references: Vec<(TableId, u64)>,
+        /// Tells this request from the worker's others.
+        nonce: u64,
+    },
     /// Keeps a handle to each table that this one contains.
     KeepReferences(TableId),
     /// Starts a job, unless the same was submitted under this name before.
-    Submit { name: String, type_name: String, kind: Kind, tables: TableIds, payload: Vec<u8> },
+    Submit {
+        /// The job's name.
+        name: String,
+        /// The name of its first task's type.
+        type_name: String,
+        /// The handler of that task.
+        kind: Kind,
+        /// The tables that the task refers to.
+        tables: TableIds,
+        /// The task, encoded.
+        payload: Vec<u8>,
+    },
     /// Ends a job early.
     Cancel(JobId),
     /// Forgets a finished job and its results.
     Delete(JobId),
     /// Keeps a table under a name, in place of any other of that name.
-    Pin { name: String, table: TableId, len: u64 },
+    Pin {
+        /// The pin's name.
+        name: String,
+        /// The table, of which the sender holds a share.
+        table: TableId,
+        /// Its length, for whoever looks the pin up.
+        len: u64,
+    },
     /// Forgets a pin.
-    Unpin { name: String },
+    Unpin {
+        /// The pin's name.
+        name: String,
+    },
     /// Keeps a handle to a pinned table.
-    KeepPinned { name: String },
+    KeepPinned {
+        /// The pin's name.
+        name: String,
+    },
     /// Keeps a handle to a table that one of a job's results refers to.
-    KeepOutput { job: JobId, table: TableId },
+    KeepOutput {
+        /// The job, which must not have been deleted.
+        job: JobId,
+        /// The table.
+        table: TableId,
+    },
 }
 
 /// What a table holds besides its bytes.
@@ -173,20 +208,26 @@ pub enum Reply {
 
 /// Why a bank did not do what was asked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages say it")]
 pub enum Refusal {
+    /// The job was never submitted, or has been deleted.
     #[error("there is no such job")]
     NoSuchJob,
+    /// There is no such pin, or the asker holds no share of the table.
     #[error("no such table is pinned or held")]
     NoSuchTable,
+    /// The name is in use until its job is deleted.
     #[error("a different job was already submitted under that name")]
     NameTaken,
+    /// Only a job with a verdict can be deleted.
     #[error("the job is still running: wait for it or cancel it first")]
     StillRunning,
+    /// Retrying helps once some jobs have been deleted.
     #[error("the cluster keeps too many jobs and results: delete some and try again")]
     JobsFull,
+    /// What the table is to hold is larger than a task may be.
     #[error("a table cannot hold that many references, or so large a clean-up task")]
     Oversized,
+    /// The request went to another bank than the first.
     #[error("jobs and pins are kept by the first bank")]
     NotFirstBank,
 }

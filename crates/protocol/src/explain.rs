@@ -30,10 +30,12 @@ pub struct Explanation {
 /// What an account stands for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-#[allow(missing_docs, reason = "the names say it")]
 pub enum AccountKind {
+    /// Its closing is the verdict.
     Job,
+    /// Its closing starts the continuation.
     Scope,
+    /// Its closing frees the bytes.
     Table,
 }
 

@@ -1,3 +1,5 @@
+//! The names of clusters, identities, jobs, scopes, tables and tasks.
+
 use std::fmt;
 
 use serde::{Deserialize, Serialize};

@@ -13,7 +13,6 @@ use crate::{AccountId, BankId, ClusterId, JobId, WorkerId};
 
 /// What a caller sends to a bank.
 #[derive(Debug, Serialize, Deserialize)]
-#[allow(missing_docs, reason = "the variants say what their fields are")]
 pub enum ToBank<'a> {
     /// The first frame of every link.
     Hello(Hello),
@@ -21,7 +20,9 @@ pub enum ToBank<'a> {
     Ping,
     /// An encoded [`Commit`](crate::commit::Commit). They count from 1, and one is in flight.
     Commit {
+        /// Its number.
         seq: u64,
+        /// Its bytes, which go into the log as they are.
         #[serde(with = "serde_bytes")]
         commit: &'a [u8],
     },
@@ -30,15 +31,28 @@ pub enum ToBank<'a> {
     /// A worker's table bytes, for the status.
     Usage(Usage),
     /// From a worker, to be passed on to the catalog of `home`.
-    ForCatalog { home: BankId, message: ToCatalog },
+    ForCatalog {
+        /// The home of the tables that it is about.
+        home: BankId,
+        /// What the worker says.
+        message: ToCatalog,
+    },
     /// A reader's question, answered under the same id.
-    Query { id: u64, query: Query },
+    Query {
+        /// The reader's own number for it.
+        id: u64,
+        /// The question.
+        query: Query,
+    },
     /// The reader no longer wants the answer to this query.
     Withdraw(u64),
     /// Another bank's next batch in a lane. They count from 1.
     Batch {
+        /// Which lane.
         lane: Lane,
+        /// Its number there.
         seq: u64,
+        /// Its bytes, which go into the log as they are.
         #[serde(with = "serde_bytes")]
         items: &'a [u8],
     },
@@ -58,23 +72,40 @@ pub enum ToBank<'a> {
 
 /// What a bank sends to a caller.
 #[derive(Debug, Serialize, Deserialize)]
-#[allow(missing_docs, reason = "the variants say what their fields are")]
 pub enum FromBank<'a> {
     /// Where the bank's replicas are. Any of them may say so.
     Replicas(Vec<Address>),
     /// A sign of life.
     Pong,
     /// The leader's answer to a hello. Other replicas keep the hello until they lead.
-    Welcome { cluster: ClusterId, position: u64, worker: Option<WorkerId> },
+    Welcome {
+        /// The bank's cluster.
+        cluster: ClusterId,
+        /// How many log entries the bank has applied.
+        position: u64,
+        /// The caller's identity, if it is a worker or client.
+        worker: Option<WorkerId>,
+    },
     /// The caller does not belong here, and this is why.
     TurnedAway(String),
     /// The caller's identity no longer stands.
     Fenced,
     /// Commit `seq` is replicated. The next should wait `pace_us` unless commits were rare.
-    Receipt { seq: u64, position: u64, pace_us: u32, replies: Vec<Reply> },
+    Receipt {
+        /// The commit's number.
+        seq: u64,
+        /// How many log entries the bank has applied.
+        position: u64,
+        /// The pause that lets all of the bank's workers have their turn.
+        pace_us: u32,
+        /// One for each of the commit's requests.
+        replies: Vec<Reply>,
+    },
     /// Tasks for the worker, numbered from `first`.
     Deliveries {
+        /// How many tasks were delivered before these.
         first: u64,
+        /// The tasks.
         #[serde(borrow)]
         tasks: Vec<Delivery<'a>>,
     },
@@ -89,9 +120,19 @@ pub enum FromBank<'a> {
     /// From a catalog.
     Catalog(FromCatalog),
     /// The answer to a query.
-    Answer { id: u64, answer: Answer },
+    Answer {
+        /// The reader's number for the query.
+        id: u64,
+        /// The answer.
+        answer: Answer,
+    },
     /// Which batches of each lane are replicated here.
-    Received { received: PerLane<Prefix>, position: u64 },
+    Received {
+        /// The caller's batches that have been applied.
+        received: PerLane<Prefix>,
+        /// How many log entries the bank has applied.
+        position: u64,
+    },
 }
 
 /// Who is calling, and whom they expect.
@@ -109,14 +150,29 @@ pub struct Hello {
 
 /// The kinds of caller.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-#[allow(missing_docs, reason = "the variants say what their fields are")]
 pub enum Caller {
     /// A worker or client that wants an identity.
     Joining(Profile),
     /// One that has an identity, and has seen so many receipts and deliveries.
-    Returning { worker: WorkerId, nonce: u64, commits: u64, deliveries: u64 },
+    Returning {
+        /// Its identity.
+        worker: WorkerId,
+        /// That of the [`Profile`] with which it joined.
+        nonce: u64,
+        /// How many receipts it has seen.
+        commits: u64,
+        /// How many tasks it has been delivered.
+        deliveries: u64,
+    },
     /// Another bank, which knows so many of its batches to be replicated here, and has these of ours.
-    Bank { info: BankInfo, batches: PerLane<u64>, received: PerLane<Prefix> },
+    Bank {
+        /// Its entry for the directory.
+        info: BankInfo,
+        /// How many of its batches it has trimmed.
+        batches: PerLane<u64>,
+        /// Our batches that it has applied.
+        received: PerLane<Prefix>,
+    },
     /// Someone with only queries.
     Reader,
 }
@@ -188,24 +244,46 @@ pub struct Load {
 
 /// A question that changes nothing. The answer reflects all that was acknowledged before it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-#[allow(missing_docs, reason = "the variants say what their fields are")]
 pub enum Query {
     /// Which bank a worker should join: the one that it wishes for, once that exists.
-    Referral { wish: Option<BankId>, disk: Option<DiskId> },
+    Referral {
+        /// The bank that its operator named.
+        wish: Option<BankId>,
+        /// Its disk. Without a wish, it goes back to where that was last seen.
+        disk: Option<DiskId>,
+    },
     /// Which banks there are.
     Directory,
     /// How this bank is.
     Status,
     /// A page of the jobs, from this id on.
-    Jobs { from: Option<JobId> },
+    Jobs {
+        /// Without it, from the oldest on.
+        from: Option<JobId>,
+    },
     /// The job with this name.
     JobNamed(String),
     /// This job, now or once it has a verdict.
-    Job { job: JobId, wait: bool },
+    Job {
+        /// Which job.
+        job: JobId,
+        /// Whether to wait for the verdict.
+        wait: bool,
+    },
     /// A page of a job's results, once there is one or the job has a verdict.
-    Outputs { job: JobId, from: u64 },
+    Outputs {
+        /// Which job.
+        job: JobId,
+        /// How many of its results have been read.
+        from: u64,
+    },
     /// A page of events, now or once there is one.
-    Events { from: u64, wait: bool },
+    Events {
+        /// The number of the first.
+        from: u64,
+        /// Whether to wait for one.
+        wait: bool,
+    },
     /// Who at this bank holds an account's credit.
     Explain(AccountId),
 }

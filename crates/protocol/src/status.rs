@@ -166,22 +166,56 @@ pub struct Event {
 /// What happened.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-#[allow(missing_docs, reason = "the variants say what their fields are")]
 pub enum EventKind {
     /// A worker or client got an identity.
-    Joined { worker: WorkerId, host: String, pid: u32 },
+    Joined {
+        /// The new identity.
+        worker: WorkerId,
+        /// The machine that it runs on.
+        host: String,
+        /// Its process there.
+        pid: u32,
+    },
     /// It gave its identity up.
-    Left { worker: WorkerId },
+    Left {
+        /// The identity.
+        worker: WorkerId,
+    },
     /// Its identity was taken from it.
-    Fenced { worker: WorkerId, reason: String },
+    Fenced {
+        /// The identity.
+        worker: WorkerId,
+        /// Why.
+        reason: String,
+    },
     /// The tasks of a fenced identity were requeued, and its handles' shares taken back.
-    Reclaimed { worker: WorkerId, tasks: u64, handles: u64 },
+    Reclaimed {
+        /// The identity.
+        worker: WorkerId,
+        /// How many tasks it held.
+        tasks: u64,
+        /// How many tables it kept a handle to.
+        handles: u64,
+    },
     /// A table's credit is all back, and its copies are being deleted.
-    TableFreed { table: TableId },
+    TableFreed {
+        /// The table.
+        table: TableId,
+    },
     /// A table's clean-up task erred too often, and will not run again.
-    CleanupFailed { error: String },
+    CleanupFailed {
+        /// Its last error.
+        error: String,
+    },
     /// A job's credit is all back.
-    Verdict { job: JobId, name: String, verdict: Verdict },
+    Verdict {
+        /// The job.
+        job: JobId,
+        /// The name that it was submitted under.
+        name: String,
+        /// How it ended.
+        verdict: Verdict,
+    },
 }
 
 impl fmt::Display for Verdict {

@@ -1,3 +1,5 @@
+//! What can stop a replica.
+
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -9,36 +11,60 @@ use allback_protocol::codec::Malformed;
 
 /// Why a replica could not start, or had to stop.
 #[derive(Debug, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages say it")]
 pub enum Error {
+    /// Another replica has the folder locked.
     #[error("the data folder {} is in use by another process", .0.display())]
     InUse(PathBuf),
+    /// A bank was to be created where there is one.
     #[error("{} already holds a bank, and was left as it is", .0.display())]
     Exists(PathBuf),
+    /// The folder is not this bank's.
     #[error("{} holds a replica of bank {found}, not of bank {wanted}", dir.display())]
-    OtherBank { dir: PathBuf, found: BankId, wanted: BankId },
+    OtherBank {
+        /// The folder.
+        dir: PathBuf,
+        /// The bank that it holds.
+        found: BankId,
+        /// The bank that was named.
+        wanted: BankId,
+    },
+    /// The disk is full or failing.
     #[error(
         "cannot use {}: {cause}. Nothing that was confirmed is lost: make room or mend the disk, \
          and start the replica again",
         path.display()
     )]
-    Disk { path: PathBuf, cause: io::Error },
+    Disk {
+        /// The file or folder.
+        path: PathBuf,
+        /// What the operating system said.
+        cause: io::Error,
+    },
+    /// The address has a wildcard for its host or port.
     #[error("{0} cannot be dialed: give the address that others should use with --advertise")]
     NeedsAdvertise(String),
+    /// Only the first bank can start without knowing another.
     #[error("bank {0} needs the addresses of the first bank: give them with --join")]
     NeedsJoin(BankId),
+    /// A bank cannot be created with these addresses.
     #[error(transparent)]
     Seats(#[from] BadSeats),
+    /// The credentials or the address cannot be used.
     #[error(transparent)]
     Net(#[from] NetError),
+    /// The log has lost entries that were committed.
     #[error(transparent)]
     Diverged(#[from] Diverged),
+    /// The bank has lost state that it acknowledged.
     #[error(transparent)]
     Halted(#[from] Halt),
+    /// The snapshot is whole, but cannot be decoded.
     #[error("cannot restore the bank's snapshot, which another version may have made: {0}")]
     Snapshot(#[from] Malformed),
+    /// A bug. The panic's own message came first.
     #[error("one of the replica's threads panicked")]
     Panicked,
+    /// The operating system refused a thread or a signal handler.
     #[error("cannot start: {0}")]
     System(#[source] io::Error),
 }

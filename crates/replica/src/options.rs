@@ -1,3 +1,5 @@
+//! A replica's settings. Each is also a flag and a variable.
+
 use std::path::PathBuf;
 
 use allback_protocol::link::Address;

@@ -1,3 +1,5 @@
+//! What can go wrong with a table.
+
 use std::io;
 use std::path::PathBuf;
 
@@ -8,29 +10,60 @@ use bytesize::ByteSize;
 /// Why a store could not do as asked. Only [`StoreError::TablesFull`] and
 /// [`StoreError::Stalled`] are worth retrying.
 #[derive(Debug, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages say it")]
 pub enum StoreError {
     /// There is no room now. Drop what you have mapped, wait, and try again.
     #[error("no room for table {table} now: {reason}")]
-    TablesFull { table: TableId, reason: String },
+    TablesFull {
+        /// The table that was to be saved or mapped.
+        table: TableId,
+        /// What is full.
+        reason: String,
+    },
     /// This node cannot reach the live workers that it needs. Another node may.
     #[error("the transfer of table {table} has stalled: {reason}")]
-    Stalled { table: TableId, reason: String },
+    Stalled {
+        /// The table that was to be saved or mapped.
+        table: TableId,
+        /// The last failure.
+        reason: String,
+    },
+    /// The table could never be mapped here.
     #[error("a table of {} is over this node's memory budget of {}", ByteSize(*len), ByteSize(*budget))]
-    OverBudget { len: u64, budget: u64 },
+    OverBudget {
+        /// Its size in bytes.
+        len: u64,
+        /// The node's memory budget in bytes.
+        budget: u64,
+    },
     /// The caller's share of the table was taken back, which only happens when it is fenced.
     #[error("table {0} was freed after this node was fenced")]
     Freed(TableId),
+    /// The reference was damaged or forged.
     #[error("table {0} does not have the length that its reference gives")]
     WrongLength(TableId),
+    /// Another worker has the folder locked.
     #[error("the data folder {} is in use by another process", .0.display())]
     FolderInUse(PathBuf),
+    /// The data folder cannot be made or read.
     #[error("cannot use the data folder {}: {cause}", path.display())]
-    Folder { path: PathBuf, cause: io::Error },
+    Folder {
+        /// The folder.
+        path: PathBuf,
+        /// What the operating system said.
+        cause: io::Error,
+    },
+    /// The addresses lead to another cluster, where the same ids name other tables.
     #[error("this node and its data folder belong to cluster {ours}, not to cluster {theirs}")]
-    OtherCluster { ours: ClusterId, theirs: ClusterId },
+    OtherCluster {
+        /// The cluster that it joined before.
+        ours: ClusterId,
+        /// The one that answers now.
+        theirs: ClusterId,
+    },
+    /// The operating system refused a thread.
     #[error("cannot start the table store: {0}")]
     Start(io::Error),
+    /// The store cannot listen.
     #[error(transparent)]
     Net(#[from] NetError),
 }

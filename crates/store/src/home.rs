@@ -1,3 +1,5 @@
+//! Questions to a table's home.
+
 use std::time::Duration;
 
 use allback_protocol::tables::{Answer, ToCatalog};

@@ -1,3 +1,5 @@
+//! How a table's bytes are checked.
+
 use std::ops::Range;
 
 use allback_protocol::TableId;

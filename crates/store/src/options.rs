@@ -1,3 +1,5 @@
+//! A store's settings. Each is also a flag and a variable.
+
 use std::net::SocketAddr;
 use std::path::PathBuf;
 

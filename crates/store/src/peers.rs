@@ -1,3 +1,5 @@
+//! Calling other workers.
+
 use std::collections::VecDeque;
 use std::time::Duration;
 

@@ -1,3 +1,5 @@
+//! Reading a table chunk by chunk, wherever on this node it is.
+
 use std::sync::Arc;
 use std::time::Duration;
 

@@ -1,3 +1,5 @@
+//! The store as its node sees it, and the thread behind it.
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;

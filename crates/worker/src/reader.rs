@@ -1,3 +1,5 @@
+//! Queries to a bank, repeated until they are answered.
+
 use std::collections::BTreeMap;
 
 use allback_protocol::dialer::Dialer;

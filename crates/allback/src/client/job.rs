@@ -1,3 +1,5 @@
+//! A client's view of one job.
+
 use std::time::Duration;
 
 use allback_protocol::JobId;

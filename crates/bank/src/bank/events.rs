@@ -1,3 +1,5 @@
+//! What has happened at a bank lately, and the clock that stamps it.
+
 use std::collections::VecDeque;
 
 use allback_protocol::BankId;

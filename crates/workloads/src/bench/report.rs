@@ -1,3 +1,5 @@
+//! What a benchmark found.
+
 use std::collections::BTreeMap;
 
 use allback::status::JobStatus;
