@@ -1,5 +1,6 @@
 //! The replica: its state, and the calls that drive it.
 
+mod clock;
 mod divergence;
 mod election;
 mod letters;
@@ -7,18 +8,20 @@ mod ready;
 mod roll_call;
 mod seats;
 mod snapshots;
+mod writes;
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use allback_protocol::link::{Address, LinkCommand, LinkEvent, Time};
 use bytes::Bytes;
 use raft::{RawNode, StateRole};
 
+use self::clock::{Clock, TICK};
+use self::writes::Disk;
 use crate::log::Log;
 use crate::peers::{News, Peers};
 use crate::seating::{FIRST_REAL_ID, Id, Seating};
-use crate::wire::{Message, Name, Presence};
+use crate::wire::{Name, Presence};
 use crate::{Config, Diverged, Entry, Output, Position, Saved, Term, Write};
 
 /// One replica's part in keeping a bank's log.
@@ -52,8 +55,6 @@ pub struct Consensus {
     diverged: Option<Diverged>,
 }
 
-/// The time between heartbeats.
-const TICK: Duration = Duration::from_millis(100);
 /// A leader steps down if no majority has answered within this many ticks.
 const QUORUM_TICKS: usize = 8;
 const MAX_APPENDS_IN_FLIGHT: usize = 64;
@@ -62,33 +63,6 @@ const MAX_APPENDS_IN_FLIGHT: usize = 64;
 enum Role {
     Leader(Term),
     Follower(Option<Address>),
-}
-
-/// Counts only the time for which the replica was running, so that after a pause, or on a starved
-/// machine, it does not blame the others for its own deafness.
-struct Clock {
-    now: Time,
-    outside: Time,
-    tick_at: Time,
-}
-
-/// The writes on their way to the disk, and what waits for them.
-#[derive(Default)]
-struct Disk {
-    queue: VecDeque<Write>,
-    issued: u64,
-    written: u64,
-    /// When it last finished a write, or had none to do.
-    moved_at: Time,
-    /// The term of the last write.
-    term: Term,
-    /// Each is released once `written` reaches its number.
-    held: VecDeque<(u64, Held)>,
-}
-
-enum Held {
-    Ready(u64),
-    Letter(Id, Message),
 }
 
 impl Consensus {
@@ -322,28 +296,5 @@ impl Consensus {
     fn committed(&self) -> Position {
         let (index, term) = self.node.raft.raft_log.commit_info();
         Position { term, index }
-    }
-}
-
-impl Clock {
-    fn advance(&mut self, outside: Time) {
-        self.now += outside.saturating_sub(self.outside).min(TICK * 3 / 2);
-        self.outside = self.outside.max(outside);
-    }
-}
-
-impl Disk {
-    fn write(&mut self, write: Write) {
-        self.queue.push_back(write);
-        self.issued += 1;
-    }
-
-    /// Holds something back until every write so far is durable.
-    fn hold(&mut self, held: Held) {
-        self.held.push_back((self.issued, held));
-    }
-
-    fn is_idle(&self) -> bool {
-        self.written == self.issued
     }
 }

@@ -2,7 +2,8 @@
 
 use raft::eraftpb::{self, MessageType};
 
-use super::{Consensus, Held, Role};
+use super::writes::Held;
+use super::{Consensus, Role};
 use crate::wire::{Message, RaftMessage};
 use crate::{Append, Entry, Output, Write};
 

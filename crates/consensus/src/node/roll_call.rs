@@ -21,7 +21,8 @@ use std::time::Duration;
 use allback_protocol::link::{Address, Time};
 use raft::INVALID_ID;
 
-use super::{Consensus, Held};
+use super::Consensus;
+use super::writes::Held;
 use crate::seating::{Id, Replica, Seating};
 use crate::wire::{Message, Presence};
 use crate::{Entry, Position, Term, Waiting};
