@@ -3,20 +3,23 @@
 //! The log alone says which snapshot counts, so a file that it does not name yet, or any more, is
 //! only litter. Every record repeats all that is not an entry, so old segments can simply go.
 
+mod files;
+mod recovery;
 mod segment;
 mod snapshot;
 
 use std::collections::VecDeque;
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::thread::JoinHandle;
 
 use allback_consensus::{Append, Saved, Snapshot, Write};
-use allback_protocol::{BankId, codec};
-use serde::{Deserialize, Serialize};
+use allback_protocol::BankId;
 
+use self::files::{LOG, ReadError, SET_ASIDE, SNAPSHOT, file, lock, numbers, set_aside, sync_dir};
+use self::recovery::{Found, Record, note_last_index};
+use self::segment::Segment;
 use crate::error::{At, Error};
-use segment::Segment;
 
 /// A data folder, locked against other processes until this is dropped.
 pub struct Folder {
@@ -38,37 +41,6 @@ pub struct Folder {
 const SEGMENT_BYTES: u64 = 16 << 20;
 /// Writes that queued up are joined into one record, up to about this size.
 const RECORD_BYTES: usize = 8 << 20;
-const LOG: &str = "log-";
-const SNAPSHOT: &str = "snapshot-";
-const SET_ASIDE: &str = "damaged-";
-
-/// What one sync adds to the log.
-#[derive(Serialize, Deserialize)]
-struct Record {
-    bank: BankId,
-    /// How much of the segment before this one is log, so that a lost end shows.
-    previous_bytes: u64,
-    /// The index of the snapshot that counts, or 0.
-    snapshot: u64,
-    /// Whether all earlier entries are void.
-    starts_afresh: bool,
-    append: Append,
-}
-
-/// What reading a folder found.
-#[derive(Default)]
-struct Found {
-    saved: Saved,
-    bank: Option<BankId>,
-    segments: VecDeque<(u64, u64)>,
-    last_bytes: u64,
-}
-
-enum ReadError {
-    /// The file is not as it was written.
-    Damaged(PathBuf),
-    Failed(Error),
-}
 
 impl Folder {
     /// Locks a folder and reads it.
@@ -77,7 +49,7 @@ impl Folder {
     /// starts blank. Only the very last record may be broken, as a power loss leaves it.
     pub fn open(dir: &Path, bank: BankId) -> Result<(Folder, Saved), Error> {
         let lock = lock(dir)?;
-        let found = match read(dir) {
+        let found = match recovery::read(dir) {
             Ok(found) => found,
             Err(ReadError::Failed(error)) => return Err(error),
             Err(ReadError::Damaged(file)) => {
@@ -219,109 +191,4 @@ impl Drop for Folder {
     fn drop(&mut self) {
         self.chore.take().map(JoinHandle::join);
     }
-}
-
-impl From<Error> for ReadError {
-    fn from(error: Error) -> Self {
-        ReadError::Failed(error)
-    }
-}
-
-fn read(dir: &Path) -> Result<Found, ReadError> {
-    let mut logs = numbers(dir, LOG)?;
-    // A crash may undo some deletions and not others. If a gap is more than that, entries will
-    // turn out to be missing.
-    let gap = logs.windows(2).rposition(|pair| pair[0] + 1 != pair[1]);
-    logs.drain(..gap.map_or(0, |before| before + 1));
-
-    let (mut found, mut snapshot_index) = (Found::default(), 0);
-    for &number in &logs {
-        let path = file(dir, LOG, number);
-        let (records, bytes) = segment::read(&path, number)?;
-        if records.is_empty() && logs.last() == Some(&number) && (logs.len() > 1 || number == 1) {
-            // The crash came while it was being started.
-            fs::remove_file(&path).at(&path)?;
-            break;
-        }
-        let damaged = || ReadError::Damaged(path.clone());
-        let records = records.iter().map(|record| codec::decode(record).map_err(|_| damaged()));
-        let records: Vec<Record> = records.collect::<Result<_, _>>()?;
-        let first = records.first().ok_or_else(damaged)?;
-        if !found.segments.is_empty() && first.previous_bytes != found.last_bytes {
-            return Err(ReadError::Damaged(file(dir, LOG, number - 1)));
-        }
-        found.segments.push_back((number, 0));
-        found.last_bytes = bytes;
-        for record in records {
-            if record.starts_afresh {
-                found.saved.entries.clear();
-                found.segments.iter_mut().for_each(|(_, last_index)| *last_index = 0);
-            }
-            (found.bank, snapshot_index) = (Some(record.bank), record.snapshot);
-            note_last_index(&mut found.segments, &record.append);
-            found.saved.apply(Write::Append(record.append));
-        }
-    }
-    if snapshot_index > 0 {
-        found.saved.apply(Write::Compact(snapshot::load(dir, snapshot_index)?));
-    }
-    let is_orphan = found.segments.is_empty() && !numbers(dir, SNAPSHOT)?.is_empty();
-    if is_orphan || !found.saved.is_whole() {
-        return Err(ReadError::Damaged(dir.join(format!("{LOG}*"))));
-    }
-    Ok(found)
-}
-
-fn note_last_index(segments: &mut VecDeque<(u64, u64)>, append: &Append) {
-    if let Some(((_, last_index), entry)) = segments.back_mut().zip(append.entries.last()) {
-        *last_index = entry.position.index.max(*last_index);
-    }
-}
-
-fn lock(dir: &Path) -> Result<File, Error> {
-    fs::create_dir_all(dir).at(dir)?;
-    // Without this, a power loss could take the whole of a new folder.
-    dir.canonicalize().at(dir)?.ancestors().skip(1).for_each(|parent| _ = sync_dir(parent));
-    let path = dir.join("lock");
-    let file = File::create(&path).at(&path)?;
-    match file.try_lock() {
-        Ok(()) => Ok(file),
-        Err(TryLockError::WouldBlock) => Err(Error::InUse(dir.into())),
-        Err(TryLockError::Error(cause)) => Err(cause).at(&path),
-    }
-}
-
-/// Moves the log and its snapshots into a new subfolder. The newest segment goes last, so that
-/// what a crash leaves behind is never taken for a complete, older log.
-fn set_aside(dir: &Path) -> Result<PathBuf, Error> {
-    let kept = file(dir, SET_ASIDE, numbers(dir, SET_ASIDE)?.last().map_or(1, |last| last + 1));
-    fs::create_dir(&kept).at(&kept)?;
-    for prefix in [SNAPSHOT, LOG] {
-        for number in numbers(dir, prefix)? {
-            let path = file(dir, prefix, number);
-            fs::rename(&path, file(&kept, prefix, number)).at(&path)?;
-        }
-    }
-    sync_dir(&kept)?;
-    Ok(kept)
-}
-
-fn file(dir: &Path, prefix: &str, number: u64) -> PathBuf {
-    dir.join(format!("{prefix}{number:012}"))
-}
-
-/// The numbers of the files whose names start with `prefix`, in order.
-fn numbers(dir: &Path, prefix: &str) -> Result<Vec<u64>, Error> {
-    let mut numbers = Vec::new();
-    for entry in fs::read_dir(dir).at(dir)? {
-        let name = entry.at(dir)?.file_name();
-        numbers
-            .extend(name.to_str().and_then(|name| name.strip_prefix(prefix)?.parse::<u64>().ok()));
-    }
-    numbers.sort_unstable();
-    Ok(numbers)
-}
-
-fn sync_dir(dir: &Path) -> Result<(), Error> {
-    File::open(dir).and_then(|dir| dir.sync_all()).at(dir)
 }

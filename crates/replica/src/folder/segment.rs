@@ -11,7 +11,7 @@ use allback_protocol::codec;
 use bytes::Bytes;
 use serde::Serialize;
 
-use super::ReadError;
+use super::files::ReadError;
 use crate::error::{At, Error};
 
 const BLOCK: usize = 4096;

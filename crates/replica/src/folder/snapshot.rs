@@ -8,7 +8,7 @@ use allback_consensus::Snapshot;
 use allback_protocol::codec;
 use bytes::Bytes;
 
-use super::{ReadError, SNAPSHOT, file, sync_dir};
+use super::files::{ReadError, SNAPSHOT, file, sync_dir};
 use crate::error::{At, Error};
 
 /// A snapshot is synced piece by piece, or the log's next sync could wait behind all of it.

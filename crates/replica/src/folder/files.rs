@@ -1,0 +1,70 @@
+//! The names in a data folder, and what is done to its files as wholes.
+
+use std::fs::{self, File, TryLockError};
+use std::path::{Path, PathBuf};
+
+use crate::error::{At, Error};
+
+pub const LOG: &str = "log-";
+pub const SNAPSHOT: &str = "snapshot-";
+pub const SET_ASIDE: &str = "damaged-";
+
+pub enum ReadError {
+    /// The file is not as it was written.
+    Damaged(PathBuf),
+    Failed(Error),
+}
+
+impl From<Error> for ReadError {
+    fn from(error: Error) -> Self {
+        ReadError::Failed(error)
+    }
+}
+
+pub fn lock(dir: &Path) -> Result<File, Error> {
+    fs::create_dir_all(dir).at(dir)?;
+    // Without this, a power loss could take the whole of a new folder.
+    dir.canonicalize().at(dir)?.ancestors().skip(1).for_each(|parent| _ = sync_dir(parent));
+    let path = dir.join("lock");
+    let file = File::create(&path).at(&path)?;
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(TryLockError::WouldBlock) => Err(Error::InUse(dir.into())),
+        Err(TryLockError::Error(cause)) => Err(cause).at(&path),
+    }
+}
+
+/// Moves the log and its snapshots into a new subfolder. The newest segment goes last, so that
+/// what a crash leaves behind is never taken for a complete, older log.
+pub fn set_aside(dir: &Path) -> Result<PathBuf, Error> {
+    let kept = file(dir, SET_ASIDE, numbers(dir, SET_ASIDE)?.last().map_or(1, |last| last + 1));
+    fs::create_dir(&kept).at(&kept)?;
+    for prefix in [SNAPSHOT, LOG] {
+        for number in numbers(dir, prefix)? {
+            let path = file(dir, prefix, number);
+            fs::rename(&path, file(&kept, prefix, number)).at(&path)?;
+        }
+    }
+    sync_dir(&kept)?;
+    Ok(kept)
+}
+
+pub fn file(dir: &Path, prefix: &str, number: u64) -> PathBuf {
+    dir.join(format!("{prefix}{number:012}"))
+}
+
+/// The numbers of the files whose names start with `prefix`, in order.
+pub fn numbers(dir: &Path, prefix: &str) -> Result<Vec<u64>, Error> {
+    let mut numbers = Vec::new();
+    for entry in fs::read_dir(dir).at(dir)? {
+        let name = entry.at(dir)?.file_name();
+        numbers
+            .extend(name.to_str().and_then(|name| name.strip_prefix(prefix)?.parse::<u64>().ok()));
+    }
+    numbers.sort_unstable();
+    Ok(numbers)
+}
+
+pub fn sync_dir(dir: &Path) -> Result<(), Error> {
+    File::open(dir).and_then(|dir| dir.sync_all()).at(dir)
+}

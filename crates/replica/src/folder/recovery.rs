@@ -1,0 +1,86 @@
+//! The records of the log, and how a replica that starts reads them back.
+
+use std::collections::VecDeque;
+use std::fs;
+use std::path::Path;
+
+use allback_consensus::{Append, Saved, Write};
+use allback_protocol::{BankId, codec};
+use serde::{Deserialize, Serialize};
+
+use super::files::{LOG, ReadError, SNAPSHOT, file, numbers};
+use super::{segment, snapshot};
+use crate::error::At;
+
+/// What one sync adds to the log.
+#[derive(Serialize, Deserialize)]
+pub struct Record {
+    pub bank: BankId,
+    /// How much of the segment before this one is log, so that a lost end shows.
+    pub previous_bytes: u64,
+    /// The index of the snapshot that counts, or 0.
+    pub snapshot: u64,
+    /// Whether all earlier entries are void.
+    pub starts_afresh: bool,
+    pub append: Append,
+}
+
+/// What reading a folder found.
+#[derive(Default)]
+pub struct Found {
+    pub saved: Saved,
+    pub bank: Option<BankId>,
+    pub segments: VecDeque<(u64, u64)>,
+    pub last_bytes: u64,
+}
+
+pub fn read(dir: &Path) -> Result<Found, ReadError> {
+    let mut logs = numbers(dir, LOG)?;
+    // A crash may undo some deletions and not others. If a gap is more than that, entries will
+    // turn out to be missing.
+    let gap = logs.windows(2).rposition(|pair| pair[0] + 1 != pair[1]);
+    logs.drain(..gap.map_or(0, |before| before + 1));
+
+    let (mut found, mut snapshot_index) = (Found::default(), 0);
+    for &number in &logs {
+        let path = file(dir, LOG, number);
+        let (records, bytes) = segment::read(&path, number)?;
+        if records.is_empty() && logs.last() == Some(&number) && (logs.len() > 1 || number == 1) {
+            // The crash came while it was being started.
+            fs::remove_file(&path).at(&path)?;
+            break;
+        }
+        let damaged = || ReadError::Damaged(path.clone());
+        let records = records.iter().map(|record| codec::decode(record).map_err(|_| damaged()));
+        let records: Vec<Record> = records.collect::<Result<_, _>>()?;
+        let first = records.first().ok_or_else(damaged)?;
+        if !found.segments.is_empty() && first.previous_bytes != found.last_bytes {
+            return Err(ReadError::Damaged(file(dir, LOG, number - 1)));
+        }
+        found.segments.push_back((number, 0));
+        found.last_bytes = bytes;
+        for record in records {
+            if record.starts_afresh {
+                found.saved.entries.clear();
+                found.segments.iter_mut().for_each(|(_, last_index)| *last_index = 0);
+            }
+            (found.bank, snapshot_index) = (Some(record.bank), record.snapshot);
+            note_last_index(&mut found.segments, &record.append);
+            found.saved.apply(Write::Append(record.append));
+        }
+    }
+    if snapshot_index > 0 {
+        found.saved.apply(Write::Compact(snapshot::load(dir, snapshot_index)?));
+    }
+    let is_orphan = found.segments.is_empty() && !numbers(dir, SNAPSHOT)?.is_empty();
+    if is_orphan || !found.saved.is_whole() {
+        return Err(ReadError::Damaged(dir.join(format!("{LOG}*"))));
+    }
+    Ok(found)
+}
+
+pub fn note_last_index(segments: &mut VecDeque<(u64, u64)>, append: &Append) {
+    if let Some(((_, last_index), entry)) = segments.back_mut().zip(append.entries.last()) {
+        *last_index = entry.position.index.max(*last_index);
+    }
+}
