@@ -47,7 +47,5 @@ pub fn create(options: &CreateOptions) -> Result<(), Error> {
 
 /// A number from the operating system, which differs even between clones of one machine.
 fn random() -> u64 {
-    let mut bytes = [0; 8];
-    getrandom::getrandom(&mut bytes).expect("the operating system has random numbers");
-    u64::from_le_bytes(bytes)
+    getrandom::u64().expect("the operating system has random numbers")
 }

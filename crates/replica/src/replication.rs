@@ -72,12 +72,11 @@ impl Replication {
         if address.parse::<SocketAddr>().is_ok_and(|a| a.ip().is_unspecified() || a.port() == 0) {
             return Err(Error::NeedsAdvertise(address));
         }
-        let host = || gethostname::gethostname().to_string_lossy().into_owned();
         let replace_after = Duration::from_millis(options.replace_after_ms);
         let config = Config {
             bank: BankId(options.bank),
             address,
-            domain: options.domain.clone().unwrap_or_else(host),
+            domain: options.domain.clone().unwrap_or_else(allback_net::host_name),
             peers: options.peers.clone(),
             seed: random(),
             settings: Settings { replace_after, ..Settings::default() },

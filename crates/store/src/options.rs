@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
+use allback_net::host_name;
 use allback_protocol::link::Address;
 use bytesize::ByteSize;
 
@@ -76,10 +77,6 @@ impl Options {
             None => bound.to_string(),
         }
     }
-}
-
-fn host_name() -> String {
-    rustix::system::uname().nodename().to_string_lossy().into_owned()
 }
 
 fn parse_size(text: &str) -> Result<u64, String> {

@@ -67,7 +67,7 @@ impl Node {
     ) -> Arc<Identity> {
         let nonce = self.first_nonce + self.identities;
         self.identities += 1;
-        let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
+        let host = allback_net::host_name();
         let profile =
             Profile { nonce, host, pid: std::process::id(), slots, disk: self.store.disk() };
         let Post { cluster, bank, .. } = *post;
