@@ -25,6 +25,13 @@ impl AccountId {
         AccountId(NonZeroU64::MIN.saturating_add(serial << 16 | home.0 as u64))
     }
 
+    /// Reads an id as it is displayed: its home and its serial, as in `1.42`.
+    pub fn parse(text: &str) -> Option<Self> {
+        let (home, serial) = text.split_once('.')?;
+        let serial = serial.parse::<u64>().ok().filter(|serial| serial >> 48 == 0)?;
+        Some(AccountId::new(BankId(home.parse().ok()?), serial))
+    }
+
     /// The bank where the account was opened, and where it will close.
     pub const fn home(self) -> BankId {
         BankId((self.0.get() - 1) as u16)

@@ -108,10 +108,5 @@ fn sum(bank: &BankStatus, of: fn(&WorkerStatus) -> u64) -> u64 {
 }
 
 fn state(job: &JobStatus) -> &'static str {
-    match job.verdict {
-        None => "running",
-        Some(Verdict::Done) => "done",
-        Some(Verdict::Cancelled) => "cancelled",
-        Some(Verdict::Failed { .. }) => "failed",
-    }
+    job.verdict.as_ref().map_or("running", Verdict::word)
 }

@@ -48,17 +48,12 @@ fn worker(WorkerStatus { id, host, pid, slots, tasks, usage, .. }: &WorkerStatus
 }
 
 fn job(status: &JobStatus, job: &Job) -> Value {
-    let (state, reason) = match &status.verdict {
-        None => ("running", None),
-        Some(Verdict::Done) => ("done", None),
-        Some(Verdict::Cancelled) => ("cancelled", None),
-        Some(Verdict::Failed { reason }) => ("failed", Some(reason)),
-    };
+    let verdict = status.verdict.as_ref();
     json!({
         "id": status.id.to_string(),
         "name": status.name,
-        "state": state,
-        "reason": reason,
+        "state": verdict.map_or("running", Verdict::word),
+        "reason": verdict.and_then(Verdict::reason),
         "tally": status.tally,
         "results": status.results,
         "points": job.points,

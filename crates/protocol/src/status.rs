@@ -27,6 +27,25 @@ pub enum Verdict {
     },
 }
 
+impl Verdict {
+    /// `done`, `cancelled` or `failed`.
+    pub fn word(&self) -> &'static str {
+        match self {
+            Verdict::Done => "done",
+            Verdict::Cancelled => "cancelled",
+            Verdict::Failed { .. } => "failed",
+        }
+    }
+
+    /// Why it failed, if it did.
+    pub fn reason(&self) -> Option<&str> {
+        match self {
+            Verdict::Failed { reason } => Some(reason),
+            Verdict::Done | Verdict::Cancelled => None,
+        }
+    }
+}
+
 /// A job as its home sees it. Until there is a verdict, the counts lag a little behind the work.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct JobStatus {
@@ -220,11 +239,8 @@ pub enum EventKind {
 
 impl fmt::Display for Verdict {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Verdict::Done => f.write_str("done"),
-            Verdict::Cancelled => f.write_str("cancelled"),
-            Verdict::Failed { reason } => write!(f, "failed: {reason}"),
-        }
+        f.write_str(self.word())?;
+        self.reason().map_or(Ok(()), |reason| write!(f, ": {reason}"))
     }
 }
 

@@ -16,7 +16,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use allback_protocol::tables::DiskId;
-use allback_protocol::{BankId, ClusterId, TableId};
+use allback_protocol::{ClusterId, TableId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
@@ -138,7 +138,7 @@ impl Folder {
         for entry in fs::read_dir(&tables)? {
             let entry = entry?;
             let name = entry.file_name().to_string_lossy().into_owned();
-            if let Some(table) = parse_table(&name) {
+            if let Some(table) = TableId::parse(&name) {
                 saved.insert(table, entry.metadata()?.len());
             } else if name.contains(".draft-") {
                 fs::remove_file(entry.path())?;
@@ -269,11 +269,6 @@ fn read_manifest(table: TableId, file: &File) -> io::Result<Manifest> {
 
 fn damage(what: &str) -> io::Error {
     io::Error::new(ErrorKind::InvalidData, what)
-}
-
-fn parse_table(name: &str) -> Option<TableId> {
-    let (home, serial) = name.split_once('.')?;
-    Some(TableId::new(BankId(home.parse().ok()?), serial.parse().ok()?))
 }
 
 fn find_marker(root: &Path, prefix: &str) -> io::Result<Option<u64>> {

@@ -1,6 +1,6 @@
 //! `allback explain`.
 
-use allback::{AccountId, BankId, Client, ClientOptions, Error, Refusal};
+use allback::{AccountId, Client, ClientOptions, Error, Refusal};
 use anyhow::{Context, Result};
 use serde_json::json;
 
@@ -19,7 +19,7 @@ pub struct Args {
 pub fn run(Args { subject, client }: Args, out: Output) -> Result<Exit> {
     let client = Client::connect(client)?;
     let account = match client.job(&subject) {
-        Err(Error::Refused(Refusal::NoSuchJob)) => parse_id(&subject)
+        Err(Error::Refused(Refusal::NoSuchJob)) => AccountId::parse(&subject)
             .with_context(|| format!("`{subject}` is neither a job's name nor an id like 1.42"))?,
         job => job?.id(),
     };
@@ -28,10 +28,4 @@ pub fn run(Args { subject, client }: Args, out: Output) -> Result<Exit> {
     json["account"] = account.to_string().into();
     out.print(json, explanation)?;
     Ok(Exit::Success)
-}
-
-fn parse_id(text: &str) -> Option<AccountId> {
-    let (home, serial) = text.split_once('.')?;
-    let serial = serial.parse::<u64>().ok().filter(|serial| serial >> 48 == 0)?;
-    Some(AccountId::new(BankId(home.parse().ok()?), serial))
 }

@@ -107,10 +107,9 @@ pub fn to_json(job: &JobStatus) -> Value {
 }
 
 pub fn add_verdict(json: &mut Value, verdict: &Verdict) {
-    json["verdict"] = json!(verdict);
-    if let Verdict::Failed { reason } = verdict {
-        json["verdict"] = "failed".into();
-        json["reason"] = reason.as_str().into();
+    json["verdict"] = verdict.word().into();
+    if let Some(reason) = verdict.reason() {
+        json["reason"] = reason.into();
     }
 }
 
