@@ -9,8 +9,6 @@ use serde::Serialize;
 
 use crate::Sample;
 
-/// How many running jobs are followed, and how many finished ones.
-pub(crate) const JOBS_SHOWN: usize = 25;
 const CLUSTER_POINTS: usize = 300;
 const JOB_POINTS: usize = 240;
 
@@ -128,18 +126,6 @@ impl Job {
             self.spacing_ms = span_ms / self.points.len() as u64;
         }
         self.points.push(point);
-    }
-}
-
-impl Sample {
-    pub(crate) fn running(&self) -> impl Iterator<Item = &JobStatus> {
-        self.jobs.iter().filter(|job| job.verdict.is_none())
-    }
-
-    /// The oldest running jobs, then the newest finished ones.
-    pub(crate) fn shown(&self) -> impl Iterator<Item = &JobStatus> {
-        let finished = self.jobs.iter().rev().filter(|job| job.verdict.is_some());
-        self.running().take(JOBS_SHOWN).chain(finished.take(JOBS_SHOWN))
     }
 }
 

@@ -7,6 +7,7 @@
 mod access;
 mod history;
 mod metrics;
+mod sample;
 mod sampler;
 mod server;
 mod view;
@@ -21,7 +22,7 @@ use parking_lot::Mutex;
 
 use crate::access::Access;
 use crate::history::History;
-pub use crate::sampler::Sample;
+pub use crate::sample::Sample;
 use crate::sampler::Sampler;
 
 /// Where a monitor listens, and for whom.

@@ -10,7 +10,7 @@ use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
 use prometheus_client::registry::Registry;
 
 use crate::Sample;
-use crate::history::JOBS_SHOWN;
+use crate::sample::JOBS_SHOWN;
 
 pub(crate) fn text(latest: Option<Arc<Sample>>) -> String {
     let (mut registry, mut text) = (Registry::default(), String::new());

@@ -2,23 +2,10 @@
 
 use std::time::{Duration, Instant};
 
-use allback::status::{BankStatus, ClusterStatus, Explanation, JobStatus};
+use allback::status::BankStatus;
 use allback::{Client, Error, JobId};
 
-use crate::unix_ms;
-
-/// A cluster at one moment.
-#[derive(Clone, Debug)]
-pub struct Sample {
-    /// When, by the monitor's clock.
-    pub unix_ms: u64,
-    /// Its banks and workers.
-    pub cluster: ClusterStatus,
-    /// Its jobs, oldest first.
-    pub jobs: Vec<JobStatus>,
-    /// Where the credit is, for those of the running jobs whose turn it was.
-    pub credit: Vec<Explanation>,
-}
+use crate::{Sample, unix_ms};
 
 const INTERVAL: Duration = Duration::from_secs(2);
 /// Finished jobs are listed until they are deleted. With more than this, samples get rarer.
