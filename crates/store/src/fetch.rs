@@ -11,8 +11,8 @@ use allback_protocol::tables::{Answer, Digest, DiskId, ToCatalog};
 use tokio::time::{Instant, sleep};
 
 use crate::cache::{Claim, Filler};
-use crate::home::Patience;
 use crate::node::Node;
+use crate::patience::Patience;
 use crate::peers::{Exchange, STALLED_AFTER, Stall};
 use crate::source::Source;
 use crate::wire::{Failure, Reply, Request, SERVER_SILENCE, Wish, recv_chunk, recv_reply};

@@ -9,6 +9,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
 use crate::StoreError;
+use crate::patience::Patience;
 
 /// Sends a message towards a bank's catalog, without blocking. It may lose it.
 pub type SendHome = Box<dyn Fn(BankId, ToCatalog) + Send + Sync>;
@@ -18,11 +19,6 @@ pub(crate) struct Homes {
     pub send: SendHome,
     /// Questions in progress: about one for each slot at most. `None` tells one of a free.
     askers: Mutex<Vec<(TableId, mpsc::UnboundedSender<Option<Answer>>)>>,
-}
-
-/// Warns, now and then, that something is taking long.
-pub(crate) struct Patience {
-    next_warning: Instant,
 }
 
 const FIRST_RETRY: Duration = Duration::from_millis(250);
@@ -67,20 +63,5 @@ impl Homes {
         for (_, asker) in self.askers.lock().iter().filter(|(about, _)| *about == table) {
             let _ = asker.send(answer.clone());
         }
-    }
-}
-
-impl Patience {
-    pub fn new() -> Patience {
-        Patience { next_warning: Instant::now() + Duration::from_secs(4) }
-    }
-
-    /// Whether it is time for a warning.
-    pub fn wears_thin(&mut self) -> bool {
-        let due = Instant::now() >= self.next_warning;
-        if due {
-            self.next_warning = Instant::now() + Duration::from_secs(30);
-        }
-        due
     }
 }

@@ -10,6 +10,7 @@
 //!  folder  cache  manifest        where bytes are, and how they are checked
 //! ```
 
+mod blocking;
 mod cache;
 mod error;
 mod fetch;
@@ -19,6 +20,7 @@ mod manifest;
 mod memory_file;
 mod node;
 mod options;
+mod patience;
 mod peers;
 mod put;
 mod serve;

@@ -12,10 +12,11 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::StoreError;
+use crate::blocking::{blocking, joined};
 use crate::folder::Draft;
-use crate::home::Patience;
 use crate::manifest::Manifest;
-use crate::node::{Node, blocking};
+use crate::node::Node;
+use crate::patience::Patience;
 use crate::peers::{Exchange, Stall};
 use crate::source::Source;
 use crate::wire::{Failure, Refusal, Reply, Request, Wish, recv_reply};
@@ -143,7 +144,7 @@ async fn save_on_each(
     }
     let mut outcomes = Vec::new();
     while let Some(outcome) = saves.join_next().await {
-        outcomes.push(crate::node::joined(outcome).await);
+        outcomes.push(joined(outcome).await);
     }
     outcomes
 }

@@ -7,10 +7,11 @@ use allback_protocol::TableId;
 use bytes::Bytes;
 use tokio::time::timeout;
 
+use crate::blocking::blocking;
 use crate::cache::Cached;
 use crate::folder::SavedCopy;
 use crate::manifest::Manifest;
-use crate::node::{Node, blocking};
+use crate::node::Node;
 use crate::wire::{Failure, Refusal};
 
 /// Somewhere on this node that a table's chunks can be read from.

@@ -12,10 +12,11 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::blocking::{blocking, joined};
 use crate::cache::Cache;
 use crate::folder::Folder;
 use crate::home::Homes;
-use crate::node::{Node, blocking, joined};
+use crate::node::Node;
 use crate::peers::Peers;
 use crate::{Mapped, Options, Role, SendHome, StoreError, fetch, put, serve, upkeep};
 

@@ -11,7 +11,8 @@ use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
-use crate::node::{Node, start_blocking};
+use crate::blocking::start_blocking;
+use crate::node::Node;
 use crate::put::save_copy;
 use crate::source::Source;
 use crate::wire::Failure;
