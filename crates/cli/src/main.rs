@@ -5,6 +5,7 @@ mod exit;
 mod interrupt;
 mod local;
 mod output;
+mod progress;
 
 use std::process::ExitCode;
 
@@ -12,7 +13,7 @@ use allback::{LogFormat, LogOptions};
 use anyhow::Result;
 use clap::{CommandFactory, Parser};
 
-use crate::commands::{bench, cluster, demo, explain, job, node, up};
+use crate::commands::{bench, cluster, demo, explain, job, node, up, worker};
 use crate::exit::Exit;
 use crate::output::Output;
 
@@ -49,7 +50,7 @@ enum Command {
     /// Run one replica of a bank, or create a bank
     Bank(node::BankArgs),
     /// Run a worker for Python tasks, for a prover, or else for the benchmarks
-    Worker(node::WorkerArgs),
+    Worker(worker::Args),
     /// Start a job. Repeating this is harmless
     Submit(job::SubmitArgs),
     /// Print a job's results, and wait for its verdict
@@ -96,7 +97,7 @@ fn run(command: Command, out: Output, logging: &LogOptions) -> Result<Exit> {
         Command::Up(args) => up::run(args, out, logging),
         Command::Bench(args) => bench::run(args, out),
         Command::Bank(args) => node::bank(args, out),
-        Command::Worker(args) => node::worker(args),
+        Command::Worker(args) => worker::run(args),
         Command::Submit(args) => job::submit(args, out),
         Command::Wait(args) => job::wait(args, out),
         Command::Cancel(name) => job::cancel(name, out),

@@ -17,7 +17,8 @@ use super::faults::{Faults, Killer};
 use crate::exit::Exit;
 use crate::interrupt::Interrupts;
 use crate::local::{self, Cluster, Owner, Role};
-use crate::output::{self, Output, Progress, note};
+use crate::output::{self, Output, note};
+use crate::progress::Progress;
 
 #[derive(clap::Args)]
 #[command(mut_args = |arg| arg.global(true))]

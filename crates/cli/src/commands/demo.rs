@@ -13,7 +13,8 @@ use super::bench;
 use crate::exit::Exit;
 use crate::interrupt::Interrupts;
 use crate::local::{self, Cluster, Owner, Size};
-use crate::output::{self, Output, Progress, note};
+use crate::output::{self, Output, note};
+use crate::progress::Progress;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use allback::Client;
 
+use super::parse_time;
 use crate::local::Cluster;
-use crate::output::parse_time;
 
 #[derive(Clone, Copy, clap::Args)]
 #[group(id = "faults")]

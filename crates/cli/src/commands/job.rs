@@ -10,8 +10,10 @@ use anyhow::{Context, Result};
 use indicatif::HumanCount;
 use serde_json::{Value, json};
 
+use super::parse_time;
 use crate::exit::Exit;
-use crate::output::{self, Output, Progress, parse_time};
+use crate::output::{self, Output};
+use crate::progress::Progress;
 
 #[derive(clap::Args)]
 pub struct Name {

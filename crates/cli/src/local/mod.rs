@@ -1,5 +1,6 @@
 //! A cluster on this machine: one process for each worker and each bank replica, on loopback.
 
+mod folder;
 mod layout;
 mod nodes;
 mod os;
@@ -8,7 +9,7 @@ mod supervisor;
 
 use std::collections::HashSet;
 use std::ffi::OsString;
-use std::fs::{self, File, TryLockError};
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread;
@@ -16,16 +17,17 @@ use std::time::{Duration, Instant};
 
 use allback::status::{BankStatus, ClusterStatus};
 use allback::{Client, ClientOptions, LogOptions};
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use serde::Serialize;
-use tempfile::TempDir;
 
+use self::folder::{DESCRIPTION, Folder};
+use self::layout::Layout;
 pub use self::layout::{Size, cores};
 pub use self::nodes::{Node, Role};
 pub use self::os::allow_many_files;
+use self::ports::Ports;
 pub use self::supervisor::{Processes, Program, Supervisor};
-use self::{layout::Layout, ports::Ports};
 use crate::output::note;
 
 /// The flags that `up` and `bench` share.
@@ -34,7 +36,7 @@ use crate::output::note;
 pub struct Options {
     #[command(flatten)]
     pub size: Size,
-    /// How many tasks each worker runs at once [default: up to 64; for your program, its part of the cores]
+    /// How many tasks each worker runs at once [default: up to 256; for your program, its part of the cores]
     #[arg(long, env = "ALLBACK_SLOTS", value_parser = clap::value_parser!(u32).range(1..))]
     pub slots: Option<u32>,
     /// The most table bytes that each worker holds in memory [default: 1GiB]
@@ -238,8 +240,6 @@ pub struct Description<'a> {
     processes: Vec<Process<'a>>,
 }
 
-const DESCRIPTION: &str = "cluster.json";
-
 /// How long the first bank may take to answer. It may have a large snapshot to load.
 const PATIENCE: Duration = Duration::from_secs(300);
 
@@ -248,41 +248,4 @@ struct Process<'a> {
     #[serde(flatten)]
     node: &'a Node,
     pid: u32,
-}
-
-/// A cluster's folder, locked against a second cluster.
-struct Folder {
-    path: PathBuf,
-    _lock: File,
-    _temporary: Option<TempDir>,
-}
-
-impl Folder {
-    fn claim(dir: Option<&Path>) -> Result<Folder> {
-        let (path, temporary) = match dir {
-            Some(dir) => (std::path::absolute(dir)?, None),
-            None => {
-                // /tmp is often in memory, where fsync would cost nothing.
-                let parent = PathBuf::from(std::env::var_os("TMPDIR").unwrap_or("/var/tmp".into()));
-                let temporary = TempDir::with_prefix_in("allback-", &parent)?;
-                (temporary.path().to_owned(), Some(temporary))
-            }
-        };
-        let lock = fs::create_dir_all(&path).and_then(|()| File::create(path.join("up.lock")));
-        let lock = lock.with_context(|| format!("cannot use {}", path.display()))?;
-        match lock.try_lock() {
-            Err(TryLockError::WouldBlock) => {
-                bail!("{} is in use by another cluster", path.display())
-            }
-            other => other?,
-        }
-        let _ = fs::remove_file(path.join(DESCRIPTION));
-        Ok(Folder { path, _lock: lock, _temporary: temporary })
-    }
-}
-
-impl Drop for Folder {
-    fn drop(&mut self) {
-        let _ = fs::remove_file(self.path.join(DESCRIPTION));
-    }
 }

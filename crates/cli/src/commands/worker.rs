@@ -1,0 +1,124 @@
+//! `allback worker`: one worker of any kind, or a supervisor of several.
+
+use std::ffi::OsString;
+use std::os::unix::process::CommandExt;
+use std::thread;
+use std::time::Duration;
+
+use allback::WorkerOptions;
+use allback_workloads::meter;
+use anyhow::{Context, Result};
+
+use crate::exit::Exit;
+use crate::interrupt::Interrupts;
+use crate::local::{Program, Supervisor, allow_many_files, cores};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    worker: WorkerOptions,
+    /// Run this many worker processes, and restart those that die. Each has a folder below --dir,
+    /// a port from that of --listen upwards, and its part of the cores
+    #[arg(long, env = "ALLBACK_COUNT", value_parser = clap::value_parser!(u16).range(1..))]
+    count: Option<u16>,
+    /// This is one of the processes of --count.
+    #[arg(long, hide = true)]
+    supervised: bool,
+    /// Run the tasks of this Python file or module. It may be repeated
+    #[arg(long, value_name = "MODULE", conflicts_with = "prover")]
+    python: Vec<OsString>,
+    /// Run tasks in this program, one process for each slot: see docs/provers.md
+    #[arg(last = true)]
+    prover: Vec<OsString>,
+}
+
+pub fn run(args: Args) -> Result<Exit> {
+    // With huge pages each thread's first allocation takes 2 MB, and a machine runs many workers.
+    let _ = rustix::thread::disable_transparent_huge_pages(true);
+    allow_many_files();
+    if let Some(count) = args.count.filter(|_| !args.supervised) {
+        return supervise(&args.worker, count);
+    }
+    if !args.python.is_empty() {
+        return Err(become_python_worker(&args.python));
+    }
+    if !args.prover.is_empty() {
+        allback_prover::run(args.prover, args.worker)?;
+        return Ok(Exit::Success);
+    }
+    if let Some(dir) = &args.worker.tables.dir {
+        meter::install(dir)
+            .with_context(|| format!("cannot use the data folder {}", dir.display()))?;
+    }
+    allback_workloads::worker().run(args.worker)?;
+    Ok(Exit::Success)
+}
+
+/// Replaces this process, and passes its options on in the environment. Returns only if it cannot.
+fn become_python_worker(modules: &[OsString]) -> anyhow::Error {
+    let python = std::env::var_os("ALLBACK_PYTHON").unwrap_or("python3".into());
+    let mut command = std::process::Command::new(&python);
+    command.args(["-Pm", "allback._worker"]).args(modules);
+    let matches = <crate::Cli as clap::CommandFactory>::command().get_matches();
+    let given = matches.subcommand_matches("worker").expect("this is `allback worker`");
+    for flag in <WorkerOptions as clap::Args>::augment_args(clap::Command::new("")).get_arguments()
+    {
+        if let Some((variable, values)) = flag.get_env().zip(given.get_raw(flag.get_id().as_str()))
+        {
+            command.env(variable, values.collect::<Vec<_>>().join(",".as_ref()));
+        }
+    }
+    anyhow::Error::new(command.exec()).context(format!("cannot start {}", python.display()))
+}
+
+/// A first SIGTERM drains the workers, and a second kills them.
+fn supervise(options: &WorkerOptions, count: u16) -> Result<Exit> {
+    let mut interrupts = Interrupts::catch()?;
+    let supervisor = Supervisor::new()?;
+    let processes = supervisor.processes().clone();
+    for n in 0..count {
+        processes.add(nth_worker(options, n, count)?)?;
+    }
+    // Wrong settings show at once. Later on, one worker's trouble must not stop the others.
+    let starting = processes.clone();
+    let started = interrupts.race(move || {
+        thread::sleep(Duration::from_secs(3));
+        starting.check()
+    })?;
+    started.inspect(|()| interrupts.wait());
+    interrupts.race(move || {
+        processes.drain();
+        Ok(())
+    })?;
+    Ok(Exit::Success)
+}
+
+/// The same command as this process's, with later flags that override what must differ.
+fn nth_worker(options: &WorkerOptions, n: u16, count: u16) -> Result<Program> {
+    let name = format!("worker-{n}");
+    let mut command = vec![std::env::current_exe()?.into()];
+    let flags = std::env::args_os().skip(1).take_while(|word| word != "--");
+    command.extend(flags.chain(["--supervised".into()]));
+    let mut set = |flag: &str, value: OsString| command.extend([flag.into(), value]);
+    if let Some(dir) = &options.tables.dir {
+        set("--dir", dir.join(&name).into());
+    }
+    if options.cores.is_none() {
+        set("--cores", (cores() / usize::from(count)).max(1).to_string().into());
+    }
+    set("--listen", shift_port(&options.tables.listen, n)?.into());
+    if let Some(advertise) = &options.tables.advertise {
+        set("--advertise", shift_port(advertise, n)?.into());
+    }
+    command.extend(std::env::args_os().skip(1).skip_while(|word| word != "--"));
+    Ok(Program { name, command, env: Vec::new(), log: None })
+}
+
+fn shift_port(address: &str, by: u16) -> Result<String> {
+    match address.rsplit_once(':').map(|(host, port)| (host, port.parse::<u16>())) {
+        Some((host, Ok(port @ 1..))) => {
+            Ok(format!("{host}:{}", port.checked_add(by).context("the ports end at 65535")?))
+        }
+        _ => Ok(address.into()),
+    }
+}
