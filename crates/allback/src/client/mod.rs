@@ -1,12 +1,12 @@
 //! Submits jobs, and watches them and the cluster.
 
+mod background;
 mod job;
 mod succession;
 mod watch;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::thread;
 
 use allback_net::Security;
 use allback_protocol::commit::{Refusal, Request};
@@ -18,9 +18,8 @@ use allback_store::Mapped;
 use allback_worker::{Handle, Handles, Outcome, Payload};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::runtime;
-use tokio::sync::oneshot;
 
+use self::background::Background;
 pub use self::job::Job;
 use self::succession::Succession;
 use crate::error::check_name;
@@ -231,26 +230,4 @@ impl Client {
 fn one_job(answer: Answer) -> Result<JobStatus, Error> {
     let Answer::Jobs(mut jobs) = answer else { return Err(Error::Protocol) };
     Ok(jobs.pop().ok_or(Refusal::NoSuchJob)?)
-}
-
-/// The thread that keeps a client's links alive, whatever its own threads are doing.
-struct Background {
-    runtime: runtime::Handle,
-    _stop: oneshot::Sender<()>,
-}
-
-impl Background {
-    fn start() -> std::io::Result<Background> {
-        let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
-        let (handle, (_stop, stopped)) = (runtime.handle().clone(), oneshot::channel());
-        thread::Builder::new()
-            .name("client".into())
-            .spawn(move || _ = runtime.block_on(stopped))?;
-        Ok(Background { runtime: handle, _stop })
-    }
-
-    fn run<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> T {
-        let result = pollster::block_on(self.runtime.spawn(work));
-        result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
-    }
 }

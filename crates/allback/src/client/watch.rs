@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use allback_protocol::message::{Answer, Query};
+use allback_protocol::message::{Answer, BankInfo, Query};
 use allback_protocol::status::{ClusterStatus, Event, Explanation};
 use allback_protocol::{AccountId, BankId};
-use tokio::task::JoinSet;
+use tokio::task::{JoinHandle, JoinSet};
 
 use super::Client;
 use crate::Error;
@@ -80,17 +80,17 @@ impl Client {
         let (client, (sender, pages)) = (self.clone(), mpsc::channel());
         // Dropping the set stops the followers.
         let (mut followed, mut followers) = (BTreeSet::new(), JoinSet::new());
-        let mut look_at = std::time::Instant::now();
+        let mut look_at = Instant::now();
         let pages = std::iter::from_fn(move || {
             loop {
-                if look_at <= std::time::Instant::now() {
+                if look_at <= Instant::now() {
                     // Banks may be added at any time.
                     let Ok(banks) = client.banks() else { return Some(vec![Err(Error::Protocol)]) };
                     for (_, bank) in banks.into_iter().filter(|(id, _)| followed.insert(*id)) {
                         followers
                             .spawn_on(follow(bank, sender.clone()), &client.0.background.runtime);
                     }
-                    look_at = std::time::Instant::now() + PATIENCE;
+                    look_at = Instant::now() + PATIENCE;
                 }
                 match pages.recv_timeout(PATIENCE) {
                     Ok(page) => return Some(page.into_iter().map(Ok).collect()),
@@ -111,28 +111,22 @@ impl Client {
         T: Send + 'static,
         F: Future<Output = T> + Send + 'static,
     {
-        let start = |(id, bank)| {
+        let mut asked = Vec::new();
+        for (id, bank) in self.banks()? {
             let answer = ask(bank);
-            (
-                id,
-                self.0
-                    .background
-                    .runtime
-                    .spawn(async move { tokio::time::timeout(PATIENCE, answer).await.ok() }),
-            )
-        };
-        let asked: Vec<_> = self.banks()?.into_iter().map(start).collect();
-        Ok(asked
-            .into_iter()
-            .map(|(id, answer)| (id, pollster::block_on(answer).ok().flatten()))
-            .collect())
+            let in_time = async move { tokio::time::timeout(PATIENCE, answer).await.ok() };
+            asked.push((id, self.0.background.runtime.spawn(in_time)));
+        }
+        let wait =
+            |(id, answer): (_, JoinHandle<_>)| (id, pollster::block_on(answer).ok().flatten());
+        Ok(asked.into_iter().map(wait).collect())
     }
 
     fn banks(&self) -> Result<Vec<(BankId, Queries)>, Error> {
         let Answer::Banks(banks) = self.ask(Query::Directory) else { return Err(Error::Protocol) };
         let (client, mut lines) = (&self.0, self.0.other_banks.lock());
         let _runtime = client.background.runtime.enter();
-        let line = |bank: allback_protocol::message::BankInfo| {
+        let line = |bank: BankInfo| {
             if bank.id == BankId::FIRST {
                 return (bank.id, client.first_bank.clone());
             }

@@ -1,30 +1,27 @@
 //! What workers and clients have in common: a table store, and one identity after another.
 
+mod chores;
 mod identity;
 mod queries;
 mod tables;
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use allback_net::{Hub, Security, Service};
 use allback_protocol::link::Address;
-use allback_protocol::message::{Answer, Profile, Query};
-use allback_protocol::tables::{ToCatalog, Usage};
+use allback_protocol::message::Profile;
+use allback_protocol::tables::ToCatalog;
 use allback_protocol::{BankId, ClusterId};
 use allback_store::{Role, Store};
 use allback_worker::{Event, WorkerConfig};
 use tokio::sync::mpsc;
 
+use self::chores::Chores;
 pub(crate) use self::identity::{Crew, Demand, Identity};
 pub(crate) use self::queries::Queries;
 pub(crate) use self::tables::Holds;
 use crate::{Error, TableOptions};
-
-/// How often the bank is told of a change in the table bytes held.
-const USAGE_INTERVAL: Duration = Duration::from_millis(500);
-/// How often a node that cannot reach its bank asks the first bank whether it has moved.
-const LOST_INTERVAL: Duration = Duration::from_secs(3);
 
 pub(crate) struct Node {
     pub store: Store,
@@ -132,58 +129,5 @@ impl Node {
                 () = &mut alarm => {}
             }
         }
-    }
-}
-
-/// What a node does now and then.
-struct Chores {
-    usage: Option<Usage>,
-    looked_at: Instant,
-    in_touch_at: Instant,
-}
-
-impl Chores {
-    fn new() -> Self {
-        Chores { usage: None, looked_at: Instant::now(), in_touch_at: Instant::now() }
-    }
-
-    fn run(&mut self, node: &Node, identity: &Arc<Identity>, post: &Post) {
-        let since = self.looked_at.elapsed();
-        if since < USAGE_INTERVAL {
-            return;
-        }
-        self.looked_at += since;
-        let usage = node.store.usage();
-        let has_lease = identity.with(|state, now| {
-            // Now and then even without a change, for the sake of a new leader.
-            let is_stale =
-                usage.peak_memory_bytes + usage.saved_bytes > 0 && now.as_secs() % 4 == 0;
-            if self.usage.replace(usage) != Some(usage) || is_stale {
-                state.worker.send_usage(usage, now);
-            }
-            state.worker.has_lease(now)
-        });
-        if has_lease {
-            self.in_touch_at = self.looked_at;
-        } else if self.looked_at > self.in_touch_at + LOST_INTERVAL {
-            self.in_touch_at = self.looked_at;
-            tracing::warn!("cannot reach the leader of bank {}; still trying", post.bank);
-            let first_bank =
-                Queries::start(BankId::FIRST, &post.first_bank, Some(post.cluster), &node.security);
-            tokio::spawn(tokio::time::timeout(
-                LOST_INTERVAL,
-                find_bank(first_bank, post.bank, identity.clone()),
-            ));
-        }
-    }
-}
-
-async fn find_bank(first_bank: Queries, bank: BankId, identity: Arc<Identity>) {
-    if let Answer::Banks(banks) =
-        first_bank.ask(Query::Referral { wish: Some(bank), disk: None }).await
-    {
-        identity.with(|state, _| {
-            banks.iter().for_each(|bank| state.worker.learn_replicas(&bank.replicas))
-        });
     }
 }

@@ -1,0 +1,67 @@
+//! What a node does now and then: it reports its table bytes, and looks for a bank that has moved.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use allback_protocol::BankId;
+use allback_protocol::message::{Answer, Query};
+use allback_protocol::tables::Usage;
+
+use super::{Identity, Node, Post, Queries};
+
+/// How often the bank is told of a change in the table bytes held.
+const USAGE_INTERVAL: Duration = Duration::from_millis(500);
+/// How often a node that cannot reach its bank asks the first bank whether it has moved.
+const LOST_INTERVAL: Duration = Duration::from_secs(3);
+
+pub(super) struct Chores {
+    usage: Option<Usage>,
+    looked_at: Instant,
+    in_touch_at: Instant,
+}
+
+impl Chores {
+    pub fn new() -> Self {
+        Chores { usage: None, looked_at: Instant::now(), in_touch_at: Instant::now() }
+    }
+
+    pub fn run(&mut self, node: &Node, identity: &Arc<Identity>, post: &Post) {
+        let since = self.looked_at.elapsed();
+        if since < USAGE_INTERVAL {
+            return;
+        }
+        self.looked_at += since;
+        let usage = node.store.usage();
+        let has_lease = identity.with(|state, now| {
+            // Now and then even without a change, for the sake of a new leader.
+            let is_stale =
+                usage.peak_memory_bytes + usage.saved_bytes > 0 && now.as_secs() % 4 == 0;
+            if self.usage.replace(usage) != Some(usage) || is_stale {
+                state.worker.send_usage(usage, now);
+            }
+            state.worker.has_lease(now)
+        });
+        if has_lease {
+            self.in_touch_at = self.looked_at;
+        } else if self.looked_at > self.in_touch_at + LOST_INTERVAL {
+            self.in_touch_at = self.looked_at;
+            tracing::warn!("cannot reach the leader of bank {}; still trying", post.bank);
+            let first_bank =
+                Queries::start(BankId::FIRST, &post.first_bank, Some(post.cluster), &node.security);
+            tokio::spawn(tokio::time::timeout(
+                LOST_INTERVAL,
+                find_bank(first_bank, post.bank, identity.clone()),
+            ));
+        }
+    }
+}
+
+async fn find_bank(first_bank: Queries, bank: BankId, identity: Arc<Identity>) {
+    if let Answer::Banks(banks) =
+        first_bank.ask(Query::Referral { wish: Some(bank), disk: None }).await
+    {
+        identity.with(|state, _| {
+            banks.iter().for_each(|bank| state.worker.learn_replicas(&bank.replicas))
+        });
+    }
+}
