@@ -30,8 +30,6 @@ class Client(Tables):
     Jobs and pins outlive it. Its own table references do not.
     """
 
-    _native: _native.Client
-
     def __init__(
         self, join: str | None = None, *, credentials: StrPath | None = None, timeout: float = 15
     ) -> None:
@@ -112,7 +110,8 @@ class Client(Tables):
 
     def _connect(self, join: str, credentials: StrPath | None, timeout: float) -> None:
         self.join = join
-        self._native = _native.Client(join.split(","), credentials, timedelta(seconds=timeout))
+        patience = timedelta(seconds=timeout)
+        self._native: _native.Client = _native.Client(join.split(","), credentials, patience)
 
 
 class Job:

@@ -21,10 +21,8 @@ class Context(Tables):
 
     __slots__ = ("_members", "_native")
 
-    _native: _native.Context
-
     def __init__(self, native: _native.Context) -> None:
-        self._native = native
+        self._native: _native.Context = native
         # Those of the innermost `with scope`, which is spawned whole as it ends.
         self._members: list[Child] | None = None
 
