@@ -103,8 +103,7 @@ impl<'a> Bench<'a> {
         if verdict == Verdict::Done {
             Answer::of(&status).mistakes(&expected).for_each(|mistake| self.problem(mistake));
         } else {
-            self.report.verdict =
-                if verdict == Verdict::Cancelled { "cancelled" } else { "failed" };
+            self.report.verdict = verdict.word();
             self.problem(format!("job {name}: {verdict}"));
         }
         self.jobs.push(job.clone());
