@@ -67,6 +67,16 @@ def memory_bytes(pid, field="VmRSS"):
     return 0
 
 
+def thread_count(pid):
+    return len(os.listdir(f"/proc/{pid}/task"))
+
+
+def cpu_seconds(pid):
+    """In user mode and in the kernel, since the process started."""
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
 def folder_bytes(folder):
     total = 0
     for root, _, names in os.walk(folder):

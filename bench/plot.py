@@ -1,8 +1,12 @@
 #!/usr/bin/env python3
-"""Draws the plots of docs/performance.md from bench/data. It needs matplotlib."""
+"""Draws the plots of docs/performance.md from bench/data. It needs matplotlib.
+
+    bench/plot.py [steady | leader | against-baseline]...
+"""
 
 import csv
 import json
+import sys
 from collections import defaultdict
 from pathlib import Path
 
@@ -23,7 +27,9 @@ def save(figure, name):
 def steady():
     processes = defaultdict(list)
     for row in rows("steady.csv"):
-        processes[row["name"]].append(row)
+        # A run that was cut short may end in half a line.
+        if None not in row.values():
+            processes[row["name"]].append(row)
     figure, grid = plt.subplots(2, 2, figsize=(10, 4.5), sharex=True, layout="constrained")
     for name, samples in processes.items():
         is_worker = name.startswith("worker")
@@ -68,6 +74,6 @@ def against_baseline():
     save(figure, "against-baseline")
 
 
-steady()
-leader()
-against_baseline()
+PLOTS = {"steady": steady, "leader": leader, "against-baseline": against_baseline}
+for plot in sys.argv[1:] or PLOTS:
+    PLOTS[plot]()

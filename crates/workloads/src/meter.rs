@@ -10,10 +10,11 @@ use std::ops::{Add, Sub};
 use std::path::Path;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use memmap2::MmapMut;
+use parking_lot::Mutex;
 
 /// What some workers have done since their folders were made.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -34,7 +35,10 @@ pub fn install(dir: &Path) -> io::Result<()> {
     let map = Box::leak(Box::new(unsafe { MmapMut::map_mut(&file)? }));
     // SAFETY: the mapping is page-aligned, long enough and never unmapped, and any bytes are a Row.
     let rows = unsafe { &*map.as_mut_ptr().cast::<[Row; ROWS]>() };
-    METER.set(rows).map_err(|_| io::Error::other("this process has a meter already"))
+    let mut free = FREE_ROWS.lock();
+    METER.set(rows).map_err(|_| io::Error::other("this process has a meter already"))?;
+    free.extend(&rows[1..]);
+    Ok(())
 }
 
 /// Adds up the meters in `dir` and the folders below it. `None` if there are none.
@@ -90,7 +94,7 @@ pub(crate) fn count_busy(time: Duration) {
 
 const FILE: &str = "meter";
 
-/// Each thread takes a row for itself. Those that come too late share the first.
+/// Each thread has a row to itself until it ends. Those that come too late share the first.
 const ROWS: usize = 256;
 
 #[repr(C, align(64))]
@@ -100,17 +104,29 @@ struct Row {
 }
 
 static METER: OnceLock<&[Row; ROWS]> = OnceLock::new();
-static NEXT_ROW: AtomicUsize = AtomicUsize::new(1);
+static FREE_ROWS: Mutex<Vec<&Row>> = Mutex::new(Vec::new());
+
+/// A thread's row, which another may have once the thread has ended.
+struct Loan(Option<&'static Row>);
+
+impl Drop for Loan {
+    fn drop(&mut self) {
+        OWN_ROW.set(None);
+        FREE_ROWS.lock().extend(self.0);
+    }
+}
 
 thread_local! {
     static OWN_ROW: Cell<Option<&'static Row>> = const { Cell::new(None) };
+    /// Apart from `OWN_ROW`, which is quicker to reach for having no destructor.
+    static LOAN: Loan = Loan(FREE_ROWS.lock().pop());
 }
 
 #[cold]
 fn count_run_without_row() {
     if let Some(rows) = METER.get() {
         rows[0].runs.fetch_add(1, Relaxed);
-        OWN_ROW.set(rows.get(NEXT_ROW.fetch_add(1, Relaxed)));
+        OWN_ROW.set(LOAN.with(|loan| loan.0));
     }
 }
 
@@ -131,11 +147,13 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         assert_eq!(read(dir.path()).unwrap(), None);
         install(&dir.path().join("worker-0")).unwrap();
+        let all_alive = std::sync::Barrier::new(300);
         std::thread::scope(|scope| {
             for _ in 0..300 {
                 scope.spawn(|| {
                     (0..10_000).for_each(|_| count_run());
                     count_busy(Duration::from_millis(10));
+                    all_alive.wait();
                 });
             }
         });
