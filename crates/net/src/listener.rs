@@ -24,6 +24,7 @@ pub struct Listener {
 impl Listener {
     /// Listens at `address`, which must be loopback unless `security` has credentials.
     pub async fn bind(address: &str, security: Security) -> Result<Listener, NetError> {
+        tracing::info!(address, "looking up the address to listen at");
         let found = security.resolve(address).await?[0];
         let failed = |cause| NetError::Listen { address: address.into(), cause };
         let socket = listen(found).map_err(failed)?;

@@ -32,6 +32,7 @@ impl Security {
     /// Reads what [`make_credentials`] wrote. Without a folder: plain text, on loopback only.
     pub fn load(dir: Option<&Path>) -> Result<Security, NetError> {
         let Some(dir) = dir else { return Ok(Security::default()) };
+        tracing::info!(dir = %dir.display(), "reading the credentials");
         let tls = Tls::new(
             read_pem(&dir.join(AUTHORITY_FILE))?,
             read_pem(&dir.join(CERTIFICATE_FILE))?,

@@ -30,6 +30,7 @@ pub use teller::Bridge;
 
 /// Runs a replica until SIGTERM or SIGINT, or until it cannot go on.
 pub fn run(options: Options) -> Result<(), Error> {
+    tracing::info!(bank = options.bank, pid = std::process::id(), "a replica starts");
     turns::runtime()?.block_on(teller::serve(options))
 }
 

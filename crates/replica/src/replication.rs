@@ -81,6 +81,7 @@ impl Replication {
             seed: random(),
             settings: Settings { replace_after, ..Settings::default() },
         };
+        tracing::info!(dir = %options.dir.display(), "reading the data folder");
         let (folder, saved) = Folder::open(&options.dir, config.bank)?;
 
         let (requests, requests_in) = unbounded_channel();

@@ -145,6 +145,7 @@ async fn open(
     };
     let (mut disk, mut listener) = (None, None);
     if let (Role::Disk, Some(dir)) = (role, &options.dir) {
+        tracing::info!(dir = %dir.display(), "reading the data folder");
         // Nothing else runs on this thread yet, so it may block.
         let (folder, cluster) = Folder::open(dir, options.disk_budget.unwrap_or(u64::MAX))?;
         let bound = listener.insert(Listener::bind(&options.listen, security).await?).local_addr();

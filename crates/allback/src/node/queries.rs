@@ -11,6 +11,9 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::{ClientOptions, Error};
 
+/// However patient a node is told to be at its start, it says this often that it waits.
+const WARN_EVERY: Duration = Duration::from_secs(10);
+
 /// A line to one bank. It closes when the last clone is dropped.
 #[derive(Clone)]
 pub(crate) struct Queries {
@@ -52,20 +55,26 @@ impl Queries {
         let queries = Queries::start(BankId::FIRST, &options.join, cluster, security);
         let (asker, mut greeting) = oneshot::channel();
         let _ = queries.orders.send(Order::Greet(asker));
-        loop {
-            if let Ok(greeting) = tokio::time::timeout(options.connect_timeout, &mut greeting).await
-            {
-                return Ok((queries, greeting.map_err(|_| Error::Protocol)??));
+        let (began, timeout) = (Instant::now(), options.connect_timeout);
+        let unreachable = |timeout| Error::Unreachable { addresses: options.join.clone(), timeout };
+        let greeted = async {
+            loop {
+                match tokio::time::timeout(WARN_EVERY, &mut greeting).await {
+                    Ok(greeting) => return greeting.map_err(|_| Error::Protocol)?,
+                    Err(_) => {
+                        let waited = Duration::from_secs(began.elapsed().as_secs());
+                        tracing::warn!("{}; still trying", unreachable(waited));
+                    }
+                }
             }
-            let error = Error::Unreachable {
-                addresses: options.join.clone(),
-                timeout: options.connect_timeout,
-            };
-            if cluster.is_none() {
-                return Err(error);
+        };
+        let cluster = match cluster {
+            Some(_) => greeted.await,
+            None => {
+                tokio::time::timeout(timeout, greeted).await.map_err(|_| unreachable(timeout))?
             }
-            tracing::warn!("{error}; still trying");
-        }
+        };
+        Ok((queries, cluster?))
     }
 
     /// Waits for the answer for as long as it takes. Dropping the future withdraws the question.

@@ -90,6 +90,7 @@ impl Worker {
     }
 
     async fn work(self, options: WorkerOptions) -> Result<(), Error> {
+        tracing::info!(pid = std::process::id(), "a worker starts");
         let mut signals =
             Signals([signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?]);
         let security = Security::load(options.cluster.credentials.as_deref())?;

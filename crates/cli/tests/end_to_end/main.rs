@@ -15,5 +15,6 @@ mod pauses;
 mod provers;
 mod scheduling;
 mod scopes;
+mod starts;
 mod tasks;
 mod workloads;
