@@ -49,3 +49,14 @@ errors are not counted, and `Context::kept` gives tasks a place that starts afre
 A restarted worker presents the same disk id, and a data folder is locked by one process. So the bank
 fences the old identity at once instead of 2.5 s later. If the guess is ever wrong, it is a wrong fence,
 which is safe.
+
+## A task that crashes its worker
+
+It looks like a failed machine, so it is rerun for ever, and nothing said so. These were weighed on paper:
+
+| | why not |
+|---|---|
+| Fail the job after so many fences of one task | A fault would cost the verdict. With a machine killed every 5 s, a long job's oldest tasks meet many fences. |
+| Run such a task alone, and then count | Less likely to be wrong, but still no proof. |
+| A signal handler writes down the task, and the next start reports it | Proof, but not for SIGKILL, which is how a lack of memory ends. It needs a disk, and a task that was logged. |
+| **Count the fences, and tell people from the third** | chosen: it [shows in `explain` and `events`](../docs/cli.md#a-task-that-crashes-its-worker), and decides nothing |

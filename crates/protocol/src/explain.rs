@@ -6,7 +6,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::count::Count;
-use crate::{AccountId, BankId};
+use crate::{AccountId, BankId, JobId};
 
 /// How many holders of each kind are named. The rest are only counted.
 const NAMED: usize = 5;
@@ -25,6 +25,22 @@ pub struct Explanation {
     pub holdings: Vec<Holding>,
     /// The banks that did not answer in time. They may hold more.
     pub unreachable: Vec<BankId>,
+    /// Of the tasks that hold a share, the likeliest to be crashing its workers.
+    pub suspect: Option<Suspect>,
+}
+
+/// A task that was on one worker after another when they were fenced.
+///
+/// It may be crashing them, or only have been unlucky: so were the tasks beside it, and machines do
+/// fail. So this is told to people, and never counts toward failing a job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Suspect {
+    /// How many workers were fenced while they held it.
+    pub fences: u32,
+    /// How many ancestors it has.
+    pub depth: u32,
+    /// The job that it belongs to.
+    pub job: JobId,
 }
 
 /// What an account stands for.
@@ -94,7 +110,8 @@ pub struct Holder {
 impl Explanation {
     /// No holders yet.
     pub fn new(account: AccountId) -> Self {
-        Explanation { account, open_as: None, holdings: Vec::new(), unreachable: Vec::new() }
+        let (open_as, holdings, unreachable, suspect) = Default::default();
+        Explanation { account, open_as, holdings, unreachable, suspect }
     }
 
     /// Counts one more holder.
@@ -105,6 +122,7 @@ impl Explanation {
     /// Adds another bank's answer.
     pub fn merge(&mut self, other: Explanation) {
         self.open_as = self.open_as.or(other.open_as);
+        self.suspect = self.suspect.max(other.suspect);
         other.holdings.into_iter().for_each(|holding| self.add_all(holding));
     }
 
@@ -151,9 +169,18 @@ impl fmt::Display for Explanation {
                 write!(f, "\n    and {} more", holders - longest.len() as u64)?;
             }
         }
+        self.suspect.map_or(Ok(()), |suspect| write!(f, "\n  {suspect}"))?;
         let mut unreachable = self.unreachable.iter();
         unreachable
             .try_for_each(|bank| write!(f, "\n  bank {bank} did not answer, and may hold more"))
+    }
+}
+
+impl fmt::Display for Suspect {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Suspect { fences, depth, job } = self;
+        write!(f, "a task of job {job} at depth {depth} was on {fences} workers when they were ")?;
+        f.write_str("fenced, and may be crashing them")
     }
 }
 

@@ -6,7 +6,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::count::Count;
-pub use crate::explain::{AccountKind, Explanation, Holder, HolderKind, Holding};
+pub use crate::explain::{AccountKind, Explanation, Holder, HolderKind, Holding, Suspect};
 use crate::link::Address;
 use crate::tables::Usage;
 pub use crate::task::Tally;
@@ -215,6 +215,8 @@ pub enum EventKind {
         tasks: u64,
         /// How many tables it kept a handle to.
         handles: u64,
+        /// The likeliest of those tasks to have crashed it, if any has met several fences.
+        suspect: Option<Suspect>,
     },
     /// A table's credit is all back, and its copies are being deleted.
     TableFreed {
@@ -252,9 +254,10 @@ impl fmt::Display for Event {
             }
             EventKind::Left { worker } => write!(f, "left {worker}"),
             EventKind::Fenced { worker, reason } => write!(f, "fenced {worker}: {reason}"),
-            EventKind::Reclaimed { worker, tasks, handles } => {
+            EventKind::Reclaimed { worker, tasks, handles, suspect } => {
                 let (tasks, handles) = (Count(*tasks, "task"), Count(*handles, "handle"));
-                write!(f, "reclaimed {tasks} and {handles} from {worker}")
+                write!(f, "reclaimed {tasks} and {handles} from {worker}")?;
+                suspect.map_or(Ok(()), |suspect| write!(f, "; {suspect}"))
             }
             EventKind::TableFreed { table } => write!(f, "table {table} freed"),
             EventKind::CleanupFailed { error } => write!(f, "clean-up failed: {error}"),

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use allback_protocol::explain::{AccountKind, Explanation, Holder, HolderKind};
+use allback_protocol::explain::{AccountKind, Explanation, Holder, HolderKind, Suspect};
 use allback_protocol::{AccountId, WorkerId};
 
 use super::Bank;
 use super::audit::Spot;
+use super::task::Task;
 
 impl Bank {
     pub(crate) fn explain(&self, account: AccountId) -> Explanation {
@@ -22,13 +23,25 @@ impl Bank {
                 }
             },
         );
-        let mut explanation =
-            Explanation { open_as: self.open_as(account), ..Explanation::new(account) };
+        let (open_as, suspect) = (self.open_as(account), self.suspect(account));
+        let mut explanation = Explanation { open_as, suspect, ..Explanation::new(account) };
         for (spot, (shares, seconds)) in spots {
             let (kind, name) = self.describe(spot);
             explanation.add(kind, Holder { bank: self.id, name, shares, seconds });
         }
         explanation
+    }
+
+    fn suspect(&self, account: AccountId) -> Option<Suspect> {
+        let mut likeliest = None;
+        let mut consider = |task: &Task| {
+            let holds = || task.shares().any(|share| share.account() == account);
+            likeliest = likeliest.max(task.suspect().filter(|_| holds()));
+        };
+        let held = self.identities.live.values().flat_map(|identity| identity.tasks.values());
+        held.for_each(&mut consider);
+        self.surplus.visit(consider);
+        likeliest
     }
 
     fn open_as(&self, account: AccountId) -> Option<AccountKind> {

@@ -34,15 +34,18 @@ impl Bank {
 
     /// Retires an identity against its will. Its credit is reclaimed in the same step, never before.
     pub(super) fn fence(&mut self, worker: WorkerId, reason: String) {
-        if let Some(host) =
-            self.identities.live.get(&worker).map(|identity| identity.profile.host.clone())
-            && let Some((tasks, handles)) = self.retire(worker)
-        {
-            self.totals.fenced += 1;
-            let unix_ms = self.events.unix_ms;
-            self.events.push_fence(Fence { unix_ms, worker, host, reason, tasks });
-            self.events.push(EventKind::Reclaimed { worker, tasks, handles });
+        let Some(identity) = self.identities.live.get_mut(&worker) else { return };
+        for task in identity.tasks.values_mut() {
+            let fences = &mut task.history.get_or_insert_default().fences;
+            *fences = fences.saturating_add(1);
         }
+        let suspect = identity.tasks.values().filter_map(Task::suspect).max();
+        let (tasks, handles) = (identity.tasks.len() as u64, identity.handles.len() as u64);
+        let (host, unix_ms) = (identity.profile.host.clone(), self.events.unix_ms);
+        self.retire(worker);
+        self.totals.fenced += 1;
+        self.events.push_fence(Fence { unix_ms, worker, host, reason, tasks });
+        self.events.push(EventKind::Reclaimed { worker, tasks, handles, suspect });
     }
 
     pub(super) fn leave(&mut self, worker: WorkerId) {
@@ -62,10 +65,8 @@ impl Bank {
         self.send_home(Parcel { failure: Some(failure), ..Parcel::empty(job) });
     }
 
-    /// Says how many tasks and handles the identity held.
-    fn retire(&mut self, worker: WorkerId) -> Option<(u64, u64)> {
-        let mut identity = self.identities.remove(worker)?;
-        let held = (identity.tasks.len() as u64, identity.handles.len() as u64);
+    fn retire(&mut self, worker: WorkerId) {
+        let Some(mut identity) = self.identities.remove(worker) else { return };
         for id in identity.task_ids() {
             let task = identity.take_back(id, &mut self.ledger).expect("it was just listed");
             self.requeue(task);
@@ -73,7 +74,6 @@ impl Bank {
         identity.handles.into_values().for_each(|(share, _)| self.ledger.give_back(share));
         let fetched = identity.errands.into_values().flatten().flatten();
         fetched.for_each(|(share, _)| self.ledger.give_back(share));
-        Some(held)
     }
 
     fn requeue(&mut self, mut task: Task) {

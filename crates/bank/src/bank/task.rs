@@ -1,12 +1,16 @@
 use std::collections::BTreeSet;
 
 use allback_credit::{Ledger, Pool, Share};
+use allback_protocol::status::Suspect;
 use allback_protocol::task::{Delivery, Kind, Label, Place, Spawn};
 use allback_protocol::{JobId, ScopeId, WorkerId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::events::Stamp;
+
+/// After this many fences, people are told of a task.
+const SUSPECT_FENCES: u32 = 3;
 
 /// An accepted task. It keeps its shares until the commit that finishes it: a rerun needs them.
 #[derive(Debug, Serialize, Deserialize)]
@@ -37,6 +41,8 @@ pub(crate) struct Task {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct History {
     pub errors: u32,
+    /// How many workers were fenced while they held it.
+    pub fences: u32,
     pub flushed: BTreeSet<u64>,
 }
 
@@ -112,6 +118,11 @@ impl Task {
         self.tables.insert(0, scope);
         self.is_scoped = true;
         left
+    }
+
+    pub fn suspect(&self) -> Option<Suspect> {
+        let fences = self.history.as_ref()?.fences;
+        (fences >= SUSPECT_FENCES).then(|| Suspect { fences, depth: self.depth, job: self.job() })
     }
 
     pub fn label(&self) -> Label {

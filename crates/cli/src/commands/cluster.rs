@@ -8,6 +8,7 @@ use anyhow::Result;
 use indicatif::{DecimalBytes, HumanCount};
 use serde_json::{Value, json};
 
+use super::explain::suspect_json;
 use super::job;
 use crate::exit::Exit;
 use crate::output::{Output, table};
@@ -127,9 +128,12 @@ fn event_json(event: &Event) -> Value {
         EventKind::Fenced { worker, reason } => {
             json!({ "event": "fenced", "worker": worker.to_string(), "reason": reason })
         }
-        EventKind::Reclaimed { worker, tasks, handles } => {
-            let worker = worker.to_string();
-            json!({ "event": "reclaimed", "worker": worker, "tasks": tasks, "handles": handles })
+        EventKind::Reclaimed { worker, tasks, handles, suspect } => {
+            let (worker, suspect) = (worker.to_string(), suspect.map(suspect_json));
+            json!({
+                "event": "reclaimed", "worker": worker, "tasks": tasks, "handles": handles,
+                "suspect": suspect,
+            })
         }
         EventKind::TableFreed { table } => {
             json!({ "event": "table_freed", "table": table.to_string() })

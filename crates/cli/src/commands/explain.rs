@@ -1,8 +1,9 @@
 //! `allback explain`.
 
+use allback::status::Suspect;
 use allback::{AccountId, Client, ClientOptions, Error, Refusal};
 use anyhow::{Context, Result};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::exit::Exit;
 use crate::output::Output;
@@ -26,6 +27,11 @@ pub fn run(Args { subject, client }: Args, out: Output) -> Result<Exit> {
     let explanation = client.explain(account)?;
     let mut json = json!(explanation);
     json["account"] = account.to_string().into();
+    json["suspect"] = explanation.suspect.map(suspect_json).into();
     out.print(json, explanation)?;
     Ok(Exit::Success)
+}
+
+pub fn suspect_json(Suspect { fences, depth, job }: Suspect) -> Value {
+    json!({ "job": job.to_string(), "depth": depth, "fences": fences })
 }

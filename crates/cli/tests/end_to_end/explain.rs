@@ -54,3 +54,19 @@ fn explain_names_the_straggler_and_whatever_keeps_a_table() {
     eventually("nothing is left", || up.run("explain proof").stdout.contains("nothing holds"));
     up.run("explain prof").assert_error("neither a job's name nor an id");
 }
+
+#[test]
+fn a_task_that_crashes_its_workers_is_pointed_out_and_its_job_goes_on() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 2 --workers 4");
+    let (client, mended) = (up.client(), turn.path("mended"));
+    let job = client.submit("proof", &Do::Away(Do::CrashUnless(mended.clone()).into())).unwrap();
+    eventually("explain tells of it", || {
+        up.run("explain proof").stdout.contains("at depth 1 was on")
+    });
+    let events = up.run("events --json").json_lines(0);
+    let suspect = events.iter().map(|event| &event["suspect"]).find(|it| it["fences"] == 3);
+    assert_eq!(suspect.unwrap()["job"], job.id().to_string());
+    std::fs::write(mended, "").unwrap();
+    done(&job);
+}

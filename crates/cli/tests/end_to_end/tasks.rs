@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::contents::Link;
-use crate::harness::{Turn, eventually};
+use crate::harness::{Turn, eventually, signal};
 use crate::scheduling::Chore;
 use crate::scopes::Goal;
 
@@ -80,6 +80,8 @@ pub enum Do {
     /// Fails unless the file exists, and makes it.
     FailOnce(PathBuf),
     Panic,
+    /// Ends its worker's process, unless the file exists.
+    CrashUnless(PathBuf),
 }
 
 /// Holds tasks until a test opens it, and tells the test who has arrived.
@@ -157,6 +159,8 @@ impl Task for Do {
                 Err("bad luck")?;
             }
             Do::FailOnce(_) => {}
+            Do::CrashUnless(path) if !path.exists() => signal(std::process::id(), libc::SIGKILL),
+            Do::CrashUnless(_) => {}
             Do::Panic => panic!("the prover is confused"),
         }
         Ok(())
