@@ -5,14 +5,9 @@
 //! to the books all of that is one long run. The driver harvests every burst before it commits, so
 //! a task that turns out to take an hour holds nothing back.
 
-use std::time::Duration;
-
 use allback_protocol::link::Time;
 use allback_protocol::task::{Label, Place};
 use allback_worker::{Call, Effects, Handles, Run, Worker};
-
-use super::Context;
-use super::pause::{Pause, Paused};
 
 /// A burst ends when it has made this much, so that a harvest always fits in one commit.
 const BURST_BYTES: usize = 32 << 10;
@@ -39,14 +34,6 @@ pub(super) struct Input {
     pub label: Label,
     pub payload: Vec<u8>,
     pub tables: Handles,
-}
-
-/// Why a run left its thread.
-pub(super) enum End {
-    Finished,
-    Paused(Pause),
-    Erred(String),
-    Hindered,
 }
 
 impl Burst {
@@ -93,39 +80,24 @@ impl Burst {
         self.done.children.truncate(self.done.children.len() - current);
     }
 
-    /// Tells the books how the run ended. Gives it back if it has only paused.
-    pub fn report(
-        &mut self,
-        end: End,
-        cx: &mut Context,
-        took: Duration,
-        worker: &mut Worker,
-        now: Time,
-    ) -> Option<(Paused, Pause)> {
-        if !matches!(end, End::Finished) {
-            self.harvest(worker, now);
+    /// The running task has finished, with `effects`, and the burst ends with it.
+    pub fn finish(&mut self, effects: &mut Effects, worker: &mut Worker, now: Time) {
+        let run = self.run.take().expect("a run ends once");
+        if self.done.tally.finished == 0 {
+            worker.finish(run, effects, now);
+        } else {
+            self.drop_current();
+            self.done.absorb(effects);
+            worker.finish(run, &mut self.done, now);
         }
-        let run = self.run.take().expect("a run is reported once");
-        let (label, effects) = (cx.label, &mut cx.effects);
-        effects.took = Some(took);
-        match end {
-            End::Finished if self.done.tally.finished == 0 => worker.finish(run, effects, now),
-            End::Finished => {
-                self.drop_current();
-                self.done.absorb(effects);
-                worker.finish(run, &mut self.done, now);
-            }
-            End::Paused(pause) => {
-                worker.step_aside();
-                let effects = (!effects.is_empty()).then(|| Box::new(std::mem::take(effects)));
-                return Some((Paused { run, label, effects, took }, pause));
-            }
-            End::Erred(error) => worker.fail(run, error),
-            End::Hindered => worker.give_up(run),
-        }
-        effects.clear();
         self.bytes = 0;
-        None
+    }
+
+    /// The running task has not finished, and the burst ends before it. Gives that task's run.
+    pub fn interrupt(&mut self, worker: &mut Worker, now: Time) -> Run {
+        self.harvest(worker, now);
+        self.bytes = 0;
+        self.run.take().expect("a run ends once")
     }
 }
 

@@ -1,20 +1,21 @@
-use std::any::TypeId;
+use std::any::{Any, TypeId};
+use std::pin::Pin;
 use std::sync::Arc;
+use std::time::Instant;
 
 use allback_protocol::task::{Counter, Kind, Label, Place};
 use allback_protocol::{BankId, JobId, WorkerId};
 use allback_store::{Mapped, StoreError};
-use allback_worker::{Call, Effects, Handles, Payload};
+use allback_worker::{Call, Effects, Emitted, Handles, Payload};
 use bytes::Bytes;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use serde::Serialize;
 
 use super::burst::BurstLock;
-use super::pause::Pause;
-use super::scope::Gathered;
-use super::threads::Threads;
 use crate::error::check_name;
 use crate::node::{Holds, Identity};
-use crate::{Error, TableRef, Task, payload};
+use crate::{Error, TableRef, Task, TaskError, payload};
 
 /// What a running task can do.
 ///
@@ -22,7 +23,7 @@ use crate::{Error, TableRef, Task, payload};
 /// If it errs or its worker fails, they are dropped and the task runs again.
 pub struct Context {
     identity: Arc<Identity>,
-    pub(super) threads: Arc<Threads>,
+    kept: Arc<Kept>,
     burst: Arc<BurstLock>,
     pub(super) label: Label,
     pub(super) effects: Effects,
@@ -209,9 +210,7 @@ impl Context {
     /// Table references belong here and not in a `static`: this starts afresh when the worker is
     /// fenced, which is when they become void.
     pub fn kept<T: Default + Send + Sync + 'static>(&self) -> Arc<T> {
-        let mut kept = self.threads.kept.lock();
-        let value = kept.entry(TypeId::of::<T>()).or_insert_with(|| Arc::new(T::default()));
-        value.clone().downcast().expect("it is filed under its type")
+        self.kept.get_or(Arc::default)
     }
 
     /// Whether nothing that this run does can count any more, because its job or scope is ending early or
@@ -244,11 +243,7 @@ impl Context {
         self.identity.id()
     }
 
-    pub(super) fn new(
-        identity: Arc<Identity>,
-        threads: Arc<Threads>,
-        burst: Arc<BurstLock>,
-    ) -> Self {
+    pub(super) fn new(identity: Arc<Identity>, kept: Arc<Kept>, burst: Arc<BurstLock>) -> Self {
         let label = Label {
             job: JobId::new(BankId::FIRST, 0),
             scope: None,
@@ -258,7 +253,7 @@ impl Context {
         };
         Context {
             identity,
-            threads,
+            kept,
             burst,
             label,
             effects: Effects::default(),
@@ -297,5 +292,31 @@ impl Context {
             self.was_hindered = true;
         }
         result
+    }
+}
+
+/// The rest of a task.
+pub(super) type Then = Box<dyn FnOnce(&mut Context) -> Result<(), TaskError> + Send>;
+
+/// What a task has asked to wait for.
+pub(super) enum Pause {
+    Until(Instant, Then),
+    For(Pin<Box<dyn Future<Output = Then> + Send>>),
+}
+
+/// What a scope left for its continuation.
+pub(super) struct Gathered {
+    pub results: Vec<Emitted>,
+    pub was_cancelled: bool,
+}
+
+/// What the tasks of one identity [keep](Context::kept) between them: one value of each type.
+#[derive(Default)]
+pub(super) struct Kept(Mutex<FxHashMap<TypeId, Arc<dyn Any + Send + Sync>>>);
+
+impl Kept {
+    pub fn get_or<T: Any + Send + Sync>(&self, first: impl FnOnce() -> Arc<T>) -> Arc<T> {
+        let value = self.0.lock().entry(TypeId::of::<T>()).or_insert_with(|| first()).clone();
+        value.downcast().expect("it is filed under its type")
     }
 }

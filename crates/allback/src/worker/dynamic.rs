@@ -1,6 +1,6 @@
 //! Task types that are known only at run time, which is what other languages build on.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use allback_protocol::task::Kind;
 use serde::{Deserialize, Serialize};
@@ -27,10 +27,10 @@ impl Task for DynamicTask {
     const NAME: &'static str = "dynamic";
 
     fn run(self, cx: &mut Context) -> Result<(), TaskError> {
-        let threads = cx.threads.clone();
-        match threads.handlers.dynamic.by_name.get(&self.name) {
+        let types = cx.kept::<DynamicTypes>();
+        match types.by_name.get(&self.name) {
             Some(run) => run(self, cx),
-            None => Err(threads.handlers.unknown().into()),
+            None => Err(unknown_type(types.by_name.keys().map(String::as_str)).into()),
         }
     }
 
@@ -39,7 +39,7 @@ impl Task for DynamicTask {
     }
 }
 
-/// The dynamic task types that a worker knows.
+/// The dynamic task types that a worker knows. Tasks find them among what is [kept](Context::kept).
 #[derive(Default)]
 pub(super) struct DynamicTypes {
     pub by_name: BTreeMap<String, Box<Run>>,
@@ -58,4 +58,11 @@ impl DynamicTypes {
 /// The name in an encoded dynamic task, of which it is the first field.
 pub(super) fn name_in(payload: &[u8]) -> Option<&str> {
     postcard::take_from_bytes(payload).ok().map(|(name, _)| name)
+}
+
+/// The error of a task whose type is none of `known`.
+#[cold]
+pub(super) fn unknown_type<'a>(known: impl Iterator<Item = &'a str>) -> String {
+    let names: BTreeSet<_> = known.filter(|&name| name != DynamicTask::NAME).collect();
+    format!("unknown task type; the worker knows only {}", Vec::from_iter(names).join(", "))
 }

@@ -2,6 +2,7 @@
 
 use std::any::Any;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
 
 use allback_protocol::codec;
 use allback_protocol::scope::Continuation;
@@ -9,15 +10,15 @@ use allback_protocol::task::Kind;
 use allback_worker::Handles;
 use rustc_hash::FxHashMap;
 
+use super::context::{Gathered, Kept, Then};
 use super::dynamic::{self, DynamicTask, DynamicTypes};
-use super::pause::Then;
-use super::scope::Gathered;
+use crate::table::OpenPassage;
 use crate::{Context, Task, TaskError, payload};
 
 #[derive(Default)]
 pub(super) struct Handlers {
     by_kind: FxHashMap<Kind, Handler>,
-    pub dynamic: DynamicTypes,
+    dynamic: Arc<DynamicTypes>,
 }
 
 struct Handler {
@@ -30,7 +31,7 @@ impl Handlers {
         let run_json = |payload: &[u8], _: &mut Handles, cx: &mut Context| {
             serde_json::from_slice::<T>(payload)?.run(cx)
         };
-        self.insert(Kind::of(T::NAME), Handler { name: T::NAME, run: payload::run_task::<T> });
+        self.insert(Kind::of(T::NAME), Handler { name: T::NAME, run: run_task::<T> });
         self.insert(payload::json_kind(T::NAME), Handler { name: T::NAME, run: run_json });
     }
 
@@ -38,14 +39,22 @@ impl Handlers {
         if self.dynamic.by_name.is_empty() {
             self.add::<DynamicTask>();
         }
-        self.dynamic.by_name.insert(name.into(), run);
+        let types = Arc::get_mut(&mut self.dynamic).expect("types are added before a worker runs");
+        types.by_name.insert(name.into(), run);
         let run_json = |json: &[u8], _: &mut Handles, cx: &mut Context| {
-            let task = cx.threads.handlers.dynamic.task_from_json(cx.label.kind, json);
+            let task = cx.kept::<DynamicTypes>().task_from_json(cx.label.kind, json);
             task.expect("its kind led here").run(cx)
         };
         // A worker has its types for as long as the process runs.
         let name = String::from(name).leak();
         self.insert(payload::json_kind(name), Handler { name, run: run_json });
+    }
+
+    /// What the tasks of a new identity start with.
+    pub fn new_kept(&self) -> Kept {
+        let kept = Kept::default();
+        kept.get_or(|| self.dynamic.clone());
+        kept
     }
 
     fn insert(&mut self, kind: Kind, handler: Handler) {
@@ -67,7 +76,7 @@ impl Handlers {
         let Some(Handler { name, run }) = self.by_kind.get(&kind) else {
             return match kind {
                 Continuation::KIND => self.run_continuation(payload, tables, cx),
-                _ => Err(self.unknown()),
+                _ => Err(dynamic::unknown_type(self.by_kind.values().map(|handler| handler.name))),
             };
         };
         cx.name = name;
@@ -94,14 +103,23 @@ impl Handlers {
         cx.gathered = None;
         result
     }
+}
 
-    #[cold]
-    pub fn unknown(&self) -> String {
-        let mut names: Vec<_> = self.by_kind.values().map(|handler| handler.name).collect();
-        names.retain(|&name| name != DynamicTask::NAME);
-        names.sort_unstable();
-        names.dedup();
-        format!("unknown task type; the worker knows only {}", names.join(", "))
+/// Decodes a task and runs it. They are one step so that the task is not moved in between, which
+/// costs a tiny task more than decoding does.
+#[inline]
+fn run_task<T: Task>(
+    payload: &[u8],
+    tables: &mut Handles,
+    cx: &mut Context,
+) -> Result<(), TaskError> {
+    let passage = OpenPassage::new(tables);
+    match T::deserialize(&mut postcard::Deserializer::from_bytes(payload)) {
+        Ok(task) => {
+            drop(passage);
+            task.run(cx)
+        }
+        Err(error) => Err(payload::encoding(error).into()),
     }
 }
 

@@ -1,13 +1,18 @@
 //! A process that runs tasks.
+//!
+//! From the top down: the `crew` starts threads, and the `roster` knows which of them sleep. Each is
+//! a `runner`, which finds a task's code among the `handlers` and lends it a `context`. Tiny tasks
+//! follow each other in a `burst`.
 
 mod burst;
 mod context;
+mod crew;
 mod dynamic;
 mod handlers;
 mod pause;
+mod roster;
+mod runner;
 mod scope;
-mod thread;
-mod threads;
 
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -21,9 +26,9 @@ use clap::Parser;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 pub use self::context::Context;
+use self::crew::ThreadCrew;
 pub use self::dynamic::DynamicTask;
 use self::handlers::Handlers;
-use self::threads::Threads;
 use crate::node::{Identity, Node, Post, Queries};
 use crate::{Error, Task, TaskError, WorkerFlags, WorkerOptions};
 
@@ -104,7 +109,7 @@ impl Worker {
             .unwrap_or(std::thread::available_parallelism().map_or(1, |n| n.get() as u32));
         let (slots, handlers) = (options.slots.unwrap_or(cores), Arc::new(self.handlers));
         loop {
-            let crew = Threads::new(handlers.clone(), slots);
+            let crew = ThreadCrew::new(handlers.clone(), slots);
             let identity = node.new_identity(&post, Some(Box::new(crew)), slots, cores);
             let mut is_stopping = false;
             let result = tokio::select! {

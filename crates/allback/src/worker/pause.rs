@@ -13,8 +13,8 @@ use allback_protocol::task::Label;
 use allback_worker::{Effects, Run};
 use tokio::runtime;
 
-use super::scope::Gathered;
-use crate::{Context, TaskError};
+use super::context::{Context, Gathered, Pause, Then};
+use crate::TaskError;
 
 impl Context {
     /// Has this task go on with `then` once `delay` has passed, without holding a thread meanwhile.
@@ -83,15 +83,6 @@ impl Lent {
         (cx.was_hindered, cx.has_mapped) = (self.was_hindered, self.has_mapped);
         cx
     }
-}
-
-/// The rest of a task.
-pub(super) type Then = Box<dyn FnOnce(&mut Context) -> Result<(), TaskError> + Send>;
-
-/// What a task has asked to wait for.
-pub(super) enum Pause {
-    Until(Instant, Then),
-    For(Pin<Box<dyn Future<Output = Then> + Send>>),
 }
 
 /// A run that is not on any thread.

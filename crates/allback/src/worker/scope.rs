@@ -5,7 +5,7 @@ use allback_protocol::task::{Members, Place};
 use allback_worker::{Emitted, Handle};
 use serde::de::DeserializeOwned;
 
-use super::Context;
+use super::context::{Context, Gathered};
 use crate::{Error, Task, payload};
 
 /// The place of a continuation whose members are still being spawned.
@@ -107,15 +107,12 @@ impl Context {
     }
 }
 
-/// What a scope left for its continuation.
-pub(super) struct Gathered {
-    results: Vec<Emitted>,
-    was_cancelled: bool,
-}
-
 impl Gathered {
     /// `tables` are those of each result in turn.
-    pub fn new(continuation: &Continuation, mut tables: impl Iterator<Item = Handle>) -> Gathered {
+    pub(super) fn new(
+        continuation: &Continuation,
+        mut tables: impl Iterator<Item = Handle>,
+    ) -> Gathered {
         let results = continuation.results.iter().map(|&Piece { tables: count, payload }| {
             Emitted { tables: tables.by_ref().take(count).collect(), payload: payload.into() }
         });

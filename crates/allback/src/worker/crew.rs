@@ -1,0 +1,83 @@
+//! Starts and wakes a worker's threads. They start when first needed, so an idle worker is small.
+//!
+//! A slot is a place for one running task, and the books count those. A task needs a thread only
+//! while it is not paused, so there are at most as many threads as slots, and often far fewer.
+
+use std::sync::Arc;
+use std::thread;
+
+use allback_protocol::link::Time;
+use allback_worker::Worker;
+use parking_lot::Mutex;
+
+use super::burst::BurstLock;
+use super::context::{Context, Kept};
+use super::handlers::Handlers;
+use super::roster::{Recruit, Roster};
+use super::runner::Runner;
+use crate::node::{Crew, Demand, Identity};
+
+/// Provers recurse deeply, and a stack costs only what is used of it.
+const STACK_BYTES: usize = 16 << 20;
+/// Whoever sees work wakes at most this many, and they wake more if there is still work.
+const FAN_OUT: usize = 2;
+
+/// The threads of one identity. Those of a fenced one finish their tasks in vain and end, while the
+/// next identity has its own.
+pub(super) struct ThreadCrew {
+    handlers: Arc<Handlers>,
+    kept: Arc<Kept>,
+    roster: Arc<Roster>,
+    /// One for each thread.
+    bursts: Mutex<Vec<Arc<BurstLock>>>,
+}
+
+impl ThreadCrew {
+    /// A crew of at most `limit` threads.
+    pub fn new(handlers: Arc<Handlers>, limit: u32) -> ThreadCrew {
+        let (kept, roster) = (Arc::new(handlers.new_kept()), Arc::new(Roster::new(limit)));
+        ThreadCrew { handlers, kept, roster, bursts: Mutex::default() }
+    }
+
+    fn start_thread(&self, identity: &Arc<Identity>) {
+        let burst = Arc::<BurstLock>::default();
+        let cx = Context::new(identity.clone(), self.kept.clone(), burst.clone());
+        let runner = Runner {
+            identity: identity.clone(),
+            handlers: self.handlers.clone(),
+            roster: self.roster.clone(),
+            burst: burst.clone(),
+        };
+        // Held across the start, so that no harvest misses the new thread's burst.
+        let mut bursts = self.bursts.lock();
+        let thread = thread::Builder::new().name("tasks".into()).stack_size(STACK_BYTES);
+        match thread.spawn(move || runner.work(cx)) {
+            Ok(_) => bursts.push(burst),
+            Err(error) => {
+                self.roster.withdraw();
+                tracing::warn!("cannot start another thread for tasks: {error}");
+            }
+        }
+    }
+}
+
+impl Crew for ThreadCrew {
+    fn harvest(&self, worker: &mut Worker, now: Time) {
+        for burst in self.bursts.lock().iter() {
+            burst.lock().harvest(worker, now);
+        }
+    }
+
+    fn rouse(&self, identity: &Arc<Identity>, demand: Demand) {
+        for recruit in std::iter::from_fn(|| self.roster.recruit(&demand)).take(FAN_OUT) {
+            match recruit {
+                Recruit::Wake(thread) => thread.unpark(),
+                Recruit::Start => self.start_thread(identity),
+            }
+        }
+    }
+
+    fn dismiss(&self) {
+        self.roster.dismiss();
+    }
+}
