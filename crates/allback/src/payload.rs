@@ -5,7 +5,7 @@
 
 use allback_protocol::codec;
 use allback_protocol::task::{Kind, MAX_PAYLOAD_BYTES};
-use allback_worker::{Emitted, Handles, Payload};
+use allback_worker::{Emitted, Handles};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -20,16 +20,17 @@ pub(crate) fn json_kind(type_name: &str) -> Kind {
     Kind::of(&format!("{type_name} as JSON"))
 }
 
+/// Encodes a task at the end of `payload`. After an error, part of it may be there.
 #[inline(always)]
 pub(crate) fn encode_task(
     task: &impl Serialize,
-    payload: &mut Payload,
+    payload: &mut Vec<u8>,
     tables: &mut Handles,
 ) -> Result<(), Error> {
-    let passage = OpenPassage::new(tables);
+    let (start, passage) = (payload.len(), OpenPassage::new(tables));
     codec::try_append(payload, task).map_err(encoding)?;
     drop(passage);
-    check_size(payload, tables)
+    check_size(&payload[start..], tables)
 }
 
 pub(crate) fn encode_result(result: &impl Serialize) -> Result<Emitted, Error> {

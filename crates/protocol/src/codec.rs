@@ -3,7 +3,6 @@
 use bytes::Bytes;
 use postcard::ser_flavors::Flavor;
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
 /// Bytes that are not what they were expected to be. Retrying cannot help.
 #[derive(Debug, thiserror::Error)]
@@ -24,10 +23,7 @@ pub fn append<T: Serialize + ?Sized>(bytes: &mut Vec<u8>, value: &T) {
 
 /// Encodes any value at the end of `bytes`. After an error, part of it may be there.
 #[inline(always)] // Part of every tiny task.
-pub fn try_append<T: Serialize + ?Sized>(
-    bytes: &mut impl Buffer,
-    value: &T,
-) -> postcard::Result<()> {
+pub fn try_append<T: Serialize + ?Sized>(bytes: &mut Vec<u8>, value: &T) -> postcard::Result<()> {
     value.serialize(&mut postcard::Serializer { output: Append(bytes) })
 }
 
@@ -50,59 +46,25 @@ pub fn decode_each<'a, T: Deserialize<'a>>(
     })
 }
 
-/// Bytes that a value can be encoded at the end of.
-pub trait Buffer {
-    /// Adds `bytes` at the end.
-    fn write(&mut self, bytes: &[u8]);
-}
-
-impl Buffer for Vec<u8> {
-    #[inline(always)]
-    fn write(&mut self, bytes: &[u8]) {
-        match bytes {
-            // Most numbers are this short, and are not worth a call to `memcpy`.
-            &[byte] => self.push(byte),
-            _ => self.extend_from_slice(bytes),
-        }
-    }
-}
-
-impl<const INLINE: usize> Buffer for SmallVec<[u8; INLINE]> {
-    /// Inlined, a field of fixed size is copied without a call. `extend_from_slice` makes two.
-    #[inline(always)]
-    fn write(&mut self, bytes: &[u8]) {
-        let len = self.len();
-        if bytes.len() > self.capacity() - len {
-            std::hint::cold_path();
-            // What outgrows the inline bytes gets enough at once for most tasks.
-            self.reserve(bytes.len().max(64));
-        }
-        // SAFETY: there is room for `bytes` after `len`, and they are written before they count.
-        unsafe {
-            let end = self.as_mut_ptr().add(len);
-            match bytes {
-                &[byte] => end.write(byte),
-                _ => end.copy_from_nonoverlapping(bytes.as_ptr(), bytes.len()),
-            }
-            self.set_len(len + bytes.len());
-        }
-    }
-}
-
 /// Postcard's own way to extend a vector copies payloads a byte at a time.
-struct Append<'a, B>(&'a mut B);
+struct Append<'a>(&'a mut Vec<u8>);
 
-impl<B: Buffer> Flavor for Append<'_, B> {
+impl Flavor for Append<'_> {
     type Output = ();
 
     #[inline]
     fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-        self.try_extend(&[byte])
+        self.0.push(byte);
+        Ok(())
     }
 
     #[inline(always)]
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        self.0.write(bytes);
+        match bytes {
+            // Most numbers are this short, and are not worth a call to `memcpy`.
+            &[byte] => self.0.push(byte),
+            _ => self.0.extend_from_slice(bytes),
+        }
         Ok(())
     }
 

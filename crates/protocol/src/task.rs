@@ -163,6 +163,8 @@ impl Counter {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Counters(Vec<(Arc<str>, Option<Counter>)>);
 
+const NAMES_KEPT: usize = 16;
+
 impl Counters {
     /// Folds `change` into the counter called `name`.
     #[inline(always)] // The name is usually a constant, which is then compared without a call.
@@ -177,18 +179,24 @@ impl Counters {
     #[inline]
     pub fn merge(&mut self, other: &Counters) {
         for (name, change) in &other.0 {
-            let Some(change) = *change else { continue };
-            match self.0.iter_mut().find(|(known, _)| Arc::ptr_eq(known, name) || known == name) {
-                Some((_, counter)) => fold(counter, change),
-                None => self.introduce(name.clone(), change),
-            }
+            change.inspect(|&change| self.count_shared(name, change));
+        }
+    }
+
+    /// Like [`Counters::merge`], and then clears `other`.
+    #[inline(always)] // Part of every tiny task.
+    pub fn absorb(&mut self, other: &mut Counters) {
+        for (name, change) in &mut other.0 {
+            change.take().inspect(|&change| self.count_shared(name, change));
+        }
+        if other.0.len() > NAMES_KEPT {
+            other.clear();
         }
     }
 
     /// Forgets every value.
     #[inline]
     pub fn clear(&mut self) {
-        const NAMES_KEPT: usize = 16;
         if self.0.len() > NAMES_KEPT {
             self.0.clear();
         }
@@ -198,6 +206,14 @@ impl Counters {
     /// Every counter's name and value.
     pub fn iter(&self) -> impl Iterator<Item = (&str, u64)> {
         self.0.iter().filter_map(|(name, counter)| Some((&**name, counter.as_ref()?.value())))
+    }
+
+    #[inline(always)]
+    fn count_shared(&mut self, name: &Arc<str>, change: Counter) {
+        match self.0.iter_mut().find(|(known, _)| Arc::ptr_eq(known, name) || known == name) {
+            Some((_, counter)) => fold(counter, change),
+            None => self.introduce(name.clone(), change),
+        }
     }
 
     #[cold]

@@ -15,7 +15,7 @@ use allback_protocol::status::JobStatus;
 use allback_protocol::task::Kind;
 use allback_protocol::{BankId, ClusterId, JobId};
 use allback_store::Mapped;
-use allback_worker::{Handle, Handles, Outcome, Payload};
+use allback_worker::{Handle, Handles, Outcome};
 use bytes::Bytes;
 use parking_lot::Mutex;
 
@@ -72,7 +72,7 @@ impl Client {
     /// Repeating it is harmless: while a job of this name exists, you get that job, or an error if
     /// it began with a different task.
     pub fn submit<T: Task>(&self, name: &str, task: &T) -> Result<Job, Error> {
-        let (mut payload, mut tables) = (Payload::new(), Handles::new());
+        let (mut payload, mut tables) = (Vec::new(), Handles::new());
         payload::encode_task(task, &mut payload, &mut tables)?;
         self.submit_encoded(name, T::NAME, Kind::of(T::NAME), &payload, tables)
     }

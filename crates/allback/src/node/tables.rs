@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use allback_protocol::commit::{Cleanup, Contents, Request};
 use allback_protocol::task::Kind;
 use allback_store::{Mapped, StoreError};
-use allback_worker::{Handle, Handles, Outcome, Payload};
+use allback_worker::{Handle, Handles, Outcome};
 use bytes::Bytes;
 
 use super::Identity;
@@ -48,11 +48,10 @@ impl Holds {
     }
 
     pub fn cleanup<T: Task>(task: &T) -> Result<Holds, Error> {
-        let (mut payload, mut tables) = (Payload::new(), Handles::new());
+        let (mut payload, mut tables) = (Vec::new(), Handles::new());
         payload::encode_task(task, &mut payload, &mut tables)?;
         let ids = tables.iter().map(Handle::table).collect();
-        let cleanup =
-            Some(Cleanup { kind: Kind::of(T::NAME), tables: ids, payload: payload.to_vec() });
+        let cleanup = Some(Cleanup { kind: Kind::of(T::NAME), tables: ids, payload });
         let contents = Contents { references: Vec::new(), cleanup };
         Ok(Holds { request: Request::OpenTableWith(contents), tables, nesting: 0 })
     }

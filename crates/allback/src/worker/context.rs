@@ -6,13 +6,14 @@ use std::time::Instant;
 use allback_protocol::task::{Counter, Kind, Label, Place};
 use allback_protocol::{BankId, JobId, WorkerId};
 use allback_store::{Mapped, StoreError};
-use allback_worker::{Call, Effects, Emitted, Handles, Payload};
+use allback_worker::{Call, Effects, Emitted};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 
 use super::burst::BurstLock;
+use super::stack::{FULL_BYTES, Stack};
 use crate::error::check_name;
 use crate::node::{Holds, Identity};
 use crate::{Error, TableRef, Task, TaskError, payload};
@@ -27,6 +28,8 @@ pub struct Context {
     burst: Arc<BurstLock>,
     pub(super) label: Label,
     pub(super) effects: Effects,
+    /// The children that come after those in `effects`, while they can stay packed.
+    pub(super) youngest: Stack,
     /// The name of the task's type.
     pub(super) name: &'static str,
     pub(super) pause: Option<Pause>,
@@ -39,7 +42,7 @@ pub struct Context {
 
 impl Context {
     /// Adds a child. It starts after this task has returned, on this worker unless others are idle.
-    #[inline]
+    #[inline(always)] // Part of every tiny task.
     pub fn spawn<T: Task>(&mut self, task: &T) -> Result<(), Error> {
         self.spawn_at(Place::Anywhere, task)
     }
@@ -47,19 +50,16 @@ impl Context {
     /// Adds a child that should run in a certain place.
     #[inline]
     pub fn spawn_at<T: Task>(&mut self, place: Place, task: &T) -> Result<(), Error> {
-        let (kind, depth) = (const { Kind::of(T::NAME) }, self.label.depth.saturating_add(1));
-        let label = Label { kind, depth, priority: task.priority(), ..self.label };
-        let call = Call { label, place, tables: Handles::new(), payload: Payload::new() };
-        // Encoded where it will stay: moving bytes that were just written stalls the processor.
-        let Call { payload, tables, .. } = self.effects.children.push_mut(call);
-        match payload::encode_task(task, payload, tables).and_then(|()| self.identity.check(tables))
-        {
-            Ok(()) => Ok(()),
-            Err(error) => {
-                self.effects.children.pop();
-                self.note(Err(error))
-            }
+        let (depth, priority) = (self.label.depth.saturating_add(1), task.priority());
+        if let Err(error) = self.youngest.push(task, depth, |tables| self.identity.check(tables)) {
+            return self.note(Err(error));
         }
+        let stays = place == Place::Anywhere && priority == self.label.priority;
+        if !stays || self.youngest.bytes() > FULL_BYTES {
+            let child = self.children().last_mut().expect("it was just pushed");
+            (child.place, child.label.priority) = (place, priority);
+        }
+        Ok(())
     }
 
     /// Starts the children spawned so far, and waits until the cluster has accepted them.
@@ -71,7 +71,7 @@ impl Context {
         if self.is_filling_scope() {
             return Err(Error::FlushInScope);
         }
-        let children = std::mem::take(&mut self.effects.children);
+        let children = std::mem::take(self.children());
         let outcome = self.identity.ask(|worker, now| {
             let mut burst = self.burst.lock();
             burst.harvest(worker, now);
@@ -257,6 +257,7 @@ impl Context {
             burst,
             label,
             effects: Effects::default(),
+            youngest: Stack::default(),
             name: "",
             pause: None,
             was_hindered: false,
@@ -265,9 +266,18 @@ impl Context {
         }
     }
 
+    /// Starts on a task that differs from the last one only in these.
     #[inline]
-    pub(super) fn begin(&mut self, label: Label) {
-        (self.label, self.was_hindered, self.has_mapped) = (label, false, false);
+    pub(super) fn begin(&mut self, kind: Kind, depth: u32) {
+        (self.label.kind, self.label.depth) = (kind, depth);
+        (self.was_hindered, self.has_mapped) = (false, false);
+    }
+
+    /// All children so far. This moves the youngest to `effects`.
+    pub(super) fn children(&mut self) -> &mut Vec<Call> {
+        self.youngest.unpack(self.label, &mut self.effects.children);
+        self.youngest.clear();
+        &mut self.effects.children
     }
 
     fn put_holding(&mut self, bytes: Bytes, holds: Holds) -> Result<TableRef, Error> {

@@ -2,7 +2,7 @@
 //!
 //! From the top down: the `crew` starts threads, and the `roster` knows which of them sleep. Each is
 //! a `runner`, which finds a task's code among the `handlers` and lends it a `context`. Tiny tasks
-//! follow each other in a `burst`.
+//! follow each other in a `burst`, from a `stack`.
 
 mod burst;
 mod context;
@@ -13,6 +13,7 @@ mod pause;
 mod roster;
 mod runner;
 mod scope;
+mod stack;
 
 use std::process::ExitCode;
 use std::sync::Arc;

@@ -4,10 +4,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use allback_protocol::link::Time;
-use allback_protocol::task::Label;
-use allback_worker::Worker;
+use allback_worker::{Handles, Worker};
 
-use super::burst::{BurstLock, Input};
+use super::burst::BurstLock;
 use super::context::{Context, Pause, Then};
 use super::handlers::{self, Handlers};
 use super::pause::Paused;
@@ -27,8 +26,9 @@ pub(super) struct Runner {
 
 /// What a thread is to do next.
 enum Work {
-    Start(Input),
-    Resume(Label, Then),
+    /// A task with these tables.
+    Start(Handles),
+    Resume(Then),
 }
 
 /// Why a run left its thread.
@@ -56,51 +56,59 @@ impl Runner {
                     worker.step_back(now);
                     took = paused.took;
                     paused.effects.into_iter().for_each(|effects| cx.effects = *effects);
-                    (paused.run, Work::Resume(paused.label, then))
+                    cx.label = paused.label;
+                    (paused.run, Work::Resume(then))
                 } else if let Some(run) = worker.start(now) {
                     took = Duration::ZERO;
-                    let input = Input::new(worker.call(&run), std::mem::take(&mut payload));
-                    (run, Work::Start(input))
+                    let call = worker.call(&run);
+                    cx.label = call.label;
+                    payload.clear();
+                    payload.extend_from_slice(&call.payload);
+                    let tables = call.tables.clone();
+                    (run, Work::Start(tables))
                 } else {
                     roster.lie_down();
                     return None;
                 };
-                let mut burst = burst.lock();
-                (burst.run, burst.is_allowed) = (Some(run), worker.allows_burst());
+                burst.lock().begin(run, worker.allows_burst().then_some(cx.label));
                 Some(work)
             });
             let Some(work) = work else { if roster.sleep() { continue } else { return } };
             let began = Instant::now();
-            end = Some(match work {
-                Work::Start(mut input) => {
-                    let end = self.run_burst(&mut input, &mut cx);
-                    payload = input.payload;
-                    end
-                }
-                Work::Resume(label, then) => {
-                    cx.begin(label);
-                    conclude(handlers::run_rest(then, &mut cx), &mut cx)
-                }
-            });
+            cx.begin(cx.label.kind, cx.label.depth);
+            let result = match work {
+                Work::Start(tables) => self.run_burst(&payload, tables, &mut cx),
+                Work::Resume(then) => handlers::run_rest(then, &mut cx),
+            };
+            end = Some(conclude(result, &mut cx));
             took += began.elapsed();
         }
     }
 
-    fn run_burst(&self, input: &mut Input, cx: &mut Context) -> End {
+    /// Runs a task, and its descendants for as long as the burst goes on. Gives the last one's result.
+    fn run_burst(
+        &self,
+        mut payload: &[u8],
+        mut tables: Handles,
+        cx: &mut Context,
+    ) -> Result<(), String> {
         let (handlers, burst) = (&*self.handlers, &*self.burst);
         loop {
-            cx.begin(input.label);
-            let result = handlers.run(input.label.kind, &input.payload, &mut input.tables, cx);
-            if !input.tables.is_empty() {
-                input.tables.clear();
+            handlers.run(cx.label.kind, payload, &mut tables, cx)?;
+            if !tables.is_empty() {
+                tables.clear();
             }
-            if result.is_err() || cx.pause.is_some() {
-                return conclude(result, cx);
+            if cx.pause.is_some() {
+                return Ok(());
             }
-            cx.effects.count_task(input.label.depth);
-            if !burst.lock().advance(&mut cx.effects, input) {
-                return End::Finished;
-            }
+            let mut burst = burst.lock();
+            let next = burst.advance(cx.label.depth, &mut cx.effects, &mut cx.youngest);
+            let Some((child, on_stack, handles)) = next else { return Ok(()) };
+            cx.begin(child.kind, child.depth);
+            handles.iter().for_each(|handle| tables.push(handle.clone()));
+            // SAFETY: the bytes stay as they are until the burst advances or begins anew. Only this
+            // thread has it do either, and not before the task that reads them has returned.
+            payload = unsafe { &*std::ptr::from_ref(on_stack) };
         }
     }
 
@@ -133,6 +141,7 @@ impl Runner {
 
 /// What it means that the user's code returned.
 fn conclude(result: Result<(), String>, cx: &mut Context) -> End {
+    cx.children();
     match (result, cx.pause.take()) {
         (Ok(()), None) => {
             cx.effects.count_task(cx.depth());

@@ -59,10 +59,10 @@ impl Context {
         then: &impl Task,
         members: impl FnOnce(&mut Context) -> Result<(), E>,
     ) -> Result<(), E> {
-        let at = self.effects.children.len();
+        let at = self.children().len();
         self.spawn_at(FILLING, then)?;
-        members(self).inspect_err(|_| self.effects.children.truncate(at))?;
-        let members = Members((self.effects.children.len() - at - 1) as u32);
+        members(self).inspect_err(|_| self.children().truncate(at))?;
+        let members = Members((self.children().len() - at - 1) as u32);
         self.effects.children[at].place = Place::After(members);
         Ok(())
     }

@@ -1,0 +1,136 @@
+//! Children, packed so that a tiny task has few bytes to write and move.
+
+use allback_protocol::task::{Kind, Label, Place};
+use allback_worker::{Call, Handle, Handles, Payload};
+
+use crate::{Error, Task, payload};
+
+/// A stack is unpacked when it has this much, so that one always fits in a commit.
+pub(super) const FULL_BYTES: usize = 32 << 10;
+
+/// Children that may run anywhere, and have their ancestor's job, scope and priority.
+#[derive(Default)]
+pub(super) struct Stack {
+    children: Vec<Packed>,
+    payloads: Vec<u8>,
+    tables: Vec<Handle>,
+}
+
+/// What tells a child from the others.
+#[derive(Clone, Copy)]
+pub(super) struct Packed {
+    pub kind: Kind,
+    pub depth: u32,
+    /// Where its payload is.
+    start: u32,
+    end: u32,
+    /// How many of the tables are its own.
+    tables: u32,
+}
+
+impl Stack {
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.children.len()
+    }
+
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.children.is_empty()
+    }
+
+    /// Roughly its size in a commit.
+    #[inline]
+    pub fn bytes(&self) -> usize {
+        32 * self.children.len() + self.payloads.len() + 10 * self.tables.len()
+    }
+
+    /// The child that was pushed last, with its payload and its tables.
+    #[inline]
+    pub fn top(&self) -> Option<(Packed, &[u8], &[Handle])> {
+        let top = *self.children.last()?;
+        let payload = &self.payloads[top.start as usize..top.end as usize];
+        Some((top, payload, &self.tables[self.tables.len() - top.tables as usize..]))
+    }
+
+    /// Encodes a child, and pushes it unless `check` refuses its tables.
+    #[inline(always)] // Part of every tiny task.
+    pub fn push<T: Task>(
+        &mut self,
+        task: &T,
+        depth: u32,
+        check: impl FnOnce(&[Handle]) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let (start, mut handles) = (self.payloads.len(), Handles::new());
+        if let Err(error) = payload::encode_task(task, &mut self.payloads, &mut handles) {
+            return self.refuse(start, error);
+        }
+        let tables = handles.len() as u32;
+        if tables > 0 {
+            if let Err(error) = check(&handles) {
+                return self.refuse(start, error);
+            }
+            self.tables.extend(handles.drain(..));
+        }
+        let (kind, end) = (const { Kind::of(T::NAME) }, self.payloads.len() as u32);
+        self.children.push(Packed { kind, depth, start: start as u32, end, tables });
+        Ok(())
+    }
+
+    /// Drops the top child, if there is one.
+    #[inline]
+    pub fn pop(&mut self) {
+        let Some(top) = self.children.pop() else { return };
+        self.payloads.truncate(top.start as usize);
+        if top.tables > 0 {
+            self.tables.truncate(self.tables.len() - top.tables as usize);
+        }
+    }
+
+    /// Moves all of `later` onto this.
+    #[inline]
+    pub fn append(&mut self, later: &mut Stack) {
+        let base = self.payloads.len() as u32;
+        let moved =
+            |child: &Packed| Packed { start: base + child.start, end: base + child.end, ..*child };
+        self.children.extend(later.children.iter().map(moved));
+        later.children.clear();
+        self.payloads.append(&mut later.payloads);
+        if !later.tables.is_empty() {
+            self.tables.append(&mut later.tables);
+        }
+    }
+
+    /// Moves the children to the end of `calls`, in order. `ancestor` gives what they have in common.
+    ///
+    /// The payloads are only read, and stay until [`Stack::clear`]: one may be in use.
+    pub fn unpack(&mut self, ancestor: Label, calls: &mut Vec<Call>) {
+        let mut handles = self.tables.drain(..);
+        calls.extend(self.children.drain(..).map(|Packed { kind, depth, start, end, tables }| {
+            Call {
+                label: Label { kind, depth, ..ancestor },
+                place: Place::Anywhere,
+                tables: handles.by_ref().take(tables as usize).collect(),
+                payload: Payload::from_slice(&self.payloads[start as usize..end as usize]),
+            }
+        }));
+    }
+
+    /// Empties it, and keeps no more memory than tiny tasks need.
+    pub fn clear(&mut self) {
+        self.children.clear();
+        self.tables.clear();
+        self.cut_payloads(0);
+    }
+
+    #[cold]
+    fn refuse(&mut self, start: usize, error: Error) -> Result<(), Error> {
+        self.cut_payloads(start);
+        Err(error)
+    }
+
+    fn cut_payloads(&mut self, len: usize) {
+        self.payloads.truncate(len);
+        self.payloads.shrink_to(2 * FULL_BYTES);
+    }
+}
