@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use super::burst::BurstLock;
 use super::context::{Context, Kept};
 use super::handlers::Handlers;
-use super::roster::{Recruit, Roster};
+use super::idlers::{Idlers, Recruit};
 use super::runner::Runner;
 use crate::node::{Crew, Demand, Identity};
 
@@ -27,7 +27,7 @@ const FAN_OUT: usize = 2;
 pub(super) struct ThreadCrew {
     handlers: Arc<Handlers>,
     kept: Arc<Kept>,
-    roster: Arc<Roster>,
+    idlers: Arc<Idlers>,
     /// One for each thread.
     bursts: Mutex<Vec<Arc<BurstLock>>>,
 }
@@ -35,8 +35,8 @@ pub(super) struct ThreadCrew {
 impl ThreadCrew {
     /// A crew of at most `limit` threads.
     pub fn new(handlers: Arc<Handlers>, limit: u32) -> ThreadCrew {
-        let (kept, roster) = (Arc::new(handlers.new_kept()), Arc::new(Roster::new(limit)));
-        ThreadCrew { handlers, kept, roster, bursts: Mutex::default() }
+        let (kept, idlers) = (Arc::new(handlers.new_kept()), Arc::new(Idlers::new(limit)));
+        ThreadCrew { handlers, kept, idlers, bursts: Mutex::default() }
     }
 
     fn start_thread(&self, identity: &Arc<Identity>) {
@@ -45,7 +45,7 @@ impl ThreadCrew {
         let runner = Runner {
             identity: identity.clone(),
             handlers: self.handlers.clone(),
-            roster: self.roster.clone(),
+            idlers: self.idlers.clone(),
             burst: burst.clone(),
         };
         // Held across the start, so that no harvest misses the new thread's burst.
@@ -54,7 +54,7 @@ impl ThreadCrew {
         match thread.spawn(move || runner.work(cx)) {
             Ok(_) => bursts.push(burst),
             Err(error) => {
-                self.roster.withdraw();
+                self.idlers.withdraw();
                 tracing::warn!("cannot start another thread for tasks: {error}");
             }
         }
@@ -69,7 +69,7 @@ impl Crew for ThreadCrew {
     }
 
     fn rouse(&self, identity: &Arc<Identity>, demand: Demand) {
-        for recruit in std::iter::from_fn(|| self.roster.recruit(&demand)).take(FAN_OUT) {
+        for recruit in std::iter::from_fn(|| self.idlers.recruit(&demand)).take(FAN_OUT) {
             match recruit {
                 Recruit::Wake(thread) => thread.unpark(),
                 Recruit::Start => self.start_thread(identity),
@@ -78,6 +78,6 @@ impl Crew for ThreadCrew {
     }
 
     fn dismiss(&self) {
-        self.roster.dismiss();
+        self.idlers.dismiss();
     }
 }

@@ -1,6 +1,6 @@
 //! A process that runs tasks.
 //!
-//! From the top down: the `crew` starts threads, and the `roster` knows which of them sleep. Each is
+//! From the top down: the `crew` starts threads, and wakes the `idlers` among them. Each is
 //! a `runner`, which finds a task's code among the `handlers` and lends it a `context`. Tiny tasks
 //! follow each other in a `burst`, from a `stack`.
 
@@ -9,8 +9,8 @@ mod context;
 mod crew;
 mod dynamic;
 mod handlers;
+mod idlers;
 mod pause;
-mod roster;
 mod runner;
 mod scope;
 mod stack;

@@ -9,8 +9,8 @@ use allback_worker::{Handles, Worker};
 use super::burst::BurstLock;
 use super::context::{Context, Pause, Then};
 use super::handlers::{self, Handlers};
+use super::idlers::Idlers;
 use super::pause::Paused;
-use super::roster::Roster;
 use crate::node::Identity;
 
 /// A task that was stopped through no fault of its own waits this long before it is handed back.
@@ -20,7 +20,7 @@ const BACKOFF: Duration = Duration::from_millis(100);
 pub(super) struct Runner {
     pub identity: Arc<Identity>,
     pub handlers: Arc<Handlers>,
-    pub roster: Arc<Roster>,
+    pub idlers: Arc<Idlers>,
     pub burst: Arc<BurstLock>,
 }
 
@@ -42,16 +42,16 @@ enum End {
 impl Runner {
     /// Runs tasks until the identity has ended.
     pub fn work(self, mut cx: Context) {
-        let Runner { identity, roster, burst, .. } = &self;
+        let Runner { identity, idlers, burst, .. } = &self;
         let (mut end, mut took, mut payload) = (None, Duration::ZERO, Vec::new());
         loop {
             let work = identity.with(|state, now| {
                 let worker = &mut state.worker;
                 match end.take() {
                     Some(end) => self.report(end, &mut cx, took, worker, now),
-                    None => roster.arrive(),
+                    None => idlers.arrive(),
                 }
-                let (run, work) = if let Some((paused, then)) = roster.resume(identity.instant(now))
+                let (run, work) = if let Some((paused, then)) = idlers.resume(identity.instant(now))
                 {
                     worker.step_back(now);
                     took = paused.took;
@@ -67,13 +67,13 @@ impl Runner {
                     let tables = call.tables.clone();
                     (run, Work::Start(tables))
                 } else {
-                    roster.lie_down();
+                    idlers.lie_down();
                     return None;
                 };
                 burst.lock().begin(run, worker.allows_burst().then_some(cx.label));
                 Some(work)
             });
-            let Some(work) = work else { if roster.sleep() { continue } else { return } };
+            let Some(work) = work else { if idlers.sleep() { continue } else { return } };
             let began = Instant::now();
             cx.begin(cx.label.kind, cx.label.depth);
             let result = match work {
@@ -124,7 +124,7 @@ impl Runner {
                 worker.step_aside();
                 let effects = (!effects.is_empty()).then(|| Box::new(std::mem::take(effects)));
                 let paused = Paused { run, label, effects, took };
-                return self.roster.pause(&self.identity, paused, pause);
+                return self.idlers.pause(&self.identity, paused, pause);
             }
             End::Erred(error) => {
                 let run = burst.interrupt(worker, now);

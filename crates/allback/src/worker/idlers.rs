@@ -1,4 +1,4 @@
-//! Which of a worker's threads sleep, and which paused runs wait for one.
+//! What is idle on a worker: threads that sleep, and paused runs, which wait for a thread.
 
 use std::sync::Arc;
 use std::thread::{self, Thread, ThreadId};
@@ -11,16 +11,16 @@ use super::pause::{self, Paused, Pauses};
 use crate::node::{Demand, Identity};
 
 /// Threads sign in and out here, and it says which to wake.
-pub(super) struct Roster(Mutex<Sheet>);
+pub(super) struct Idlers(Mutex<Waiting>);
 
 /// How to get one more thread to look for work.
 pub(super) enum Recruit {
     Wake(Thread),
-    /// If that fails, [withdraw](Roster::withdraw) it.
+    /// If that fails, [withdraw](Idlers::withdraw) it.
     Start,
 }
 
-struct Sheet {
+struct Waiting {
     /// How many more threads may be started.
     unstarted: u32,
     /// The last to fall asleep is woken first, while its caches are warm.
@@ -33,10 +33,10 @@ struct Sheet {
     is_dismissed: bool,
 }
 
-impl Roster {
-    /// A roster for at most `limit` threads.
-    pub fn new(limit: u32) -> Roster {
-        Roster(Mutex::new(Sheet {
+impl Idlers {
+    /// None yet, of at most `limit` threads.
+    pub fn new(limit: u32) -> Idlers {
+        Idlers(Mutex::new(Waiting {
             unstarted: limit,
             asleep: Vec::new(),
             waking: 0,
@@ -48,32 +48,32 @@ impl Roster {
 
     /// One more thread, if there is work for it. It counts as on its way from now on.
     pub fn recruit(&self, demand: &Demand) -> Option<Recruit> {
-        let mut sheet = self.0.lock();
-        let resumable = sheet.pauses.resumable(sheet.waking + 1, demand.now);
-        let watchers = usize::from(!demand.has_brisk_thread && sheet.unwatched_end().is_some());
+        let mut waiting = self.0.lock();
+        let resumable = waiting.pauses.resumable(waiting.waking + 1, demand.now);
+        let watchers = usize::from(!demand.has_brisk_thread && waiting.unwatched_end().is_some());
         let wanted = (demand.startable + resumable).max(watchers).min(demand.free_threads);
-        if sheet.waking >= wanted || sheet.is_dismissed {
+        if waiting.waking >= wanted || waiting.is_dismissed {
             return None;
         }
-        if let Some(last) = sheet.asleep.len().checked_sub(1) {
-            return Some(Recruit::Wake(sheet.wake(last)));
+        if let Some(last) = waiting.asleep.len().checked_sub(1) {
+            return Some(Recruit::Wake(waiting.wake(last)));
         }
-        sheet.unstarted = sheet.unstarted.checked_sub(1)?;
-        sheet.waking += 1;
+        waiting.unstarted = waiting.unstarted.checked_sub(1)?;
+        waiting.waking += 1;
         Some(Recruit::Start)
     }
 
     /// A thread that was to start did not.
     pub fn withdraw(&self) {
-        let mut sheet = self.0.lock();
-        (sheet.unstarted, sheet.waking) = (sheet.unstarted + 1, sheet.waking - 1);
+        let mut waiting = self.0.lock();
+        (waiting.unstarted, waiting.waking) = (waiting.unstarted + 1, waiting.waking - 1);
     }
 
     /// Has every thread end, once its task has.
     pub fn dismiss(&self) {
-        let mut sheet = self.0.lock();
-        sheet.is_dismissed = true;
-        sheet.asleep.drain(..).for_each(|thread| thread.unpark());
+        let mut waiting = self.0.lock();
+        waiting.is_dismissed = true;
+        waiting.asleep.drain(..).for_each(|thread| thread.unpark());
     }
 
     /// The calling thread was woken, and is looking for work. Call it with the books locked.
@@ -86,9 +86,9 @@ impl Roster {
         match pause {
             Pause::Until(until, then) => self.0.lock().pauses.add_timed(until, paused, then),
             Pause::For(future) => {
-                let (roster, identity) = (self.clone(), identity.clone());
+                let (idlers, identity) = (self.clone(), identity.clone());
                 pause::await_future(future, move |then| {
-                    roster.0.lock().pauses.add_over(paused, then);
+                    idlers.0.lock().pauses.add_over(paused, then);
                     identity.with(|_, _| ());
                 });
             }
@@ -97,39 +97,39 @@ impl Roster {
 
     /// A run whose pause is over.
     pub fn resume(&self, now: Instant) -> Option<(Paused, Then)> {
-        let mut sheet = self.0.lock();
-        if sheet.is_dismissed { None } else { sheet.pauses.resume(now) }
+        let mut waiting = self.0.lock();
+        if waiting.is_dismissed { None } else { waiting.pauses.resume(now) }
     }
 
     /// The calling thread found no work. Call it with the books locked, so that none is missed.
     pub fn lie_down(&self) {
-        let (mut sheet, me) = (self.0.lock(), thread::current());
-        sheet.alarm = sheet.unwatched_end().map(|until| (me.id(), until)).or(sheet.alarm);
-        sheet.asleep.push(me);
+        let (mut waiting, me) = (self.0.lock(), thread::current());
+        waiting.alarm = waiting.unwatched_end().map(|until| (me.id(), until)).or(waiting.alarm);
+        waiting.asleep.push(me);
     }
 
-    /// Waits to be woken after [`Roster::lie_down`]. Says whether there is still work to look for.
+    /// Waits to be woken after [`Idlers::lie_down`]. Says whether there is still work to look for.
     pub fn sleep(&self) -> bool {
         let me = thread::current().id();
         loop {
-            let mut sheet = self.0.lock();
-            let bed = sheet.asleep.iter().rposition(|thread| thread.id() == me);
-            let (Some(bed), false) = (bed, sheet.is_dismissed) else {
-                return !sheet.is_dismissed;
+            let mut waiting = self.0.lock();
+            let bed = waiting.asleep.iter().rposition(|thread| thread.id() == me);
+            let (Some(bed), false) = (bed, waiting.is_dismissed) else {
+                return !waiting.is_dismissed;
             };
-            let alarm = sheet.alarm.filter(|(thread, _)| *thread == me);
+            let alarm = waiting.alarm.filter(|(thread, _)| *thread == me);
             let left = alarm.map(|(_, until)| until.saturating_duration_since(Instant::now()));
             if left.is_some_and(|left| left.is_zero()) {
-                sheet.wake(bed);
+                waiting.wake(bed);
                 return true;
             }
-            drop(sheet);
+            drop(waiting);
             left.map_or_else(thread::park, thread::park_timeout);
         }
     }
 }
 
-impl Sheet {
+impl Waiting {
     /// When the next pause ends, if no thread is going to wake by then.
     fn unwatched_end(&self) -> Option<Instant> {
         self.pauses.next_end().filter(|&end| self.alarm.is_none_or(|(_, until)| until > end))
