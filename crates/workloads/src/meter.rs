@@ -9,8 +9,8 @@ use std::io;
 use std::ops::{Add, Sub};
 use std::path::Path;
 use std::sync::OnceLock;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use memmap2::MmapMut;

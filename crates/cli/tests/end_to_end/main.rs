@@ -3,6 +3,7 @@
 mod api;
 mod bad_input;
 mod browser;
+mod bursts;
 mod come_and_go;
 mod commands;
 mod contents;
