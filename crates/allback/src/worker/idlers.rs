@@ -10,6 +10,10 @@ use super::context::{Pause, Then};
 use super::pause::{self, Paused, Pauses};
 use crate::node::{Demand, Identity};
 
+/// No thread is started while this many have yet to look for work: they are short of cores, and more
+/// threads would not help. Each recruits again when it arrives.
+const MAX_ON_THEIR_WAY: usize = 2;
+
 /// Threads sign in and out here, and it says which to wake.
 pub(super) struct Idlers(Mutex<Waiting>);
 
@@ -58,8 +62,10 @@ impl Idlers {
         if let Some(last) = waiting.asleep.len().checked_sub(1) {
             return Some(Recruit::Wake(waiting.wake(last)));
         }
-        waiting.unstarted = waiting.unstarted.checked_sub(1)?;
-        waiting.waking += 1;
+        if waiting.unstarted == 0 || waiting.waking >= MAX_ON_THEIR_WAY {
+            return None;
+        }
+        (waiting.unstarted, waiting.waking) = (waiting.unstarted - 1, waiting.waking + 1);
         Some(Recruit::Start)
     }
 
@@ -141,4 +147,19 @@ impl Waiting {
         self.waking += 1;
         thread
     }
+}
+
+#[test]
+fn threads_start_no_faster_than_they_arrive() {
+    let idlers = Idlers::new(1000);
+    let demand = Demand {
+        now: Instant::now(),
+        startable: 1000,
+        free_threads: 1000,
+        has_brisk_thread: false,
+    };
+    let recruits = || std::iter::from_fn(|| idlers.recruit(&demand)).count();
+    assert_eq!(recruits(), MAX_ON_THEIR_WAY);
+    idlers.arrive();
+    assert_eq!(recruits(), 1);
 }
