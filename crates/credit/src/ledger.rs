@@ -6,19 +6,20 @@ use std::mem;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, BankId, Issuer, Share};
+use crate::{AccountId, BankId, Credit, Issuer, Share};
 
 /// One bank's books: the credit that is out in its name, and the credit that it owes to others.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Ledger {
     bank: BankId,
     note_units: u32,
+    /// How many accounts have been opened here.
     opened: u64,
-    books: FxHashMap<(AccountId, Issuer), Book>,
+    books: FxHashMap<BookId, Book>,
     /// Credit given back here since the last [`Ledger::take_returns`], added up.
-    returns: FxHashMap<(AccountId, Issuer), u128>,
+    returns: FxHashMap<BookId, u128>,
     /// Books whose credit was all back at some moment since the last [`Ledger::settle`].
-    emptied: Vec<(AccountId, Issuer)>,
+    emptied: Vec<BookId>,
 }
 
 /// Credit that is out. An account and an issue of notes differ only in what follows when it is back.
@@ -28,6 +29,9 @@ struct Book {
     /// The share that backs an issue. An account's own credit needs none.
     pledge: Option<Share>,
 }
+
+/// Credit adds up only within one account and one issuer.
+type BookId = (AccountId, Issuer);
 
 /// The sum of many shares on their way back to their issuer.
 #[derive(Debug, Serialize, Deserialize)]
@@ -40,7 +44,7 @@ pub struct Return {
 
 impl Return {
     /// Whose credit this is, and how much.
-    pub fn credit(&self) -> (AccountId, Issuer, u128) {
+    pub fn credit(&self) -> Credit {
         (self.account, self.issuer, self.units)
     }
 }
@@ -127,16 +131,16 @@ impl Ledger {
     /// # Panics
     /// If more comes back than went out: the books are then wrong, and so could a verdict be.
     pub fn accept(&mut self, credit: Return) {
-        let key = (credit.account, credit.issuer);
+        let id = (credit.account, credit.issuer);
         if credit.issuer.bank(credit.account) != self.bank {
-            *self.returns.entry(key).or_default() += credit.units;
+            *self.returns.entry(id).or_default() += credit.units;
             return;
         }
-        let book = self.book(key);
+        let book = self.book(id);
         book.units_out =
             book.units_out.checked_sub(credit.units).expect("more credit came back than went out");
         if book.units_out == 0 {
-            self.emptied.push(key);
+            self.emptied.push(id);
         }
     }
 
@@ -149,12 +153,12 @@ impl Ledger {
     /// Ends the issues whose notes are all back, and names the accounts that have closed.
     pub fn settle(&mut self) -> Vec<AccountId> {
         let mut closed = Vec::new();
-        while let Some(key) = self.emptied.pop() {
+        while let Some(id @ (account, _)) = self.emptied.pop() {
             // An issue that emptied may have issued again since.
-            if self.books.get(&key).is_some_and(|book| book.units_out == 0) {
-                match self.books.remove(&key).and_then(|book| book.pledge) {
+            if self.books.get(&id).is_some_and(|book| book.units_out == 0) {
+                match self.books.remove(&id).and_then(|book| book.pledge) {
                     Some(pledge) => self.give_back(pledge),
-                    None => closed.push(key.0),
+                    None => closed.push(account),
                 }
             }
         }
@@ -173,29 +177,20 @@ impl Ledger {
         sums.sort_unstable();
         let mut returns = BTreeMap::<_, Vec<_>>::new();
         for ((account, issuer), units) in sums {
-            returns.entry(issuer.bank(account)).or_default().push(Return {
-                account,
-                issuer,
-                units,
-            });
+            let sum = Return { account, issuer, units };
+            returns.entry(issuer.bank(account)).or_default().push(sum);
         }
         returns
     }
 
-    /// How many accounts have been opened here.
-    pub fn opened(&self) -> u64 {
-        self.opened
-    }
-
     /// The credit that is out in this bank's name, in no order.
-    pub fn credit_out(&self) -> impl Iterator<Item = (AccountId, Issuer, u128)> {
+    pub fn credit_out(&self) -> impl Iterator<Item = Credit> {
         self.books.iter().map(|(&(account, issuer), book)| (account, issuer, book.units_out))
     }
 
     /// The credit that the ledger itself holds, as pledges and unsent returns, in no order.
-    pub fn credit_held(&self) -> impl Iterator<Item = (AccountId, Issuer, u128)> {
-        let pledges = self.pledges().map(|share| (share.account, share.issuer, share.units.into()));
-        pledges.chain(self.unsent())
+    pub fn credit_held(&self) -> impl Iterator<Item = Credit> {
+        self.pledges().map(Share::credit).chain(self.unsent())
     }
 
     /// The shares that back this bank's notes, in no order.
@@ -204,11 +199,11 @@ impl Ledger {
     }
 
     /// What [`Ledger::take_returns`] would give, in no order.
-    pub fn unsent(&self) -> impl Iterator<Item = (AccountId, Issuer, u128)> {
+    pub fn unsent(&self) -> impl Iterator<Item = Credit> {
         self.returns.iter().map(|(&(account, issuer), &sum)| (account, issuer, sum))
     }
 
-    fn book(&mut self, key: (AccountId, Issuer)) -> &mut Book {
-        self.books.get_mut(&key).expect("credit is out that no book records")
+    fn book(&mut self, id: BookId) -> &mut Book {
+        self.books.get_mut(&id).expect("credit is out that no book records")
     }
 }

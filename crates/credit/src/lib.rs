@@ -37,7 +37,7 @@ mod share;
 
 pub use ledger::{Ledger, Return};
 pub use pool::Pool;
-pub use share::{AccountId, BankId, Issuer, Share};
+pub use share::{AccountId, BankId, Credit, Issuer, Share};
 
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/concepts.md")]

@@ -28,13 +28,13 @@ impl Pool {
     }
 
     /// Notes that a share of `account` is going to be deposited.
-    pub fn promise(&mut self, account: AccountId) {
+    pub fn cover(&mut self, account: AccountId) {
         if let Some(demand) = self.accounts.get_mut(&account) {
             demand.covered = true;
         }
     }
 
-    /// The accounts that are wanted but not promised, in order.
+    /// The accounts that are wanted but not [covered](Pool::cover), in order.
     pub fn uncovered(&self) -> Vec<AccountId> {
         let uncovered = self.accounts.iter().filter(|(_, demand)| !demand.covered);
         let mut accounts: Vec<_> = uncovered.map(|(&account, _)| account).collect();

@@ -73,6 +73,9 @@ pub struct Share {
     pub(crate) units: u32,
 }
 
+/// So many units of one issuer's credit for one account. It only describes credit, and is none.
+pub type Credit = (AccountId, Issuer, u128);
+
 impl Share {
     /// The account that this share keeps open.
     pub fn account(&self) -> AccountId {
@@ -87,6 +90,11 @@ impl Share {
     /// How much credit it is: at least one unit.
     pub fn units(&self) -> u32 {
         self.units
+    }
+
+    /// Whose credit this is, and how much.
+    pub fn credit(&self) -> Credit {
+        (self.account, self.issuer, self.units.into())
     }
 }
 

@@ -102,7 +102,7 @@ fn a_pool_names_the_accounts_that_nothing_covers() {
     let accounts = [(); 3].map(|()| ledger.open().account());
     let mut pool = Pool::default();
     accounts.into_iter().rev().for_each(|account| pool.want(account));
-    pool.promise(accounts[1]);
+    pool.cover(accounts[1]);
     assert_eq!(pool.uncovered(), [accounts[0], accounts[2]]);
 }
 

@@ -118,7 +118,7 @@ impl Bank {
         let for_tasks = began.iter().flat_map(|_| [JOB, TABLE]);
         let for_others = [result_holds_share.then_some(JOB), commit.holds_handle.then_some(TABLE)];
         for_tasks.chain(for_others.into_iter().flatten()).for_each(|account| pool.want(account));
-        ended.iter().for_each(|share| pool.promise(share.account()));
+        ended.iter().for_each(|share| pool.cover(share.account()));
         if !pool.uncovered().is_empty() {
             ended.into_iter().for_each(|share| ledger.give_back(share));
             return Reply::Refused;

@@ -2,7 +2,7 @@
 
 use std::iter::once;
 
-use allback_credit::{Issuer, Share};
+use allback_credit::{Credit, Share};
 use allback_protocol::message::Lane;
 use allback_protocol::status::Event;
 use allback_protocol::{AccountId, BankId, ScopeId, TableId, WorkerId};
@@ -12,9 +12,6 @@ use super::channel::Item;
 use super::events::Stamp;
 use super::identities::Staged;
 use super::parcel::Parcel;
-
-/// So many units of one issuer's credit for one account.
-type Credit = (AccountId, Issuer, u128);
 
 /// Where in a bank a piece of credit is.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -96,7 +93,7 @@ impl Bank {
     ) {
         let unknown = Stamp::default();
         let mut all = |shares: &mut dyn Iterator<Item = &Share>, spot, since| {
-            shares.for_each(|share| visit(credit(share), spot, since));
+            shares.for_each(|share| visit(share.credit(), spot, since));
         };
         for (&id, identity) in &self.identities.live {
             identity
@@ -140,7 +137,7 @@ impl Bank {
             all(&mut parcel.shares(), Spot::InTransit(job.home()), unknown);
         }
 
-        self.ledger.pledges().for_each(|share| visit(credit(share), Spot::Pledge, unknown));
+        self.ledger.pledges().for_each(|share| visit(share.credit(), Spot::Pledge, unknown));
         for sum @ (account, issuer, _) in self.ledger.unsent() {
             visit(sum, Spot::InTransit(issuer.bank(account)), unknown);
         }
@@ -155,14 +152,10 @@ impl Bank {
 
 fn credit_in(item: Item) -> Vec<Credit> {
     match item {
-        Item::Task(_, task) => task.shares().map(credit).collect(),
-        Item::Parcel(parcel) => parcel.shares().map(credit).collect(),
-        Item::Errand(errand) => errand.shares().into_iter().map(credit).collect(),
+        Item::Task(_, task) => task.shares().map(Share::credit).collect(),
+        Item::Parcel(parcel) => parcel.shares().map(Share::credit).collect(),
+        Item::Errand(errand) => errand.shares().into_iter().map(Share::credit).collect(),
         Item::Return(sum) => vec![sum.credit()],
         Item::Cancel(_) | Item::Forget(_) => Vec::new(),
     }
-}
-
-fn credit(share: &Share) -> Credit {
-    (share.account(), share.issuer(), share.units().into())
 }

@@ -181,7 +181,7 @@ fn check(
 
     for id in &commit.finished {
         let task = identity.tasks.get(id).ok_or(Breach::UnknownTask)?;
-        task.shares().for_each(|share| pool.promise(share.account()));
+        task.shares().for_each(|share| pool.cover(share.account()));
     }
     for Part { parent, .. } in &commit.staged {
         let mut logged_now = (identity.logged..).map(TaskId::local).take(commit.logged.len());
@@ -191,7 +191,7 @@ fn check(
         }
     }
     let dropped = commit.dropped.iter().filter(|table| identity.handles.contains_key(table));
-    dropped.for_each(|&table| pool.promise(table));
+    dropped.for_each(|&table| pool.cover(table));
 
     // Rarely, what ended does not cover what began: a task flushed, or passed on a kept handle.
     let mut task_ids = None;

@@ -166,7 +166,7 @@ impl World {
 
         let (mut pool, ledger) = (Pool::default(), &mut self.ledgers[bank]);
         began.iter().for_each(|&account| pool.want(account));
-        ended.iter().for_each(|(_, share)| pool.promise(share.account()));
+        ended.iter().for_each(|(_, share)| pool.cover(share.account()));
         assert_eq!(pool.uncovered(), []);
         ended.into_iter().for_each(|(_, share)| pool.deposit(ledger, share));
         for account in began {
