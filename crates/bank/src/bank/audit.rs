@@ -127,8 +127,8 @@ impl Bank {
         for job in self.jobs.by_id.values() {
             all(&mut job.tables.values(), Spot::Result(&job.name), unknown);
         }
-        for (name, (share, _, since)) in &self.pins {
-            all(&mut once(share), Spot::Pin(name), *since);
+        for (name, pin) in &self.pins {
+            all(&mut once(&pin.share), Spot::Pin(name), pin.since);
         }
         for (&id, contents) in &self.contents {
             all(&mut contents.shares(), Spot::Table(id), contents.since);

@@ -5,7 +5,6 @@ use allback_protocol::AccountId;
 
 use super::Bank;
 use super::channel::Item;
-use super::parcel::Ending;
 use super::parcel::Parcel;
 use super::task::Task;
 
@@ -65,12 +64,5 @@ impl Bank {
         }
         task.tables.into_iter().for_each(|share| self.ledger.give_back(share));
         task.job
-    }
-}
-
-impl Parcel {
-    /// Tells a scope that one of its tasks will never finish.
-    pub fn abandoning(scope: Share) -> Parcel {
-        Parcel { ending: Some(Ending::Abandoned), ..Parcel::empty(scope) }
     }
 }

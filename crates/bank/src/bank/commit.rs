@@ -1,10 +1,10 @@
 //! Applies a commit: pools the shares of what ended, and divides them among what began.
 
-use allback_credit::{Ledger, Pool, Share};
+use allback_credit::{Ledger, Pool};
 use allback_protocol::commit::{Commit, Part, Report};
 use allback_protocol::pack::Pack;
 use allback_protocol::shelf::MAX_JOBS;
-use allback_protocol::task::{MAX_PAYLOAD_BYTES, Output, Place, Spawn};
+use allback_protocol::task::{Place, Spawn};
 use allback_protocol::{AccountId, TaskId, WorkerId, codec};
 
 use super::Bank;
@@ -12,19 +12,7 @@ use super::identities::Identity;
 use super::parcel::Parcel;
 use super::scopes::Opening;
 use super::task::{Placed, Task};
-
-/// Why a commit is refused and its sender fenced. A correct worker never causes one.
-#[derive(Debug, thiserror::Error)]
-enum Breach {
-    #[error(transparent)]
-    Malformed(#[from] codec::Malformed),
-    #[error("it spoke for a task that it does not hold")]
-    UnknownTask,
-    #[error("it named account {0}, of which it holds no share")]
-    NoShare(AccountId),
-    #[error("it spawned a task that is too large to deliver")]
-    Oversized,
-}
+use super::vetting::{Breach, Lender, spawns, vet};
 
 impl Bank {
     /// Applies a worker's next commit. Repeats, and commits of the fenced, change nothing.
@@ -33,7 +21,7 @@ impl Bank {
             return;
         }
         let checked = codec::decode(commit).map_err(Breach::from).and_then(|commit| {
-            let lenders = check(&self.identities.live[&worker], &commit, &mut self.pool)?;
+            let lenders = vet(&self.identities.live[&worker], &commit, &mut self.pool)?;
             Ok((commit, lenders))
         });
         match checked {
@@ -51,7 +39,7 @@ impl Bank {
     ) {
         let now = self.events.now();
         let Bank { identities, pool, ledger, totals, backlog, cancelled, .. } = self;
-        let identity = identities.live.get_mut(&worker).expect("the caller found it");
+        let identity = identities.committing(worker);
         identity.commits += 1;
         (identity.appetite, identity.absence) = (commit.appetite, None);
         if let Some(mut shelf) = commit.shelf.take() {
@@ -71,8 +59,8 @@ impl Bank {
             let Some(mut task) = identity.remove(id) else { continue };
             // The worker may have dropped children of this task that were never logged.
             if task.is_scoped && cancelled.contains(&task.job()) {
-                parcels
-                    .extend(task.scope_mut().map(|scope| Parcel::abandoning(ledger.split(scope))));
+                let share = task.scope_mut().map(|scope| ledger.split(scope));
+                parcels.extend(share.map(Parcel::abandoning));
             }
             for share in task.into_shares() {
                 totals.shares_returned += 1;
@@ -111,6 +99,8 @@ impl Bank {
         let passed: Vec<_> = passed.collect();
         let erred =
             commit.erred.into_iter().filter_map(|(id, error)| Some((take_back(id)?, error)));
+
+        // Whatever leaves this worker goes on its way.
         for (task, error) in erred.collect::<Vec<_>>() {
             self.retry(task, error);
         }
@@ -131,89 +121,6 @@ impl Bank {
             self.leave(worker);
         }
     }
-}
-
-/// Something that the worker still holds after the commit, and from which a share can be split.
-#[derive(Clone, Copy)]
-enum Lender {
-    Handle,
-    Task(TaskId),
-}
-
-impl Lender {
-    fn share(self, identity: &mut Identity, account: AccountId) -> &mut Share {
-        let share = match self {
-            Lender::Handle => identity.handles.get_mut(&account).map(|(share, _)| share),
-            Lender::Task(id) => (identity.tasks.get_mut(&id))
-                .and_then(|task| task.shares_mut().find(|share| share.account() == account)),
-        };
-        share.expect("the lender was checked")
-    }
-}
-
-/// Tells `pool` what the commit wants, and finds a source for all of it. It moves no credit.
-fn check(
-    identity: &Identity,
-    commit: &Commit,
-    pool: &mut Pool,
-) -> Result<Vec<(AccountId, Lender)>, Breach> {
-    let too_large =
-        |payload: &[u8], tables: &[_]| payload.len().max(tables.len()) > MAX_PAYLOAD_BYTES;
-    for spawn in spawns(commit) {
-        if too_large(spawn.payload, &spawn.tables) {
-            return Err(Breach::Oversized);
-        }
-        pool.want(spawn.label.job);
-        spawn.label.scope.iter().chain(&spawn.tables).for_each(|&account| pool.want(account));
-    }
-    let reports = commit.reports.iter().map(|report| (report.account, &report.outputs));
-    let parts = commit.staged.iter().map(|part| (part.account, &part.outputs));
-    for (account, outputs) in reports.chain(parts.filter(|(_, outputs)| !outputs.is_empty())) {
-        pool.want(account);
-        for Output { tables, payload } in outputs {
-            if too_large(payload, tables) {
-                return Err(Breach::Oversized);
-            }
-            tables.iter().for_each(|&table| pool.want(table));
-        }
-    }
-    commit.kept.iter().for_each(|&table| pool.want(table));
-
-    for id in &commit.finished {
-        let task = identity.tasks.get(id).ok_or(Breach::UnknownTask)?;
-        task.shares().for_each(|share| pool.cover(share.account()));
-    }
-    for Part { parent, .. } in &commit.staged {
-        let mut logged_now = (identity.logged..).map(TaskId::local).take(commit.logged.len());
-        let held = identity.tasks.contains_key(parent) || logged_now.any(|id| id == *parent);
-        if !held || commit.finished.contains(parent) {
-            return Err(Breach::UnknownTask);
-        }
-    }
-    let dropped = commit.dropped.iter().filter(|table| identity.handles.contains_key(table));
-    dropped.for_each(|&table| pool.cover(table));
-
-    // Rarely, what ended does not cover what began: a task flushed, or passed on a kept handle.
-    let mut task_ids = None;
-    let mut find_lender = |account| {
-        if identity.handles.contains_key(&account) {
-            return Some(Lender::Handle);
-        }
-        let holds =
-            |id: &&TaskId| identity.tasks[*id].shares().any(|share| share.account() == account);
-        task_ids
-            .get_or_insert_with(|| identity.task_ids())
-            .iter()
-            .find(holds)
-            .map(|&id| Lender::Task(id))
-    };
-    let lend = |account| Ok((account, find_lender(account).ok_or(Breach::NoShare(account))?));
-    pool.uncovered().into_iter().map(lend).collect()
-}
-
-fn spawns<'a>(commit: &'a Commit) -> impl Iterator<Item = &'a Spawn<'a>> {
-    let staged = commit.staged.iter().flat_map(|part| &part.children);
-    commit.logged.iter().chain(&commit.sent).chain(staged)
 }
 
 fn accept_all(

@@ -18,11 +18,10 @@ impl Bank {
             return self.unpack(parcel);
         }
         if !parcel.outputs.is_empty() || parcel.failure.is_some() || parcel.ending.is_some() {
-            return self
-                .channels
-                .with(account.home())
-                .push(Lane::Work, &Item::Parcel(Box::new(parcel)));
+            let item = Item::Parcel(Box::new(parcel));
+            return self.channels.with(account.home()).push(Lane::Work, &item);
         }
+        // Mere counts can wait, and add up meanwhile.
         match self.parcels.entry(account) {
             Entry::Vacant(entry) => _ = entry.insert(parcel),
             Entry::Occupied(mut waiting) => {

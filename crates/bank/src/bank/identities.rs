@@ -1,8 +1,7 @@
 //! The live workers and clients of a bank, and the shares that each of them holds.
 
+use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, HashMap};
-use std::hash::{BuildHasherDefault, Hasher};
 
 use allback_credit::{Ledger, Share};
 use allback_protocol::commit::{Appetite, Reply};
@@ -17,6 +16,7 @@ use super::errand::Purpose;
 use super::events::Stamp;
 use super::parcel::Parcel;
 use super::task::{Placed, Task};
+use super::task_map::TaskMap;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Identities {
@@ -44,7 +44,7 @@ pub(crate) struct Identity {
     pub delivered: u64,
     /// How many tasks it has logged for itself.
     pub(super) logged: u64,
-    pub tasks: HashMap<TaskId, Task, BuildHasherDefault<InOrder>>,
+    pub tasks: TaskMap,
     /// How many of `tasks` are here for their key.
     pub(super) keyed: u32,
     pub handles: BTreeMap<TableId, (Share, Stamp)>,
@@ -89,7 +89,7 @@ impl Identities {
             replies: Vec::new(),
             delivered: 0,
             logged: 0,
-            tasks: HashMap::default(),
+            tasks: TaskMap::default(),
             keyed: 0,
             handles: BTreeMap::new(),
             errands: BTreeMap::new(),
@@ -97,6 +97,11 @@ impl Identities {
             staged: BTreeMap::new(),
         };
         self.live.insert(id, identity);
+    }
+
+    /// The identity whose commit is being applied, which is therefore live.
+    pub(super) fn committing(&mut self, id: WorkerId) -> &mut Identity {
+        self.live.get_mut(&id).expect("its commit is being applied")
     }
 
     pub(super) fn attend(&mut self, id: WorkerId, is_absent: bool) {
@@ -180,28 +185,5 @@ impl Identity {
             Entry::Vacant(entry) => _ = entry.insert((share, now)),
             Entry::Occupied(_) => ledger.give_back(share),
         }
-    }
-}
-
-/// Hashes task ids so that runs of neighbours stay side by side in memory. Tasks come and go in such
-/// runs, and scattering them cost a cache miss each.
-#[derive(Default)]
-pub(crate) struct InOrder(u64);
-
-impl Hasher for InOrder {
-    fn write_u64(&mut self, id: u64) {
-        const RUN: u64 = 8;
-        let (n, is_local) = (id >> 1, id & 1);
-        let run = ((n / RUN) << 1 | is_local).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32);
-        // The table takes its slot from the low bits, and tells neighbours apart by the top seven.
-        self.0 = (run & !(RUN - 1) | (n % RUN)) ^ (n << 57);
-    }
-
-    fn write(&mut self, _: &[u8]) {
-        unreachable!("a task id is one number");
-    }
-
-    fn finish(&self) -> u64 {
-        self.0
     }
 }

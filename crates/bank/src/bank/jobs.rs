@@ -3,14 +3,18 @@
 use std::collections::BTreeMap;
 
 use allback_credit::Share;
-use allback_protocol::JobId;
-use allback_protocol::TableId;
+use allback_protocol::commit::{Refusal, Reply};
 use allback_protocol::status::{EventKind, JobStatus, Verdict};
-use allback_protocol::task::{Counters, Kind, Output, Tally};
+use allback_protocol::task::{Counters, Kind, Output, Place, Tally};
+use allback_protocol::{JobId, TableId, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use super::Bank;
 use super::parcel::{Failure, Parcel};
+use super::task::Task;
+
+/// Past this, new jobs are refused. Running ones never are: that would deadlock them.
+const MAX_JOB_BYTES: usize = 2 << 30;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Jobs {
@@ -24,10 +28,10 @@ pub(crate) struct Jobs {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Job {
     pub(super) name: String,
-    pub(super) first_task: FirstTask,
-    pub(super) stage: Stage,
-    pub(super) tally: Tally,
-    pub(super) counters: Counters,
+    first_task: FirstTask,
+    phase: Phase,
+    tally: Tally,
+    counters: Counters,
     pub outputs: Vec<Output>,
     /// The tables that `outputs` refer to.
     pub(super) tables: BTreeMap<TableId, Share>,
@@ -42,7 +46,7 @@ pub(super) struct FirstTask {
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Stage {
+enum Phase {
     Running,
     /// Its tasks are being dropped. Even this verdict waits until all the credit is back.
     Ending(Verdict),
@@ -51,9 +55,9 @@ pub(super) enum Stage {
 
 impl Job {
     pub fn verdict(&self) -> Option<&Verdict> {
-        match &self.stage {
-            Stage::Over(verdict) => Some(verdict),
-            Stage::Running | Stage::Ending(_) => None,
+        match &self.phase {
+            Phase::Over(verdict) => Some(verdict),
+            Phase::Running | Phase::Ending(_) => None,
         }
     }
 
@@ -68,7 +72,7 @@ impl Job {
         }
     }
 
-    pub(super) fn bytes(&self) -> usize {
+    fn bytes(&self) -> usize {
         size_of::<Job>() + self.first_task.payload.len() + output_bytes(&self.outputs)
     }
 
@@ -90,6 +94,54 @@ fn output_bytes(outputs: &[Output]) -> usize {
 }
 
 impl Bank {
+    /// Opens a job's account, and gives all its credit to the first task.
+    pub(super) fn submit(
+        &mut self,
+        client: WorkerId,
+        name: String,
+        first_task: FirstTask,
+        tables: &[TableId],
+    ) -> Result<Reply, Refusal> {
+        if let Some(&id) = self.jobs.by_name.get(&name) {
+            let same = self.jobs.by_id[&id].first_task == first_task;
+            return if same { Ok(Reply::Job(id)) } else { Err(Refusal::NameTaken) };
+        }
+        if self.jobs.bytes > MAX_JOB_BYTES {
+            return Err(Refusal::JobsFull);
+        }
+        if !tables
+            .iter()
+            .all(|table| self.identities.committing(client).handles.contains_key(table))
+        {
+            return Err(Refusal::NoSuchTable);
+        }
+        let tables = tables.iter().flat_map(|&table| self.split_handle(client, table)).collect();
+        let task =
+            Task::first(self.ledger.open(), first_task.kind, tables, &first_task.payload, client);
+        let id = task.job();
+        let (tally, counters, outputs, tables) = Default::default();
+        let phase = Phase::Running;
+        let job = Job { name: name.clone(), first_task, phase, tally, counters, outputs, tables };
+        self.jobs.bytes += job.bytes();
+        self.jobs.by_id.insert(id, job);
+        self.jobs.by_name.insert(name, id);
+        self.totals.tasks_logged += 1;
+        self.place_here(Place::Anywhere, task);
+        Ok(Reply::Job(id))
+    }
+
+    pub(super) fn delete(&mut self, id: JobId) -> Result<Reply, Refusal> {
+        if self.jobs.by_id.get(&id).is_some_and(|job| job.verdict().is_none()) {
+            return Err(Refusal::StillRunning);
+        }
+        if let Some(job) = self.jobs.by_id.remove(&id) {
+            self.jobs.by_name.remove(&job.name);
+            self.jobs.bytes -= job.bytes();
+            job.tables.into_values().for_each(|share| self.ledger.give_back(share));
+        }
+        Ok(Reply::Ok)
+    }
+
     /// Files a parcel's contents, and only then takes its share back.
     pub(super) fn unpack(&mut self, parcel: Parcel) {
         let id = parcel.share.account();
@@ -114,8 +166,8 @@ impl Bank {
 
     /// Has every bank drop the job's tasks, unless it is ending already.
     pub(super) fn end_early(&mut self, id: JobId, verdict: Verdict) {
-        if let Some(job) = self.jobs.by_id.get_mut(&id).filter(|job| job.stage == Stage::Running) {
-            job.stage = Stage::Ending(verdict);
+        if let Some(job) = self.jobs.by_id.get_mut(&id).filter(|job| job.phase == Phase::Running) {
+            job.phase = Phase::Ending(verdict);
             self.cancel(id);
         }
     }
@@ -124,12 +176,12 @@ impl Bank {
     pub(super) fn announce_verdict(&mut self, id: JobId) {
         // Clean-up tasks make a job that nobody submitted or waits for.
         let Some(job) = self.jobs.by_id.get_mut(&id) else { return };
-        let verdict = match &job.stage {
-            Stage::Running => Verdict::Done,
-            Stage::Ending(verdict) => verdict.clone(),
-            Stage::Over(_) => unreachable!("job {id} closed twice"),
+        let verdict = match &job.phase {
+            Phase::Running => Verdict::Done,
+            Phase::Ending(verdict) => verdict.clone(),
+            Phase::Over(_) => unreachable!("job {id} closed twice"),
         };
-        job.stage = Stage::Over(verdict.clone());
+        job.phase = Phase::Over(verdict.clone());
         self.events.push(EventKind::Verdict { job: id, name: job.name.clone(), verdict });
     }
 }

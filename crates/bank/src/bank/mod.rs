@@ -11,36 +11,41 @@ mod contents;
 pub(crate) mod directory;
 mod errand;
 mod events;
+mod exchange;
 mod explain;
 mod fence;
 mod homeward;
 pub(crate) mod identities;
 mod jobs;
 mod parcel;
+mod pins;
 mod placement;
 mod requests;
 mod scopes;
 mod tables;
 mod task;
+mod task_map;
+mod vetting;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use allback_catalog::{Catalog, Change, Record};
 use allback_credit::{Ledger, Pool, Share};
-use allback_protocol::message::{BankInfo, Lane, PerLane};
+use allback_protocol::message::{Lane, PerLane};
 use allback_protocol::pack::Pack;
 use allback_protocol::queue::Queue;
 use allback_protocol::status::{EventKind, Totals};
 use allback_protocol::{AccountId, BankId, ClusterId, JobId, TableId, codec};
 use serde::{Deserialize, Serialize};
 
-use self::channel::{Channels, Item};
+use self::channel::Channels;
 use self::contents::Contents;
 use self::directory::Directory;
-use self::events::{Events, Stamp};
+use self::events::Events;
 use self::identities::Identities;
 use self::jobs::Jobs;
 use self::parcel::Parcel;
+use self::pins::Pin;
 use self::scopes::{Opening, Scopes};
 use self::task::{Placed, Task};
 use crate::command::{Command, Rules};
@@ -76,8 +81,7 @@ pub struct Bank {
     pub(crate) catalog: Catalog,
     /// Of those tables that hold more than bytes.
     contents: BTreeMap<TableId, Contents>,
-    /// Named tables, with their lengths.
-    pub(crate) pins: BTreeMap<String, (Share, u64, Stamp)>,
+    pub(crate) pins: BTreeMap<String, Pin>,
 
     pub(crate) directory: Directory,
     pub(crate) channels: Channels,
@@ -181,12 +185,6 @@ impl Bank {
         effects
     }
 
-    /// Whether [`Command::Seal`] would make a batch.
-    pub(crate) fn has_unsealed(&self, lane: Lane) -> bool {
-        self.channels.has_unsealed(lane)
-            || lane == Lane::Credit && (self.ledger.has_returns() || !self.parcels.is_empty())
-    }
-
     /// Closes the accounts whose credit is all back, and those that close as a result.
     fn settle(&mut self, effects: &mut Vec<Effect>) {
         let mut cleanups = None;
@@ -223,62 +221,6 @@ impl Bank {
             (self.nonce, self.rules) = (Some(nonce), rules);
             self.ledger = Ledger::new(self.id, rules.note_units);
             self.cluster = (self.id == BankId::FIRST).then_some(ClusterId(nonce));
-        }
-    }
-
-    fn learn(&mut self, info: BankInfo) {
-        let bank = info.id;
-        if self.directory.learn(info) && bank != self.id {
-            for &job in self.cancelled.iter().filter(|job| job.home() == self.id) {
-                self.channels.with(bank).push(Lane::Credit, &Item::Cancel(job));
-            }
-        }
-    }
-
-    fn seal(&mut self, lane: Lane) {
-        if lane == Lane::Credit {
-            for (job, parcel) in std::mem::take(&mut self.parcels) {
-                self.channels.with(job.home()).push(lane, &Item::Parcel(Box::new(parcel)));
-            }
-            for (issuer, returns) in self.ledger.take_returns() {
-                let channel = self.channels.with(issuer);
-                returns.into_iter().for_each(|credit| channel.push(lane, &Item::Return(credit)));
-            }
-        }
-        self.channels.seal(lane);
-    }
-
-    /// Applies another bank's batch, unless it is a repeat or came too early.
-    fn receive(&mut self, from: BankId, lane: Lane, seq: u64, items: &[u8]) {
-        if !self.channels.with(from).receive(lane, seq, items) {
-            return;
-        }
-        self.totals.credit_messages += u64::from(lane == Lane::Credit);
-        for item in codec::decode_each(items) {
-            match item {
-                Ok(Item::Task(place, task)) => self.place_here(place, task),
-                Ok(Item::Parcel(parcel)) => self.send_home(*parcel),
-                Ok(Item::Return(credit)) if self.ledger.expects(&credit) => {
-                    self.ledger.accept(credit)
-                }
-                Ok(Item::Cancel(account)) => self.handle_cancel(account),
-                Ok(Item::Forget(account)) => _ = self.cancelled.remove(&account),
-                Ok(Item::Errand(errand)) => self.run_errand(errand),
-                Ok(Item::Return(credit)) => {
-                    let (account, ..) = credit.credit();
-                    let reason =
-                        format!("bank {from} returned credit of {account} that is not out");
-                    self.halt = Some(Halt(reason));
-                }
-                Err(error) => self.halt = Some(Halt(format!("bank {from} sent a {error}"))),
-            }
-        }
-    }
-
-    /// Tells every other bank.
-    fn broadcast(&mut self, item: &Item) {
-        for bank in self.directory.ids().filter(|&bank| bank != self.id) {
-            self.channels.with(bank).push(Lane::Credit, item);
         }
     }
 }

@@ -43,6 +43,11 @@ impl Parcel {
         Parcel { share, tally, counters, outputs, tables, failure: None, ending: None }
     }
 
+    /// Tells a scope that one of its tasks will never finish.
+    pub fn abandoning(scope: Share) -> Parcel {
+        Parcel { ending: Some(Ending::Abandoned), ..Parcel::empty(scope) }
+    }
+
     /// Gives a report its shares, from `pool`.
     pub fn pack(report: Report, pool: &mut Pool, ledger: &mut Ledger) -> Parcel {
         let Report { account, tally, counters, outputs, cancels } = report;

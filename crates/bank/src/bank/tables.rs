@@ -33,7 +33,7 @@ impl Bank {
         nonce: u64,
     ) -> Result<Reply, Refusal> {
         let purpose = Purpose::Opening(nonce);
-        let identity = self.identities.live.get_mut(&worker).expect("its commit is being applied");
+        let identity = self.identities.committing(worker);
         let share = if let Some(errand) = identity.errands.get_mut(&purpose) {
             let Some((share, _)) = errand.as_mut().and_then(Vec::pop) else {
                 return Ok(Reply::Later);
@@ -44,7 +44,7 @@ impl Bank {
             references.iter().find(|(inner, _)| *inner == table).ok_or(Refusal::NoSuchTable)?;
             let contents = self.gather(worker, commit::Contents { references, cleanup: None })?;
             if table.home() != self.id {
-                self.identity(worker).errands.insert(purpose, None);
+                self.identities.committing(worker).errands.insert(purpose, None);
                 let errand = Errand::Open { worker, nonce, contents: contents.into() };
                 self.channels.with(table.home()).push(Lane::Work, &Item::Errand(errand));
                 return Ok(Reply::Later);
@@ -62,7 +62,7 @@ impl Bank {
         worker: WorkerId,
         commit::Contents { references, cleanup }: commit::Contents,
     ) -> Result<Contents, Refusal> {
-        let identity = self.identities.live.get_mut(&worker).expect("its commit is being applied");
+        let identity = self.identities.committing(worker);
         let of_cleanup = cleanup.iter().flat_map(|cleanup| &cleanup.tables);
         let mut named = references.iter().map(|(table, _)| table).chain(of_cleanup);
         let payload_bytes = cleanup.as_ref().map_or(0, |cleanup| cleanup.payload.len());
@@ -92,7 +92,7 @@ impl Bank {
         worker: WorkerId,
         table: TableId,
     ) -> Result<Reply, Refusal> {
-        let identity = self.identities.live.get_mut(&worker).expect("its commit is being applied");
+        let identity = self.identities.committing(worker);
         let purpose = Purpose::References(table);
         let references = if table.home() == self.id {
             identity.share_of(table).ok_or(Refusal::NoSuchTable)?;

@@ -1,0 +1,72 @@
+//! What a bank puts into its channels to other banks, and what it does with what comes out.
+
+use allback_protocol::message::{BankInfo, Lane};
+use allback_protocol::{BankId, codec};
+
+use super::channel::Item;
+use super::{Bank, Halt};
+
+impl Bank {
+    /// Whether sealing the lane would make a batch.
+    pub(crate) fn has_unsealed(&self, lane: Lane) -> bool {
+        self.channels.has_unsealed(lane)
+            || lane == Lane::Credit && (self.ledger.has_returns() || !self.parcels.is_empty())
+    }
+
+    /// A bank that is new must also hear what is being cancelled.
+    pub(super) fn learn(&mut self, info: BankInfo) {
+        let bank = info.id;
+        if self.directory.learn(info) && bank != self.id {
+            for &job in self.cancelled.iter().filter(|job| job.home() == self.id) {
+                self.channels.with(bank).push(Lane::Credit, &Item::Cancel(job));
+            }
+        }
+    }
+
+    pub(super) fn seal(&mut self, lane: Lane) {
+        if lane == Lane::Credit {
+            for (job, parcel) in std::mem::take(&mut self.parcels) {
+                self.channels.with(job.home()).push(lane, &Item::Parcel(Box::new(parcel)));
+            }
+            for (issuer, returns) in self.ledger.take_returns() {
+                let channel = self.channels.with(issuer);
+                returns.into_iter().for_each(|credit| channel.push(lane, &Item::Return(credit)));
+            }
+        }
+        self.channels.seal(lane);
+    }
+
+    /// Applies another bank's batch, unless it is a repeat or came too early.
+    pub(super) fn receive(&mut self, from: BankId, lane: Lane, seq: u64, items: &[u8]) {
+        if !self.channels.with(from).receive(lane, seq, items) {
+            return;
+        }
+        self.totals.credit_messages += u64::from(lane == Lane::Credit);
+        for item in codec::decode_each(items) {
+            match item {
+                Ok(Item::Task(place, task)) => self.place_here(place, task),
+                Ok(Item::Parcel(parcel)) => self.send_home(*parcel),
+                Ok(Item::Return(credit)) if self.ledger.expects(&credit) => {
+                    self.ledger.accept(credit)
+                }
+                Ok(Item::Cancel(account)) => self.handle_cancel(account),
+                Ok(Item::Forget(account)) => _ = self.cancelled.remove(&account),
+                Ok(Item::Errand(errand)) => self.run_errand(errand),
+                Ok(Item::Return(credit)) => {
+                    let (account, ..) = credit.credit();
+                    let reason =
+                        format!("bank {from} returned credit of {account} that is not out");
+                    self.halt = Some(Halt(reason));
+                }
+                Err(error) => self.halt = Some(Halt(format!("bank {from} sent a {error}"))),
+            }
+        }
+    }
+
+    /// Tells every other bank.
+    pub(super) fn broadcast(&mut self, item: &Item) {
+        for bank in self.directory.ids().filter(|&bank| bank != self.id) {
+            self.channels.with(bank).push(Lane::Credit, item);
+        }
+    }
+}

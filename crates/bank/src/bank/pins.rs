@@ -1,0 +1,44 @@
+//! Tables that are kept under a name. Only the first bank has any.
+
+use allback_credit::Share;
+use allback_protocol::commit::{Refusal, Reply};
+use allback_protocol::{TableId, WorkerId};
+use serde::{Deserialize, Serialize};
+
+use super::Bank;
+use super::events::Stamp;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Pin {
+    pub share: Share,
+    /// The table's size in bytes.
+    len: u64,
+    pub since: Stamp,
+}
+
+impl Bank {
+    pub(super) fn pin(
+        &mut self,
+        worker: WorkerId,
+        name: String,
+        table: TableId,
+        len: u64,
+    ) -> Result<Reply, Refusal> {
+        let share = self.split_handle(worker, table)?;
+        self.unpin(&name);
+        self.pins.insert(name, Pin { share, len, since: self.events.now() });
+        Ok(Reply::Ok)
+    }
+
+    pub(super) fn unpin(&mut self, name: &str) {
+        if let Some(pin) = self.pins.remove(name) {
+            self.ledger.give_back(pin.share);
+        }
+    }
+
+    pub(super) fn keep_pinned(&mut self, worker: WorkerId, name: &str) -> Result<Reply, Refusal> {
+        let pin = self.pins.get_mut(name).ok_or(Refusal::NoSuchTable)?;
+        let (share, len) = (self.ledger.split(&mut pin.share), pin.len);
+        Ok(Reply::Table(self.hand_out(worker, share), len))
+    }
+}

@@ -1,0 +1,120 @@
+//! Finds out whether a commit can be applied whole, before any of it is.
+
+use allback_credit::{Pool, Share};
+use allback_protocol::commit::{Commit, Part};
+use allback_protocol::task::{MAX_PAYLOAD_BYTES, Output, Spawn};
+use allback_protocol::{AccountId, TaskId, codec};
+
+use super::identities::Identity;
+
+/// Why a commit is refused and its sender fenced. A correct worker never causes one.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Breach {
+    #[error(transparent)]
+    Malformed(#[from] codec::Malformed),
+    #[error("it spoke for a task that it does not hold")]
+    UnknownTask,
+    #[error("it named account {0}, of which it holds no share")]
+    NoShare(AccountId),
+    #[error("it spawned a task that is too large to deliver")]
+    Oversized,
+}
+
+/// Something that the worker still holds after the commit, and from which a share can be split.
+#[derive(Clone, Copy)]
+pub(super) enum Lender {
+    Handle,
+    Task(TaskId),
+}
+
+impl Lender {
+    pub fn share(self, identity: &mut Identity, account: AccountId) -> &mut Share {
+        let share = match self {
+            Lender::Handle => identity.handles.get_mut(&account).map(|(share, _)| share),
+            Lender::Task(id) => (identity.tasks.get_mut(&id))
+                .and_then(|task| task.shares_mut().find(|share| share.account() == account)),
+        };
+        share.expect("the lender was checked")
+    }
+}
+
+/// Tells `pool` what the commit wants, and finds a source for all of it. It moves no credit.
+pub(super) fn vet(
+    identity: &Identity,
+    commit: &Commit,
+    pool: &mut Pool,
+) -> Result<Vec<(AccountId, Lender)>, Breach> {
+    want_shares(commit, pool)?;
+    cover_with_what_ended(identity, commit, pool)?;
+    find_lenders(identity, pool)
+}
+
+pub(super) fn spawns<'a>(commit: &'a Commit) -> impl Iterator<Item = &'a Spawn<'a>> {
+    let staged = commit.staged.iter().flat_map(|part| &part.children);
+    commit.logged.iter().chain(&commit.sent).chain(staged)
+}
+
+fn want_shares(commit: &Commit, pool: &mut Pool) -> Result<(), Breach> {
+    let too_large =
+        |payload: &[u8], tables: &[_]| payload.len().max(tables.len()) > MAX_PAYLOAD_BYTES;
+    for spawn in spawns(commit) {
+        if too_large(spawn.payload, &spawn.tables) {
+            return Err(Breach::Oversized);
+        }
+        pool.want(spawn.label.job);
+        spawn.label.scope.iter().chain(&spawn.tables).for_each(|&account| pool.want(account));
+    }
+    let reports = commit.reports.iter().map(|report| (report.account, &report.outputs));
+    let parts = commit.staged.iter().map(|part| (part.account, &part.outputs));
+    for (account, outputs) in reports.chain(parts.filter(|(_, outputs)| !outputs.is_empty())) {
+        pool.want(account);
+        for Output { tables, payload } in outputs {
+            if too_large(payload, tables) {
+                return Err(Breach::Oversized);
+            }
+            tables.iter().for_each(|&table| pool.want(table));
+        }
+    }
+    commit.kept.iter().for_each(|&table| pool.want(table));
+    Ok(())
+}
+
+fn cover_with_what_ended(
+    identity: &Identity,
+    commit: &Commit,
+    pool: &mut Pool,
+) -> Result<(), Breach> {
+    for id in &commit.finished {
+        let task = identity.tasks.get(id).ok_or(Breach::UnknownTask)?;
+        task.shares().for_each(|share| pool.cover(share.account()));
+    }
+    for Part { parent, .. } in &commit.staged {
+        let mut logged_now = (identity.logged..).map(TaskId::local).take(commit.logged.len());
+        let held = identity.tasks.contains_key(parent) || logged_now.any(|id| id == *parent);
+        if !held || commit.finished.contains(parent) {
+            return Err(Breach::UnknownTask);
+        }
+    }
+    let dropped = commit.dropped.iter().filter(|table| identity.handles.contains_key(table));
+    dropped.for_each(|&table| pool.cover(table));
+    Ok(())
+}
+
+/// Rarely, what ended does not cover what began: a task flushed, or passed on a kept handle.
+fn find_lenders(identity: &Identity, pool: &Pool) -> Result<Vec<(AccountId, Lender)>, Breach> {
+    let mut task_ids = None;
+    let mut find_lender = |account| {
+        if identity.handles.contains_key(&account) {
+            return Some(Lender::Handle);
+        }
+        let holds =
+            |id: &&TaskId| identity.tasks[*id].shares().any(|share| share.account() == account);
+        task_ids
+            .get_or_insert_with(|| identity.task_ids())
+            .iter()
+            .find(holds)
+            .map(|&id| Lender::Task(id))
+    };
+    let lend = |account| Ok((account, find_lender(account).ok_or(Breach::NoShare(account))?));
+    pool.uncovered().into_iter().map(lend).collect()
+}
