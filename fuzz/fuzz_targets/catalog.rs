@@ -17,7 +17,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
 
     for (from, live, message) in decode_each::<(u8, u8, ToCatalog)>(bytes).flatten() {
         let roster = (0..8).filter(|n| live >> n & 1 == 1).map(|n| (worker(n), disk(n)));
-        librarian.handle_roster(home, roster.collect(), now);
+        librarian.handle_roster(home, roster.collect());
         librarian.handle_message(worker(from % 9), message, &catalog, now);
         now += Time::from_secs((from / 9).into());
         librarian.handle_timeout(&catalog, now);

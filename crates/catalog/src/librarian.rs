@@ -110,7 +110,7 @@ impl Librarian {
     }
 
     /// Learns which workers with disks are now live at `bank`, which may be its own.
-    pub fn handle_roster(&mut self, bank: BankId, workers: Vec<(WorkerId, Disk)>, _now: Time) {
+    pub fn handle_roster(&mut self, bank: BankId, workers: Vec<(WorkerId, Disk)>) {
         self.roster.replace(bank, workers);
     }
 

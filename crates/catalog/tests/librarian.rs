@@ -35,7 +35,7 @@ impl Bank {
         let disk =
             |n| Disk { id: DiskId(n), address: String::new(), domain: domain(n).to_string() };
         let roster: Vec<_> = workers.into_iter().map(|n| (worker(n), disk(n))).collect();
-        self.librarian.handle_roster(roster[0].0.bank, roster, self.now);
+        self.librarian.handle_roster(roster[0].0.bank, roster);
     }
 
     fn save(&mut self, table: TableId, len: u64, disks: [u64; 3]) {

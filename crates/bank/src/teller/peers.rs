@@ -59,7 +59,7 @@ impl Lead {
                     self.proposals.push(&Command::Learn(info));
                 }
             }
-            ToBank::Roster(roster) => self.handle_roster(from, roster, now),
+            ToBank::Roster(roster) => self.handle_roster(from, roster),
             ToBank::FromWorker(worker, message) => {
                 self.pass_to_catalog(desk, worker, desk.bank.id, message, now)
             }

@@ -11,7 +11,7 @@ use super::lead::Lead;
 use crate::command::Command;
 
 impl Lead {
-    pub fn update_roster(&mut self, desk: &Desk, now: Time) {
+    pub fn update_roster(&mut self, desk: &Desk) {
         let identities = &desk.bank.identities;
         if self.roster_version.replace(identities.version()) != Some(identities.version()) {
             let disks = identities
@@ -21,13 +21,13 @@ impl Lead {
             let roster: Vec<_> = disks.collect();
             if self.rosters.get(&desk.bank.id) != Some(&roster) {
                 self.peers.values_mut().for_each(|peer| peer.has_roster = false);
-                self.handle_roster(desk.bank.id, roster, now);
+                self.handle_roster(desk.bank.id, roster);
             }
         }
     }
 
-    pub fn handle_roster(&mut self, bank: BankId, roster: Vec<(WorkerId, Disk)>, now: Time) {
-        self.librarian.handle_roster(bank, roster.clone(), now);
+    pub fn handle_roster(&mut self, bank: BankId, roster: Vec<(WorkerId, Disk)>) {
+        self.librarian.handle_roster(bank, roster.clone());
         self.rosters.insert(bank, roster);
     }
 

@@ -91,7 +91,7 @@ impl Lead {
             self.list_self(desk);
             desk.links.waiting().into_iter().for_each(|link| self.consider(desk, link));
             self.count_leases(desk, listened);
-            self.update_roster(desk, now);
+            self.update_roster(desk);
             self.resolve_doubt(desk, now);
             self.tend_peers(desk, now);
             self.mix(desk, now);

@@ -185,7 +185,7 @@ impl Home {
 
     fn tell_roster(&mut self) {
         let roster = self.roster.clone().into_iter().collect();
-        self.librarian.handle_roster(BankId::FIRST, roster, self.now());
+        self.librarian.handle_roster(BankId::FIRST, roster);
     }
 
     fn step(&mut self) {
