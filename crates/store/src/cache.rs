@@ -37,7 +37,7 @@ pub(crate) struct Cache {
     copies: Mutex<LruCache<TableId, Arc<Cached>, FxBuildHasher>>,
 }
 
-/// A copy in memory, which may still be filling. Whoever holds it pins it.
+/// A copy in memory, which may still be filling. It is not evicted while anyone holds it.
 pub(crate) struct Cached {
     memory: MmapRaw,
     file: Option<MemoryFile>,
@@ -101,7 +101,7 @@ impl Cache {
         self.copies.lock().pop(&table)
     }
 
-    /// Finds a table's copy or makes room for one, unless too much is pinned.
+    /// Finds a table's copy or makes room for one, unless too much is in use.
     ///
     /// Only the store's own thread calls this, so nobody else can take the room meanwhile.
     pub fn claim(&self, table: TableId, len: u64) -> io::Result<Claim<'_>> {
@@ -132,7 +132,7 @@ impl Cache {
         Ok(Claim::Fill(Filler { cache: self, table, copy, progress }))
     }
 
-    /// Takes out the unpinned copies used longest ago, to be unmapped once the lock is released.
+    /// Takes out the idle copies that were used longest ago, to be unmapped once the lock is released.
     fn evict(&self, wanted: u64) -> io::Result<Vec<Arc<Cached>>> {
         let mut copies = self.copies.lock();
         let mut excess = (self.used_bytes.load(Relaxed) + wanted).saturating_sub(self.budget);
