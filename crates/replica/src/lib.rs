@@ -12,6 +12,7 @@
 //!                 Output                 written
 //! ```
 
+mod bridge;
 mod error;
 mod folder;
 mod options;
@@ -22,11 +23,11 @@ mod turns;
 use allback_consensus::{Append, Saved, Write};
 use allback_protocol::BankId;
 
+pub use bridge::{Bridge, Request};
 pub use error::Error;
 pub use folder::Folder;
 pub use options::{CreateOptions, Options};
-pub use replication::{Outputs, Replication, Request};
-pub use teller::Bridge;
+pub use replication::{Outputs, Replication};
 
 /// Runs a replica until SIGTERM or SIGINT, or until it cannot go on.
 pub fn run(options: Options) -> Result<(), Error> {

@@ -7,15 +7,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use allback_consensus::{Config, Consensus, Output, Settings, Term, Ticket, Waiting, Write};
+use allback_consensus::{Config, Consensus, Output, Settings, Waiting, Write};
 use allback_net::{Connection, Hub, Listener, Security, Service};
 use allback_protocol::BankId;
-use bytes::Bytes;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use crate::turns::{self, Alarm};
-use crate::{Error, Folder, Options, random};
+use crate::{Error, Folder, Options, Request, random};
 
 /// A replicated log that runs on threads of its own. Dropping it stops them.
 pub struct Replication {
@@ -32,15 +31,6 @@ pub struct Outputs {
     queue: UnboundedReceiver<Result<Output, Error>>,
     /// The size of the entries in it.
     bytes: Arc<AtomicUsize>,
-}
-
-/// What the state machine asks of consensus.
-#[derive(Debug)]
-pub enum Request {
-    /// Add an entry to the log, if this replica still leads in that term.
-    Propose(Term, Bytes),
-    /// Here is the snapshot that was asked for.
-    Snapshot(Ticket, Bytes),
 }
 
 /// With more than this waiting to be applied, a follower takes no more.
@@ -156,16 +146,6 @@ impl Outputs {
     fn count(&self, taken: &Output) {
         if let Output::Apply(entry) = taken {
             self.bytes.fetch_sub(entry.len(), Relaxed);
-        }
-    }
-}
-
-impl Request {
-    /// Hands the request to consensus.
-    pub fn give_to(self, consensus: &mut Consensus) {
-        match self {
-            Request::Propose(term, entry) => consensus.propose(term, entry),
-            Request::Snapshot(ticket, state) => consensus.handle_snapshot(ticket, state),
         }
     }
 }

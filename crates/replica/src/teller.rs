@@ -1,57 +1,14 @@
-//! The teller's thread, and what joins the teller to consensus.
+//! The teller's thread.
 
 use std::time::{Duration, Instant, SystemTime};
 
-use allback_bank::{Role, Settings, Teller, TellerConfig};
-use allback_consensus::{Output, Term};
+use allback_bank::{Settings, Teller, TellerConfig};
 use allback_net::{Hub, Security, Service};
 use allback_protocol::BankId;
-use allback_protocol::codec::Malformed;
-use allback_protocol::link::Time;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::turns::{self, Alarm};
-use crate::{Error, Options, Replication, Request, random};
-
-/// Joins a [`Teller`] to consensus. It does no I/O, so a simulator can use it too.
-#[derive(Debug, Default)]
-pub struct Bridge {
-    /// The term in which the teller believes that it leads.
-    term: Option<Term>,
-}
-
-impl Bridge {
-    /// Has the teller do what consensus says, and returns its answer if there is one.
-    pub fn tell(
-        &mut self,
-        teller: &mut Teller,
-        output: Output,
-        now: Time,
-    ) -> Result<Option<Request>, Malformed> {
-        match output {
-            Output::Apply(entry) => teller.apply(&entry, now),
-            Output::Restore(snapshot) => teller.restore(&snapshot)?,
-            Output::Snapshot(ticket) => {
-                return Ok(Some(Request::Snapshot(ticket, teller.snapshot().into())));
-            }
-            Output::Lead { term, roll_call } => {
-                self.term = Some(term);
-                teller.handle_role(Role::Leader { roll_call }, now);
-            }
-            Output::Follow(leader) => {
-                self.term = None;
-                teller.handle_role(Role::Follower { leader }, now);
-            }
-            Output::Replicas(replicas) => teller.handle_replicas(replicas),
-        }
-        Ok(None)
-    }
-
-    /// The teller's next proposal.
-    pub fn poll(&self, teller: &mut Teller, now: Time) -> Option<Request> {
-        Some(Request::Propose(self.term?, teller.poll_proposal(now)?))
-    }
-}
+use crate::{Bridge, Error, Options, Replication, random};
 
 /// How long the teller may apply entries before it turns to its links again.
 const MAX_APPLY_TIME: Duration = Duration::from_millis(5);
