@@ -5,7 +5,7 @@ use std::iter::once;
 use allback_credit::{Credit, Share};
 use allback_protocol::message::Lane;
 use allback_protocol::status::Event;
-use allback_protocol::{AccountId, BankId, ScopeId, TableId, WorkerId};
+use allback_protocol::{BankId, ScopeId, TableId, WorkerId};
 
 use super::Bank;
 use super::channel::Item;
