@@ -25,7 +25,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [Pacing commits](pacing.md), and how large a bank should be.
 - [Stealing against pushing](stealing-and-locality.md), and running tasks where their tables are.
 - [A fair share, and priorities](fair-share.md), on a cluster where no worker is ever idle.
-- [What a tiny task costs](tiny-tasks.md), and why `uts` misses half of rayon.
+- [What a tiny task costs](tiny-tasks.md), and how `uts` reached half of rayon.
 - [Where table bytes live](table-storage.md): a checked copy in memory, not a mapped file.
 - [One table, read everywhere at once](hot-tables.md): the readers form a tree.
 
