@@ -23,7 +23,7 @@ use self::background::Background;
 pub use self::job::Job;
 use self::succession::Succession;
 use crate::error::check_name;
-use crate::node::{Holds, Identity, Queries};
+use crate::node::{Identity, NewTable, Queries};
 use crate::{ClientOptions, Error, TableRef, Task, payload};
 
 /// A connection to a cluster. Clones share it.
@@ -119,7 +119,7 @@ impl Client {
     /// Makes a table. It returns once the bytes are on workers' disks in several failure domains.
     pub fn put(&self, bytes: impl Into<Bytes>) -> Result<TableRef, Error> {
         let bytes = bytes.into();
-        self.through_fences(|identity| identity.put(bytes.clone(), Holds::nothing(), || false))
+        self.through_fences(|identity| identity.put(bytes.clone(), NewTable::plain(), || false))
     }
 
     /// Makes a table that contains references, as [`Context::put_with`](crate::Context::put_with) does.
@@ -128,7 +128,7 @@ impl Client {
         bytes: impl Into<Bytes>,
         references: &[TableRef],
     ) -> Result<TableRef, Error> {
-        self.identity()?.put(bytes.into(), Holds::references(references)?, || false)
+        self.identity()?.put(bytes.into(), NewTable::containing(references)?, || false)
     }
 
     /// Counts references to an object that is stored elsewhere, as
@@ -138,7 +138,7 @@ impl Client {
         location: impl Into<Bytes>,
         cleanup: &impl Task,
     ) -> Result<TableRef, Error> {
-        self.identity()?.put(location.into(), Holds::cleanup(cleanup)?, || false)
+        self.identity()?.put(location.into(), NewTable::with_cleanup(cleanup)?, || false)
     }
 
     /// The references that a table was [put with](Client::put_with), in order.

@@ -12,8 +12,8 @@ use bytes::Bytes;
 use super::Identity;
 use crate::{Error, TableRef, Task, payload};
 
-/// What a new table is to hold besides its bytes.
-pub(crate) struct Holds {
+/// All of a table that is about to be put, but for its bytes.
+pub(crate) struct NewTable {
     /// The request that opens its account.
     request: Request,
     /// The tables that the request names.
@@ -25,12 +25,12 @@ pub(crate) struct Holds {
 /// takes a round trip for each change of home, and staying at one takes a round trip for each put.
 const MAX_ROAMING_NESTING: u32 = 64;
 
-impl Holds {
-    pub fn nothing() -> Holds {
-        Holds { request: Request::OpenTable, tables: Handles::new(), nesting: 0 }
+impl NewTable {
+    pub fn plain() -> NewTable {
+        NewTable { request: Request::OpenTable, tables: Handles::new(), nesting: 0 }
     }
 
-    pub fn references(references: &[TableRef]) -> Result<Holds, Error> {
+    pub fn containing(references: &[TableRef]) -> Result<NewTable, Error> {
         let tables = references.iter().map(|table| table.handle.clone()).collect();
         payload::check_size(&[], &tables)?;
         let deepest = references.iter().max_by_key(|table| table.nesting);
@@ -44,16 +44,16 @@ impl Holds {
             }
             None => Request::OpenTableWith(Contents { references, cleanup: None }),
         };
-        Ok(Holds { request, tables, nesting })
+        Ok(NewTable { request, tables, nesting })
     }
 
-    pub fn cleanup<T: Task>(task: &T) -> Result<Holds, Error> {
+    pub fn with_cleanup<T: Task>(task: &T) -> Result<NewTable, Error> {
         let (mut payload, mut tables) = (Vec::new(), Handles::new());
         payload::encode_task(task, &mut payload, &mut tables)?;
         let ids = tables.iter().map(Handle::table).collect();
         let cleanup = Some(Cleanup { kind: Kind::of(T::NAME), tables: ids, payload });
         let contents = Contents { references: Vec::new(), cleanup };
-        Ok(Holds { request: Request::OpenTableWith(contents), tables, nesting: 0 })
+        Ok(NewTable { request: Request::OpenTableWith(contents), tables, nesting: 0 })
     }
 }
 
@@ -66,7 +66,7 @@ impl Identity {
     pub fn put(
         self: &Arc<Self>,
         bytes: Bytes,
-        Holds { request, tables, nesting }: Holds,
+        NewTable { request, tables, nesting }: NewTable,
         mut is_patient: impl FnMut() -> bool,
     ) -> Result<TableRef, Error> {
         let len = bytes.len() as u64;
@@ -84,10 +84,8 @@ impl Identity {
         match self.request(Request::KeepReferences(table.id()), outer)? {
             Outcome::Tables(inner) => {
                 let nesting = table.nesting.saturating_sub(1);
-                Ok(inner
-                    .into_iter()
-                    .map(|(handle, len)| TableRef { handle, len, nesting })
-                    .collect())
+                let reference = |(handle, len)| TableRef { handle, len, nesting };
+                Ok(inner.into_iter().map(reference).collect())
             }
             _ => Err(Error::Protocol),
         }

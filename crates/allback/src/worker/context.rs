@@ -1,3 +1,5 @@
+//! The API of a running task. `scope` and `pause` add to it.
+
 use std::any::{Any, TypeId};
 use std::pin::Pin;
 use std::sync::Arc;
@@ -15,7 +17,7 @@ use serde::Serialize;
 use super::burst::BurstLock;
 use super::stack::{FULL_BYTES, Stack};
 use crate::error::check_name;
-use crate::node::{Holds, Identity};
+use crate::node::{Identity, NewTable};
 use crate::{Error, TableRef, Task, TaskError, payload};
 
 /// What a running task can do.
@@ -52,7 +54,7 @@ impl Context {
     pub fn spawn_at<T: Task>(&mut self, place: Place, task: &T) -> Result<(), Error> {
         let (depth, priority) = (self.label.depth.saturating_add(1), task.priority());
         if let Err(error) = self.youngest.push(task, depth, |tables| self.identity.check(tables)) {
-            return self.note(Err(error));
+            return self.watch(Err(error));
         }
         let stays = place == Place::Anywhere && priority == self.label.priority;
         if !stays || self.youngest.bytes() > FULL_BYTES {
@@ -81,7 +83,7 @@ impl Context {
                 children,
             )
         });
-        self.note(outcome).map(drop)
+        self.watch(outcome).map(drop)
     }
 
     /// Makes a table. It returns once the bytes are on disks in several failure domains, and waits
@@ -90,7 +92,7 @@ impl Context {
     /// If this worker cannot reach them, it gives [`StoreError::Stalled`]. A task that passes that
     /// on runs again on another worker, without blame.
     pub fn put(&mut self, bytes: impl Into<Bytes>) -> Result<TableRef, Error> {
-        self.put_holding(bytes.into(), Holds::nothing())
+        self.put_table(bytes.into(), NewTable::plain())
     }
 
     /// Makes a table that contains references, and keeps their tables for as long as it lasts.
@@ -110,7 +112,7 @@ impl Context {
         bytes: impl Into<Bytes>,
         references: &[TableRef],
     ) -> Result<TableRef, Error> {
-        self.put_holding(bytes.into(), Holds::references(references)?)
+        self.put_table(bytes.into(), NewTable::containing(references)?)
     }
 
     /// The references that a table was [put with](Context::put_with), in order.
@@ -118,7 +120,7 @@ impl Context {
     /// It fetches no bytes, but waits for the bank that is the table's home.
     pub fn references(&mut self, table: &TableRef) -> Result<Vec<TableRef>, Error> {
         let references = self.identity.references(table);
-        self.note(references)
+        self.watch(references)
     }
 
     /// Counts references to an object that is stored elsewhere, such as a file or a bucket key.
@@ -157,7 +159,7 @@ impl Context {
         location: impl Into<Bytes>,
         cleanup: &impl Task,
     ) -> Result<TableRef, Error> {
-        self.put_holding(location.into(), Holds::cleanup(cleanup)?)
+        self.put_table(location.into(), NewTable::with_cleanup(cleanup)?)
     }
 
     /// Refuses the size of a table that [`Context::put`] would refuse, before its bytes are at hand.
@@ -174,7 +176,7 @@ impl Context {
     pub fn map(&mut self, table: &TableRef) -> Result<Mapped, Error> {
         let mapped = self.identity.map(table, || !self.has_mapped && !self.is_cancelled());
         self.has_mapped |= mapped.is_ok();
-        self.note(mapped)
+        self.watch(mapped)
     }
 
     /// Adds a result to the job. It may contain table references, which last until the job is deleted.
@@ -182,7 +184,7 @@ impl Context {
     /// In a [scope](Context::scope), the result goes to the scope's continuation instead.
     pub fn emit(&mut self, result: &impl Serialize) -> Result<(), Error> {
         let emitted = payload::encode_result(result)?;
-        self.note(self.identity.check(&emitted.tables))?;
+        self.watch(self.identity.check(&emitted.tables))?;
         self.effects.emitted.push(emitted);
         Ok(())
     }
@@ -280,9 +282,9 @@ impl Context {
         &mut self.effects.children
     }
 
-    fn put_holding(&mut self, bytes: Bytes, holds: Holds) -> Result<TableRef, Error> {
-        let table = self.identity.put(bytes, holds, || !self.is_cancelled());
-        self.note(table)
+    fn put_table(&mut self, bytes: Bytes, new: NewTable) -> Result<TableRef, Error> {
+        let table = self.identity.put(bytes, new, || !self.is_cancelled());
+        self.watch(table)
     }
 
     #[inline]
@@ -293,7 +295,7 @@ impl Context {
 
     /// Remembers a failure that must not count toward failing the job.
     #[inline]
-    fn note<T>(&mut self, result: Result<T, Error>) -> Result<T, Error> {
+    fn watch<T>(&mut self, result: Result<T, Error>) -> Result<T, Error> {
         use StoreError::{Stalled, TablesFull};
         if let Err(
             Error::Fenced | Error::Cancelled | Error::Table(TablesFull { .. } | Stalled { .. }),

@@ -81,7 +81,8 @@ impl Bank {
             identity.log(Task { since: now, ..Task::accept(spawn, worker, pool, ledger) });
         }
         let sent = accept_all(&commit.sent, worker, pool, ledger).collect();
-        parcels.extend(commit.reports.into_iter().map(|report| Parcel::pack(report, pool, ledger)));
+        parcels
+            .extend(commit.reports.into_iter().map(|report| Parcel::accept(report, pool, ledger)));
         for table in commit.kept {
             identity.keep(pool.withdraw(ledger, table), now, ledger);
         }
@@ -144,7 +145,7 @@ fn stage(
     staged.children.push(Pack::new(accept_all(&children, born, pool, ledger), usize::MAX));
     if !outputs.is_empty() {
         let report = Report { outputs, ..Report::empty(account) };
-        staged.parcels.push(Parcel::pack(report, pool, ledger));
+        staged.parcels.push(Parcel::accept(report, pool, ledger));
     }
 }
 

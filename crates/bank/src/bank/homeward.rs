@@ -12,10 +12,10 @@ impl Bank {
     pub(super) fn send_home(&mut self, parcel: Parcel) {
         let account = parcel.share.account();
         if self.scopes.contains(account) {
-            return self.unpack_for_scope(parcel);
+            return self.file_for_scope(parcel);
         }
         if account.home() == self.id {
-            return self.unpack(parcel);
+            return self.file_for_job(parcel);
         }
         if !parcel.outputs.is_empty() || parcel.failure.is_some() || parcel.ending.is_some() {
             let item = Item::Parcel(Box::new(parcel));

@@ -143,10 +143,10 @@ impl Bank {
     }
 
     /// Files a parcel's contents, and only then takes its share back.
-    pub(super) fn unpack(&mut self, parcel: Parcel) {
+    pub(super) fn file_for_job(&mut self, parcel: Parcel) {
         let id = parcel.share.account();
         let Some(job) = self.jobs.by_id.get_mut(&id) else {
-            return self.unpack_for_cleanup(parcel);
+            return self.file_for_cleanup(parcel);
         };
         job.tally.merge(parcel.tally);
         job.counters.merge(&parcel.counters);

@@ -49,7 +49,7 @@ impl Parcel {
     }
 
     /// Gives a report its shares, from `pool`.
-    pub fn pack(report: Report, pool: &mut Pool, ledger: &mut Ledger) -> Parcel {
+    pub fn accept(report: Report, pool: &mut Pool, ledger: &mut Ledger) -> Parcel {
         let Report { account, tally, counters, outputs, cancels } = report;
         let tables = outputs.iter().flat_map(|output| &output.tables);
         let tables = tables.map(|&table| pool.withdraw(ledger, table)).collect();

@@ -111,7 +111,7 @@ impl Bank {
     }
 
     /// Files a parcel's contents, and only then takes its share back.
-    pub(super) fn unpack_for_scope(&mut self, parcel: Parcel) {
+    pub(super) fn file_for_scope(&mut self, parcel: Parcel) {
         let id = parcel.share.account();
         let scope = self.scopes.open.get_mut(&id).expect("the caller found it");
         let (Some(continuation), None | Some(Ending::Cancelled)) =

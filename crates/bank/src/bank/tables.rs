@@ -162,7 +162,7 @@ impl Bank {
     }
 
     /// Nobody reads what a clean-up task reports, and its failure stops no other.
-    pub(super) fn unpack_for_cleanup(&mut self, mut parcel: Parcel) {
+    pub(super) fn file_for_cleanup(&mut self, mut parcel: Parcel) {
         if let Some(failure) = parcel.failure.take() {
             self.events.push(EventKind::CleanupFailed { error: failure.error });
         }

@@ -1,3 +1,5 @@
+//! A task as its bank keeps it: with shares, where the wire has ids.
+
 use std::collections::BTreeSet;
 
 use allback_credit::{Ledger, Pool, Share};
