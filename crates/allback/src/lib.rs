@@ -29,7 +29,7 @@
 //! Worker::new().task::<Halve>().main();
 //!
 //! // Anywhere:
-//! let client = Client::connect(ClientOptions::new(["127.0.0.1:7100"]))?;
+//! let client = Client::connect(ClientOptions::new(["127.0.0.1:7400"]))?;
 //! let status = client.submit("first", &Halve(1_000_000))?.wait()?;
 //! assert_eq!(status.counters["leaves"], 1_000_000);
 //! # Ok::<(), allback::Error>(())
