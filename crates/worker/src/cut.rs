@@ -18,6 +18,13 @@ use crate::ticket::Ticket;
 /// One commit stages no more after this much.
 const PARTS_BYTES: usize = 1 << 20;
 
+/// As much of one task's effects as this commit stages.
+struct Taken {
+    parent: usize,
+    children: Vec<Call>,
+    emitted: Vec<Emitted>,
+}
+
 impl Tasks {
     /// Fills in `commit` and encodes it. Also names the flushes that its receipt will acknowledge.
     pub fn cut(&mut self, commit: Commit<'static>) -> (Bytes, Vec<Ticket>) {
@@ -27,7 +34,7 @@ impl Tasks {
         let erred: Vec<_> =
             erred.into_iter().map(|(key, error)| (key, self.id(key), error)).collect();
         erred.iter().for_each(|&(key, ..)| self.tables.uncarry(&self.held[key].call.tables));
-        let (parts, ends) = self.take_parts();
+        let (mut parts, ends) = self.take_parts();
         let (kept, dropped) = self.tables.cut();
 
         let flushes = ends.iter().filter_map(|(parent, then)| match *then {
@@ -35,15 +42,11 @@ impl Tasks {
             Then::Finish(_) => None,
         });
         let (flushed, tickets) = flushes.unzip();
-        let (families, outputs): (Vec<_>, Vec<_>) = parts
-            .into_iter()
-            .map(|(parent, children, emitted)| ((parent, children), emitted))
-            .unzip();
-        let staged = families.iter().zip(outputs).map(|((parent, children), emitted)| Part {
+        let staged = parts.iter_mut().map(|Taken { parent, children, emitted }| Part {
             parent: self.id(*parent),
             account: self.held[*parent].call.label.recipient(),
             children: children.iter().map(Call::spawn).collect(),
-            outputs: emitted.into_iter().map(Emitted::into_output).collect(),
+            outputs: emitted.drain(..).map(Emitted::into_output).collect(),
         });
         let commit = Commit {
             finished,
@@ -93,15 +96,14 @@ impl Tasks {
     }
 
     /// The next parts to stage, and what follows for each parent that has no more.
-    #[expect(clippy::type_complexity, reason = "both halves are taken apart by the one caller")]
-    fn take_parts(&mut self) -> (Vec<(usize, Vec<Call>, Vec<Emitted>)>, Vec<(usize, Then)>) {
+    fn take_parts(&mut self) -> (Vec<Taken>, Vec<(usize, Then)>) {
         let (mut parts, mut ends, mut room) = (Vec::new(), Vec::new(), PARTS_BYTES);
         while room > 0
             && let Some(mut staging) = self.staging.pop_front()
         {
             let children = take_while_room(&mut staging.children, &mut room, Call::bytes);
             let emitted = take_while_room(&mut staging.emitted, &mut room, Emitted::bytes);
-            parts.push((staging.parent, children, emitted));
+            parts.push(Taken { parent: staging.parent, children, emitted });
             if staging.children.is_empty() && staging.emitted.is_empty() {
                 ends.push((staging.parent, staging.then));
             } else {
