@@ -36,10 +36,7 @@ impl Bank {
 
     /// How many of the batches from `bank` have been applied.
     pub fn received(&self, bank: BankId, lane: Lane) -> u64 {
-        self.channels
-            .by_bank
-            .get(&bank)
-            .map_or(0, |channel| channel.received[lane as usize].batches)
+        self.channels.received(bank)[lane as usize].batches
     }
 
     /// The remembered events from number `seq` on.

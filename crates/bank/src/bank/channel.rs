@@ -61,6 +61,17 @@ impl Channels {
         self.by_bank.entry(bank).or_default()
     }
 
+    /// The batches from `bank` that have been applied.
+    pub fn received(&self, bank: BankId) -> PerLane<Prefix> {
+        self.by_bank.get(&bank).map(|channel| channel.received).unwrap_or_default()
+    }
+
+    /// How many of the batches for `bank` are known to be replicated there.
+    pub fn trimmed(&self, bank: BankId) -> PerLane<u64> {
+        let outboxes = self.by_bank.get(&bank).map(|channel| channel.outboxes.each_ref());
+        outboxes.map_or([0; 2], |outboxes| outboxes.map(|outbox| outbox.trimmed.batches))
+    }
+
     /// Whether what `bank` has received is what this bank remembers sending it.
     pub fn has_sent(&self, bank: BankId, received: PerLane<Prefix>) -> bool {
         self.by_bank.get(&bank).map_or(received == [Prefix::default(); 2], |channel| {

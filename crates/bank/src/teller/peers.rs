@@ -2,13 +2,12 @@
 
 use allback_protocol::BankId;
 use allback_protocol::link::{LinkCommand, LinkEvent, LinkId, Time};
-use allback_protocol::message::{Caller, FromBank, Hello, PerLane, Prefix, ToBank};
+use allback_protocol::message::{Caller, FromBank, Hello, ToBank};
 
 use super::Desk;
 use super::lead::{Lead, unknown_batches};
 use super::links::Links;
 use super::peer::{Incoming, Peer, WINDOW_BYTES};
-use crate::Bank;
 use crate::command::Command;
 
 /// Batches are acknowledged once a tick, or after this much.
@@ -22,7 +21,7 @@ impl Lead {
         if let Some(old) = peer.incoming.replace(incoming) {
             desk.links.close(old.link);
         }
-        peer.acknowledge(received(&desk.bank, bank), desk.bank.position, &mut desk.links);
+        peer.acknowledge(desk.bank.channels.received(bank), desk.bank.position, &mut desk.links);
         self.dial_peers(desk, now);
     }
 
@@ -130,12 +129,8 @@ impl Lead {
                 peer.acknowledge(channel.received, bank.position, links);
                 let replicated =
                     peer.outgoing.map_or([0; 2], |lanes| lanes.map(|lane| lane.replicated));
-                if channel
-                    .outboxes
-                    .iter()
-                    .zip(replicated)
-                    .any(|(outbox, upto)| outbox.trimmed.batches < upto)
-                {
+                let trimmed = bank.channels.trimmed(id);
+                if trimmed.into_iter().zip(replicated).any(|(trimmed, upto)| trimmed < upto) {
                     self.proposals.push(&Command::Trim { to: id, batches: replicated });
                 }
             }
@@ -158,12 +153,9 @@ impl Lead {
         let Some(own) = bank.directory.get(bank.id) else { return };
         for (&id, peer) in &mut self.peers {
             peer.dialer.handle_timeout(now, || {
-                let outboxes = bank.channels.by_bank.get(&id).map(|channel| &channel.outboxes);
-                let batches = outboxes.map_or([0; 2], |outboxes| {
-                    outboxes.each_ref().map(|outbox| outbox.trimmed.batches)
-                });
+                let batches = bank.channels.trimmed(id);
                 let position = if bank.cluster.is_some() { peer.position } else { 0 };
-                let (info, received) = (own.info.clone(), received(bank, id));
+                let (info, received) = (own.info.clone(), bank.channels.received(id));
                 let caller = Caller::Bank { info, batches, received };
                 Hello { cluster: bank.cluster, bank: id, position, caller }
             });
@@ -191,15 +183,11 @@ impl Lead {
             listed.chain([(BankId::FIRST, &config.first_bank)]).filter(|(id, _)| *id != bank.id)
         {
             let peer = self.peers.entry(id).or_insert_with(|| {
-                Peer::new(addresses, links.reserve_dialed(), received(bank, id))
+                Peer::new(addresses, links.reserve_dialed(), bank.channels.received(id))
             });
             if peer.dialer.leader().is_none() {
                 peer.dialer.learn(addresses);
             }
         }
     }
-}
-
-fn received(bank: &Bank, from: BankId) -> PerLane<Prefix> {
-    bank.channels.by_bank.get(&from).map(|channel| channel.received).unwrap_or_default()
 }
