@@ -12,9 +12,10 @@ use crate::shelf::{MAX_JOBS, Shelf, Stock};
 use crate::task::Label;
 use crate::{JobId, ScopeId};
 
-/// Waiting tasks. Jobs take turns; within a job it is highest priority first, then deepest first.
+/// Waiting tasks. Jobs take turns; within a job it is highest priority first, then the steps of
+/// [chains](crate::streak), then deepest first.
 ///
-/// Deepest first keeps the frontier small and the longest chain moving. Of the highest priority,
+/// Deepest first keeps the frontier small. Of the highest priority,
 /// the shallowest are given away, since they tend to have the most work below them.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Queue<T> {
@@ -27,7 +28,13 @@ pub struct Queue<T> {
     spare: Pile<T>,
 }
 
-/// One job's tasks by priority, depth and scope. No level is empty.
+/// A task's rank is its depth, but for these.
+const CHAIN: u32 = u32::MAX;
+const HEIR: u32 = CHAIN - 1;
+/// With this many tasks waiting, a chain that went first would only pile up more side work.
+const MAX_LEAD: usize = 1 << 16;
+
+/// One job's tasks by priority, rank and scope. No level is empty.
 type Levels<T> = BTreeMap<(i32, u32, Option<ScopeId>), Pile<T>>;
 
 #[derive(Clone, Copy)]
@@ -45,11 +52,18 @@ impl<T> Default for Queue<T> {
 impl<T: Serialize + DeserializeOwned> Queue<T> {
     /// Adds a task.
     pub fn push(&mut self, label: &Label, task: T) {
-        let level = self.jobs.entry(label.job).or_default().entry((
-            label.priority,
-            label.depth,
-            label.scope,
-        ));
+        self.push_at(label.depth.min(HEIR - 1), label, task);
+    }
+
+    /// Adds the last child of a task that has just ended, so that it takes over its parent's slot.
+    pub fn push_heir(&mut self, label: &Label, task: T) {
+        self.push_at(HEIR, label, task);
+    }
+
+    fn push_at(&mut self, rank: u32, label: &Label, task: T) {
+        let rank = if label.streak.is_chain() && self.len < MAX_LEAD { CHAIN } else { rank };
+        let level =
+            self.jobs.entry(label.job).or_default().entry((label.priority, rank, label.scope));
         level.or_insert_with(|| std::mem::take(&mut self.spare)).push(task);
         self.len += 1;
     }
@@ -188,19 +202,18 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
 mod tests {
     use super::*;
     use crate::BankId;
+    use crate::streak::Streak;
     use crate::task::Kind;
+
+    fn label(job: u64, priority: i32, depth: u32) -> Label {
+        let (job, streak) = (JobId::new(BankId::FIRST, job), Streak::default());
+        Label { job, scope: None, kind: Kind(0), depth, priority, streak }
+    }
 
     fn queue(tasks: &[(u64, i32, u32)]) -> Queue<(u64, i32, u32)> {
         let mut queue = Queue::default();
         for &(job, priority, depth) in tasks {
-            let label = Label {
-                job: JobId::new(BankId::FIRST, job),
-                scope: None,
-                kind: Kind(0),
-                depth,
-                priority,
-            };
-            queue.push(&label, (job, priority, depth));
+            queue.push(&label(job, priority, depth), (job, priority, depth));
         }
         queue
     }
@@ -212,6 +225,20 @@ mod tests {
         assert_eq!(queue.pop_last(), Some((0, 0, 1)));
         assert_eq!(queue.pop_next(), Some((0, 0, 9)));
         assert_eq!(queue.len(), 1);
+    }
+
+    #[test]
+    fn a_chain_goes_before_heirs_and_deeper_tasks_until_too_many_wait() {
+        let mut queue = queue(&[(0, 0, 99)]);
+        let chain = Label { streak: crate::streak::follow(&[(2, 2)]), ..label(0, 0, 1) };
+        queue.push(&chain, (0, 0, 1));
+        queue.push_heir(&label(0, 0, 2), (0, 0, 2));
+        let depths: Vec<_> = std::iter::from_fn(|| queue.pop_next()).map(|task| task.2).collect();
+        assert_eq!(depths, [1, 2, 99]);
+
+        (0..MAX_LEAD).for_each(|_| queue.push(&label(0, 0, 99), (0, 0, 99)));
+        queue.push(&chain, (0, 0, 1));
+        assert_eq!(queue.pop_next(), Some((0, 0, 99)));
     }
 
     #[test]

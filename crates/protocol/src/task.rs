@@ -5,6 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::streak::Streak;
 use crate::{AccountId, JobId, ScopeId, TableId, WorkerId};
 
 /// The largest encoded task or result. Anything larger belongs in a table.
@@ -42,6 +43,8 @@ pub struct Label {
     pub depth: u32,
     /// Within a job, higher runs first.
     pub priority: i32,
+    /// Tells whether it is a step of a chain.
+    pub streak: Streak,
 }
 
 impl Label {

@@ -28,7 +28,7 @@ struct Taken {
 impl Tasks {
     /// Fills in `commit` and encodes it. Also names the flushes that its receipt will acknowledge.
     pub fn cut(&mut self, commit: Commit<'static>) -> (Bytes, Vec<Ticket>) {
-        let Changes { finished, born, sent, reports, erred, given_up, passed, bytes } =
+        let Changes { finished, born, sent, reports, erred, given_up, passed, bytes, .. } =
             mem::take(&mut self.changes);
         let logged: Vec<_> = born.into_iter().filter(|&key| self.log(key)).collect();
         let erred: Vec<_> =

@@ -75,6 +75,8 @@ pub(crate) struct Changes {
     pub given_up: Vec<TaskId>,
     pub passed: Vec<(TaskId, Place)>,
     pub bytes: usize,
+    /// Whether a step of a chain is among those sent.
+    pub sends_chain: bool,
 }
 
 /// Effects that go to the bank over several commits.
@@ -188,12 +190,13 @@ impl Tasks {
         let mut children = effects.children.drain(..).peekable();
         while let Some(child) = children.next() {
             if child.place == Place::Anywhere && members == 0 {
-                // The last child takes over its parent's slot, ahead of deeper tasks. Otherwise a long
-                // chain waits behind its own side branches, or is given away at every step.
-                let depth = if children.peek().is_none() { u32::MAX } else { child.label.depth };
-                let label = Label { depth, ..child.label };
+                let (label, is_last) = (child.label, children.peek().is_none());
                 let key = self.bear(child, State::Waiting);
-                self.queue.push(&label, key);
+                if is_last {
+                    self.queue.push_heir(&label, key)
+                } else {
+                    self.queue.push(&label, key)
+                }
             } else {
                 members = members.saturating_sub(1);
                 if let Place::After(Members(more)) = child.place {
@@ -313,6 +316,7 @@ impl Tasks {
         self.changes.bytes += call.bytes();
         let tables = call::ids(&call.tables);
         call.tables.clear();
+        self.changes.sends_chain |= call.label.streak.is_chain();
         self.changes.sent.push((call, tables));
     }
 }

@@ -24,7 +24,7 @@ const READ_BYTES: usize = 512 << 10;
 pub(crate) enum Urgency {
     /// Tasks that cannot start without it, here or elsewhere.
     Tasks,
-    /// A running task or a client, in a flush, a put or a request. These are rare, so they have a
+    /// A chain, or a caller in a flush, a put or a request. These are rare, so they have a
     /// pace of their own and seldom wait at all.
     Caller,
     Nobody,

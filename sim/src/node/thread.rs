@@ -114,7 +114,8 @@ impl Identity {
                 Step::Borrow => tables.extend(self.state().kept.first().map(|kept| kept.1.clone())),
                 Step::Spawn { child, place, priority, tables: count, padding } => {
                     let (kind, depth) = (Kind::of("task"), label.depth.saturating_add(1));
-                    let label = Label { kind, depth, priority, ..label };
+                    let label =
+                        Label { kind, depth, priority, streak: Default::default(), ..label };
                     let (tables, payload) = (last(&tables, count), padded(&child, padding).into());
                     effects.children.push(Call { label, place, tables, payload });
                 }
@@ -136,7 +137,7 @@ impl Identity {
         }
         effects.counters.count("sum", Counter::Sum(mark(task)));
         effects.counters.count("max", Counter::Max(mark(task)));
-        effects.count_task(label.depth);
+        effects.end_task(&label);
         self.shared.checker().completed(worker, job, task);
         Ok(())
     }

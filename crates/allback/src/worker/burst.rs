@@ -37,14 +37,14 @@ impl Burst {
         self.stack.clear();
     }
 
-    /// Takes what a finished task of this `depth` has made, and gives the next task. If the burst
+    /// Takes what a finished task with this `label` has made, and gives the next task. If the burst
     /// cannot go on, it takes nothing.
     ///
     /// That task's payload stays where it is, unchanged, until this or [`Burst::begin`] is called again.
     #[inline(always)] // Part of every tiny task.
     pub fn advance(
         &mut self,
-        depth: u32,
+        label: &Label,
         effects: &mut Effects,
         children: &mut Stack,
     ) -> Option<(Packed, &[u8], &[Handle])> {
@@ -63,10 +63,10 @@ impl Burst {
             self.stack.pop();
         } else {
             self.has_room(children).then(|| self.stack.pop())?;
-            self.stack.append(children);
+            self.stack.append(children, label.streak);
         }
         self.done.counters.absorb(&mut effects.counters);
-        self.done.count_task(depth);
+        self.done.count_task(label.depth);
         self.stack.top()
     }
 

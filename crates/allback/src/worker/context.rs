@@ -5,6 +5,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Instant;
 
+use allback_protocol::streak::Streak;
 use allback_protocol::task::{Counter, Kind, Label, Place};
 use allback_protocol::{BankId, JobId, WorkerId};
 use allback_store::{Mapped, StoreError};
@@ -252,6 +253,7 @@ impl Context {
             kind: Kind(0),
             depth: 0,
             priority: 0,
+            streak: Streak::default(),
         };
         Context {
             identity,
@@ -270,8 +272,8 @@ impl Context {
 
     /// Starts on a task that differs from the last one only in these.
     #[inline]
-    pub(super) fn begin(&mut self, kind: Kind, depth: u32) {
-        (self.label.kind, self.label.depth) = (kind, depth);
+    pub(super) fn begin(&mut self, kind: Kind, depth: u32, streak: Streak) {
+        (self.label.kind, self.label.depth, self.label.streak) = (kind, depth, streak);
         (self.was_hindered, self.has_mapped) = (false, false);
     }
 

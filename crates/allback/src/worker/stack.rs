@@ -1,5 +1,6 @@
 //! Children, packed so that a tiny task has few bytes to write and move.
 
+use allback_protocol::streak::Streak;
 use allback_protocol::task::{Kind, Label, Place};
 use allback_worker::{Call, Handle, Handles, Payload};
 
@@ -21,6 +22,7 @@ pub(super) struct Stack {
 pub(super) struct Packed {
     pub kind: Kind,
     pub depth: u32,
+    pub streak: Streak,
     /// Where its payload is.
     start: u32,
     end: u32,
@@ -73,7 +75,8 @@ impl Stack {
             self.tables.extend(handles.drain(..));
         }
         let (kind, end) = (const { Kind::of(T::NAME) }, self.payloads.len() as u32);
-        self.children.push(Packed { kind, depth, start: start as u32, end, tables });
+        let streak = Streak::default();
+        self.children.push(Packed { kind, depth, streak, start: start as u32, end, tables });
         Ok(())
     }
 
@@ -87,9 +90,10 @@ impl Stack {
         }
     }
 
-    /// Moves all of `later` onto this.
+    /// Moves all of `later` onto this. They are the children of a task with this `streak`.
     #[inline]
-    pub fn append(&mut self, later: &mut Stack) {
+    pub fn append(&mut self, later: &mut Stack, streak: Streak) {
+        streak.pass_on(&mut later.children, |child| &mut child.streak);
         let base = self.payloads.len() as u32;
         let moved =
             |child: &Packed| Packed { start: base + child.start, end: base + child.end, ..*child };
@@ -106,14 +110,14 @@ impl Stack {
     /// The payloads are only read, and stay until [`Stack::clear`]: one may be in use.
     pub fn unpack(&mut self, ancestor: Label, calls: &mut Vec<Call>) {
         let mut handles = self.tables.drain(..);
-        calls.extend(self.children.drain(..).map(|Packed { kind, depth, start, end, tables }| {
-            Call {
-                label: Label { kind, depth, ..ancestor },
+        calls.extend(self.children.drain(..).map(
+            |Packed { kind, depth, streak, start, end, tables }| Call {
+                label: Label { kind, depth, streak, ..ancestor },
                 place: Place::Anywhere,
                 tables: handles.by_ref().take(tables as usize).collect(),
                 payload: Payload::from_slice(&self.payloads[start as usize..end as usize]),
-            }
-        }));
+            },
+        ));
     }
 
     /// Empties it, and keeps no more memory than tiny tasks need.

@@ -42,6 +42,8 @@ pub(crate) struct Identity {
     pub replies: Vec<Reply>,
     /// How many tasks have been delivered to it.
     pub delivered: u64,
+    /// How many of those to send without waiting for more: the last of them is a step of a chain.
+    pub urgent: u64,
     /// How many tasks it has logged for itself.
     pub(super) logged: u64,
     pub tasks: TaskMap,
@@ -88,6 +90,7 @@ impl Identities {
             commits: 0,
             replies: Vec::new(),
             delivered: 0,
+            urgent: 0,
             logged: 0,
             tasks: TaskMap::default(),
             keyed: 0,
@@ -133,6 +136,9 @@ impl Identity {
     pub(super) fn deliver(&mut self, mut task: Task, keyed: bool) {
         task.keyed = keyed;
         self.keyed += u32::from(keyed);
+        if task.streak.is_chain() {
+            self.urgent = self.delivered + 1;
+        }
         self.tasks.insert(TaskId::delivered(self.delivered), task);
         self.delivered += 1;
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use allback_credit::{Ledger, Pool, Share};
 use allback_protocol::status::Suspect;
+use allback_protocol::streak::Streak;
 use allback_protocol::task::{Delivery, Kind, Label, Place, Spawn};
 use allback_protocol::{JobId, ScopeId, WorkerId};
 use serde::{Deserialize, Serialize};
@@ -25,6 +26,7 @@ pub(crate) struct Task {
     pub kind: Kind,
     pub depth: u32,
     pub priority: i32,
+    pub streak: Streak,
     /// Where its parent ran, or where it was last hindered.
     pub born: WorkerId,
     /// Whether it is with its present worker for its key.
@@ -54,7 +56,7 @@ pub(crate) type Placed = (Place, Task);
 impl Task {
     /// Accepts a spawn, with shares from `pool`.
     pub fn accept(spawn: &Spawn, born: WorkerId, pool: &mut Pool, ledger: &mut Ledger) -> Task {
-        let Label { job, scope, kind, depth, priority } = spawn.label;
+        let Label { job, scope, kind, depth, priority, streak } = spawn.label;
         let tables = scope.iter().chain(&spawn.tables);
         Task {
             job: pool.withdraw(ledger, job),
@@ -63,6 +65,7 @@ impl Task {
             kind,
             depth,
             priority,
+            streak,
             born,
             keyed: false,
             away: matches!(spawn.place, Place::Away(_)),
@@ -87,6 +90,7 @@ impl Task {
             kind,
             depth: 0,
             priority: 0,
+            streak: Streak::default(),
             born,
             keyed: false,
             away: false,
@@ -128,8 +132,8 @@ impl Task {
     }
 
     pub fn label(&self) -> Label {
-        let Task { kind, depth, priority, .. } = *self;
-        Label { job: self.job(), scope: self.scope(), kind, depth, priority }
+        let Task { kind, depth, priority, streak, .. } = *self;
+        Label { job: self.job(), scope: self.scope(), kind, depth, priority, streak }
     }
 
     pub fn delivery(&self, to: WorkerId) -> Delivery<'_> {

@@ -20,6 +20,8 @@ const ENTRY_BYTES: usize = 2 << 20;
 /// and the longer it waits, the more of it adds up.
 const BATCH_INTERVAL: PerLane<Duration> = [Duration::from_millis(4), Duration::from_micros(250)];
 const SAVINGS: PerLane<Duration> = [Duration::from_millis(40), Duration::from_millis(4)];
+/// Batches that the bank seals out of turn must not hold the others back for longer than this.
+const MAX_DEBT: PerLane<Duration> = [Duration::from_millis(40), Duration::from_millis(12)];
 
 pub(super) struct Proposals {
     gathering: VecDeque<Draft>,
@@ -91,8 +93,7 @@ impl Proposals {
         for lane in Lane::ALL {
             let (index, sealed) = (lane as usize, sealed(bank, lane));
             let batches = sealed - std::mem::replace(&mut self.sealed[index], sealed);
-            // Batches that the bank seals out of turn must not run up a debt.
-            if lane == Lane::Work || self.paces[index].ready_at() <= now + SAVINGS[index] {
+            if self.paces[index].ready_at() <= now + MAX_DEBT[index] {
                 self.paces[index].spend(
                     BATCH_INTERVAL[index] * batches as u32,
                     SAVINGS[index],

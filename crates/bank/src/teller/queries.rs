@@ -1,5 +1,6 @@
 //! Answers readers from the books. Some queries wait until there is something to say.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use allback_protocol::BankId;
@@ -16,8 +17,8 @@ const PAGE_ITEMS: usize = 1000;
 const PAGE_BYTES: usize = 1 << 20;
 /// More queries than this cannot be from well-behaved readers.
 const MAX_WAITING: usize = 100_000;
-/// By now a referred worker shows in its bank's roster.
-const REFERRAL_MEMORY: Duration = Duration::from_secs(1);
+/// A referred worker that is not on its bank's roster by now is not coming, or has no disk.
+const REFERRAL_MEMORY: Duration = Duration::from_secs(30);
 
 impl Lead {
     pub fn answer_queries(&mut self, desk: &mut Desk, now: Time) {
@@ -93,16 +94,18 @@ impl Lead {
             return bank;
         }
         let referrals = &mut self.readers.referrals;
-        while referrals.pop_front_if(|(at, _)| now > *at + REFERRAL_MEMORY).is_some() {}
+        for referred in referrals.values_mut() {
+            while referred.pop_front_if(|(at, _)| now > *at + REFERRAL_MEMORY).is_some() {}
+        }
         let reachable =
             |bank: &BankId| self.peers.get(bank).is_none_or(|peer| peer.dialer.leader().is_some());
         let workers = |bank: &BankId| {
-            let referred = referrals.iter().filter(|(_, referred)| referred == bank).count();
+            let referred = referrals.get(bank).map_or(0, VecDeque::len);
             self.rosters.get(bank).map_or(0, Vec::len) + referred
         };
         let bank =
             desk.bank.directory.ids().filter(reachable).min_by_key(workers).unwrap_or(desk.bank.id);
-        referrals.push_back((now, bank));
+        referrals.entry(bank).or_default().push_back((now, disk));
         bank
     }
 

@@ -1,22 +1,31 @@
 //! What the leader keeps for readers.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use allback_protocol::BankId;
 use allback_protocol::link::{LinkId, Time};
 use allback_protocol::message::Query;
+use allback_protocol::tables::{Disk, DiskId};
+use allback_protocol::{BankId, WorkerId};
 
 #[derive(Default)]
 pub(super) struct Readers {
     /// The queries that have no answer yet, each with its reader's number for it.
     pub waiting: Vec<(LinkId, u64, Query)>,
-    /// Where workers were lately sent to join, and when.
-    pub referrals: VecDeque<(Time, BankId)>,
+    /// The workers that were sent to each bank and are not on its roster yet, oldest first.
+    pub referrals: BTreeMap<BankId, VecDeque<(Time, Option<DiskId>)>>,
 }
 
 impl Readers {
     pub fn push(&mut self, link: LinkId, id: u64, query: Query) {
         self.waiting.push((link, id, query));
+    }
+
+    /// Forgets the referrals of those who have arrived at `bank`.
+    pub fn handle_roster(&mut self, bank: BankId, roster: &[(WorkerId, Disk)]) {
+        if let Some(referrals) = self.referrals.get_mut(&bank) {
+            let arrived: BTreeSet<_> = roster.iter().map(|(_, disk)| Some(disk.id)).collect();
+            referrals.retain(|(_, disk)| !arrived.contains(disk));
+        }
     }
 
     pub fn withdraw(&mut self, link: LinkId, id: u64) {

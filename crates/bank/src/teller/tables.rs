@@ -27,6 +27,7 @@ impl Lead {
     }
 
     pub fn handle_roster(&mut self, bank: BankId, roster: Vec<(WorkerId, Disk)>) {
+        self.readers.handle_roster(bank, &roster);
         self.librarian.handle_roster(bank, roster.clone());
         self.rosters.insert(bank, roster);
     }

@@ -14,6 +14,10 @@ use crate::command::Command;
 
 /// What one commit costs the bank. Its workers are told to pace themselves so that they share it.
 const COMMIT_INTERVAL_US: u32 = 100;
+/// The same while a chain passes through. Each of its hops queues behind everyone else's packets.
+const HUSHED_INTERVAL_US: u32 = 170;
+/// How long the hush lasts after a chain's last step came here.
+const HUSH: Duration = Duration::from_secs(2);
 const MAX_PACE_US: u32 = 100_000;
 /// Deliveries that no receipt carries are paced too, since each costs a packet and wakes a worker.
 /// This many may follow each other at once after a quiet spell.
@@ -111,9 +115,10 @@ impl Lead {
     /// Sends each worker whatever the books hold for it that it has not been sent.
     pub fn update_workers(&mut self, desk: &mut Desk, now: Time) {
         let Desk { bank, links, .. } = desk;
-        let pace_us =
-            (bank.identities.live.len() as u32).saturating_mul(COMMIT_INTERVAL_US).min(MAX_PACE_US);
-        let interval = Duration::from_micros(pace_us.into()) / 2;
+        let is_hushed = now < self.hushed_until;
+        let each_us = if is_hushed { HUSHED_INTERVAL_US } else { COMMIT_INTERVAL_US };
+        let pace_us = (bank.identities.live.len() as u32).saturating_mul(each_us).min(MAX_PACE_US);
+        let interval = Duration::from_micros(pace_us.into()) / if is_hushed { 1 } else { 2 };
         self.deliveries_due = Time::MAX;
         self.workers.retain(|&worker, attendance| {
             let identity = bank.identities.live.get(&worker);
@@ -121,7 +126,10 @@ impl Lead {
                 (Some(identity), Some(line)) => {
                     let has_receipt = line.receipts < identity.commits;
                     if line.deliveries < identity.delivered {
-                        if has_receipt {
+                        if line.deliveries < identity.urgent {
+                            line.send_deliveries(links, worker, identity);
+                            self.hushed_until = now + HUSH;
+                        } else if has_receipt {
                             line.send_deliveries(links, worker, identity);
                         } else if line.pace.ready_at() <= now {
                             line.send_deliveries(links, worker, identity);

@@ -39,6 +39,9 @@ pub struct Search {
     /// Have each task block a thread while it sleeps, as a prover that computes would
     #[arg(long)]
     pub blocking: bool,
+    /// Spawn children in a random order, so that nothing shows which of them continues a chain
+    #[arg(long)]
+    pub shuffle: bool,
 }
 
 impl Search {
@@ -54,8 +57,8 @@ impl Search {
         }
         let tree = Tree { seed: bench.seed(), depth };
         let work_us = (self.task_ms * 1000.0).round() as u64;
-        let Search { keyed_percent, table_bytes, needle, blocking, .. } = *self;
-        let plan = Plan { tree, work_us, keyed_percent, table_bytes, needle, blocking };
+        let Search { keyed_percent, table_bytes, needle, blocking, shuffle, .. } = *self;
+        let plan = Plan { tree, work_us, keyed_percent, table_bytes, needle, blocking, shuffle };
 
         let walked = tree.answer(tree.root(self.tasks, tables));
         let expected = Answer { results: self.needle.into(), ..walked };
@@ -141,13 +144,18 @@ impl Goal {
             cx.emit(&Proof { depth, ..plan.proof() })?;
         }
 
-        tree.children(&step, depth, |child| {
+        let mut spawn = |child| {
             self.node = child;
             match tree.key(&child, plan.keyed_percent) {
                 Some(key) => cx.spawn_at(Place::Away(key), &self),
                 None => cx.spawn(&self),
             }
-        })?;
+        };
+        if plan.shuffle {
+            tree.shuffled_children(&step, depth).into_iter().try_for_each(&mut spawn)?;
+        } else {
+            tree.children(&step, depth, spawn)?;
+        }
         Ok(())
     }
 }
@@ -161,6 +169,7 @@ struct Plan {
     table_bytes: ByteRange,
     needle: bool,
     blocking: bool,
+    shuffle: bool,
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]

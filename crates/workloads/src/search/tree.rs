@@ -128,6 +128,17 @@ impl Tree {
         Ok(())
     }
 
+    /// The same children, in a random order.
+    pub fn shuffled_children(self, step: &Step, depth: u32) -> Vec<Node> {
+        let mut children = Vec::new();
+        let Ok(()) = self.children::<Infallible>(step, depth, |child| {
+            children.push(child);
+            Ok(())
+        });
+        Rng::with_seed(step.checksum).shuffle(&mut children);
+        children
+    }
+
     /// The key of a child that goes to another node, as `percent` in 100 do. Keys are Zipf-hot.
     pub fn key(self, child: &Node, percent: u8) -> Option<u64> {
         let mut rng = Rng::with_seed(mix(!self.seed, child.number));
