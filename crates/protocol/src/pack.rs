@@ -31,7 +31,7 @@ impl<T> Pack<T> {
 
 impl<T: Serialize + DeserializeOwned> Pack<T> {
     /// Packs `values` in order, and takes no more of them once it has `enough_bytes`.
-    pub fn new(values: impl IntoIterator<Item = T>, enough_bytes: usize) -> Self {
+    fn new(values: impl IntoIterator<Item = T>, enough_bytes: usize) -> Self {
         let (mut len, mut bytes) = (0, Vec::new());
         for value in values {
             codec::append(&mut bytes, &value);
@@ -57,6 +57,12 @@ impl<T: Serialize + DeserializeOwned> Pack<T> {
 
     fn copies(&self) -> impl Iterator<Item = T> {
         codec::decode_each(&self.bytes).map(|value| value.expect("it was encoded here"))
+    }
+}
+
+impl<T: Serialize + DeserializeOwned> FromIterator<T> for Pack<T> {
+    fn from_iter<I: IntoIterator<Item = T>>(values: I) -> Self {
+        Pack::new(values, usize::MAX)
     }
 }
 
@@ -100,10 +106,16 @@ impl<T> Pile<T> {
 impl<T: Serialize + DeserializeOwned> Pile<T> {
     #[inline]
     pub fn push(&mut self, value: T) {
-        if self.loose.len() == MAX_LOOSE {
+        if self.loose.len() >= MAX_LOOSE {
             self.pack();
         }
         self.loose.push_back(value);
+    }
+
+    /// Adds a pack, which must not be empty, beneath what is loose.
+    pub fn push_pack(&mut self, pack: Pack<T>) {
+        self.packed += pack.len();
+        self.packs.push(pack);
     }
 
     /// Takes the newest.
@@ -142,8 +154,7 @@ impl<T: Serialize + DeserializeOwned> Pile<T> {
         // Half at most, or a pile could be packed and unpacked at every step.
         let oldest = std::iter::from_fn(|| self.loose.pop_front()).take(MAX_LOOSE / 2);
         let pack = Pack::new(oldest, PACK_BYTES);
-        self.packed += pack.len();
-        self.packs.push(pack);
+        self.push_pack(pack);
     }
 
     #[cold]

@@ -7,7 +7,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::pack::Pile;
+use crate::pack::{Pack, Pile};
 use crate::shelf::{MAX_JOBS, Shelf, Stock};
 use crate::task::Label;
 use crate::{JobId, ScopeId};
@@ -52,20 +52,22 @@ impl<T> Default for Queue<T> {
 impl<T: Serialize + DeserializeOwned> Queue<T> {
     /// Adds a task.
     pub fn push(&mut self, label: &Label, task: T) {
-        self.push_at(label.depth.min(HEIR - 1), label, task);
+        self.level(label.depth.min(HEIR - 1), label).push(task);
+        self.len += 1;
     }
 
     /// Adds the last child of a task that has just ended, so that it takes over its parent's slot.
     pub fn push_heir(&mut self, label: &Label, task: T) {
-        self.push_at(HEIR, label, task);
+        self.level(HEIR, label).push(task);
+        self.len += 1;
     }
 
-    fn push_at(&mut self, rank: u32, label: &Label, task: T) {
-        let rank = if label.streak.is_chain() && self.len < MAX_LEAD { CHAIN } else { rank };
-        let level =
-            self.jobs.entry(label.job).or_default().entry((label.priority, rank, label.scope));
-        level.or_insert_with(|| std::mem::take(&mut self.spare)).push(task);
-        self.len += 1;
+    /// Adds tasks that all have this label, without unpacking them.
+    pub fn push_pack(&mut self, label: &Label, tasks: Pack<T>) {
+        if !tasks.is_empty() {
+            self.len += tasks.len();
+            self.level(label.depth.min(HEIR - 1), label).push_pack(tasks);
+        }
     }
 
     /// Takes the task that should run next.
@@ -164,6 +166,14 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
         levels.map(|(&(priority, ..), tasks)| (priority, tasks.len()))
     }
 
+    /// Where a task waits. Unless it is an heir or in a chain, its `rank` is its depth.
+    fn level(&mut self, rank: u32, label: &Label) -> &mut Pile<T> {
+        let rank = if label.streak.is_chain() && self.len < MAX_LEAD { CHAIN } else { rank };
+        let level =
+            self.jobs.entry(label.job).or_default().entry((label.priority, rank, label.scope));
+        level.or_insert_with(|| std::mem::take(&mut self.spare))
+    }
+
     fn take_turn(&mut self) -> Option<JobId> {
         let later = self.turn.and_then(|turn| self.jobs.range((Excluded(turn), Unbounded)).next());
         let job = *later.or(self.jobs.first_key_value())?.0;
@@ -239,6 +249,15 @@ mod tests {
         (0..MAX_LEAD).for_each(|_| queue.push(&label(0, 0, 99), (0, 0, 99)));
         queue.push(&chain, (0, 0, 1));
         assert_eq!(queue.pop_next(), Some((0, 0, 99)));
+    }
+
+    #[test]
+    fn a_pack_waits_at_its_own_level() {
+        let mut queue = queue(&[(0, 0, 1), (0, 0, 3)]);
+        queue.push_pack(&label(0, 0, 2), [(0, 0, 2); 2].into_iter().collect());
+        queue.push_pack(&label(0, 0, 9), [].into_iter().collect());
+        assert_eq!(queue.len(), 4);
+        assert!(std::iter::from_fn(|| queue.pop_next()).map(|task| task.2).eq([3, 2, 2, 1]));
     }
 
     #[test]

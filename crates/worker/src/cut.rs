@@ -116,12 +116,7 @@ impl Tasks {
 }
 
 fn take_while_room<T>(items: &mut VecDeque<T>, room: &mut usize, bytes: fn(&T) -> usize) -> Vec<T> {
-    let mut taken = Vec::new();
-    while *room > 0
-        && let Some(item) = items.pop_front()
-    {
-        *room = room.saturating_sub(bytes(&item));
-        taken.push(item);
-    }
-    taken
+    let fits = |item: &&T| std::mem::replace(room, room.saturating_sub(bytes(item))) > 0;
+    let count = items.iter().take_while(fits).count();
+    items.drain(..count).collect()
 }

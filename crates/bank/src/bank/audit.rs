@@ -98,8 +98,8 @@ impl Bank {
                 .values()
                 .for_each(|task| all(&mut task.shares(), Spot::Task(id), task.since));
             for Staged { children, parcels } in identity.staged.values() {
-                for part in children {
-                    part.visit(|(_, task)| all(&mut task.shares(), Spot::Staged(id), unknown));
+                for brood in children {
+                    brood.tasks.visit(|task| all(&mut task.shares(), Spot::Staged(id), unknown));
                 }
                 all(&mut parcels.iter().flat_map(Parcel::shares), Spot::Staged(id), unknown);
             }
@@ -110,8 +110,8 @@ impl Bank {
             all(&mut fetched.map(|(share, _)| share), Spot::Handle(id), unknown);
         }
         self.surplus.visit(|task| all(&mut task.shares(), Spot::Queued, task.since));
-        for part in &self.backlog {
-            part.visit(|(_, task)| all(&mut task.shares(), Spot::Queued, task.since));
+        for brood in &self.backlog {
+            brood.tasks.visit(|task| all(&mut task.shares(), Spot::Queued, task.since));
         }
         all(&mut self.opening.shares(), Spot::Queued, unknown);
         for (&id, scope) in &self.scopes.open {

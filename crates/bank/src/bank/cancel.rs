@@ -2,6 +2,7 @@
 
 use allback_credit::Share;
 use allback_protocol::AccountId;
+use allback_protocol::task::Label;
 
 use super::Bank;
 use super::channel::Item;
@@ -41,9 +42,9 @@ impl Bank {
         }
     }
 
-    pub(super) fn is_cancelled(&self, task: &Task) -> bool {
-        self.cancelled.contains(&task.job())
-            || task.scope().is_some_and(|scope| self.cancelled.contains(&scope))
+    pub(super) fn is_cancelled(&self, label: &Label) -> bool {
+        self.cancelled.contains(&label.job)
+            || label.scope.is_some_and(|scope| self.cancelled.contains(&scope))
     }
 
     /// Ends an accepted task that will never finish.

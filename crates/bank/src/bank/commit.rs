@@ -2,16 +2,17 @@
 
 use allback_credit::{Ledger, Pool};
 use allback_protocol::commit::{Commit, Part, Report};
-use allback_protocol::pack::Pack;
 use allback_protocol::shelf::MAX_JOBS;
 use allback_protocol::task::{Place, Spawn};
 use allback_protocol::{AccountId, TaskId, WorkerId, codec};
 
 use super::Bank;
+use super::brood::Brood;
+use super::events::Stamp;
 use super::identities::Identity;
 use super::parcel::Parcel;
 use super::scopes::Opening;
-use super::task::{Placed, Task};
+use super::task::Task;
 use super::vetting::{Breach, Lender, spawns, vet};
 
 impl Bank {
@@ -80,14 +81,15 @@ impl Bank {
         for spawn in &commit.logged {
             identity.log(Task { since: now, ..Task::accept(spawn, worker, pool, ledger) });
         }
-        let sent = accept_all(&commit.sent, worker, pool, ledger).collect();
+        let accept = |spawn: &Spawn| (spawn.place, Task::accept(spawn, worker, pool, ledger));
+        let sent: Vec<_> = commit.sent.iter().map(accept).collect();
         parcels
             .extend(commit.reports.into_iter().map(|report| Parcel::accept(report, pool, ledger)));
         for table in commit.kept {
             identity.keep(pool.withdraw(ledger, table), now, ledger);
         }
         for part in commit.staged {
-            stage(identity, part, worker, pool, ledger);
+            stage(identity, part, worker, now, pool, ledger);
         }
 
         // Shares that only move.
@@ -124,25 +126,17 @@ impl Bank {
     }
 }
 
-fn accept_all(
-    spawns: &[Spawn],
-    born: WorkerId,
-    pool: &mut Pool,
-    ledger: &mut Ledger,
-) -> impl Iterator<Item = Placed> {
-    spawns.iter().map(move |spawn| (spawn.place, Task::accept(spawn, born, pool, ledger)))
-}
-
 fn stage(
     identity: &mut Identity,
     part: Part,
     born: WorkerId,
+    now: Stamp,
     pool: &mut Pool,
     ledger: &mut Ledger,
 ) {
     let Part { parent, account, children, outputs } = part;
     let staged = identity.staged.entry(parent).or_default();
-    staged.children.push(Pack::new(accept_all(&children, born, pool, ledger), usize::MAX));
+    staged.children.push(Brood::accept(&children, born, now, pool, ledger));
     if !outputs.is_empty() {
         let report = Report { outputs, ..Report::empty(account) };
         staged.parcels.push(Parcel::accept(report, pool, ledger));
@@ -150,18 +144,13 @@ fn stage(
 }
 
 /// Releases the children that `parent` has staged, unless an earlier run flushed this name.
-fn flush(
-    identity: &mut Identity,
-    parent: TaskId,
-    name: u64,
-    ledger: &mut Ledger,
-) -> Vec<Pack<Placed>> {
+fn flush(identity: &mut Identity, parent: TaskId, name: u64, ledger: &mut Ledger) -> Vec<Brood> {
     let Some(task) = identity.tasks.get_mut(&parent) else { return Vec::new() };
     let staged = identity.staged.get_mut(&parent);
     let children = staged.map(|staged| std::mem::take(&mut staged.children)).unwrap_or_default();
     if task.history.get_or_insert_default().flushed.insert(name) {
         return children;
     }
-    children.into_iter().flat_map(Pack::unpack).for_each(|(_, child)| child.discard(ledger));
+    children.into_iter().for_each(|brood| brood.discard(ledger));
     Vec::new()
 }

@@ -6,16 +6,16 @@ use std::collections::btree_map::Entry;
 use allback_credit::{Ledger, Share};
 use allback_protocol::commit::{Appetite, Reply};
 use allback_protocol::message::Profile;
-use allback_protocol::pack::Pack;
 use allback_protocol::shelf::Shelf;
 use allback_protocol::{TableId, TaskId, WorkerId};
 use serde::{Deserialize, Serialize};
 
+use super::brood::Brood;
 use super::contents::References;
 use super::errand::Purpose;
 use super::events::Stamp;
 use super::parcel::Parcel;
-use super::task::{Placed, Task};
+use super::task::Task;
 use super::task_map::TaskMap;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -60,7 +60,7 @@ pub(crate) struct Identity {
 /// What an unfinished task has made. It is undone if the task has to run again.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Staged {
-    pub children: Vec<Pack<Placed>>,
+    pub children: Vec<Brood>,
     pub parcels: Vec<Parcel>,
 }
 
@@ -129,7 +129,7 @@ impl Identity {
 
     /// How many children its unfinished tasks have staged.
     pub fn staged_children(&self) -> usize {
-        self.staged.values().flat_map(|staged| &staged.children).map(Pack::len).sum()
+        self.staged.values().flat_map(|staged| &staged.children).map(Brood::len).sum()
     }
 
     /// Hands it a task. The teller sends it, and sends it again until the worker has it.
@@ -157,10 +157,7 @@ impl Identity {
     /// Takes a task back unfinished, and undoes what its run staged.
     pub(super) fn take_back(&mut self, id: TaskId, ledger: &mut Ledger) -> Option<Task> {
         if let Some(Staged { children, parcels }) = self.staged.remove(&id) {
-            children
-                .into_iter()
-                .flat_map(Pack::unpack)
-                .for_each(|(_, child)| child.discard(ledger));
+            children.into_iter().for_each(|brood| brood.discard(ledger));
             parcels.into_iter().for_each(|parcel| parcel.discard(ledger));
         }
         self.remove(id)

@@ -4,6 +4,7 @@
 //! that was restored from a snapshot has the same contents in another order.
 
 mod audit;
+pub(crate) mod brood;
 mod cancel;
 pub(crate) mod channel;
 mod commit;
@@ -32,12 +33,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use allback_catalog::{Catalog, Change, Record};
 use allback_credit::{Ledger, Pool, Share};
 use allback_protocol::message::{Lane, PerLane};
-use allback_protocol::pack::Pack;
 use allback_protocol::queue::Queue;
 use allback_protocol::status::{EventKind, Totals};
 use allback_protocol::{AccountId, BankId, ClusterId, JobId, TableId, codec};
 use serde::{Deserialize, Serialize};
 
+use self::brood::Brood;
 use self::channel::Channels;
 use self::contents::Contents;
 use self::directory::Directory;
@@ -47,7 +48,7 @@ use self::jobs::Jobs;
 use self::parcel::Parcel;
 use self::pins::Pin;
 use self::scopes::{Opening, Scopes};
-use self::task::{Placed, Task};
+use self::task::Task;
 use crate::command::{Command, Rules};
 
 /// A bank's books: its workers, their tasks and handles, and the accounts that it is home to.
@@ -68,7 +69,7 @@ pub struct Bank {
     /// Tasks that no worker holds.
     pub(crate) surplus: Queue<Task>,
     /// The children of a very wide task, which are placed a part at a time.
-    pub(crate) backlog: VecDeque<Pack<Placed>>,
+    pub(crate) backlog: VecDeque<Brood>,
     /// The scopes whose members are in the backlog.
     opening: Opening,
     /// Jobs and scopes that are ending early, wherever their home is.

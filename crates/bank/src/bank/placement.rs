@@ -35,7 +35,7 @@ impl Bank {
 
     /// Gives a task to the worker that its key maps to, or else to the surplus.
     pub(super) fn place_here(&mut self, place: Place, mut task: Task) {
-        if self.is_cancelled(&task) {
+        if self.is_cancelled(&task.label()) {
             return self.drop_task(task);
         }
         task.since = self.events.now();
@@ -62,10 +62,16 @@ impl Bank {
     pub(super) fn place_backlog(&mut self) {
         let (mut placed, mut opening) = (0, std::mem::take(&mut self.opening));
         while placed < BACKLOG_TASKS_PER_ENTRY
-            && let Some(part) = self.backlog.pop_front()
+            && let Some(brood) = self.backlog.pop_front()
         {
-            placed += part.len();
-            self.place_children(part.unpack(), &mut opening);
+            match brood.alike.filter(|label| opening.is_empty() && !self.is_cancelled(label)) {
+                // One by one they would all end up there anyway.
+                Some(label) => self.surplus.push_pack(&label, brood.tasks),
+                None => {
+                    placed += brood.len();
+                    self.place_children(brood.unpack(), &mut opening);
+                }
+            }
         }
         if self.backlog.is_empty() {
             opening.end(&mut self.ledger);

@@ -43,6 +43,10 @@ impl Opening {
         self.0.iter().map(|(share, _)| share)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// No more members come, whatever their worker said.
     pub fn end(&mut self, ledger: &mut Ledger) {
         self.0.drain(..).for_each(|(share, _)| ledger.give_back(share));
@@ -82,7 +86,11 @@ fn enclosing(task: &Task) -> impl Iterator<Item = AccountId> + use<> {
 
 impl Bank {
     /// Places children in the order of their spawning, and opens the scopes among them.
-    pub(super) fn place_children(&mut self, children: Vec<Placed>, opening: &mut Opening) {
+    pub(super) fn place_children(
+        &mut self,
+        children: impl IntoIterator<Item = Placed>,
+        opening: &mut Opening,
+    ) {
         for (place, mut task) in children {
             opening.enclose(&mut task, &mut self.ledger);
             match place {

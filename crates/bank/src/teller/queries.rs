@@ -6,12 +6,12 @@ use std::time::Duration;
 use allback_protocol::BankId;
 use allback_protocol::link::Time;
 use allback_protocol::message::{Answer, FromBank, Query};
-use allback_protocol::pack::Pack;
 use allback_protocol::status::{BankStatus, WorkerStatus};
 use allback_protocol::tables::DiskId;
 
 use super::Desk;
 use super::lead::Lead;
+use crate::bank::brood::Brood;
 
 const PAGE_ITEMS: usize = 1000;
 const PAGE_BYTES: usize = 1 << 20;
@@ -129,7 +129,7 @@ impl Lead {
             leader: None,
             replicas: desk.replicas.clone(),
             position: bank.position,
-            tasks_surplus: (bank.surplus.len() + bank.backlog.iter().map(Pack::len).sum::<usize>())
+            tasks_surplus: (bank.surplus.len() + bank.backlog.iter().map(Brood::len).sum::<usize>())
                 as u64,
             tasks_staged: bank.identities.live.values().map(|it| it.staged_children() as u64).sum(),
             tasks_held: workers.iter().map(|worker| worker.tasks).sum(),
