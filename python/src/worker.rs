@@ -22,7 +22,8 @@ pub(crate) fn work(py: Python, names: Vec<String>, run: Py<PyAny>) -> PyResult<(
     logging.start("info");
 
     let run = Arc::new(run);
-    let worker = names.iter().fold(Worker::new(), |worker, name| {
+    // A thread that ended would take every `threading.local` with it.
+    let worker = names.iter().fold(Worker::new().keep_threads(), |worker, name| {
         let run = run.clone();
         worker.dynamic_task(name, move |task, cx| run_task(&run, task, cx))
     });

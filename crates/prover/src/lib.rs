@@ -26,7 +26,8 @@ use self::process::Process;
 /// Is a worker whose task types are those of the prover that `command` starts.
 pub fn run(command: Vec<OsString>, mut options: WorkerOptions) -> Result<(), Error> {
     let (_, types) = Process::start(&command, &|| false)?;
-    let (command, mut worker) = (Arc::<[OsString]>::from(command), Worker::new());
+    // A prover ends with its thread, and may take long to start.
+    let (command, mut worker) = (Arc::<[OsString]>::from(command), Worker::new().keep_threads());
     for name in types {
         let command = command.clone();
         worker = worker.dynamic_task(&name, move |task, cx| run_task(&command, &task, cx));

@@ -1,4 +1,4 @@
-//! Starts and wakes a worker's threads. They start when first needed, so an idle worker is small.
+//! Starts and wakes a worker's threads. They last while they are needed, so an idle worker is small.
 //!
 //! A slot is a place for one running task, and the books count those. A task needs a thread only
 //! while it is not paused, so there are at most as many threads as slots, and often far fewer.
@@ -34,8 +34,9 @@ pub(super) struct ThreadCrew {
 
 impl ThreadCrew {
     /// A crew of at most `limit` threads.
-    pub fn new(handlers: Arc<Handlers>, limit: u32) -> ThreadCrew {
-        let (kept, idlers) = (Arc::new(handlers.new_kept()), Arc::new(Idlers::new(limit)));
+    pub fn new(handlers: Arc<Handlers>, limit: u32, keeps_threads: bool) -> ThreadCrew {
+        let (kept, idlers) =
+            (Arc::new(handlers.new_kept()), Arc::new(Idlers::new(limit, keeps_threads)));
         ThreadCrew { handlers, kept, idlers, bursts: Mutex::default() }
     }
 
@@ -63,9 +64,11 @@ impl ThreadCrew {
 
 impl Crew for ThreadCrew {
     fn harvest(&self, worker: &mut Worker, now: Time) {
-        for burst in self.bursts.lock().iter() {
+        self.bursts.lock().retain(|burst| {
             burst.lock().harvest(worker, now);
-        }
+            // A thread that has ended has let go of its burst.
+            Arc::strong_count(burst) > 1
+        });
     }
 
     fn rouse(&self, identity: &Arc<Identity>, demand: Demand) {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::thread::{self, Thread, ThreadId};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
@@ -13,6 +13,9 @@ use crate::node::{Demand, Identity};
 /// No thread is started while this many have yet to look for work: they are short of cores, and more
 /// threads would not help. Each recruits again when it arrives.
 const MAX_ON_THEIR_WAY: usize = 2;
+/// A thread that has had no work for this long ends. Otherwise a worker would keep, with their
+/// stacks and the allocator's caches, as many threads as its busiest moment ever wanted.
+const RETIRE_AFTER: Duration = Duration::from_secs(5);
 
 /// Threads sign in and out here, and it says which to wake.
 pub(super) struct Idlers(Mutex<Waiting>);
@@ -27,6 +30,7 @@ pub(super) enum Recruit {
 struct Waiting {
     /// How many more threads may be started.
     unstarted: u32,
+    keeps_threads: bool,
     /// The last to fall asleep is woken first, while its caches are warm.
     asleep: Vec<Thread>,
     /// How many have been woken and not yet looked for work.
@@ -39,9 +43,10 @@ struct Waiting {
 
 impl Idlers {
     /// None yet, of at most `limit` threads.
-    pub fn new(limit: u32) -> Idlers {
+    pub fn new(limit: u32, keeps_threads: bool) -> Idlers {
         Idlers(Mutex::new(Waiting {
             unstarted: limit,
+            keeps_threads,
             asleep: Vec::new(),
             waking: 0,
             pauses: Pauses::default(),
@@ -114,9 +119,9 @@ impl Idlers {
         waiting.asleep.push(me);
     }
 
-    /// Waits to be woken after [`Idlers::lie_down`]. Says whether there is still work to look for.
+    /// Waits to be woken after [`Idlers::lie_down`]. Says whether to look for work, or else end.
     pub fn sleep(&self) -> bool {
-        let me = thread::current().id();
+        let (me, retire_at) = (thread::current().id(), Instant::now() + RETIRE_AFTER);
         loop {
             let mut waiting = self.0.lock();
             let bed = waiting.asleep.iter().rposition(|thread| thread.id() == me);
@@ -124,10 +129,16 @@ impl Idlers {
                 return !waiting.is_dismissed;
             };
             let alarm = waiting.alarm.filter(|(thread, _)| *thread == me);
-            let left = alarm.map(|(_, until)| until.saturating_duration_since(Instant::now()));
+            // The last stays, since the machine may have no thread to give when one is wanted.
+            let may_retire = !waiting.keeps_threads && waiting.asleep.len() > 1;
+            let until = alarm.map(|(_, until)| until).or(may_retire.then_some(retire_at));
+            let left = until.map(|until| until.saturating_duration_since(Instant::now()));
             if left.is_some_and(|left| left.is_zero()) {
-                waiting.wake(bed);
-                return true;
+                match alarm {
+                    Some(_) => drop(waiting.wake(bed)),
+                    None => waiting.retire(bed),
+                }
+                return alarm.is_some();
             }
             drop(waiting);
             left.map_or_else(thread::park, thread::park_timeout);
@@ -141,6 +152,11 @@ impl Waiting {
         self.pauses.next_end().filter(|&end| self.alarm.is_none_or(|(_, until)| until > end))
     }
 
+    fn retire(&mut self, bed: usize) {
+        self.asleep.remove(bed);
+        self.unstarted += 1;
+    }
+
     fn wake(&mut self, bed: usize) -> Thread {
         let thread = self.asleep.remove(bed);
         self.alarm.take_if(|(sleeper, _)| *sleeper == thread.id());
@@ -151,7 +167,7 @@ impl Waiting {
 
 #[test]
 fn threads_start_no_faster_than_they_arrive() {
-    let idlers = Idlers::new(1000);
+    let idlers = Idlers::new(1000, false);
     let demand = Demand {
         now: Instant::now(),
         startable: 1000,

@@ -40,6 +40,7 @@ const GOODBYE: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub struct Worker {
     handlers: Handlers,
+    keeps_threads: bool,
 }
 
 impl Worker {
@@ -67,6 +68,13 @@ impl Worker {
         run: impl Fn(DynamicTask, &mut Context) -> Result<(), TaskError> + Send + Sync + 'static,
     ) -> Self {
         self.handlers.add_dynamic(name, Box::new(run));
+        self
+    }
+
+    /// Keeps idle threads, for tasks that leave something costly in a thread-local variable.
+    /// Otherwise a thread ends after a few seconds without work, and gives its memory back.
+    pub fn keep_threads(mut self) -> Self {
+        self.keeps_threads = true;
         self
     }
 
@@ -110,7 +118,7 @@ impl Worker {
             .unwrap_or(std::thread::available_parallelism().map_or(1, |n| n.get() as u32));
         let (slots, handlers) = (options.slots.unwrap_or(cores), Arc::new(self.handlers));
         loop {
-            let crew = ThreadCrew::new(handlers.clone(), slots);
+            let crew = ThreadCrew::new(handlers.clone(), slots, self.keeps_threads);
             let identity = node.new_identity(&post, Some(Box::new(crew)), slots, cores);
             let mut is_stopping = false;
             let result = tokio::select! {

@@ -40,7 +40,7 @@ enum End {
 }
 
 impl Runner {
-    /// Runs tasks until the identity has ended.
+    /// Runs tasks until the identity has ended, or the thread has long been idle.
     pub fn work(self, mut cx: Context) {
         let Runner { identity, idlers, burst, .. } = &self;
         let (mut end, mut took, mut payload) = (None, Duration::ZERO, Vec::new());

@@ -30,6 +30,19 @@ fn thousands_of_tasks_wait_at_once_on_a_few_threads() {
 }
 
 #[test]
+fn threads_end_when_they_are_idle_and_start_again_when_they_are_needed() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 1 --workers 1 --slots 100");
+    let (client, worker) = (up.client(), up.pids("worker")[0]);
+    for name in ["first", "second"] {
+        let job = client.submit(name, &children(300, Do::tree(0, 500))).unwrap();
+        eventually("every slot has a thread", || threads(worker) >= 100);
+        done(&job);
+        eventually("the threads have ended", || threads(worker) < 15);
+    }
+}
+
+#[test]
 fn what_a_task_did_before_it_paused_counts_once_though_its_worker_is_killed() {
     let turn = Turn::take();
     let up = Up::with_test_tasks(&turn, "--banks 2 --workers 4 --slots 8");
