@@ -5,6 +5,7 @@ CHECK_RECORD names the record's folder and CHECK_NODE this node.
 """
 
 import argparse
+import ctypes
 import json
 import os
 import random
@@ -13,7 +14,7 @@ import time
 from collections import deque
 from contextlib import suppress
 from dataclasses import dataclass, replace
-from itertools import count
+from itertools import count, cycle
 from pathlib import Path
 
 import allback
@@ -134,6 +135,8 @@ def work(cx, run, branch, tables, last):
         for table in tables:
             table.verify(cx)
     spawn_children(cx, run, branch, tables[-2:], rng)
+    if branch.shape == "Hog":
+        ctypes.PyDLL(None).usleep(3_500_000)  # Unlike CDLL, this keeps the interpreter's lock.
     time.sleep(3 if branch.shape == "Slow" and last else rng.random() / 100)
 
     counted = {"index": branch.index, "run": run, "parent": branch.parent}
@@ -227,10 +230,14 @@ class Load:
                         del self.old_pins[table]
         self.numbers = count(first_job)
 
-    def run(self):
+    def run(self, hogs):
         shapes = ["Short", "Short", "Short", "Bushy", "Pruned", "Slow", "Doomed"]
         work = [(self.lane, 0.04 if s == "Short" else 0.6, self.submit, s) for s in shapes]
         work += [(self.lane, 0.6, self.submit, "Pruned", True), (self.lane, 0.4, self.pin)]
+        if hogs:
+            # One job at a time, so that none waits behind two hogs.
+            turns = cycle(["Short"] * 20 + ["Hog"])
+            work = [(self.lane, 0.04, lambda: self.submit(next(turns)))]
         work += [(self.tidy_job, job) for job, confirmed in self.old_jobs.items() if confirmed]
         work += [(self.tidy_pin, *pin) for pin in self.old_pins.items() if pin[1] is not None]
         threads = [threading.Thread(target=call, args=rest) for call, *rest in work]
@@ -265,14 +272,17 @@ class Load:
     def submit(self, shape, cancel=False):
         job = next(self.numbers)
         size = random.randint(1, 8) if shape in ("Short", "Slow") else random.randrange(20, 200)
+        size = 1 if shape == "Hog" else size
         write("Submitting", job=job, shape=shape, size=size, table=None)
         root = Branch(job, shape, size, 0, size)
         handle = persist(self.client.submit, f"check-{job}", step, root, [])
         write("Submitted", job=job)
+        write("Named", job=job, id=str(handle.id))
         if cancel:
             time.sleep(random.random() / 10)
             write("Cancelling", job=job)
             persist(handle.cancel)
+            write("Cancelled", job=job)
         persist(self.read, job, False)
         return self.tidy_job, job
 
@@ -332,11 +342,12 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, required=True, help="each client needs its own")
     parser.add_argument("--until", type=Path, required=True, help="finish once this file exists")
+    parser.add_argument("--hogs", action="store_true", help="hold the interpreter's lock for long")
     parser.add_argument("--join")
     parser.add_argument("--credentials")
     options = parser.parse_args()
     threading.excepthook = record_error
     client = allback.Client(options.join, credentials=options.credentials, timeout=1200)
-    Load(client, options.seed << 24, options.until).run()
+    Load(client, options.seed << 24, options.until).run(options.hogs)
     # It stays connected, so that leaving cannot hide a leak.
     threading.Event().wait()

@@ -19,7 +19,7 @@ use anyhow::Result;
 use clap::{Parser, Subcommand};
 use tracing_subscriber::EnvFilter;
 
-use record::{Entry, Fault, Reader};
+use record::{Conduct, Entry, Fault, Reader};
 
 /// Checks allback's promises from outside, with real processes under real faults.
 #[derive(Parser)]
@@ -67,6 +67,10 @@ enum Part {
     },
     /// Tries garbage and foreign credentials
     Intruder(intruder::Options),
+    /// Notes that a bank had restarted and could not hear another, so that it must not have traded
+    Apart { bank: u16, from: f64, to: f64 },
+    /// Notes something that must not happen, such as a process that ended by itself
+    Surprise { what: String },
     /// Adds a fault that something else injected
     Fault {
         kind: String,
@@ -115,6 +119,7 @@ fn main() -> ExitCode {
 impl Part {
     fn run(self, record: &record::Options) -> Result<()> {
         record::start(record)?;
+        let time = |seconds: f64| (seconds * record::SECOND as f64) as record::Time;
         match self {
             Part::Worker(options) => load::worker::run(options),
             Part::Prover => load::prover::run(),
@@ -125,8 +130,17 @@ impl Part {
             Part::Watcher(options) => watcher::run(options),
             Part::Census { workers } => census::run(&workers),
             Part::Intruder(options) => intruder::run(&options),
+            Part::Apart { bank, from, to } => {
+                let [from, to] = [from, to].map(time);
+                record::write(Entry::Demand { bank, conduct: Conduct::KeepsApart, from, to });
+                Ok(())
+            }
+            Part::Surprise { what } => {
+                record::write(Entry::Surprise { what });
+                Ok(())
+            }
             Part::Fault { kind, from, to, nodes, beyond } => {
-                let [from, to] = [from, to].map(|seconds| (seconds * record::SECOND as f64) as u64);
+                let [from, to] = [from, to].map(time);
                 record::write(Entry::Fault(Fault { kind, nodes, from, to, beyond }));
                 Ok(())
             }

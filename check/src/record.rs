@@ -95,6 +95,10 @@ pub enum Entry {
     CleanedUp {
         seed: u64,
     },
+    /// That run is about to err, with [`planned_failure`] as its error.
+    CleanUpErrs {
+        seed: u64,
+    },
 
     // Tasks and clients.
     /// A client or a shelf has dropped its reference.
@@ -131,6 +135,11 @@ pub enum Entry {
     Submitted {
         job: JobNumber,
     },
+    /// The id that the cluster gave a job.
+    Named {
+        job: JobNumber,
+        id: String,
+    },
     /// `submit` gave an error. The job may exist all the same.
     Refused {
         job: JobNumber,
@@ -140,6 +149,10 @@ pub enum Entry {
         job: JobNumber,
     },
     Cancelling {
+        job: JobNumber,
+    },
+    /// `cancel` has returned.
+    Cancelled {
         job: JobNumber,
     },
     Verdict {
@@ -156,6 +169,11 @@ pub enum Entry {
     },
     Deleted {
         job: JobNumber,
+    },
+    /// What a call of `jobs` that began at `since` gave.
+    Listed {
+        jobs: Vec<JobNumber>,
+        since: Time,
     },
     Pinning {
         table: String,
@@ -206,6 +224,13 @@ pub enum Entry {
 
     // Whoever injects the faults.
     Fault(Fault),
+    /// What the documents demand of a bank between two times, given the fault that it is under.
+    Demand {
+        bank: u16,
+        conduct: Conduct,
+        from: Time,
+        to: Time,
+    },
     /// A machine that had vanished is about to be heard again.
     Back {
         node: String,
@@ -248,6 +273,14 @@ pub enum Shape {
     Pruned,
     /// Hundreds of tasks of seven priorities.
     Ranked,
+    /// Each task wraps a table in another and sends it on, until it is nested more than 64 deep.
+    Tower,
+    /// Each scope holds the next, dozens deep, and now and then one is cancelled.
+    Layered,
+    /// Its last task holds a table for longer than P5 allows, and never asks if it is cancelled.
+    Abandoned,
+    /// Its one task, in Python, holds the interpreter's lock for longer than a lease.
+    Hog,
 }
 
 /// How a run ended.
@@ -327,6 +360,22 @@ pub struct Fault {
     /// Whether it loses more than P7 allows.
     #[serde(default)]
     pub beyond: bool,
+}
+
+/// What `docs/banks.md` demands of a bank that cannot trust its disks.
+#[derive(Serialize, Deserialize, Clone, Debug)]
+pub enum Conduct {
+    /// Most of its replicas have restarted and one is not back, so it confirms nothing.
+    Waits,
+    /// Most of its replicas have restarted and another bank is unheard, so it trades with none.
+    KeepsApart,
+    /// It was rolled back and somebody remembers, so one of these replicas halts and says why.
+    Halts { replicas: Vec<String> },
+}
+
+/// The error of a clean-up that fails on purpose.
+pub fn planned_failure(seed: u64) -> String {
+    format!("the planned failure of clean-up {seed}.")
 }
 
 /// Opens this process's file. It must come before [`write()`] and [`now`].

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use super::history::History;
 use super::report::{Promise, Report};
-use crate::record::{Entry, Event, SECOND, Time};
+use crate::record::{Entry, Event, SECOND, Shape, Time};
 
 /// A fence this long after a fault on its node is put down to that fault.
 const AFTERMATH: Time = 8 * SECOND;
@@ -48,6 +48,10 @@ pub fn judge(history: &History, report: &mut Report) {
                 let since = line.at.saturating_sub(AFTERMATH);
                 if history.is_within_model() && !history.timeline.hits(node, since, line.at) {
                     report.wrongly_fenced.push((line.at, format!("{node} as {worker}: {reason}")));
+                    if hogs(history, worker, line.at) {
+                        let what = format!("{worker} was fenced for holding Python's lock");
+                        report.broken(Promise::Service, line.at, what);
+                    }
                 }
             }
             _ => {}
@@ -61,4 +65,11 @@ pub fn judge(history: &History, report: &mut Report) {
             report.broken(Promise::P4, run.until, what);
         }
     }
+}
+
+/// Whether a worker held the interpreter's lock then, or just before.
+fn hogs(history: &History, worker: &str, at: Time) -> bool {
+    let hogs = history.jobs.values().filter(|job| job.shape == Some(Shape::Hog));
+    let mut runs = hogs.flat_map(|job| &job.runs).map(|run| &history.runs[run]);
+    runs.any(|run| run.worker == worker && (run.began..run.until + SECOND).contains(&at))
 }

@@ -41,7 +41,10 @@ pub struct Job<'a> {
     /// When its client began to wait for it.
     pub since: Time,
     pub accepted: bool,
+    /// When its client was told so.
+    pub confirmed: Option<Time>,
     pub cancelling: Option<Time>,
+    pub cancelled: Option<Time>,
     pub deleting: Option<Time>,
     pub deleted: Option<Time>,
     pub table: Option<&'a str>,
@@ -113,7 +116,7 @@ impl<'a> History<'a> {
 
     /// A cluster that has lost too much may wait or halt, but not carry on as if it had not.
     pub fn must_remember(&self, at: Time) -> bool {
-        self.carried_on || self.timeline.beyond.is_none_or(|since| at < since)
+        self.carried_on || self.timeline.tolerates(at)
     }
 
     fn add(&mut self, line: &'a Line) {
@@ -148,12 +151,16 @@ impl<'a> History<'a> {
                 (job.shape, job.size, job.since, job.table) =
                     (Some(*shape), *size, at, table.as_deref());
             }
-            Entry::Submitted { job } => self.job(*job).accepted = true,
+            Entry::Submitted { job } => {
+                let job = self.job(*job);
+                (job.accepted, job.confirmed) = (true, Some(at));
+            }
             Entry::Found { job } if !self.job(*job).accepted => {
                 let job = self.job(*job);
                 (job.accepted, job.since) = (true, at);
             }
             Entry::Cancelling { job } => self.job(*job).cancelling = Some(at),
+            Entry::Cancelled { job } => self.job(*job).cancelled = Some(at),
             Entry::Verdict { job, status } => self.job(*job).statuses.push((at, status)),
             Entry::Results { job, results, tables } => {
                 self.counted.extend(results.iter().map(|result| result.run));
@@ -196,6 +203,18 @@ impl<'a> History<'a> {
             later.any(|job| matches!(job.first_verdict(), Some((_, Verdict::Done))))
         })
     }
+}
+
+impl Run<'_> {
+    /// The bank of its worker, which a prover does not know.
+    pub fn bank(&self) -> Option<u16> {
+        bank_of(self.worker.strip_prefix('w')?)
+    }
+}
+
+/// The bank that an id such as `2.17` names.
+pub fn bank_of(id: &str) -> Option<u16> {
+    id.split_once('.')?.0.parse().ok()
 }
 
 impl<'a> Job<'a> {

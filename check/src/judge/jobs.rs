@@ -18,6 +18,7 @@ pub fn judge(history: &History, report: &mut Report) {
             case.verdict_is_deserved(at, verdict);
             case.nothing_changes(verdict);
             case.results_are_exact(at, verdict);
+            case.cancel_holds(at, verdict);
         }
         if job.accepted {
             case.verdict_is_prompt();
@@ -78,6 +79,17 @@ impl Case<'_> {
             let last_start = first_runs.map(|run| run.began).max().unwrap_or(done);
             self.report.struck_at_the_end +=
                 u64::from(self.history.timeline.strikes(last_start, done));
+        }
+    }
+
+    /// `done` is right after a cancel only if that came too late.
+    fn cancel_holds(&mut self, at: Time, verdict: &Verdict) {
+        let (history, job) = (self.history, self.job);
+        let Some(cancelled) = job.cancelled.filter(|_| history.must_remember(at)) else { return };
+        let counted = job.runs.iter().filter(|run| history.counted.contains(run));
+        let mut ends = counted.map(|run| history.runs[run].until);
+        if *verdict == Verdict::Done && ends.any(|end| history.surely_before(cancelled, end)) {
+            self.broken(Promise::P6, at, "is done, though it was cancelled in time".into());
         }
     }
 
@@ -176,6 +188,8 @@ impl Case<'_> {
             let ends = results.iter().filter_map(|result| history.runs.get(&result.run));
             idle_since = ends.map(|run| run.until).fold(job.since, Time::max);
         }
+        // The verdict does not wait for the tasks that a cancel abandons.
+        idle_since = idle_since.min(job.cancelled.unwrap_or(idle_since));
         let wait = history.timeline.longest_healed(idle_since, read);
 
         self.report.worst_stall.raise(stall.0, stall.1, || format!("job {number}"));

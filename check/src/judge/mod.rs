@@ -3,7 +3,10 @@
 mod fences;
 mod history;
 mod jobs;
+mod names;
+mod nesting;
 pub mod report;
+mod restarts;
 mod scopes;
 mod tables;
 #[cfg(test)]
@@ -32,7 +35,10 @@ pub fn judge(lines: &[Line], skew: Time) -> Report {
     jobs::judge(&history, &mut report);
     scopes::judge(&history, &mut report);
     tables::judge(&history, &mut report);
+    nesting::judge(&history, &mut report);
     fences::judge(&history, &mut report);
+    names::judge(&history, &mut report);
+    restarts::judge(&history, &mut report);
     for line in lines {
         judge_line(line, &history, &mut report);
     }
@@ -47,7 +53,7 @@ pub fn judge(lines: &[Line], skew: Time) -> Report {
 
 /// Some lines speak for themselves.
 fn judge_line(line: &Line, history: &History, report: &mut Report) {
-    let tolerated = history.timeline.beyond.is_none_or(|since| line.at < since);
+    let tolerated = history.timeline.tolerates(line.at);
     let (promise, what) = match &line.entry {
         Entry::Unreadable { table, why } if tolerated || why == "wrong bytes" => {
             (Promise::P3, format!("table {table} was held, but gave: {why}"))

@@ -36,6 +36,9 @@ pub struct Report {
     /// Runs of continuations, and how many of them were told of a cancel.
     pub continuations: u64,
     pub cancelled_scopes: u64,
+    /// Tables that are nested more than 64 deep.
+    pub deep_tables: u64,
+    pub clean_ups_given_up: u64,
     pub fences: u64,
     pub wrongly_fenced: Vec<(Time, String)>,
     pub worst_done: Worst,
@@ -155,6 +158,7 @@ fn totals(reports: &[&Report]) -> String {
         "Faults: {}. Intrusions tried: {}.\n\
          Load: {} tasks, {} tables and {} short jobs, of which {} were struck in their last moments.\n\
          Continuations: {}, of which {} followed a cancel.\n\
+         Tables over 64 deep: {}. Clean-ups that failed on purpose and were given up: {}.\n\
          The most memory left in a worker: {} MiB.\n",
         faults.join(", "),
         sum(|report| report.intrusions),
@@ -164,6 +168,8 @@ fn totals(reports: &[&Report]) -> String {
         sum(|report| report.struck_at_the_end),
         sum(|report| report.continuations),
         sum(|report| report.cancelled_scopes),
+        sum(|report| report.deep_tables),
+        sum(|report| report.clean_ups_given_up),
         reports.iter().map(|report| report.memory_left >> 20).max().unwrap_or(0),
     )
 }

@@ -55,16 +55,22 @@ fn lives<'a>(history: &'a History) -> HashMap<&'a str, Life> {
     let mut held = |table, surely, at_most| lives.entry(table).or_default().held(surely, at_most);
     let mut handles: HashMap<(usize, &str), u32> = HashMap::new();
     let mut pins: HashMap<&str, bool> = HashMap::new();
+    // A run that counted proves that its worker was live until its end.
+    let mut live_until: HashMap<&str, Time> = HashMap::new();
+    for run in history.counted.iter().filter_map(|run| history.runs.get(run)) {
+        let until = live_until.entry(run.worker).or_default();
+        *until = run.until.max(*until);
+    }
     for line in history.lines {
         match &line.entry {
             Entry::Holds { run: Some(number), table } => {
                 let Some(run) = history.runs.get(number) else { continue };
-                // A run that counted proves that its worker was live until its end.
-                held(
-                    table,
-                    if history.counted.contains(number) { run.until } else { 0 },
-                    run.until,
-                );
+                // On a live worker, even a run that errs or is abandoned keeps its tables.
+                let was_live = run.bank().is_some()
+                    && run.end.is_some()
+                    && live_until.get(run.worker).is_some_and(|&until| until >= run.until);
+                let surely = was_live || history.counted.contains(number);
+                held(table, if surely { run.until } else { 0 }, run.until);
                 // A cancel or a failure drops tasks that never ran, and so never showed their tables.
                 let job = &history.jobs[&run.job];
                 match job.first_verdict() {
@@ -107,11 +113,16 @@ fn lives<'a>(history: &'a History) -> HashMap<&'a str, Life> {
             held(table, 0, job.first_verdict().map_or(history.end, |(at, _)| at));
         }
     }
-    // A table is younger than those that it contains, so newest first reaches every depth.
-    for line in history.lines.iter().rev() {
-        if let Entry::Contains { outer, inner } = &line.entry {
-            let Life { needed, ended } = *lives.entry(outer).or_default();
-            lives.entry(inner).or_default().held(needed, ended);
+    // Newest first reaches every depth in one round, unless the machines' clocks differ.
+    let mut changed = true;
+    while std::mem::take(&mut changed) {
+        for line in history.lines.iter().rev() {
+            if let Entry::Contains { outer, inner } = &line.entry {
+                let Life { needed, ended } = *lives.entry(outer).or_default();
+                let inner = lives.entry(inner).or_default();
+                changed |= inner.needed < needed || inner.ended < ended;
+                inner.held(needed, ended);
+            }
         }
     }
     lives

@@ -6,7 +6,9 @@ use allback::Verdict;
 
 use super::judge;
 use super::report::Promise::{self, *};
-use crate::record::{Bank, Counted, End, Entry, Event, Fault, Line, Members, Shape, Status};
+use crate::record::{
+    Bank, Conduct, Counted, End, Entry, Event, Fault, Line, Members, Shape, Status, planned_failure,
+};
 
 #[test]
 fn a_sound_record_passes() {
@@ -31,7 +33,7 @@ fn a_free_while_a_task_holds_the_table() {
 
 #[test]
 fn a_run_counts_after_its_fence() {
-    let fenced = Event::Fenced { worker: "w".into(), reason: String::new() };
+    let fenced = Event::Fenced { worker: SECOND_WORKER.into(), reason: String::new() };
     assert_eq!(Record::sound().and(250, event(7, fenced)).broken(), [P4]);
 }
 
@@ -55,12 +57,11 @@ fn a_file_that_outlives_its_table() {
 
 #[test]
 fn a_result_is_missing() {
-    let mut record = Record::sound();
-    for (_, entry) in &mut record.0 {
+    let record = Record::sound().changed(|entry| {
         if let Entry::Results { results, .. } = entry {
             results.pop();
         }
-    }
+    });
     assert_eq!(record.broken(), [P6]);
 }
 
@@ -101,6 +102,133 @@ fn a_straggler_hides_no_stall() {
 }
 
 #[test]
+fn a_cancel_in_time_is_ignored() {
+    assert_eq!(Record::sound().and(250, Entry::Cancelled { job: 1 }).broken(), [P6]);
+    assert_eq!(Record::sound().and(350, Entry::Cancelled { job: 1 }).broken(), []);
+}
+
+#[test]
+fn a_verdict_waits_for_an_abandoned_task() {
+    let cancelled = |length| {
+        let record = Record::sound().delayed(300, length).changed(|entry| {
+            if let Entry::Verdict { status, .. } = entry {
+                status.verdict = Verdict::Cancelled;
+            }
+        });
+        record.and(240, Entry::Cancelling { job: 1 }).and(250, Entry::Cancelled { job: 1 })
+    };
+    // A record in which no job is done never counts as evidence.
+    assert_eq!(cancelled(4_000).broken(), [Evidence]);
+    assert_eq!(cancelled(5_000).broken(), [P5, Evidence]);
+}
+
+#[test]
+fn a_free_under_a_run_that_does_not_count_unless_its_worker_may_be_fenced() {
+    let early_free = |worker: &str| {
+        Record::sound()
+            .and(120, Entry::Began { run: 30, job: 1, index: 1, worker: worker.into() })
+            .and(121, Entry::Holds { run: Some(30), table: "0.2".into() })
+            .and(130, event(3, Event::TableFreed { table: "0.2".into() }))
+            .and(140, Entry::Ended { run: 30, end: End::Stopped, last: false })
+    };
+    assert_eq!(early_free(SECOND_WORKER).broken(), [P3]);
+    assert_eq!(early_free("w1.9").broken(), []);
+}
+
+#[test]
+fn a_free_at_the_foot_of_a_tower_whatever_the_order_of_its_lines() {
+    for (first, second) in [(120, 130), (130, 120)] {
+        let record = Record::sound().and(first, contains("0.2", "0.3"));
+        let free = event(3, Event::TableFreed { table: "0.3".into() });
+        assert_eq!(record.and(second, contains("0.1", "0.2")).and(250, free).broken(), [P3]);
+    }
+}
+
+#[test]
+fn a_deep_table_has_another_home() {
+    let tower = |levels| {
+        let level = |i| contains(&format!("1.{i}"), &format!("1.{}", i - 1));
+        let below = (1..levels).fold(Record::sound(), |record, i| record.and(i, level(i)));
+        below.and(levels, contains("2.0", &format!("1.{}", levels - 1)))
+    };
+    assert_eq!(tower(64).broken(), []);
+    assert_eq!(tower(65).broken(), [Service]);
+}
+
+#[test]
+fn a_clean_up_is_given_up_after_three_errors_and_only_then() {
+    let errs = |times| {
+        (0..times).fold(Record::sound(), |r, i| r.and(800 + i, Entry::CleanUpErrs { seed: 7 }))
+    };
+    let given_up = || event(3, Event::CleanupFailed { error: planned_failure(7) });
+    assert_eq!(errs(3).and(900, given_up()).broken(), []);
+    assert_eq!(errs(2).and(900, given_up()).broken(), [Service]);
+    assert_eq!(errs(0).and(900, given_up()).broken(), [Service]);
+    assert_eq!(errs(3).delayed(1_000, 30_000).broken(), [Service]);
+}
+
+#[test]
+fn a_list_has_the_jobs_that_are_not_deleted() {
+    let listed = |jobs: &[u64]| Entry::Listed { jobs: jobs.into(), since: 890_000 };
+    let deleted =
+        || Record::sound().and(800, Entry::Deleting { job: 1 }).and(810, Entry::Deleted { job: 1 });
+    assert_eq!(Record::sound().and(900, listed(&[1])).broken(), []);
+    assert_eq!(Record::sound().and(900, listed(&[])).broken(), [P7]);
+    assert_eq!(deleted().and(900, listed(&[])).broken(), []);
+    assert_eq!(deleted().and(900, listed(&[1])).broken(), [P7]);
+}
+
+#[test]
+fn two_jobs_get_one_id() {
+    let named = |job| Entry::Named { job, id: "0.5".into() };
+    assert_eq!(Record::sound().and(30, named(1)).and(40, named(2)).broken(), [Service]);
+}
+
+#[test]
+fn a_bank_in_doubt_trades() {
+    let apart = |bank, from| Record::sound().and(900, demand(bank, Conduct::KeepsApart, from));
+    assert_eq!(apart(0, 50).broken(), [P7]);
+    assert_eq!(apart(1, 50).broken(), [P7]);
+    assert_eq!(apart(1, 150).broken(), []);
+    assert_eq!(apart(2, 50).broken(), []);
+}
+
+#[test]
+fn a_bank_confirms_a_job_without_one_of_its_seats() {
+    let record = || Record::sound().and(800, submitting(2)).and(810, Entry::Submitted { job: 2 });
+    assert_eq!(record().and(900, demand(0, Conduct::Waits, 790)).broken(), [P2, P7]);
+    assert_eq!(record().and(900, demand(0, Conduct::Waits, 805)).broken(), [P2]);
+}
+
+#[test]
+fn a_rolled_back_bank_does_not_halt() {
+    let halts = Conduct::Halts { replicas: vec!["r".into()] };
+    let record =
+        || Record::sound().and(800, fault(800, 800, true)).and(900, demand(0, halts.clone(), 800));
+    let exited = |how: &str| Entry::Exited { node: "r".into(), how: how.into(), excused: false };
+    assert_eq!(record().broken(), [P7]);
+    assert_eq!(record().and(850, exited("signal: 11")).broken(), [P7]);
+    assert_eq!(record().and(850, exited("exit status: 1: the bank has halted")).broken(), []);
+}
+
+#[test]
+fn holding_the_interpreters_lock_costs_the_lease() {
+    let worker = || SECOND_WORKER.to_owned();
+    let fenced = || {
+        Record::sound()
+            .and(5, event(6, Event::Joined { worker: worker(), host: "h".into(), pid: 1 }))
+            .and(400, event(7, Event::Fenced { worker: worker(), reason: String::new() }))
+    };
+    let hog = fenced().changed(|entry| {
+        if let Entry::Submitting { shape, .. } = entry {
+            *shape = Shape::Hog;
+        }
+    });
+    assert_eq!(fenced().broken(), []);
+    assert_eq!(hog.broken(), [Service]);
+}
+
+#[test]
 fn an_empty_record_proves_nothing() {
     assert_eq!(Record(Vec::new()).broken(), [Evidence]);
 }
@@ -109,9 +237,10 @@ fn an_empty_record_proves_nothing() {
 struct Record(Vec<(u64, Entry)>);
 
 impl Record {
-    /// One job of two tasks, the second of which holds a table.
+    /// One job of two tasks, the second of which runs at another bank and holds a table.
     fn sound() -> Record {
-        let began = |run, index| Entry::Began { run, job: 1, index, worker: "w".into() };
+        let began =
+            |run, index, worker: &str| Entry::Began { run, job: 1, index, worker: worker.into() };
         let ended = |run| Entry::Ended { run, end: End::Completed, last: false };
         let counters = [("tasks", 2), ("runs", 30), ("index", 1)].map(|(name, n)| (name.into(), n));
         let status = Status {
@@ -130,9 +259,9 @@ impl Record {
             (0, Entry::Started { node: "n".into(), host: "h".into(), pid: 1 }),
             (10, submitting(1)),
             (20, Entry::Submitted { job: 1 }),
-            (100, began(10, 0)),
+            (100, began(10, 0, "w0.0")),
             (110, ended(10)),
-            (200, began(20, 1)),
+            (200, began(20, 1, SECOND_WORKER)),
             (210, Entry::Holds { run: Some(20), table: "0.1".into() }),
             (220, Entry::Appeared { node: "n".into(), file: "0.1".into() }),
             (300, ended(20)),
@@ -156,6 +285,11 @@ impl Record {
         self
     }
 
+    fn changed(mut self, change: impl Fn(&mut Entry)) -> Record {
+        self.0.iter_mut().for_each(|(_, entry)| change(entry));
+        self
+    }
+
     fn broken(mut self) -> Vec<Promise> {
         self.0.sort_by_key(|(at, _)| *at);
         let line = |(at, entry)| Line { process: 0, at: at * 1000, entry };
@@ -169,6 +303,16 @@ const FIRST: Counted = Counted { index: 0, run: 10, parent: None };
 
 fn gathered(cancelled: bool, results: &[Counted]) -> Entry {
     Entry::Gathered { run: 20, scope: SCOPE, cancelled, results: results.into() }
+}
+
+const SECOND_WORKER: &str = "w1.0";
+
+fn contains(outer: &str, inner: &str) -> Entry {
+    Entry::Contains { outer: outer.into(), inner: inner.into() }
+}
+
+fn demand(bank: u16, conduct: Conduct, from: u64) -> Entry {
+    Entry::Demand { bank, conduct, from: from * 1000, to: 900_000 }
 }
 
 fn submitting(job: u64) -> Entry {

@@ -27,6 +27,11 @@ impl Timeline {
         longest.max(to.saturating_sub(healed))
     }
 
+    /// Whether no more was lost by then than P7 allows.
+    pub fn tolerates(&self, at: Time) -> bool {
+        self.beyond.is_none_or(|since| at < since)
+    }
+
     /// Whether a fault began between two times.
     pub fn strikes(&self, from: Time, to: Time) -> bool {
         self.faults.iter().any(|fault| (from..=to).contains(&fault.from))

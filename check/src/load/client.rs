@@ -12,10 +12,11 @@ use allback::{Client, ClientOptions, Error, Job, Refusal, Verdict};
 use anyhow::Result;
 use fastrand::Rng;
 
+use super::object::Unruly;
 use super::table::{Held, Table, everyday_len};
 use super::task::{Outcome, Step};
 use super::tree::Branch;
-use super::{is_expected, job_name, prover, timed};
+use super::{is_expected, job_name, job_number, prover, timed, tower};
 use crate::record::{self, Entry, JobNumber, Reader, Shape, Status};
 
 /// What a client does.
@@ -49,6 +50,8 @@ pub enum Mix {
     Pruning,
     /// Tasks of several priorities, for workers with so few slots that the jobs must share them
     Crowded,
+    /// Tables and scopes that are nested deeply, outside objects, and cancels that abandon tasks
+    Nesting,
     /// Jobs for workers that run `record prover`
     Provers,
 }
@@ -104,6 +107,8 @@ enum Work {
     Jobs(Shape),
     CancelledJobs(Shape),
     Pins,
+    Bundles,
+    Audits,
 }
 
 /// Something to read again and then let go. "Maybe" is what the cluster never confirmed.
@@ -116,6 +121,11 @@ enum Chore {
 
 /// Long enough for a fault to fall between the first reading and the second.
 const READ_AGAIN_AFTER: Duration = Duration::from_secs(3);
+
+/// Long enough for a table to be freed, if a reference to it was wrongly left uncounted.
+const TIME_TO_FREE: Duration = Duration::from_millis(300);
+/// What `docs/tables.md` allows in one table.
+const MOST_REFERENCES: usize = 100_000;
 
 impl Mix {
     fn lanes(self) -> Vec<Work> {
@@ -140,6 +150,12 @@ impl Mix {
                 lanes.push(Work::CancelledJobs(Ranked));
                 lanes
             }
+            Mix::Nesting => {
+                let mut lanes = jobs(&[Short, Short, Tower, Layered]);
+                lanes.extend([Abandoned, Tower, Layered].map(Work::CancelledJobs));
+                lanes.extend([Work::Bundles, Work::Audits]);
+                lanes
+            }
             Mix::Provers => {
                 let mut lanes = jobs(&[Short, Short, Short, Bushy, Pruned, Slow, Doomed]);
                 lanes.extend([Work::CancelledJobs(Pruned), Work::Pins]);
@@ -160,7 +176,12 @@ impl Lane {
                 Work::Jobs(Shape::Short) => (load.submit(Shape::Short, false), 40),
                 Work::Jobs(shape) => (load.submit(shape, false), 600),
                 Work::CancelledJobs(shape) => (load.submit(shape, true), 600),
-                Work::Pins => (load.pin(), 400),
+                Work::Pins => (load.put(&mut Rng::new()).map(|held| load.pin(&held)), 400),
+                Work::Bundles => (load.bundle(), 200),
+                Work::Audits => {
+                    load.audit();
+                    (None, 1_000)
+                }
             };
             match chore {
                 Some(chore) if fastrand::u8(..16) == 0 && !self.makes_large_tables() => {
@@ -198,9 +219,17 @@ impl Load {
             Shape::Waiting | Shape::Pruned => rng.u32(20..200),
             Shape::Ranked => rng.u32(300..1_000),
             Shape::Tiny => rng.u32(1_000..3_000),
-            Shape::Chain => rng.u32(140..200),
+            Shape::Chain | Shape::Layered => rng.u32(140..200),
+            Shape::Tower => rng.u32(70..150),
+            Shape::Abandoned => rng.u32(1..=4),
+            Shape::Hog => 1,
         };
-        let with_table = self.mix != Mix::Provers && (shape == Shape::Chain || rng.u8(..8) == 0);
+        let with_table = match shape {
+            _ if self.mix == Mix::Provers => false,
+            Shape::Chain | Shape::Abandoned => true,
+            Shape::Tower => false,
+            _ => rng.u8(..8) == 0,
+        };
         let held = if with_table { self.put(&mut rng) } else { None };
         let table = held.as_ref().map(|held| held.table().id());
         record::write(Entry::Submitting { job, shape, size, table: table.clone() });
@@ -219,6 +248,7 @@ impl Load {
             return Some(Chore::MaybeJob(job));
         };
         record::write(Entry::Submitted { job });
+        record::write(Entry::Named { job, id: handle.id().to_string() });
         if let Some(table) = table {
             record::write(Entry::Used { table, since });
         }
@@ -227,13 +257,20 @@ impl Load {
         {
             record::write(Entry::Surprise { what: format!("job {job} was started twice") });
         }
+        if shape == Shape::Layered {
+            let other = Step::root(Branch::root(job, shape, size + 1), None);
+            let taken = |error: &Error| matches!(error, Error::Refused(Refusal::NameTaken));
+            self.must_refuse("another task under a taken name", &name, &other, taken);
+        }
         // From here on only the task, which may be in flight, keeps the table.
         drop((root, held));
 
         if cancel {
             sleep(Duration::from_millis(rng.u64(..100)));
             record::write(Entry::Cancelling { job });
-            confirmed(job, || handle.cancel());
+            if confirmed(job, || handle.cancel()).is_some() {
+                record::write(Entry::Cancelled { job });
+            }
         } else if rng.u8(..4) == 0 {
             // Read while the job runs, the stream must ride out faults without a gap or a repeat.
             self.read_results(job, &handle, false);
@@ -242,16 +279,75 @@ impl Load {
         Some(Chore::Job(job))
     }
 
-    fn pin(&self) -> Option<Chore> {
-        let held = self.put(&mut Rng::new())?;
+    /// Puts many references in a table, and pins that alone. Then takes one out, and keeps that alone.
+    fn bundle(&self) -> Option<Chore> {
+        let (client, rng) = (&self.client, &mut Rng::new());
+        let fails = rng.u8(..4) == 0;
+        let object = Table::put(32, |at, seed| client.put_object(at, &Unruly { seed, fails }));
+        let object = Held::new(allowed("put_object", object)?);
+        record::write(Entry::Object { table: object.table().id(), seed: object.table().seed });
+        let parts = [object, self.put(rng)?, self.put(rng)?];
+
+        let count = if rng.u8(..32) == 0 { MOST_REFERENCES } else { rng.usize(3..200) };
+        let mut order = Vec::from_iter((0..count).map(|i| parts[i % parts.len()].table()));
+        rng.shuffle(&mut order);
+        let references = Vec::from_iter(order.iter().map(|part| part.reference.clone()));
+        let expected = Vec::from_iter(order.iter().map(|part| (part.reference.id(), part.seed)));
+        let outer = Table::put(everyday_len(rng), |bytes, _| client.put_with(bytes, &references));
+        let outer = Held::new(allowed("put_with", outer)?);
+        for part in &parts {
+            record::write(Entry::Contains { outer: outer.table().id(), inner: part.table().id() });
+        }
+        let (name, pin) = (outer.table().id(), self.pin(&outer));
+        drop((references, parts, outer));
+        let Chore::Pin { .. } = pin else { return Some(pin) };
+
+        sleep(TIME_TO_FREE);
+        let taken = persist(|| client.references(&client.pinned(&name)?));
+        let Some(taken) = allowed("references", taken) else { return Some(pin) };
+        if !taken.iter().map(|inner| inner.id()).eq(expected.iter().map(|&(id, _)| id)) {
+            let why = "other references than it was put with".into();
+            record::write(Entry::Unreadable { table: name, why });
+            return Some(pin);
+        }
+        let reference = taken.into_iter().next()?;
+        let inner = Held::new(Table { reference, seed: expected[0].1, inner: None });
+        self.tidy(pin);
+        sleep(TIME_TO_FREE);
+        Some(self.pin(&inner))
+    }
+
+    /// Lists the jobs, and asks for what must be refused.
+    fn audit(&self) {
+        let since = record::now();
+        if let Some(jobs) = allowed("jobs", self.client.jobs()) {
+            let jobs = jobs.iter().filter_map(|job| job_number(&job.name)).collect();
+            record::write(Entry::Listed { jobs, since });
+        }
+        let mut root = Step::root(Branch::root(0, Shape::Short, 1), None);
+        let bad_name = |error: &Error| matches!(error, Error::BadName(_));
+        self.must_refuse("a name of 257 bytes", &"x".repeat(257), &root, bad_name);
+        root.ballast = "x".repeat(1 << 20);
+        let oversized = |error: &Error| matches!(error, Error::Oversized(_));
+        self.must_refuse("a task of over 1 MiB", "oversized", &root, oversized);
+    }
+
+    fn must_refuse(&self, what: &str, name: &str, task: &Step, is_right: fn(&Error) -> bool) {
+        let answer = persist(|| self.client.submit(name, task)).map(|job| job.id());
+        if !answer.as_ref().is_err_and(is_right) {
+            record::write(Entry::Surprise { what: format!("{what} gave {answer:?}") });
+        }
+    }
+
+    fn pin(&self, held: &Held) -> Chore {
         let (table, seed) = (held.table().id(), held.table().seed);
         record::write(Entry::Pinning { table: table.clone(), seed });
         match allowed("pin", self.client.pin(&table, &held.table().reference)) {
             Some(()) => {
                 record::write(Entry::Pinned { table: table.clone() });
-                Some(Chore::Pin { table, seed })
+                Chore::Pin { table, seed }
             }
-            None => Some(Chore::MaybePin { table }),
+            None => Chore::MaybePin { table },
         }
     }
 
@@ -301,6 +397,12 @@ impl Load {
             });
             for table in tables().filter(|_| verify_tables).take(2) {
                 table.verify(|reference| self.client.map(reference))?;
+            }
+            if let Some(Outcome { counted, table: Some(top), .. }) =
+                outcomes.iter().find(|outcome| verify_tables && outcome.is_tower)
+            {
+                let open = |at: &_| Ok((self.client.map(at)?, self.client.references(at)?));
+                tower::descend(top, counted.index, open)?;
             }
             Ok(())
         });

@@ -4,10 +4,12 @@
 //! the judge knows the right answer from `n` alone.
 
 pub mod client;
+mod object;
 pub mod prover;
 mod shelf;
 mod table;
 mod task;
+mod tower;
 mod tree;
 pub mod worker;
 

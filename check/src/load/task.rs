@@ -7,10 +7,11 @@ use allback::{Context, Error, Place, Task, TaskError};
 use fastrand::Rng;
 use serde::{Deserialize, Serialize};
 
+use super::object::CleanUp;
 use super::shelf::Shelf;
 use super::table::{Table, everyday_len};
 use super::tree::{Branch, Duty, Spawn};
-use super::{LARGE_TABLE_BYTES, is_expected, timed};
+use super::{LARGE_TABLE_BYTES, is_expected, timed, tower};
 use crate::record::{self, Counted, End, Entry, RunNumber, Shape};
 
 /// One task of a job.
@@ -18,18 +19,16 @@ use crate::record::{self, Counted, End, Entry, RunNumber, Shape};
 pub struct Step {
     branch: Branch,
     tables: Vec<Table>,
-    ballast: String,
+    pub ballast: String,
 }
-
-/// Removes an outside object, which here exists only in the record.
-#[derive(Serialize, Deserialize)]
-pub struct CleanUp(u64);
 
 /// What a task emits.
 #[derive(Serialize, Deserialize)]
 pub struct Outcome {
     pub counted: Counted,
     pub table: Option<Table>,
+    /// Whether that is the top of a tower, with a level for each task before this one.
+    pub is_tower: bool,
 }
 
 impl Step {
@@ -37,15 +36,6 @@ impl Step {
     pub fn root(branch: Branch, table: Option<Table>) -> Step {
         let ballast = "x".repeat(if branch.shape == Shape::Bulky { 128 << 10 } else { 0 });
         Step { branch, tables: Vec::from_iter(table), ballast }
-    }
-}
-
-impl Task for CleanUp {
-    const NAME: &'static str = "clean up";
-
-    fn run(self, _: &mut Context) -> Result<(), TaskError> {
-        record::write(Entry::CleanedUp { seed: self.0 });
-        Ok(())
     }
 }
 
@@ -62,6 +52,7 @@ impl Task for Step {
         }
         let length = run.step.branch.length(&mut run.rng);
         match run.step.branch.shape {
+            Shape::Abandoned => run.sit_on_tables(cx, length),
             Shape::Waiting => run.wait_twice(cx, length / 2),
             Shape::Pruned | Shape::Ranked if run.rng.bool() => run.wait_twice(cx, length / 2),
             _ => {
@@ -109,17 +100,44 @@ impl Run {
             Shape::Tiny => !branch.is_last() && rng.u8(..50) > 0,
             // A `put` may wait for seconds, and these tasks have few slots to share.
             Shape::Ranked => true,
+            Shape::Tower => true,
             _ => false,
         };
         Run { step, number: run, rng, plain, end: End::Stopped }
     }
 
     fn first_half(&mut self, cx: &mut Context) -> Result<(), Error> {
-        if !self.plain {
+        if self.step.branch.shape == Shape::Tower {
+            self.raise_tower(cx)?;
+        } else if !self.plain {
             let mut rng = self.rng.fork();
             self.use_tables(cx, &mut rng)?;
         }
         self.spawn_children(cx)
+    }
+
+    fn raise_tower(&mut self, cx: &mut Context) -> Result<(), Error> {
+        let top = tower::raise(cx, self.step.tables.last())?;
+        self.hold(top.clone());
+        if !self.step.branch.is_last() {
+            return Ok(());
+        }
+        tower::descend(&top, self.step.branch.index, |at| Ok((cx.map(at)?, cx.references(at)?)))
+    }
+
+    /// Whether it is cancelled or fenced meanwhile, what it has mapped must stay valid.
+    fn sit_on_tables(self, cx: &mut Context, length: Duration) -> Result<(), TaskError> {
+        let tables = &self.step.tables;
+        let mapped = Vec::from_iter(tables.iter().map(|table| cx.map(&table.reference)));
+        sleep(length);
+        let verified = tables.iter().zip(mapped).try_for_each(|(table, mapped)| {
+            table.verify(|_| mapped)?;
+            table.verify(|reference| cx.map(reference))
+        });
+        match verified {
+            Ok(()) => self.finish(cx),
+            Err(error) => self.end(Err(error)),
+        }
     }
 
     /// Waits in both of the ways that need no thread.
@@ -154,8 +172,12 @@ impl Run {
 
     fn second_half(&mut self, cx: &mut Context) -> Result<(), Error> {
         let (run, branch) = (self.number, self.step.branch);
-        let table = self.step.tables.last().filter(|_| !self.plain && self.rng.u8(..16) == 0);
-        cx.emit(&Outcome { counted: branch.counted(run), table: table.cloned() })?;
+        let table = self.step.tables.last().filter(|_| match branch.shape {
+            Shape::Tower => branch.is_last(),
+            _ => !self.plain && self.rng.u8(..16) == 0,
+        });
+        let is_tower = branch.shape == Shape::Tower && table.is_some();
+        cx.emit(&Outcome { counted: branch.counted(run), table: table.cloned(), is_tower })?;
         cx.add("tasks", 1);
         cx.add("runs", run);
         cx.max("index", branch.index.into());
@@ -199,7 +221,9 @@ impl Run {
         let Run { step, rng, plain, .. } = self;
         let mut branches = step.branch.children(self.number, rng);
         let place = |_| match rng.u8(..4) {
-            _ if step.branch.shape == Shape::Chain => Place::Away(rng.u64(..)),
+            _ if matches!(step.branch.shape, Shape::Chain | Shape::Tower) => {
+                Place::Away(rng.u64(..))
+            }
             _ if *plain => Place::Anywhere,
             0 => Place::Anywhere,
             1 => Place::Key(rng.u64(..8)),

@@ -52,7 +52,9 @@ impl Branch {
         while index < self.index + self.span {
             let left = self.index + self.span - index;
             let span = match (self.shape, children.len()) {
-                (Shape::Chain, 0) => 1,
+                (Shape::Chain | Shape::Layered, 0) => 1,
+                (Shape::Layered, _) => (left - 1).max(1),
+                (Shape::Tower, _) => left,
                 (Shape::Chain, _) | (_, 3) => left,
                 _ => rng.u32(1..=left),
             };
@@ -67,6 +69,14 @@ impl Branch {
     pub fn arrange(&self, children: &mut [Branch], plain: bool, rng: &mut Rng) -> Spawn {
         let scopes = if self.shape == Shape::Pruned { 5 } else { 1 };
         match (rng.u8(..10), children) {
+            (_, [leaf, rest, then]) if self.shape == Shape::Layered => {
+                then.gathers = Some(Members(leaf.index, then.index));
+                (leaf.scope, rest.scope) = (then.gathers, then.gathers);
+                if rng.u8(..100) == 0 {
+                    leaf.duty = Duty::Cancel;
+                }
+                Spawn::LastGathers
+            }
             (0, [first, ..]) if !plain => {
                 first.parent = None;
                 Spawn::FlushFirst
@@ -103,8 +113,11 @@ impl Branch {
         Duration::from_millis(match self.shape {
             Shape::Slow if self.is_last() => 3_000,
             Shape::Waiting if self.is_last() && rng.u8(..8) == 0 => 3_000,
+            Shape::Abandoned if self.is_last() => 7_000,
+            // Late, so that the cancel has many levels to reach.
+            Shape::Layered if self.duty == Duty::Cancel => rng.u64(..500),
             Shape::Short if self.is_last() => rng.u64(2..10),
-            Shape::Short | Shape::Chain => rng.u64(..2),
+            Shape::Short | Shape::Chain | Shape::Tower | Shape::Layered => rng.u64(..2),
             Shape::Tiny => 0,
             _ => rng.u64(..15),
         })

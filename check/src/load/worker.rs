@@ -3,8 +3,9 @@
 use allback::{Worker, WorkerOptions};
 use anyhow::Result;
 
+use super::object::{CleanUp, Unruly};
 use super::shelf::clear_shelves;
-use super::task::{CleanUp, Step};
+use super::task::Step;
 
 /// Works until SIGTERM.
 pub fn run(options: WorkerOptions) -> Result<()> {
@@ -15,5 +16,5 @@ pub fn run(options: WorkerOptions) -> Result<()> {
         libc::mallopt(libc::M_MMAP_THRESHOLD, 128 << 10);
     }
     std::thread::spawn(clear_shelves);
-    Ok(Worker::new().task::<Step>().task::<CleanUp>().run(options)?)
+    Ok(Worker::new().task::<Step>().task::<CleanUp>().task::<Unruly>().run(options)?)
 }

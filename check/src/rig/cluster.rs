@@ -41,7 +41,7 @@ pub enum Load {
     /// This program, and for [`Mix::Provers`] `allback worker` with this program as its prover.
     Rust(Mix),
     /// `load.py`, under the interpreter that [`PYTHON`] names.
-    Python,
+    Python { hogs: bool },
 }
 
 /// The variable that names the interpreter, to `allback worker` as well.
@@ -276,7 +276,7 @@ impl Cluster {
                      -- BIN/allback-check record {node}{PROVER} prover"
                 ),
                 Load::Rust(_) => format!("allback-check record {node} worker {flags}"),
-                Load::Python => format!("allback worker --python load.py {flags}"),
+                Load::Python { .. } => format!("allback worker --python load.py {flags}"),
             };
             let worker = self.add(format!("worker-{bank}-{i}"), Role::Worker, bank, &line)?;
             census.insert(format!("{}={}", worker.name, worker.disk()?.dir().display()));
@@ -290,7 +290,10 @@ impl Cluster {
                     let mix = mix.get_name();
                     format!("allback-check record {node} client --mix {mix} {flags} {patient}")
                 }
-                Load::Python => format!("{} load.py {flags} {join}", std::env::var(PYTHON)?),
+                Load::Python { hogs } => {
+                    let hogs = if hogs { "--hogs" } else { "" };
+                    format!("{} load.py {flags} {join} {hogs}", std::env::var(PYTHON)?)
+                }
             };
             self.add(format!("client-{i}"), Role::Client, 0, &line)?;
         }

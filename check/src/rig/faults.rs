@@ -9,7 +9,7 @@ use super::cluster::Cluster;
 use super::disk::Disk;
 use super::network;
 use super::node::Role;
-use crate::record::{self, Entry, SECOND, Time};
+use crate::record::{self, Conduct, Entry, SECOND, Time};
 
 /// Milliseconds.
 type Ms = u64;
@@ -52,12 +52,20 @@ pub enum Fault {
     FailingDisk(Who, Ms),
     /// A rolled-back follower and one that lags are left alone together, as a majority.
     StaleMajority,
+    /// A power loss everywhere, after which their disks have come to harm as well.
+    Blackout(Who, Harm),
+    /// A power loss of a bank. Its leader's seat stays empty for so long, and then gets an empty disk.
+    LateSeat(Ms),
+    /// A power loss of a bank, which cannot hear one of the other banks for so long.
+    RestartApart(Ms),
     /// Each one's wall clock is set off by up to this many seconds, either way, and stays so.
     ClockJump(Who, i64),
     /// Kills, pauses and cuts that overlap at random.
     Storm(Ms),
     /// As [`Fault::Disk`], but of more disks than P7 allows.
     Beyond(Who, Harm),
+    /// Bank 1 is rolled back. Only bank 2 remembers, and for so long they cannot hear each other.
+    OneWitness(Ms),
     /// Garbage and foreign credentials on every port. This is no excuse for a delay.
     Intruder,
     /// The last bank and its workers are added. This is no excuse either.
@@ -105,6 +113,11 @@ impl Fault {
         let bank = cluster.rng.u16(..cluster.banks);
         let aimed = cluster.aim()?;
         Strike { cluster, fault: self, bank, aimed }.run()
+    }
+
+    /// Whether it loses more than P7 allows.
+    pub fn is_beyond(self) -> bool {
+        matches!(self, Fault::Beyond(..) | Fault::OneWitness(_))
     }
 
     /// Its name in the report.
@@ -161,9 +174,24 @@ impl Strike<'_> {
                 network::lose(percent)?;
                 c.sleep(time(ms)).and_then(|()| network::heal())
             }),
-            Fault::Disk(who, harm) => self.harm(who, harm),
-            Fault::Beyond(who, harm) => {
-                self.harm(who, harm).and_then(|()| self.cluster.sleep(10 * SECOND))
+            Fault::Disk(who, harm) | Fault::Blackout(who, harm) => {
+                self.find(who).and_then(|them| self.harm(&them, harm))
+            }
+            Fault::Beyond(who, harm) => self.beyond(who, harm),
+            Fault::OneWitness(ms) => self.one_witness(ms),
+            Fault::LateSeat(ms) => {
+                let bank = self.bank;
+                self.hit(Who::Bank, |c, seats| late_seat(c, bank, seats, ms))
+            }
+            Fault::RestartApart(ms) => {
+                let (bank, others) = (self.bank, self.cluster.rng.u16(1..self.cluster.banks));
+                let unheard = self.find(Who::BankNumber((bank + others) % self.cluster.banks))?;
+                self.hit(Who::Bank, |c, seats| {
+                    network::cut(&[(seats, &unheard), (&unheard, seats)])?;
+                    power_loss(c, seats)?;
+                    demand(c, bank, Conduct::KeepsApart, ms)?;
+                    network::heal()
+                })
             }
             Fault::Rot(who) => self.hit(who, damage),
             Fault::FullDisk(who, ms) => self.hit(who, |c, them| full_disk(c, them, ms)),
@@ -200,23 +228,62 @@ impl Strike<'_> {
         self.cluster.restart(&them)
     }
 
-    fn harm(&mut self, who: Who, harm: Harm) -> Result<()> {
-        let them = self.find(who)?;
+    fn harm(&mut self, them: &[usize], harm: Harm) -> Result<()> {
         if let Harm::Old = harm {
             let from = record::now();
-            back_up(self.cluster, &them)?;
-            self.write("Pause".into(), &them, from, false);
+            back_up(self.cluster, them)?;
+            self.write("Pause".into(), them, from, false);
             self.cluster.sleep(2 * SECOND)?;
         }
-        self.record(&them, |c| {
-            c.kill(&them)?;
-            match harm {
-                Harm::Old => disks(c, &them, Disk::restore)?,
-                Harm::Empty => disks(c, &them, Disk::empty)?,
-                Harm::Damaged => damage(c, &them)?,
+        let blackout = matches!(self.fault, Fault::Blackout(..));
+        let down = &if blackout { self.find(Who::Everything)? } else { them.to_vec() };
+        self.record(down, |c| {
+            if blackout {
+                switch_off(c, down)?
+            } else {
+                c.kill(down)?
             }
-            c.restart(&them)
+            match harm {
+                Harm::Old => disks(c, them, Disk::restore)?,
+                Harm::Empty => disks(c, them, Disk::empty)?,
+                Harm::Damaged => damage(c, them)?,
+            }
+            c.restart(down)
         })
+    }
+
+    fn beyond(&mut self, who: Who, harm: Harm) -> Result<()> {
+        let them = self.find(who)?;
+        self.harm(&them, harm)?;
+        let c = &mut *self.cluster;
+        let bank = c.nodes[them[0]].bank;
+        let replicas = c.of_bank(bank, Role::Replica);
+        if matches!(harm, Harm::Old) && replicas.iter().all(|i| them.contains(i)) {
+            let replicas = replicas.iter().map(|&i| c.nodes[i].name.clone()).collect();
+            return demand(c, bank, Conduct::Halts { replicas }, 10_000);
+        }
+        c.sleep(10 * SECOND)
+    }
+
+    /// Whatever bank 1 did with its credit after the backup may come home by way of bank 2.
+    fn one_witness(&mut self, ms: Ms) -> Result<()> {
+        let [first, bank, witness] = &[0, 1, 2].map(|i| self.cluster.of_bank(i, Role::Replica));
+        let them = &[bank.clone(), self.cluster.of_bank(1, Role::Worker)].concat();
+        let from = record::now();
+        network::cut(&[(bank, first), (first, bank)])?;
+        back_up(self.cluster, bank)?;
+        self.cluster.sleep(SECOND)?;
+        self.write("Split".into(), bank, from, false);
+        self.record(them, |c| {
+            c.kill(them)?;
+            disks(c, bank, Disk::restore)?;
+            network::heal()?;
+            network::cut(&[(bank, witness), (witness, bank)])?;
+            c.restart(them)?;
+            demand(c, 1, Conduct::KeepsApart, ms)?;
+            network::heal()
+        })?;
+        self.cluster.sleep(10 * SECOND)
     }
 
     fn hit(
@@ -235,7 +302,7 @@ impl Strike<'_> {
     ) -> Result<()> {
         let from = record::now();
         how(self.cluster)?;
-        self.write(self.fault.kind(), them, from, matches!(self.fault, Fault::Beyond(..)));
+        self.write(self.fault.kind(), them, from, self.fault.is_beyond());
         Ok(())
     }
 
@@ -357,10 +424,13 @@ fn drain(cluster: &mut Cluster, them: &[usize]) -> Result<()> {
 }
 
 fn power_loss(cluster: &mut Cluster, them: &[usize]) -> Result<()> {
+    switch_off(cluster, them).and_then(|()| cluster.restart(them))
+}
+
+fn switch_off(cluster: &mut Cluster, them: &[usize]) -> Result<()> {
     cluster.kill(them)?;
     disks(cluster, them, Disk::fail)?;
-    disks(cluster, them, Disk::remount)?;
-    cluster.restart(them)
+    disks(cluster, them, Disk::remount)
 }
 
 fn full_disk(cluster: &mut Cluster, them: &[usize], ms: Ms) -> Result<()> {
@@ -390,6 +460,24 @@ fn stale_majority(cluster: &mut Cluster, seats: &[usize]) -> Result<()> {
     network::heal()?;
     cluster.sleep(4 * SECOND)?;
     signal(cluster, leader, Signal::CONT)
+}
+
+/// The leader's disk may have been the only one with the last entries, so the others must wait.
+fn late_seat(cluster: &mut Cluster, bank: u16, seats: &[usize], ms: Ms) -> Result<()> {
+    let (late, others) = seats.split_at(1);
+    cluster.kill(seats)?;
+    power_loss(cluster, others)?;
+    demand(cluster, bank, Conduct::Waits, ms)?;
+    disks(cluster, late, Disk::empty)?;
+    cluster.restart(late)
+}
+
+/// Lets time pass in which a bank must conduct itself so.
+fn demand(cluster: &mut Cluster, bank: u16, conduct: Conduct, ms: Ms) -> Result<()> {
+    let from = record::now();
+    cluster.sleep(time(ms))?;
+    record::write(Entry::Demand { bank, conduct, from, to: record::now() });
+    Ok(())
 }
 
 fn back_up(cluster: &Cluster, them: &[usize]) -> Result<()> {

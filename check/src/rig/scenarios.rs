@@ -46,6 +46,17 @@ pub const FULL: &[Scenario] = &[
     scenario("long-cuts", USUAL, 1, &[Cut(Machines(0), 65_000), Split(Bank, OtherBanks, 65_000)]),
     scenario("long-one-way", USUAL, 1, &[Deaf(BankAndWorkers, 65_000), Mute(Machines(0), 65_000)]),
     scenario("long-flap-and-pause", USUAL, 1, &[Flap(Machines(0), 65_000), Pause(Machines(0), 65_000)]),
+    scenario("nesting-processes", NESTING, 2, PROCESSES),
+    scenario("nesting-network", NESTING, 1, NETWORK),
+    scenario("three-banks", THREE_BANKS, 3, RESTARTS),
+    scenario("three-banks-nesting", NESTING, 1, RESTARTS),
+    scenario("blackouts", USUAL, 2, &[
+        Blackout(Machines(0), Old), Blackout(Leader, Empty), Blackout(Leader, Damaged), Blackout(Follower, Old),
+    ]),
+    // A spare is at hand, and the seat stays empty for longer than one usually needs to take it.
+    scenario("blackouts-five", Layout { spares: 1, ..FIVE }, 1, &[
+        Blackout(TwoReplicas, Old), Blackout(TwoReplicas, Damaged), Blackout(Machines(1), Empty), LateSeat(13_000),
+    ]),
     scenario("pruning-processes", PRUNING, 2, PROCESSES),
     scenario("pruning-network", PRUNING, 2, NETWORK),
     scenario("crowded-processes", CROWDED, 1, PROCESSES),
@@ -127,10 +138,13 @@ pub const FULL: &[Scenario] = &[
         Pause(Worker, 4_000), Crash(Everything),
     ]),
     scenario("intruders", USUAL, 1, &[Intruder, Crash(Leader), Intruder]),
+    scenario("python-hogs", Layout { load: Load::Python { hogs: true }, ..PYTHON }, 1, &[Calm(20_000)]),
     scenario("calm", USUAL, 1, &[Calm(20_000)]),
     scenario("beyond-all-old", USUAL, 1, &[Beyond(BankNumber(0), Old)]),
     scenario("beyond-all-empty", USUAL, 1, &[Beyond(BankNumber(0), Empty)]),
     scenario("beyond-second-bank", USUAL, 1, &[Beyond(BankNumber(1), Old)]),
+    scenario("beyond-three-banks", THREE_BANKS, 1, &[Beyond(BankAndWorkers, Old)]),
+    scenario("beyond-one-witness", THREE_BANKS, 1, &[OneWitness(6_000)]),
     scenario("beyond-two-empty", ONE_BANK, 1, &[Beyond(TwoReplicas, Empty)]),
     scenario("beyond-two-old", ONE_BANK, 1, &[Beyond(TwoReplicas, Old)]),
     scenario("beyond-every-copy", ONE_BANK, 1, &[Beyond(AllWorkers, Empty)]),
@@ -147,6 +161,13 @@ const PROCESSES: &[Fault] = &[
 const NETWORK: &[Fault] = &[
     Cut(Worker, 4_000), Split(Bank, OtherBanks, 4_000), Mute(Leader, 3_000), Deaf(Worker, 4_000), Cut(Client, 4_000),
     Vanish(Machines(0)), Flap(BankAndWorkers, 5_000), Lossy(10, 4_000), Storm(10_000),
+];
+
+/// A bank loses most of its replicas for a moment, and must then hear from every seat and every bank.
+#[rustfmt::skip]
+const RESTARTS: &[Fault] = &[
+    RestartApart(5_000), Crash(TwoReplicas), PowerLoss(BankAndWorkers), LateSeat(4_000), RestartApart(3_000),
+    Crash(OtherBanks), StaleMajority, Blackout(Leader, Old),
 ];
 
 /// Workers hear their bank, but not each other.
@@ -169,7 +190,9 @@ const FIVE: Layout = Layout { replicas: 5, ..ONE_BANK };
 const PRUNING: Layout = Layout { load: Load::Rust(Mix::Pruning), ..USUAL };
 const CROWDED: Layout = Layout { slots: 4, load: Load::Rust(Mix::Crowded), ..USUAL };
 const PROVERS: Layout = Layout { slots: 16, load: Load::Rust(Mix::Provers), ..USUAL };
-const PYTHON: Layout = Layout { slots: 32, load: Load::Python, ..USUAL };
+const PYTHON: Layout = Layout { slots: 32, load: Load::Python { hogs: false }, ..USUAL };
+const THREE_BANKS: Layout = Layout { banks: 3, workers: 3, ..USUAL };
+const NESTING: Layout = Layout { load: Load::Rust(Mix::Nesting), ..THREE_BANKS };
 const YEAR: i64 = 365 * 24 * 3_600;
 
 const fn scenario(
@@ -183,7 +206,7 @@ const fn scenario(
 
 impl Scenario {
     pub fn needs_python(&self) -> bool {
-        self.layout.load == Load::Python
+        matches!(self.layout.load, Load::Python { .. })
     }
 
     /// Plays the scenario in the working directory. The process must have namespaces of its own.
@@ -196,7 +219,7 @@ impl Scenario {
         for fault in (0..self.rounds).flat_map(|_| self.faults) {
             println!("{} {fault:?}", record::now());
             fault.inject(&mut cluster)?;
-            if let Beyond(..) = fault {
+            if fault.is_beyond() {
                 return cluster.stop_load(5 * SECOND);
             }
             let what = if !cluster.await_verdicts()? {
