@@ -277,7 +277,6 @@ class Load:
         root = Branch(job, shape, size, 0, size)
         handle = persist(self.client.submit, f"check-{job}", step, root, [])
         write("Submitted", job=job)
-        write("Named", job=job, id=str(handle.id))
         if cancel:
             time.sleep(random.random() / 10)
             write("Cancelling", job=job)

@@ -73,3 +73,36 @@ Reviewed by someone who wrote none of them. Counting `Stalled`, and Python's `Un
 that error, and the job must still end exactly and in time. So is finding a worker's process by `ALLBACK_DIR`, which only widens the census. Counting the two unplanned outages as faults is right for the first, in which a
 majority really was dead. It is not for the second, whose cause is unknown, so that run does not count as a pass, and it was run again with
 the script mended.
+
+## The third round
+
+The promises were listed a third time, by someone new, before reading the check. It then lacked rules for deep towers of tables,
+clean-ups that fail, what a cancel abandons, saved copies, drains, and all that is demanded of a bank in doubt. Old scenarios kept
+their jobs, faults and seeds, and the new rules apply to them too.
+
+**A run that does not count still holds its tables.** P3 was judged only for runs that counted, since any other may be a
+zombie's. But a later run that counted under the same identity proves that the worker was live, so runs that err or are abandoned
+are now judged as well.
+
+**What a bank must not do can be seen without a wrong answer.** The [third-bank bug](bugs/third-bank.md) needs a rare schedule
+to give a wrong `done`. Its cure is a rule, that a restarted bank trades with nobody until it has heard from all, and a task whose
+parent ran at another bank shows a trade. A build from before the fix broke that rule in all 7 of the faults that demand it. Every other
+new rule is seen to fail only on a spoiled record, in the judge's tests.
+
+**On real machines, nobody asks who leads.** A power loss of each zone in turn hits every leader, and cannot kill two replicas of a
+bank as the old script did. Faults are noted by the watcher's machine as they happen, not copied by hand afterwards. The scripts are now in
+`check/machines`. A trial of them on 20 network namespaces failed, because the new Python load asked a job for an `id` that it does not have.
+
+### Review of the mended start script
+
+By someone who wrote neither script. Neither had been kept, so the review is of what they left: the logs and records of the second run, and
+those of five machines of the first.
+
+- *The mended run is judged as strictly.* Every start is noted, and each of the 130 starts of a replica has its line that it listens. Each
+  power loss counts as healed at most 0.11 s after the last start. One replica was killed in each bank, and counted as healed at once. No process
+  ended by itself. Judged again under this round's rules, the three records pass with the same figures.
+- *It was not the same test.* It lasted half as long, and no machine was destroyed.
+- *Both scripts had a gap.* An exit was logged with status 0 even after SIGKILL, and never reached the judge. The new script records it as a violation.
+- *The outage of 165 s stays unexplained.* The script did run on that machine, since its worker and its census started, but the replica wrote
+  nothing. If one start in 70 hung, 130 would still all come up one time in seven. The new script tells the two causes apart: it starts
+  every program unconditionally, and records any that does not listen within 10 s.

@@ -1,5 +1,7 @@
 //! The judge: it holds a record against each promise in `PROMISES.md`.
 
+mod copies;
+mod drains;
 mod fences;
 mod history;
 mod jobs;
@@ -35,8 +37,10 @@ pub fn judge(lines: &[Line], skew: Time) -> Report {
     jobs::judge(&history, &mut report);
     scopes::judge(&history, &mut report);
     tables::judge(&history, &mut report);
+    copies::judge(&history, &mut report);
     nesting::judge(&history, &mut report);
     fences::judge(&history, &mut report);
+    drains::judge(&history, &mut report);
     names::judge(&history, &mut report);
     restarts::judge(&history, &mut report);
     for line in lines {

@@ -39,6 +39,8 @@ pub struct Report {
     /// Tables that are nested more than 64 deep.
     pub deep_tables: u64,
     pub clean_ups_given_up: u64,
+    /// Tables whose saved copies the census could count.
+    pub copies_counted: u64,
     pub fences: u64,
     pub wrongly_fenced: Vec<(Time, String)>,
     pub worst_done: Worst,
@@ -158,7 +160,7 @@ fn totals(reports: &[&Report]) -> String {
         "Faults: {}. Intrusions tried: {}.\n\
          Load: {} tasks, {} tables and {} short jobs, of which {} were struck in their last moments.\n\
          Continuations: {}, of which {} followed a cancel.\n\
-         Tables over 64 deep: {}. Clean-ups that failed on purpose and were given up: {}.\n\
+         Tables over 64 deep: {}. With their copies counted: {}. Clean-ups given up: {}.\n\
          The most memory left in a worker: {} MiB.\n",
         faults.join(", "),
         sum(|report| report.intrusions),
@@ -169,6 +171,7 @@ fn totals(reports: &[&Report]) -> String {
         sum(|report| report.continuations),
         sum(|report| report.cancelled_scopes),
         sum(|report| report.deep_tables),
+        sum(|report| report.copies_counted),
         sum(|report| report.clean_ups_given_up),
         reports.iter().map(|report| report.memory_left >> 20).max().unwrap_or(0),
     )

@@ -229,6 +229,42 @@ fn holding_the_interpreters_lock_costs_the_lease() {
 }
 
 #[test]
+fn a_pinned_table_has_too_few_copies() {
+    let table = || "0.2".to_owned();
+    let pinned = |copies| {
+        let memory = || Entry::Memory { node: "n".into(), pid: 1, bytes: 0, files: 0 };
+        let record = (0..copies).fold(Record::sound(), |record, i: u8| {
+            let record = record.and(810, Entry::Appeared { node: i.to_string(), file: table() });
+            record.and(910, Entry::Vanished { node: i.to_string(), file: table() })
+        });
+        let record = record.and(800, Entry::Pinned { table: table() }).and(820, memory());
+        record.and(830, memory()).and(900, Entry::Unpinning { table: table() })
+    };
+    assert_eq!(pinned(3).broken(), []);
+    assert_eq!(pinned(2).broken(), [P7]);
+    assert_eq!(pinned(2).and(790, fault(780, 790, false)).broken(), []);
+}
+
+#[test]
+fn a_drained_worker_is_fenced_or_cuts_a_task_short() {
+    let worker = || SECOND_WORKER.to_owned();
+    let drained = || {
+        let (kind, nodes) = ("Drain".into(), vec!["n".into()]);
+        Record::sound()
+            .and(5, event(6, Event::Joined { worker: worker(), host: "h".into(), pid: 1 }))
+            .and(
+                350,
+                Entry::Fault(Fault { kind, nodes, from: 250_000, to: 350_000, beyond: false }),
+            )
+    };
+    let fenced = event(7, Event::Fenced { worker: worker(), reason: String::new() });
+    let began = Entry::Began { run: 30, job: 1, index: 1, worker: worker() };
+    assert_eq!(drained().broken(), []);
+    assert_eq!(drained().and(400, fenced).broken(), [Service]);
+    assert_eq!(drained().and(150, began).broken(), [Service]);
+}
+
+#[test]
 fn an_empty_record_proves_nothing() {
     assert_eq!(Record(Vec::new()).broken(), [Evidence]);
 }

@@ -37,6 +37,7 @@ pub const QUICK: &[Scenario] = &[
         ClockJump(Everything, YEAR), Disk(Machines(0), Old), Disk(Machines(0), Empty), Disk(Machines(0), Damaged),
         FullDisk(Machines(0), 2_000), StaleMajority,
     ]),
+    scenario("quick-nesting", NESTING, 1, &[RestartApart(2_000), LateSeat(2_000)]),
     scenario("quick-five", Layout { load: Load::Rust(Mix::Heavy), ..FIVE }, 1, &[Disk(Machines(1), Empty), Kill(TwoReplicas), Beyond(Bank, Old)]),
 ];
 
