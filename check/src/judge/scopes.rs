@@ -4,10 +4,11 @@ use std::collections::{HashMap, HashSet};
 
 use super::history::{Gathering, History};
 use super::report::{Promise, Report};
-use crate::record::End;
+use crate::record::{Conduct, End, Entry, RunNumber};
 
 /// Every run of a continuation is judged, also those that did not count or whose job ended early.
 pub fn judge(history: &History, report: &mut Report) {
+    let blind_bank = blind_bank(history);
     for (number, job) in &history.jobs {
         let mut first_runs = HashMap::new();
         for gathering in &job.gatherings {
@@ -22,7 +23,8 @@ pub fn judge(history: &History, report: &mut Report) {
             };
 
             let runs: HashSet<_> = results.iter().map(|result| result.run).collect();
-            if *first_runs.entry(scope).or_insert((cancelled, runs.clone())) != (cancelled, runs) {
+            let past = (scope, blind_bank.is_some_and(|bank| is_blind(history, bank, run)));
+            if *first_runs.entry(past).or_insert((cancelled, runs.clone())) != (cancelled, runs) {
                 broken(Promise::P6, "gave two runs of its continuation different results");
             }
             let indices: HashSet<u32> = results.iter().map(|result| result.index).collect();
@@ -54,4 +56,23 @@ pub fn judge(history: &History, report: &mut Report) {
             }
         }
     }
+}
+
+/// A bank that was rolled back beyond the model, and then kept from the one bank that could tell it.
+fn blind_bank(history: &History) -> Option<u16> {
+    history.lines.iter().find_map(|line| match line.entry {
+        Entry::Demand { bank, conduct: Conduct::KeepsApart, from, .. } => {
+            (!history.timeline.tolerates(from)).then_some(bank)
+        }
+        _ => None,
+    })
+}
+
+/// Such a bank goes on running its own tasks, and so redoes scopes that it has forgotten. Those runs
+/// need agree only with each other, so long as they never count.
+fn is_blind(history: &History, bank: u16, number: RunNumber) -> bool {
+    let run = &history.runs[&number];
+    run.bank() == Some(bank)
+        && !history.timeline.tolerates(run.began)
+        && !history.counted.contains(&number)
 }

@@ -95,6 +95,33 @@ fn a_continuation_is_told_of_a_cancel_if_and_only_if_there_was_one() {
 }
 
 #[test]
+fn runs_of_a_continuation_differ_unless_a_rolled_back_bank_could_not_know() {
+    let again = |worker: &str| {
+        let began = |run, index| Entry::Began { run, job: 1, index, worker: worker.into() };
+        let results = vec![Counted { run: 30, ..FIRST }];
+        Record::sound()
+            .and(250, gathered(false, &[FIRST]))
+            .and(800, began(30, 0))
+            .and(810, Entry::Ended { run: 30, end: End::Completed, last: false })
+            .and(820, began(40, 1))
+            .and(830, Entry::Gathered { run: 40, scope: SCOPE, cancelled: false, results })
+    };
+    let apart = || demand(1, Conduct::KeepsApart, 150);
+    let rolled_back = |record: Record| record.and(5, fault(5, 5, true));
+    assert_eq!(again("w1.5").and(900, apart()).broken(), [P6]);
+    assert_eq!(rolled_back(again("w1.5")).broken(), [P6]);
+    assert_eq!(rolled_back(again("w0.5")).and(900, apart()).broken(), [P6]);
+    let blind = || rolled_back(again("w1.5")).and(900, apart());
+    assert_eq!(blind().broken(), []);
+    let counts = blind().changed(|entry| {
+        if let Entry::Results { results, .. } = entry {
+            results[1].run = 40;
+        }
+    });
+    assert!(counts.broken().contains(&P6));
+}
+
+#[test]
 fn a_straggler_hides_no_stall() {
     let began = Entry::Began { run: 30, job: 1, index: 1, worker: "w".into() };
     let record = Record::sound().delayed(200, 5_000).and(120, began);

@@ -257,12 +257,11 @@ impl Strike<'_> {
         self.harm(&them, harm)?;
         let c = &mut *self.cluster;
         let bank = c.nodes[them[0]].bank;
-        let replicas = c.of_bank(bank, Role::Replica);
-        if matches!(harm, Harm::Old) && replicas.iter().all(|i| them.contains(i)) {
-            let replicas = replicas.iter().map(|&i| c.nodes[i].name.clone()).collect();
-            return demand(c, bank, Conduct::Halts { replicas }, 10_000);
+        let whole = c.of_bank(bank, Role::Replica).iter().all(|i| them.contains(i));
+        match harm {
+            Harm::Old if whole => demand_halt(c, bank),
+            _ => c.sleep(10 * SECOND),
         }
-        c.sleep(10 * SECOND)
     }
 
     /// Whatever bank 1 did with its credit after the backup may come home by way of bank 2.
@@ -283,7 +282,7 @@ impl Strike<'_> {
             demand(c, 1, Conduct::KeepsApart, ms)?;
             network::heal()
         })?;
-        self.cluster.sleep(10 * SECOND)
+        demand_halt(self.cluster, 1)
     }
 
     fn hit(
@@ -478,6 +477,12 @@ fn demand(cluster: &mut Cluster, bank: u16, conduct: Conduct, ms: Ms) -> Result<
     cluster.sleep(time(ms))?;
     record::write(Entry::Demand { bank, conduct, from, to: record::now() });
     Ok(())
+}
+
+fn demand_halt(cluster: &mut Cluster, bank: u16) -> Result<()> {
+    let replicas = cluster.of_bank(bank, Role::Replica).into_iter();
+    let replicas = replicas.map(|i| cluster.nodes[i].name.clone()).collect();
+    demand(cluster, bank, Conduct::Halts { replicas }, 10_000)
 }
 
 fn back_up(cluster: &Cluster, them: &[usize]) -> Result<()> {
