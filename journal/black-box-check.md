@@ -102,7 +102,13 @@ redone two scopes that it had forgotten. Neither job got a verdict, and the bank
 
 Beyond the model, the promise is only to wait or say what is lost. The judge asked for more because a job at the other two banks had been done, which it
 takes as a cluster that carries on. So the rule was wrong here, and was changed: in this scenario alone, runs at that bank after the loss that never
-count need agree only with each other. In return the scenario now demands the halt. **Only its author has read this change.**
+count need agree only with each other. In return the scenario now demands the halt.
+
+Four of the next eight runs then broke P4, with credit reclaimed without a fence. Each time it was the first event that the watcher heard from the
+rolled-back bank, which had begun to number its events anew. The watcher is not sent a number that it has had, and so, we infer, missed the fence. The rule
+always excused a reclaim whose predecessor went unheard. At that bank, a predecessor from before the loss now counts as unheard.
+
+Both changes go through `History::is_blind`, which holds in no other scenario. **Only their author has read them.**
 
 ### Review of the mended start script
 

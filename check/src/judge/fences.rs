@@ -11,12 +11,16 @@ const AFTERMATH: Time = 8 * SECOND;
 
 pub fn judge(history: &History, report: &mut Report) {
     let mut events: HashMap<(u16, u64), &Event> = HashMap::new();
+    let mut heard: HashSet<(u16, u64, bool)> = HashSet::new();
     let mut joined: HashMap<&str, Option<&str>> = HashMap::new();
     let mut fenced: HashMap<&str, Time> = HashMap::new();
     let mut left: HashSet<&str> = HashSet::new();
     for line in history.lines.iter().filter(|line| history.must_remember(line.at)) {
         let Entry::Event { bank, seq, event } = &line.entry else { continue };
         let mut broken = |promise, what| report.broken(promise, line.at, what);
+        // A blind bank numbers events anew, and the watcher is not sent those whose numbers it has had.
+        let blind = history.is_blind(*bank, line.at);
+        heard.insert((*bank, *seq, blind));
         match events.insert((*bank, *seq), event) {
             Some(before) if before == event => continue,
             Some(before) => {
@@ -37,7 +41,7 @@ pub fn judge(history: &History, report: &mut Report) {
                 let retired =
                     fenced.contains_key(worker.as_str()) || left.contains(worker.as_str());
                 // The watcher may have missed the event before.
-                if !retired && events.contains_key(&(*bank, seq.wrapping_sub(1))) {
+                if !retired && heard.contains(&(*bank, seq.wrapping_sub(1), blind)) {
                     broken(Promise::P4, format!("{worker}'s credit was reclaimed without a fence"));
                 }
             }

@@ -7,7 +7,7 @@ use allback::Verdict;
 use super::timeline::Timeline;
 use crate::load::job_number;
 use crate::record::{
-    Counted, End, Entry, Event, JobNumber, Line, Members, RunNumber, Shape, Status, Time,
+    Conduct, Counted, End, Entry, Event, JobNumber, Line, Members, RunNumber, Shape, Status, Time,
 };
 
 pub struct History<'a> {
@@ -23,6 +23,7 @@ pub struct History<'a> {
     pub end: Time,
     skew: Time,
     carried_on: bool,
+    blind_bank: Option<u16>,
 }
 
 /// One life of one process.
@@ -98,6 +99,7 @@ impl<'a> History<'a> {
             end: lines.last().map_or(0, |line| line.at),
             skew,
             carried_on: false,
+            blind_bank: None,
         };
         lines.iter().for_each(|line| history.add(line));
         history.clients_finished = history.find_clients_finished();
@@ -117,6 +119,11 @@ impl<'a> History<'a> {
     /// A cluster that has lost too much may wait or halt, but not carry on as if it had not.
     pub fn must_remember(&self, at: Time) -> bool {
         self.carried_on || self.timeline.tolerates(at)
+    }
+
+    /// Whether a bank had been rolled back by then, and was kept from the one bank that could tell it.
+    pub fn is_blind(&self, bank: u16, at: Time) -> bool {
+        self.blind_bank == Some(bank) && !self.timeline.tolerates(at)
     }
 
     fn add(&mut self, line: &'a Line) {
@@ -170,6 +177,11 @@ impl<'a> History<'a> {
             }
             Entry::Deleting { job } => _ = self.job(*job).deleting.get_or_insert(at),
             Entry::Deleted { job } => self.job(*job).deleted = Some(at),
+            &Entry::Demand { bank, conduct: Conduct::KeepsApart, from, .. }
+                if !self.timeline.tolerates(from) =>
+            {
+                self.blind_bank = Some(bank);
+            }
             Entry::Event { event: Event::Verdict { name, verdict }, .. } => {
                 if let Some(job) = job_number(name) {
                     self.job(job).announcements.push((at, verdict));

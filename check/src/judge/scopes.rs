@@ -4,11 +4,10 @@ use std::collections::{HashMap, HashSet};
 
 use super::history::{Gathering, History};
 use super::report::{Promise, Report};
-use crate::record::{Conduct, End, Entry, RunNumber};
+use crate::record::{End, RunNumber};
 
 /// Every run of a continuation is judged, also those that did not count or whose job ended early.
 pub fn judge(history: &History, report: &mut Report) {
-    let blind_bank = blind_bank(history);
     for (number, job) in &history.jobs {
         let mut first_runs = HashMap::new();
         for gathering in &job.gatherings {
@@ -23,7 +22,7 @@ pub fn judge(history: &History, report: &mut Report) {
             };
 
             let runs: HashSet<_> = results.iter().map(|result| result.run).collect();
-            let past = (scope, blind_bank.is_some_and(|bank| is_blind(history, bank, run)));
+            let past = (scope, is_redone(history, run));
             if *first_runs.entry(past).or_insert((cancelled, runs.clone())) != (cancelled, runs) {
                 broken(Promise::P6, "gave two runs of its continuation different results");
             }
@@ -58,21 +57,10 @@ pub fn judge(history: &History, report: &mut Report) {
     }
 }
 
-/// A bank that was rolled back beyond the model, and then kept from the one bank that could tell it.
-fn blind_bank(history: &History) -> Option<u16> {
-    history.lines.iter().find_map(|line| match line.entry {
-        Entry::Demand { bank, conduct: Conduct::KeepsApart, from, .. } => {
-            (!history.timeline.tolerates(from)).then_some(bank)
-        }
-        _ => None,
-    })
-}
-
-/// Such a bank goes on running its own tasks, and so redoes scopes that it has forgotten. Those runs
-/// need agree only with each other, so long as they never count.
-fn is_blind(history: &History, bank: u16, number: RunNumber) -> bool {
+/// A blind bank goes on running its own tasks, and so redoes scopes that it has forgotten. Those
+/// runs need agree only with each other, so long as they never count.
+fn is_redone(history: &History, number: RunNumber) -> bool {
     let run = &history.runs[&number];
-    run.bank() == Some(bank)
-        && !history.timeline.tolerates(run.began)
+    run.bank().is_some_and(|bank| history.is_blind(bank, run.began))
         && !history.counted.contains(&number)
 }

@@ -38,6 +38,24 @@ fn a_run_counts_after_its_fence() {
 }
 
 #[test]
+fn credit_is_reclaimed_without_a_fence_unless_a_blind_bank_reused_its_number() {
+    let reclaimed = || event(3, Event::Reclaimed { worker: "w0.9".into() });
+    let blind = |since| {
+        let record = Record::sound().and(800, reclaimed()).and(since, fault(since, since, true));
+        record.and(900, demand(0, Conduct::KeepsApart, 750))
+    };
+    // A job that is submitted and done after the loss shows that the cluster carries on.
+    let carried_on = |record: Record| {
+        let done = Event::Verdict { name: "check-2".into(), verdict: Verdict::Done };
+        let announced = Entry::Event { bank: 1, seq: 1, event: done };
+        record.and(850, submitting(2)).and(860, announced).broken()
+    };
+    assert_eq!(Record::sound().and(800, reclaimed()).broken(), [P4]);
+    assert!(carried_on(blind(550)).contains(&P4));
+    assert!(!carried_on(blind(650)).contains(&P4));
+}
+
+#[test]
 fn a_late_verdict_unless_a_fault_explains_it() {
     let late = || Record::sound().delayed(400, 5_000);
     assert_eq!(late().broken(), [P5]);
