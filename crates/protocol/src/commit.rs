@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::shelf::Shelf;
+use crate::tables::Copies;
 use crate::task::{Counters, Kind, Output, Place, Spawn, TableIds, Tally};
 use crate::{AccountId, JobId, TableId, TaskId};
 
@@ -36,6 +37,8 @@ pub struct Commit<'a> {
     pub kept: Vec<TableId>,
     /// Kept tables whose last handle is gone.
     pub dropped: Vec<TableId>,
+    /// Copies of this bank's new tables. Nobody else can learn of those before this is applied.
+    pub saved: Vec<Copies>,
     /// Each gets a [`Reply`] in the receipt.
     pub requests: Vec<Request>,
     /// How much work the worker can use.

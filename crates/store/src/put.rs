@@ -25,12 +25,19 @@ const RETRY: Duration = Duration::from_millis(200);
 /// How long a put waits for frees to make room on disks that refuse it.
 const FULL_WAIT: Duration = Duration::from_secs(3);
 
-pub(crate) async fn put(node: Arc<Node>, table: TableId, bytes: Bytes) -> Result<(), StoreError> {
+pub(crate) async fn save(
+    node: Arc<Node>,
+    table: TableId,
+    bytes: Bytes,
+) -> Result<Copies, StoreError> {
     let source = Source::given(bytes).await;
     let disks = save_copies(&node, table, &source).await?;
-    let copies = Copies { table, digest: source.manifest.digest(table), disks };
+    Ok(Copies { table, digest: source.manifest.digest(table), disks })
+}
+
+pub(crate) async fn record(node: Arc<Node>, copies: Copies) -> Result<(), StoreError> {
     let recorded = |answer| (answer == Answer::Recorded).then_some(());
-    node.homes.ask(table, ToCatalog::Saved(copies), recorded).await
+    node.homes.ask(copies.table, ToCatalog::Saved(copies), recorded).await
 }
 
 /// Saves one copy on `disk`, which may be this node's own.

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 
 use allback_net::{Listener, Security};
-use allback_protocol::tables::{Disk, FromCatalog, Usage};
+use allback_protocol::tables::{Copies, Disk, FromCatalog, Usage};
 use allback_protocol::{ClusterId, TableId, WorkerId};
 use bytes::Bytes;
 use tokio::runtime::{Builder, Handle};
@@ -93,8 +93,18 @@ impl Store {
     /// waits for as long as there are too few domains. After [`StoreError::TablesFull`] or
     /// [`StoreError::Stalled`] it may be called again with the same bytes.
     pub async fn save(&self, table: TableId, bytes: Bytes) -> Result<(), StoreError> {
+        let copies = self.save_unrecorded(table, bytes).await?;
+        self.thread.run(put::record(self.node.clone(), copies)).await
+    }
+
+    /// Like [`Store::save`], but the caller must tell home of the copies.
+    pub async fn save_unrecorded(
+        &self,
+        table: TableId,
+        bytes: Bytes,
+    ) -> Result<Copies, StoreError> {
         self.check_len(bytes.len() as u64)?;
-        self.thread.run(put::put(self.node.clone(), table, bytes)).await
+        self.thread.run(put::save(self.node.clone(), table, bytes)).await
     }
 
     /// Maps a saved table of `len` bytes that the caller holds a share of.

@@ -28,8 +28,9 @@ struct Taken {
 impl Tasks {
     /// Fills in `commit` and encodes it. Also names the flushes that its receipt will acknowledge.
     pub fn cut(&mut self, commit: Commit<'static>) -> (Bytes, Vec<Ticket>) {
-        let Changes { finished, born, sent, reports, erred, given_up, passed, bytes, .. } =
-            mem::take(&mut self.changes);
+        let Changes {
+            finished, born, sent, reports, erred, given_up, passed, saved, bytes, ..
+        } = mem::take(&mut self.changes);
         let logged: Vec<_> = born.into_iter().filter(|&key| self.log(key)).collect();
         let erred: Vec<_> =
             erred.into_iter().map(|(key, error)| (key, self.id(key), error)).collect();
@@ -61,6 +62,7 @@ impl Tasks {
             erred: erred.iter().map(|(_, id, error)| (*id, error.clone())).collect(),
             given_up,
             passed,
+            saved,
             kept,
             dropped,
             ..commit

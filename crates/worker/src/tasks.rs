@@ -6,6 +6,7 @@ use allback_protocol::commit::Report;
 use allback_protocol::link::Time;
 use allback_protocol::queue::Queue;
 use allback_protocol::shelf::{MAX_JOBS, Pass};
+use allback_protocol::tables::Copies;
 use allback_protocol::task::{Delivery, Label, Members, Place, TableIds};
 use allback_protocol::{AccountId, TaskId};
 use slab::Slab;
@@ -74,6 +75,7 @@ pub(crate) struct Changes {
     pub erred: Vec<(usize, String)>,
     pub given_up: Vec<TaskId>,
     pub passed: Vec<(TaskId, Place)>,
+    pub saved: Vec<Copies>,
     pub bytes: usize,
     /// Whether a step of a chain is among those sent.
     pub sends_chain: bool,
@@ -335,6 +337,7 @@ impl Changes {
         self.finished.is_empty()
             && self.born.is_empty()
             && self.reports.is_empty()
+            && self.saved.is_empty()
             && !self.is_awaited()
     }
 

@@ -45,7 +45,12 @@ impl Identity {
                 self.sleep(ms(200)).await;
             }
         }
-        let saved = ToCatalog::Saved(Copies { table, digest: DIGEST, disks: saved });
+        let copies = Copies { table, digest: DIGEST, disks: saved };
+        let is_task = !self.state().bursts.is_empty();
+        if is_task && self.state().id.is_some_and(|id| id.bank == table.home()) {
+            return self.state().worker.record(copies);
+        }
+        let saved = ToCatalog::Saved(copies);
         while self.ask_catalog(table, saved.clone()).await != Answer::Recorded {}
     }
 

@@ -75,7 +75,15 @@ impl Identity {
             return Err(Error::Protocol);
         };
         let table = TableRef { handle, len, nesting };
-        self.with_room(&mut is_patient, || self.store.save(table.id(), bytes.clone()))?;
+        let id = table.id();
+        if self.crew.is_some() && id.home() == self.id().bank {
+            // Nothing that a task does counts before its commit, so the record can travel in that.
+            let copies =
+                self.with_room(&mut is_patient, || self.store.save_unrecorded(id, bytes.clone()))?;
+            self.with(|state, _| state.worker.record(copies));
+        } else {
+            self.with_room(&mut is_patient, || self.store.save(id, bytes.clone()))?;
+        }
         Ok(table)
     }
 

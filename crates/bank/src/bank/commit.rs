@@ -1,12 +1,12 @@
 //! Applies a commit: pools the shares of what ended, and divides them among what began.
 
+use allback_catalog::Change;
 use allback_credit::{Ledger, Pool};
 use allback_protocol::commit::{Commit, Part, Report};
 use allback_protocol::shelf::MAX_JOBS;
 use allback_protocol::task::{Place, Spawn};
 use allback_protocol::{AccountId, TaskId, WorkerId, codec};
 
-use super::Bank;
 use super::brood::Brood;
 use super::events::Stamp;
 use super::identities::Identity;
@@ -14,10 +14,17 @@ use super::parcel::Parcel;
 use super::scopes::Opening;
 use super::task::Task;
 use super::vetting::{Breach, Lender, spawns, vet};
+use super::{Bank, Effect};
 
 impl Bank {
     /// Applies a worker's next commit. Repeats, and commits of the fenced, change nothing.
-    pub(super) fn commit(&mut self, worker: WorkerId, seq: u64, commit: &[u8]) {
+    pub(super) fn commit(
+        &mut self,
+        worker: WorkerId,
+        seq: u64,
+        commit: &[u8],
+        effects: &mut Vec<Effect>,
+    ) {
         if self.identities.live.get(&worker).is_none_or(|identity| seq != identity.commits + 1) {
             return;
         }
@@ -26,7 +33,12 @@ impl Bank {
             Ok((commit, lenders))
         });
         match checked {
-            Ok((commit, lenders)) => self.apply_commit(worker, commit, lenders),
+            Ok((mut commit, lenders)) => {
+                effects.extend(
+                    commit.saved.drain(..).map(|copies| self.change_catalog(Change::Saved(copies))),
+                );
+                self.apply_commit(worker, commit, lenders);
+            }
             Err(breach) => self.fence(worker, format!("its commit was refused: {breach}")),
         }
         self.pool.clear();

@@ -161,7 +161,9 @@ impl Bank {
                 Command::Learn(info) => self.learn(info),
                 Command::Route { bank, open } => self.directory.route(bank, open),
                 Command::Join(profile) => self.join(profile),
-                Command::Commit { worker, seq, commit } => self.commit(worker, seq, commit),
+                Command::Commit { worker, seq, commit } => {
+                    self.commit(worker, seq, commit, &mut effects)
+                }
                 Command::Attend { worker, is_absent } => self.identities.attend(worker, is_absent),
                 Command::Fence(worker) => self.fence(worker, "it missed its lease".into()),
                 Command::Batch { from, lane, seq, items } => self.receive(from, lane, seq, items),
@@ -169,10 +171,7 @@ impl Bank {
                 Command::Seal(lane) => seal[lane as usize] = true,
                 Command::Owe { to, tasks } => self.channels.with(to).owed = tasks,
                 Command::Pass(pass) => self.pass(pass),
-                Command::Catalog(change) => {
-                    self.catalog.apply(change.clone());
-                    effects.push(Effect::Changed(change));
-                }
+                Command::Catalog(change) => effects.push(self.change_catalog(change)),
                 Command::Halt(reason) => self.halt = Some(Halt(reason)),
             }
         }
@@ -185,6 +184,11 @@ impl Bank {
         }
         self.channels.seal_urgent();
         effects
+    }
+
+    fn change_catalog(&mut self, change: Change) -> Effect {
+        self.catalog.apply(change.clone());
+        Effect::Changed(change)
     }
 
     /// Closes the accounts whose credit is all back, and those that close as a result.

@@ -10,7 +10,7 @@ use allback_protocol::commit::{Appetite, Refusal, Request};
 use allback_protocol::dialer::Dialer;
 use allback_protocol::link::{Address, Time};
 use allback_protocol::message::Profile;
-use allback_protocol::tables::FromCatalog;
+use allback_protocol::tables::{Copies, FromCatalog};
 use allback_protocol::{AccountId, BankId, ClusterId, JobId, WorkerId};
 
 use crate::appetite::Timing;
@@ -148,6 +148,13 @@ impl Worker {
         let ticket = self.ticket();
         self.requests.push_back((ticket, request, tables));
         ticket
+    }
+
+    /// Has the next commit record the copies of a new table whose home is this worker's bank.
+    ///
+    /// Nobody need wait for that: a reference leaves a worker only in a commit.
+    pub fn record(&mut self, copies: Copies) {
+        self.tasks.changes.saved.push(copies);
     }
 
     /// Starts no more tasks, gives up those that wait, and leaves once the running ones have ended.
