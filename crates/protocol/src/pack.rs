@@ -136,9 +136,9 @@ impl<T: Serialize + DeserializeOwned> Pile<T> {
         self.loose.iter().for_each(visit);
     }
 
-    /// Each value, oldest first. It unpacks them only as they are wanted.
-    pub fn into_values(self) -> impl Iterator<Item = T> {
-        self.packs.into_iter().flat_map(Pack::unpack).chain(self.loose)
+    /// What is loose, and what is packed.
+    pub fn into_parts(self) -> (VecDeque<T>, Vec<Pack<T>>) {
+        (self.loose, self.packs)
     }
 
     #[inline]
@@ -187,7 +187,6 @@ mod tests {
         let mut seen = Vec::new();
         pile.visit(|&n| seen.push(n));
         assert!(seen.into_iter().eq(0..TALL));
-        assert!(tall_pile().into_values().eq(0..TALL));
         assert!(std::iter::from_fn(|| pile.pop_newest()).eq((0..TALL).rev()));
         assert!(pile.is_empty());
     }
@@ -206,7 +205,8 @@ mod tests {
                 assert_eq!(pile.len(), inside.len());
             }
         }
-        assert!(pile.into_values().eq(inside));
+        let (loose, packs) = pile.into_parts();
+        assert!(packs.into_iter().flat_map(Pack::unpack).chain(loose).eq(inside));
     }
 
     #[test]

@@ -34,6 +34,14 @@ const HEIR: u32 = CHAIN - 1;
 /// With this many tasks waiting, a chain that went first would only pile up more side work.
 const MAX_LEAD: usize = 1 << 16;
 
+/// Tasks that were taken out of a queue together.
+pub struct Removed<T> {
+    /// Those that were not packed.
+    pub loose: Vec<T>,
+    /// The rest, which may be millions.
+    pub packs: Vec<Pack<T>>,
+}
+
 /// One job's tasks by priority, rank and scope. No level is empty.
 type Levels<T> = BTreeMap<(i32, u32, Option<ScopeId>), Pile<T>>;
 
@@ -127,22 +135,20 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
     }
 
     /// Takes every task of `job`.
-    pub fn remove_job(&mut self, job: JobId) -> impl Iterator<Item = T> + use<T> {
+    pub fn remove_job(&mut self, job: JobId) -> Removed<T> {
         let levels = self.jobs.remove(&job).unwrap_or_default();
-        self.len -= levels.values().map(Pile::len).sum::<usize>();
-        levels.into_values().flat_map(Pile::into_values)
+        self.count_out(levels.into_values())
     }
 
     /// Takes every task whose scope is one of `scopes`.
-    pub fn remove_scopes(&mut self, scopes: impl Fn(ScopeId) -> bool) -> Vec<T> {
+    pub fn remove_scopes(&mut self, scopes: impl Fn(ScopeId) -> bool) -> Removed<T> {
         let mut removed = Vec::new();
         self.jobs.retain(|_, levels| {
             let levels_of_scopes = levels.extract_if(.., |level, _| level.2.is_some_and(&scopes));
-            removed.extend(levels_of_scopes.flat_map(|(_, tasks)| tasks.into_values()));
+            removed.extend(levels_of_scopes.map(|(_, tasks)| tasks));
             !levels.is_empty()
         });
-        self.len -= removed.len();
-        removed
+        self.count_out(removed)
     }
 
     /// Shows `visit` every task.
@@ -172,6 +178,17 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
         let level =
             self.jobs.entry(label.job).or_default().entry((label.priority, rank, label.scope));
         level.or_insert_with(|| std::mem::take(&mut self.spare))
+    }
+
+    fn count_out(&mut self, levels: impl IntoIterator<Item = Pile<T>>) -> Removed<T> {
+        let mut removed = Removed { loose: Vec::new(), packs: Vec::new() };
+        for level in levels {
+            self.len -= level.len();
+            let (loose, packs) = level.into_parts();
+            removed.loose.extend(loose);
+            removed.packs.extend(packs);
+        }
+        removed
     }
 
     fn take_turn(&mut self) -> Option<JobId> {

@@ -263,7 +263,7 @@ impl Tasks {
     /// Gives the bank back every task of these jobs and scopes, which are in order, and names the
     /// flushes that were waiting.
     pub fn drop_cancelled(&mut self, cancelled: &[AccountId]) -> Vec<Ticket> {
-        cancelled.iter().for_each(|&job| self.queue.remove_job(job).for_each(drop));
+        cancelled.iter().for_each(|&job| drop(self.queue.remove_job(job)));
         self.queue.remove_scopes(|scope| cancelled.binary_search(&scope).is_ok());
         let is_dropped = |key: usize| is_in(&self.held[key].call.label, cancelled);
         self.changes.erred.retain(|&(key, _)| !is_dropped(key));

@@ -13,6 +13,7 @@ use super::task::{Placed, Task};
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Brood {
     pub(super) tasks: Pack<Task>,
+    /// Where each should run. Those for whom it has none may run anywhere.
     places: Pack<Place>,
     /// Their label, if they all have the same and may run anywhere.
     pub(super) alike: Option<Label>,
@@ -38,12 +39,18 @@ impl Brood {
         }
     }
 
+    /// Tasks from the surplus, which are to be placed again one by one.
+    pub(super) fn unplaced(tasks: Pack<Task>) -> Brood {
+        Brood { tasks, places: [].into_iter().collect(), alike: None }
+    }
+
     pub fn len(&self) -> usize {
         self.tasks.len()
     }
 
     pub(super) fn unpack(self) -> impl Iterator<Item = Placed> {
-        self.places.unpack().into_iter().zip(self.tasks.unpack())
+        let places = self.places.unpack().into_iter().chain(std::iter::repeat(Place::Anywhere));
+        places.zip(self.tasks.unpack())
     }
 
     /// Ends children that will not run.

@@ -2,9 +2,11 @@
 
 use allback_credit::Share;
 use allback_protocol::AccountId;
+use allback_protocol::queue::Removed;
 use allback_protocol::task::Label;
 
 use super::Bank;
+use super::brood::Brood;
 use super::channel::Item;
 use super::parcel::Parcel;
 use super::task::Task;
@@ -28,11 +30,19 @@ impl Bank {
             return;
         }
         while let Some(account) = self.unswept.pop() {
-            self.surplus.remove_job(account).for_each(|task| self.drop_task(task));
+            let tasks = self.surplus.remove_job(account);
+            self.drop_all(tasks);
             self.drop_continuations(account);
         }
         let tasks = self.surplus.remove_scopes(|scope| self.cancelled.contains(&scope));
-        tasks.into_iter().for_each(|task| self.drop_task(task));
+        self.drop_all(tasks);
+    }
+
+    /// Millions would take seconds. So packs go back to the backlog, and are dropped from there a
+    /// few at a time.
+    fn drop_all(&mut self, Removed { loose, packs }: Removed<Task>) {
+        loose.into_iter().for_each(|task| self.drop_task(task));
+        self.backlog.extend(packs.into_iter().map(Brood::unplaced));
     }
 
     /// The account has closed, so none of its tasks can come any more.
