@@ -31,10 +31,9 @@ impl Tasks {
         let Changes {
             finished, born, sent, reports, erred, given_up, passed, saved, bytes, ..
         } = mem::take(&mut self.changes);
-        let logged: Vec<_> = born.into_iter().filter(|&key| self.log(key)).collect();
-        let erred: Vec<_> =
-            erred.into_iter().map(|(key, error)| (key, self.id(key), error)).collect();
-        erred.iter().for_each(|&(key, ..)| self.tables.uncarry(&self.held[key].call.tables));
+        let logged: Vec<_> = born.into_iter().filter(|&at| self.log(at)).collect();
+        let erred: Vec<_> = erred.into_iter().map(|(at, error)| (at, self.id(at), error)).collect();
+        erred.iter().for_each(|&(at, ..)| self.tables.uncarry(&self.held[at].call.tables));
         let (mut parts, ends) = self.take_parts();
         let (kept, dropped) = self.tables.cut();
 
@@ -51,7 +50,7 @@ impl Tasks {
         });
         let commit = Commit {
             finished,
-            logged: logged.iter().map(|&key| self.held[key].call.spawn()).collect(),
+            logged: logged.iter().map(|&at| self.held[at].call.spawn()).collect(),
             sent: sent
                 .iter()
                 .map(|(call, tables)| Spawn { tables: tables.clone(), ..call.spawn() })
@@ -71,7 +70,7 @@ impl Tasks {
         codec::append(&mut encoded, &commit);
         drop(commit);
 
-        erred.into_iter().for_each(|(key, ..)| _ = self.held.remove(key));
+        erred.into_iter().for_each(|(at, ..)| _ = self.held.remove(at));
         for (parent, then) in ends {
             if let Then::Finish(mut rest) = then {
                 self.finish(parent, &mut rest);
@@ -80,11 +79,11 @@ impl Tasks {
         (encoded.into(), tickets)
     }
 
-    /// Numbers the task at `key`, if it is alive and the bank does not know of it yet.
-    fn log(&mut self, key: usize) -> bool {
+    /// Numbers the task in `held[at]`, if it is alive and the bank does not know of it yet.
+    fn log(&mut self, at: usize) -> bool {
         let unlogged = self
             .held
-            .get_mut(key)
+            .get_mut(at)
             .filter(|task| task.id.is_none() && task.state != State::Abandoned);
         let Some(task) = unlogged else { return false };
         task.id = Some(TaskId::local(self.logged));
@@ -93,8 +92,8 @@ impl Tasks {
         true
     }
 
-    fn id(&self, key: usize) -> TaskId {
-        self.held[key].id.expect("every live task was just logged")
+    fn id(&self, at: usize) -> TaskId {
+        self.held[at].id.expect("every live task was just logged")
     }
 
     /// The next parts to stage, and what follows for each parent that has no more.

@@ -117,9 +117,8 @@ impl Tasks {
         let call =
             Call { label, place: Place::Anywhere, tables, payload: Payload::from_slice(payload) };
         self.tables.carry(&call.tables);
-        let key =
-            self.held.insert(Held { call, id: Some(id), state: State::Waiting, keyed, moved });
-        self.queue.push(&label, key);
+        let at = self.held.insert(Held { call, id: Some(id), state: State::Waiting, keyed, moved });
+        self.queue.push(&label, at);
     }
 
     pub fn start(&mut self, now: Time) -> Option<Run> {
@@ -128,14 +127,14 @@ impl Tasks {
             2..=MAX_JOBS => self.turns.choose(self.queue.jobs()),
             _ => None,
         };
-        let key = match turn {
+        let at = match turn {
             Some(job) => self.queue.pop_next_of(job),
             None => self.queue.pop_next(),
         }?;
-        self.turns.start(self.held[key].call.label.job);
-        self.held[key].state = State::Running { since: now };
+        self.turns.start(self.held[at].call.label.job);
+        self.held[at].state = State::Running { since: now };
         self.running += 1;
-        Some(Run(key))
+        Some(Run(at))
     }
 
     /// Takes on a child that a thread is running already.
@@ -146,46 +145,40 @@ impl Tasks {
     }
 
     /// Frees the run's slot. Gives the task and when it started, unless it was abandoned.
-    pub fn stop(&mut self, Run(key): Run, now: Option<Time>) -> Option<(usize, Time)> {
+    pub fn stop(&mut self, Run(at): Run, now: Option<Time>) -> Option<(usize, Time)> {
         self.running -= 1;
-        let Held { call, state, .. } = &self.held[key];
+        let Held { call, state, .. } = &self.held[at];
         let has_rival = || self.queue.jobs().any(|job| job != call.label.job);
         let took = match (*state, now) {
             (State::Running { since }, Some(now)) if has_rival() => now.saturating_sub(since),
             _ => Time::ZERO,
         };
         self.turns.stop(call.label.job, took);
-        if let State::Running { since } =
-            std::mem::replace(&mut self.held[key].state, State::Ending)
+        if let State::Running { since } = std::mem::replace(&mut self.held[at].state, State::Ending)
         {
-            return Some((key, since));
+            return Some((at, since));
         }
         self.abandoned -= 1;
-        self.held.remove(key);
+        self.held.remove(at);
         None
     }
 
     /// Finishes a task in the next commit, or in a later one if its effects are large.
-    pub fn finish_or_stage(&mut self, key: usize, effects: &mut Effects) {
+    pub fn finish_or_stage(&mut self, at: usize, effects: &mut Effects) {
         let bytes = effects.bytes();
         if bytes == 0 || bytes <= STAGE_BYTES && self.changes.bytes < FULL_BYTES {
-            return self.finish(key, effects);
+            return self.finish(at, effects);
         }
         let mut rest = std::mem::take(effects);
         let (children, emitted) =
             (std::mem::take(&mut rest.children), std::mem::take(&mut rest.emitted));
         let (children, emitted) = (children.into(), emitted.into());
-        self.staging.push_back(Staging {
-            parent: key,
-            children,
-            emitted,
-            then: Then::Finish(rest),
-        });
+        self.staging.push_back(Staging { parent: at, children, emitted, then: Then::Finish(rest) });
     }
 
     /// A task and its effects go into the same commit. That is what makes counts exact.
-    pub fn finish(&mut self, key: usize, effects: &mut Effects) {
-        let task = self.remove(key);
+    pub fn finish(&mut self, at: usize, effects: &mut Effects) {
+        let task = self.remove(at);
         self.changes.finished.extend(task.id);
         // The members of a new scope go to the bank with its continuation: only a bank can open it.
         let mut members = 0_u32;
@@ -193,12 +186,8 @@ impl Tasks {
         while let Some(child) = children.next() {
             if child.place == Place::Anywhere && members == 0 {
                 let (label, is_last) = (child.label, children.peek().is_none());
-                let key = self.bear(child, State::Waiting);
-                if is_last {
-                    self.queue.push_heir(&label, key)
-                } else {
-                    self.queue.push(&label, key)
-                }
+                let at = self.bear(child, State::Waiting);
+                if is_last { self.queue.push_heir(&label, at) } else { self.queue.push(&label, at) }
             } else {
                 members = members.saturating_sub(1);
                 if let Place::After(Members(more)) = child.place {
@@ -223,8 +212,8 @@ impl Tasks {
     }
 
     /// Hands a task that is not running or queued back to the bank.
-    pub fn give_up(&mut self, key: usize) {
-        let task = self.remove(key);
+    pub fn give_up(&mut self, at: usize) {
+        let task = self.remove(at);
         match task.id {
             Some(id) => self.changes.given_up.push(id),
             None => self.send(task.call),
@@ -234,11 +223,11 @@ impl Tasks {
     /// Gives up at most `tasks` waiting tasks. Those here for their key go only if `swamped`.
     pub fn shed(&mut self, tasks: usize, swamped: bool) {
         for _ in 0..tasks {
-            let Some(key) = self.queue.pop_last() else { return };
-            if self.held[key].keyed && !swamped {
-                return self.queue.push(&self.held[key].call.label, key);
+            let Some(at) = self.queue.pop_last() else { return };
+            if self.held[at].keyed && !swamped {
+                return self.queue.push(&self.held[at].call.label, at);
             }
-            self.give_up(key);
+            self.give_up(at);
         }
     }
 
@@ -246,14 +235,14 @@ impl Tasks {
     pub fn pass(&mut self, Pass { job, above, tasks, to }: Pass) {
         let tasks = tasks as usize;
         for _ in 0..tasks.min(self.queue.count(job, above, 2 * tasks) / 2) {
-            let key = self.queue.pop_last_of(job).expect("it was just counted");
-            self.pass_to(key, Place::With(to));
+            let at = self.queue.pop_last_of(job).expect("it was just counted");
+            self.pass_to(at, Place::With(to));
         }
     }
 
     /// Has the bank place a task that is not running or queued.
-    pub fn pass_to(&mut self, key: usize, place: Place) {
-        let task = self.remove(key);
+    pub fn pass_to(&mut self, at: usize, place: Place) {
+        let task = self.remove(at);
         match task.id {
             Some(id) => self.changes.passed.push((id, place)),
             None => self.send(Call { place, ..task.call }),
@@ -265,8 +254,8 @@ impl Tasks {
     pub fn drop_cancelled(&mut self, cancelled: &[AccountId]) -> Vec<Ticket> {
         cancelled.iter().for_each(|&job| drop(self.queue.remove_job(job)));
         self.queue.remove_scopes(|scope| cancelled.binary_search(&scope).is_ok());
-        let is_dropped = |key: usize| is_in(&self.held[key].call.label, cancelled);
-        self.changes.erred.retain(|&(key, _)| !is_dropped(key));
+        let is_dropped = |at: usize| is_in(&self.held[at].call.label, cancelled);
+        self.changes.erred.retain(|&(at, _)| !is_dropped(at));
         let mut flushes = Vec::new();
         self.staging.retain(|staging| {
             if let (true, Then::Flush(_, ticket)) = (is_dropped(staging.parent), &staging.then) {
@@ -274,10 +263,10 @@ impl Tasks {
             }
             !is_dropped(staging.parent)
         });
-        for key in
-            self.held.iter().map(|(key, _)| key).filter(|&key| is_dropped(key)).collect::<Vec<_>>()
+        for at in
+            self.held.iter().map(|(at, _)| at).filter(|&at| is_dropped(at)).collect::<Vec<_>>()
         {
-            let task = &mut self.held[key];
+            let task = &mut self.held[at];
             if task.state == State::Abandoned {
                 continue;
             }
@@ -292,14 +281,14 @@ impl Tasks {
                 task.state = State::Abandoned;
                 self.abandoned += 1;
             } else {
-                self.held.remove(key);
+                self.held.remove(at);
             }
         }
         flushes
     }
 
-    pub fn remove(&mut self, key: usize) -> Held {
-        let task = self.held.remove(key);
+    pub fn remove(&mut self, at: usize) -> Held {
+        let task = self.held.remove(at);
         match task.id {
             Some(_) => self.tables.uncarry(&task.call.tables),
             None => self.changes.bytes -= task.call.bytes(),
@@ -309,9 +298,9 @@ impl Tasks {
 
     fn bear(&mut self, call: Call, state: State) -> usize {
         self.changes.bytes += call.bytes();
-        let key = self.held.insert(Held { call, id: None, state, keyed: false, moved: false });
-        self.changes.born.push(key);
-        key
+        let at = self.held.insert(Held { call, id: None, state, keyed: false, moved: false });
+        self.changes.born.push(at);
+        at
     }
 
     fn send(&mut self, mut call: Call) {

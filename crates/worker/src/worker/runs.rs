@@ -65,14 +65,14 @@ impl Worker {
 
     /// The task ran to completion. This empties `effects`.
     pub fn finish(&mut self, run: Run, effects: &mut Effects, now: Time) {
-        if let Some((key, since)) = self.tasks.stop(run, Some(now)) {
+        if let Some((at, since)) = self.tasks.stop(run, Some(now)) {
             let lasted = now.saturating_sub(since);
             self.timing.record(
                 lasted,
                 effects.took.map_or(lasted, |took| took.min(lasted)),
                 effects.tally.finished,
             );
-            self.tasks.finish_or_stage(key, effects);
+            self.tasks.finish_or_stage(at, effects);
         }
         effects.clear();
     }
@@ -83,10 +83,10 @@ impl Worker {
             effects.clear();
             return run;
         }
-        if let Some((key, since)) = self.tasks.stop(run, Some(now)) {
+        if let Some((at, since)) = self.tasks.stop(run, Some(now)) {
             let lasted = now.saturating_sub(since);
             self.timing.record(lasted, lasted, effects.tally.finished);
-            self.tasks.finish(key, effects);
+            self.tasks.finish(at, effects);
         }
         effects.clear();
         self.timing.last_start = now;
@@ -95,18 +95,18 @@ impl Worker {
 
     /// The task erred. It will run again, but this counts toward failing its job.
     pub fn fail(&mut self, run: Run, mut error: String) {
-        if let Some((key, _)) = self.tasks.stop(run, None) {
+        if let Some((at, _)) = self.tasks.stop(run, None) {
             error.truncate(error.floor_char_boundary(MAX_ERROR_BYTES));
-            self.tasks.changes.erred.push((key, error));
+            self.tasks.changes.erred.push((at, error));
         }
     }
 
     /// The task could not run through no fault of its own. It will run again, on another worker if
     /// there is one: this one is idle and hungry, and may well be what was wrong.
     pub fn give_up(&mut self, run: Run) {
-        if let Some((key, _)) = self.tasks.stop(run, None) {
+        if let Some((at, _)) = self.tasks.stop(run, None) {
             self.away_key = self.away_key.wrapping_add(1);
-            self.tasks.pass_to(key, Place::Away(self.away_key));
+            self.tasks.pass_to(at, Place::Away(self.away_key));
         }
     }
 
