@@ -127,3 +127,26 @@ fn a_bank_that_lived_a_second_history_halts_before_its_credit_counts_twice() {
     world.run(ms(3000));
     assert_eq!((world.leader(0), world.leader(1)), (Some(home), None));
 }
+
+#[test]
+fn a_bank_that_numbered_two_deliveries_alike_halts_when_their_worker_returns() {
+    let shape = Shape { banks: vec![1], workers: vec![None], keepers: 1, ..Shape::default() };
+    let mut world = World::new(shape);
+    let (replica, worker, client) = (0, world.worker(0), world.client(0));
+    world.run(ms(500));
+    world.inject(Fault::Backup(replica));
+    let task = world.task([Step::Work(ms(5000))]);
+    world.submit(Mission::new(task));
+    world.run_until(|world| world.report().runs == 1);
+
+    // The client submits anew, and the bank's count of deliveries is back where it was.
+    world.inject(Fault::Isolate(worker));
+    world.inject(Fault::RollBack(replica));
+    world.inject(Fault::Kill(client));
+    world.inject(Fault::Start(replica));
+    world.inject(Fault::Start(client));
+    world.run(ms(500));
+    world.inject(Fault::Reconnect);
+    world.run(ms(3000));
+    assert_eq!(world.leader(0), None);
+}

@@ -34,6 +34,13 @@ pub(crate) enum Command<'a> {
     },
     /// The first bank has admitted this one.
     Enroll(ClusterId),
+    /// The bank has had to trust its disks, and notes what each worker can have been sent so far.
+    Doubt,
+    /// A worker is back, and has had so many deliveries.
+    Return {
+        worker: WorkerId,
+        deliveries: u64,
+    },
     /// Every other bank has vouched for the history that this one took from its disks.
     Vouched {
         roll_call: u64,

@@ -5,14 +5,14 @@ use allback_protocol::message::Profile;
 use allback_protocol::status::{EventKind, Fence};
 use allback_protocol::task::Place;
 
-use super::Bank;
 use super::parcel::{Failure, Parcel};
 use super::task::Task;
+use super::{Bank, Halt};
 
 impl Bank {
     pub(super) fn join(&mut self, profile: Profile) {
-        if self.identities.with_nonce(profile.nonce).is_some() {
-            return;
+        if let Some(worker) = self.identities.with_nonce(profile.nonce) {
+            return self.check_return(worker, 0);
         }
         // A data folder has one worker at a time, so the last one is gone: why wait for its lease?
         let disk_of = |profile: &Profile| profile.disk.as_ref().map(|disk| disk.id);
@@ -30,6 +30,16 @@ impl Bank {
             pid: profile.pid,
         });
         self.identities.add(worker, profile);
+    }
+
+    /// Halts if the worker has deliveries that the disks forgot. Other tasks may have their numbers by
+    /// now, and it would finish those without having run them.
+    pub(super) fn check_return(&mut self, worker: WorkerId, deliveries: u64) {
+        let Some(identity) = self.identities.live.get_mut(&worker) else { return };
+        if identity.delivered_at_roll_call.take().is_some_and(|known| deliveries > known) {
+            let proof = format!("{worker} has deliveries that it does not know of");
+            self.halt = Some(Halt(format!("it has lost state that it acknowledged ({proof})")));
+        }
     }
 
     /// Retires an identity against its will. Its credit is reclaimed in the same step, never before.

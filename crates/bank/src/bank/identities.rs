@@ -42,6 +42,8 @@ pub(crate) struct Identity {
     pub replies: Vec<Reply>,
     /// How many tasks have been delivered to it.
     pub delivered: u64,
+    /// What `delivered` was at a roll call, until it has been back. It cannot have been sent more.
+    pub(super) delivered_at_roll_call: Option<u64>,
     /// How many of those to send without waiting for more: the last of them is a step of a chain.
     pub urgent: u64,
     /// How many tasks it has logged for itself.
@@ -90,6 +92,7 @@ impl Identities {
             commits: 0,
             replies: Vec::new(),
             delivered: 0,
+            delivered_at_roll_call: None,
             urgent: 0,
             logged: 0,
             tasks: TaskMap::default(),
@@ -105,6 +108,12 @@ impl Identities {
     /// The identity whose commit is being applied, which is therefore live.
     pub(super) fn committing(&mut self, id: WorkerId) -> &mut Identity {
         self.live.get_mut(&id).expect("its commit is being applied")
+    }
+
+    pub(super) fn doubt(&mut self) {
+        for identity in self.live.values_mut() {
+            identity.delivered_at_roll_call.get_or_insert(identity.delivered);
+        }
     }
 
     pub(super) fn attend(&mut self, id: WorkerId, is_absent: bool) {

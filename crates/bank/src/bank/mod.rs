@@ -157,6 +157,8 @@ impl Bank {
                 Command::Clock { unix_ms } => self.events.unix_ms = unix_ms,
                 Command::Found { nonce, rules } => self.found(nonce, rules),
                 Command::Enroll(cluster) => _ = self.cluster.get_or_insert(cluster),
+                Command::Doubt => self.identities.doubt(),
+                Command::Return { worker, deliveries } => self.check_return(worker, deliveries),
                 Command::Vouched { roll_call } => self.vouched_roll_call = roll_call,
                 Command::Learn(info) => self.learn(info),
                 Command::Route { bank, open } => self.directory.route(bank, open),

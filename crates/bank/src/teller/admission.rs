@@ -35,7 +35,10 @@ impl Lead {
             Caller::Bank { info, .. } if info.id != bank.id && bank.directory.is_news(info) => {
                 self.proposals.push(&Command::Learn(info.clone()));
             }
-            Caller::Returning { worker, .. } => self.renew_lease(*worker),
+            &Caller::Returning { worker, deliveries, .. } => {
+                self.renew_lease(worker);
+                self.proposals.push(&Command::Return { worker, deliveries });
+            }
             Caller::Bank { .. } | Caller::Reader => {}
         }
         self.proposals.wait(Waiter::Hello(link));

@@ -36,6 +36,9 @@ impl Lead {
             lead.proposals
                 .push(&Command::Found { nonce: random.u64(..), rules: config.settings.rules });
         }
+        if lead.doubts() {
+            lead.proposals.push(&Command::Doubt);
+        }
         lead.handle_timeout(desk, Some(Duration::ZERO), now);
         lead
     }
