@@ -57,6 +57,7 @@ Each says what happened, what found it, and what fixed it.
 - [A pause made a task's context forget two things](bugs/pause-forgot-what-the-task-had-met.md).
 - [A bank that was rolled back could return the same credit twice](bugs/second-history.md).
 - [It could still close a job by way of a third bank](bugs/third-bank.md).
+- [It could count a task as finished that nobody had run](bugs/renumbered-deliveries.md).
 - [A second job never started on a busy cluster](bugs/second-job-starved.md).
 - [A leader crashed if it was deposed just as it would send a snapshot](bugs/snapshot-from-a-deposed-leader.md).
 - [A split vote left a bank without a leader for over a second](bugs/split-vote.md).

@@ -37,7 +37,7 @@ pub(crate) enum Command<'a> {
     /// The bank has had to trust its disks, and notes what each worker can have been sent so far.
     Doubt,
     /// A worker is back, and has had so many deliveries.
-    Return {
+    Returning {
         worker: WorkerId,
         deliveries: u64,
     },

@@ -12,7 +12,7 @@ use super::{Bank, Halt};
 impl Bank {
     pub(super) fn join(&mut self, profile: Profile) {
         if let Some(worker) = self.identities.with_nonce(profile.nonce) {
-            return self.check_return(worker, 0);
+            return self.check_returning(worker, 0);
         }
         // A data folder has one worker at a time, so the last one is gone: why wait for its lease?
         let disk_of = |profile: &Profile| profile.disk.as_ref().map(|disk| disk.id);
@@ -34,7 +34,7 @@ impl Bank {
 
     /// Halts if the worker has deliveries that the disks forgot. Other tasks may have their numbers by
     /// now, and it would finish those without having run them.
-    pub(super) fn check_return(&mut self, worker: WorkerId, deliveries: u64) {
+    pub(super) fn check_returning(&mut self, worker: WorkerId, deliveries: u64) {
         let Some(identity) = self.identities.live.get_mut(&worker) else { return };
         if identity.delivered_at_roll_call.take().is_some_and(|known| deliveries > known) {
             let proof = format!("{worker} has deliveries that it does not know of");

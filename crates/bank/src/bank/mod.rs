@@ -158,7 +158,9 @@ impl Bank {
                 Command::Found { nonce, rules } => self.found(nonce, rules),
                 Command::Enroll(cluster) => _ = self.cluster.get_or_insert(cluster),
                 Command::Doubt => self.identities.doubt(),
-                Command::Return { worker, deliveries } => self.check_return(worker, deliveries),
+                Command::Returning { worker, deliveries } => {
+                    self.check_returning(worker, deliveries)
+                }
                 Command::Vouched { roll_call } => self.vouched_roll_call = roll_call,
                 Command::Learn(info) => self.learn(info),
                 Command::Route { bank, open } => self.directory.route(bank, open),

@@ -37,7 +37,7 @@ impl Lead {
             }
             &Caller::Returning { worker, deliveries, .. } => {
                 self.renew_lease(worker);
-                self.proposals.push(&Command::Return { worker, deliveries });
+                self.proposals.push(&Command::Returning { worker, deliveries });
             }
             Caller::Bank { .. } | Caller::Reader => {}
         }
