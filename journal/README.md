@@ -17,6 +17,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [A replica that comes back](replica-restart.md): a new id at every start, and the roll call.
 - [The replica's log](replica-log.md): our own segments, against the libraries.
 - [Getting `scatter` over a million tasks a second](bank-speed.md): the allocator, and how far ahead workers are fed.
+- [A fan-out of ten million](fan-out.md): tasks that wait for long stay encoded.
 
 ## Tasks and tables
 
@@ -26,6 +27,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [Stealing against pushing](stealing-and-locality.md), and running tasks where their tables are.
 - [A fair share, and priorities](fair-share.md), on a cluster where no worker is ever idle.
 - [What a tiny task costs](tiny-tasks.md), and how `uts` reached half of rayon.
+- [Why a worker's memory rose](flat-memory.md): no leak, but threads that never ended.
 - [Where table bytes live](table-storage.md): a checked copy in memory, not a mapped file.
 - [One table, read everywhere at once](hot-tables.md): the readers form a tree.
 
