@@ -4,8 +4,8 @@
 on 8 cores of a machine that was busy with other work: 44, 53, 59, 62, 64, 66 MB ([every sample](../bench/data/steady-threads-kept.csv)).
 Replicas stayed at 65 to 67.
 
-**It was no leak.** We ran a load with eight times as many tables a second and about twenty times as many jobs, on a build with jemalloc's
-statistics and heap profiles (`--features tikv-jemallocator/stats,tikv-jemallocator/profiling`). Over 7 minutes, 40,000 tables and 9,500
+**It was no leak.** We ran a load with eight times as many tables a second and seventeen times as many jobs, on a build with jemalloc's
+statistics and heap profiles (`--features tikv-jemallocator/stats,tikv-jemallocator/profiling`). Over 7 minutes, 47,500 tables and 9,500
 jobs, a worker's allocated bytes moved between 23 and 77 MB with no trend. What was live was mostly the bytes of tables on their way.
 That load gave every worker all its threads in the first round, and its memory was then level from the start.
 
