@@ -30,9 +30,10 @@ pub struct Queue<T> {
 
 /// A task's rank is its depth, but for these.
 const CHAIN: u32 = u32::MAX;
-const HEIR: u32 = CHAIN - 1;
+const MAYBE_CHAIN: u32 = CHAIN - 1;
+const HEIR: u32 = CHAIN - 2;
 /// With this many tasks waiting, a chain that went first would only pile up more side work.
-const MAX_LEAD: usize = 1 << 16;
+const MAX_LEAD: usize = 1 << 18;
 
 /// Tasks that were taken out of a queue together.
 pub struct Removed<T> {
@@ -174,7 +175,12 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
 
     /// Where a task waits. Unless it is an heir or in a chain, its `rank` is its depth.
     fn level(&mut self, rank: u32, label: &Label) -> &mut Pile<T> {
-        let rank = if label.streak.is_chain() && self.len < MAX_LEAD { CHAIN } else { rank };
+        let rank = match label.streak {
+            _ if self.len >= MAX_LEAD => rank,
+            streak if streak.is_chain() => CHAIN,
+            streak if streak.may_be_chain() => MAYBE_CHAIN,
+            _ => rank,
+        };
         let level =
             self.jobs.entry(label.job).or_default().entry((label.priority, rank, label.scope));
         level.or_insert_with(|| std::mem::take(&mut self.spare))

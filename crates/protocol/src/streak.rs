@@ -10,13 +10,20 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Streak(i8);
 
-/// A line in a random tree is half as likely, or less, to get each generation further.
-const CHAIN: i8 = 12;
+/// A line in a random tree is about half as likely, or less, to get each generation further.
+const CHAIN: i8 = 24;
+/// A chain must be served before it is sure, or its own side work would bury it at its start.
+const LIKELY: i8 = 4;
 
 impl Streak {
     /// Whether the task is a step of a chain, which is never made to wait for a batch.
     pub fn is_chain(self) -> bool {
         self.0.unsigned_abs() >= CHAIN as u8
+    }
+
+    /// Whether it may turn out to be one. That is enough to go first in a queue, which costs nothing.
+    pub fn may_be_chain(self) -> bool {
+        self.0.unsigned_abs() >= LIKELY as u8
     }
 
     /// Continues the streak of a task in its `children`, whose own streaks are still the default.

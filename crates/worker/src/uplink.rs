@@ -44,9 +44,9 @@ pub(crate) struct Uplink {
     commits: u64,
     in_flight: Option<Bytes>,
     committed_at: Time,
-    /// One for commits that tasks wait for, and one for those that slots wait for.
+    /// One for commits that tasks wait for, and one that only chains and callers may use.
     paces: [Pace; 2],
-    interval: Duration,
+    intervals: [Duration; 2],
     read_bytes: usize,
     lease_until: Time,
 }
@@ -65,7 +65,7 @@ impl Uplink {
             in_flight: None,
             committed_at: Time::ZERO,
             paces: Default::default(),
-            interval: Duration::ZERO,
+            intervals: Default::default(),
             read_bytes: 0,
             lease_until: Time::ZERO,
         }
@@ -99,12 +99,12 @@ impl Uplink {
     }
 
     /// Says whether this is the receipt for the commit in flight.
-    pub fn handle_receipt(&mut self, seq: u64, position: u64, pace_us: u32) -> bool {
+    pub fn handle_receipt(&mut self, seq: u64, position: u64, intervals_us: [u32; 2]) -> bool {
         if seq != self.commits + 1 || self.in_flight.take().is_none() {
             return false;
         }
         (self.commits, self.position) = (seq, self.position.max(position));
-        self.interval = Duration::from_micros(pace_us.into());
+        self.intervals = intervals_us.map(|us| Duration::from_micros(us.into()));
         true
     }
 
@@ -126,7 +126,7 @@ impl Uplink {
 
     /// The usual time between commits that nobody waits for.
     pub fn lazy_interval(&self) -> Duration {
-        LAZY.max(self.interval)
+        LAZY.max(self.intervals[0])
     }
 
     /// When a commit may be sent.
@@ -147,7 +147,7 @@ impl Uplink {
         // A commit that was due anyway is free, or those would use up the pace of the urgent ones.
         if !was_due {
             let pace = usize::from(self.paces[0].ready_at() > now);
-            self.paces[pace].spend(self.interval, SAVINGS, now);
+            self.paces[pace].spend(self.intervals[pace], SAVINGS, now);
         }
         self.send_in_flight(now);
     }

@@ -16,6 +16,8 @@ use crate::command::Command;
 const COMMIT_INTERVAL_US: u32 = 100;
 /// The same while a chain passes through. Each of its hops queues behind everyone else's packets.
 const HUSHED_INTERVAL_US: u32 = 170;
+/// Even a few workers keep the log busy, unless they pause for several of its rounds.
+const MIN_HUSH_US: u32 = 8000;
 /// How long the hush lasts after a chain's last step came here.
 const HUSH: Duration = Duration::from_secs(2);
 const MAX_PACE_US: u32 = 100_000;
@@ -115,10 +117,11 @@ impl Lead {
     /// Sends each worker whatever the books hold for it that it has not been sent.
     pub fn update_workers(&mut self, desk: &mut Desk, now: Time) {
         let Desk { bank, links, .. } = desk;
-        let is_hushed = now < self.hushed_until;
-        let each_us = if is_hushed { HUSHED_INTERVAL_US } else { COMMIT_INTERVAL_US };
-        let pace_us = (bank.identities.live.len() as u32).saturating_mul(each_us).min(MAX_PACE_US);
-        let interval = Duration::from_micros(pace_us.into()) / if is_hushed { 1 } else { 2 };
+        let shared =
+            |each_us| (bank.identities.live.len() as u32).saturating_mul(each_us).min(MAX_PACE_US);
+        let (pace_us, is_hushed) = (shared(COMMIT_INTERVAL_US), now < self.hushed_until);
+        let hush_us = if is_hushed { shared(HUSHED_INTERVAL_US).max(MIN_HUSH_US) } else { pace_us };
+        let interval = Duration::from_micros(if is_hushed { hush_us } else { pace_us / 2 }.into());
         self.deliveries_due = Time::MAX;
         self.workers.retain(|&worker, attendance| {
             let identity = bank.identities.live.get(&worker);
@@ -140,7 +143,7 @@ impl Lead {
                     }
                     line.send_cancelled(links, bank);
                     if has_receipt {
-                        line.send_receipt(links, bank.position, pace_us, identity);
+                        line.send_receipt(links, bank.position, (pace_us, hush_us), identity);
                         attendance.shedding.0 = 0;
                     }
                     // After the receipt, which may be the one that puts the request off.
