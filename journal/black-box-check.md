@@ -108,7 +108,20 @@ Four of the next eight runs then broke P4, with credit reclaimed without a fence
 rolled-back bank, which had begun to number its events anew. The watcher is not sent a number that it has had, and so, we infer, missed the fence. The rule
 always excused a reclaim whose predecessor went unheard. At that bank, a predecessor from before the loss now counts as unheard.
 
-Both changes go through `History::is_blind`, which holds in no other scenario. **Only their author has read them.**
+Both changes go through `History::is_blind`, which holds in no other scenario.
+
+They were reviewed by someone who wrote neither, from the records and the docs. **The test was wrong both times, and its replacement is as strict
+as the promises demand.** Nothing had to be tightened.
+
+- *Continuations.* Both scopes had first been gathered after the backup, about 0.95 s before the loss, so the bank could not remember them. None of
+  the 85 runs at that bank after the loss counted, and none of their 8 jobs got a verdict. A redone run that counts must still agree with the earlier ones.
+- *The missed fence has now been seen.* The old records cannot show it, so the scenario was run six times (seeds 3105 to 3110) with a watcher that
+  also read the bank's events again from the start. All 16 reclaims directly followed a fence. In two runs that fence bore a number which the watcher
+  had already had as a `table_freed`, and it was never sent: the very failure.
+- *What is given up.* If the first event heard from that bank after the loss is a reclaim, it is not judged, whether or not a number was reused. The later
+  reclaims are. Reused numbers also go unreported, as they did before the change.
+- *Other scenarios.* The excuse needs a demand to keep apart that begins after a loss beyond the model, which only this scenario makes. The rules for P1, P3
+  and `done` did not change, even for that bank.
 
 ### Review of the mended start script
 
