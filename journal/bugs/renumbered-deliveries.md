@@ -6,9 +6,11 @@ counts that the bank had reached again, so it was let in. It reported that numbe
 
 **What found it.** Seed 362594 of the simulator, at 8ab7244: the only failure among seeds 200,000 to 369,999.
 
-**The fix.** After a roll call the bank notes how many tasks it had delivered to each worker. A worker that first comes back with more
-than that halts it, whatever the count is by then.
+**The fix.** After a roll call the bank notes how many tasks it had delivered to each worker, and sends it no later ones until it has
+committed. A hello that shows more halts the bank, whatever the count is by then.
 
-**What remains.** The check takes the count from the worker's first hello. One that was written before the lost delivery arrived would pass.
+**The first fix trusted the worker's first hello.** But that may have been written before the lost delivery arrived, and would then have
+excused the next. Only a commit shows that the worker has left its old link. We found this by reading; no seed has shown it.
 
-**Regression test.** `a_bank_that_numbered_two_deliveries_alike_halts_when_their_worker_returns` in `sim/tests/stories.rs`.
+**Regression tests.** `a_stale_hello_does_not_excuse_the_next` in `bank/fence.rs`, and
+ `a_bank_that_numbered_two_deliveries_alike_halts_when_their_worker_returns` in `sim/tests/stories.rs`.

@@ -53,7 +53,7 @@ impl Bank {
         let now = self.events.now();
         let Bank { identities, pool, ledger, totals, backlog, cancelled, .. } = self;
         let identity = identities.committing(worker);
-        identity.commits += 1;
+        (identity.commits, identity.delivered_at_roll_call) = (identity.commits + 1, None);
         (identity.appetite, identity.absence) = (commit.appetite, None);
         if let Some(mut shelf) = commit.shelf.take() {
             shelf.stocks.truncate(MAX_JOBS);

@@ -11,8 +11,8 @@ use super::{Bank, Halt};
 
 impl Bank {
     pub(super) fn join(&mut self, profile: Profile) {
-        if let Some(worker) = self.identities.with_nonce(profile.nonce) {
-            return self.check_returning(worker, 0);
+        if self.identities.with_nonce(profile.nonce).is_some() {
+            return;
         }
         // A data folder has one worker at a time, so the last one is gone: why wait for its lease?
         let disk_of = |profile: &Profile| profile.disk.as_ref().map(|disk| disk.id);
@@ -35,8 +35,8 @@ impl Bank {
     /// Halts if the worker has deliveries that the disks forgot. Other tasks may have their numbers by
     /// now, and it would finish those without having run them.
     pub(super) fn check_returning(&mut self, worker: WorkerId, deliveries: u64) {
-        let Some(identity) = self.identities.live.get_mut(&worker) else { return };
-        if identity.delivered_at_roll_call.take().is_some_and(|known| deliveries > known) {
+        let Some(identity) = self.identities.live.get(&worker) else { return };
+        if identity.delivered_at_roll_call.is_some_and(|known| deliveries > known) {
             let proof = format!("{worker} has deliveries that it does not know of");
             self.halt = Some(Halt(format!("it has lost state that it acknowledged ({proof})")));
         }
@@ -92,4 +92,16 @@ impl Bank {
         self.send_home(parcel);
         self.place_here(Place::Anywhere, task);
     }
+}
+
+#[test]
+fn a_stale_hello_does_not_excuse_the_next() {
+    let mut bank = Bank::new(allback_protocol::BankId::FIRST);
+    bank.join(Profile { nonce: 1, host: String::new(), pid: 1, slots: 1, disk: None });
+    let worker = bank.identities.with_nonce(1).unwrap();
+    bank.identities.doubt();
+    bank.check_returning(worker, 0);
+    assert!(bank.halt.is_none());
+    bank.check_returning(worker, 1);
+    assert!(bank.halt.is_some());
 }

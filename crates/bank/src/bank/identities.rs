@@ -42,7 +42,8 @@ pub(crate) struct Identity {
     pub replies: Vec<Reply>,
     /// How many tasks have been delivered to it.
     pub delivered: u64,
-    /// What `delivered` was at a roll call, until it has been back. It cannot have been sent more.
+    /// What `delivered` was at a roll call, until its next commit. A hello may be stale, but a commit
+    /// shows that the worker has taken a new link, on which no forgotten delivery can come.
     pub(super) delivered_at_roll_call: Option<u64>,
     /// How many of those to send without waiting for more: the last of them is a step of a chain.
     pub urgent: u64,
@@ -139,6 +140,12 @@ impl Identity {
     /// How many children its unfinished tasks have staged.
     pub fn staged_children(&self) -> usize {
         self.staged.values().flat_map(|staged| &staged.children).map(Brood::len).sum()
+    }
+
+    /// How many deliveries may be sent. Until the worker is back from a roll call, a hello that shows
+    /// more must prove that the disks forgot some.
+    pub fn sendable(&self) -> u64 {
+        self.delivered_at_roll_call.unwrap_or(self.delivered)
     }
 
     /// Hands it a task. The teller sends it, and sends it again until the worker has it.

@@ -67,9 +67,9 @@ impl Line {
     }
 
     pub fn send_deliveries(&mut self, links: &mut Links, worker: WorkerId, identity: &Identity) {
-        while self.deliveries < identity.delivered && self.unread_bytes < WINDOW_BYTES {
+        while self.deliveries < identity.sendable() && self.unread_bytes < WINDOW_BYTES {
             let (first, mut tasks, mut bytes) = (self.deliveries, Vec::new(), 0);
-            while self.deliveries < identity.delivered && bytes < FRAME_BYTES {
+            while self.deliveries < identity.sendable() && bytes < FRAME_BYTES {
                 // A worker cannot have finished what it never received, unless it lied.
                 let Some(task) = identity.tasks.get(&TaskId::delivered(self.deliveries)) else {
                     return links.close(self.link);

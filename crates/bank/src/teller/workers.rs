@@ -128,7 +128,7 @@ impl Lead {
             match (identity, &mut attendance.line) {
                 (Some(identity), Some(line)) => {
                     let has_receipt = line.receipts < identity.commits;
-                    if line.deliveries < identity.delivered {
+                    if line.deliveries < identity.sendable() {
                         if line.deliveries < identity.urgent {
                             line.send_deliveries(links, worker, identity);
                             self.hushed_until = now + HUSH;

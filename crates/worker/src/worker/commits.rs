@@ -37,7 +37,11 @@ impl Worker {
             Urgency::Caller
         } else if changes.is_awaited() || ran_dry() || has_spare() {
             Urgency::Tasks
-        } else if !changes.is_empty() || self.can_drop || self.appetite_changed() {
+        } else if !changes.is_empty()
+            || self.can_drop
+            || self.was_welcomed
+            || self.appetite_changed()
+        {
             Urgency::Nobody
         } else {
             return Time::MAX;
@@ -63,7 +67,7 @@ impl Worker {
         self.told = Told { appetite: commit.appetite, had_spare: self.spare() > 0 };
         let (commit, flushes) = self.tasks.cut(commit);
         (self.awaited.flushes, self.can_drop) = (flushes, false);
-        self.was_fed = false;
+        (self.was_fed, self.was_welcomed) = (false, false);
         self.uplink.commit(commit, now);
     }
 

@@ -25,6 +25,7 @@ impl Worker {
         match message.filter(|_| self.stage != Stage::Ended) {
             Some(FromBank::Welcome { cluster, position, worker: Some(worker) }) => {
                 self.cancelled.clear();
+                self.was_welcomed = true;
                 if self.uplink.handle_welcome(cluster, position, worker, now) {
                     self.events.push_back(Event::Joined(cluster, worker));
                 }

@@ -40,6 +40,8 @@ pub struct Worker {
     shelf_at: Time,
     sweep_at: Time,
     can_drop: bool,
+    /// Whether its link is newer than its last commit. After a roll call, only a commit gets it tasks.
+    was_welcomed: bool,
     /// Whether the bank has sent tasks from its surplus since the last commit, and so may have more.
     was_fed: bool,
     events: VecDeque<Event>,
@@ -138,6 +140,7 @@ impl Worker {
             shelf_at: Time::ZERO,
             sweep_at: Time::ZERO,
             can_drop: false,
+            was_welcomed: false,
             was_fed: false,
             events: VecDeque::new(),
         }
