@@ -23,6 +23,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 
 - [Tasks that wait without a thread](waiting-without-a-thread.md): why a slot is no longer a thread.
 - [The critical path](critical-path.md): the main job is bound by its chains.
+- [Recognising chains](chains.md), and what it gains to let them skip the batches.
 - [Pacing commits](pacing.md), and how large a bank should be.
 - [Stealing against pushing](stealing-and-locality.md), and running tasks where their tables are.
 - [A fair share, and priorities](fair-share.md), on a cluster where no worker is ever idle.

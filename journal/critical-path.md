@@ -38,7 +38,9 @@ With a machine killed every 5 s, half a percent of the workers are dead but not 
 that is keyed to one waits for the lease. By our estimate that would have cost 7%. So a worker whose link closes, or that
 misses two pings, gets no new tasks from then on; it keeps those it has until it is fenced. We did not run without this.
 
-## What is left
+## What was left
+
+This was the state before we [recognised chains](chains.md).
 
 In the main run a level took 28 ms: 10 for the task, and most of the rest in the 30% of steps that are keyed. Under load a hop
 takes 34 ms, against 5 on the idle fleet, because the chain's worker is busy with a side branch and has used up its

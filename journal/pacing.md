@@ -30,7 +30,7 @@ which the chains bound.
 So at this size pacing saves a third of the commits and costs a deep job 9%. We had expected an unpaced bank to collapse.
 It does not, because a worker has one commit in flight, and so slows down with its bank. We keep the pace because it leaves
 the leader slack for a fence, a snapshot or a neighbour on its machine, and that is a judgement: we did not run 4,000 workers
-unpaced. A pace that follows the leader's measured load would get the 9% back, and is the next thing to try. Four times the
+unpaced. Later we let [chains skip the pace](chains.md), and found that the rest should then be paced more, not less. Four times the
 pace was worse on one machine: 42, 56 and 66 thousand tasks a second against 58, 69 and 66.
 
 ## Bank size
