@@ -4,9 +4,9 @@
 #   BANK_HOSTS="b0 b1 ... b19" node.sh banks   HOST DIR [FIRST-KILL]
 #   BANK_HOSTS="b0 b1 ... b19" node.sh workers HOST DIR [FIRST-KILL]
 #
-# HOST is this machine's name and DIR an empty folder. ALLBACK_CREDENTIALS must be set. With FIRST-KILL, a
-# Unix time, the machine's workers are killed then and every 500 s after, and are back 5 s later. On a bank's machine,
-# it is when the first bank's leader is killed; the next bank's follows every 30 s. That needs jq.
+# HOST is this machine's name and DIR an empty folder. ALLBACK_CREDENTIALS must be set. FIRST-KILL is a Unix time.
+# A machine's workers are killed then, and again after 5 s for each of the MACHINES, and are back 5 s later.
+# For banks it is when the first bank's leader is killed; the next bank's follows every 30 s. That needs jq.
 set -euo pipefail
 role=$1 host=$2 dir=$3
 read -ra hosts <<<"$BANK_HOSTS"
@@ -52,7 +52,7 @@ workers() {
         # shellcheck disable=SC2046
         kill -KILL $! $(pgrep -P $!)
         sleep 5
-        kill_at=$((kill_at + 500))
+        kill_at=$((kill_at + 5 * ${MACHINES:-100}))
     done
     wait
 }
