@@ -67,3 +67,6 @@ The second VM's host was crowded during the last round of "packed": its cores wa
 
 **What is left.** On 4 cores a task now costs about 101 ns. Taking the burst's lock is about 6 of those, and moving the decoded task
 into `run` about 5. The banks take a tenth of the CPU.
+
+**Afterwards** each task got a [streak](chains.md) to pass on. Nine runs of that code gave a median of 0.50 of rayon, on other VMs; the two
+were not timed in turns.
