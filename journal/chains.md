@@ -55,10 +55,14 @@ One machine has the same trouble, since eight workers keep a log busy all by the
 
 **A chain must be served before it is sure.** At the start of the main job, the chains used to starve for 170 s behind deeper bushes, and
 they would not live to a streak of 24. So a streak of 4 goes first in a queue. On one machine that gained nothing, and was up to 15% slower in
-some runs; it is there for the large run.
+some runs. On 4,000 workers it worked only in part: the chains went on while up to 600,000 tasks waited at the banks, and stood still for 25 s while up to two
+million did. Probably the bank of the hottest key had passed the 262,144 at which a chain loses its lead.
 
 **A put** was two rounds of Raft, with the copies between them. The second only recorded the copies, and a task's reference can leave its
 worker only in a commit. So the record now travels in that commit. It had taken 9 ms of about 50 (medians); we did not time this change alone.
+
+**On 4,000 workers** all of it together took a search from 761 to 982 thousand tasks a second, [on the same machines](../docs/performance-fleet.md), one run
+each. The cost is that side work waits longer, and keeps its tables: in an hour of steady load, workers had 35 MB on disk where they had had 16.
 
 ## Wrong guesses
 

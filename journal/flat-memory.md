@@ -34,3 +34,5 @@ in that, in threads or in open files. Replicas rose for 4 minutes, while the [32
 in 11 minutes. That fits their last 20,000 events filling up.
 
 The test is `threads_end_when_they_are_idle_and_start_again_when_they_are_needed`.
+
+**The hour on the final code** had workers flat at 42 to 45 MB, but [replicas crept](../docs/performance.md#steady-load) from 67 to 74. That is still unexplained.

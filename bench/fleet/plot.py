@@ -1,13 +1,17 @@
 #!/usr/bin/env python3
-"""Draws docs/images/main-job.png from main-job.csv. Needs matplotlib."""
+"""Draws docs/images/NAME.png from NAME.csv. Needs matplotlib.
+
+    plot.py main-job | main-job-final
+"""
 
 import csv
+import sys
 from pathlib import Path
 
 import matplotlib.pyplot as plt
 
-here = Path(__file__).parent
-with open(here / "main-job.csv") as file:
+here, run = Path(__file__).parent, sys.argv[1]
+with open(here / f"{run}.csv") as file:
     rows = [{name: float(value) for name, value in row.items()} for row in csv.DictReader(file)]
 minutes = [row["seconds"] / 60 for row in rows]
 rates = [
@@ -16,7 +20,7 @@ rates = [
 ]
 
 figure, axes = plt.subplots(4, sharex=True, figsize=(8, 6.5), layout="constrained")
-axes[0].set_title("2 billion tasks on 4,000 workers, with a machine killed every 5 s")
+axes[0].set_title(f"{rows[-1]['tasks_finished'] / 1e9:.1f} billion tasks on 4,000 workers, with a machine killed every 5 s")
 axes[0].plot(minutes[1:], rates, linewidth=0.8)
 axes[0].set(ylabel="million tasks/s", ylim=(0, None))
 for axis, column, label in zip(axes[1:], ["max_depth", "workers", "tables_live"], ["depth", "live workers", "live tables"]):
@@ -25,4 +29,4 @@ for axis, column, label in zip(axes[1:], ["max_depth", "workers", "tables_live"]
 axes[3].set(yscale="log", xlabel="minutes since submit")
 for axis in axes:
     axis.grid(alpha=0.3)
-figure.savefig(here / "../../docs/images/main-job.png", dpi=100)
+figure.savefig(here / f"../../docs/images/{run}.png", dpi=100)
