@@ -22,7 +22,8 @@ children**. `search --shuffle` is that case, and we report it beside the other.
 
 ## What each part gave
 
-Ten million tasks of 10 ms, 1,000 deep, with 6,000 tables, on that fleet. Times include the start and the tail.
+Ten million tasks of 10 ms, 1,000 deep, with 6,000 tables, on that fleet. Times include the start and the tail. On that fleet
+we ran an earlier form, with one threshold of 12 for both uses of the streak.
 
 | | ms a level |
 |---|---|
@@ -62,7 +63,7 @@ million did. Probably the bank of the hottest key had passed the 262,144 at whic
 worker only in a commit. So the record now travels in that commit. It had taken 9 ms of about 50 (medians); we did not time this change alone.
 
 **On 4,000 workers** all of it together took a search from 761 to 982 thousand tasks a second, [on the same machines](../docs/performance-fleet.md), one run
-each. The cost is that side work waits longer, and keeps its tables: in an hour of steady load, workers had 35 MB on disk where they had had 16.
+each. Side work waits longer and keeps its tables, which is probably why, in an hour of steady load, workers had 35 MB on disk where they had had 16.
 
 ## Wrong guesses
 
