@@ -22,4 +22,4 @@ pub use allback_credit::{AccountId, BankId};
 pub use ids::{ClusterId, JobId, ScopeId, TableId, TaskId, WorkerId};
 
 /// Nodes talk only to nodes with the same version. Raise it whenever a message changes.
-pub const VERSION: u32 = 3;
+pub const VERSION: u32 = 4;
