@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use allback_net::NetError;
 use allback_protocol::commit::Refusal;
-use allback_protocol::task::MAX_PAYLOAD_BYTES;
+use allback_protocol::limits::MAX_PAYLOAD_BYTES;
 use allback_store::StoreError;
 
 /// Why a call failed. A task can pass any of these on with `?`.

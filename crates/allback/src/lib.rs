@@ -49,10 +49,10 @@ mod task;
 mod worker;
 
 pub use allback_protocol::commit::Refusal;
-pub use allback_protocol::scope::MAX_RESULTS_BYTES;
+pub use allback_protocol::limits::{MAX_PAYLOAD_BYTES, MAX_RESULTS_BYTES};
 pub use allback_protocol::status;
 pub use allback_protocol::status::{JobStatus, Verdict};
-pub use allback_protocol::task::{MAX_PAYLOAD_BYTES, Place};
+pub use allback_protocol::task::Place;
 pub use allback_protocol::{AccountId, BankId, JobId, TableId, WorkerId};
 pub use allback_store::{Mapped, Options as TableOptions, StoreError};
 pub use bytes::Bytes;

@@ -4,7 +4,8 @@
 //! read by anyone, the command line included, so they use CBOR, which describes itself.
 
 use allback_protocol::codec;
-use allback_protocol::task::{Kind, MAX_PAYLOAD_BYTES};
+use allback_protocol::limits::MAX_PAYLOAD_BYTES;
+use allback_protocol::task::Kind;
 use allback_worker::{Emitted, Handles};
 use serde::Serialize;
 use serde::de::DeserializeOwned;

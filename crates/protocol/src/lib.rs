@@ -3,9 +3,11 @@
 pub mod codec;
 pub mod commit;
 mod count;
+mod counters;
 pub mod dialer;
 pub mod explain;
 mod ids;
+pub mod limits;
 pub mod link;
 pub mod message;
 pub mod pace;

@@ -7,9 +7,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::task::Kind;
 
-/// The most that the results of one scope may add up to. Anything larger belongs in a table.
-pub const MAX_RESULTS_BYTES: usize = 4 << 20;
-
 /// The payload of a continuation whose scope has closed.
 ///
 /// The task's tables are those of `task`, then those of each result in turn.

@@ -1,15 +1,11 @@
 //! Tasks and what they produce, as a worker and its bank tell each other of them.
 
-use std::sync::Arc;
-
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+pub use crate::counters::{Counter, Counters};
 use crate::streak::Streak;
 use crate::{AccountId, JobId, ScopeId, TableId, WorkerId};
-
-/// The largest encoded task or result. Anything larger belongs in a table.
-pub const MAX_PAYLOAD_BYTES: usize = 1 << 20;
 
 /// The tables that a task or result refers to. Its payload names them by their index here.
 pub type TableIds = SmallVec<[TableId; 2]>;
@@ -139,97 +135,5 @@ impl Tally {
         self.moved = self.moved.saturating_add(other.moved);
         self.requeued = self.requeued.saturating_add(other.requeued);
         self.max_depth = self.max_depth.max(other.max_depth);
-    }
-}
-
-/// A value that tasks build up in any order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Counter {
-    /// Values add up, wrapping.
-    Sum(u64),
-    /// The largest value stays.
-    Max(u64),
-}
-
-impl Counter {
-    /// Its present value.
-    pub fn value(self) -> u64 {
-        let (Counter::Sum(value) | Counter::Max(value)) = self;
-        value
-    }
-}
-
-/// A job's named counters. Jobs have few, so a list beats a map.
-///
-/// A cleared counter keeps its name, so that counting allocates nothing in the long run. Merging
-/// shares the name, so that the next merge knows it by its address.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Counters(Vec<(Arc<str>, Option<Counter>)>);
-
-const NAMES_KEPT: usize = 16;
-
-impl Counters {
-    /// Folds `change` into the counter called `name`.
-    #[inline(always)] // The name is usually a constant, which is then compared without a call.
-    pub fn count(&mut self, name: &str, change: Counter) {
-        match self.0.iter_mut().find(|(known, _)| **known == *name) {
-            Some((_, counter)) => fold(counter, change),
-            None => self.introduce(name.into(), change),
-        }
-    }
-
-    /// Folds every counter of `other` into these.
-    #[inline]
-    pub fn merge(&mut self, other: &Counters) {
-        for (name, change) in &other.0 {
-            change.inspect(|&change| self.count_shared(name, change));
-        }
-    }
-
-    /// Like [`Counters::merge`], and then clears `other`.
-    #[inline(always)] // Part of every tiny task.
-    pub fn absorb(&mut self, other: &mut Counters) {
-        for (name, change) in &mut other.0 {
-            change.take().inspect(|&change| self.count_shared(name, change));
-        }
-        if other.0.len() > NAMES_KEPT {
-            other.clear();
-        }
-    }
-
-    /// Forgets every value.
-    #[inline]
-    pub fn clear(&mut self) {
-        if self.0.len() > NAMES_KEPT {
-            self.0.clear();
-        }
-        self.0.iter_mut().for_each(|(_, counter)| *counter = None);
-    }
-
-    /// Every counter's name and value.
-    pub fn iter(&self) -> impl Iterator<Item = (&str, u64)> {
-        self.0.iter().filter_map(|(name, counter)| Some((&**name, counter.as_ref()?.value())))
-    }
-
-    #[inline(always)]
-    fn count_shared(&mut self, name: &Arc<str>, change: Counter) {
-        match self.0.iter_mut().find(|(known, _)| Arc::ptr_eq(known, name) || known == name) {
-            Some((_, counter)) => fold(counter, change),
-            None => self.introduce(name.clone(), change),
-        }
-    }
-
-    #[cold]
-    fn introduce(&mut self, name: Arc<str>, value: Counter) {
-        self.0.push((name, Some(value)));
-    }
-}
-
-#[inline]
-fn fold(counter: &mut Option<Counter>, change: Counter) {
-    match counter {
-        Some(Counter::Sum(sum)) => *sum = sum.wrapping_add(change.value()),
-        Some(Counter::Max(max)) => *max = change.value().max(*max),
-        None => *counter = Some(change),
     }
 }

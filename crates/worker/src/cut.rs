@@ -7,16 +7,21 @@ use std::collections::VecDeque;
 use std::mem;
 
 use allback_protocol::commit::{Commit, Part};
+use allback_protocol::limits::MAX_COMMIT_BYTES;
 use allback_protocol::task::Spawn;
 use allback_protocol::{TaskId, codec};
 use bytes::Bytes;
 
 use crate::call::{Call, Emitted};
-use crate::tasks::{Changes, State, Tasks, Then};
+use crate::tasks::{Changes, State, Tasks, Then, ending_bytes, error_bytes};
 use crate::ticket::Ticket;
 
 /// One commit stages no more after this much.
 const PARTS_BYTES: usize = 1 << 20;
+/// The same for errors.
+const ERRORS_BYTES: usize = 1 << 20;
+/// One commit gives up no more tasks than this, and passes no more.
+const MAX_RETURNED: usize = 32 << 10;
 
 /// As much of one task's effects as this commit stages.
 struct Taken {
@@ -28,9 +33,10 @@ struct Taken {
 impl Tasks {
     /// Fills in `commit` and encodes it. Also names the flushes that its receipt will acknowledge.
     pub fn cut(&mut self, commit: Commit<'static>) -> (Bytes, Vec<Ticket>) {
+        let later = self.changes.split_off_excess();
         let Changes {
             finished, born, sent, reports, erred, given_up, passed, saved, bytes, ..
-        } = mem::take(&mut self.changes);
+        } = mem::replace(&mut self.changes, later);
         let logged: Vec<_> = born.into_iter().filter(|&at| self.log(at)).collect();
         let erred: Vec<_> = erred.into_iter().map(|(at, error)| (at, self.id(at), error)).collect();
         erred.iter().for_each(|&(at, ..)| self.tables.uncarry(&self.held[at].call.tables));
@@ -69,6 +75,7 @@ impl Tasks {
         let mut encoded = Vec::with_capacity(bytes + 256);
         codec::append(&mut encoded, &commit);
         drop(commit);
+        debug_assert!(encoded.len() <= MAX_COMMIT_BYTES, "a commit of {} bytes", encoded.len());
 
         erred.into_iter().for_each(|(at, ..)| _ = self.held.remove(at));
         for (parent, then) in ends {
@@ -106,6 +113,13 @@ impl Tasks {
             let emitted = take_while_room(&mut staging.emitted, &mut room, Emitted::bytes);
             parts.push(Taken { parent: staging.parent, children, emitted });
             if staging.children.is_empty() && staging.emitted.is_empty() {
+                // Its end goes into the next commit, which must have room for that too.
+                let counters = match &staging.then {
+                    Then::Finish(rest) => rest.counters.bytes(),
+                    Then::Flush(..) => 0,
+                };
+                let ending = ending_bytes(&self.held[staging.parent].call);
+                room = room.saturating_sub(128 + counters + ending);
                 ends.push((staging.parent, staging.then));
             } else {
                 // To the back, so that a small flush does not wait for a huge fan-out.
@@ -116,8 +130,32 @@ impl Tasks {
     }
 }
 
+impl Changes {
+    /// Takes out what does not fit in one commit and can wait for the next. A task that is handed
+    /// back later merely stays this worker's for longer, so the cut is still consistent.
+    fn split_off_excess(&mut self) -> Changes {
+        let mut room = ERRORS_BYTES;
+        let fits = |(_, error): &&(_, String)| take_room(&mut room, error_bytes(error));
+        let errors = self.erred.iter().take_while(fits).count();
+        let erred = self.erred.split_off(errors);
+        let bytes = erred.iter().map(|(_, error)| error_bytes(error)).sum();
+        self.bytes -= bytes;
+        Changes {
+            erred,
+            bytes,
+            given_up: self.given_up.split_off(self.given_up.len().min(MAX_RETURNED)),
+            passed: self.passed.split_off(self.passed.len().min(MAX_RETURNED)),
+            ..Changes::default()
+        }
+    }
+}
+
+/// Says whether there was any room left, so that the first item always fits.
+fn take_room(room: &mut usize, bytes: usize) -> bool {
+    mem::replace(room, room.saturating_sub(bytes)) > 0
+}
+
 fn take_while_room<T>(items: &mut VecDeque<T>, room: &mut usize, bytes: fn(&T) -> usize) -> Vec<T> {
-    let fits = |item: &&T| std::mem::replace(room, room.saturating_sub(bytes(item))) > 0;
-    let count = items.iter().take_while(fits).count();
+    let count = items.iter().take_while(|item| take_room(room, bytes(item))).count();
     items.drain(..count).collect()
 }

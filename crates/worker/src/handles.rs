@@ -12,6 +12,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use allback_protocol::TableId;
 use rustc_hash::FxHashMap;
 
+/// One commit drops no more tables than this. The next sweep finds the rest.
+const MAX_DROPPED: usize = 32 << 10;
+
 /// A reference to a table. The table stays while any clone lives and the worker's identity stands.
 #[derive(Clone, Debug)]
 pub struct Handle(Arc<Reach>);
@@ -105,8 +108,8 @@ impl Tables {
 
     /// The tables that a commit must keep, and those that it can drop.
     pub fn cut(&mut self) -> (Vec<TableId>, Vec<TableId>) {
-        let dropped: Vec<_> =
-            self.kept.extract_if(.., |table| self.handles[table].is_last()).collect();
+        let droppable = self.kept.extract_if(.., |table| self.handles[table].is_last());
+        let dropped: Vec<_> = droppable.take(MAX_DROPPED).collect();
         dropped.iter().for_each(|table| _ = self.handles.remove(table));
         let mut kept = Vec::new();
         for table in self.uncarried.drain(..) {

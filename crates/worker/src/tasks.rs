@@ -19,7 +19,9 @@ use crate::turns::Turns;
 /// Effects larger than this are staged at the bank in parts.
 const STAGE_BYTES: usize = 512 << 10;
 /// While the next commit is this large, no task starts and all effects are staged.
-pub(crate) const FULL_BYTES: usize = 4 << 20;
+const FULL_BYTES: usize = 4 << 20;
+/// Nor does one start while so many finished tasks wait to be staged: their effects would pile up.
+const FULL_STAGING: usize = 64;
 
 /// A task that has a slot, and is running or paused. Dropping it finishes nothing: only [`Worker::finish`] does.
 ///
@@ -76,6 +78,7 @@ pub(crate) struct Changes {
     pub given_up: Vec<TaskId>,
     pub passed: Vec<(TaskId, Place)>,
     pub saved: Vec<Copies>,
+    /// Roughly the size of all that must not be left for a later commit, and of the errors.
     pub bytes: usize,
     /// Whether a step of a chain is among those sent.
     pub sends_chain: bool,
@@ -119,6 +122,12 @@ impl Tasks {
         self.tables.carry(&call.tables);
         let at = self.held.insert(Held { call, id: Some(id), state: State::Waiting, keyed, moved });
         self.queue.push(&label, at);
+    }
+
+    /// Whether commits keep up with what tasks make. If not, no more tasks start until they do.
+    pub fn has_room(&self) -> bool {
+        // Each running task may be in a flush.
+        self.changes.bytes < FULL_BYTES && self.staging.len() < FULL_STAGING + self.running as usize
     }
 
     pub fn start(&mut self, now: Time) -> Option<Run> {
@@ -165,8 +174,7 @@ impl Tasks {
 
     /// Finishes a task in the next commit, or in a later one if its effects are large.
     pub fn finish_or_stage(&mut self, at: usize, effects: &mut Effects) {
-        let bytes = effects.bytes();
-        if bytes == 0 || bytes <= STAGE_BYTES && self.changes.bytes < FULL_BYTES {
+        if effects.bytes() <= STAGE_BYTES && self.changes.bytes < FULL_BYTES {
             return self.finish(at, effects);
         }
         let mut rest = std::mem::take(effects);
@@ -180,6 +188,7 @@ impl Tasks {
     pub fn finish(&mut self, at: usize, effects: &mut Effects) {
         let task = self.remove(at);
         self.changes.finished.extend(task.id);
+        self.changes.bytes += task.id.map_or(0, |_| ending_bytes(&task.call));
         // The members of a new scope go to the bank with its continuation: only a bank can open it.
         let mut members = 0_u32;
         let mut children = effects.children.drain(..).peekable();
@@ -202,7 +211,10 @@ impl Tasks {
         report.tally.merge(effects.tally);
         report.tally.logged += u64::from(task.id.is_some());
         report.tally.moved += u64::from(task.moved);
+        let counted = report.counters.bytes();
         report.counters.merge(&effects.counters);
+        let growth = report.counters.bytes() - counted;
+        self.changes.bytes += growth;
         if effects.cancels || !effects.emitted.is_empty() {
             self.changes.bytes += effects.emitted.iter().map(Emitted::bytes).sum::<usize>();
             let report = self.changes.report(label.recipient());
@@ -312,6 +324,16 @@ impl Tasks {
     }
 }
 
+/// What a commit takes to say that a task has finished, if each of its tables must then be kept.
+pub(crate) fn ending_bytes(call: &Call) -> usize {
+    8 + 10 * call.tables.len()
+}
+
+/// What a commit takes to say that a task has erred.
+pub(crate) fn error_bytes(error: &str) -> usize {
+    16 + error.len()
+}
+
 /// Whether a task's job or scope is one of `accounts`, which are in order.
 pub(crate) fn is_in(label: &Label, accounts: &[AccountId]) -> bool {
     label.scope.iter().chain([&label.job]).any(|account| accounts.binary_search(account).is_ok())
@@ -319,7 +341,10 @@ pub(crate) fn is_in(label: &Label, accounts: &[AccountId]) -> bool {
 
 impl Changes {
     fn report(&mut self, account: AccountId) -> &mut Report {
-        self.reports.entry(account).or_insert_with(|| Report::empty(account))
+        self.reports.entry(account).or_insert_with(|| {
+            self.bytes += 64;
+            Report::empty(account)
+        })
     }
 
     pub fn is_empty(&self) -> bool {

@@ -11,6 +11,9 @@ use allback_worker::{Call, Effects, Handle, Run, Worker};
 
 use super::stack::{FULL_BYTES, Packed, Stack};
 
+/// A burst ends when it has this many counters, so that a harvest always fits in a commit.
+const FULL_COUNTERS: usize = 256;
+
 /// A thread takes this lock for every task, and the driver seldom does. Unlike a lock that can put its
 /// waiter to sleep, it is released by a plain store.
 pub(super) type BurstLock = spin::mutex::SpinMutex<Burst, spin::Yield>;
@@ -52,6 +55,9 @@ impl Burst {
             return None;
         }
         if children.is_empty() && self.stack.len() <= 1 {
+            return None;
+        }
+        if self.done.counters.names() + effects.counters.names() > FULL_COUNTERS {
             return None;
         }
         if !effects.emitted.is_empty() || effects.cancels {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use allback_credit::Share;
 use allback_protocol::commit::{Refusal, Reply};
+use allback_protocol::limits::MAX_COUNTERS;
 use allback_protocol::status::{EventKind, JobStatus, Verdict};
 use allback_protocol::task::{Counters, Kind, Output, Place, Tally};
 use allback_protocol::{JobId, TableId, WorkerId};
@@ -159,6 +160,9 @@ impl Bank {
         }
         if let Some(failure) = parcel.failure {
             let reason = job.reason(failure);
+            self.end_early(id, Verdict::Failed { reason });
+        } else if job.counters.names() > MAX_COUNTERS {
+            let reason = format!("the job is over the limit of {MAX_COUNTERS} counters");
             self.end_early(id, Verdict::Failed { reason });
         }
         self.ledger.give_back(parcel.share);

@@ -6,7 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use allback_credit::{Ledger, Share};
-use allback_protocol::scope::{Continuation, MAX_RESULTS_BYTES, Piece};
+use allback_protocol::limits::MAX_RESULTS_BYTES;
+use allback_protocol::scope::{Continuation, Piece};
 use allback_protocol::task::{Members, Output, Place};
 use allback_protocol::{AccountId, BankId, ScopeId, codec};
 use serde::{Deserialize, Serialize};

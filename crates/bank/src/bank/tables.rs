@@ -2,9 +2,10 @@
 
 use allback_credit::Share;
 use allback_protocol::commit::{self, Refusal, Reply};
+use allback_protocol::limits::MAX_PAYLOAD_BYTES;
 use allback_protocol::message::Lane;
 use allback_protocol::status::EventKind;
-use allback_protocol::task::{MAX_PAYLOAD_BYTES, Place};
+use allback_protocol::task::Place;
 use allback_protocol::{TableId, WorkerId};
 
 use super::Bank;

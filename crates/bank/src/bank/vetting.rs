@@ -2,7 +2,8 @@
 
 use allback_credit::{Pool, Share};
 use allback_protocol::commit::{Commit, Part};
-use allback_protocol::task::{MAX_PAYLOAD_BYTES, Output, Spawn};
+use allback_protocol::limits::MAX_PAYLOAD_BYTES;
+use allback_protocol::task::{Output, Spawn};
 use allback_protocol::{AccountId, TaskId, codec};
 
 use super::identities::Identity;

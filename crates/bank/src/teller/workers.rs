@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use allback_protocol::WorkerId;
+use allback_protocol::limits::MAX_COMMIT_BYTES;
 use allback_protocol::link::{LinkId, Time};
 use allback_protocol::message::{FromBank, ToBank};
 use allback_protocol::pace::Pace;
@@ -26,8 +27,6 @@ const MAX_PACE_US: u32 = 100_000;
 const DELIVERY_BURST: u32 = 4;
 /// A worker that has missed two pings is probably gone, and tasks sent there would wait for its fence.
 const ABSENCE: Duration = Duration::from_millis(900);
-/// The commit of a correct worker is well below this, and a log entry must hold it.
-const MAX_COMMIT_BYTES: usize = 14 << 20;
 
 impl Lead {
     pub fn connect_worker(

@@ -2,20 +2,19 @@
 
 use std::collections::VecDeque;
 
+use allback_protocol::limits::MAX_ERROR_BYTES;
 use allback_protocol::link::Time;
 use allback_protocol::task::Place;
 
 use super::{Event, Outcome, Worker};
-use crate::tasks::{FULL_BYTES, Staging, State, Then};
+use crate::tasks::{Staging, State, Then, error_bytes};
 use crate::ticket::Ticket;
 use crate::{Call, Effects, Run};
-
-const MAX_ERROR_BYTES: usize = 4 << 10;
 
 impl Worker {
     /// How many tasks could start now.
     pub fn startable(&self, now: Time) -> usize {
-        let may_start = self.uplink.has_lease(now) && self.tasks.changes.bytes < FULL_BYTES;
+        let may_start = self.uplink.has_lease(now) && self.tasks.has_room();
         if may_start {
             self.tasks.queue.len().min(self.free_slots()).min(self.free_threads())
         } else {
@@ -97,6 +96,7 @@ impl Worker {
     pub fn fail(&mut self, run: Run, mut error: String) {
         if let Some((at, _)) = self.tasks.stop(run, None) {
             error.truncate(error.floor_char_boundary(MAX_ERROR_BYTES));
+            self.tasks.changes.bytes += error_bytes(&error);
             self.tasks.changes.erred.push((at, error));
         }
     }
