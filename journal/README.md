@@ -55,6 +55,7 @@ Each says what happened, what found it, and what fixed it.
 - [Callers could not find a leader that had been a spare](bugs/followers-kept-the-leader-secret.md).
 - [A full log disk failed a job](bugs/full-log-failed-the-job.md).
 - [One good task waited in a bank's surplus while every worker ran poor ones](bugs/good-task-starved-in-the-surplus.md).
+- [A table was lost before its repair began](bugs/lost-before-repair-began.md).
 - [Each new leader restarted the grace before a repair](bugs/grace-restarted-by-each-leader.md).
 - [Running out of threads failed a job](bugs/no-thread-failed-the-job.md).
 - [A pause made a task's context forget two things](bugs/pause-forgot-what-the-task-had-met.md).

@@ -6,6 +6,7 @@
 //!
 //! Whether a table is open is none of this crate's business: credit decides that.
 
+mod absences;
 mod catalog;
 mod librarian;
 mod repair;

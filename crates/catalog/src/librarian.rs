@@ -28,6 +28,7 @@ pub struct Librarian {
     /// Frees that leave together at the next timeout.
     frees: BTreeMap<WorkerId, Vec<TableId>>,
     sweep: Sweep,
+    repairs_begin: Time,
     actions: VecDeque<Action>,
 }
 
@@ -49,6 +50,8 @@ struct Sweep {
     expected: BTreeMap<WorkerId, Vec<TableId>>,
 }
 
+/// Until the other banks have sent a new leader their rosters, all their disks look absent.
+const WARM_UP: Time = Time::from_secs(1);
 const SWEEP_PAUSE: Time = Time::from_secs(4);
 const RECORDS_PER_TIMEOUT: usize = 1024;
 /// Several audits, each of which renews a holder.
@@ -65,12 +68,13 @@ impl Librarian {
             copies,
             rng: Rng::with_seed(seed),
             roster: Roster::default(),
-            repairs: Repairs::new(copies, now),
+            repairs: Repairs::new(bank, copies),
             holders: BTreeMap::new(),
             trees: BTreeMap::new(),
             savers: BTreeMap::new(),
             frees: BTreeMap::new(),
             sweep: Sweep { starts: now + SWEEP_PAUSE, ..Sweep::default() },
+            repairs_begin: now + WARM_UP,
             actions: VecDeque::new(),
         }
     }
@@ -100,6 +104,7 @@ impl Librarian {
                 }
             }
             ToCatalog::Audit { saved, cached } => self.audit(from, saved, cached, catalog, now),
+            ToCatalog::RepairFailed(table, to) => self.repairs.fail(table, to),
             ToCatalog::Lost(disk, mut tables) => {
                 tables.retain(|&table| catalog.get(table).is_some_and(|r| r.disks.contains(&disk)));
                 if !tables.is_empty() {
@@ -115,7 +120,7 @@ impl Librarian {
     }
 
     /// Learns that `change` has been applied to `catalog`.
-    pub fn handle_applied(&mut self, change: &Change, catalog: &Catalog, now: Time) {
+    pub fn handle_applied(&mut self, change: &Change, catalog: &Catalog) {
         let changed = match change {
             Change::Saved(copies) => {
                 self.repairs.finish(copies.table);
@@ -131,7 +136,7 @@ impl Librarian {
         };
         for &table in changed {
             if let Some(record) = catalog.get(table) {
-                self.repairs.inspect(table, record, &self.roster, now);
+                self.repairs.inspect(table, record, &self.roster);
             }
         }
     }
@@ -150,13 +155,15 @@ impl Librarian {
 
     /// Does the regular work. Call it about every 50 ms.
     pub fn handle_timeout(&mut self, catalog: &Catalog, now: Time) {
-        self.repairs.inherit(catalog, now);
+        self.roster.forgive(now);
         let frees = std::mem::take(&mut self.frees);
         self.send_lists(frees, FromCatalog::Free);
+        if now >= self.repairs_begin {
+            self.repair(catalog, now);
+        }
         if now >= self.sweep.starts {
             self.sweep(catalog, now);
         }
-        self.repair(catalog, now);
     }
 
     /// How much it keeps about tables. Once they are all freed, this comes down to zero.
@@ -271,7 +278,7 @@ impl Librarian {
         let mut records = catalog.after(self.sweep.reached);
         for (table, record) in records.by_ref().take(RECORDS_PER_TIMEOUT) {
             self.sweep.reached = Some(table);
-            self.repairs.inspect(table, record, &self.roster, now);
+            self.repairs.inspect(table, record, &self.roster);
             self.review_disks(table, record);
             if let Some(holders) = self.holders.get_mut(&table) {
                 holders.retain(|_, since| now < *since + HOLDER_MEMORY);
@@ -284,8 +291,7 @@ impl Librarian {
             let next = Sweep { starts: now + SWEEP_PAUSE, ..Sweep::default() };
             let finished = std::mem::replace(&mut self.sweep, next);
             self.send_lists(finished.expected, FromCatalog::Expect);
-            self.repairs.end_sweep(&self.roster, now);
-            let absences = self.repairs.absences(now);
+            let absences = self.repairs.end_sweep();
             if absences != catalog.absences {
                 self.actions.push_back(Action::Propose(Change::Absent(absences)));
             }
@@ -309,17 +315,11 @@ impl Librarian {
     }
 
     fn repair(&mut self, catalog: &Catalog, now: Time) {
-        while let Some((table, live)) = self.repairs.next(catalog, &self.roster, now) {
-            let suits = |disk: &Disk| live.iter().all(|(_, taken)| taken.domain != disk.domain);
-            let Some((keeper, disk)) = self.roster.draw(self.bank, &mut self.rng, suits) else {
-                // Looking in vain takes a turn too, or a cluster short of domains would do little else.
-                self.repairs.order(table, 0, now);
-                continue;
-            };
-            let (source, _) = live[self.rng.usize(..live.len())];
-            self.holders.entry(table).or_default().insert(*keeper, now);
-            self.repairs.order(table, catalog.get(table).map_or(0, Record::bytes), now);
-            self.actions.push_back(Action::Send(*source, FromCatalog::Repair(table, disk.clone())));
+        self.repairs.watch(catalog, &mut self.roster, now);
+        for (table, order) in self.repairs.orders(catalog, &mut self.roster, &mut self.rng, now) {
+            let (keeper, disk) = order.to;
+            self.holders.entry(table).or_default().insert(keeper, now);
+            self.actions.push_back(Action::Send(order.source, FromCatalog::Repair(table, disk)));
         }
     }
 

@@ -1,143 +1,241 @@
 //! Replaces the copies on disks that stay away.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
 
-use allback_protocol::TableId;
 use allback_protocol::link::Time;
-use allback_protocol::tables::DiskId;
+use allback_protocol::tables::{Disk, DiskId};
+use allback_protocol::{BankId, TableId, WorkerId};
+use fastrand::Rng;
 
+use crate::absences::Absences;
 use crate::roster::{Keeper, Roster};
 use crate::{Catalog, Record};
 
-/// Decides which tables need another copy, and when their turn comes.
+/// Decides which tables need another copy, from where to where, and when their turn comes.
+///
+/// There is no rate. Each disk takes part in only so many repairs at once, so a repair goes as fast
+/// as all the disks and links together allow, and a slow disk is given less of it.
 pub(crate) struct Repairs {
+    bank: BankId,
     copies: usize,
-    /// When each disk that a record names was first found without a live worker, and for how long
-    /// earlier leaders had waited for it by then.
-    absent_since: BTreeMap<DiskId, (Time, Time)>,
+    absences: Absences,
     has_inherited: bool,
-    /// The absent disks that no record has named in this sweep so far.
-    unnamed: BTreeSet<DiskId>,
+    search: Search,
     /// Tables in need, those with the fewest live copies first.
     queue: BTreeSet<(usize, TableId)>,
-    /// Repairs that were ordered, and when to give each up.
-    ordered: BTreeMap<TableId, Time>,
-    /// When the rate cap allows the next repair.
-    next_turn: Time,
+    orders: BTreeMap<TableId, Order>,
 }
 
-/// Most absent disks come back. Copying all that they hold would turn a short cut into a storm.
-const GRACE: Time = Time::from_secs(45);
-/// The grace when a table is down to its last live copy.
-const LAST_COPY_GRACE: Time = Time::from_secs(5);
-/// The rate cap of one bank.
-const BYTES_PER_SECOND: f64 = 100e6;
+/// A repair that is under way.
+#[derive(Clone)]
+pub(crate) struct Order {
+    pub source: WorkerId,
+    pub from: DiskId,
+    pub to: Keeper,
+    /// What it takes of each of the two disks' [`WINDOW`].
+    weight: u64,
+    /// The order or its answer may be lost, so it is repeated.
+    repeat_at: Time,
+    give_up_at: Time,
+}
+
+/// A quick walk through the catalog, after a change that may have left tables in need.
+#[derive(Default)]
+struct Search {
+    reached: Option<TableId>,
+    /// Something has changed since the walk in progress, if any, began.
+    is_due: bool,
+}
+
+/// A disk starts no repair while it sends or receives this many bytes of others.
+const WINDOW: u64 = 64 << 20;
 /// What even the smallest table counts as, for its connection and its fsyncs.
-const MIN_BYTES: u64 = 200_000;
+const MIN_WEIGHT: u64 = WINDOW / 8;
+const REPEAT: Time = Time::from_secs(1);
+/// A repair that takes longer than this and its bytes at [`SLOWEST`] is tried between other disks.
+const PATIENCE: Time = Time::from_secs(5);
+/// In bytes a second.
+const SLOWEST: u64 = 10_000_000;
+/// These three bound what one timeout costs the leader.
+const RECORDS_PER_TIMEOUT: usize = 4096;
+const TURNS_PER_TIMEOUT: usize = 512;
+const ORDERS_PER_TIMEOUT: usize = 128;
 
 impl Repairs {
-    pub fn new(copies: usize, now: Time) -> Repairs {
-        let (absent_since, unnamed, queue, ordered) = Default::default();
-        Repairs {
-            copies,
-            absent_since,
-            has_inherited: false,
-            unnamed,
-            queue,
-            ordered,
-            next_turn: now,
-        }
+    pub fn new(bank: BankId, copies: usize) -> Repairs {
+        let (absences, search, queue, orders) = Default::default();
+        Repairs { bank, copies, absences, has_inherited: false, search, queue, orders }
     }
 
-    /// Takes over the graces that were running when this term began.
-    pub fn inherit(&mut self, catalog: &Catalog, now: Time) {
+    /// Follows the roster and the graces, and looks for the tables that they leave in need.
+    pub fn watch(&mut self, catalog: &Catalog, roster: &mut Roster, now: Time) {
+        for turnover in roster.take_turnover() {
+            self.absences.handle_turnover(turnover, now);
+            self.search.is_due = true;
+        }
         if !std::mem::replace(&mut self.has_inherited, true) {
-            self.absent_since.extend(catalog.absences.iter().map(|&(id, gone)| (id, (now, gone))));
+            self.absences.inherit(&catalog.absences, roster, now);
         }
-    }
-
-    /// What the next leader should inherit. It stops changing once every grace is over.
-    pub fn absences(&self, now: Time) -> Vec<(DiskId, Time)> {
-        self.absent_since.iter().map(|(&id, &since)| (id, absence(since, now))).collect()
+        self.search.is_due |= self.absences.advance(now);
+        if self.search.reached.is_none() && !std::mem::take(&mut self.search.is_due) {
+            return;
+        }
+        let mut records = catalog.after(self.search.reached);
+        for (table, record) in records.by_ref().take(RECORDS_PER_TIMEOUT) {
+            self.search.reached = Some(table);
+            let is_whole = record.disks.iter().all(|&disk| roster.contains(disk));
+            if !is_whole || record.disks.len() < self.copies {
+                self.inspect(table, record, roster);
+            }
+        }
+        self.search.reached.take_if(|_| records.next().is_none());
     }
 
     /// Queues `table` if it needs a copy.
-    pub fn inspect(&mut self, table: TableId, record: &Record, roster: &Roster, now: Time) {
-        if let Some(live) = self.in_need(record, roster, now) {
+    pub fn inspect(&mut self, table: TableId, record: &Record, roster: &Roster) {
+        if let Some(live) = self.in_need(record, roster) {
             self.queue.insert((live.len(), table));
         }
     }
 
-    /// Forgets what a whole sweep of the catalog had no use for.
-    pub fn end_sweep(&mut self, roster: &Roster, now: Time) {
-        let unnamed = &self.unnamed;
-        self.absent_since.retain(|&id, _| !unnamed.contains(&id) && roster.by_disk(id).is_none());
-        self.unnamed = self.absent_since.keys().copied().collect();
-        self.ordered.retain(|_, deadline| now < *deadline);
+    /// Notes that every record has been inspected, and returns what the next leader should inherit.
+    pub fn end_sweep(&mut self) -> Vec<(DiskId, Time)> {
+        self.absences.end_sweep();
+        self.absences.bequest()
     }
 
-    /// The next table whose turn has come, and its live copies.
-    pub fn next<'a>(
+    /// The orders to send now: new ones, and repeats of those that have no answer yet.
+    pub fn orders(
         &mut self,
         catalog: &Catalog,
-        roster: &'a Roster,
+        roster: &mut Roster,
+        rng: &mut Rng,
         now: Time,
-    ) -> Option<(TableId, Vec<&'a Keeper>)> {
-        while self.next_turn <= now {
-            let (_, table) = self.queue.pop_first()?;
-            let Some(record) = catalog.get(table) else { continue };
-            if let Some(live) = self.in_need(record, roster, now)
-                && !self.ordered.contains_key(&table)
-            {
-                return Some((table, live));
-            }
+    ) -> Vec<(TableId, Order)> {
+        self.call_off(catalog, roster, now);
+        if !self.queue.is_empty() {
+            self.start(catalog, roster, rng, now);
         }
-        None
-    }
-
-    /// Charges a repair to the rate cap.
-    pub fn order(&mut self, table: TableId, bytes: u64, now: Time) {
-        let turn = Time::from_secs_f64(bytes.max(MIN_BYTES) as f64 / BYTES_PER_SECOND);
-        self.next_turn = self.next_turn.max(now.saturating_sub(Time::from_millis(100))) + turn;
-        self.ordered.insert(table, now + Time::from_secs(3) + 10 * turn);
-    }
-
-    pub fn remembered(&self) -> usize {
-        self.absent_since.len() + self.queue.len() + self.ordered.len()
+        let due = self.orders.iter_mut().filter(|(_, order)| order.repeat_at <= now);
+        let send = |(&table, order): (&TableId, &mut Order)| {
+            order.repeat_at = now + REPEAT;
+            (table, order.clone())
+        };
+        due.map(send).collect()
     }
 
     /// Notes that `table` has a new copy.
     pub fn finish(&mut self, table: TableId) {
-        self.ordered.remove(&table);
+        self.orders.remove(&table);
+    }
+
+    /// Notes that the copy of `table` to the disk `to` has failed.
+    pub fn fail(&mut self, table: TableId, to: DiskId) {
+        if let Some(order) = self.orders.get_mut(&table).filter(|order| order.to.1.id == to) {
+            // Not at once, or a cluster whose disks are all full would do little else.
+            order.give_up_at = order.give_up_at.min(order.repeat_at - REPEAT / 2);
+        }
+    }
+
+    pub fn remembered(&self) -> usize {
+        self.absences.len() + self.queue.len() + self.orders.len()
+    }
+
+    /// Drops the orders that will come to nothing, and queues their tables again.
+    fn call_off(&mut self, catalog: &Catalog, roster: &mut Roster, now: Time) {
+        let is_void = |&table: &TableId, order: &mut Order| {
+            let is_gone = |worker| roster.by_worker(worker).is_none();
+            let is_late = order.give_up_at <= now;
+            is_late || is_gone(order.source) || is_gone(order.to.0) || !catalog.contains(table)
+        };
+        for (table, order) in self.orders.extract_if(.., is_void).collect::<Vec<_>>() {
+            let Some(record) = catalog.get(table) else { continue };
+            if order.give_up_at <= now {
+                // Either end may be at fault, or the link between them.
+                roster.shun(order.from, now);
+                roster.shun(order.to.1.id, now);
+            }
+            self.inspect(table, record, roster);
+        }
+    }
+
+    /// Orders the neediest repairs for which two disks are free.
+    fn start(&mut self, catalog: &Catalog, roster: &Roster, rng: &mut Rng, now: Time) {
+        let mut load = Load::default();
+        self.orders.values().for_each(|order| load.add(order));
+        let (mut passed, most) = (Unbounded, self.orders.len() + ORDERS_PER_TIMEOUT);
+        for _ in 0..TURNS_PER_TIMEOUT {
+            let next = self.queue.range((passed, Unbounded)).next();
+            let Some(&turn @ (_, table)) = next.filter(|_| self.orders.len() < most) else { break };
+            passed = Excluded(turn);
+            let record = catalog.get(table).filter(|_| !self.orders.contains_key(&table));
+            let Some((record, live)) = record.and_then(|it| Some((it, self.in_need(it, roster)?)))
+            else {
+                self.queue.remove(&turn);
+                continue;
+            };
+            // A last copy does not wait for the repairs of tables that are better off.
+            let window = if live.len() == 1 { 2 * WINDOW } else { WINDOW };
+            let is_free = |disk: &Disk| load.of(disk) < window;
+            let suits = |disk: &Disk| live.iter().all(|(_, taken)| taken.domain != disk.domain);
+            let cost = |(_, disk): &&&Keeper| {
+                (!is_free(disk), roster.is_shunned(disk.id), load.of(disk), rng.u8(..))
+            };
+            let Some((source, from)) = live.iter().min_by_key(cost).filter(|it| is_free(&it.1))
+            else {
+                continue;
+            };
+            let Some(to) = roster.draw(self.bank, rng, |disk| is_free(disk) && suits(disk)) else {
+                if roster.draw(self.bank, rng, suits).is_none() {
+                    // No failure domain is left for it. A disk that comes has it looked at again.
+                    self.queue.remove(&turn);
+                }
+                continue;
+            };
+            let order = Order {
+                source: *source,
+                from: from.id,
+                to: to.clone(),
+                weight: record.bytes().clamp(MIN_WEIGHT, WINDOW),
+                repeat_at: now,
+                give_up_at: now + PATIENCE + Time::from_secs(record.bytes() / SLOWEST),
+            };
+            load.add(&order);
+            self.orders.insert(table, order);
+            self.queue.remove(&turn);
+        }
     }
 
     /// The live copies of a table that has too few, and at least one to copy from.
-    fn in_need<'a>(
-        &mut self,
-        record: &Record,
-        roster: &'a Roster,
-        now: Time,
-    ) -> Option<Vec<&'a Keeper>> {
+    fn in_need<'a>(&mut self, record: &Record, roster: &'a Roster) -> Option<Vec<&'a Keeper>> {
         record.digest?;
-        let (mut live, mut absences) = (Vec::new(), Vec::new());
+        let (mut live, mut expected_back) = (Vec::new(), 0);
         for &disk in &record.disks {
-            if let Some(keeper) = roster.by_disk(disk) {
-                live.push(keeper);
-            } else {
-                self.unnamed.remove(&disk);
-                absences.push(absence(
-                    *self.absent_since.entry(disk).or_insert((now, Time::ZERO)),
-                    now,
-                ));
+            match roster.by_disk(disk) {
+                Some(keeper) => live.push(keeper),
+                None => expected_back += usize::from(self.absences.is_expected_back(disk)),
             }
         }
         let domains = live.iter().map(|(_, disk)| &disk.domain).collect::<BTreeSet<_>>().len();
-        let grace = if domains > 1 { GRACE } else { LAST_COPY_GRACE };
-        let expected_back = absences.into_iter().filter(|&absence| absence < grace).count();
-        (domains > 0 && domains + expected_back < self.copies).then_some(live)
+        // With one copy left there is no grace: the next loss may be the table's.
+        let counted = if domains > 1 { domains + expected_back } else { domains };
+        (domains > 0 && counted < self.copies).then_some(live)
     }
 }
 
-fn absence((since, before): (Time, Time), now: Time) -> Time {
-    GRACE.min(before + now.saturating_sub(since))
+/// The weight of the repairs that each disk takes part in.
+#[derive(Default)]
+struct Load(BTreeMap<DiskId, u64>);
+
+impl Load {
+    fn add(&mut self, order: &Order) {
+        for disk in [order.from, order.to.1.id] {
+            *self.0.entry(disk).or_default() += order.weight;
+        }
+    }
+
+    fn of(&self, disk: &Disk) -> u64 {
+        self.0.get(&disk.id).copied().unwrap_or(0)
+    }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use allback_protocol::link::Time;
 use allback_protocol::tables::{Disk, DiskId};
 use allback_protocol::{BankId, WorkerId};
 use fastrand::Rng;
@@ -13,25 +14,71 @@ pub(crate) struct Roster {
     banks: BTreeMap<BankId, Vec<Keeper>>,
     /// A restarted worker's disk is here twice, until its old identity is fenced.
     disks: BTreeMap<DiskId, BTreeSet<WorkerId>>,
+    /// The disks with which a transfer has just failed, and until when each is a last resort.
+    shunned: BTreeMap<DiskId, Time>,
+    turnover: Vec<Turnover>,
 }
 
 /// A worker and its disk.
 pub(crate) type Keeper = (WorkerId, Disk);
 
+/// A change in which disks can be reached.
+pub(crate) enum Turnover {
+    /// It is on the first roster that its bank has sent, so it may have been there for long.
+    Listed(DiskId),
+    Came(Disk),
+    Left(Disk),
+}
+
+const SHUNNED_FOR: Time = Time::from_secs(5);
+
 impl Roster {
     pub fn replace(&mut self, bank: BankId, mut keepers: Vec<Keeper>) {
-        for (worker, disk) in self.banks.remove(&bank).unwrap_or_default() {
+        keepers.sort_by_key(|(worker, _)| *worker);
+        let before = self.banks.remove(&bank);
+        for (worker, disk) in &keepers {
+            let workers = self.disks.entry(disk.id).or_default();
+            if workers.is_empty() {
+                let came = |_| Turnover::Came(disk.clone());
+                self.turnover.push(before.as_ref().map_or(Turnover::Listed(disk.id), came));
+            }
+            workers.insert(*worker);
+        }
+        self.banks.insert(bank, keepers);
+        for (worker, disk) in before.into_iter().flatten() {
+            if self.by_worker(worker).is_some_and(|(_, still)| still.id == disk.id) {
+                continue;
+            }
             let workers = self.disks.entry(disk.id).or_default();
             workers.remove(&worker);
             if workers.is_empty() {
                 self.disks.remove(&disk.id);
+                self.turnover.push(Turnover::Left(disk));
             }
         }
-        keepers.sort_by_key(|(worker, _)| *worker);
-        for (worker, disk) in &keepers {
-            self.disks.entry(disk.id).or_default().insert(*worker);
-        }
-        self.banks.insert(bank, keepers);
+    }
+
+    /// The changes since the last call, oldest first.
+    pub fn take_turnover(&mut self) -> Vec<Turnover> {
+        std::mem::take(&mut self.turnover)
+    }
+
+    /// Makes `disk` a last resort for a while.
+    pub fn shun(&mut self, disk: DiskId, now: Time) {
+        self.shunned.insert(disk, now + SHUNNED_FOR);
+    }
+
+    pub fn is_shunned(&self, disk: DiskId) -> bool {
+        self.shunned.contains_key(&disk)
+    }
+
+    /// Gives the disks that have been shunned for long enough another chance.
+    pub fn forgive(&mut self, now: Time) {
+        self.shunned.retain(|_, until| now < *until);
+    }
+
+    pub fn contains(&self, disk: DiskId) -> bool {
+        self.disks.contains_key(&disk)
     }
 
     pub fn by_worker(&self, worker: WorkerId) -> Option<&Keeper> {
@@ -43,8 +90,22 @@ impl Roster {
         self.by_worker(*self.disks.get(&disk)?.last()?)
     }
 
-    /// Draws a disk that `suits`, from the bank `near` if it has one.
+    /// Draws a disk that `suits`: one that is not shunned, and of the bank `near`, if possible.
     pub fn draw(
+        &self,
+        near: BankId,
+        rng: &mut Rng,
+        suits: impl Fn(&Disk) -> bool,
+    ) -> Option<&Keeper> {
+        let sound = self.draw_any(near, rng, |disk| !self.is_shunned(disk.id) && suits(disk));
+        if sound.is_some() || self.shunned.is_empty() {
+            sound
+        } else {
+            self.draw_any(near, rng, suits)
+        }
+    }
+
+    fn draw_any(
         &self,
         near: BankId,
         rng: &mut Rng,

@@ -60,9 +60,31 @@ impl Bank {
         }
     }
 
-    fn repairs_in(&mut self, seconds: u64) -> usize {
-        let actions = self.wait(Time::from_secs(seconds));
-        actions.iter().filter(|a| matches!(a, Action::Send(_, FromCatalog::Repair(..)))).count()
+    /// The repairs that are ordered in this time: the table, and from which disk to which.
+    fn orders(&mut self, millis: u64) -> BTreeSet<(TableId, u64, u64)> {
+        let order = |action| match action {
+            Action::Send(from, FromCatalog::Repair(table, to)) => {
+                Some((table, from.serial.into(), to.id.0))
+            }
+            _ => None,
+        };
+        self.wait(Time::from_millis(millis)).into_iter().filter_map(order).collect()
+    }
+
+    fn report_copy(&mut self, table: TableId, disk: u64) {
+        let digest = self.catalog.get(table).unwrap().digest.unwrap();
+        let change = Change::Saved(Copies { table, digest, disks: vec![DiskId(disk)] });
+        self.catalog.apply(change.clone());
+        self.librarian.handle_applied(&change, &self.catalog);
+    }
+
+    /// Ten disks in ten domains, and a table on the first three.
+    fn with_a_table() -> Bank {
+        let mut bank = Bank::new();
+        bank.roster(0..10, |n| n);
+        bank.save(table(0), 1000, [0, 1, 2]);
+        assert!(bank.orders(6000).is_empty());
+        bank
     }
 }
 
@@ -109,7 +131,7 @@ fn a_put_is_recorded_only_once_its_change_is_applied() {
     }
     for _ in 0..2 {
         bank.catalog.apply(change.clone());
-        bank.librarian.handle_applied(&change, &bank.catalog, bank.now);
+        bank.librarian.handle_applied(&change, &bank.catalog);
     }
     let recorded = Action::Send(worker(1), FromCatalog::Answer(table(0), Answer::Recorded));
     assert_eq!(bank.wait(Time::ZERO), [recorded]);
@@ -117,19 +139,52 @@ fn a_put_is_recorded_only_once_its_change_is_applied() {
 }
 
 #[test]
-fn repair_waits_out_a_cut_and_then_keeps_to_its_rate() {
+fn repair_waits_out_a_restart_and_then_keeps_each_disk_to_one_large_table() {
     let mut bank = Bank::new();
     bank.roster(0..10, |n| n);
-    (0..1000).for_each(|serial| bank.save(table(serial), 100_000_000, [0, 1, 2]));
+    (0..1000).for_each(|n| bank.save(table(n), 100_000_000, [0, 1 + n % 3, 4 + n % 2]));
     for _ in 0..2 {
         bank.roster(1..10, |n| n);
-        assert_eq!(bank.repairs_in(35), 0);
+        assert!(bank.orders(9000).is_empty());
         bank.roster(0..10, |n| n);
-        assert_eq!(bank.repairs_in(10), 0);
+        assert!(bank.orders(10_000).is_empty());
     }
     bank.roster(1..10, |n| n);
-    assert!(bank.repairs_in(55) > 0);
-    assert!((19..=21).contains(&bank.repairs_in(20)), "100 MB a second");
+    let (mut orders, mut repaired) = (bank.orders(11_000), 0);
+    while !orders.is_empty() {
+        let disks: BTreeSet<_> = orders.iter().flat_map(|&(_, from, to)| [from, to]).collect();
+        assert_eq!(disks.len(), 2 * orders.len());
+        assert!(orders.len() >= 2 || repaired > 990, "several disks work at once");
+        repaired += orders.len();
+        orders.into_iter().for_each(|(table, _, to)| bank.report_copy(table, to));
+        orders = bank.orders(0);
+    }
+    assert_eq!(repaired, 1000);
+}
+
+#[test]
+fn a_disk_that_was_replaced_gets_no_grace() {
+    for replacement_comes_first in [true, false] {
+        let mut bank = Bank::with_a_table();
+        bank.roster(if replacement_comes_first { 0..11 } else { 1..10 }, |n| n % 10);
+        assert!(bank.orders(2000).is_empty());
+        bank.roster(1..11, |n| n % 10);
+        assert_eq!(bank.orders(0).len(), 1);
+    }
+}
+
+#[test]
+fn a_repair_that_fails_or_loses_its_disk_is_tried_elsewhere() {
+    let mut bank = Bank::with_a_table();
+    bank.roster(2..10, |n| n);
+    let first = bank.orders(0);
+    assert_eq!(bank.orders(1000), first, "an order is repeated");
+    let (_, from, to) = *first.first().unwrap();
+    bank.tell(from, ToCatalog::RepairFailed(table(0), DiskId(to)));
+    let (_, _, second) = bank.orders(1000).pop_first().unwrap();
+    assert_ne!(second, to);
+    bank.roster((2..10).filter(|&n| n != second), |n| n);
+    assert_eq!(bank.orders(0).len(), 1);
 }
 
 #[test]
@@ -140,7 +195,7 @@ fn the_grace_runs_on_while_leaders_come_and_go() {
         bank.librarian = Librarian::new(HOME, 3, 1, bank.now);
         bank.roster(first_worker..10, |n| n);
         let mut has_repaired = false;
-        for action in bank.wait(Time::from_secs(10)) {
+        for action in bank.wait(Time::from_millis(4500)) {
             has_repaired |= matches!(action, Action::Send(_, FromCatalog::Repair(..)));
             if let Action::Propose(change) = action {
                 bank.catalog.apply(change);
@@ -149,16 +204,15 @@ fn the_grace_runs_on_while_leaders_come_and_go() {
         has_repaired
     };
     // A disk that came back gets its whole grace again.
-    assert!(![1, 1, 1, 1, 0, 1, 1, 1, 1].into_iter().any(&mut term));
-    assert!([1, 1, 1].into_iter().any(term));
+    assert!(![1, 1, 1, 0, 1, 1, 1].into_iter().any(&mut term));
+    assert!([1].into_iter().any(term));
 }
 
 #[test]
-fn a_last_copy_gets_little_grace() {
-    let mut bank = Bank::new();
+fn a_last_copy_gets_no_grace() {
+    let mut bank = Bank::with_a_table();
     bank.roster(2..10, |n| n);
-    bank.save(table(0), 1000, [0, 1, 2]);
-    assert!(bank.repairs_in(13) > 0);
+    assert_eq!(bank.orders(0).len(), 1);
 }
 
 #[test]

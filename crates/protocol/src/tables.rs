@@ -75,6 +75,8 @@ pub enum ToCatalog {
     },
     /// This disk has no sound copy of these tables.
     Lost(DiskId, Vec<TableId>),
+    /// The sender could not copy this table to that disk.
+    RepairFailed(TableId, DiskId),
 }
 
 /// From a table's home to a worker or client.
@@ -87,7 +89,8 @@ pub enum FromCatalog {
     /// Home counts on the receiver's disk for these tables. Answered by [`ToCatalog::Lost`], if any
     /// is missing.
     Expect(Vec<TableId>),
-    /// Copy this table from the receiver's disk to that one, and report it as saved.
+    /// Copy this table from the receiver's disk to that one. Answered by [`ToCatalog::Saved`] or
+    /// [`ToCatalog::RepairFailed`], and repeated until then.
     Repair(TableId, Disk),
 }
 

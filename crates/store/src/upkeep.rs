@@ -8,8 +8,8 @@ use allback_protocol::tables::{Copies, Disk, FromCatalog, MAX_LISTED, ToCatalog}
 use allback_protocol::{BankId, TableId};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::mpsc;
-use tokio::task::JoinHandle;
 use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::blocking::start_blocking;
 use crate::node::Node;
@@ -19,18 +19,21 @@ use crate::wire::Failure;
 
 /// Short enough that a free comes within 30 s even if its message and two audits are lost.
 const AUDIT_PERIOD: Duration = Duration::from_secs(7);
-const MAX_REPAIRS: usize = 64;
+/// Counting those that have just ended. Each home orders only a few at once.
+const MAX_REPAIRS: usize = 256;
+/// Longer than a round trip to home and a write to its log.
+const REPEAT_WINDOW: Duration = Duration::from_millis(400);
 const SCRUB_PAUSE: Duration = Duration::from_secs(60);
 /// After each chunk, which makes at most 5 MB a second.
 const SCRUB_REST: Duration = Duration::from_millis(50);
 
 pub(crate) async fn obey_homes(node: Arc<Node>, mut orders: mpsc::UnboundedReceiver<FromCatalog>) {
-    let mut repairs = FxHashMap::<TableId, JoinHandle<()>>::default();
+    let mut repairs = FxHashMap::<TableId, (Disk, AbortOnDropHandle<()>)>::default();
     while let Some(order) = orders.recv().await {
         match order {
             FromCatalog::Answer(table, answer) => node.homes.answer(table, Some(answer)),
             FromCatalog::Free(tables) => {
-                tables.iter().filter_map(|table| repairs.remove(table)).for_each(|r| r.abort());
+                tables.iter().for_each(|table| drop(repairs.remove(table)));
                 free(&node, tables);
             }
             FromCatalog::Expect(mut tables) => {
@@ -41,11 +44,13 @@ pub(crate) async fn obey_homes(node: Arc<Node>, mut orders: mpsc::UnboundedRecei
                 }
             }
             FromCatalog::Repair(table, disk) => {
-                // Home orders a repair again if it hears nothing of it.
-                repairs.retain(|_, repair| !repair.is_finished());
-                if repairs.len() < MAX_REPAIRS {
-                    let start = || tokio::spawn(repair(node.clone(), table, disk));
-                    repairs.entry(table).or_insert_with(start);
+                repairs.retain(|&other, (to, repair)| {
+                    !repair.is_finished() && (other != table || *to == disk)
+                });
+                // Home repeats an order until it is answered.
+                if repairs.len() < MAX_REPAIRS && !repairs.contains_key(&table) {
+                    let repair = tokio::spawn(repair(node.clone(), table, disk.clone()));
+                    repairs.insert(table, (disk, AbortOnDropHandle::new(repair)));
                 }
             }
         }
@@ -119,9 +124,11 @@ async fn repair(node: Arc<Node>, table: TableId, to: Disk) {
             disks: vec![to.id],
         })
     };
-    match attempt.await {
-        // Should this be lost, the other disk's audit reports the copy.
-        Ok(copies) => (node.homes.send)(table.home(), ToCatalog::Saved(copies)),
-        Err(failure) => tracing::debug!("cannot copy table {table} to {}: {failure}", to.address),
-    }
+    let outcome = attempt.await.map(ToCatalog::Saved).unwrap_or_else(|failure| {
+        tracing::debug!("cannot copy table {table} to {}: {failure}", to.address);
+        ToCatalog::RepairFailed(table, to.id)
+    });
+    (node.homes.send)(table.home(), outcome);
+    // A repeat of the order may be on its way, and must not start the copy again.
+    sleep(REPEAT_WINDOW).await;
 }

@@ -79,7 +79,7 @@ impl Lead {
         for effect in effects {
             match effect {
                 Effect::Changed(change) => {
-                    self.librarian.handle_applied(&change, &desk.bank.catalog, now)
+                    self.librarian.handle_applied(&change, &desk.bank.catalog)
                 }
                 Effect::Closed(table, record) => self.librarian.handle_closed(table, record, now),
             }

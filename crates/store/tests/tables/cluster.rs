@@ -192,7 +192,7 @@ impl Home {
         let now = self.now();
         while let Some(change) = self.log.pop_front() {
             self.catalog.apply(change.clone());
-            self.librarian.handle_applied(&change, &self.catalog, now);
+            self.librarian.handle_applied(&change, &self.catalog);
         }
         for (from, message) in std::mem::take(&mut *self.inbox.clone().lock()) {
             if self.rng.f32() >= self.loss {

@@ -123,12 +123,33 @@ async fn a_destroyed_disk_is_replaced_only_after_the_grace() {
     let table = cluster.put(&nodes[0], MB).await;
     fs::remove_dir_all(cluster.kill_and_fence(nodes.remove(0)).dir.unwrap()).unwrap();
     for _ in 0..8 {
-        cluster.home.lock().skipped += Duration::from_secs(5);
+        cluster.home.lock().skipped += Duration::from_secs(1);
         sleep(Duration::from_millis(50)).await;
     }
     assert_eq!(cluster.files(table.id).len(), 2);
-    cluster.home.lock().skipped += Duration::from_secs(15);
-    within(10, "the repair", || cluster.sound_copies(&table) == 3).await;
+    cluster.home.lock().skipped += Duration::from_secs(3);
+    within(5, "the repair", || cluster.sound_copies(&table) == 3).await;
+}
+
+#[tokio::test]
+async fn a_table_outlives_its_three_disks_when_they_are_lost_five_seconds_apart() {
+    let lose_them = async |new_domain: fn(usize) -> usize| {
+        let cluster = Cluster::new();
+        let (nodes, client) = (cluster.workers(3).await, cluster.client().await);
+        let table = cluster.put(&nodes[0], 4 * MB).await;
+        let mut replacements = Vec::new();
+        for (n, node) in nodes.into_iter().enumerate() {
+            let id = node.id;
+            fs::remove_dir_all(cluster.kill(node).dir.unwrap()).unwrap();
+            replacements.push(cluster.start(cluster.options(new_domain(n))).await);
+            sleep(Duration::from_millis(2500)).await;
+            cluster.list(id, None);
+            sleep(Duration::from_millis(2500)).await;
+        }
+        assert!(cluster.sound_copies(&table) > 0, "the table is lost");
+        table.read(&client).await;
+    };
+    tokio::join!(lose_them(|same| same), lose_them(|other| other + 10));
 }
 
 #[tokio::test]
