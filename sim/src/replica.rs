@@ -137,7 +137,7 @@ impl Replica {
                     self.leads = Some(term);
                 }
                 Output::Follow(_) => self.leads = None,
-                Output::Replicas(_) => {}
+                Output::Replicas(_) | Output::Need(_) => {}
             }
             shared.trace(format_args!("m{machine} (bank {}): {output:?}", self.bank));
         }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use allback_net::NetError;
 use allback_protocol::commit::Refusal;
 use allback_protocol::limits::MAX_PAYLOAD_BYTES;
+use allback_protocol::wait::Wait;
 use allback_store::StoreError;
 
 /// Why a call failed. A task can pass any of these on with `?`.
@@ -46,12 +47,18 @@ pub enum Error {
     #[error(transparent)]
     Table(#[from] StoreError),
     /// No leader of the first bank answered in time.
-    #[error("no allback cluster answered at {} within {timeout:.0?}", addresses.join(","))]
+    #[error(
+        "no allback cluster answered at {} within {timeout:.0?}{}",
+        addresses.join(","),
+        wait.as_ref().map_or(String::new(), |wait| format!(": {wait}"))
+    )]
     Unreachable {
         /// The addresses that were tried.
         addresses: Vec<String>,
         /// For how long.
         timeout: Duration,
+        /// Why the bank has no leader, if a replica said so.
+        wait: Option<Box<Wait>>,
     },
     /// The addresses lead to another bank or cluster than was meant.
     #[error("turned away: {0}")]

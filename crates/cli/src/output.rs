@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::io::{self, Write};
 
-use allback::LogOptions;
+use allback::{Error, LogOptions};
 use serde::Serialize;
 use serde_json::json;
 
@@ -28,7 +28,11 @@ impl Output {
         }
         logging.report(format_args!("{error:#}"));
         if self.json {
-            let _ = self.print(json!({ "error": format!("{error:#}") }), "");
+            let mut json = json!({ "error": format!("{error:#}") });
+            if let Some(Error::Unreachable { wait: Some(wait), .. }) = error.downcast_ref() {
+                json["waits"] = allback_monitor::waits_json([&**wait]);
+            }
+            let _ = self.print(json, "");
         }
     }
 }

@@ -30,6 +30,7 @@ use std::time::Duration;
 use allback_protocol::BankId;
 use allback_protocol::link::Address;
 use allback_protocol::status::ReplicaStatus;
+use allback_protocol::wait::Need;
 use bytes::Bytes;
 
 pub use disk::{Append, Entry, MemoryDisk, Position, Saved, Snapshot, Write};
@@ -87,6 +88,8 @@ pub enum Output {
     /// The replicas, as the leader sees them now. One with a seat is healthy if it answers and has
     /// caught up since it last started.
     Replicas(Vec<ReplicaStatus>),
+    /// The bank has had no leader for some seconds, for want of this. `None` takes that back.
+    Need(Option<Need>),
 }
 
 /// A Raft term.
@@ -97,36 +100,6 @@ pub type Term = u64;
 pub struct Ticket {
     position: Position,
     seating: seating::Seating,
-}
-
-/// Why a replica knows of no leader. It keeps trying, but may need an operator's help.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Waiting {
-    /// The data folder holds no bank.
-    #[error(
-        "this replica holds no data, and no leader has brought it any: either the bank was never \
-         created, or its other replicas are out of reach, or its data is lost"
-    )]
-    Blank,
-    /// Some replicas do not answer.
-    #[error(
-        "waiting for {}: start it, or a replica with an empty folder at that address",
-        .0.join(" and ")
-    )]
-    Absent(Vec<Address>),
-    /// What answers at this address belongs elsewhere.
-    #[error("the replica at {0} belongs to another bank, or to one that was created separately")]
-    Foreign(Address),
-    /// Most of the disks are blank, so that confirmed entries may be on none of the rest.
-    #[error(
-        "confirmed data may be lost, so the bank stays stopped: {} have no data, and they are a \
-         majority",
-        .0.join(" and ")
-    )]
-    Lost(Vec<Address>),
-    /// Nothing is known to be wrong.
-    #[error("an election is under way")]
-    Election,
 }
 
 /// Proof that committed entries were lost. The replica has stopped for good.

@@ -2,7 +2,8 @@
 
 mod cluster;
 
-use allback_consensus::{MemoryDisk, Saved, Waiting};
+use allback_consensus::{MemoryDisk, Saved};
+use allback_protocol::wait::Need;
 use cluster::{Cluster, address, ms};
 
 #[test]
@@ -41,8 +42,8 @@ fn a_bank_comes_back_from_a_power_loss_with_one_old_disk() {
         assert_eq!(cluster.run_until(ms(3000), |c| c.leader().is_some()), None);
         let witness = if n == 1 { 2 } else { 1 };
         assert_eq!(
-            cluster.process(witness).consensus.waiting(),
-            Some(Waiting::Absent(vec![address(0)]))
+            cluster.process(witness).consensus.need(),
+            Some(Need::Replicas(vec![address(0)]))
         );
         cluster.start(0);
         cluster.expect_progress(ms(400));
@@ -98,8 +99,8 @@ fn a_majority_of_blank_disks_stops_the_bank_until_one_is_restored() {
     (1..3).for_each(|n| cluster.restart_on(n, Saved::default()));
     cluster.start(0);
     assert_eq!(cluster.run_until(ms(10_000), |c| c.leader().is_some()), None);
-    let lost = Waiting::Lost(vec![address(1), address(2)]);
-    assert_eq!(cluster.process(0).consensus.waiting(), Some(lost));
+    let lost = Need::LostDisks(vec![address(1), address(2)]);
+    assert_eq!(cluster.process(0).consensus.need(), Some(lost));
     cluster.restart_on(1, backup);
     cluster.expect_health(3, ms(1000));
 }
@@ -110,7 +111,7 @@ fn empty_disks_never_make_a_bank() {
         let mut cluster = healthy(1, seats, 0);
         (0..seats).for_each(|n| cluster.restart_on(n, Saved::default()));
         assert_eq!(cluster.run_until(ms(10_000), |c| c.leader().is_some()), None);
-        assert_eq!(cluster.process(0).consensus.waiting(), Some(Waiting::Blank));
+        assert_eq!(cluster.process(0).consensus.need(), Some(Need::Data));
     }
 }
 
@@ -121,7 +122,7 @@ fn a_bank_that_is_created_again_does_not_mix_with_the_first() {
     cluster.expect_progress(ms(1000));
     cluster.run(ms(5000));
     assert!(cluster.process(0).state.is_empty());
-    assert_eq!(cluster.process(0).consensus.waiting(), Some(Waiting::Foreign(address(1))));
+    assert_eq!(cluster.process(0).consensus.need(), Some(Need::RightFolder(address(1))));
 }
 
 #[test]

@@ -20,7 +20,8 @@ async function refresh() {
     // A URL that carries a password cannot be fetched, so start from one that does not.
     const url = new URL("view.json", location.origin + location.pathname);
     const next = await (await fetch(url, { signal: AbortSignal.timeout(STALE_MS) })).json();
-    if (!next) return show("#health", pill("warn", "Waiting for the cluster"));
+    drawWaits(next?.waits ?? []);
+    if (!next?.sampled_ms) return show("#health", pill("warn", "Waiting for the cluster"));
     const isNew = next.sampled_ms !== view?.sampled_ms;
     view = next;
     drawHealth();
@@ -52,6 +53,16 @@ const workersOf = (bank) =>
     return { id, host, pid, slots, tasks, memory, budget, saved, fullness: budget ? memory / budget : 0 };
   });
 
+function drawWaits(waits) {
+  // Redrawing would undo the selection of someone who is copying a command.
+  const text = JSON.stringify(waits);
+  if (text === $("#waits").dataset.shown) return;
+  const commands = (remedy) => remedy.split("`").map((part, at) => (at % 2 ? el("code", part) : part));
+  const line = ({ what, remedy }) => el("p", el("b", "Waiting for an operator: "), `${what}. To end the wait, `, commands(remedy), ".");
+  show("#waits", ...waits.map(line));
+  $("#waits").dataset.shown = text;
+}
+
 function drawHealth() {
   const age = view.now_ms - view.sampled_ms;
   const weak = view.banks.filter((bank) => bank.replicas.some((replica) => !replica.healthy));
@@ -59,6 +70,7 @@ function drawHealth() {
   const troubles = [
     age > STALE_MS && pill("bad", `No news from the first bank for ${duration(age)}`),
     view.unreachable.length && pill("bad", `No answer from ${named(view.unreachable)}`),
+    view.waits.length && pill("bad", "Waiting for an operator"),
     weak.length && pill("warn", `A replica is down or catching up in ${named(weak.map((bank) => bank.id))}`),
   ].filter(Boolean);
   show("#health", ...(troubles.length ? troubles : [pill("good", "Every bank is healthy")]));

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use allback::status::{BankStatus, Explanation, HolderKind, JobStatus};
+use allback::status::{BankStatus, Explanation, HolderKind, JobStatus, Wait};
 use allback::{BankId, JobId};
 use serde::Serialize;
 
@@ -19,6 +19,8 @@ pub(crate) struct History {
     /// Each bank's last answer, which stands in while it gives none.
     pub banks: BTreeMap<BankId, Bank>,
     pub jobs: BTreeMap<JobId, Job>,
+    /// Why banks have no leader. It may be newer than the latest sample.
+    pub leaderless: Vec<Wait>,
 }
 
 #[derive(Clone, Copy, Serialize)]
@@ -56,6 +58,13 @@ pub(crate) struct JobPoint {
 }
 
 impl History {
+    /// All that waits for an operator.
+    pub fn waits(&self) -> impl Iterator<Item = &Wait> {
+        let sampled = self.latest.iter().flat_map(|sample| &sample.cluster.waits);
+        let is_outdated = |wait: &Wait| self.leaderless.iter().any(|newer| newer.bank == wait.bank);
+        self.leaderless.iter().chain(sampled.filter(move |wait| !is_outdated(wait)))
+    }
+
     pub fn record(&mut self, sample: Sample) {
         sample.cluster.banks.iter().for_each(|bank| self.record_bank(bank, sample.unix_ms));
         let point = self.cluster_point(&sample);

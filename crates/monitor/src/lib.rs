@@ -15,15 +15,17 @@ mod view;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 use std::{io, thread};
 
-use allback::Client;
+use allback::{Client, ClientOptions};
 use parking_lot::Mutex;
 
 use crate::access::Access;
 use crate::history::History;
 pub use crate::sample::Sample;
 use crate::sampler::Sampler;
+pub use crate::view::waits_json;
 
 /// Where a monitor listens, and for whom.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -79,8 +81,28 @@ impl Monitor {
         format!("http://{}/", self.address)
     }
 
+    /// Connects to a cluster. While its first bank waits for an operator, the page says for what.
+    pub fn connect(&self, options: &ClientOptions) -> Result<Client, allback::Error> {
+        loop {
+            match Client::connect(options.clone()) {
+                Err(allback::Error::Unreachable { wait: Some(wait), .. }) => {
+                    self.history.lock().leaderless = vec![*wait];
+                }
+                other => return other,
+            }
+        }
+    }
+
     /// Samples a cluster for ever. While its first bank does not answer, the last sample ages.
     pub fn watch(&self, client: &Client) -> ! {
+        // Sampling stands still without the first bank, which is just when this must not.
+        let (history, onlooker) = (self.history.clone(), client.clone());
+        thread::spawn(move || {
+            loop {
+                history.lock().leaderless = onlooker.leaderless();
+                thread::sleep(Duration::from_secs(1));
+            }
+        });
         let mut sampler = Sampler::default();
         loop {
             match sampler.sample(client) {

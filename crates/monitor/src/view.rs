@@ -2,20 +2,38 @@
 
 use std::cmp::Reverse;
 
-use allback::status::{Explanation, Fence, JobStatus, Verdict, WorkerStatus};
+use allback::status::{Explanation, Fence, JobStatus, Verdict, Wait, WorkerStatus};
 use serde_json::{Value, json};
 
 use crate::history::{Bank, History, Job};
 
 const FENCES_SHOWN: usize = 8;
 
-/// Null until there is a sample.
+/// Waits for an operator, as the page and every `--json` show them.
+pub fn waits_json<'a>(waits: impl IntoIterator<Item = &'a Wait>) -> Value {
+    let flat = |wait: &Wait| {
+        json!({
+            "kind": wait.kind(),
+            "bank": wait.bank,
+            "account": wait.account.map(|account| account.to_string()),
+            "what": wait.what(),
+            "remedy": wait.remedy(),
+        })
+    };
+    waits.into_iter().map(flat).collect()
+}
+
+/// Until there is a sample it has only the waits, or is null if there are none.
 pub(crate) fn of(history: &History, now_ms: u64) -> Value {
-    let Some(latest) = &history.latest else { return Value::Null };
+    let waits = waits_json(history.waits());
+    let Some(latest) = &history.latest else {
+        return history.waits().next().map_or(Value::Null, |_| json!({ "waits": waits }));
+    };
     let mut fences: Vec<_> = history.banks.values().flat_map(|bank| &bank.status.fences).collect();
     fences.sort_by_key(|fence| Reverse(fence.unix_ms));
     json!({
         "now_ms": now_ms,
+        "waits": waits,
         "sampled_ms": latest.unix_ms,
         "points": history.cluster,
         "unreachable": latest.cluster.unreachable,

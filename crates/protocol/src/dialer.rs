@@ -138,7 +138,7 @@ impl Dialer {
                 self.close(link, now + GIVE_UP);
                 Some(message)
             }
-            FromBank::Fenced => Some(message),
+            FromBank::Fenced | FromBank::Leaderless(_) => Some(message),
             _ if leads => {
                 self.close_followers(now);
                 Some(message)

@@ -6,6 +6,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::count::Count;
+use crate::wait::Wait;
 use crate::{AccountId, BankId, JobId};
 
 /// How many holders of each kind are named. The rest are only counted.
@@ -27,6 +28,8 @@ pub struct Explanation {
     pub unreachable: Vec<BankId>,
     /// Of the tasks that hold a share, the likeliest to be crashing its workers.
     pub suspect: Option<Suspect>,
+    /// What waits for an operator, and may be holding it up.
+    pub waits: Vec<Wait>,
 }
 
 /// A task that was on one worker after another when they were fenced.
@@ -110,8 +113,8 @@ pub struct Holder {
 impl Explanation {
     /// No holders yet.
     pub fn new(account: AccountId) -> Self {
-        let (open_as, holdings, unreachable, suspect) = Default::default();
-        Explanation { account, open_as, holdings, unreachable, suspect }
+        let (open_as, holdings, unreachable, suspect, waits) = Default::default();
+        Explanation { account, open_as, holdings, unreachable, suspect, waits }
     }
 
     /// Counts one more holder.
@@ -123,6 +126,7 @@ impl Explanation {
     pub fn merge(&mut self, other: Explanation) {
         self.open_as = self.open_as.or(other.open_as);
         self.suspect = self.suspect.max(other.suspect);
+        self.waits.extend(other.waits);
         other.holdings.into_iter().for_each(|holding| self.add_all(holding));
     }
 
@@ -170,9 +174,10 @@ impl fmt::Display for Explanation {
             }
         }
         self.suspect.map_or(Ok(()), |suspect| write!(f, "\n  {suspect}"))?;
-        let mut unreachable = self.unreachable.iter();
-        unreachable
-            .try_for_each(|bank| write!(f, "\n  bank {bank} did not answer, and may hold more"))
+        for bank in &self.unreachable {
+            write!(f, "\n  bank {bank} did not answer, and may hold more")?;
+        }
+        self.waits.iter().try_for_each(|wait| write!(f, "\n  waiting for an operator: {wait}"))
     }
 }
 

@@ -19,6 +19,7 @@ pub mod status;
 pub mod streak;
 pub mod tables;
 pub mod task;
+pub mod wait;
 
 pub use allback_credit::{AccountId, BankId};
 pub use ids::{ClusterId, JobId, ScopeId, TableId, TaskId, WorkerId};

@@ -9,6 +9,7 @@ use crate::shelf::{Pass, Shelf};
 use crate::status::{BankStatus, Event, JobStatus};
 use crate::tables::{Disk, DiskId, FromCatalog, ToCatalog, Usage};
 use crate::task::{Delivery, Output};
+use crate::wait::{Need, Wait};
 use crate::{AccountId, BankId, ClusterId, JobId, WorkerId};
 
 /// What a caller sends to a bank.
@@ -77,6 +78,8 @@ pub enum FromBank<'a> {
     Replicas(Vec<Address>),
     /// A sign of life.
     Pong,
+    /// A sign of life for a reader, from a replica whose bank cannot choose a leader without this.
+    Leaderless(Need),
     /// The leader's answer to a hello. Other replicas keep the hello until they lead.
     Welcome {
         /// The bank's cluster.
@@ -295,8 +298,8 @@ pub enum Query {
 pub enum Answer {
     /// The banks asked for.
     Banks(Vec<BankInfo>),
-    /// How this bank is.
-    Status(Box<BankStatus>),
+    /// How this bank is, and what waits there for an operator.
+    Status(Box<BankStatus>, Vec<Wait>),
     /// The jobs asked for that exist.
     Jobs(Vec<JobStatus>),
     /// Results, which are empty only when all have been read.

@@ -10,6 +10,7 @@ pub use crate::explain::{AccountKind, Explanation, Holder, HolderKind, Holding, 
 use crate::link::Address;
 use crate::tables::Usage;
 pub use crate::task::Tally;
+pub use crate::wait::{Need, Wait};
 use crate::{BankId, JobId, TableId, WorkerId};
 
 /// How a job ended. It never changes.
@@ -70,6 +71,8 @@ pub struct ClusterStatus {
     pub banks: Vec<BankStatus>,
     /// The banks that did not answer in time.
     pub unreachable: Vec<BankId>,
+    /// All that waits for an operator, at banks with a leader and without.
+    pub waits: Vec<Wait>,
 }
 
 /// A bank as its leader sees it.

@@ -35,6 +35,7 @@ impl Bridge {
                 self.term = None;
                 teller.handle_role(Role::Follower { leader }, now);
             }
+            Output::Need(need) => teller.handle_need(need),
             Output::Replicas(replicas) => teller.handle_replicas(replicas),
         }
         Ok(None)

@@ -7,9 +7,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use allback_consensus::{Config, Consensus, Output, Settings, Waiting, Write};
+use allback_consensus::{Config, Consensus, Output, Settings, Write};
 use allback_net::{Connection, Hub, Listener, Security, Service};
 use allback_protocol::BankId;
+use allback_protocol::wait::Wait;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
@@ -35,8 +36,7 @@ pub struct Outputs {
 
 /// With more than this waiting to be applied, a follower takes no more.
 const MAX_UNAPPLIED_BYTES: usize = 256 << 20;
-/// How long a replica is without a leader before it says why, and how often it says it again.
-const FIRST_COMPLAINT: Duration = Duration::from_secs(3);
+/// How often a replica without a leader says why.
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 
 /// The consensus thread.
@@ -51,6 +51,9 @@ struct Driver {
     callers: UnboundedSender<Connection>,
     writes: std::sync::mpsc::Sender<Vec<Write>>,
     written: UnboundedReceiver<Result<usize, Error>>,
+    bank: BankId,
+    /// Why the bank has no leader.
+    wait: Option<Wait>,
     complain_at: Instant,
 }
 
@@ -63,8 +66,9 @@ impl Replication {
             return Err(Error::NeedsAdvertise(address));
         }
         let replace_after = Duration::from_millis(options.replace_after_ms);
+        let bank = BankId(options.bank);
         let config = Config {
-            bank: BankId(options.bank),
+            bank,
             address,
             domain: options.domain.clone().unwrap_or_else(allback_net::host_name),
             peers: options.peers.clone(),
@@ -101,7 +105,9 @@ impl Replication {
                 callers: callers_out,
                 writes,
                 written,
-                complain_at: Instant::now() + FIRST_COMPLAINT,
+                bank,
+                wait: None,
+                complain_at: Instant::now(),
             };
             if let Err(error) = driver.run().await {
                 let _ = outputs_out.send(Err(error));
@@ -200,8 +206,12 @@ impl Driver {
             let _ = self.writes.send(writes);
         }
         while let Some(output) = self.consensus.poll_output() {
-            if let Output::Apply(entry) = &output {
-                self.unapplied_bytes.fetch_add(entry.len(), Relaxed);
+            match &output {
+                Output::Apply(entry) => _ = self.unapplied_bytes.fetch_add(entry.len(), Relaxed),
+                Output::Need(need) => {
+                    self.wait = need.clone().map(|it| Wait::of_bank(self.bank, it))
+                }
+                _ => {}
             }
             let _ = self.outputs.send(Ok(output));
         }
@@ -214,19 +224,12 @@ impl Driver {
 
     fn complain(&mut self) {
         let now = Instant::now();
-        let Some(waiting) = self.consensus.waiting() else {
-            self.complain_at = now + FIRST_COMPLAINT;
-            return;
-        };
-        if now >= self.complain_at {
+        if let Some(wait) = self.wait.as_ref().filter(|_| now >= self.complain_at) {
             self.complain_at = now + COMPLAIN_EVERY;
             if let Some(refusal) = self.hub.take_refusal() {
                 tracing::error!("{refusal}");
             }
-            match waiting {
-                Waiting::Lost(_) | Waiting::Foreign(_) => tracing::error!("no leader: {waiting}"),
-                _ => tracing::warn!("no leader: {waiting}"),
-            }
+            tracing::warn!("{wait}");
         }
     }
 }

@@ -1,11 +1,16 @@
 //! Queries to a bank, repeated until they are answered.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use allback_protocol::dialer::Dialer;
-use allback_protocol::link::{Address, LinkCommand, LinkEvent, Time};
+use allback_protocol::link::{Address, LinkCommand, LinkEvent, LinkId, Time};
 use allback_protocol::message::{Answer, Caller, FromBank, Hello, Query, ToBank};
+use allback_protocol::wait::{Need, Wait};
 use allback_protocol::{BankId, ClusterId};
+
+/// A bank of which no replica has said a word for this long is taken to be down.
+const SILENCE: Duration = Duration::from_millis(1500);
 
 /// Puts queries to one bank, and puts them again to each new leader until they are answered.
 ///
@@ -18,13 +23,27 @@ pub struct Reader<T> {
     asked: u64,
     unanswered: BTreeMap<u64, (Query, T)>,
     turned_away: Option<String>,
+    /// When any replica was last heard.
+    heard_at: Time,
+    /// What replicas without a leader last said.
+    needs: BTreeMap<LinkId, Need>,
 }
 
 impl<T> Reader<T> {
     /// A reader of `bank`, which must belong to `cluster` if that is given.
     pub fn new(bank: BankId, replicas: &[Address], cluster: Option<ClusterId>) -> Self {
         let (dialer, unanswered) = (Dialer::new(replicas, 0), BTreeMap::new());
-        Reader { dialer, bank, cluster, position: 0, asked: 0, unanswered, turned_away: None }
+        Reader {
+            dialer,
+            bank,
+            cluster,
+            position: 0,
+            asked: 0,
+            unanswered,
+            turned_away: None,
+            heard_at: Time::ZERO,
+            needs: BTreeMap::new(),
+        }
     }
 
     /// Asks a question.
@@ -48,7 +67,14 @@ impl<T> Reader<T> {
 
     /// Takes what happened on a link, and gives the answer in it, if any.
     pub fn handle_link(&mut self, event: &LinkEvent, now: Time) -> Option<(T, Answer)> {
+        let (LinkEvent::Frame(link, _) | LinkEvent::Closed(link)) = *event;
+        self.needs
+            .retain(|&said_on, _| said_on != link && self.dialer.links().any(|l| l == said_on));
+        if let LinkEvent::Frame(..) = event {
+            self.heard_at = now;
+        }
         match self.dialer.handle_link(event, now)? {
+            FromBank::Leaderless(need) => _ = self.needs.insert(link, need),
             FromBank::Welcome { cluster, position, .. } => {
                 (self.cluster, self.position) = (Some(cluster), self.position.max(position));
                 for (&id, (query, _)) in &self.unanswered {
@@ -56,7 +82,7 @@ impl<T> Reader<T> {
                 }
             }
             FromBank::Answer { id, mut answer } => {
-                if let Answer::Status(status) = &mut answer {
+                if let Answer::Status(status, _) = &mut answer {
                     status.leader = self.dialer.leader().cloned();
                 }
                 return Some((self.unanswered.remove(&id)?.1, answer));
@@ -91,6 +117,16 @@ impl<T> Reader<T> {
     /// The bank's cluster, while its leader answers.
     pub fn cluster(&self) -> Option<ClusterId> {
         self.dialer.leader().and(self.cluster)
+    }
+
+    /// Why the bank has no leader, if an operator must see to that.
+    pub fn wait(&self, now: Time) -> Option<Wait> {
+        let need = if now >= self.heard_at + SILENCE {
+            Need::AnyReplica(self.dialer.addresses())
+        } else {
+            self.needs.values().max().filter(|_| self.dialer.leader().is_none())?.clone()
+        };
+        Some(Wait::of_bank(self.bank, need))
     }
 
     /// Why a replica last turned this reader away.

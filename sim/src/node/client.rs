@@ -50,7 +50,7 @@ impl Identity {
                     self.delete(job.id).await;
                 }
             }
-            if let Answer::Status(status) = self.ask(Query::Status).await {
+            if let Answer::Status(status, _) = self.ask(Query::Status).await {
                 for name in status.pins {
                     self.unpin(name).await;
                 }

@@ -5,7 +5,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use allback_protocol::message::{Answer, BankInfo, Query};
-use allback_protocol::status::{ClusterStatus, Event, Explanation};
+use allback_protocol::status::{ClusterStatus, Event, Explanation, Wait};
 use allback_protocol::{AccountId, BankId};
 use tokio::task::{JoinHandle, JoinSet};
 
@@ -20,10 +20,14 @@ impl Client {
     /// How every bank and worker is. It waits for the first bank, but not long for the others.
     pub fn status(&self) -> Result<ClusterStatus, Error> {
         let answers = self.ask_every_bank(|bank| async move { bank.ask(Query::Status).await })?;
-        let mut status = ClusterStatus { banks: Vec::new(), unreachable: Vec::new() };
+        let mut status =
+            ClusterStatus { banks: Vec::new(), unreachable: Vec::new(), waits: self.leaderless() };
         for (bank, answer) in answers {
             match answer {
-                Some(Answer::Status(bank)) => status.banks.push(*bank),
+                Some(Answer::Status(bank, waits)) => {
+                    status.banks.push(*bank);
+                    status.waits.extend(waits);
+                }
                 _ => status.unreachable.push(bank),
             }
         }
@@ -48,7 +52,15 @@ impl Client {
                 _ => whole.unreachable.push(bank),
             }
         }
+        whole.waits.extend(self.leaderless());
         Ok(whole)
+    }
+
+    /// Why banks have no leader, of those that this client has asked anything. It never waits, so
+    /// it can say why another call does.
+    pub fn leaderless(&self) -> Vec<Wait> {
+        let others = self.0.other_banks.lock();
+        [&self.0.first_bank].into_iter().chain(others.values()).filter_map(Queries::wait).collect()
     }
 
     /// The events that the banks remember and, if `follow`, each new one as it happens.

@@ -5,9 +5,10 @@ use std::time::{Duration, Instant};
 use allback_net::{Hub, Security, Service};
 use allback_protocol::link::Address;
 use allback_protocol::message::{Answer, Query};
+use allback_protocol::wait::{Need, Wait};
 use allback_protocol::{BankId, ClusterId};
 use allback_worker::Reader;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::{ClientOptions, Error};
 
@@ -18,6 +19,7 @@ const WARN_EVERY: Duration = Duration::from_secs(10);
 #[derive(Clone)]
 pub(crate) struct Queries {
     orders: mpsc::UnboundedSender<Order>,
+    wait: watch::Receiver<Option<Wait>>,
 }
 
 enum Order {
@@ -36,12 +38,14 @@ impl Queries {
         security: &Security,
     ) -> Queries {
         let (orders, inbox) = mpsc::unbounded_channel();
+        let (report, wait) = watch::channel(None);
         tokio::spawn(serve(
             Reader::new(bank, replicas, cluster),
             Hub::new(Service::Bank, security.clone()),
             inbox,
+            report,
         ));
-        Queries { orders }
+        Queries { orders, wait }
     }
 
     /// Starts a line to the first bank, and makes sure that it works.
@@ -56,7 +60,15 @@ impl Queries {
         let (asker, mut greeting) = oneshot::channel();
         let _ = queries.orders.send(Order::Greet(asker));
         let (began, timeout) = (Instant::now(), options.connect_timeout);
-        let unreachable = |timeout| Error::Unreachable { addresses: options.join.clone(), timeout };
+        let unreachable = |timeout| {
+            // Silence is as likely to mean wrong addresses, which the error names anyway.
+            let wait = queries.wait().filter(|wait| !matches!(wait.need, Need::AnyReplica(_)));
+            Error::Unreachable {
+                addresses: options.join.clone(),
+                timeout,
+                wait: wait.map(Box::new),
+            }
+        };
         let greeted = async {
             loop {
                 match tokio::time::timeout(WARN_EVERY, &mut greeting).await {
@@ -88,6 +100,11 @@ impl Queries {
         }
     }
 
+    /// Why the bank has no leader, if an operator must see to that.
+    pub fn wait(&self) -> Option<Wait> {
+        self.wait.borrow().clone()
+    }
+
     pub fn learn_replicas(&self, replicas: Vec<Address>) {
         let _ = self.orders.send(Order::Learn(replicas));
     }
@@ -97,12 +114,20 @@ async fn serve(
     mut reader: Reader<oneshot::Sender<Answer>>,
     mut hub: Hub,
     mut orders: mpsc::UnboundedReceiver<Order>,
+    report: watch::Sender<Option<Wait>>,
 ) {
     let (born, mut greeter) = (Instant::now(), None::<oneshot::Sender<_>>);
     loop {
         let now = born.elapsed();
         reader.withdraw(oneshot::Sender::is_closed, now);
         reader.handle_timeout(now);
+        let wait = reader.wait(now);
+        let before = report.send_replace(wait.clone());
+        if let Some(wait) = wait.filter(|wait| !matches!(wait.need, Need::AnyReplica(_)))
+            && before.as_ref() != Some(&wait)
+        {
+            tracing::warn!("{wait}");
+        }
         std::iter::from_fn(|| reader.poll_link()).for_each(|command| hub.execute(command));
 
         let wake_at = born + reader.poll_timeout().min(now + Duration::from_secs(1));

@@ -6,21 +6,29 @@
 //!
 //! The roll call and the end of the doubt are both in the log, so each leader knows if it must doubt.
 
+use std::collections::BTreeSet;
+
 use allback_protocol::BankId;
 use allback_protocol::link::Time;
 
 use super::Desk;
 use super::lead::Lead;
+use crate::Bank;
 use crate::command::Command;
 
 impl Lead {
-    pub fn resolve_doubt(&mut self, desk: &mut Desk, now: Time) {
-        let Some(roll_call) = self.doubted_roll_call else { return };
-        let bank = &desk.bank;
+    /// The banks that have yet to vouch for this one.
+    pub fn missing_witnesses(&self, bank: &Bank) -> Vec<BankId> {
         let vouches =
             |id| id == bank.id || self.peers.get(&id).is_some_and(|peer| peer.vouches(bank));
         // The first bank must be among them, since it alone knows of every bank.
-        if bank.directory.ids().chain([BankId::FIRST]).all(vouches) {
+        let banks: BTreeSet<_> = bank.directory.ids().chain([BankId::FIRST]).collect();
+        banks.into_iter().filter(|&id| self.doubts() && !vouches(id)).collect()
+    }
+
+    pub fn resolve_doubt(&mut self, desk: &mut Desk, now: Time) {
+        let Some(roll_call) = self.doubted_roll_call else { return };
+        if self.missing_witnesses(&desk.bank).is_empty() {
             self.doubted_roll_call = None;
             self.proposals.push(&Command::Vouched { roll_call });
             self.peers.values().for_each(|peer| peer.ask_again(&mut desk.links));

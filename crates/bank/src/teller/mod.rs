@@ -17,6 +17,7 @@ mod queries;
 mod readers;
 mod tables;
 mod term;
+mod waits;
 mod workers;
 
 use std::time::Duration;
@@ -24,8 +25,9 @@ use std::time::Duration;
 use allback_protocol::BankId;
 use allback_protocol::codec::{self, Malformed};
 use allback_protocol::link::{Address, LinkCommand, LinkEvent, LinkId, Time};
-use allback_protocol::message::{FromBank, ToBank};
+use allback_protocol::message::{Caller, FromBank, ToBank};
 use allback_protocol::status::ReplicaStatus;
+use allback_protocol::wait::Need;
 use bytes::Bytes;
 
 use self::lead::Lead;
@@ -99,6 +101,8 @@ struct Desk {
     replicas: Vec<ReplicaStatus>,
     /// Whom it follows. Callers may not know that address: the leader may have been a spare.
     leader: Option<Address>,
+    /// Without what the bank cannot choose a leader.
+    need: Option<Need>,
     random: fastrand::Rng,
 }
 
@@ -106,8 +110,8 @@ impl Teller {
     /// A follower with empty books.
     pub fn new(config: TellerConfig) -> Self {
         let (bank, random) = (Bank::new(config.bank), fastrand::Rng::with_seed(config.seed));
-        let (links, replicas, leader) = Default::default();
-        let desk = Desk { config, bank, links, replicas, leader, random };
+        let (links, replicas, leader, need) = Default::default();
+        let desk = Desk { config, bank, links, replicas, leader, need, random };
         Teller { desk, lead: None, ticked_at: Time::ZERO }
     }
 
@@ -187,6 +191,11 @@ impl Teller {
         }
     }
 
+    /// Takes a change in what the bank needs in order to have a leader.
+    pub fn handle_need(&mut self, need: Option<Need>) {
+        self.desk.need = need;
+    }
+
     /// Takes what happened on a link.
     pub fn handle_link(&mut self, event: LinkEvent, now: Time) {
         match (&event, &mut self.lead) {
@@ -211,7 +220,7 @@ impl Teller {
             }
             (Some(standing), Ok(message), lead) => {
                 if let ToBank::Ping = message {
-                    desk.links.send(link, &FromBank::Pong);
+                    desk.links.send(link, &desk.sign_of_life(link));
                 }
                 if let Some(lead) = lead {
                     lead.handle_message(desk, link, standing, message, now);
@@ -263,6 +272,13 @@ impl Teller {
 }
 
 impl Desk {
+    fn sign_of_life(&self, link: LinkId) -> FromBank<'static> {
+        match (&self.need, self.links.hello(link).map(|hello| &hello.caller)) {
+            (Some(need), Some(Caller::Reader)) => FromBank::Leaderless(need.clone()),
+            _ => FromBank::Pong,
+        }
+    }
+
     fn addresses(&self) -> Vec<Address> {
         let replicas = self.replicas.iter().map(|replica| &replica.address);
         let mut addresses: Vec<_> = replicas.chain(&self.leader).cloned().collect();

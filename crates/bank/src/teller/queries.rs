@@ -9,8 +9,8 @@ use allback_protocol::message::{Answer, FromBank, Query};
 use allback_protocol::status::{BankStatus, WorkerStatus};
 use allback_protocol::tables::DiskId;
 
-use super::Desk;
 use super::lead::Lead;
+use super::{Desk, waits};
 use crate::bank::brood::Brood;
 
 const PAGE_ITEMS: usize = 1000;
@@ -46,9 +46,14 @@ impl Lead {
                 let referred = wish.unwrap_or_else(|| self.refer(desk, disk, now));
                 Answer::Banks(vec![bank.directory.get(referred)?.info.clone()])
             }
-            Query::Explain(account) => Answer::Explanation(bank.explain(*account)),
+            &Query::Explain(account) => {
+                let mut explanation = bank.explain(account);
+                explanation.waits = waits::of(self, desk);
+                explanation.waits.retain(|wait| wait.may_hold_up(account));
+                Answer::Explanation(explanation)
+            }
             Query::Directory => Answer::Banks(bank.directory.infos()),
-            Query::Status => Answer::Status(Box::new(self.status(desk))),
+            Query::Status => Answer::Status(Box::new(self.status(desk)), waits::of(self, desk)),
             Query::Jobs { from } => {
                 let page = from.map_or(jobs.range(..), |from| jobs.range(from..)).take(PAGE_ITEMS);
                 Answer::Jobs(page.map(|(&id, job)| job.status(id)).collect())

@@ -2,8 +2,9 @@
 
 use std::time::{Duration, SystemTime};
 
-use allback::status::{BankStatus, ClusterStatus, Event, EventKind, JobStatus};
+use allback::status::{BankStatus, ClusterStatus, Event, EventKind, JobStatus, Wait};
 use allback::{Client, ClientOptions};
+use allback_monitor::waits_json;
 use anyhow::Result;
 use indicatif::{DecimalBytes, HumanCount};
 use serde_json::{Value, json};
@@ -11,7 +12,7 @@ use serde_json::{Value, json};
 use super::explain::suspect_json;
 use super::job;
 use crate::exit::Exit;
-use crate::output::{Output, table};
+use crate::output::{Output, note, table};
 
 #[derive(clap::Args)]
 pub struct StatusArgs {
@@ -36,12 +37,19 @@ pub struct EventsArgs {
 pub fn status(args: StatusArgs, out: Output) -> Result<Exit> {
     let client = Client::connect(args.client)?;
     if let Some(name) = args.job {
-        job::show(&job::find(&client, &name)?.status()?, out)?;
+        let job = job::find(&client, &name)?.status()?;
+        job::show(&job, out)?;
+        if job.verdict.is_none() {
+            let waits = client.status()?.waits;
+            let waits = waits.iter().filter(|wait| wait.may_hold_up(job.id));
+            waits.map(wait_text).for_each(note);
+        }
         return Ok(Exit::Success);
     }
     let (cluster, jobs) = (client.status()?, client.jobs()?);
     let mut json = json!(cluster);
     json["jobs"] = jobs.iter().map(job::to_json).collect();
+    json["waits"] = waits_json(&cluster.waits);
     for (b, bank) in cluster.banks.iter().enumerate() {
         for (w, worker) in bank.workers.iter().enumerate() {
             json["banks"][b]["workers"][w]["id"] = worker.id.to_string().into();
@@ -53,6 +61,7 @@ pub fn status(args: StatusArgs, out: Output) -> Result<Exit> {
     let mut tables = vec![banks_table(&cluster)];
     tables.extend(args.workers.then(|| workers_table(&cluster)));
     tables.push(if jobs.is_empty() { "No jobs.".into() } else { jobs_table(&jobs) });
+    tables.extend(cluster.waits.iter().map(wait_text));
     out.print(json, tables.join("\n\n"))?;
     Ok(Exit::Success)
 }
@@ -65,6 +74,10 @@ pub fn events(args: EventsArgs, out: Output) -> Result<Exit> {
         out.print(event_json(&event), format_args!("{time} bank {}: {event}", event.bank))?;
     }
     Ok(Exit::Success)
+}
+
+fn wait_text(wait: &Wait) -> String {
+    format!("Waiting for an operator: {}.\n  To end the wait, {}.", wait.what(), wait.remedy())
 }
 
 fn banks_table(cluster: &ClusterStatus) -> String {

@@ -28,6 +28,7 @@ pub fn run(Args { subject, client }: Args, out: Output) -> Result<Exit> {
     let mut json = json!(explanation);
     json["account"] = account.to_string().into();
     json["suspect"] = explanation.suspect.map(suspect_json).into();
+    json["waits"] = allback_monitor::waits_json(&explanation.waits);
     out.print(json, explanation)?;
     Ok(Exit::Success)
 }

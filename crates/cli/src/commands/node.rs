@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use allback::{Client, ClientOptions};
+use allback::ClientOptions;
 use allback_monitor::Monitor;
 use allback_replica::CreateOptions;
 use anyhow::Result;
@@ -79,9 +79,9 @@ pub fn bank(args: BankArgs, out: Output) -> Result<Exit> {
 
 pub fn monitor(args: MonitorArgs, out: Output) -> Result<Exit> {
     let monitor = Monitor::start(&args.monitor)?;
-    let (client, url) = (Client::connect(args.client)?, monitor.url());
+    let url = monitor.url();
     out.print(json!({ "status_page": url }), format_args!("The status page is at {url}"))?;
-    monitor.watch(&client)
+    monitor.watch(&monitor.connect(&args.client)?)
 }
 
 pub fn credentials(CredentialsArgs { dir }: CredentialsArgs, out: Output) -> Result<Exit> {

@@ -69,8 +69,11 @@ fn four_thousand_workers_fit_on_a_screen_and_the_sick_bank_stands_out() {
         let workers = (0..100).map(|serial| worker(id, serial)).collect();
         BankStatus { id, workers, ..real.clone() }
     };
-    let mut cluster =
-        ClusterStatus { banks: (0..40).map(BankId).map(bank).collect(), unreachable: Vec::new() };
+    let mut cluster = ClusterStatus {
+        banks: (0..40).map(BankId).map(bank).collect(),
+        unreachable: Vec::new(),
+        waits: Vec::new(),
+    };
     let monitor = Monitor::start(&Options::default()).unwrap();
     let record = |cluster| {
         let unix_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;

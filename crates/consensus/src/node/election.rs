@@ -4,11 +4,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 use allback_protocol::link::{Address, Time};
+use allback_protocol::wait::Need;
 use raft::INVALID_ID;
 
 use super::Consensus;
-use crate::Term;
 use crate::wire::Name;
+use crate::{Output, Term};
 
 /// How long a follower stands by a silent leader, and refuses to vote for another.
 const PATIENCE: Duration = Duration::from_millis(500);
@@ -22,6 +23,28 @@ const DISK_PATIENCE: Duration = Duration::from_millis(2500);
 /// How long an election may take. It doubles with each that fails, in case the disks are slow.
 const NEXT_TRY_MS: Range<u64> = 150..300;
 const MAX_DOUBLINGS: u32 = 4;
+
+/// How long a bank is without a leader before an operator is told why.
+const FIRST_COMPLAINT: Duration = Duration::from_secs(3);
+
+/// Holds back a [`Need`] until it has lasted, since most pass by themselves.
+#[derive(Default)]
+pub struct Complaint {
+    since: Option<Time>,
+    made: Option<Need>,
+}
+
+impl Complaint {
+    /// What to put out, if that has changed.
+    pub fn update(&mut self, need: Option<Need>, now: Time) -> Option<Output> {
+        self.since = need.as_ref().map(|_| self.since.unwrap_or(now));
+        let need = need.filter(|_| self.since.is_some_and(|since| now >= since + FIRST_COMPLAINT));
+        (need != self.made).then(|| {
+            self.made.clone_from(&need);
+            Output::Need(need)
+        })
+    }
+}
 
 #[derive(Default)]
 pub struct Election {

@@ -42,6 +42,7 @@ pub struct Consensus {
     /// The last [`Output::Lead`] or [`Output::Follow`].
     role: Role,
     election: election::Election,
+    complaint: election::Complaint,
     roll_call: roll_call::RollCall,
     seats: seats::Seats,
     snapshots: snapshots::Snapshots,
@@ -108,6 +109,7 @@ impl Consensus {
             seating: Seating::default(),
             role: Role::Follower(None),
             election: Default::default(),
+            complaint: Default::default(),
             roll_call: Default::default(),
             seats: Default::default(),
             snapshots: snapshots::Snapshots::new(&mut rng),
@@ -156,6 +158,7 @@ impl Consensus {
             self.peers.tick(self.clock.now);
             self.seats.tick(self.node.raft.raft_log.committed);
             self.repeat_roll_call();
+            self.outputs.extend(self.complaint.update(self.need(), self.clock.now));
         }
         self.advance();
     }

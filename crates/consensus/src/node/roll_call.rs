@@ -19,13 +19,14 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use allback_protocol::link::{Address, Time};
+use allback_protocol::wait::Need;
 use raft::INVALID_ID;
 
 use super::Consensus;
 use super::writes::Held;
 use crate::seating::{Id, Replica, Seating};
 use crate::wire::{Message, Presence};
-use crate::{Entry, Position, Term, Waiting};
+use crate::{Entry, Position, Term};
 
 /// How long an ordinary election gets, if it looks possible, before a roll call is held anyway.
 const LAST_RESORT: Duration = Duration::from_millis(1500);
@@ -47,8 +48,8 @@ struct Call {
 }
 
 impl Consensus {
-    /// Why this replica knows of no leader, if it does not.
-    pub fn waiting(&self) -> Option<Waiting> {
+    /// What keeps this replica from having a leader, if it is more than an election.
+    pub fn need(&self) -> Option<Need> {
         if self.leader_address().is_some() || self.peers.present().any(|p| p.leader.is_some()) {
             return None;
         }
@@ -59,17 +60,15 @@ impl Consensus {
         };
         let is_blank = |address: &Address| self.peers.at(address).is_some_and(|there| there.blank);
         let absent = seats(&|address| self.peers.at(address).is_none());
-        Some(if roll.voters.is_empty() {
-            Waiting::Blank
+        if roll.voters.is_empty() {
+            Some(Need::Data)
         } else if let Some(address) = absent.iter().find(|address| self.peers.is_foreign(address)) {
-            Waiting::Foreign(address.clone())
+            Some(Need::RightFolder(address.clone()))
         } else if self.term() > 1 && !roll.has_quorum(|seat| !is_blank(&seat.address)) {
-            Waiting::Lost(seats(&is_blank))
-        } else if !absent.is_empty() {
-            Waiting::Absent(absent)
+            Some(Need::LostDisks(seats(&is_blank)))
         } else {
-            Waiting::Election
-        })
+            (!absent.is_empty()).then_some(Need::Replicas(absent))
+        }
     }
 
     /// The seats that a roll call must hear from.

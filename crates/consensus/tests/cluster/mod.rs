@@ -223,7 +223,7 @@ impl Cluster {
     fn describe(&self) -> String {
         let describe = |p: &Process| {
             let seated = p.consensus.is_seated();
-            format!("{:?} {seated} {} {:?}", p.leads, p.state.len(), p.consensus.waiting())
+            format!("{:?} {seated} {} {:?}", p.leads, p.state.len(), p.consensus.need())
         };
         let machines = self.machines.iter().map(|machine| machine.process.as_ref().map(describe));
         format!("{:#?}", machines.collect::<Vec<_>>())
@@ -330,6 +330,7 @@ impl Cluster {
                     self.leads += 1;
                 }
                 Output::Follow(_) => (process.leads, process.proposals) = (None, VecDeque::new()),
+                Output::Need(_) => {}
                 Output::Replicas(replicas) => {
                     let healthy = replicas.into_iter().filter(|r| r.voter && r.healthy);
                     process.healthy_voters = healthy.map(|replica| replica.address).collect();

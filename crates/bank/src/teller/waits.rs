@@ -1,0 +1,15 @@
+//! Everything that a leader knows to wait for an operator. `status` and `explain` both ask here.
+
+use allback_protocol::wait::{Need, Wait};
+
+use super::Desk;
+use super::lead::Lead;
+
+pub(super) fn of(lead: &Lead, desk: &Desk) -> Vec<Wait> {
+    let mut waits = Vec::new();
+    let witnesses = lead.missing_witnesses(&desk.bank);
+    if !witnesses.is_empty() {
+        waits.push(Wait::of_bank(desk.bank.id, Need::Witnesses(witnesses)));
+    }
+    waits
+}

@@ -1,0 +1,104 @@
+//! Banks whose replicas are started and stopped one by one, as on separate machines.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use serde_json::Value;
+
+use crate::browser::Browser;
+use crate::harness::*;
+
+#[test]
+fn a_bank_without_a_leader_says_what_it_waits_for_even_if_it_is_the_first() {
+    let turn = Turn::take();
+    let mut site = Site::start(&turn, 2);
+    let (page, client) = (free_address(), connect(&site.join()));
+    let _monitor =
+        Process::start(&mut allback(&format!("monitor --http {page} --join {}", site.join())));
+    let job = client.submit_json("stuck", "unknown", "0").unwrap();
+    let browser = Browser::open(&turn, &format!("http://{page}/"));
+    browser.expect("#health", "Every bank is healthy");
+
+    (0..3).for_each(|seat| site.stop(1, seat));
+    site.expect_wait("status", "any_replica");
+    site.run(1, 0);
+    for command in ["status", "explain stuck"] {
+        let wait = site.expect_wait(command, "replicas");
+        assert!(wait["what"].as_str().unwrap().contains(&site.addresses[1][2]), "{wait}");
+        assert!(site.ask(command).stdout.contains("`allback bank --bank 1"));
+    }
+    browser.expect("#waits code", "allback bank --bank 1");
+
+    (1..3).for_each(|seat| site.stop(0, seat));
+    site.expect_wait("status --connect-timeout 2s", "replicas");
+    browser.expect("#waits", "bank 0 has no leader");
+
+    (1..3).for_each(|seat| site.run(0, seat));
+    (1..3).for_each(|seat| site.run(1, seat));
+    eventually("nothing waits", || client.explain(job.id()).unwrap().waits.is_empty());
+    browser.expect("#health", "Every bank is healthy");
+    eventually("the page has no wait", || browser.eval("all('#waits p').length") == 0);
+}
+
+/// Banks of three seats each.
+struct Site<'a> {
+    turn: &'a Turn,
+    /// By bank and seat.
+    addresses: Vec<Vec<String>>,
+    running: BTreeMap<(usize, usize), Process>,
+}
+
+impl<'a> Site<'a> {
+    fn start(turn: &'a Turn, banks: usize) -> Site<'a> {
+        let addresses = (0..banks).map(|_| (0..3).map(|_| free_address()).collect()).collect();
+        let mut site = Site { turn, addresses, running: BTreeMap::new() };
+        for bank in 0..banks {
+            let peers = site.addresses[bank].join(",");
+            let mut create = allback(&format!("bank create --bank {bank} --peers {peers} --dir"));
+            assert_eq!(run(create.arg(site.dir(bank, 0))).code, Some(0));
+            (0..3).for_each(|seat| site.run(bank, seat));
+        }
+        let client = connect(&site.join());
+        eventually("every bank is listed", || total(&client, |_| 1) == banks as u64);
+        site
+    }
+
+    fn join(&self) -> String {
+        self.addresses[0].join(",")
+    }
+
+    fn dir(&self, bank: usize, seat: usize) -> PathBuf {
+        self.turn.path(&format!("bank-{bank}-{seat}"))
+    }
+
+    fn run(&mut self, bank: usize, seat: usize) {
+        let (address, peers) = (&self.addresses[bank][seat], self.addresses[bank].join(","));
+        let mut command = allback(&format!(
+            "bank --bank {bank} --listen {address} --peers {peers} --join {} --dir",
+            self.join()
+        ));
+        self.running.insert((bank, seat), Process::start(command.arg(self.dir(bank, seat))));
+    }
+
+    fn stop(&mut self, bank: usize, seat: usize) {
+        self.running.remove(&(bank, seat));
+    }
+
+    fn ask(&self, args: &str) -> Ran {
+        run(&mut allback(&format!("{args} --join {}", self.join())))
+    }
+
+    /// Waits until the command shows a wait of this kind.
+    #[track_caller]
+    fn expect_wait(&self, command: &str, kind: &str) -> Value {
+        let mut found = None;
+        within(60, kind, || {
+            let json: Value =
+                serde_json::from_str(&self.ask(&format!("{command} --json")).stdout).unwrap();
+            let mut waits = json["waits"].as_array().into_iter().flatten();
+            found = waits.find(|wait| wait["kind"] == kind).cloned();
+            found.is_some()
+        });
+        found.unwrap()
+    }
+}

@@ -1,0 +1,125 @@
+//! What waits for an operator, and the command that ends the wait.
+//!
+//! `status`, `explain` and the status page show every [`Wait`] alike. To add one, add a [`Need`],
+//! and report it from `bank/src/teller/waits.rs`.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::link::Address;
+use crate::{AccountId, BankId};
+
+/// Something that will not go on by itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Wait {
+    /// The bank at which it waits.
+    pub bank: BankId,
+    /// The one job or table that is held up. Without it, any may be.
+    pub account: Option<AccountId>,
+    /// What it waits for.
+    pub need: Need,
+}
+
+/// What an operator must see to. Of the reasons why a bank has no leader, the later say more.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Need {
+    /// Nothing answers at any of the bank's addresses.
+    AnyReplica(Vec<Address>),
+    /// The replicas that answer have empty data folders.
+    Data,
+    /// The bank cannot choose a leader without the replicas at these addresses.
+    Replicas(Vec<Address>),
+    /// What answers at this address belongs elsewhere.
+    RightFolder(Address),
+    /// These replicas have empty folders and are a majority, so confirmed entries may be on no disk.
+    LostDisks(Vec<Address>),
+    /// The bank had to trust its disks, and trades nothing until these banks have vouched for it.
+    Witnesses(Vec<BankId>),
+}
+
+impl Wait {
+    /// A wait that may hold up any job or table.
+    pub fn of_bank(bank: BankId, need: Need) -> Wait {
+        Wait { bank, account: None, need }
+    }
+
+    /// Whether it may be why `account` is still open.
+    pub fn may_hold_up(&self, account: AccountId) -> bool {
+        self.account.is_none_or(|held_up| held_up == account)
+    }
+
+    /// A name for scripts to match on.
+    pub fn kind(&self) -> &'static str {
+        match self.need {
+            Need::AnyReplica(_) => "any_replica",
+            Need::Data => "data",
+            Need::Replicas(_) => "replicas",
+            Need::RightFolder(_) => "right_folder",
+            Need::LostDisks(_) => "lost_disks",
+            Need::Witnesses(_) => "witnesses",
+        }
+    }
+
+    /// What waits, and for what.
+    pub fn what(&self) -> String {
+        let bank = self.bank;
+        match &self.need {
+            Need::AnyReplica(addresses) => {
+                format!("no replica of bank {bank} answers at {}", list(addresses))
+            }
+            Need::Data => format!(
+                "a replica of bank {bank} holds no data, and no leader has brought it any: either \
+                 the bank was never created, or its other replicas are out of reach, or its data \
+                 is lost"
+            ),
+            Need::Replicas(absent) => {
+                format!("bank {bank} has no leader, and is waiting for {}", list(absent))
+            }
+            Need::RightFolder(address) => format!(
+                "bank {bank} has no leader: the replica at {address} belongs to another bank, or \
+                 to one that was created separately"
+            ),
+            Need::LostDisks(blank) => format!(
+                "confirmed data may be lost, so the bank stays stopped: {} have no data, and they \
+                 are a majority of bank {bank}",
+                list(blank)
+            ),
+            Need::Witnesses(banks) => format!(
+                "bank {bank} has restarted, and exchanges no tasks or credit until it has heard \
+                 from bank {}",
+                list(banks)
+            ),
+        }
+    }
+
+    /// What ends the wait, with the command in backquotes. Words in capitals are to be filled in.
+    pub fn remedy(&self) -> String {
+        let bank = self.bank;
+        let start = format!("`allback bank --bank {bank} --dir DIR`");
+        match &self.need {
+            Need::AnyReplica(_) => format!("start its replicas with {start}"),
+            Need::Data => format!(
+                "start its other replicas with {start} or, if the bank is new, run \
+                 `allback bank create --bank {bank} --dir DIR --peers ADDRS`"
+            ),
+            Need::Replicas(_) => format!("run {start} there, if need be on an empty folder"),
+            Need::RightFolder(_) => format!("run {start} there, on this bank's or an empty folder"),
+            Need::LostDisks(_) => format!("bring back one of their disks, and run {start} on it"),
+            Need::Witnesses(banks) => {
+                let first = banks.first().unwrap_or(&BankId::FIRST);
+                format!("start the missing replicas with `allback bank --bank {first} --dir DIR`")
+            }
+        }
+    }
+}
+
+impl fmt::Display for Wait {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}. To end the wait, {}", self.what(), self.remedy())
+    }
+}
+
+fn list(items: &[impl ToString]) -> String {
+    items.iter().map(ToString::to_string).collect::<Vec<_>>().join(" and ")
+}
