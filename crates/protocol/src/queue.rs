@@ -50,6 +50,7 @@ type Levels<T> = BTreeMap<(i32, u32, Option<ScopeId>), Pile<T>>;
 enum End {
     Next,
     Last,
+    Worst,
 }
 
 impl<T> Default for Queue<T> {
@@ -101,6 +102,11 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
         self.pop(job, End::Last)
     }
 
+    /// Takes the task of `job` that would wait longest: the shallowest of the lowest priority.
+    pub fn pop_worst_of(&mut self, job: JobId) -> Option<T> {
+        self.pop(job, End::Worst)
+    }
+
     /// The jobs that have tasks here, in order.
     pub fn jobs(&self) -> impl ExactSizeIterator<Item = JobId> {
         self.jobs.keys().copied()
@@ -150,6 +156,26 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
             !levels.is_empty()
         });
         self.count_out(removed)
+    }
+
+    /// Takes at most `most` of the tasks whose scope is one of `scopes`.
+    pub fn take_of_scopes(&mut self, scopes: impl Fn(ScopeId) -> bool, most: usize) -> Vec<T> {
+        let mut taken = Vec::new();
+        self.jobs.retain(|_, levels| {
+            levels.retain(|&(.., scope), tasks| {
+                let wanted = if scope.is_some_and(&scopes) { most - taken.len() } else { 0 };
+                taken.extend(std::iter::from_fn(|| tasks.pop_newest()).take(wanted));
+                !tasks.is_empty()
+            });
+            !levels.is_empty()
+        });
+        self.len -= taken.len();
+        taken
+    }
+
+    /// How many levels `job` has: one for each priority, depth and scope among its tasks.
+    pub fn levels(&self, job: JobId) -> usize {
+        self.jobs.get(&job).map_or(0, Levels::len)
     }
 
     /// Shows `visit` every task.
@@ -208,6 +234,7 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
         let levels = self.jobs.get_mut(&job)?;
         let mut level = match end {
             End::Next => levels.last_entry()?,
+            End::Worst => levels.first_entry()?,
             End::Last => {
                 let &(best, ..) = levels.last_key_value()?.0;
                 let (&shallowest, _) = levels.range((best, 0, None)..).next()?;
@@ -217,7 +244,7 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
         };
         let task = match end {
             End::Next => level.get_mut().pop_newest(),
-            End::Last => level.get_mut().pop_old(),
+            End::Last | End::Worst => level.get_mut().pop_old(),
         };
         if level.get().is_empty() {
             self.spare = level.remove();

@@ -1,6 +1,6 @@
 //! The tasks on a worker, and what has happened to them since the last commit.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
 use allback_protocol::commit::Report;
 use allback_protocol::link::Time;
@@ -243,6 +243,24 @@ impl Tasks {
         }
     }
 
+    /// Gives the bank what waits here beyond `most` tasks: the worst of the job that has the most.
+    ///
+    /// A bank keeps a worker's tasks unpacked, and takes them all back in the entry that fences it.
+    /// Millions of them would cost it gigabytes, and stall it for seconds.
+    pub fn spill(&mut self, most: usize) {
+        if self.queue.len() <= most {
+            return;
+        }
+        let size = |job| (self.queue.count(job, None, usize::MAX), job);
+        let mut sizes: BinaryHeap<_> = self.queue.jobs().map(size).collect();
+        for _ in most..self.queue.len() {
+            let mut largest = sizes.peek_mut().expect("tasks wait");
+            largest.0 -= 1;
+            let at = self.queue.pop_worst_of(largest.1).expect("it was counted");
+            self.give_up(at);
+        }
+    }
+
     /// Passes waiting tasks to another worker, but keeps half of those that it asks for.
     pub fn pass(&mut self, Pass { job, above, tasks, to }: Pass) {
         let tasks = tasks as usize;
@@ -360,4 +378,20 @@ impl Changes {
         self.sent.len() + self.erred.len() + self.given_up.len() + self.passed.len() > 0
             || self.bytes >= FULL_BYTES / 4
     }
+}
+
+#[test]
+fn a_worker_spills_the_worst_tasks_of_its_largest_job() {
+    use allback_protocol::{BankId, JobId};
+
+    let mut tasks = Tasks::new(0);
+    let jobs_and_priorities = [(0, -9), (1, 3), (1, 1), (1, 4), (1, 2)];
+    for (n, (job, priority)) in (0..).zip(jobs_and_priorities) {
+        let (job, kind) = (JobId::new(BankId::FIRST, job), allback_protocol::task::Kind(0));
+        let (scope, depth, streak, keyed, moved, tables) = Default::default();
+        let label = Label { job, scope, kind, depth, priority, streak };
+        tasks.deliver(TaskId::delivered(n), Delivery { label, keyed, moved, tables, payload: &[] });
+    }
+    tasks.spill(3);
+    assert_eq!(tasks.changes.given_up, [2, 4].map(TaskId::delivered));
 }

@@ -27,6 +27,9 @@ const MAX_PACE_US: u32 = 100_000;
 const DELIVERY_BURST: u32 = 4;
 /// A worker that has missed two pings is probably gone, and tasks sent there would wait for its fence.
 const ABSENCE: Duration = Duration::from_millis(900);
+/// Once those fenced in one tick held this many tasks, the others wait for the next tick. Taking a
+/// whole rack's tasks back at once would stall the bank.
+const RECLAIMED_PER_TICK: u32 = 32_000;
 
 impl Lead {
     pub fn connect_worker(
@@ -97,6 +100,7 @@ impl Lead {
 
     /// Fences those whose lease has run out. Only the log entry does it; this merely proposes.
     pub fn count_leases(&mut self, desk: &Desk, listened: Duration) {
+        let mut reclaimed = 0;
         for (&worker, identity) in &desk.bank.identities.live {
             let attendance = self.workers.entry(worker).or_default();
             attendance.silent_for += listened;
@@ -105,7 +109,9 @@ impl Lead {
             if is_absent != identity.absence.is_some() {
                 self.proposals.push(&Command::Attend { worker, is_absent });
             }
-            if attendance.silent_for > desk.config.settings.lease {
+            if attendance.silent_for > desk.config.settings.lease && reclaimed < RECLAIMED_PER_TICK
+            {
+                reclaimed += identity.held();
                 attendance.silent_for = Duration::ZERO;
                 tracing::warn!(%worker, "fencing a worker whose lease ran out");
                 self.proposals.push(&Command::Fence(worker));

@@ -15,6 +15,8 @@ const SHELF_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_SHELF_DEPTH: u32 = 128;
 /// One commit takes no more requests after this much.
 const REQUESTS_BYTES: usize = 1 << 20;
+/// How many tasks may wait on a worker at a commit, unless it is hungrier. The rest wait at its bank.
+const MAX_WAITING: usize = 16 << 10;
 
 impl Worker {
     /// When the next commit is due.
@@ -64,6 +66,7 @@ impl Worker {
             commit.requests.push(request.clone());
             self.awaited.requests.push((ticket, request, tables));
         }
+        self.tasks.spill(MAX_WAITING.max(4 * commit.appetite.want as usize));
         self.told = Told { appetite: commit.appetite, had_spare: self.spare() > 0 };
         let (commit, flushes) = self.tasks.cut(commit);
         (self.awaited.flushes, self.can_drop) = (flushes, false);
