@@ -1,11 +1,12 @@
 //! The replicated list of open tables.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
-use allback_protocol::TableId;
 use allback_protocol::link::Time;
+use allback_protocol::membership::WrittenOff;
 use allback_protocol::tables::{Copies, Digest, DiskId};
+use allback_protocol::{BankId, TableId};
 use serde::{Deserialize, Serialize};
 
 /// The open tables of one home, and where their saved copies are.
@@ -17,6 +18,11 @@ pub struct Catalog {
     bytes: u64,
     /// For how long each absent disk has been waited for, so that a new leader can carry on.
     pub(crate) absences: Vec<(DiskId, Time)>,
+    /// The removed banks for whose tables this catalog answers too.
+    inherited: BTreeSet<BankId>,
+    /// Open accounts whose records were lost with their home.
+    orphans: BTreeSet<TableId>,
+    written_off: WrittenOff,
 }
 
 /// What is known about one open table.
@@ -50,6 +56,7 @@ impl Catalog {
 
     /// Notes that an account has closed, and returns its record if it was a table's.
     pub fn close(&mut self, table: TableId) -> Option<Record> {
+        self.orphans.remove(&table);
         let record = self.records.remove(&table)?;
         self.bytes = self.bytes.wrapping_sub(record.bytes());
         Some(record)
@@ -90,7 +97,41 @@ impl Catalog {
     /// this is not the opposite of [`Catalog::contains`].
     pub fn has_closed(&self, table: TableId) -> bool {
         let seen = |newest: TableId| newest.home() == table.home() && table <= newest;
-        self.newest.is_some_and(seen) && !self.contains(table)
+        let is_known = self.newest.is_some_and(seen) || self.inherited.contains(&table.home());
+        is_known && !self.contains(table) && !self.is_orphan(table)
+    }
+
+    /// Takes over an account of a removed bank. Without a record, its bytes cannot be found again.
+    pub fn adopt(&mut self, table: TableId, record: Option<Record>) {
+        match record {
+            Some(record) => {
+                self.bytes = self.bytes.wrapping_add(record.bytes());
+                self.records.insert(table, record);
+            }
+            None => _ = self.orphans.insert(table),
+        }
+    }
+
+    /// Notes that every open table of `bank` has been adopted, so that its others have closed.
+    pub fn inherit(&mut self, bank: BankId) {
+        self.inherited.insert(bank);
+    }
+
+    /// Whether `table` is open, but its record and contents were lost with its home.
+    pub fn is_orphan(&self, table: TableId) -> bool {
+        self.orphans.contains(&table)
+    }
+
+    /// Takes all that operators have written off so far.
+    pub fn write_off(&mut self, written_off: WrittenOff) {
+        self.written_off = written_off;
+    }
+
+    /// Whether readers are to give up on `table` when none of its copies is in reach.
+    pub(crate) fn is_written_off(&self, table: TableId, record: &Record) -> bool {
+        let WrittenOff { disks, tables } = &self.written_off;
+        tables.contains(&table)
+            || !record.disks.is_empty() && record.disks.iter().all(|disk| disks.contains(disk))
     }
 
     /// How many tables are open.

@@ -9,6 +9,7 @@
 mod absences;
 mod catalog;
 mod librarian;
+mod missed;
 mod repair;
 mod roster;
 mod tree;

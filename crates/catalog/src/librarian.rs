@@ -7,6 +7,7 @@ use allback_protocol::tables::{Answer, Copies, Disk, DiskId, FromCatalog, MAX_LI
 use allback_protocol::{BankId, TableId, WorkerId};
 use fastrand::Rng;
 
+use crate::missed::Missed;
 use crate::repair::Repairs;
 use crate::roster::Roster;
 use crate::tree::Tree;
@@ -19,6 +20,7 @@ pub struct Librarian {
     rng: Rng,
     roster: Roster,
     repairs: Repairs,
+    missed: Missed,
     /// Who may hold bytes of each open table that its record does not show, and since when.
     /// They are told of the free at once, where others find out at their next audit.
     holders: BTreeMap<TableId, BTreeMap<WorkerId, Time>>,
@@ -69,6 +71,7 @@ impl Librarian {
             rng: Rng::with_seed(seed),
             roster: Roster::default(),
             repairs: Repairs::new(bank, copies),
+            missed: Missed::default(),
             holders: BTreeMap::new(),
             trees: BTreeMap::new(),
             savers: BTreeMap::new(),
@@ -88,6 +91,13 @@ impl Librarian {
         now: Time,
     ) {
         match message {
+            ToCatalog::Place { table, .. }
+            | ToCatalog::Saved(Copies { table, .. })
+            | ToCatalog::Locate(table)
+                if catalog.is_orphan(table) =>
+            {
+                self.answer(from, table, Answer::Lost);
+            }
             ToCatalog::Place { table, covered, avoid } => {
                 if self.look_up(from, table, catalog).is_some() {
                     self.place(from, table, covered, &avoid, now);
@@ -100,6 +110,12 @@ impl Librarian {
             }
             ToCatalog::Locate(table) => {
                 if let Some(record) = self.look_up(from, table, catalog) {
+                    if record.disks.iter().all(|&disk| self.roster.by_disk(disk).is_none()) {
+                        if catalog.is_written_off(table, record) {
+                            return self.answer(from, table, Answer::Lost);
+                        }
+                        self.missed.note(table, now);
+                    }
                     self.locate(from, table, record, now);
                 }
             }
@@ -156,6 +172,7 @@ impl Librarian {
     /// Does the regular work. Call it about every 50 ms.
     pub fn handle_timeout(&mut self, catalog: &Catalog, now: Time) {
         self.roster.forgive(now);
+        self.missed.forget_old(now);
         let frees = std::mem::take(&mut self.frees);
         self.send_lists(frees, FromCatalog::Free);
         if now >= self.repairs_begin {
@@ -164,6 +181,11 @@ impl Librarian {
         if now >= self.sweep.starts {
             self.sweep(catalog, now);
         }
+    }
+
+    /// Some of the tables that readers have long been asking for, with no copy on a live worker.
+    pub fn missed(&self) -> impl Iterator<Item = TableId> {
+        self.missed.for_long()
     }
 
     /// How much it keeps about tables. Once they are all freed, this comes down to zero.

@@ -9,6 +9,7 @@ pub mod explain;
 mod ids;
 pub mod limits;
 pub mod link;
+pub mod membership;
 pub mod message;
 pub mod pace;
 pub mod pack;

@@ -113,6 +113,8 @@ pub enum Answer {
         /// Whom to try, in order. None, if no saved copy is on a live worker.
         sources: Vec<Disk>,
     },
+    /// No copy is in reach, and an operator has written off the table, its disks or its home.
+    Lost,
 }
 
 /// Saved copies of one table.

@@ -38,6 +38,9 @@ pub enum StoreError {
     /// The caller's share of the table was taken back, which only happens when it is fenced.
     #[error("table {0} was freed after this node was fenced")]
     Freed(TableId),
+    /// No copy is in reach, and an operator has said that none is coming back.
+    #[error("table {0} is lost: an operator wrote off the table, its disks or its bank")]
+    Lost(TableId),
     /// The reference was damaged or forged.
     #[error("table {0} does not have the length that its reference gives")]
     WrongLength(TableId),

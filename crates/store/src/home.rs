@@ -47,7 +47,11 @@ impl Homes {
             (self.send)(table.home(), question.clone());
             let deadline = Instant::now() + pause;
             while let Ok(answer) = timeout_at(deadline, answers.recv()).await {
-                if let Some(picked) = pick(answer.flatten().ok_or(StoreError::Freed(table))?) {
+                let answer = answer.flatten().ok_or(StoreError::Freed(table))?;
+                if answer == Answer::Lost {
+                    return Err(StoreError::Lost(table));
+                }
+                if let Some(picked) = pick(answer) {
                     return Ok(picked);
                 }
             }

@@ -1,0 +1,105 @@
+//! Which banks belong to a cluster, and what its operators have given up for lost.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::message::BankInfo;
+use crate::tables::DiskId;
+use crate::{BankId, TableId};
+
+/// What the first bank has decided about removals. Other banks pass it on whole, and never change it.
+///
+/// It travels beside the channels and not in them, since a bank that waits for a lost one to vouch
+/// for it takes no batches.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    /// Rises with each decision.
+    pub version: u64,
+    /// The banks that were members at the last decision. More may have been added since.
+    pub banks: Vec<BankInfo>,
+    /// Every bank that is being removed, or was. Their numbers are never used again.
+    pub removals: BTreeMap<BankId, Removal>,
+    /// The disks and tables that nobody is to wait for.
+    pub written_off: WrittenOff,
+}
+
+/// How far the removal of a bank has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Removal {
+    /// It is being retired, and its workers are moving to other banks.
+    Draining,
+    /// It has no workers left, and is handing its accounts to the first bank.
+    HandingOver,
+    /// The first bank has all that it had.
+    Retired,
+    /// It was declared lost, and the others are counting their credit to find what went with it.
+    Recounting,
+    /// What went with it has been taken off the books.
+    WrittenOff,
+}
+
+/// Table bytes that an operator has declared lost.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WrittenOff {
+    /// A table is lost if all of its copies are on these.
+    pub disks: BTreeSet<DiskId>,
+    /// These are lost wherever their copies were.
+    pub tables: BTreeSet<TableId>,
+}
+
+/// What an operator can tell the first bank to remove. Repeating an order is harmless.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Order {
+    /// Take a live bank out of the cluster, and lose nothing.
+    Retire(BankId),
+    /// Go on without a bank and all that it kept.
+    WriteOffBank(BankId),
+    /// Stop waiting for these disks or tables.
+    WriteOffBytes(WrittenOff),
+}
+
+impl Removal {
+    /// Whether the other banks no longer talk to it.
+    pub fn is_out(self) -> bool {
+        !matches!(self, Removal::Draining | Removal::HandingOver)
+    }
+
+    /// Whether it is over, and the first bank answers for the removed one.
+    pub fn is_complete(self) -> bool {
+        matches!(self, Removal::Retired | Removal::WrittenOff)
+    }
+
+    /// Whether the bank was declared lost.
+    pub fn is_loss(self) -> bool {
+        matches!(self, Removal::Recounting | Removal::WrittenOff)
+    }
+}
+
+impl Membership {
+    /// The banks whose removal is at this stage.
+    pub fn at(&self, stage: Removal) -> impl Iterator<Item = BankId> {
+        self.removals.iter().filter(move |(_, at)| **at == stage).map(|(&bank, _)| bank)
+    }
+
+    /// How many banks were ever declared lost. Each starts a new recount, which has this number.
+    pub fn losses(&self) -> usize {
+        self.removals.values().filter(|removal| removal.is_loss()).count()
+    }
+}
+
+impl fmt::Display for Removal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Removal::Draining => "is being retired: its workers are moving to other banks",
+            Removal::HandingOver => "is being retired: it is handing its accounts to bank 0",
+            Removal::Retired => "was retired",
+            Removal::Recounting => {
+                "is being written off: the other banks are counting their credit"
+            }
+            Removal::WrittenOff => "was written off",
+        })
+    }
+}
