@@ -8,7 +8,7 @@ class AllbackError(Exception):
 
 
 class JobFailed(AllbackError):
-    """One of the job's tasks kept raising. The message has its traceback."""
+    """One of the job's tasks kept raising, or it went over a limit. The message says which."""
 
 
 class JobCancelled(AllbackError):

@@ -3,6 +3,7 @@
 use std::ptr::NonNull;
 use std::sync::OnceLock;
 
+use allback::limits::MAX_NAME_BYTES;
 use allback::{Bytes, Error};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
@@ -85,7 +86,7 @@ fn draw_on<R>(
 #[pymethods]
 impl Context {
     fn spawn(&self, child: &Bound<PyAny>) -> PyResult<()> {
-        let (py, child) = (child.py(), Child::extract(child)?);
+        let (py, child) = (child.py(), Child::extract(child, 0)?);
         self.with(py, |cx| child.spawn(cx))
     }
 
@@ -161,5 +162,9 @@ impl Context {
 
 /// An exception, where Rust has a panic.
 fn check_name(name: &str) -> Result<(), Error> {
-    if (1..=256).contains(&name.len()) { Ok(()) } else { Err(Error::BadName(name.len())) }
+    if (1..=MAX_NAME_BYTES).contains(&name.len()) {
+        Ok(())
+    } else {
+        Err(Error::BadName(name.len()))
+    }
 }

@@ -25,9 +25,10 @@ pub(crate) fn raise(error: Error) -> PyErr {
         | Error::Unreachable { .. }
         | Error::TurnedAway(_)
         | Error::Net(_) => Unreachable::new_err(text),
-        Error::Oversized(_) | Error::BadName(_) | Error::Table(StoreError::OverBudget { .. }) => {
-            PyValueError::new_err(text)
-        }
+        Error::Oversized(_)
+        | Error::BadName(_)
+        | Error::OverLimit(_)
+        | Error::Table(StoreError::OverBudget { .. }) => PyValueError::new_err(text),
         _ => AllbackError::new_err(text),
     }
 }

@@ -1,8 +1,10 @@
 //! A task as `allback/_task.py` encodes it.
 
-use allback::{Context, DynamicTask, Error, Place};
+use allback::limits::MAX_OPEN_SCOPES;
+use allback::{Context, DynamicTask, Error, Limit, Place};
 use pyo3::prelude::*;
 
+use crate::error::raise;
 use crate::table::{self, TableRef};
 
 /// Its type's name, its arguments, the tables in them, its priority and its key.
@@ -35,10 +37,15 @@ pub(crate) struct Child {
 }
 
 impl Child {
-    /// From `(call, members)`.
-    pub fn extract(child: &Bound<PyAny>) -> PyResult<Child> {
+    /// From `(call, members)`, inside so many scopes.
+    pub fn extract(child: &Bound<PyAny>, scopes: usize) -> PyResult<Child> {
+        // Spawning would refuse it too, but by then this could have overflowed the stack.
+        if scopes > MAX_OPEN_SCOPES {
+            return Err(raise(Error::OverLimit(Limit::OpenScopes)));
+        }
         let (call, members): (Call, Option<Vec<Bound<PyAny>>>) = child.extract()?;
-        let members = members.map(|members| members.iter().map(Child::extract).collect());
+        let extract = |member| Child::extract(member, scopes + 1);
+        let members = members.as_ref().map(|members| members.iter().map(extract).collect());
         Ok(Child { place: call.place(), task: call.into_task(), members: members.transpose()? })
     }
 

@@ -4,7 +4,8 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
-use allback_protocol::link::{Address, LinkCommand, LinkEvent, LinkId, MAX_FRAME_BYTES, Time};
+use allback_protocol::limits::MAX_FRAME_BYTES;
+use allback_protocol::link::{Address, LinkCommand, LinkEvent, LinkId, Time};
 use bytes::Bytes;
 use fastrand::Rng;
 use rustc_hash::FxHashMap;

@@ -46,6 +46,6 @@ fn is_expected(error: &allback::Error) -> bool {
         Error::Fenced
             | Error::Cancelled
             | Error::Table(StoreError::TablesFull { .. } | StoreError::Stalled { .. })
-            | Error::Refused(Refusal::JobsFull)
+            | Error::Refused(Refusal::OverLimit(allback::Limit::AllJobs))
     )
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use allback_net::NetError;
 use allback_protocol::commit::Refusal;
-use allback_protocol::limits::MAX_PAYLOAD_BYTES;
+use allback_protocol::limits::{Limit, MAX_NAME_BYTES, MAX_PAYLOAD_BYTES};
 use allback_protocol::wait::Wait;
 use allback_store::StoreError;
 
@@ -35,8 +35,11 @@ pub enum Error {
     #[error("a payload of {0} bytes is over the limit of {MAX_PAYLOAD_BYTES}: put it in a table")]
     Oversized(usize),
     /// A job, pin or counter has an empty or overlong name.
-    #[error("a name must have 1 to 256 bytes, not {0}")]
+    #[error("a name must have 1 to {MAX_NAME_BYTES} bytes, not {0}")]
     BadName(usize),
+    /// The task has made too much of something. The call changed nothing, and retrying cannot help.
+    #[error("that would be {0}")]
+    OverLimit(Limit),
     /// A value's `Serialize` or `Deserialize` failed.
     #[error("cannot encode or decode a value: {0}")]
     Encoding(String),
@@ -75,5 +78,9 @@ pub enum Error {
 }
 
 pub(crate) fn check_name(name: &str) -> Result<(), Error> {
-    if (1..=256).contains(&name.len()) { Ok(()) } else { Err(Error::BadName(name.len())) }
+    if (1..=MAX_NAME_BYTES).contains(&name.len()) {
+        Ok(())
+    } else {
+        Err(Error::BadName(name.len()))
+    }
 }

@@ -49,7 +49,7 @@ mod task;
 mod worker;
 
 pub use allback_protocol::commit::Refusal;
-pub use allback_protocol::limits::{MAX_PAYLOAD_BYTES, MAX_RESULTS_BYTES};
+pub use allback_protocol::limits::{self, Limit, MAX_PAYLOAD_BYTES, MAX_RESULTS_BYTES};
 pub use allback_protocol::status;
 pub use allback_protocol::status::{JobStatus, Verdict};
 pub use allback_protocol::task::Place;

@@ -1,6 +1,7 @@
 //! What goes into a bank's log. An entry is a run of commands.
 
 use allback_catalog::Change;
+use allback_protocol::limits::{MAX_JOB_RESULTS_BYTES, MAX_JOBS_BYTES};
 use allback_protocol::message::{BankInfo, Lane, PerLane, Profile};
 use allback_protocol::shelf::Pass;
 use allback_protocol::{BankId, ClusterId, WorkerId};
@@ -13,11 +14,20 @@ pub struct Rules {
     pub note_units: u32,
     /// After this many errors, a task fails its job.
     pub max_attempts: u32,
+    /// The limit on one job's results. Only tests lower it, to reach it cheaply.
+    pub job_results_bytes: usize,
+    /// The same for all jobs together.
+    pub jobs_bytes: usize,
 }
 
 impl Default for Rules {
     fn default() -> Self {
-        Rules { note_units: u32::MAX, max_attempts: 3 }
+        Rules {
+            note_units: u32::MAX,
+            max_attempts: 3,
+            job_results_bytes: MAX_JOB_RESULTS_BYTES,
+            jobs_bytes: MAX_JOBS_BYTES,
+        }
     }
 }
 
@@ -66,6 +76,11 @@ pub(crate) enum Command<'a> {
     },
     /// The worker missed its lease.
     Fence(WorkerId),
+    /// The worker sent a commit of so many bytes, which is too large for the log.
+    Oversized {
+        worker: WorkerId,
+        bytes: usize,
+    },
     /// Another bank's batch.
     Batch {
         from: BankId,

@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use allback_protocol::limits::MAX_LISTED;
 use allback_protocol::link::Time;
-use allback_protocol::tables::{Answer, Copies, Disk, DiskId, FromCatalog, MAX_LISTED, ToCatalog};
+use allback_protocol::tables::{Answer, Copies, Disk, DiskId, FromCatalog, ToCatalog};
 use allback_protocol::{BankId, TableId, WorkerId};
 use fastrand::Rng;
 

@@ -4,7 +4,8 @@ use std::io;
 use std::path::PathBuf;
 
 use allback_protocol::VERSION;
-use allback_protocol::link::{Address, MAX_FRAME_BYTES};
+use allback_protocol::limits::MAX_FRAME_BYTES;
+use allback_protocol::link::Address;
 
 /// Why a connection could not be made or kept. [`NetError::is_refusal`] says if retrying can help.
 #[derive(Debug, thiserror::Error)]

@@ -1,6 +1,6 @@
 //! A frame is its length, as four little-endian bytes, and then that many bytes.
 
-use allback_protocol::link::MAX_FRAME_BYTES;
+use allback_protocol::limits::MAX_FRAME_BYTES;
 use bytes::{Buf, Bytes, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 

@@ -5,7 +5,8 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use allback_protocol::link::{LinkCommand, LinkEvent, LinkId, MAX_FRAME_BYTES};
+use allback_protocol::limits::MAX_FRAME_BYTES;
+use allback_protocol::link::{LinkCommand, LinkEvent, LinkId};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Semaphore, mpsc, oneshot};

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use allback_net::*;
 use allback_protocol::VERSION;
-use allback_protocol::link::{LinkCommand, LinkEvent, LinkId, MAX_FRAME_BYTES};
+use allback_protocol::limits::MAX_FRAME_BYTES;
+use allback_protocol::link::{LinkCommand, LinkEvent, LinkId};
 use bytes::Bytes;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};

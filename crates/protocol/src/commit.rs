@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::limits::Limit;
 use crate::shelf::Shelf;
 use crate::tables::Copies;
 use crate::task::{Counters, Kind, Output, Place, Spawn, TableIds, Tally};
@@ -224,11 +225,11 @@ pub enum Refusal {
     /// Only a job with a verdict can be deleted.
     #[error("the job is still running: wait for it or cancel it first")]
     StillRunning,
-    /// Retrying helps once some jobs have been deleted.
-    #[error("the cluster keeps too many jobs and results: delete some and try again")]
-    JobsFull,
-    /// What the table is to hold is larger than a task may be.
-    #[error("a table cannot hold that many references, or so large a clean-up task")]
+    /// Retrying helps once some of what is counted has gone.
+    #[error("that would be {0}")]
+    OverLimit(Limit),
+    /// The task or the references in the request are larger than a task may be.
+    #[error("the task is too large, or there are too many references")]
     Oversized,
     /// The request went to another bank than the first.
     #[error("jobs and pins are kept by the first bank")]

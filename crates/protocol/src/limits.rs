@@ -1,17 +1,192 @@
 //! Every limit on what a task or client can make, and on the messages that carry it.
 //!
-//! `docs/limits.md` states the same for users, and a test keeps the two alike.
+//! Each is enforced where the thing is made or added up: the call gets an error, or the job fails
+//! and names the limit. What was accepted is split by its sender to fit the messages, so a receiver
+//! never has to refuse it. `docs/limits.md` says the same to users, and a test keeps the two alike.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
 
 /// The largest encoded task or result. Anything larger belongs in a table.
 pub const MAX_PAYLOAD_BYTES: usize = 1 << 20;
 /// The longest name of a job, pin, counter or task type.
 pub const MAX_NAME_BYTES: usize = 256;
-/// A task's error is cut to this length.
+/// A task's error is [shortened](shorten) to this length.
 pub const MAX_ERROR_BYTES: usize = 4 << 10;
+/// The most that one run may spawn between two flushes. Its worker holds all of that in memory.
+pub const MAX_CHILDREN_BYTES: usize = 1 << 30;
+/// The most names that one task may flush, in all of its runs. Its bank remembers each.
+pub const MAX_FLUSHES: usize = 100_000;
+/// The most scopes that one task may be filling at once, each inside the last.
+pub const MAX_OPEN_SCOPES: usize = 100;
 /// The most counters that one job may have.
 pub const MAX_COUNTERS: usize = 1024;
 /// The most that the results of one scope may add up to. Anything larger belongs in a table.
 pub const MAX_RESULTS_BYTES: usize = 4 << 20;
+/// The most that the results of one job may add up to, each counted by [`result_bytes`].
+pub const MAX_JOB_RESULTS_BYTES: usize = 256 << 20;
+/// When the jobs that are not deleted take up more than this, new ones are refused.
+pub const MAX_JOBS_BYTES: usize = 2 << 30;
+/// Even then a running job may have this much in results and counters. So a modest job is never
+/// failed for what others have left behind.
+pub const JOB_ALLOWANCE_BYTES: usize = 64 << 10;
+/// The most jobs that may be without a verdict at once.
+pub const MAX_RUNNING_JOBS: usize = 10_000;
+/// The most pins that a cluster keeps.
+pub const MAX_PINS: usize = 100_000;
+/// A worker or client that keeps references to so many tables can ask for no more.
+pub const MAX_KEPT_TABLES: usize = 1_000_000;
 
+/// The largest frame that a link carries. It holds a log entry with a commit or batch of any size.
+pub const MAX_FRAME_BYTES: usize = 32 << 20;
 /// The largest commit. A worker splits what it has to say, so that its commits stay well below this.
 pub const MAX_COMMIT_BYTES: usize = 14 << 20;
+/// The largest batch between two banks. Only a single task can bring one near half of this.
+pub const MAX_BATCH_BYTES: usize = 14 << 20;
+/// A receipt, or a page of jobs or results, takes no more once it is this large.
+pub const PAGE_BYTES: usize = 1 << 20;
+/// The most jobs, events or pins that one answer lists.
+pub const PAGE_ITEMS: usize = 1000;
+/// The most tables, or cancelled jobs and scopes, that one message lists.
+pub const MAX_LISTED: usize = 8192;
+
+/// A limit that a call or a job has gone over. It displays as the end of a sentence about that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Limit {
+    /// See [`MAX_CHILDREN_BYTES`].
+    Children,
+    /// See [`MAX_FLUSHES`].
+    Flushes,
+    /// See [`MAX_OPEN_SCOPES`].
+    OpenScopes,
+    /// See [`MAX_COUNTERS`].
+    Counters,
+    /// See [`MAX_RESULTS_BYTES`].
+    ScopeResults,
+    /// See [`MAX_JOB_RESULTS_BYTES`].
+    JobResults,
+    /// See [`MAX_JOBS_BYTES`].
+    AllJobs,
+    /// See [`MAX_RUNNING_JOBS`].
+    RunningJobs,
+    /// See [`MAX_PINS`].
+    Pins,
+    /// See [`MAX_KEPT_TABLES`].
+    KeptTables,
+}
+
+impl Limit {
+    /// How much is allowed, of what, and what to do instead.
+    fn words(self) -> (Amount, &'static str, &'static str) {
+        use Amount::{Bytes, Count};
+        match self {
+            Limit::Children => (
+                Bytes(MAX_CHILDREN_BYTES),
+                "for the children of one run",
+                "flush some, or have children spawn the rest",
+            ),
+            Limit::Flushes => {
+                (Count(MAX_FLUSHES), "flushes of one task", "have a child carry on instead")
+            }
+            Limit::OpenScopes => (
+                Count(MAX_OPEN_SCOPES),
+                "scopes that one task fills at once",
+                "have their members open the deeper ones",
+            ),
+            Limit::Counters => (Count(MAX_COUNTERS), "counters in one job", "emit results instead"),
+            Limit::ScopeResults => (
+                Bytes(MAX_RESULTS_BYTES),
+                "for the results of a scope",
+                "emit tables, or nest scopes",
+            ),
+            Limit::JobResults => {
+                (Bytes(MAX_JOB_RESULTS_BYTES), "for the results of a job", "emit tables")
+            }
+            Limit::AllJobs => {
+                (Bytes(MAX_JOBS_BYTES), "for all jobs with their results", "delete finished jobs")
+            }
+            Limit::RunningJobs => {
+                (Count(MAX_RUNNING_JOBS), "running jobs", "wait for some, or cancel them")
+            }
+            Limit::Pins => {
+                (Count(MAX_PINS), "pins", "unpin some, or pin a table that contains many")
+            }
+            Limit::KeptTables => (
+                Count(MAX_KEPT_TABLES),
+                "tables that one worker or client keeps",
+                "drop references, or put them inside a table",
+            ),
+        }
+    }
+}
+
+impl fmt::Display for Limit {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (amount, what, advice) = self.words();
+        write!(f, "over the limit of {amount} {what}: {advice}")
+    }
+}
+
+enum Amount {
+    Bytes(usize),
+    Count(usize),
+}
+
+impl fmt::Display for Amount {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match *self {
+            Amount::Bytes(bytes @ ..0x10_0000) => write!(f, "{} KiB", bytes >> 10),
+            Amount::Bytes(bytes @ ..0x4000_0000) => write!(f, "{} MiB", bytes >> 20),
+            Amount::Bytes(bytes) => write!(f, "{} GiB", bytes >> 30),
+            Amount::Count(count @ ..1000) => write!(f, "{count}"),
+            Amount::Count(count) => {
+                write!(f, "{},{:03}", Amount::Count(count / 1000), count % 1000)
+            }
+        }
+    }
+}
+
+/// What a result counts for toward the limit of its job: about the memory that it takes at a bank.
+pub fn result_bytes(payload: &[u8], references: usize) -> usize {
+    64 + payload.len() + 32 * references
+}
+
+/// Cuts the middle out of an overlong error, and says so. A traceback has its cause at the end.
+pub fn shorten(error: &mut String) {
+    if error.len() > MAX_ERROR_BYTES {
+        let kept = MAX_ERROR_BYTES / 2 - 32;
+        let cut = error.floor_char_boundary(kept)..error.ceil_char_boundary(error.len() - kept);
+        let gap = format!(" [{} bytes are left out] ", cut.len());
+        error.replace_range(cut, &gap);
+        error.shrink_to_fit();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_docs_state_each_limit_in_the_words_of_its_error() {
+        use Limit::*;
+        let page = include_str!("../../../docs/limits.md");
+        let of_tasks = [Children, Flushes, OpenScopes, Counters, ScopeResults, JobResults];
+        for limit in of_tasks.into_iter().chain([AllJobs, RunningJobs, Pins, KeptTables]) {
+            let (amount, what, _) = limit.words();
+            assert!(page.contains(&format!("**{amount}** {what}")), "{limit}");
+        }
+        for bytes in [MAX_PAYLOAD_BYTES, MAX_ERROR_BYTES, JOB_ALLOWANCE_BYTES] {
+            assert!(page.contains(&format!("**{}**", Amount::Bytes(bytes))), "{bytes}");
+        }
+        assert!(page.contains(&format!("**{MAX_NAME_BYTES} bytes**")));
+    }
+
+    #[test]
+    fn a_long_error_keeps_its_start_and_its_end() {
+        let mut error = format!("start{}end", "é".repeat(1 << 20));
+        shorten(&mut error);
+        assert!(error.len() <= MAX_ERROR_BYTES && error.contains("bytes are left out"));
+        assert!(error.starts_with("start") && error.ends_with("end"));
+    }
+}

@@ -12,9 +12,6 @@ pub type Time = std::time::Duration;
 /// Where a node listens, as `host:port`.
 pub type Address = String;
 
-/// The largest frame that a link carries.
-pub const MAX_FRAME_BYTES: usize = 32 << 20;
-
 /// Names a link to one core. Never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum LinkId {

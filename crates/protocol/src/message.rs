@@ -118,7 +118,8 @@ pub enum FromBank<'a> {
     Shed(u32),
     /// Another worker has too few tasks of a job, or worse ones.
     Pass(Pass),
-    /// Every job and scope that is ending early and not over yet, in order.
+    /// Every job and scope that is ending early and not over yet, in order. If they are too many for
+    /// one message, each has some of them, in turn.
     Cancelled(Vec<AccountId>),
     /// A request that was put off until [later](Reply::Later) can be answered now.
     AskAgain,

@@ -21,9 +21,9 @@ pub enum Verdict {
     Done,
     /// A client cancelled it.
     Cancelled,
-    /// One of its tasks kept erring.
+    /// One of its tasks kept erring, or it went over a limit.
     Failed {
-        /// Names the task and its error.
+        /// Names the task and its error, or the limit.
         reason: String,
     },
 }
@@ -98,8 +98,10 @@ pub struct BankStatus {
     pub tables_live: u64,
     /// The size of those tables, each counted once.
     pub table_bytes: u64,
-    /// The names of its pins.
+    /// The names of its first 1,000 pins, in order.
     pub pins: Vec<String>,
+    /// How many pins it has.
+    pub pin_count: u64,
     /// What it has done since it was created.
     pub totals: Totals,
     /// Its latest few fences, oldest first.

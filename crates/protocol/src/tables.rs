@@ -128,9 +128,6 @@ pub struct Copies {
     pub disks: Vec<DiskId>,
 }
 
-/// The most tables that one message lists.
-pub const MAX_LISTED: usize = 8192;
-
 impl fmt::Display for DiskId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:016x}", self.0)

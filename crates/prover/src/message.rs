@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::str::FromStr;
 
 use allback::Place;
+use allback::limits::MAX_NAME_BYTES;
 
 #[derive(Debug, PartialEq)]
 pub(crate) enum Message<'a> {
@@ -90,7 +91,10 @@ fn split(line: &[u8]) -> Result<(Vec<&str>, &[u8]), Problem> {
 }
 
 fn name(word: &str) -> Result<&str, Problem> {
-    if word.len() > 256 { Err("a name has at most 256 bytes".into()) } else { Ok(word) }
+    match word.len() {
+        ..=MAX_NAME_BYTES => Ok(word),
+        _ => Err(format!("a name has at most {MAX_NAME_BYTES} bytes")),
+    }
 }
 
 fn number<N: FromStr>(word: &str) -> Result<N, Problem> {

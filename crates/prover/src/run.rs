@@ -10,9 +10,6 @@ use crate::Error;
 use crate::message::{self, Child, Message};
 use crate::process::{Process, breach};
 
-/// Scopes that are open at once in one task. Each takes a frame of the slot's stack.
-const MAX_NESTING: u32 = 100;
-
 pub(crate) fn converse(
     process: &mut Process,
     task: &DynamicTask,
@@ -50,9 +47,6 @@ impl Run<'_> {
             let refuse = |problem: &str| Err(breach(&line, problem.into()));
             match message::parse(&line).map_err(|problem| breach(&line, problem))? {
                 Message::Spawn(child) => cx.spawn_at(child.place, &self.task(&line, child)?)?,
-                Message::Scope(_) if nesting == MAX_NESTING => {
-                    return refuse("too many scopes are open");
-                }
                 Message::Scope(then) => {
                     cx.scope(&self.task(&line, then)?, |cx| self.obey(cx, nesting + 1))?;
                 }

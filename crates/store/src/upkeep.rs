@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use allback_protocol::tables::{Copies, Disk, FromCatalog, MAX_LISTED, ToCatalog};
+use allback_protocol::limits::MAX_LISTED;
+use allback_protocol::tables::{Copies, Disk, FromCatalog, ToCatalog};
 use allback_protocol::{BankId, TableId};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::mpsc;

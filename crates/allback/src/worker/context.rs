@@ -5,6 +5,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Instant;
 
+use allback_protocol::limits::{Limit, MAX_CHILDREN_BYTES};
 use allback_protocol::streak::Streak;
 use allback_protocol::task::{Counter, Kind, Label, Place};
 use allback_protocol::{BankId, JobId, WorkerId};
@@ -16,10 +17,11 @@ use rustc_hash::FxHashMap;
 use serde::Serialize;
 
 use super::burst::BurstLock;
+use super::spending::Spending;
 use super::stack::{FULL_BYTES, Stack};
 use crate::error::check_name;
 use crate::node::{Identity, NewTable};
-use crate::{Error, TableRef, Task, TaskError, payload};
+use crate::{Error, Refusal, TableRef, Task, TaskError, payload};
 
 /// What a running task can do.
 ///
@@ -33,6 +35,7 @@ pub struct Context {
     pub(super) effects: Effects,
     /// The children that come after those in `effects`, while they can stay packed.
     pub(super) youngest: Stack,
+    pub(super) spending: Spending,
     /// The name of the task's type.
     pub(super) name: &'static str,
     pub(super) pause: Option<Pause>,
@@ -57,6 +60,11 @@ impl Context {
         if let Err(error) = self.youngest.push(task, depth, |tables| self.identity.check(tables)) {
             return self.watch(Err(error));
         }
+        if self.spending.children_bytes + self.youngest.bytes() > MAX_CHILDREN_BYTES {
+            std::hint::cold_path();
+            self.youngest.pop();
+            return Err(Error::OverLimit(Limit::Children));
+        }
         let stays = place == Place::Anywhere && priority == self.label.priority;
         if !stays || self.youngest.bytes() > FULL_BYTES {
             let child = self.children().last_mut().expect("it was just pushed");
@@ -71,10 +79,12 @@ impl Context {
     /// this task flushes the same name, its children are dropped instead. So give the same name to
     /// the same children in every run, and never use one twice in a run.
     pub fn flush(&mut self, name: u64) -> Result<(), Error> {
-        if self.is_filling_scope() {
+        if self.spending.open_scopes > 0 {
             return Err(Error::FlushInScope);
         }
+        self.spending.flush()?;
         let children = std::mem::take(self.children());
+        self.spending.children_bytes = 0;
         let outcome = self.identity.ask(|worker, now| {
             let mut burst = self.burst.lock();
             burst.harvest(worker, now);
@@ -121,6 +131,7 @@ impl Context {
     /// It fetches no bytes, but waits for the bank that is the table's home.
     pub fn references(&mut self, table: &TableRef) -> Result<Vec<TableRef>, Error> {
         let references = self.identity.references(table);
+        self.spending.get_tables(references.as_ref().map_or(0, Vec::len));
         self.watch(references)
     }
 
@@ -186,11 +197,14 @@ impl Context {
     pub fn emit(&mut self, result: &impl Serialize) -> Result<(), Error> {
         let emitted = payload::encode_result(result)?;
         self.watch(self.identity.check(&emitted.tables))?;
+        self.spending.emit(&emitted)?;
         self.effects.emitted.push(emitted);
         Ok(())
     }
 
     /// Adds to one of the job's counters. The sum wraps, so it can serve as a checksum.
+    ///
+    /// A job with over [`MAX_COUNTERS`](crate::limits::MAX_COUNTERS) counters fails.
     ///
     /// # Panics
     /// If the name is empty or over 256 bytes.
@@ -262,6 +276,7 @@ impl Context {
             label,
             effects: Effects::default(),
             youngest: Stack::default(),
+            spending: Spending::default(),
             name: "",
             pause: None,
             was_hindered: false,
@@ -275,10 +290,12 @@ impl Context {
     pub(super) fn begin(&mut self, kind: Kind, depth: u32, streak: Streak) {
         (self.label.kind, self.label.depth, self.label.streak) = (kind, depth, streak);
         (self.was_hindered, self.has_mapped) = (false, false);
+        self.spending = Spending::default();
     }
 
     /// All children so far. This moves the youngest to `effects`.
     pub(super) fn children(&mut self) -> &mut Vec<Call> {
+        self.spending.children_bytes += self.youngest.bytes();
         self.youngest.unpack(self.label, &mut self.effects.children);
         self.youngest.clear();
         &mut self.effects.children
@@ -286,6 +303,7 @@ impl Context {
 
     fn put_table(&mut self, bytes: Bytes, new: NewTable) -> Result<TableRef, Error> {
         let table = self.identity.put(bytes, new, || !self.is_cancelled());
+        self.spending.get_tables(1);
         self.watch(table)
     }
 
@@ -299,11 +317,14 @@ impl Context {
     #[inline]
     fn watch<T>(&mut self, result: Result<T, Error>) -> Result<T, Error> {
         use StoreError::{Stalled, TablesFull};
-        if let Err(
-            Error::Fenced | Error::Cancelled | Error::Table(TablesFull { .. } | Stalled { .. }),
-        ) = result
-        {
-            self.was_hindered = true;
+        match result {
+            Err(
+                Error::Fenced | Error::Cancelled | Error::Table(TablesFull { .. } | Stalled { .. }),
+            ) => self.was_hindered = true,
+            Err(Error::Refused(Refusal::OverLimit(Limit::KeptTables))) => {
+                self.was_hindered |= !self.spending.has_hoarded()
+            }
+            _ => {}
         }
         result
     }

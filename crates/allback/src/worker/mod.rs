@@ -13,6 +13,7 @@ mod idlers;
 mod pause;
 mod runner;
 mod scope;
+mod spending;
 mod stack;
 
 use std::process::ExitCode;

@@ -14,6 +14,7 @@ use allback_worker::{Effects, Run};
 use tokio::runtime;
 
 use super::context::{Context, Gathered, Pause, Then};
+use super::spending::Spending;
 use crate::TaskError;
 
 impl Context {
@@ -64,8 +65,16 @@ impl Context {
     }
 
     fn lend(&mut self) -> Lent {
-        let Context { name, was_hindered, has_mapped, .. } = *self;
-        Lent { name, was_hindered, has_mapped, gathered: self.gathered.take().map(Box::new) }
+        // This counts the youngest children toward what the run has spent.
+        self.children();
+        let Context { name, was_hindered, has_mapped, spending, .. } = *self;
+        Lent {
+            name,
+            was_hindered,
+            has_mapped,
+            spending,
+            gathered: self.gathered.take().map(Box::new),
+        }
     }
 }
 
@@ -74,6 +83,7 @@ struct Lent {
     name: &'static str,
     was_hindered: bool,
     has_mapped: bool,
+    spending: Spending,
     gathered: Option<Box<Gathered>>,
 }
 
@@ -81,6 +91,7 @@ impl Lent {
     fn restore(self, cx: &mut Context) -> &mut Context {
         (cx.name, cx.gathered) = (self.name, self.gathered.map(|gathered| *gathered));
         (cx.was_hindered, cx.has_mapped) = (self.was_hindered, self.has_mapped);
+        cx.spending = self.spending;
         cx
     }
 }

@@ -1,5 +1,6 @@
 //! What a task can do with scopes.
 
+use allback_protocol::limits::{Limit, MAX_OPEN_SCOPES};
 use allback_protocol::scope::{Continuation, Piece};
 use allback_protocol::task::{Members, Place};
 use allback_worker::{Emitted, Handle};
@@ -59,9 +60,18 @@ impl Context {
         then: &impl Task,
         members: impl FnOnce(&mut Context) -> Result<(), E>,
     ) -> Result<(), E> {
-        let at = self.children().len();
+        if self.spending.open_scopes == MAX_OPEN_SCOPES {
+            return Err(Error::OverLimit(Limit::OpenScopes).into());
+        }
+        let (at, bytes) = (self.children().len(), self.spending.children_bytes);
         self.spawn_at(FILLING, then)?;
-        members(self).inspect_err(|_| self.children().truncate(at))?;
+        self.spending.open_scopes += 1;
+        let filled = members(self);
+        self.spending.open_scopes -= 1;
+        filled.inspect_err(|_| {
+            self.children().truncate(at);
+            self.spending.children_bytes = bytes;
+        })?;
         let members = Members((self.children().len() - at - 1) as u32);
         self.effects.children[at].place = Place::After(members);
         Ok(())
@@ -100,10 +110,6 @@ impl Context {
     /// every task of the scope has finished.
     pub fn scope_was_cancelled(&self) -> bool {
         self.gathered.as_ref().is_some_and(|gathered| gathered.was_cancelled)
-    }
-
-    pub(super) fn is_filling_scope(&self) -> bool {
-        self.effects.children.iter().any(|child| child.place == FILLING)
     }
 }
 

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use allback_credit::Return;
+use allback_protocol::limits::MAX_BATCH_BYTES;
 use allback_protocol::message::{Lane, PerLane, Prefix};
 use allback_protocol::task::Place;
 use allback_protocol::{AccountId, BankId, codec};
@@ -17,7 +18,7 @@ use super::parcel::Parcel;
 use super::task::Task;
 
 /// A batch this large is sealed without waiting.
-const BATCH_BYTES: usize = 512 << 10;
+pub(super) const BATCH_BYTES: usize = 512 << 10;
 
 /// What one bank sends to another.
 #[derive(Debug, Serialize, Deserialize)]
@@ -45,6 +46,8 @@ pub(crate) struct Channel {
     pub received: PerLane<Prefix>,
     /// How many spare tasks the other bank is still to be sent.
     pub owed: u32,
+    /// The size of the results that were sent to each of its accounts since it last took any work.
+    results: BTreeMap<AccountId, usize>,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -107,7 +110,17 @@ impl Channel {
         }
     }
 
+    /// Notes results for `account`, and says how much of them has piled up.
+    pub(super) fn count_results(&mut self, account: AccountId, bytes: usize) -> usize {
+        let piled = self.results.entry(account).or_default();
+        *piled += bytes;
+        *piled
+    }
+
     pub(super) fn trim(&mut self, batches: PerLane<u64>) {
+        if batches[Lane::Work as usize] > self.outboxes[Lane::Work as usize].trimmed.batches {
+            self.results.clear();
+        }
         for (outbox, replicated) in self.outboxes.iter_mut().zip(batches) {
             let is_replicated = |(prefix, _): &mut (Prefix, _)| prefix.batches <= replicated;
             while let Some((prefix, _)) = outbox.batches.pop_front_if(is_replicated) {
@@ -153,6 +166,7 @@ impl Outbox {
         if !self.unsealed.is_empty() {
             let sealed = self.batches.back().map_or(self.trimmed, |(prefix, _)| *prefix);
             let batch = std::mem::take(&mut self.unsealed);
+            debug_assert!(batch.len() <= MAX_BATCH_BYTES, "a batch of {} bytes", batch.len());
             self.batches.push_back((extend(sealed, &batch), batch));
         }
     }

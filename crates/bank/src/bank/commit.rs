@@ -3,6 +3,7 @@
 use allback_catalog::Change;
 use allback_credit::{Ledger, Pool};
 use allback_protocol::commit::{Commit, Part, Report};
+use allback_protocol::limits::{Limit, MAX_FLUSHES};
 use allback_protocol::shelf::MAX_JOBS;
 use allback_protocol::task::{Place, Spawn};
 use allback_protocol::{AccountId, TaskId, WorkerId, codec};
@@ -39,9 +40,14 @@ impl Bank {
                 );
                 self.apply_commit(worker, commit, lenders);
             }
-            Err(breach) => self.fence(worker, format!("its commit was refused: {breach}")),
+            Err(breach) => self.refuse(worker, breach),
         }
         self.pool.clear();
+    }
+
+    /// Fences a worker whose commit cannot be applied. It would otherwise send that again for ever.
+    pub(super) fn refuse(&mut self, worker: WorkerId, breach: Breach) {
+        self.fence(worker, format!("its commit was refused: {breach}"));
     }
 
     fn apply_commit(
@@ -107,6 +113,8 @@ impl Bank {
         // Shares that only move.
         for (parent, name) in commit.flushed {
             backlog.extend(flush(identity, parent, name, ledger));
+            let task = identity.tasks.get_mut(&parent).filter(|task| task.flushes() > MAX_FLUSHES);
+            parcels.extend(task.map(|task| Parcel::over_limit(task, Limit::Flushes, ledger)));
         }
         let mut take_back = |id| identity.take_back(id, ledger);
         let given_up: Vec<_> = commit.given_up.into_iter().filter_map(&mut take_back).collect();

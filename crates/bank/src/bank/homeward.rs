@@ -2,14 +2,15 @@
 
 use std::collections::btree_map::Entry;
 
+use allback_protocol::limits::MAX_JOB_RESULTS_BYTES;
 use allback_protocol::message::Lane;
 
 use super::Bank;
-use super::channel::Item;
+use super::channel::{BATCH_BYTES, Item};
 use super::parcel::Parcel;
 
 impl Bank {
-    pub(super) fn send_home(&mut self, parcel: Parcel) {
+    pub(super) fn send_home(&mut self, mut parcel: Parcel) {
         let account = parcel.share.account();
         if self.scopes.contains(account) {
             return self.file_for_scope(parcel);
@@ -17,9 +18,17 @@ impl Bank {
         if account.home() == self.id {
             return self.file_for_job(parcel);
         }
+        let (channel, bytes) = (self.channels.with(account.home()), parcel.results_bytes());
+        // While home is down nobody stops the job, and its results would fill this bank's memory.
+        if bytes > 0 && channel.count_results(account, bytes) > MAX_JOB_RESULTS_BYTES {
+            parcel.overflow(&mut self.ledger);
+        } else if bytes > BATCH_BYTES {
+            for part in parcel.split_results(BATCH_BYTES, &mut self.ledger) {
+                channel.push(Lane::Work, &Item::Parcel(Box::new(part)));
+            }
+        }
         if !parcel.outputs.is_empty() || parcel.failure.is_some() || parcel.ending.is_some() {
-            let item = Item::Parcel(Box::new(parcel));
-            return self.channels.with(account.home()).push(Lane::Work, &item);
+            return channel.push(Lane::Work, &Item::Parcel(Box::new(parcel)));
         }
         // Mere counts can wait, and add up meanwhile.
         match self.parcels.entry(account) {
@@ -27,6 +36,7 @@ impl Bank {
             Entry::Occupied(mut waiting) => {
                 waiting.get_mut().tally.merge(parcel.tally);
                 waiting.get_mut().counters.merge(&parcel.counters);
+                waiting.get_mut().has_overflowed |= parcel.has_overflowed;
                 parcel.discard(&mut self.ledger);
             }
         }

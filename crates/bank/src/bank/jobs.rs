@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use allback_credit::Share;
 use allback_protocol::commit::{Refusal, Reply};
-use allback_protocol::limits::MAX_COUNTERS;
+use allback_protocol::limits::{
+    JOB_ALLOWANCE_BYTES, Limit, MAX_COUNTERS, MAX_PAYLOAD_BYTES, MAX_RUNNING_JOBS,
+};
 use allback_protocol::status::{EventKind, JobStatus, Verdict};
 use allback_protocol::task::{Counters, Kind, Output, Place, Tally};
 use allback_protocol::{JobId, TableId, WorkerId};
@@ -13,9 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::Bank;
 use super::parcel::{Failure, Parcel};
 use super::task::Task;
-
-/// Past this, new jobs are refused. Running ones never are: that would deadlock them.
-const MAX_JOB_BYTES: usize = 2 << 30;
+use crate::Rules;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Jobs {
@@ -23,6 +23,8 @@ pub(crate) struct Jobs {
     pub by_name: BTreeMap<String, JobId>,
     /// Roughly the memory that they and their results take.
     pub(super) bytes: usize,
+    /// How many have no verdict.
+    running: usize,
 }
 
 /// A job, from its submission until it is deleted.
@@ -34,6 +36,8 @@ pub(crate) struct Job {
     tally: Tally,
     counters: Counters,
     pub outputs: Vec<Output>,
+    /// What `outputs` count for toward the limits.
+    results_bytes: usize,
     /// The tables that `outputs` refer to.
     pub(super) tables: BTreeMap<TableId, Share>,
 }
@@ -73,8 +77,42 @@ impl Job {
         }
     }
 
+    /// Roughly the most that its status takes up in a message.
+    pub fn status_bytes(&self) -> usize {
+        let reason = self.verdict().and_then(Verdict::reason).unwrap_or_default();
+        self.name.len() + reason.len() + self.counters.bytes()
+    }
+
     fn bytes(&self) -> usize {
-        size_of::<Job>() + self.first_task.payload.len() + output_bytes(&self.outputs)
+        let names = 2 * self.name.len() + self.first_task.type_name.len();
+        size_of::<Job>() + names + self.first_task.payload.len() + self.grown_bytes()
+    }
+
+    /// What its tasks have added to it.
+    fn grown_bytes(&self) -> usize {
+        self.results_bytes + self.counters.bytes()
+    }
+
+    /// Takes a parcel's counts and, if there is room, its results. Says which limit it has gone over.
+    ///
+    /// `others` is what the other jobs take up.
+    fn take(&mut self, parcel: &mut Parcel, others: usize, rules: &Rules) -> Option<Limit> {
+        let (before, more) = (self.grown_bytes(), parcel.results_bytes());
+        self.tally.merge(parcel.tally);
+        self.counters.merge(&parcel.counters);
+        if parcel.has_overflowed || self.results_bytes + more > rules.job_results_bytes {
+            return Some(Limit::JobResults);
+        }
+        let grows_large = self.grown_bytes() + more > before.max(JOB_ALLOWANCE_BYTES);
+        if grows_large && others + self.bytes() + more > rules.jobs_bytes {
+            return Some(Limit::AllJobs);
+        }
+        self.results_bytes += more;
+        self.outputs.append(&mut parcel.outputs);
+        // One share of each table is enough. The spare ones are left in the parcel.
+        let spare = parcel.tables.drain(..).flat_map(|it| self.tables.insert(it.account(), it));
+        parcel.tables = spare.collect();
+        (self.counters.names() > MAX_COUNTERS).then_some(Limit::Counters)
     }
 
     fn reason(&self, Failure { kind, errors, error }: Failure) -> String {
@@ -90,10 +128,6 @@ impl Job {
     }
 }
 
-fn output_bytes(outputs: &[Output]) -> usize {
-    outputs.iter().map(|output| size_of::<Output>() + output.payload.len()).sum()
-}
-
 impl Bank {
     /// Opens a job's account, and gives all its credit to the first task.
     pub(super) fn submit(
@@ -107,8 +141,14 @@ impl Bank {
             let same = self.jobs.by_id[&id].first_task == first_task;
             return if same { Ok(Reply::Job(id)) } else { Err(Refusal::NameTaken) };
         }
-        if self.jobs.bytes > MAX_JOB_BYTES {
-            return Err(Refusal::JobsFull);
+        if first_task.payload.len().max(10 * tables.len()) > MAX_PAYLOAD_BYTES {
+            return Err(Refusal::Oversized);
+        }
+        if self.jobs.bytes > self.rules.jobs_bytes {
+            return Err(Refusal::OverLimit(Limit::AllJobs));
+        }
+        if self.jobs.running >= MAX_RUNNING_JOBS {
+            return Err(Refusal::OverLimit(Limit::RunningJobs));
         }
         if !tables
             .iter()
@@ -120,10 +160,20 @@ impl Bank {
         let task =
             Task::first(self.ledger.open(), first_task.kind, tables, &first_task.payload, client);
         let id = task.job();
-        let (tally, counters, outputs, tables) = Default::default();
+        let (tally, counters, outputs, results_bytes, tables) = Default::default();
         let phase = Phase::Running;
-        let job = Job { name: name.clone(), first_task, phase, tally, counters, outputs, tables };
+        let job = Job {
+            name: name.clone(),
+            first_task,
+            phase,
+            tally,
+            counters,
+            outputs,
+            results_bytes,
+            tables,
+        };
         self.jobs.bytes += job.bytes();
+        self.jobs.running += 1;
         self.jobs.by_id.insert(id, job);
         self.jobs.by_name.insert(name, id);
         self.totals.tasks_logged += 1;
@@ -144,28 +194,19 @@ impl Bank {
     }
 
     /// Files a parcel's contents, and only then takes its share back.
-    pub(super) fn file_for_job(&mut self, parcel: Parcel) {
+    pub(super) fn file_for_job(&mut self, mut parcel: Parcel) {
         let id = parcel.share.account();
         let Some(job) = self.jobs.by_id.get_mut(&id) else {
             return self.file_for_cleanup(parcel);
         };
-        job.tally.merge(parcel.tally);
-        job.counters.merge(&parcel.counters);
-        self.jobs.bytes += output_bytes(&parcel.outputs);
-        job.outputs.extend(parcel.outputs);
-        for share in parcel.tables {
-            if let Some(spare) = job.tables.insert(share.account(), share) {
-                self.ledger.give_back(spare);
-            }
-        }
-        if let Some(failure) = parcel.failure {
-            let reason = job.reason(failure);
-            self.end_early(id, Verdict::Failed { reason });
-        } else if job.counters.names() > MAX_COUNTERS {
-            let reason = format!("the job is over the limit of {MAX_COUNTERS} counters");
+        let others = self.jobs.bytes - job.bytes();
+        let limit = job.take(&mut parcel, others, &self.rules);
+        self.jobs.bytes = others + job.bytes();
+        let failure = parcel.failure.take().map(|failure| job.reason(failure));
+        if let Some(reason) = failure.or_else(|| Some(format!("the job went {}", limit?))) {
             self.end_early(id, Verdict::Failed { reason });
         }
-        self.ledger.give_back(parcel.share);
+        parcel.discard(&mut self.ledger);
     }
 
     /// Has every bank drop the job's tasks, unless it is ending already.
@@ -186,6 +227,7 @@ impl Bank {
             Phase::Over(_) => unreachable!("job {id} closed twice"),
         };
         job.phase = Phase::Over(verdict.clone());
+        self.jobs.running -= 1;
         self.events.push(EventKind::Verdict { job: id, name: job.name.clone(), verdict });
     }
 }

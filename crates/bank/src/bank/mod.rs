@@ -49,6 +49,7 @@ use self::parcel::Parcel;
 use self::pins::Pin;
 use self::scopes::{Opening, Scopes};
 use self::task::Task;
+use self::vetting::Breach;
 use crate::command::{Command, Rules};
 
 /// A bank's books: its workers, their tasks and handles, and the accounts that it is home to.
@@ -170,6 +171,7 @@ impl Bank {
                 }
                 Command::Attend { worker, is_absent } => self.identities.attend(worker, is_absent),
                 Command::Fence(worker) => self.fence(worker, "it missed its lease".into()),
+                Command::Oversized { worker, bytes } => self.refuse(worker, Breach::Commit(bytes)),
                 Command::Batch { from, lane, seq, items } => self.receive(from, lane, seq, items),
                 Command::Trim { to, batches } => self.channels.with(to).trim(batches),
                 Command::Seal(lane) => seal[lane as usize] = true,

@@ -2,8 +2,11 @@
 
 use allback_credit::{Ledger, Pool, Share};
 use allback_protocol::commit::Report;
+use allback_protocol::limits::{Limit, result_bytes};
 use allback_protocol::task::{Counters, Kind, Output, Tally};
 use serde::{Deserialize, Serialize};
+
+use super::task::Task;
 
 /// News for the home of a job or scope. It holds a share, so the closing cannot overtake it.
 #[derive(Debug, Serialize, Deserialize)]
@@ -14,6 +17,8 @@ pub(crate) struct Parcel {
     pub outputs: Vec<Output>,
     /// A share for each reference in `outputs`.
     pub tables: Vec<Share>,
+    /// Whether results were dropped on the way, because there were more than any job or scope may have.
+    pub has_overflowed: bool,
     /// For a job.
     pub failure: Option<Failure>,
     /// For a scope.
@@ -40,12 +45,28 @@ pub(crate) enum Ending {
 impl Parcel {
     pub fn empty(share: Share) -> Parcel {
         let (tally, counters, outputs, tables) = Default::default();
-        Parcel { share, tally, counters, outputs, tables, failure: None, ending: None }
+        Parcel {
+            share,
+            tally,
+            counters,
+            outputs,
+            tables,
+            has_overflowed: false,
+            failure: None,
+            ending: None,
+        }
     }
 
     /// Tells a scope that one of its tasks will never finish.
     pub fn abandoning(scope: Share) -> Parcel {
         Parcel { ending: Some(Ending::Abandoned), ..Parcel::empty(scope) }
+    }
+
+    /// Fails the job of a task that has gone over a limit.
+    pub fn over_limit(task: &mut Task, limit: Limit, ledger: &mut Ledger) -> Parcel {
+        let error = format!("a task at depth {} went {limit}", task.depth);
+        let failure = Some(Failure { kind: task.kind, errors: 0, error });
+        Parcel { failure, ..Parcel::empty(ledger.split(&mut task.job)) }
     }
 
     /// Gives a report its shares, from `pool`.
@@ -55,15 +76,55 @@ impl Parcel {
         let tables = tables.map(|&table| pool.withdraw(ledger, table)).collect();
         let (share, ending) =
             (pool.withdraw(ledger, account), cancels.then_some(Ending::Cancelled));
-        Parcel { share, tally, counters, outputs, tables, failure: None, ending }
+        Parcel {
+            share,
+            tally,
+            counters,
+            outputs,
+            tables,
+            has_overflowed: false,
+            failure: None,
+            ending,
+        }
+    }
+
+    /// What its results count for toward the limits of a job.
+    pub fn results_bytes(&self) -> usize {
+        self.outputs.iter().map(output_bytes).sum()
+    }
+
+    /// Moves the results into parcels of their own, each of which stops growing at `enough_bytes`.
+    pub fn split_results(&mut self, enough_bytes: usize, ledger: &mut Ledger) -> Vec<Parcel> {
+        let (mut parts, mut room, mut tables) = (Vec::new(), 0, self.tables.drain(..));
+        for output in self.outputs.drain(..) {
+            if room == 0 {
+                parts.push(Parcel::empty(ledger.split(&mut self.share)));
+                room = enough_bytes;
+            }
+            room = room.saturating_sub(output_bytes(&output));
+            let part = parts.last_mut().expect("the first result made one");
+            part.tables.extend(tables.by_ref().take(output.tables.len()));
+            part.outputs.push(output);
+        }
+        parts
+    }
+
+    /// Drops the results, and has the parcel tell its home that there were too many.
+    pub fn overflow(&mut self, ledger: &mut Ledger) {
+        (self.outputs, self.has_overflowed) = (Vec::new(), true);
+        self.tables.drain(..).for_each(|share| ledger.give_back(share));
     }
 
     pub fn shares(&self) -> impl Iterator<Item = &Share> {
         self.tables.iter().chain([&self.share])
     }
 
-    /// Undoes a parcel that must not arrive.
+    /// Gives back the shares of a parcel that has been filed, or must not arrive.
     pub fn discard(self, ledger: &mut Ledger) {
         self.tables.into_iter().chain([self.share]).for_each(|share| ledger.give_back(share));
     }
+}
+
+fn output_bytes(output: &Output) -> usize {
+    result_bytes(&output.payload, output.tables.len())
 }

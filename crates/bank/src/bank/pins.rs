@@ -2,6 +2,7 @@
 
 use allback_credit::Share;
 use allback_protocol::commit::{Refusal, Reply};
+use allback_protocol::limits::{Limit, MAX_PINS};
 use allback_protocol::{TableId, WorkerId};
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +25,9 @@ impl Bank {
         table: TableId,
         len: u64,
     ) -> Result<Reply, Refusal> {
+        if self.pins.len() >= MAX_PINS && !self.pins.contains_key(&name) {
+            return Err(Refusal::OverLimit(Limit::Pins));
+        }
         let share = self.split_handle(worker, table)?;
         self.unpin(&name);
         self.pins.insert(name, Pin { share, len, since: self.events.now() });

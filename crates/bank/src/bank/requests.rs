@@ -2,16 +2,33 @@
 
 use allback_credit::Share;
 use allback_protocol::commit::{Refusal, Reply, Request};
+use allback_protocol::limits::{Limit, MAX_KEPT_TABLES, PAGE_BYTES};
 use allback_protocol::status::Verdict;
 use allback_protocol::{BankId, TableId, WorkerId};
 
 use super::Bank;
+use super::errand::Purpose;
+use super::identities::Identity;
 use super::jobs::FirstTask;
 
 impl Bank {
     pub(super) fn serve(&mut self, worker: WorkerId, requests: Vec<Request>) {
-        let replies = requests.into_iter().map(|request| self.reply(worker, request));
-        let replies = replies.map(|reply| reply.unwrap_or_else(Reply::Refused)).collect();
+        let (mut replies, mut room) = (Vec::new(), PAGE_BYTES);
+        for request in requests {
+            let reply = if room == 0 {
+                // Each reply can list 100,000 tables. The teller has the worker ask again at once.
+                self.identities.committing(worker).errands_back += 1;
+                Reply::Later
+            } else if keeps_too_many(self.identities.committing(worker), &request) {
+                Reply::Refused(Refusal::OverLimit(Limit::KeptTables))
+            } else {
+                self.reply(worker, request).unwrap_or_else(Reply::Refused)
+            };
+            if let Reply::Tables(tables) = &reply {
+                room = room.saturating_sub(20 * tables.len());
+            }
+            replies.push(reply);
+        }
         self.identities.committing(worker).replies = replies;
     }
 
@@ -71,4 +88,20 @@ impl Bank {
         identity.keep(share, self.events.now(), &mut self.ledger);
         table
     }
+}
+
+/// Whether the request is for more handles, from an identity that has all that it may have.
+fn keeps_too_many(identity: &Identity, request: &Request) -> bool {
+    // The shares that an errand has fetched stay with the identity until it collects them.
+    let is_new = |purpose| !identity.errands.contains_key(&purpose);
+    identity.handles.len() >= MAX_KEPT_TABLES
+        && match *request {
+            Request::OpenTableBeside { nonce, .. } => is_new(Purpose::Opening(nonce)),
+            Request::KeepReferences(table) => is_new(Purpose::References(table)),
+            Request::OpenTable
+            | Request::OpenTableWith(_)
+            | Request::KeepPinned { .. }
+            | Request::KeepOutput { .. } => true,
+            _ => false,
+        }
 }

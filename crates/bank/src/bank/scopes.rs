@@ -6,14 +6,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use allback_credit::{Ledger, Share};
-use allback_protocol::limits::MAX_RESULTS_BYTES;
+use allback_protocol::limits::{Limit, MAX_RESULTS_BYTES};
 use allback_protocol::scope::{Continuation, Piece};
 use allback_protocol::task::{Members, Output, Place};
 use allback_protocol::{AccountId, BankId, ScopeId, codec};
 use serde::{Deserialize, Serialize};
 
 use super::Bank;
-use super::parcel::{Ending, Failure, Parcel};
+use super::parcel::{Ending, Parcel};
 use super::task::{Placed, Task};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -135,16 +135,10 @@ impl Bank {
         scope.ending = scope.ending.max(parcel.ending);
         self.ledger.give_back(parcel.share);
 
-        if scope.bytes > MAX_RESULTS_BYTES {
+        if scope.bytes > MAX_RESULTS_BYTES || parcel.has_overflowed {
             scope.ending = Some(Ending::Abandoned);
-            let error = format!(
-                "the results of a scope at depth {} are over the limit of {MAX_RESULTS_BYTES} \
-                 bytes: emit tables, or nest scopes",
-                continuation.depth
-            );
-            let failure = Some(Failure { kind: continuation.kind, errors: 0, error });
-            let job = self.ledger.split(&mut continuation.job);
-            self.send_home(Parcel { failure, ..Parcel::empty(job) });
+            let failure = Parcel::over_limit(continuation, Limit::ScopeResults, &mut self.ledger);
+            self.send_home(failure);
         } else if parcel.ending == Some(Ending::Cancelled) && !self.cancelled.contains(&id) {
             self.cancel(id);
         }

@@ -131,6 +131,11 @@ impl Task {
         (fences >= SUSPECT_FENCES).then(|| Suspect { fences, depth: self.depth, job: self.job() })
     }
 
+    /// How many names it has flushed, in all of its runs.
+    pub fn flushes(&self) -> usize {
+        self.history.as_ref().map_or(0, |history| history.flushed.len())
+    }
+
     pub fn label(&self) -> Label {
         let Task { kind, depth, priority, streak, .. } = *self;
         Label { job: self.job(), scope: self.scope(), kind, depth, priority, streak }

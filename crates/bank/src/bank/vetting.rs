@@ -2,7 +2,7 @@
 
 use allback_credit::{Pool, Share};
 use allback_protocol::commit::{Commit, Part};
-use allback_protocol::limits::MAX_PAYLOAD_BYTES;
+use allback_protocol::limits::{MAX_COMMIT_BYTES, MAX_PAYLOAD_BYTES};
 use allback_protocol::task::{Output, Spawn};
 use allback_protocol::{AccountId, TaskId, codec};
 
@@ -19,6 +19,8 @@ pub(super) enum Breach {
     NoShare(AccountId),
     #[error("it spawned a task that is too large to deliver")]
     Oversized,
+    #[error("it has {0} bytes, which is over the limit of {MAX_COMMIT_BYTES}")]
+    Commit(usize),
 }
 
 /// Something that the worker still holds after the commit, and from which a share can be split.

@@ -1,7 +1,10 @@
 //! What the leader keeps for each identity: how long it has been silent, and what it has been sent.
 
+use std::collections::BTreeSet;
+use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
+use allback_protocol::limits::MAX_LISTED;
 use allback_protocol::link::{LinkId, Time};
 use allback_protocol::message::FromBank;
 use allback_protocol::pace::Pace;
@@ -9,13 +12,14 @@ use allback_protocol::tables::{FromCatalog, Usage};
 use allback_protocol::{AccountId, TaskId, WorkerId};
 
 use super::links::Links;
-use crate::Bank;
 use crate::bank::identities::Identity;
 
 /// A frame of deliveries this large takes no more.
 const FRAME_BYTES: usize = 256 << 10;
 /// No more is delivered while this much is unread.
 const WINDOW_BYTES: usize = 4 << 20;
+/// The time between two parts of a long list of cancelled jobs and scopes.
+const PART_INTERVAL: Duration = Duration::from_millis(50);
 
 /// What the leader has heard from a live identity during this term.
 #[derive(Default)]
@@ -38,6 +42,7 @@ pub(super) struct Line {
     pub unread_bytes: usize,
     pub pace: Pace,
     pub cancelled: Vec<AccountId>,
+    pub cancelled_at: Time,
     pub errands_back: u64,
 }
 
@@ -72,7 +77,7 @@ impl Line {
             while self.deliveries < identity.sendable() && bytes < FRAME_BYTES {
                 // A worker cannot have finished what it never received, unless it lied.
                 let Some(task) = identity.tasks.get(&TaskId::delivered(self.deliveries)) else {
-                    return links.close(self.link);
+                    return links.refuse(self.link, "a finished task that was never delivered");
                 };
                 bytes += 16 + task.payload.len() + 8 * task.tables.len();
                 tasks.push(task.delivery(worker));
@@ -82,10 +87,28 @@ impl Line {
         }
     }
 
-    pub fn send_cancelled(&mut self, links: &mut Links, bank: &Bank) {
-        if !self.cancelled.iter().eq(&bank.cancelled) {
-            self.cancelled = bank.cancelled.iter().copied().collect();
+    /// Tells the worker what is cancelled, if that has changed. If it is too much for one message, the
+    /// worker is told a part at a time, round and round, and this says when the next is due.
+    pub fn send_cancelled(
+        &mut self,
+        links: &mut Links,
+        cancelled: &BTreeSet<AccountId>,
+        now: Time,
+    ) -> Time {
+        if cancelled.len() <= MAX_LISTED {
+            if !self.cancelled.iter().eq(cancelled) {
+                self.cancelled = cancelled.iter().copied().collect();
+                links.send(self.link, &FromBank::Cancelled(self.cancelled.clone()));
+            }
+            return Time::MAX;
+        }
+        if now >= self.cancelled_at + PART_INTERVAL {
+            let told = self.cancelled.last().filter(|&told| Some(told) < cancelled.last());
+            let untold = cancelled.range((told.map_or(Unbounded, Excluded), Unbounded));
+            self.cancelled = untold.take(MAX_LISTED).copied().collect();
+            self.cancelled_at = now;
             links.send(self.link, &FromBank::Cancelled(self.cancelled.clone()));
         }
+        self.cancelled_at + PART_INTERVAL
     }
 }

@@ -1,6 +1,7 @@
 //! The links that callers have opened to this replica.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::fmt;
 use std::time::Duration;
 
 use allback_protocol::link::{LinkCommand, LinkId, Time};
@@ -81,6 +82,13 @@ impl Links {
     /// Sends a last message.
     pub fn dismiss(&mut self, link: LinkId, message: &FromBank) {
         self.send(link, message);
+        self.close(link);
+    }
+
+    /// Closes a link on which something came that no correct caller sends, and says so.
+    pub fn refuse(&mut self, link: LinkId, what: impl fmt::Display) {
+        let caller = self.open.get(&link).map(|link| link.standing);
+        tracing::warn!(?caller, "closing a link because of {what}");
         self.close(link);
     }
 

@@ -226,7 +226,9 @@ impl Teller {
                     lead.handle_message(desk, link, standing, message, now);
                 }
             }
-            _ => desk.links.close(link),
+            (_, Err(malformed), _) => desk.links.refuse(link, malformed),
+            // It was on its way when this replica closed the link.
+            (None, Ok(_), _) => desk.links.close(link),
         }
     }
 

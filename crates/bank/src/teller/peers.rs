@@ -1,6 +1,7 @@
 //! The leader's side of each other bank. Each of two banks dials the other, and sends on that link.
 
 use allback_protocol::BankId;
+use allback_protocol::limits::MAX_BATCH_BYTES;
 use allback_protocol::link::{LinkCommand, LinkEvent, LinkId, Time};
 use allback_protocol::message::{Caller, FromBank, Hello, ToBank};
 
@@ -42,7 +43,10 @@ impl Lead {
         match message {
             ToBank::Ping => {}
             ToBank::Batch { .. } if doubts => incoming.was_ignored = true,
-            ToBank::Batch { lane, seq, items } if items.len() <= 2 * WINDOW_BYTES => {
+            ToBank::Batch { items, .. } if items.len() > MAX_BATCH_BYTES => {
+                desk.links.refuse(link, format_args!("a batch of {} bytes", items.len()));
+            }
+            ToBank::Batch { lane, seq, items } => {
                 if seq == peer.proposed[lane as usize] + 1 {
                     peer.proposed[lane as usize] = seq;
                     incoming.unacked_bytes += items.len();
@@ -65,7 +69,7 @@ impl Lead {
             ToBank::ToWorker(worker, message) if worker.bank == desk.bank.id => {
                 self.pass_to_worker(desk, worker, message, now);
             }
-            _ => desk.links.close(link),
+            _ => desk.links.refuse(link, "a message that is not a bank's"),
         }
     }
 

@@ -1,9 +1,10 @@
 //! Answers readers from the books. Some queries wait until there is something to say.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use allback_protocol::BankId;
+use allback_protocol::limits::{PAGE_BYTES, PAGE_ITEMS};
 use allback_protocol::link::Time;
 use allback_protocol::message::{Answer, FromBank, Query};
 use allback_protocol::status::{BankStatus, WorkerStatus};
@@ -13,8 +14,9 @@ use super::lead::Lead;
 use super::{Desk, waits};
 use crate::bank::brood::Brood;
 
-const PAGE_ITEMS: usize = 1000;
-const PAGE_BYTES: usize = 1 << 20;
+/// A reader that has been sent this much waits for the next tick. If its link were closed for being
+/// too far behind, it would put all its queries again, with the same outcome.
+const TICK_BYTES: usize = 16 << 20;
 /// More queries than this cannot be from well-behaved readers.
 const MAX_WAITING: usize = 100_000;
 /// A referred worker that is not on its bank's roster by now is not coming, or has no disk.
@@ -23,18 +25,34 @@ const REFERRAL_MEMORY: Duration = Duration::from_secs(30);
 impl Lead {
     pub fn answer_queries(&mut self, desk: &mut Desk, now: Time) {
         let mut waiting = std::mem::take(&mut self.readers.waiting);
-        for (link, ..) in waiting.iter().skip(MAX_WAITING) {
-            desk.links.close(*link);
+        if waiting.len() > MAX_WAITING {
+            let mut queries = BTreeMap::<_, usize>::new();
+            waiting.iter().for_each(|&(link, ..)| *queries.entry(link).or_default() += 1);
+            if let Some((link, most)) = queries.into_iter().max_by_key(|&(_, queries)| queries) {
+                desk.links.refuse(link, format_args!("{most} queries that wait at once"));
+            }
         }
         waiting.retain(|&(link, id, ref query)| {
             if !desk.links.is_open(link) {
                 return false;
             }
+            if self.readers.answered_bytes.get(&link).is_some_and(|&bytes| bytes >= TICK_BYTES) {
+                return true;
+            }
             let Some(answer) = self.answer(desk, query, now) else { return true };
-            desk.links.send(link, &FromBank::Answer { id, answer });
+            let bytes = desk.links.send(link, &FromBank::Answer { id, answer });
+            *self.readers.answered_bytes.entry(link).or_default() += bytes;
             false
         });
         self.readers.waiting = waiting;
+    }
+
+    /// Once a tick: lets those readers go on that had been sent too much.
+    pub fn answer_held_back(&mut self, desk: &mut Desk, now: Time) {
+        let answered = std::mem::take(&mut self.readers.answered_bytes);
+        if answered.into_values().any(|bytes| bytes >= TICK_BYTES) {
+            self.answer_queries(desk, now);
+        }
     }
 
     fn answer(&mut self, desk: &Desk, query: &Query, now: Time) -> Option<Answer> {
@@ -55,7 +73,8 @@ impl Lead {
             Query::Directory => Answer::Banks(bank.directory.infos()),
             Query::Status => Answer::Status(Box::new(self.status(desk)), waits::of(self, desk)),
             Query::Jobs { from } => {
-                let page = from.map_or(jobs.range(..), |from| jobs.range(from..)).take(PAGE_ITEMS);
+                let rest = from.map_or(jobs.range(..), |from| jobs.range(from..)).take(PAGE_ITEMS);
+                let page = page(rest, |(_, job)| job.status_bytes());
                 Answer::Jobs(page.map(|(&id, job)| job.status(id)).collect())
             }
             Query::JobNamed(name) => {
@@ -73,12 +92,7 @@ impl Lead {
                 if unread.is_empty() && job.verdict().is_none() {
                     return None;
                 }
-                let mut bytes = 0;
-                let page = unread.iter().take_while(|output| {
-                    let fits = bytes < PAGE_BYTES;
-                    bytes += output.payload.len() + 8 * (1 + output.tables.len());
-                    fits
-                });
+                let page = page(unread.iter(), |it| it.payload.len() + 8 * (1 + it.tables.len()));
                 Answer::Outputs(page.cloned().collect())
             }
             Query::Events { from, wait: true } if bank.events.since(*from).next().is_none() => {
@@ -142,8 +156,19 @@ impl Lead {
             tables_live: bank.catalog.len() as u64,
             table_bytes: bank.catalog.bytes(),
             pins: bank.pins.keys().take(PAGE_ITEMS).cloned().collect(),
+            pin_count: bank.pins.len() as u64,
             totals: bank.totals,
             fences: bank.events.fences.clone().into(),
         }
     }
+}
+
+/// As many of `items` as make a page, and always the first.
+fn page<T>(items: impl Iterator<Item = T>, bytes: impl Fn(&T) -> usize) -> impl Iterator<Item = T> {
+    let mut filled = 0;
+    items.take_while(move |item| {
+        let has_room = filled < PAGE_BYTES;
+        filled += bytes(item);
+        has_room
+    })
 }

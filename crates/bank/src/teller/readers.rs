@@ -11,6 +11,8 @@ use allback_protocol::{BankId, WorkerId};
 pub(super) struct Readers {
     /// The queries that have no answer yet, each with its reader's number for it.
     pub waiting: Vec<(LinkId, u64, Query)>,
+    /// How much each reader has been sent since the last tick.
+    pub answered_bytes: BTreeMap<LinkId, usize>,
     /// The workers that were sent to each bank and are not on its roster yet, oldest first.
     pub referrals: BTreeMap<BankId, VecDeque<(Time, Option<DiskId>)>>,
 }

@@ -61,7 +61,7 @@ impl Lead {
             }
             (Standing::Reader, ToBank::Withdraw(id)) => self.readers.withdraw(link, id),
             (_, ToBank::Ping) => {}
-            _ => desk.links.close(link),
+            _ => desk.links.refuse(link, "a message that is not a reader's"),
         }
     }
 
@@ -99,6 +99,7 @@ impl Lead {
             self.resolve_doubt(desk, now);
             self.tend_peers(desk, now);
             self.mix(desk, now);
+            self.answer_held_back(desk, now);
             self.librarian.handle_timeout(&desk.bank.catalog, now);
             self.serve_librarian(desk, now);
             self.balance.is_stale = true;

@@ -48,6 +48,7 @@ impl Lead {
             unread_bytes: 0,
             pace: Pace::default(),
             cancelled: Vec::new(),
+            cancelled_at: Time::ZERO,
             errands_back: 0,
         };
         let attendance = self.workers.entry(worker).or_default();
@@ -80,7 +81,10 @@ impl Lead {
         attendance.silent_for = Duration::ZERO;
         match message {
             ToBank::Ping => {}
-            ToBank::Commit { seq, commit } if commit.len() <= MAX_COMMIT_BYTES => {
+            ToBank::Commit { commit, .. } if commit.len() > MAX_COMMIT_BYTES => {
+                self.proposals.push(&Command::Oversized { worker, bytes: commit.len() });
+            }
+            ToBank::Commit { seq, commit } => {
                 if seq == identity.commits + 1 && seq > line.proposed {
                     line.proposed = seq;
                     self.proposals.push(&Command::Commit { worker, seq, commit });
@@ -94,7 +98,7 @@ impl Lead {
             ToBank::ForCatalog { home, message } => {
                 self.pass_to_catalog(desk, worker, home, message, now)
             }
-            _ => desk.links.close(link),
+            _ => desk.links.refuse(link, "a message that is not a worker's"),
         }
     }
 
@@ -146,7 +150,8 @@ impl Lead {
                             self.deliveries_due = self.deliveries_due.min(line.pace.ready_at());
                         }
                     }
-                    line.send_cancelled(links, bank);
+                    let more_at = line.send_cancelled(links, &bank.cancelled, now);
+                    self.deliveries_due = self.deliveries_due.min(more_at);
                     if has_receipt {
                         line.send_receipt(links, bank.position, (pace_us, hush_us), identity);
                         attendance.shedding.0 = 0;

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use allback_protocol::limits::MAX_ERROR_BYTES;
+use allback_protocol::limits;
 use allback_protocol::link::Time;
 use allback_protocol::task::Place;
 
@@ -95,7 +95,7 @@ impl Worker {
     /// The task erred. It will run again, but this counts toward failing its job.
     pub fn fail(&mut self, run: Run, mut error: String) {
         if let Some((at, _)) = self.tasks.stop(run, None) {
-            error.truncate(error.floor_char_boundary(MAX_ERROR_BYTES));
+            limits::shorten(&mut error);
             self.tasks.changes.bytes += error_bytes(&error);
             self.tasks.changes.erred.push((at, error));
         }

@@ -1,0 +1,50 @@
+//! How much of its [limits](crate::limits) a run has used up.
+
+use allback_protocol::limits::{
+    Limit, MAX_FLUSHES, MAX_JOB_RESULTS_BYTES, MAX_KEPT_TABLES, result_bytes,
+};
+use allback_worker::Emitted;
+
+use crate::Error;
+
+/// What one run has made so far. Every tiny task starts with a new one, so it is kept small.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Spending {
+    /// The size of its children since its last flush, but for those that are still packed.
+    pub children_bytes: usize,
+    /// How many scopes it is filling.
+    pub open_scopes: usize,
+    results_bytes: usize,
+    flushes: u32,
+    tables: u32,
+}
+
+impl Spending {
+    pub fn emit(&mut self, result: &Emitted) -> Result<(), Error> {
+        let bytes = self.results_bytes + result_bytes(&result.payload, result.tables.len());
+        if bytes > MAX_JOB_RESULTS_BYTES {
+            return Err(Error::OverLimit(Limit::JobResults));
+        }
+        self.results_bytes = bytes;
+        Ok(())
+    }
+
+    pub fn flush(&mut self) -> Result<(), Error> {
+        if self.flushes as usize == MAX_FLUSHES {
+            return Err(Error::OverLimit(Limit::Flushes));
+        }
+        self.flushes += 1;
+        Ok(())
+    }
+
+    /// It has put so many tables, or taken them out of another.
+    pub fn get_tables(&mut self, tables: usize) {
+        self.tables = self.tables.saturating_add(tables as u32);
+    }
+
+    /// Whether it may be this run's own fault that its worker keeps too many tables. If not, blaming
+    /// it would let one job fail another.
+    pub fn has_hoarded(&self) -> bool {
+        self.tables as usize >= MAX_KEPT_TABLES / 2
+    }
+}
