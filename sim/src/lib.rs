@@ -23,6 +23,7 @@ mod clock;
 mod disk;
 mod fault;
 pub mod garbage;
+mod hostile;
 mod network;
 mod node;
 mod program;
@@ -42,7 +43,7 @@ pub use program::{Mission, Step, TaskNo};
 pub use report::Report;
 pub use seeds::{Failure, run_seeds};
 pub use shape::Shape;
-pub use storm::{garble, simulate};
+pub use storm::{besiege, garble, simulate};
 pub use world::World;
 
 /// So many milliseconds.

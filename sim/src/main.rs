@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::process::ExitCode;
 use std::time::Instant;
 
-use allback_sim::{Failure, garble, run_seeds, simulate};
+use allback_sim::{Failure, besiege, garble, run_seeds, simulate};
 use clap::Parser;
 
 /// Runs allback's banks and workers under simulated faults, and checks every promise
@@ -22,6 +22,9 @@ struct Flags {
     /// Damage frames instead, and check only that nothing crashes
     #[arg(long)]
     garble: bool,
+    /// Add a job that draws its sizes up to and past their limits
+    #[arg(long, conflicts_with = "garble")]
+    hostile: bool,
     /// How many seeds run at once [default: one for each core]
     #[arg(long)]
     threads: Option<usize>,
@@ -32,7 +35,11 @@ struct Flags {
 
 fn main() -> ExitCode {
     let flags = Flags::parse();
-    let run = if flags.garble { garble } else { simulate };
+    let run = match flags {
+        Flags { garble: true, .. } => garble,
+        Flags { hostile: true, .. } => besiege,
+        _ => simulate,
+    };
     if let Some(seed) = flags.seed {
         println!("{:#?}", run(seed, flags.trace));
         return ExitCode::SUCCESS;

@@ -58,6 +58,17 @@ pub enum Step {
     Cancel,
     /// Errs the first so many times that it comes here. Three or more may fail the job.
     Err(u32),
+    /// Always errs, with a message of this length.
+    Rant(usize),
+    /// Adds to the counters with these numbers, whose names are as long as names may be.
+    Count {
+        /// The first of them.
+        first: u32,
+        /// The one after the last.
+        end: u32,
+    },
+    /// Adds the last table to the list so many times more.
+    Clone(usize),
     /// Hands itself back without blame the first time that it comes here.
     GiveUp,
 }

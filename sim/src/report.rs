@@ -50,6 +50,8 @@ report! {
         cancelled,
         /// Jobs that failed.
         failed,
+        /// Those of them that went over a limit.
+        over_limit,
         /// Distinct tasks that ran to completion.
         tasks,
         /// Runs of tasks that were begun.

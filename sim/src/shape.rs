@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use allback_protocol::limits::MAX_JOB_RESULTS_BYTES;
 use fastrand::Rng;
 
 use crate::{ms, one_in, pick};
@@ -31,6 +32,8 @@ pub struct Shape {
     pub copies: usize,
     /// The credit of a new account or note.
     pub note_units: u32,
+    /// The limit on the results of one job.
+    pub job_results_bytes: usize,
     /// How much a log grows before it is replaced by a snapshot.
     pub snapshot_after_bytes: usize,
     /// The pieces in which snapshots are sent.
@@ -59,6 +62,7 @@ impl Default for Shape {
             clients: 1,
             copies: 2,
             note_units: 2,
+            job_results_bytes: MAX_JOB_RESULTS_BYTES,
             snapshot_after_bytes: 8000,
             chunk_bytes: 4000,
             replace_after: ms(3000),
@@ -89,6 +93,7 @@ impl Shape {
             clients: rng.usize(1..=2),
             copies: rng.usize(1..=keepers.min(3)),
             note_units: pick(rng, &[1, 2, 3, u32::MAX]),
+            job_results_bytes: MAX_JOB_RESULTS_BYTES,
             snapshot_after_bytes: pick(rng, &[2000, 2000, 20_000, 1 << 20]),
             chunk_bytes: pick(rng, &[2000, 512 << 10]),
             replace_after: ms(rng.u64(300..4000)),

@@ -23,7 +23,7 @@ pub(crate) struct Shared {
 impl Shared {
     pub fn new(shape: &Shape, disks: BTreeMap<Machine, Disk>, rng: Rng) -> Shared {
         let clock = Rc::new(Clock::new(shape.trace));
-        let checker = Checker::new(shape.banks.len(), clock.clone());
+        let checker = Checker::new(shape, clock.clone());
         Shared { disks: disks.into(), clock, rng: rng.into(), checker: checker.into() }
     }
 

@@ -6,14 +6,14 @@ use std::time::Duration;
 use fastrand::Rng;
 
 use crate::checker::Trust;
-use crate::{Fault, Machine, Report, Shape, World, ms, one_in, pick, workload};
+use crate::{Fault, Machine, Mission, Report, Shape, World, hostile, ms, one_in, pick, workload};
 
 /// Runs one seed, and prints what happens if `trace` is set.
 ///
 /// # Panics
 /// If a promise is broken.
 pub fn simulate(seed: u64, trace: bool) -> Report {
-    let mut storm = Storm::draw(seed, trace);
+    let mut storm = Storm::draw(seed, trace, |_| {});
     storm.rage();
     storm.world.settle()
 }
@@ -23,10 +23,28 @@ pub fn simulate(seed: u64, trace: bool) -> Report {
 /// # Panics
 /// If that crashes a core.
 pub fn garble(seed: u64, trace: bool) -> Report {
-    let mut storm = Storm::draw(seed, trace);
+    let mut storm = Storm::draw(seed, trace, |_| {});
     storm.world.shared.checker().trust_only(Trust::Nothing);
     storm.world.network.garble_rarity = Some(pick(&mut storm.rng, &[5, 20, 100]));
     storm.world.run(storm.span);
+    storm.world.settle()
+}
+
+/// Like [`simulate`], but with a job that makes too much of something, or just not. With an odd seed
+/// there are no faults, and an honest job beside it must be on time.
+///
+/// # Panics
+/// If a promise is broken, or a verdict does not agree with the limits.
+pub fn besiege(seed: u64, trace: bool) -> Report {
+    let mut storm = Storm::draw(seed, trace, hostile::prepare);
+    let Storm { world, rng, span, .. } = &mut storm;
+    if seed % 2 == 1 {
+        hostile::race(world, rng);
+    } else {
+        let root = hostile::draw(world, rng);
+        world.submit(Mission { at: span.mul_f64(rng.f64()), ..Mission::new(root) });
+        storm.rage();
+    }
     storm.world.settle()
 }
 
@@ -62,7 +80,7 @@ enum Kind {
 }
 
 impl Storm {
-    fn draw(seed: u64, trace: bool) -> Storm {
+    fn draw(seed: u64, trace: bool, adjust: fn(&mut Shape)) -> Storm {
         use Kind::*;
         let mut rng = Rng::with_seed(seed);
         let mut shape = Shape { trace, ..Shape::draw(&mut rng) };
@@ -83,6 +101,7 @@ impl Storm {
         let span = ms(if is_long { 70_000 } else { pick(&mut rng, &[1000, 3000, 6000, 12_000]) });
         let mean_gap = ms(pick(&mut rng, &[40, 200, 200, 800])).max(span / 100);
 
+        adjust(&mut shape);
         let mut world = World::new(shape);
         world.shared.trace(format_args!("{:?}", world.shape));
         workload::draw(&mut world, &mut rng, span, is_heavy);

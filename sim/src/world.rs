@@ -316,7 +316,11 @@ impl World {
             seed: rng.u64(..),
             settings: consensus::Settings { snapshot_after_bytes, chunk_bytes, replace_after },
         };
-        let rules = Rules { note_units, ..Rules::default() };
+        let rules = Rules {
+            note_units,
+            job_results_bytes: self.shape.job_results_bytes,
+            ..Rules::default()
+        };
         let settings = Settings { copies, rules, ..Settings::default() };
         (config, TellerConfig { bank, first_bank: first_bank.into(), seed: rng.u64(..), settings })
     }

@@ -146,17 +146,25 @@ impl Checker {
 
 impl Checker {
     pub(super) fn announced(&mut self, id: JobId, name: &str, verdict: Verdict) {
+        let root = name.parse().expect("a job is named after its first task");
+        let exceeded = self.exceeded(root);
         let job = self.job(id);
         assert!(job.verdict.replace(verdict.clone()).is_none(), "P6: job {id} has two verdicts");
         match verdict {
             Verdict::Done => {
                 self.report.done += 1;
-                let root = name.parse().expect("a job is named after its first task");
                 self.check_completed(id, root);
+                assert!(exceeded.is_empty(), "limits: job {id} is done, but over {exceeded:?}");
             }
             Verdict::Cancelled => {
                 assert!(job.was_cancelled, "P6: job {id} was cancelled by nobody");
                 self.report.cancelled += 1;
+            }
+            Verdict::Failed { reason }
+                if exceeded.iter().any(|limit| reason.contains(&limit.to_string())) =>
+            {
+                self.report.failed += 1;
+                self.report.over_limit += 1;
             }
             Verdict::Failed { reason } => {
                 let is_named = |task| reason.contains(&format!("task {task} "));
@@ -165,6 +173,12 @@ impl Checker {
                 self.report.failed += 1;
             }
         }
+    }
+
+    /// Whether the job that began with this task has been announced as done.
+    pub fn is_done(&self, root: TaskNo) -> bool {
+        let job = self.submitted.get(&root).and_then(|job| self.jobs.get(job));
+        job.is_some_and(|job| job.verdict == Some(Verdict::Done))
     }
 
     pub(super) fn has_completed(&self, job: JobId, task: TaskNo) -> bool {

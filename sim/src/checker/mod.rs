@@ -6,6 +6,7 @@
 mod books;
 mod fingerprint;
 mod jobs;
+mod limits;
 mod scopes;
 
 use std::fmt;
@@ -24,7 +25,7 @@ pub(crate) use self::jobs::job_name;
 use self::scopes::Contents;
 use crate::clock::Clock;
 use crate::program::Program;
-use crate::{Report, TaskNo};
+use crate::{Report, Shape, TaskNo};
 
 /// The limits of P5.
 const VERDICT_LIMIT: Duration = Duration::from_secs(5);
@@ -34,6 +35,7 @@ pub(crate) struct Checker {
     pub program: Program,
     pub report: Report,
     pub books: Books,
+    job_results_bytes: usize,
     clock: Rc<Clock>,
     trust: Trust,
     healed_at: Option<Time>,
@@ -65,11 +67,12 @@ pub(crate) enum Trust {
 pub(crate) type Hold = Rc<Option<WorkerId>>;
 
 impl Checker {
-    pub fn new(banks: usize, clock: Rc<Clock>) -> Checker {
+    pub fn new(shape: &Shape, clock: Rc<Clock>) -> Checker {
         Checker {
             program: Program::default(),
             report: Report::default(),
-            books: Books::new(banks),
+            books: Books::new(shape.banks.len()),
+            job_results_bytes: shape.job_results_bytes,
             clock,
             trust: Trust::Everything,
             healed_at: None,

@@ -128,6 +128,17 @@ impl Identity {
                     self.shared.checker().erred(job, task);
                     return Err(Stop::Erred(format!("task {task} erred")));
                 }
+                Step::Rant(bytes) => {
+                    self.shared.checker().erred(job, task);
+                    return Err(Stop::Erred(format!("task {task} erred{}", "!".repeat(bytes))));
+                }
+                Step::Count { first, end } => (first..end).for_each(|name| {
+                    effects.counters.count(&format!("{name:0256}"), Counter::Sum(1))
+                }),
+                Step::Clone(times) => {
+                    let last = tables.last().cloned();
+                    tables.extend(std::iter::repeat_n(last, times).flatten());
+                }
                 Step::GiveUp if self.shared.checker().stumbled(job, task) == 1 => {
                     self.sleep(ms(5)).await;
                     return Err(Stop::Hindered);
@@ -172,7 +183,8 @@ impl Burst {
     /// Takes a finished task's effects, and gives the next task if the burst goes on.
     fn advance(&mut self, effects: &mut Effects) -> Option<Call> {
         let stay = effects.children.iter().all(|child| child.place == Place::Anywhere);
-        if !self.is_allowed || !stay || self.done.bytes() + effects.bytes() > BURST_BYTES {
+        let bytes = |effects: &Effects| effects.bytes() + effects.counters.bytes();
+        if !self.is_allowed || !stay || bytes(&self.done) + bytes(effects) > BURST_BYTES {
             return None;
         }
         self.done.absorb(effects);

@@ -68,13 +68,9 @@ impl Context {
         // This counts the youngest children toward what the run has spent.
         self.children();
         let Context { name, was_hindered, has_mapped, spending, .. } = *self;
-        Lent {
-            name,
-            was_hindered,
-            has_mapped,
-            spending,
-            gathered: self.gathered.take().map(Box::new),
-        }
+        let (spending, gathered) =
+            (Spending { open_scopes: 0, ..spending }, self.gathered.take().map(Box::new));
+        Lent { name, was_hindered, has_mapped, spending, gathered }
     }
 }
 

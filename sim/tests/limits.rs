@@ -1,0 +1,67 @@
+//! Jobs that once stopped others, and a sample of drawn ones.
+
+use allback_protocol::task::Place;
+use allback_sim::{Mission, Shape, Step, World, besiege, ms, run_seeds};
+
+/// Its only workers are at the second bank, so all that they report must cross to the first.
+fn world() -> World {
+    let (banks, workers) = (vec![1, 1], vec![Some(1); 2]);
+    let (snapshot_after_bytes, chunk_bytes) = (64 << 20, 512 << 10);
+    World::new(Shape { banks, workers, snapshot_after_bytes, chunk_bytes, ..Shape::default() })
+}
+
+/// Runs a job, and then an honest one. Says how many were done, and how many failed.
+fn before_an_honest_job(mut world: World, steps: Vec<Step>) -> (u64, u64) {
+    let (hostile, honest) = (world.task(steps), world.task([Step::Work(ms(1))]));
+    world.submit(Mission::new(hostile));
+    world.submit(Mission { at: ms(2000), ..Mission::new(honest) });
+    let report = world.settle();
+    assert_eq!(report.fences, 0);
+    (report.done, report.failed)
+}
+
+#[test]
+fn a_job_with_45_000_counters_fails_and_blocks_no_channel() {
+    assert_eq!(before_an_honest_job(world(), vec![Step::Count { first: 0, end: 45_000 }]), (1, 1));
+}
+
+#[test]
+fn the_errors_of_12_000_children_are_split_over_commits() {
+    let mut world = world();
+    let steps = (0..12_000).map(|_| Step::spawn(world.task([Step::Rant(3500)]))).collect();
+    assert_eq!(before_an_honest_job(world, steps), (1, 1));
+}
+
+#[test]
+fn the_counters_of_many_jobs_are_split_over_commits() {
+    let mut world = World::new(Shape {
+        slots: 80,
+        workers: vec![None],
+        keepers: 1,
+        copies: 1,
+        snapshot_after_bytes: 64 << 20,
+        ..Shape::default()
+    });
+    for _ in 0..80 {
+        let task = world.task([Step::Work(ms(500)), Step::Count { first: 0, end: 1022 }]);
+        world.submit(Mission::new(task));
+    }
+    let report = world.settle();
+    assert_eq!((report.done, report.fences), (80, 0));
+}
+
+#[test]
+fn results_full_of_references_are_split_over_batches() {
+    let mut world = world();
+    let mut emit = || world.task([Step::Clone(40_000), Step::Emit { tables: 40_000, padding: 0 }]);
+    let children: Vec<_> = (0..20).map(|_| Step::spawn_at(Place::Anywhere, emit())).collect();
+    assert_eq!(before_an_honest_job(world, [&[Step::Put], &children[..]].concat()), (2, 0));
+}
+
+#[test]
+fn no_drawn_job_breaks_a_promise_or_delays_an_honest_one() {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    let (report, failures) = run_seeds(0..25 * cores as u64, cores, 5, besiege);
+    assert!(failures.is_empty(), "replay with `allback-sim --hostile --seed N`: {failures:#?}");
+    assert!(report.over_limit > report.seeds / 10, "{report:#?}");
+}
