@@ -67,9 +67,9 @@ impl Context {
     fn lend(&mut self) -> Lent {
         // This counts the youngest children toward what the run has spent.
         self.children();
-        let Context { name, was_hindered, has_mapped, spending, .. } = *self;
-        let (spending, gathered) =
-            (Spending { open_scopes: 0, ..spending }, self.gathered.take().map(Box::new));
+        let Context { name, was_hindered, has_mapped, mut spending, .. } = *self;
+        spending.open_scopes = 0;
+        let gathered = self.gathered.take().map(Box::new);
         Lent { name, was_hindered, has_mapped, spending, gathered }
     }
 }
