@@ -12,8 +12,8 @@
         with allback.LocalCluster() as cluster:
             print(cluster.run(halve, 1_000_000).counters["leaves"])
 
-A task may run more than once, because its worker may fail. What it does through its `Context`
-counts exactly once all the same. What it does to the outside world does not.
+A task may run more than once, because its worker may fail. Its children, results and counts take
+effect exactly once all the same. What it does to `cx.kept` or to the outside world does not.
 """
 
 from ._client import Client, Job, JobStatus, Outcome

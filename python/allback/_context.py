@@ -85,6 +85,9 @@ class Context(Tables):
     def kept(self) -> dict[Any, Any]:
         """What this worker's tasks keep between them.
 
+        It is a cache, and no part of what counts exactly once. A run that fails leaves its changes
+        here and the next run sees them, so never skip work because it is marked here as seen.
+
         Table references belong here and not in a global: this starts afresh when the worker is
         fenced, which is when they become void.
         """

@@ -59,5 +59,6 @@ class Client:
     def results(self, job: object) -> Iterator[Any]: ...
 
 def work(
-    names: list[str], run: Callable[[Context, str, bytes, Sequence[TableRef]], str | None]
+    types: list[tuple[str, str]],
+    run: Callable[[Context, str, bytes, Sequence[TableRef]], str | None],
 ) -> None: ...

@@ -9,7 +9,7 @@ import inspect
 from collections.abc import Callable, Sequence
 from typing import TYPE_CHECKING, Any, Concatenate, Generic, ParamSpec, overload
 
-from . import _modules, _pickling
+from . import _modules, _pickling, _shapes
 from ._native import TableRef
 
 if TYPE_CHECKING:
@@ -17,8 +17,8 @@ if TYPE_CHECKING:
 
 P = ParamSpec("P")
 
-# A task's name, its arguments, the tables in them, its priority and its key.
-Call = tuple[str, bytes, Sequence[TableRef], int, int | None]
+# A task's name and shape, its arguments, the tables in them, its priority and its key.
+Call = tuple[tuple[str, str], bytes, Sequence[TableRef], int, int | None]
 # A call and, if it is the continuation of a scope, the members of that.
 Child = tuple[Call, "list[Child] | None"]
 
@@ -29,23 +29,28 @@ TASKS: dict[str, Task[...]] = {}
 @overload
 def task(function: Callable[Concatenate[Context, P], object], /) -> Task[P]: ...
 @overload
-def task(*, name: str) -> Callable[[Callable[Concatenate[Context, P], object]], Task[P]]: ...
+def task(
+    *, name: str | None = None, version: int | str = 0
+) -> Callable[[Callable[Concatenate[Context, P], object]], Task[P]]: ...
 
 
-def task(function: Any = None, /, *, name: str | None = None) -> Any:
+def task(function: Any = None, /, *, name: str | None = None, version: int | str = 0) -> Any:
     """Makes a task of a function at the top of a module. Its first parameter is a `Context`.
 
     The cluster knows it by `name`, which defaults to the function's. What it returns, unless that
     is None, is a result. If it raises, it runs again; the third time, its job fails.
+
+    It runs only on workers where it has the same signature and `version`. Change the version when
+    the meaning of its arguments changes and the signature does not.
     """
     if function is None:
-        return functools.partial(task, name=name)
+        return functools.partial(task, name=name, version=version)
     if "<locals>" in function.__qualname__:
         raise TypeError(f"workers could not import {function.__qualname__}: move it to the top")
     deferred = inspect.iscoroutinefunction, inspect.isgeneratorfunction, inspect.isasyncgenfunction
     if any(test(function) for test in deferred):
         raise TypeError(f"{function.__name__} must be a plain function, without async or yield")
-    new: Task[...] = Task(function, name or function.__name__)
+    new: Task[...] = Task(function, name or function.__name__, version)
     old = TASKS.get(new.name)
     if old and _modules.of(old.function) != _modules.of(function):
         module = old.function.__module__
@@ -58,10 +63,13 @@ def task(function: Any = None, /, *, name: str | None = None) -> Any:
 class Task(Generic[P]):
     """A function that workers can run. Calling it runs it here and now, as part of the caller."""
 
-    def __init__(self, function: Callable[Concatenate[Context, P], object], name: str) -> None:
+    def __init__(
+        self, function: Callable[Concatenate[Context, P], object], name: str, version: int | str = 0
+    ) -> None:
         functools.update_wrapper(self, function)
         self.function = function
         self.name = name
+        self.version = version
         self._priority = 0
         self._key: int | None = None
 
@@ -72,6 +80,7 @@ class Task(Generic[P]):
         keys go to the same worker, unless that one is gone or swamped.
         """
         other = copy.copy(self)
+        other._type = self._type
         other._priority, other._key = priority, None if key is None else _number(key)
         return other
 
@@ -89,9 +98,14 @@ class Task(Generic[P]):
     def __repr__(self) -> str:
         return f"<task {self.name}>"
 
+    @functools.cached_property
+    def _type(self) -> tuple[str, str]:
+        """Its name and shape. It is found late, when the classes in its annotations are defined."""
+        return self.name, f"version {self.version} of {_shapes.of(self.function)}"
+
     def _call(self, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Call:
         arguments, tables = _pickling.dumps((args, kwargs))
-        return self.name, arguments, tables, self._priority, self._key
+        return self._type, arguments, tables, self._priority, self._key
 
 
 def _find(name: str, priority: int, key: int | None) -> Task[...]:

@@ -37,7 +37,7 @@ def main(modules: list[str]) -> NoReturn:
     gc.freeze()
     threading.Thread(target=collect_cycles, daemon=True).start()
     try:
-        _native.work(list(TASKS), run)
+        _native.work([task._type for task in TASKS.values()], run)
     except AllbackError as error:
         print(f"error: {error}", file=sys.stderr, flush=True)
         os._exit(1)

@@ -7,10 +7,10 @@ use pyo3::prelude::*;
 use crate::error::raise;
 use crate::table::{self, TableRef};
 
-/// Its type's name, its arguments, the tables in them, its priority and its key.
+/// Its type's name and shape, its arguments, the tables in them, its priority and its key.
 #[derive(FromPyObject)]
 pub(crate) struct Call<'py>(
-    String,
+    (String, String),
     Bound<'py, pyo3::types::PyBytes>,
     Vec<TableRef>,
     i32,
@@ -23,9 +23,9 @@ impl Call<'_> {
     }
 
     pub fn into_task(self) -> DynamicTask {
-        let Call(name, arguments, tables, priority, _) = self;
+        let Call((name, shape), arguments, tables, priority, _) = self;
         let (arguments, tables) = (arguments.as_bytes().into(), table::unwrap(tables));
-        DynamicTask { name, arguments, tables, priority }
+        DynamicTask { name, shape, arguments, tables, priority }
     }
 }
 

@@ -11,11 +11,11 @@ use crate::context::Context;
 use crate::error::raise;
 use crate::table;
 
-/// Works until SIGTERM or SIGINT, with options from the environment.
+/// Works until SIGTERM or SIGINT, with options from the environment. `types` are names and shapes.
 ///
 /// `run(context, name, arguments, tables)` runs a task, and returns its traceback if it fails.
 #[pyfunction]
-pub(crate) fn work(py: Python, names: Vec<String>, run: Py<PyAny>) -> PyResult<()> {
+pub(crate) fn work(py: Python, types: Vec<(String, String)>, run: Py<PyAny>) -> PyResult<()> {
     let WorkerFlags { mut options, logging } = WorkerFlags::parse_from(["allback"]);
     // Only one thread runs Python at a time, so more slots help only tasks that wait.
     (options.cores, options.slots) = (Some(1), options.slots.or(Some(1)));
@@ -23,9 +23,9 @@ pub(crate) fn work(py: Python, names: Vec<String>, run: Py<PyAny>) -> PyResult<(
 
     let run = Arc::new(run);
     // A thread that ended would take every `threading.local` with it.
-    let worker = names.iter().fold(Worker::new().keep_threads(), |worker, name| {
+    let worker = types.iter().fold(Worker::new().keep_threads(), |worker, (name, shape)| {
         let run = run.clone();
-        worker.dynamic_task(name, move |task, cx| run_task(&run, task, cx))
+        worker.dynamic_task_shaped(name, shape, move |task, cx| run_task(&run, task, cx))
     });
     py.detach(|| worker.run(options)).map_err(raise)
 }

@@ -1,3 +1,4 @@
+import collections
 import copy
 import json
 import pickle
@@ -153,21 +154,34 @@ def test_bad_input_is_refused(cluster):
         allback.task(lambda cx: None)
     with pytest.raises(ValueError, match="tasks has a task called echo"):
         allback.task(name="echo")(test_bad_input_is_refused)
-    with pytest.raises(allback.JobFailed, match="unknown task type.* echo"):
-        cluster.submit_json("stranger", "stranger", None).wait()
-    cluster.job("stranger").delete()
 
 
-def test_what_one_worker_does_between_tasks():
-    with allback.LocalCluster(1, modules=["tasks"]) as cluster:
-        priorities = [3, -1, 7, 0, 5]
-        results = cluster.run(call, tasks.spawn_by_priority, priorities).results
-        assert [label for _, label in sorted(results)] == sorted(priorities, reverse=True)
+def test_a_task_of_another_signature_or_version_waits_and_the_status_says_why(cluster):
+    def renamed(cx, other):
+        pass
 
-        cluster.run(call, tasks.keep, cluster.put(b"kept"))
-        assert cluster.run(call, tasks.take_kept).results == [b"kept"]
-        expect_no_tables(cluster)
+    def waiting():
+        return [wait["need"]["Worker"] for wait in cluster.status()["waits"]]
 
-        job = cluster.submit("stale", call, tasks.use_an_old_context)
-        status = job.wait()
-        assert (status.requeued, status.counters["stale"]) == (1, 0)
+    for name, task in [
+        ("echo", allback.Task(renamed, "echo")),
+        ("echo", allback.Task(echo.function, "echo", version=2)),
+        ("stranger", allback.Task(echo.function, "stranger")),
+    ]:
+        job = cluster.submit("unmatched", task, 1)
+        [tasks] = within(30, waiting)
+        assert (tasks["name"], len(tasks["others"])) == (name, name == "echo")
+        job.cancel()
+        within(30, lambda job=job: job.status().verdict)
+        job.delete()
+
+
+def test_the_fields_of_an_annotated_class_are_part_of_the_shape():
+    def shape(*fields):
+        def function(cx, goals):
+            pass
+
+        function.__annotations__["goals"] = list[collections.namedtuple("Goal", fields)]
+        return allback.Task(function, "goals")._type
+
+    assert shape("low", "high") == shape("low", "high") != shape("high", "low")

@@ -206,5 +206,12 @@ impl Desk {
 }
 
 fn profile(nonce: u64) -> Profile {
-    Profile { nonce, host: String::new(), pid: 0, slots: 2, disk: None }
+    Profile {
+        nonce,
+        host: String::new(),
+        pid: 0,
+        slots: 2,
+        disk: None,
+        types: [(Kind(0), "")].into_iter().collect(),
+    }
 }

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allback_protocol::link::Time;
-use allback_protocol::task::{Members, Place};
+use allback_protocol::task::{Kind, Members, Place};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 /// Names a task of the program. It is the task's payload, and may be spawned by one parent only.
@@ -222,6 +222,13 @@ fn children(steps: &[Step]) -> impl Iterator<Item = (TaskNo, Place)> {
         _ => None,
     })
 }
+
+/// A task's type. Some workers do not know that of every fourth task, but an [`OUTDATED`] one.
+pub(crate) fn kind_of(task: TaskNo) -> Kind {
+    if task.is_multiple_of(4) { Kind::new("changed", "new") } else { Kind::of("task") }
+}
+
+pub(crate) const OUTDATED: Kind = Kind::new("changed", "old");
 
 /// What a task adds to its job's checksum.
 pub(crate) fn mark(task: TaskNo) -> u64 {

@@ -26,6 +26,8 @@ pub struct Shape {
     pub first_workers: usize,
     /// How many tasks a worker runs at once.
     pub slots: u32,
+    /// Whether every second worker has one of the two task types in an older shape.
+    pub is_mixed: bool,
     /// How many clients share the jobs.
     pub clients: usize,
     /// On how many disks a table is saved.
@@ -59,6 +61,7 @@ impl Default for Shape {
             keepers: 2,
             first_workers: usize::MAX,
             slots: 2,
+            is_mixed: false,
             clients: 1,
             copies: 2,
             note_units: 2,
@@ -81,9 +84,11 @@ impl Shape {
         let workers = rng.usize(1..=6);
         let keepers = rng.usize(1..=workers);
         let wish = |_| (!one_in(rng, 4)).then(|| rng.u16(..count as u16));
+        let (wishes, seed) = ((0..workers).map(wish).collect(), rng.u64(..));
         Shape {
-            workers: (0..workers).map(wish).collect(),
-            seed: rng.u64(..),
+            workers: wishes,
+            seed,
+            is_mixed: seed % 5 == 0,
             banks,
             first_banks,
             spares: one_in(rng, 4).into(),

@@ -71,7 +71,8 @@ impl World {
                 (worker < shape.keepers).then(|| (machine, Disk::new(machine, rng.u64(..)))),
             );
             first.extend((worker < shape.first_workers).then_some(machine));
-            let duty = Duty::Work { wish: wish.map(BankId), slots: shape.slots };
+            let is_outdated = shape.is_mixed && worker % 2 == 1;
+            let duty = Duty::Work { wish: wish.map(BankId), slots: shape.slots, is_outdated };
             roles.push(Role::Node { duty, process: None });
         }
         for _ in 0..shape.clients {

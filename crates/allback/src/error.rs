@@ -43,6 +43,14 @@ pub enum Error {
     /// A value's `Serialize` or `Deserialize` failed.
     #[error("cannot encode or decode a value: {0}")]
     Encoding(String),
+    /// A task type's `Deserialize` refuses the made-up values by which its shape is found.
+    #[error("part of task type `{name}` cannot be traced, so give it a `VERSION` above 0: {shape}")]
+    Untraceable {
+        /// The type's name.
+        name: &'static str,
+        /// What could be traced, with a `?` for the rest.
+        shape: String,
+    },
     /// The cluster refused a request, and changed nothing.
     #[error(transparent)]
     Refused(#[from] Refusal),

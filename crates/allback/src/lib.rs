@@ -35,8 +35,8 @@
 //! # Ok::<(), allback::Error>(())
 //! ```
 //!
-//! **A task may run more than once**, because its worker may fail. What it does through its
-//! [`Context`] counts exactly once all the same. What it does to the outside world does not.
+//! **A task may run more than once**, because its worker may fail. Its children, results and counts
+//! take effect exactly once all the same. What it does to [`Context::kept`] or to the outside world does not.
 
 mod client;
 mod error;
@@ -44,6 +44,7 @@ mod logging;
 mod node;
 mod options;
 mod payload;
+mod shape;
 mod table;
 mod task;
 mod worker;

@@ -5,21 +5,15 @@
 
 use allback_protocol::codec;
 use allback_protocol::limits::MAX_PAYLOAD_BYTES;
-use allback_protocol::task::Kind;
 use allback_worker::{Emitted, Handles};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use serde::de::{self, DeserializeOwned};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::Error;
 use crate::table::{OpenPassage, with_tables};
 
 /// What a reference counts for toward the size of a payload.
 const REFERENCE_BYTES: usize = 10;
-
-/// The kind of a first task that is written in JSON.
-pub(crate) fn json_kind(type_name: &str) -> Kind {
-    Kind::of(&format!("{type_name} as JSON"))
-}
 
 /// Encodes a task at the end of `payload`. After an error, part of it may be there.
 #[inline(always)]
@@ -45,7 +39,27 @@ pub(crate) fn decode_result<T: DeserializeOwned>(
     payload: &[u8],
     mut tables: Handles,
 ) -> Result<T, Error> {
-    with_tables(&mut tables, || ciborium::from_reader(payload)).map_err(encoding)
+    let result = with_tables(&mut tables, || ciborium::from_reader(payload));
+    result.map(|Strict(result)| result).map_err(encoding)
+}
+
+/// A value in a format that names its fields, of which the type must know every one. Serde would skip
+/// the others, and so take an optional field that was renamed for one that is not there.
+pub(crate) struct Strict<T>(pub T);
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for Strict<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut unknown = None;
+        let value = serde_ignored::deserialize(deserializer, |path| {
+            if matches!(path, serde_ignored::Path::Map { .. }) {
+                unknown.get_or_insert_with(|| path.to_string());
+            }
+        })?;
+        match unknown {
+            Some(field) => Err(de::Error::custom(format!("the type has no field `{field}`"))),
+            None => Ok(Strict(value)),
+        }
+    }
 }
 
 #[inline]

@@ -47,6 +47,7 @@ impl TableRef {
 /// What stands for a reference inside a payload. The handles travel beside it, where the runtime
 /// sees them.
 #[derive(Serialize, Deserialize)]
+#[serde(rename = "TableRef")]
 struct Mention {
     table_index: usize,
     len: u64,

@@ -3,12 +3,18 @@
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::Context;
+use crate::{Context, DynamicTask};
 
 /// A piece of work. Its fields are its arguments, and may include [`TableRef`](crate::TableRef)s.
 pub trait Task: Serialize + DeserializeOwned + 'static {
     /// Names this type across the cluster.
     const NAME: &'static str;
+
+    /// A task runs only on workers that have its type in the same shape and the same version.
+    ///
+    /// The shape is found by itself: the names, order and types of fields and variants, at every
+    /// depth. Raise the version for a change that this does not show, such as a new unit for a number.
+    const VERSION: u32 = 0;
 
     /// Does the work, on a thread of its own. It may block, and may take hours.
     ///
@@ -21,6 +27,12 @@ pub trait Task: Serialize + DeserializeOwned + 'static {
     /// Among a job's tasks that wait in one place, higher runs first.
     fn priority(&self) -> i32 {
         0
+    }
+
+    #[doc(hidden)]
+    #[inline(always)]
+    fn as_dynamic(&self) -> Option<&DynamicTask> {
+        None
     }
 }
 

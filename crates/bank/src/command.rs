@@ -1,6 +1,7 @@
 //! What goes into a bank's log. An entry is a run of commands.
 
 use allback_catalog::Change;
+use allback_protocol::kind::TaskTypes;
 use allback_protocol::limits::{MAX_JOB_RESULTS_BYTES, MAX_JOBS_BYTES};
 use allback_protocol::message::{BankInfo, Lane, PerLane, Profile};
 use allback_protocol::shelf::Pass;
@@ -61,6 +62,11 @@ pub(crate) enum Command<'a> {
     Route {
         bank: BankId,
         open: bool,
+    },
+    /// The task types that the workers of `bank` know.
+    Types {
+        bank: BankId,
+        types: TaskTypes,
     },
     Join(Profile),
     Commit {

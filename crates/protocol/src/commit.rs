@@ -117,6 +117,8 @@ pub enum Request {
     },
     /// Keeps a handle to each table that this one contains.
     KeepReferences(TableId),
+    /// Names a type that the worker spawns and cannot run, for the status.
+    NameType(Kind, String),
     /// Starts a job, unless the same was submitted under this name before.
     Submit {
         /// The job's name.

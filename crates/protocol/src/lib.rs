@@ -7,6 +7,7 @@ mod counters;
 pub mod dialer;
 pub mod explain;
 mod ids;
+pub mod kind;
 pub mod limits;
 pub mod link;
 pub mod membership;

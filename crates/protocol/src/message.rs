@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::commit::Reply;
 use crate::explain::Explanation;
+use crate::kind::TaskTypes;
 use crate::link::Address;
 use crate::shelf::{Pass, Shelf};
 use crate::status::{BankStatus, Event, JobStatus};
@@ -59,6 +60,8 @@ pub enum ToBank<'a> {
     },
     /// How much work another bank has.
     Load(Load),
+    /// The task types that another bank's workers know.
+    Types(TaskTypes),
     /// What waits on some of another bank's workers.
     Shelves(Vec<(WorkerId, Shelf)>),
     /// The banks that another bank knows.
@@ -196,6 +199,8 @@ pub struct Profile {
     pub slots: u32,
     /// Where it saves tables.
     pub disk: Option<Disk>,
+    /// The tasks that it can run.
+    pub types: TaskTypes,
 }
 
 /// A bank's entry in the directory.

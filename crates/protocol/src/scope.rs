@@ -5,15 +5,11 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::task::Kind;
-
-/// The payload of a continuation whose scope has closed.
+/// The payload of a continuation whose scope has closed. Its kind [says so](crate::task::Kind::has_results).
 ///
 /// The task's tables are those of `task`, then those of each result in turn.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Continuation<'a> {
-    /// The type of `task`.
-    pub kind: Kind,
     /// The continuation as it was spawned.
     #[serde(borrow)]
     pub task: Piece<'a>,
@@ -22,11 +18,6 @@ pub struct Continuation<'a> {
     pub results: Vec<Piece<'a>>,
     /// Whether one of them cancelled the scope.
     pub was_cancelled: bool,
-}
-
-impl Continuation<'_> {
-    /// The kind of every task with such a payload.
-    pub const KIND: Kind = Kind::of("\0continuation");
 }
 
 /// One of the user's values.

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::count::Count;
 pub use crate::explain::{AccountKind, Explanation, Holder, HolderKind, Holding, Suspect};
+pub use crate::kind::Unmatched;
 use crate::link::Address;
 use crate::tables::Usage;
 pub use crate::task::Tally;

@@ -4,27 +4,12 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 pub use crate::counters::{Counter, Counters};
+pub use crate::kind::Kind;
 use crate::streak::Streak;
 use crate::{AccountId, JobId, ScopeId, TableId, WorkerId};
 
 /// The tables that a task or result refers to. Its payload names them by their index here.
 pub type TableIds = SmallVec<[TableId; 2]>;
-
-/// Says which handler runs a task: a hash of the name of its type.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Kind(pub u32);
-
-impl Kind {
-    /// The kind of the task type called `name` (FNV-1a).
-    pub const fn of(name: &str) -> Kind {
-        let (mut hash, mut i) = (0x811c_9dc5_u32, 0);
-        while i < name.len() {
-            hash = (hash ^ name.as_bytes()[i] as u32).wrapping_mul(0x0100_0193);
-            i += 1;
-        }
-        Kind(hash)
-    }
-}
 
 /// All that the runtime knows of a task besides its payload and its tables.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

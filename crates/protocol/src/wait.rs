@@ -7,6 +7,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::kind::Unmatched;
 use crate::link::Address;
 use crate::{AccountId, BankId};
 
@@ -36,6 +37,8 @@ pub enum Need {
     LostDisks(Vec<Address>),
     /// The bank had to trust its disks, and trades nothing until these banks have vouched for it.
     Witnesses(Vec<BankId>),
+    /// No worker can run these tasks.
+    Worker(Unmatched),
 }
 
 impl Wait {
@@ -58,6 +61,7 @@ impl Wait {
             Need::RightFolder(_) => "right_folder",
             Need::LostDisks(_) => "lost_disks",
             Need::Witnesses(_) => "witnesses",
+            Need::Worker(_) => "worker",
         }
     }
 
@@ -68,6 +72,7 @@ impl Wait {
             Need::AnyReplica(addresses) => {
                 format!("no replica of bank {bank} answers at {}", list(addresses))
             }
+            Need::Worker(tasks) => tasks.to_string(),
             Need::Data => format!(
                 "a replica of bank {bank} holds no data, and no leader has brought it any: either \
                  the bank was never created, or its other replicas are out of reach, or its data \
@@ -106,6 +111,7 @@ impl Wait {
             Need::Replicas(_) => format!("run {start} there, if need be on an empty folder"),
             Need::RightFolder(_) => format!("run {start} there, on this bank's or an empty folder"),
             Need::LostDisks(_) => format!("bring back one of their disks, and run {start} on it"),
+            Need::Worker(_) => "start a worker that matches, or run `allback cancel JOB`".into(),
             Need::Witnesses(banks) => {
                 let first = banks.first().unwrap_or(&BankId::FIRST);
                 format!("start the missing replicas with `allback bank --bank {first} --dir DIR`")

@@ -17,20 +17,21 @@ mod run;
 use std::cell::Cell;
 use std::ffi::OsString;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 
 use allback::{Context, DynamicTask, TaskError, Worker, WorkerOptions};
 
+use self::message::Types;
 use self::process::Process;
 
 /// Is a worker whose task types are those of the prover that `command` starts.
 pub fn run(command: Vec<OsString>, mut options: WorkerOptions) -> Result<(), Error> {
     let (_, types) = Process::start(&command, &|| false)?;
     // A prover ends with its thread, and may take long to start.
-    let (command, mut worker) = (Arc::<[OsString]>::from(command), Worker::new().keep_threads());
-    for name in types {
-        let command = command.clone();
-        worker = worker.dynamic_task(&name, move |task, cx| run_task(&command, &task, cx));
+    let (prover, mut worker) = (Arc::new(Prover { command, types }), Worker::new().keep_threads());
+    for (name, version) in &prover.types {
+        let prover = prover.clone();
+        worker = worker.dynamic_task_shaped(name, version, move |task, cx| prover.run(&task, cx));
     }
     options.tables.as_files = true;
     Ok(worker.run(options)?)
@@ -57,6 +58,9 @@ pub enum Error {
         /// Whether it never read its task.
         was_idle: bool,
     },
+    /// Its program was replaced while the worker ran.
+    #[error("the prover has other task types or versions than when the worker started")]
+    Changed,
     /// It said something that the protocol does not allow.
     #[error("the prover said {line:?}, but {problem}")]
     Protocol {
@@ -81,26 +85,52 @@ thread_local! {
     static IDLE: Cell<Option<Process>> = const { Cell::new(None) };
 }
 
-fn run_task(command: &[OsString], task: &DynamicTask, cx: &mut Context) -> Result<(), TaskError> {
-    if let Some(process) = IDLE.take() {
-        match run_in(process, task, cx) {
-            // It ended between two tasks, which is no fault of this one.
-            Err(Error::Ended { was_idle: true, .. }) => {}
-            result => return Ok(result?),
-        }
-    }
-    let started = Process::start(command, &|| cx.is_cancelled());
-    let (process, _) = started.inspect_err(|_| cx.excuse())?;
-    Ok(run_in(process, task, cx)?)
+/// How to start a prover, and what the worker has told its bank that it knows.
+struct Prover {
+    command: Vec<OsString>,
+    types: Types,
 }
 
-/// Keeps the prover only if it saw the task through. After any other end, nobody knows its state.
-fn run_in(mut process: Process, task: &DynamicTask, cx: &mut Context) -> Result<(), Error> {
-    let result = run::converse(&mut process, task, cx);
-    match &result {
-        Ok(()) | Err(Error::Reported(_)) => IDLE.set(Some(process)),
-        Err(Error::Worker(allback::Error::Cancelled)) => cx.excuse(),
-        Err(_) => {}
+impl Prover {
+    fn run(&self, task: &DynamicTask, cx: &mut Context) -> Result<(), TaskError> {
+        if let Some(process) = IDLE.take() {
+            match self.run_in(process, task, cx) {
+                // It ended between two tasks, which is no fault of this one.
+                Err(Error::Ended { was_idle: true, .. }) => {}
+                result => return Ok(result?),
+            }
+        }
+        let process = self.start(cx).inspect_err(|_| cx.excuse())?;
+        Ok(self.run_in(process, task, cx)?)
     }
-    result
+
+    fn start(&self, cx: &Context) -> Result<Process, Error> {
+        static DRAIN: Once = Once::new();
+        let (process, types) = Process::start(&self.command, &|| cx.is_cancelled())?;
+        if types == self.types {
+            return Ok(process);
+        }
+        DRAIN.call_once(|| {
+            tracing::error!("{}, so the worker stops", Error::Changed);
+            // SAFETY: kill touches no memory.
+            unsafe { libc::kill(libc::getpid(), libc::SIGTERM) };
+        });
+        Err(Error::Changed)
+    }
+
+    /// Keeps the prover only if it saw the task through. After any other end, nobody knows its state.
+    fn run_in(
+        &self,
+        mut process: Process,
+        task: &DynamicTask,
+        cx: &mut Context,
+    ) -> Result<(), Error> {
+        let result = run::converse(&mut process, &self.types, task, cx);
+        match &result {
+            Ok(()) | Err(Error::Reported(_)) => IDLE.set(Some(process)),
+            Err(Error::Worker(allback::Error::Cancelled)) => cx.excuse(),
+            Err(_) => {}
+        }
+        result
+    }
 }

@@ -1,6 +1,6 @@
 //! The lines that a prover writes: words, and for some a free text after ` : `.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::str::FromStr;
 
 use allback::Place;
@@ -35,11 +35,15 @@ pub(crate) struct Child<'a> {
 /// What is wrong with a line.
 pub(crate) type Problem = String;
 
+/// The names of a prover's task types, each with its version, which may be empty.
+pub(crate) type Types = BTreeMap<String, String>;
+
 /// The task types in a prover's first line.
-pub(crate) fn parse_greeting(line: &[u8]) -> Result<BTreeSet<String>, Problem> {
+pub(crate) fn parse_greeting(line: &[u8]) -> Result<Types, Problem> {
     match &split(line)?.0[..] {
         ["allback", "1", types @ ..] if !types.is_empty() => {
-            types.iter().map(|word| name(word).map(String::from)).collect()
+            let types = types.iter().map(|word| word.split_once('@').unwrap_or((word, "")));
+            types.map(|(word, version)| Ok((name(word)?.into(), version.into()))).collect()
         }
         _ => Err("its first line must be `allback 1` and the names of its task types".into()),
     }

@@ -1,6 +1,5 @@
 //! A prover's process, and the line to it.
 
-use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
 use std::os::fd::OwnedFd;
@@ -15,7 +14,7 @@ use allback::MAX_PAYLOAD_BYTES;
 use parking_lot::Mutex;
 
 use crate::Error;
-use crate::message::{self, Problem};
+use crate::message::{self, Problem, Types};
 
 /// How often a task that waits on its prover looks whether it is still wanted.
 const POLL: Duration = Duration::from_millis(100);
@@ -46,7 +45,7 @@ impl Process {
     pub fn start(
         command: &[OsString],
         is_cancelled: IsCancelled,
-    ) -> Result<(Process, BTreeSet<String>), Error> {
+    ) -> Result<(Process, Types), Error> {
         let cannot = |cause| Error::Start { program: command[0].clone(), cause };
         let mut process = Process::spawn(command).map_err(cannot)?;
         let (began, has_warned) = (Instant::now(), std::cell::Cell::new(false));

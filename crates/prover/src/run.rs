@@ -7,11 +7,12 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use crate::Error;
-use crate::message::{self, Child, Message};
+use crate::message::{self, Child, Message, Types};
 use crate::process::{Process, breach};
 
 pub(crate) fn converse(
     process: &mut Process,
+    types: &Types,
     task: &DynamicTask,
     cx: &mut Context,
 ) -> Result<(), Error> {
@@ -20,11 +21,12 @@ pub(crate) fn converse(
     }
     let words = format!("task {} {} : ", task.name, task.tables.len());
     process.give_task(&[words.as_bytes(), &task.arguments], &|| cx.is_cancelled())?;
-    Run { process, tables: task.tables.clone(), mapped: Vec::new() }.obey(cx, 0)
+    Run { process, types, tables: task.tables.clone(), mapped: Vec::new() }.obey(cx, 0)
 }
 
 struct Run<'a> {
     process: &'a mut Process,
+    types: &'a Types,
     /// The prover names tables by their index here.
     tables: Vec<TableRef>,
     /// A table's file lasts for as long as it is mapped.
@@ -107,7 +109,15 @@ impl Run<'_> {
     fn task(&self, line: &[u8], child: Child) -> Result<DynamicTask, Error> {
         let Child { name, tables, priority, arguments, .. } = child;
         let tables = self.choose(line, &tables)?;
-        Ok(DynamicTask { name: name.into(), arguments: arguments.into(), tables, priority })
+        let own = || (name, self.types.get(name).map_or("", String::as_str));
+        let (name, version) = name.split_once('@').unwrap_or_else(own);
+        Ok(DynamicTask {
+            name: name.into(),
+            shape: version.into(),
+            arguments: arguments.into(),
+            tables,
+            priority,
+        })
     }
 
     fn choose(&self, line: &[u8], indices: &[usize]) -> Result<Vec<TableRef>, Error> {

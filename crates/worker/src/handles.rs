@@ -28,6 +28,12 @@ struct Reach {
 }
 
 impl Handle {
+    /// A handle that belongs to no identity, for whoever needs only its type.
+    pub fn void() -> Handle {
+        let table = TableId::new(allback_protocol::BankId::FIRST, 0);
+        Handle(Arc::new(Reach { table, nonce: u64::MAX, carriers: AtomicU32::new(0) }))
+    }
+
     /// The table that it refers to.
     pub fn table(&self) -> TableId {
         self.0.table

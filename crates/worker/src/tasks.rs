@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
 use allback_protocol::commit::Report;
+use allback_protocol::kind::TaskTypes;
 use allback_protocol::link::Time;
 use allback_protocol::queue::Queue;
 use allback_protocol::shelf::{MAX_JOBS, Pass};
@@ -33,6 +34,8 @@ pub struct Run(pub(crate) usize);
 pub(crate) struct Tasks {
     pub held: Slab<Held>,
     pub queue: Queue<usize>,
+    /// What the worker can run. A child of another type goes to the bank.
+    pub types: TaskTypes,
     pub turns: Turns,
     pub tables: Tables,
     /// How many slots are taken, and how many of those by abandoned tasks.
@@ -99,11 +102,12 @@ pub(crate) enum Then {
 }
 
 impl Tasks {
-    pub fn new(nonce: u64) -> Self {
+    pub fn new(nonce: u64, types: TaskTypes) -> Self {
         let (held, queue, staging, changes) = Default::default();
         Tasks {
             held,
             queue,
+            types,
             turns: Turns::default(),
             tables: Tables::new(nonce),
             running: 0,
@@ -193,7 +197,10 @@ impl Tasks {
         let mut members = 0_u32;
         let mut children = effects.children.drain(..).peekable();
         while let Some(child) = children.next() {
-            if child.place == Place::Anywhere && members == 0 {
+            if child.place == Place::Anywhere
+                && members == 0
+                && self.types.contains(child.label.kind)
+            {
                 let (label, is_last) = (child.label, children.peek().is_none());
                 let at = self.bear(child, State::Waiting);
                 if is_last { self.queue.push_heir(&label, at) } else { self.queue.push(&label, at) }
@@ -384,7 +391,7 @@ impl Changes {
 fn a_worker_spills_the_worst_tasks_of_its_largest_job() {
     use allback_protocol::{BankId, JobId};
 
-    let mut tasks = Tasks::new(0);
+    let mut tasks = Tasks::new(0, TaskTypes::default());
     let jobs_and_priorities = [(0, -9), (1, 3), (1, 1), (1, 4), (1, 2)];
     for (n, (job, priority)) in (0..).zip(jobs_and_priorities) {
         let (job, kind) = (JobId::new(BankId::FIRST, job), allback_protocol::task::Kind(0));

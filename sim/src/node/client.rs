@@ -6,12 +6,13 @@ use std::rc::Rc;
 use allback_protocol::commit::Request;
 use allback_protocol::message::{Answer, Query};
 use allback_protocol::status::JobStatus;
-use allback_protocol::task::{Kind, Output};
+use allback_protocol::task::Output;
 use allback_protocol::{JobId, TableId, codec};
 use allback_worker::Outcome;
 
 use super::{Identity, Table};
 use crate::checker::{Hold, job_name};
+use crate::program::kind_of;
 use crate::{Mission, ms};
 
 /// A mission, and what its client has written down about it.
@@ -108,7 +109,7 @@ impl Identity {
         let request = Request::Submit {
             name: job_name(mission.root),
             type_name: "task".into(),
-            kind: Kind::of("task"),
+            kind: kind_of(mission.root),
             tables: tables.iter().map(|table| table.handle.table()).collect(),
             payload: codec::encode(&mission.root).into(),
         };

@@ -17,6 +17,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use allback_protocol::commit::Request;
+use allback_protocol::kind::TaskTypes;
 use allback_protocol::link::{Address, LinkEvent, Time};
 use allback_protocol::message::{Answer, Profile, Query};
 use allback_protocol::{BankId, TableId, WorkerId, tables};
@@ -28,12 +29,13 @@ use crate::Machine;
 use crate::checker::Hold;
 use crate::disk::Disk;
 use crate::network::{Network, Port};
+use crate::program::{OUTDATED, kind_of};
 use crate::shared::Shared;
 
 /// What a machine's process is for.
 #[derive(Clone)]
 pub(crate) enum Duty {
-    Work { wish: Option<BankId>, slots: u32 },
+    Work { wish: Option<BankId>, slots: u32, is_outdated: bool },
     Missions(Vec<Rc<RefCell<Diary>>>),
 }
 
@@ -55,6 +57,7 @@ pub(crate) struct Node {
 #[derive(Clone)]
 struct Identity {
     machine: Machine,
+    types: Rc<TaskTypes>,
     born: Time,
     shared: Rc<Shared>,
     state: Rc<RefCell<State>>,
@@ -176,7 +179,11 @@ impl Node {
             let slots = if let Duty::Work { slots, .. } = self.duty { slots } else { 0 };
             let disk = self.shared.disks.borrow().get(&self.machine).map(Disk::profile);
             let host = format!("m{}", self.machine);
-            let profile = Profile { nonce: 0, host, pid: 0, slots, disk };
+            let is_outdated = matches!(self.duty, Duty::Work { is_outdated: true, .. });
+            let kinds =
+                [if is_outdated { OUTDATED } else { kind_of(0) }, kind_of(1), contents::CLEANUP];
+            let types = kinds.map(|kind| (kind, "task")).into_iter().collect();
+            let profile = Profile { nonce: 0, host, pid: 0, slots, disk, types };
             let (cluster, cores) = (self.reader.cluster(), slots.div_ceil(2));
             let (bank, replicas) = (bank.id, bank.replicas);
             self.config = Some(WorkerConfig { bank, replicas, cluster, profile, cores });
@@ -188,6 +195,7 @@ impl Node {
         let mut config = self.config.clone().expect("it was referred to a bank");
         config.profile.nonce = self.shared.rng().u64(..);
         let slots = config.profile.slots as usize;
+        let types = Rc::new(config.profile.types.clone());
         let state = State {
             worker: Worker::new(config),
             id: None,
@@ -202,7 +210,7 @@ impl Node {
             wake_at: Time::MAX,
         };
         let (shared, state) = (self.shared.clone(), Rc::new(RefCell::new(state)));
-        let identity = Identity { machine: self.machine, born: shared.now(), shared, state };
+        let identity = Identity { machine: self.machine, types, born: shared.now(), shared, state };
         (self.threads, self.missions) = (Vec::new(), 0);
         for slot in 0..slots {
             self.threads.push(Box::pin(identity.clone().work(slot)));

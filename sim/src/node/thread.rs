@@ -1,15 +1,16 @@
 //! A simulated thread, which runs the steps of tasks, singly or in bursts. Each slot has one.
 
 use allback_protocol::codec;
+use allback_protocol::kind::TaskTypes;
 use allback_protocol::link::Time;
 use allback_protocol::scope::Continuation;
-use allback_protocol::task::{Counter, Kind, Label, Place};
+use allback_protocol::task::{Counter, Label, Place};
 use allback_worker::{Call, Effects, Emitted, Outcome, Run, Worker};
 use serde::Serialize;
 
 use super::contents::CLEANUP;
 use super::{Identity, Table, handles};
-use crate::program::mark;
+use crate::program::{kind_of, mark};
 use crate::{Step, TaskNo, ms, one_in};
 
 const BURST_BYTES: usize = 32 << 10;
@@ -38,7 +39,7 @@ impl Identity {
             let end = loop {
                 let end = self.run(slot, call, &mut effects).await;
                 let burst = &mut self.state().bursts[slot];
-                match end.is_ok().then(|| burst.advance(&mut effects)).flatten() {
+                match end.is_ok().then(|| burst.advance(&mut effects, &self.types)).flatten() {
                     Some(next) => call = next,
                     None => break end,
                 }
@@ -61,13 +62,14 @@ impl Identity {
     }
 
     async fn run(&self, slot: usize, call: Call, effects: &mut Effects) -> Result<(), Stop> {
+        assert!(self.types.contains(call.label.kind), "a task came to a worker of another shape");
         if call.label.kind == CLEANUP {
             self.clean_up(call).await;
             return Ok(());
         }
         let Call { label, tables, payload, .. } = call;
         let (job, worker) = (label.job, self.state().id);
-        let continuation = (label.kind == Continuation::KIND).then(|| codec::decode(&payload).ok());
+        let continuation = label.kind.has_results().then(|| codec::decode(&payload).ok());
         let continuation: Option<Continuation> = continuation.flatten();
         let own =
             continuation.as_ref().map_or(&payload[..], |continuation| continuation.task.payload);
@@ -113,7 +115,7 @@ impl Identity {
                 }
                 Step::Borrow => tables.extend(self.state().kept.first().map(|kept| kept.1.clone())),
                 Step::Spawn { child, place, priority, tables: count, padding } => {
-                    let (kind, depth) = (Kind::of("task"), label.depth.saturating_add(1));
+                    let (kind, depth) = (kind_of(child), label.depth.saturating_add(1));
                     let label =
                         Label { kind, depth, priority, streak: Default::default(), ..label };
                     let (tables, payload) = (last(&tables, count), padded(&child, padding).into());
@@ -181,8 +183,11 @@ impl Burst {
     }
 
     /// Takes a finished task's effects, and gives the next task if the burst goes on.
-    fn advance(&mut self, effects: &mut Effects) -> Option<Call> {
-        let stay = effects.children.iter().all(|child| child.place == Place::Anywhere);
+    fn advance(&mut self, effects: &mut Effects, types: &TaskTypes) -> Option<Call> {
+        let stay = effects
+            .children
+            .iter()
+            .all(|child| child.place == Place::Anywhere && types.contains(child.label.kind));
         let bytes = |effects: &Effects| effects.bytes() + effects.counters.bytes();
         if !self.is_allowed || !stay || bytes(&self.done) + bytes(effects) > BURST_BYTES {
             return None;

@@ -24,7 +24,7 @@ pub use self::job::Job;
 use self::succession::Succession;
 use crate::error::check_name;
 use crate::node::{Identity, NewTable, Queries};
-use crate::{ClientOptions, Error, TableRef, Task, payload};
+use crate::{ClientOptions, Error, TableRef, Task, payload, shape};
 
 /// A connection to a cluster. Clones share it.
 ///
@@ -74,7 +74,8 @@ impl Client {
     pub fn submit<T: Task>(&self, name: &str, task: &T) -> Result<Job, Error> {
         let (mut payload, mut tables) = (Vec::new(), Handles::new());
         payload::encode_task(task, &mut payload, &mut tables)?;
-        self.submit_encoded(name, T::NAME, Kind::of(T::NAME), &payload, tables)
+        let (type_name, kind) = shape::type_of(task)?;
+        self.submit_encoded(name, type_name, kind, &payload, tables)
     }
 
     /// Like [`Client::submit`], for a task type that this program knows only by name.
@@ -84,7 +85,7 @@ impl Client {
         self.submit_encoded(
             name,
             type_name,
-            payload::json_kind(type_name),
+            Kind::of_json(type_name),
             json.as_bytes(),
             Handles::new(),
         )

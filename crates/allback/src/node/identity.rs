@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use allback_protocol::WorkerId;
 use allback_protocol::commit::Request;
+use allback_protocol::kind::TaskTypes;
 use allback_protocol::link::Time;
 use allback_store::Store;
 use allback_worker::{Handle, Handles, Outcome, Ticket, Worker, WorkerConfig};
@@ -36,6 +37,8 @@ pub(crate) struct State {
 
 /// The threads that run a worker's tasks.
 pub(crate) trait Crew: Send + Sync {
+    /// The tasks that it can run.
+    fn types(&self) -> TaskTypes;
     /// Brings into the books whatever the threads have done by themselves.
     fn harvest(&self, worker: &mut Worker, now: Time);
     /// Wakes as many threads as there is work for.

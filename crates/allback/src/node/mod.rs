@@ -65,8 +65,9 @@ impl Node {
         let nonce = self.first_nonce + self.identities;
         self.identities += 1;
         let host = allback_net::host_name();
-        let profile =
-            Profile { nonce, host, pid: std::process::id(), slots, disk: self.store.disk() };
+        let (disk, types) =
+            (self.store.disk(), crew.as_ref().map(|crew| crew.types()).unwrap_or_default());
+        let profile = Profile { nonce, host, pid: std::process::id(), slots, disk, types };
         let Post { cluster, bank, .. } = *post;
         let config = WorkerConfig {
             bank,

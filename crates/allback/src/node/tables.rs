@@ -4,13 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use allback_protocol::commit::{Cleanup, Contents, Request};
-use allback_protocol::task::Kind;
 use allback_store::{Mapped, StoreError};
 use allback_worker::{Handle, Handles, Outcome};
 use bytes::Bytes;
 
 use super::Identity;
-use crate::{Error, TableRef, Task, payload};
+use crate::{Error, TableRef, Task, payload, shape};
 
 /// All of a table that is about to be put, but for its bytes.
 pub(crate) struct NewTable {
@@ -51,7 +50,7 @@ impl NewTable {
         let (mut payload, mut tables) = (Vec::new(), Handles::new());
         payload::encode_task(task, &mut payload, &mut tables)?;
         let ids = tables.iter().map(Handle::table).collect();
-        let cleanup = Some(Cleanup { kind: Kind::of(T::NAME), tables: ids, payload });
+        let cleanup = Some(Cleanup { kind: shape::type_of(task)?.1, tables: ids, payload });
         let contents = Contents { references: Vec::new(), cleanup };
         Ok(NewTable { request: Request::OpenTableWith(contents), tables, nesting: 0 })
     }

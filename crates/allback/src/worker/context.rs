@@ -17,6 +17,7 @@ use rustc_hash::FxHashMap;
 use serde::Serialize;
 
 use super::burst::BurstLock;
+use super::kinds::{Kinds, Spawned};
 use super::spending::Spending;
 use super::stack::{FULL_BYTES, Stack};
 use crate::error::check_name;
@@ -31,6 +32,7 @@ pub struct Context {
     identity: Arc<Identity>,
     kept: Arc<Kept>,
     burst: Arc<BurstLock>,
+    kinds: Kinds,
     pub(super) label: Label,
     pub(super) effects: Effects,
     /// The children that come after those in `effects`, while they can stay packed.
@@ -57,7 +59,10 @@ impl Context {
     #[inline]
     pub fn spawn_at<T: Task>(&mut self, place: Place, task: &T) -> Result<(), Error> {
         let (depth, priority) = (self.label.depth.saturating_add(1), task.priority());
-        if let Err(error) = self.youngest.push(task, depth, |tables| self.identity.check(tables)) {
+        let Spawned { kind, is_known } = self.kinds.of(task, &self.identity)?;
+        if let Err(error) =
+            self.youngest.push(task, kind, depth, |tables| self.identity.check(tables))
+        {
             return self.watch(Err(error));
         }
         if self.spending.children_bytes + self.youngest.bytes() > MAX_CHILDREN_BYTES {
@@ -65,7 +70,7 @@ impl Context {
             self.youngest.pop();
             return Err(Error::OverLimit(Limit::Children));
         }
-        let stays = place == Place::Anywhere && priority == self.label.priority;
+        let stays = is_known && place == Place::Anywhere && priority == self.label.priority;
         if !stays || self.youngest.bytes() > FULL_BYTES {
             let child = self.children().last_mut().expect("it was just pushed");
             (child.place, child.label.priority) = (place, priority);
@@ -224,10 +229,16 @@ impl Context {
 
     /// This worker's one value of type `T`, for what tasks keep between them.
     ///
+    /// **It is a cache, and no part of what counts exactly once.** A run that fails leaves its changes
+    /// here, and the next run sees them. So never skip work because it is marked here as seen: the mark
+    /// may be from a run that did not count, or from this very task's last attempt.
+    ///
     /// Table references belong here and not in a `static`: this starts afresh when the worker is
     /// fenced, which is when they become void.
     pub fn kept<T: Default + Send + Sync + 'static>(&self) -> Arc<T> {
-        self.kept.get_or(Arc::default)
+        let mut kept = self.kept.0.lock();
+        let value = kept.entry(TypeId::of::<T>()).or_insert_with(|| Arc::<T>::default()).clone();
+        value.downcast().expect("it is filed under its type")
     }
 
     /// Whether nothing that this run does can count any more, because its job or scope is ending early or
@@ -273,6 +284,7 @@ impl Context {
             identity,
             kept,
             burst,
+            kinds: Kinds::new(),
             label,
             effects: Effects::default(),
             youngest: Stack::default(),
@@ -348,10 +360,3 @@ pub(super) struct Gathered {
 /// What the tasks of one identity [keep](Context::kept) between them: one value of each type.
 #[derive(Default)]
 pub(super) struct Kept(Mutex<FxHashMap<TypeId, Arc<dyn Any + Send + Sync>>>);
-
-impl Kept {
-    pub fn get_or<T: Any + Send + Sync>(&self, first: impl FnOnce() -> Arc<T>) -> Arc<T> {
-        let value = self.0.lock().entry(TypeId::of::<T>()).or_insert_with(|| first()).clone();
-        value.downcast().expect("it is filed under its type")
-    }
-}

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::thread;
 
+use allback_protocol::kind::TaskTypes;
 use allback_protocol::link::Time;
 use allback_worker::Worker;
 use parking_lot::Mutex;
@@ -36,7 +37,7 @@ impl ThreadCrew {
     /// A crew of at most `limit` threads.
     pub fn new(handlers: Arc<Handlers>, limit: u32, keeps_threads: bool) -> ThreadCrew {
         let (kept, idlers) =
-            (Arc::new(handlers.new_kept()), Arc::new(Idlers::new(limit, keeps_threads)));
+            (Arc::new(Kept::default()), Arc::new(Idlers::new(limit, keeps_threads)));
         ThreadCrew { handlers, kept, idlers, bursts: Mutex::default() }
     }
 
@@ -63,6 +64,10 @@ impl ThreadCrew {
 }
 
 impl Crew for ThreadCrew {
+    fn types(&self) -> TaskTypes {
+        self.handlers.types()
+    }
+
     fn harvest(&self, worker: &mut Worker, now: Time) {
         self.bursts.lock().retain(|burst| {
             burst.lock().harvest(worker, now);

@@ -5,63 +5,85 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use allback_protocol::codec;
+use allback_protocol::kind::TaskTypes;
 use allback_protocol::scope::Continuation;
 use allback_protocol::task::Kind;
 use allback_worker::Handles;
 use rustc_hash::FxHashMap;
 
-use super::context::{Gathered, Kept, Then};
-use super::dynamic::{self, DynamicTask, DynamicTypes};
+use super::context::{Gathered, Then};
+use super::dynamic::DynamicTask;
+use crate::payload::Strict;
 use crate::table::OpenPassage;
-use crate::{Context, Task, TaskError, payload};
+use crate::{Context, Task, TaskError, payload, shape};
 
 #[derive(Default)]
 pub(super) struct Handlers {
     by_kind: FxHashMap<Kind, Handler>,
-    dynamic: Arc<DynamicTypes>,
+    /// Each type's name and shape.
+    shapes: Vec<(&'static str, String)>,
 }
 
 struct Handler {
     name: &'static str,
-    run: fn(&[u8], &mut Handles, &mut Context) -> Result<(), TaskError>,
+    run: Box<Run>,
 }
+
+type Run = dyn Fn(&[u8], &mut Handles, &mut Context) -> Result<(), TaskError> + Send + Sync;
 
 impl Handlers {
     pub fn add<T: Task>(&mut self) {
-        let run_json = |payload: &[u8], _: &mut Handles, cx: &mut Context| {
-            serde_json::from_slice::<T>(payload)?.run(cx)
-        };
-        self.insert(Kind::of(T::NAME), Handler { name: T::NAME, run: run_task::<T> });
-        self.insert(payload::json_kind(T::NAME), Handler { name: T::NAME, run: run_json });
+        let shape = shape::describe::<T>().unwrap_or_else(|error| panic!("{error}"));
+        self.insert(
+            T::NAME,
+            shape,
+            Box::new(|payload, tables, cx| decode_and(payload, tables, |task: T| task.run(cx))),
+            Box::new(|json, _, cx| serde_json::from_slice::<Strict<T>>(json)?.0.run(cx)),
+        );
     }
 
-    pub fn add_dynamic(&mut self, name: &str, run: Box<dynamic::Run>) {
-        if self.dynamic.by_name.is_empty() {
-            self.add::<DynamicTask>();
-        }
-        let types = Arc::get_mut(&mut self.dynamic).expect("types are added before a worker runs");
-        types.by_name.insert(name.into(), run);
-        let run_json = |json: &[u8], _: &mut Handles, cx: &mut Context| {
-            let task = cx.kept::<DynamicTypes>().task_from_json(cx.label.kind, json);
-            task.expect("its kind led here").run(cx)
-        };
+    pub fn add_dynamic(
+        &mut self,
+        name: &str,
+        shape: &str,
+        run: impl Fn(DynamicTask, &mut Context) -> Result<(), TaskError> + Send + Sync + 'static,
+    ) {
         // A worker has its types for as long as the process runs.
-        let name = String::from(name).leak();
-        self.insert(payload::json_kind(name), Handler { name, run: run_json });
+        let (name, run) = (&*String::from(name).leak(), Arc::new(run));
+        let run_json = run.clone();
+        self.insert(
+            name,
+            shape.into(),
+            Box::new(move |payload, tables, cx| decode_and(payload, tables, |task| run(task, cx))),
+            Box::new(move |json, _, cx| {
+                let task =
+                    DynamicTask { name: name.into(), arguments: json.into(), ..Default::default() };
+                run_json(task, cx)
+            }),
+        );
     }
 
-    /// What the tasks of a new identity start with.
-    pub fn new_kept(&self) -> Kept {
-        let kept = Kept::default();
-        kept.get_or(|| self.dynamic.clone());
-        kept
+    pub fn types(&self) -> TaskTypes {
+        self.by_kind.iter().map(|(&kind, handler)| (kind, handler.name)).collect()
     }
 
-    fn insert(&mut self, kind: Kind, handler: Handler) {
-        let name = handler.name;
-        if let Some(other) = self.by_kind.insert(kind, handler) {
-            panic!("the task types `{name}` and `{}` cannot be told apart: rename one", other.name);
+    /// Lets people see how two fingerprints in a status differ.
+    pub fn log(&self) {
+        for (name, shape) in &self.shapes {
+            tracing::info!(name, fingerprint = %Kind::new(name, shape), shape, "knows a task type");
         }
+    }
+
+    fn insert(&mut self, name: &'static str, shape: String, run: Box<Run>, run_json: Box<Run>) {
+        for (kind, run) in [(Kind::new(name, &shape), run), (Kind::of_json(name), run_json)] {
+            if let Some(other) = self.by_kind.insert(kind, Handler { name, run }) {
+                panic!(
+                    "the task types `{name}` and `{}` cannot be told apart: rename one",
+                    other.name
+                );
+            }
+        }
+        self.shapes.push((name, shape));
     }
 
     /// Runs a task. An error names it, and says what went wrong.
@@ -74,32 +96,30 @@ impl Handlers {
         cx: &mut Context,
     ) -> Result<(), String> {
         let Some(Handler { name, run }) = self.by_kind.get(&kind) else {
-            return match kind {
-                Continuation::KIND => self.run_continuation(payload, tables, cx),
-                _ => Err(dynamic::unknown_type(self.by_kind.values().map(|handler| handler.name))),
-            };
+            return self.run_continuation(kind, payload, tables, cx);
         };
         cx.name = name;
-        let name = || match *name {
-            DynamicTask::NAME => dynamic::name_in(payload).unwrap_or(name),
-            name => name,
-        };
-        blame(cx, |_| name(), |cx| run(payload, tables, cx))
+        blame(cx, |cx| run(payload, tables, cx))
     }
 
     /// Runs a continuation, with its scope's results at hand.
     #[inline(never)]
     fn run_continuation(
         &self,
+        kind: Kind,
         payload: &[u8],
         tables: &mut Handles,
         cx: &mut Context,
     ) -> Result<(), String> {
+        if !kind.has_results() {
+            cx.excuse();
+            return Err(format!("a task of the unknown type {kind} came to this worker"));
+        }
         let continuation: Continuation =
             codec::decode(payload).map_err(|error| error.to_string())?;
         let of_results = tables.drain(continuation.task.tables.min(tables.len())..);
         cx.gathered = Some(Gathered::new(&continuation, of_results));
-        let result = self.run(continuation.kind, continuation.task.payload, tables, cx);
+        let result = self.run(kind.without_results(), continuation.task.payload, tables, cx);
         cx.gathered = None;
         result
     }
@@ -107,17 +127,17 @@ impl Handlers {
 
 /// Decodes a task and runs it. They are one step so that the task is not moved in between, which
 /// costs a tiny task more than decoding does.
-#[inline]
-fn run_task<T: Task>(
+#[inline(always)]
+fn decode_and<T: Task>(
     payload: &[u8],
     tables: &mut Handles,
-    cx: &mut Context,
+    run: impl FnOnce(T) -> Result<(), TaskError>,
 ) -> Result<(), TaskError> {
     let passage = OpenPassage::new(tables);
     match T::deserialize(&mut postcard::Deserializer::from_bytes(payload)) {
         Ok(task) => {
             drop(passage);
-            task.run(cx)
+            run(task)
         }
         Err(error) => Err(payload::encoding(error).into()),
     }
@@ -125,22 +145,21 @@ fn run_task<T: Task>(
 
 /// Runs the rest of a task that paused.
 pub(super) fn run_rest(then: Then, cx: &mut Context) -> Result<(), String> {
-    let result = blame(cx, |cx| cx.name, then);
+    let result = blame(cx, then);
     cx.gathered = None;
     result
 }
 
 /// Runs the user's code, and puts the task's name on whatever goes wrong.
 #[inline]
-fn blame<'a>(
+fn blame(
     cx: &mut Context,
-    name: impl FnOnce(&Context) -> &'a str,
     code: impl FnOnce(&mut Context) -> Result<(), TaskError>,
 ) -> Result<(), String> {
     match catch_unwind(AssertUnwindSafe(|| code(cx))) {
         Ok(Ok(())) => Ok(()),
-        Ok(Err(error)) => Err(describe_error(name(cx), cx.depth(), error)),
-        Err(panic) => Err(describe_panic(name(cx), cx.depth(), panic)),
+        Ok(Err(error)) => Err(describe_error(cx.name, cx.depth(), error)),
+        Err(panic) => Err(describe_panic(cx.name, cx.depth(), panic)),
     }
 }
 

@@ -10,6 +10,7 @@ mod crew;
 mod dynamic;
 mod handlers;
 mod idlers;
+mod kinds;
 mod pause;
 mod runner;
 mod scope;
@@ -37,7 +38,8 @@ use crate::{Error, Task, TaskError, WorkerFlags, WorkerOptions};
 /// A bank that does not hear the goodbye in this time will fence the worker instead.
 const GOODBYE: Duration = Duration::from_secs(2);
 
-/// Runs tasks for a cluster. Every worker of a cluster must know the same task types.
+/// Runs tasks for a cluster. It is given only those whose type it knows, in the same shape and
+/// [version](Task::VERSION). The rest wait for a worker that matches.
 #[derive(Default)]
 pub struct Worker {
     handlers: Handlers,
@@ -53,7 +55,7 @@ impl Worker {
     /// Adds a task type.
     ///
     /// # Panics
-    /// If another has the same name.
+    /// If another has the same name, or if the type is [untraceable](Error::Untraceable).
     pub fn task<T: Task>(mut self) -> Self {
         self.handlers.add::<T>();
         self
@@ -64,11 +66,25 @@ impl Worker {
     /// # Panics
     /// If another has the same name.
     pub fn dynamic_task(
-        mut self,
+        self,
         name: &str,
         run: impl Fn(DynamicTask, &mut Context) -> Result<(), TaskError> + Send + Sync + 'static,
     ) -> Self {
-        self.handlers.add_dynamic(name, Box::new(run));
+        self.dynamic_task_shaped(name, "", run)
+    }
+
+    /// The same, for tasks that have this [`shape`](DynamicTask::shape): a signature, a version, or
+    /// any other text that changes when their arguments would be misread.
+    ///
+    /// # Panics
+    /// If another has the same name.
+    pub fn dynamic_task_shaped(
+        mut self,
+        name: &str,
+        shape: &str,
+        run: impl Fn(DynamicTask, &mut Context) -> Result<(), TaskError> + Send + Sync + 'static,
+    ) -> Self {
+        self.handlers.add_dynamic(name, shape, run);
         self
     }
 
@@ -106,6 +122,7 @@ impl Worker {
 
     async fn work(self, options: WorkerOptions) -> Result<(), Error> {
         tracing::info!(pid = std::process::id(), "a worker starts");
+        self.handlers.log();
         let mut signals =
             Signals([signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?]);
         let security = Security::load(options.cluster.credentials.as_deref())?;

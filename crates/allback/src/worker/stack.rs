@@ -60,6 +60,7 @@ impl Stack {
     pub fn push<T: Task>(
         &mut self,
         task: &T,
+        kind: Kind,
         depth: u32,
         check: impl FnOnce(&[Handle]) -> Result<(), Error>,
     ) -> Result<(), Error> {
@@ -74,8 +75,7 @@ impl Stack {
             }
             self.tables.extend(handles.drain(..));
         }
-        let (kind, end) = (const { Kind::of(T::NAME) }, self.payloads.len() as u32);
-        let streak = Streak::default();
+        let (streak, end) = (Streak::default(), self.payloads.len() as u32);
         self.children.push(Packed { kind, depth, streak, start: start as u32, end, tables });
         Ok(())
     }

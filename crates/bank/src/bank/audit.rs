@@ -109,7 +109,9 @@ impl Bank {
             let fetched = identity.errands.values().flatten().flatten();
             all(&mut fetched.map(|(share, _)| share), Spot::Handle(id), unknown);
         }
-        self.surplus.visit(|task| all(&mut task.shares(), Spot::Queued, task.since));
+        for tasks in self.matching.queues().chain([&self.surplus]) {
+            tasks.visit(|task| all(&mut task.shares(), Spot::Queued, task.since));
+        }
         for brood in &self.backlog {
             brood.tasks.visit(|task| all(&mut task.shares(), Spot::Queued, task.since));
         }

@@ -1,8 +1,10 @@
 //! Drops the tasks of a job or scope that ends early. Their credit comes back as usual.
 
+use std::collections::BTreeSet;
+
 use allback_credit::Share;
 use allback_protocol::AccountId;
-use allback_protocol::queue::Removed;
+use allback_protocol::queue::{Queue, Removed};
 use allback_protocol::task::Label;
 
 use super::Bank;
@@ -30,12 +32,21 @@ impl Bank {
             return;
         }
         while let Some(account) = self.unswept.pop() {
-            let tasks = self.surplus.remove_job(account);
-            self.drop_all(tasks);
+            self.drop_waiting(|tasks, _| tasks.remove_job(account));
             self.drop_continuations(account);
         }
-        let tasks = self.surplus.remove_scopes(|scope| self.cancelled.contains(&scope));
-        self.drop_all(tasks);
+        self.drop_waiting(|tasks, cancelled| {
+            tasks.remove_scopes(|scope| cancelled.contains(&scope))
+        });
+    }
+
+    fn drop_waiting(
+        &mut self,
+        remove: impl Fn(&mut Queue<Task>, &BTreeSet<AccountId>) -> Removed<Task>,
+    ) {
+        let queues = self.matching.queues_mut().map(|(_, tasks)| tasks).chain([&mut self.surplus]);
+        let removed: Vec<_> = queues.map(|tasks| remove(tasks, &self.cancelled)).collect();
+        removed.into_iter().for_each(|tasks| self.drop_all(tasks));
     }
 
     /// Millions would take seconds. So packs go back to the backlog, and are dropped from there a

@@ -1,6 +1,7 @@
 //! The banks of the cluster. The first bank admits them, and every bank keeps a copy.
 
 use allback_protocol::BankId;
+use allback_protocol::kind::TaskTypes;
 use allback_protocol::message::BankInfo;
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +18,8 @@ pub(crate) struct Route {
     pub info: BankInfo,
     /// Whether keyed tasks are sent there. Never so for this bank.
     pub open: bool,
+    /// What its workers can run.
+    pub types: TaskTypes,
 }
 
 impl Directory {
@@ -51,7 +54,9 @@ impl Directory {
         let found = self.find(info.id);
         match found {
             Ok(index) => self.routes[index].info = info,
-            Err(index) => self.routes.insert(index, Route { info, open: false }),
+            Err(index) => {
+                self.routes.insert(index, Route { info, open: false, types: TaskTypes::default() })
+            }
         }
         found.is_err()
     }
@@ -59,6 +64,12 @@ impl Directory {
     pub(super) fn route(&mut self, bank: BankId, open: bool) {
         if let Ok(index) = self.find(bank) {
             self.routes[index].open = open;
+        }
+    }
+
+    pub(super) fn set_types(&mut self, bank: BankId, types: TaskTypes) {
+        if let Ok(index) = self.find(bank) {
+            self.routes[index].types = types;
         }
     }
 

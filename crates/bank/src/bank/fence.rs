@@ -30,6 +30,7 @@ impl Bank {
             pid: profile.pid,
         });
         self.identities.add(worker, profile);
+        self.matching.note_change();
     }
 
     /// Halts if the worker has deliveries that the disks forgot. Other tasks may have their numbers by
@@ -70,13 +71,14 @@ impl Bank {
         if *errors < self.rules.max_attempts {
             return self.requeue(task);
         }
-        let failure = Failure { kind: task.kind, errors: *errors, error };
+        let failure = Failure { errors: *errors, error };
         let job = self.abandon(task);
         self.send_home(Parcel { failure: Some(failure), ..Parcel::empty(job) });
     }
 
     fn retire(&mut self, worker: WorkerId) {
         let Some(mut identity) = self.identities.remove(worker) else { return };
+        self.matching.note_change();
         for id in identity.task_ids() {
             let task = identity.take_back(id, &mut self.ledger).expect("it was just listed");
             self.requeue(task);
@@ -97,7 +99,8 @@ impl Bank {
 #[test]
 fn a_stale_hello_does_not_excuse_the_next() {
     let mut bank = Bank::new(allback_protocol::BankId::FIRST);
-    bank.join(Profile { nonce: 1, host: String::new(), pid: 1, slots: 1, disk: None });
+    let (host, disk, types) = Default::default();
+    bank.join(Profile { nonce: 1, host, pid: 1, slots: 1, disk, types });
     let worker = bank.identities.with_nonce(1).unwrap();
     bank.identities.doubt();
     bank.check_returning(worker, 0);

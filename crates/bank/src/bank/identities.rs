@@ -5,6 +5,7 @@ use std::collections::btree_map::Entry;
 
 use allback_credit::{Ledger, Share};
 use allback_protocol::commit::{Appetite, Reply};
+use allback_protocol::kind::TaskTypes;
 use allback_protocol::message::Profile;
 use allback_protocol::shelf::Shelf;
 use allback_protocol::{TableId, TaskId, WorkerId};
@@ -31,6 +32,8 @@ pub(crate) struct Identities {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Identity {
     pub profile: Profile,
+    /// Types that it has spawned and cannot run.
+    pub(super) named: TaskTypes,
     pub appetite: Appetite,
     /// While it is absent its appetite is none, and this is what it was before.
     pub absence: Option<Appetite>,
@@ -88,6 +91,7 @@ impl Identities {
         let identity = Identity {
             appetite: Appetite { width: profile.slots, want: profile.slots },
             profile,
+            named: TaskTypes::default(),
             shelf: Default::default(),
             absence: None,
             commits: 0,
@@ -135,6 +139,10 @@ impl Identity {
     /// How many logged tasks it holds, running or not.
     pub fn held(&self) -> u32 {
         self.tasks.len() as u32
+    }
+
+    pub(super) fn can_run(&self, task: &Task) -> bool {
+        self.profile.types.contains(task.kind)
     }
 
     /// How many children its unfinished tasks have staged.

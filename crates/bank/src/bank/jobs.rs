@@ -115,16 +115,9 @@ impl Job {
         (self.counters.names() > MAX_COUNTERS).then_some(Limit::Counters)
     }
 
-    fn reason(&self, Failure { kind, errors, error }: Failure) -> String {
-        // A worker that does not know a type cannot name it, but home knows the first task's.
-        let name = &self.first_task.type_name;
-        if errors == 0 {
-            error
-        } else if kind == self.first_task.kind && !error.starts_with("task `") {
-            format!("task `{name}`: {error} ({errors} attempts)")
-        } else {
-            format!("{error} ({errors} attempts)")
-        }
+    /// The name of its first task's type, if that is of this kind.
+    pub(super) fn name_of_type(&self, kind: Kind) -> Option<&str> {
+        (self.first_task.kind == kind).then_some(&self.first_task.type_name)
     }
 }
 
@@ -202,7 +195,7 @@ impl Bank {
         let others = self.jobs.bytes - job.bytes();
         let limit = job.take(&mut parcel, others, &self.rules);
         self.jobs.bytes = others + job.bytes();
-        let failure = parcel.failure.take().map(|failure| job.reason(failure));
+        let failure = parcel.failure.take().map(Failure::into_reason);
         if let Some(reason) = failure.or_else(|| Some(format!("the job went {}", limit?))) {
             self.end_early(id, Verdict::Failed { reason });
         }

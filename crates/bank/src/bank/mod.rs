@@ -18,6 +18,7 @@ mod fence;
 mod homeward;
 pub(crate) mod identities;
 mod jobs;
+mod matching;
 mod parcel;
 mod pins;
 mod placement;
@@ -45,6 +46,7 @@ use self::directory::Directory;
 use self::events::Events;
 use self::identities::Identities;
 use self::jobs::Jobs;
+use self::matching::Matching;
 use self::parcel::Parcel;
 use self::pins::Pin;
 use self::scopes::{Opening, Scopes};
@@ -67,8 +69,9 @@ pub struct Bank {
     ledger: Ledger,
 
     pub(crate) identities: Identities,
-    /// Tasks that no worker holds.
+    /// Tasks that no worker holds, and that any of them can run.
     pub(crate) surplus: Queue<Task>,
+    pub(crate) matching: Matching,
     /// The children of a very wide task, which are placed a part at a time.
     pub(crate) backlog: VecDeque<Brood>,
     /// The scopes whose members are in the backlog.
@@ -128,6 +131,7 @@ impl Bank {
             ledger: Ledger::new(id, rules.note_units),
             identities: Identities::default(),
             surplus: Queue::default(),
+            matching: Matching::default(),
             backlog: VecDeque::new(),
             opening: Opening::default(),
             cancelled: BTreeSet::new(),
@@ -164,7 +168,14 @@ impl Bank {
                 }
                 Command::Vouched { roll_call } => self.vouched_roll_call = roll_call,
                 Command::Learn(info) => self.learn(info),
-                Command::Route { bank, open } => self.directory.route(bank, open),
+                Command::Route { bank, open } => {
+                    self.directory.route(bank, open);
+                    self.matching.note_change();
+                }
+                Command::Types { bank, types } => {
+                    self.directory.set_types(bank, types);
+                    self.matching.note_change();
+                }
                 Command::Join(profile) => self.join(profile),
                 Command::Commit { worker, seq, commit } => {
                     self.commit(worker, seq, commit, &mut effects)
@@ -181,6 +192,7 @@ impl Bank {
                 Command::Halt(reason) => self.halt = Some(Halt(reason)),
             }
         }
+        self.rematch();
         self.place_backlog();
         self.settle(&mut effects);
         self.share_surplus();

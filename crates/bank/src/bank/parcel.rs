@@ -3,7 +3,7 @@
 use allback_credit::{Ledger, Pool, Share};
 use allback_protocol::commit::Report;
 use allback_protocol::limits::{Limit, result_bytes};
-use allback_protocol::task::{Counters, Kind, Output, Tally};
+use allback_protocol::task::{Counters, Output, Tally};
 use serde::{Deserialize, Serialize};
 
 use super::task::Task;
@@ -28,7 +28,6 @@ pub(crate) struct Parcel {
 /// A task that erred too often, or with no `errors`, one that cannot run at all.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Failure {
-    pub kind: Kind,
     pub errors: u32,
     pub error: String,
 }
@@ -40,6 +39,13 @@ pub(crate) enum Ending {
     Cancelled,
     /// The job is ending early. The continuation must not run on a part of the results.
     Abandoned,
+}
+
+impl Failure {
+    pub fn into_reason(self) -> String {
+        let Failure { errors, error } = self;
+        if errors == 0 { error } else { format!("{error} ({errors} attempts)") }
+    }
 }
 
 impl Parcel {
@@ -65,7 +71,7 @@ impl Parcel {
     /// Fails the job of a task that has gone over a limit.
     pub fn over_limit(task: &mut Task, limit: Limit, ledger: &mut Ledger) -> Parcel {
         let error = format!("a task at depth {} went {limit}", task.depth);
-        let failure = Some(Failure { kind: task.kind, errors: 0, error });
+        let failure = Some(Failure { errors: 0, error });
         Parcel { failure, ..Parcel::empty(ledger.split(&mut task.job)) }
     }
 

@@ -2,13 +2,14 @@
 
 use allback_protocol::commit::Appetite;
 use allback_protocol::message::Lane;
+use allback_protocol::queue::Queue;
 use allback_protocol::shelf::Pass;
-use allback_protocol::task::Place;
+use allback_protocol::task::{Kind, Place};
 use allback_protocol::{BankId, WorkerId};
 
 use super::Bank;
 use super::channel::Item;
-use super::identities::Identity;
+use super::identities::{Identities, Identity};
 use super::task::Task;
 
 /// How much of the backlog one entry places, so that no entry takes long.
@@ -41,13 +42,14 @@ impl Bank {
         task.since = self.events.now();
         let worker = match place {
             Place::Anywhere | Place::After(_) => None,
-            Place::Key(key) => self.worker_for(key, None),
-            Place::Away(key) => self.worker_for(key, Some(task.born)),
+            Place::Key(key) => self.worker_for(key, None, &task),
+            Place::Away(key) => self.worker_for(key, Some(task.born), &task),
             Place::With(worker) => Some(worker),
         };
-        match worker.and_then(|worker| self.identities.live.get_mut(&worker)) {
+        let identity = worker.and_then(|worker| self.identities.live.get_mut(&worker));
+        match identity.filter(|identity| identity.can_run(&task)) {
             Some(identity) => identity.deliver(task, !matches!(place, Place::With(_))),
-            None => self.surplus.push(&task.label(), task),
+            None => self.enqueue(place, task),
         }
     }
 
@@ -64,7 +66,8 @@ impl Bank {
         while placed < BACKLOG_TASKS_PER_ENTRY
             && let Some(brood) = self.backlog.pop_front()
         {
-            match brood.alike.filter(|label| opening.is_empty() && !self.is_cancelled(label)) {
+            let alike = brood.alike.filter(|label| self.matching.is_common(label.kind));
+            match alike.filter(|label| opening.is_empty() && !self.is_cancelled(label)) {
                 // One by one they would all end up there anyway.
                 Some(label) => self.surplus.push_pack(&label, brood.tasks),
                 None => {
@@ -87,52 +90,48 @@ impl Bank {
     }
 
     fn pay_owed(&mut self) {
-        let mut staying = Vec::new();
-        for (&bank, channel) in &mut self.channels.by_bank {
-            while channel.owed > 0
-                && let Some(task) = self.surplus.pop_last()
-            {
-                channel.owed -= 1;
-                if task.away && task.born.bank == bank && !self.identities.buckets.is_empty() {
-                    staying.push(task);
-                } else {
-                    channel.push(Lane::Work, &Item::Task(Place::Anywhere, task));
+        let has_workers = !self.identities.buckets.is_empty();
+        let queues = self.matching.queues_mut().map(|(_, tasks)| tasks).chain([&mut self.surplus]);
+        for tasks in queues.filter(|tasks| !tasks.is_empty()) {
+            let mut staying = Vec::new();
+            for (&bank, channel) in &mut self.channels.by_bank {
+                while channel.owed > 0
+                    && let Some(task) = tasks.pop_last()
+                {
+                    if !self.directory.get(bank).is_some_and(|to| to.types.contains(task.kind)) {
+                        // It would only come back, and so would most of those behind it.
+                        tasks.push(&task.label(), task);
+                        break;
+                    }
+                    channel.owed -= 1;
+                    if task.away && task.born.bank == bank && has_workers {
+                        staying.push(task);
+                    } else {
+                        channel.push(Lane::Work, &Item::Task(Place::Anywhere, task));
+                    }
                 }
             }
+            staying.into_iter().for_each(|task| tasks.push(&task.label(), task));
         }
-        staying.into_iter().for_each(|task| self.surplus.push(&task.label(), task));
     }
 
-    /// Fills workers up to `limit`, evenly and the emptiest first.
+    /// Fills workers up to `limit`.
     fn feed(&mut self, limit: impl Fn(&Identity) -> u32) {
-        if self.surplus.is_empty() {
-            return;
-        }
-        let identities = self.identities.live.iter_mut();
-        let mut hungry: Vec<_> =
-            identities.filter(|(_, identity)| identity.held() < limit(identity)).collect();
-        // Among equals, whoever was given least so far, so that short jobs spread out.
-        hungry.sort_by_key(|(_, identity)| (identity.held(), identity.delivered));
-        let mut left = self.surplus.len()
-            + hungry.iter().map(|(_, identity)| identity.tasks.len()).sum::<usize>();
-        let (mut others, mut homecoming) = (hungry.len(), Vec::new());
-        for (&worker, identity) in hungry {
-            let level =
-                left.div_ceil(others).min(limit(identity) as usize).max(identity.tasks.len());
-            for task in
-                std::iter::from_fn(|| self.surplus.pop_next()).take(level - identity.tasks.len())
-            {
-                if task.away && task.born == worker {
-                    homecoming.push(task);
-                } else {
-                    identity.deliver(task, false);
-                }
-            }
-            (left, others) = (left.saturating_sub(level), others - 1);
+        let by_kind = self.matching.queues_mut().map(|(kind, tasks)| (Some(kind), tasks));
+        let mut queues: Vec<_> = by_kind
+            .chain([(None, &mut self.surplus)])
+            .filter(|(_, tasks)| !tasks.is_empty())
+            .collect();
+        // They take turns to go first, or one could starve the rest.
+        let first = self.position as usize % queues.len().max(1);
+        queues.rotate_left(first);
+        let mut homecoming = Vec::new();
+        for (kind, tasks) in queues {
+            homecoming.extend(feed_from(tasks, kind, &mut self.identities, &limit));
         }
         for (n, task) in (self.position..).zip(homecoming) {
             let worker = self
-                .workers_from(n as usize, Some(task.born))
+                .workers_from(n as usize, Some(task.born), &task)
                 .next()
                 .map_or(task.born, |(worker, _)| worker);
             self.identities.live.get_mut(&worker).expect("it was just seen").deliver(task, true);
@@ -148,27 +147,28 @@ impl Bank {
         tried.into_iter().find(|route| route.open).map(|route| route.info.id)
     }
 
-    fn worker_for(&self, key: u64, avoid: Option<WorkerId>) -> Option<WorkerId> {
+    fn worker_for(&self, key: u64, avoid: Option<WorkerId>, task: &Task) -> Option<WorkerId> {
         let key = mix(mix(key));
         let (worker, identity) =
-            self.workers_from(bucket(key, self.identities.buckets.len()), avoid).next()?;
+            self.workers_from(bucket(key, self.identities.buckets.len()), avoid, task).next()?;
         if !is_backed_up(identity) {
             return Some(worker);
         }
         // A hot key spills over everyone, not only over its neighbours.
         let start = mix(key ^ self.totals.tasks_logged ^ self.surplus.len() as u64) as u32;
-        let others = || self.workers_from(start as usize, avoid).take(MAX_SWAMPED);
+        let others = || self.workers_from(start as usize, avoid, task).take(MAX_SWAMPED);
         let idle = others().find(|(_, other)| other.held() < other.appetite.width);
         let with_room =
             || [(worker, identity)].into_iter().chain(others()).find(|(_, it)| !is_swamped(it));
         idle.or_else(with_room).map(|(worker, _)| worker)
     }
 
-    /// The workers that take tasks, once around the buckets from `bucket` on.
+    /// The workers that would take `task`, once around the buckets from `bucket` on.
     fn workers_from(
         &self,
         bucket: usize,
         avoid: Option<WorkerId>,
+        task: &Task,
     ) -> impl Iterator<Item = (WorkerId, &Identity)> {
         let (before, after) =
             self.identities.buckets.split_at(bucket % self.identities.buckets.len().max(1));
@@ -176,8 +176,41 @@ impl Bank {
             after.iter().chain(before).flatten().filter(move |&&worker| Some(worker) != avoid);
         workers
             .map(|worker| (*worker, &self.identities.live[worker]))
-            .filter(|(_, identity)| identity.appetite.want > 0)
+            .filter(|(_, identity)| identity.appetite.want > 0 && identity.can_run(task))
     }
+}
+
+/// Fills workers evenly and the emptiest first. If the tasks are of one `kind`, only those that know it.
+///
+/// Gives back the tasks that came up for the very worker that they are to keep away from.
+fn feed_from(
+    tasks: &mut Queue<Task>,
+    kind: Option<Kind>,
+    identities: &mut Identities,
+    limit: impl Fn(&Identity) -> u32,
+) -> Vec<Task> {
+    let is_hungry = |identity: &Identity| {
+        identity.held() < limit(identity)
+            && kind.is_none_or(|kind| identity.profile.types.contains(kind))
+    };
+    let mut hungry: Vec<_> = identities.live.iter_mut().filter(|(_, it)| is_hungry(it)).collect();
+    // Among equals, whoever was given least so far, so that short jobs spread out.
+    hungry.sort_by_key(|(_, identity)| (identity.held(), identity.delivered));
+    let mut left =
+        tasks.len() + hungry.iter().map(|(_, identity)| identity.tasks.len()).sum::<usize>();
+    let (mut others, mut homecoming) = (hungry.len(), Vec::new());
+    for (&worker, identity) in hungry {
+        let level = left.div_ceil(others).min(limit(identity) as usize).max(identity.tasks.len());
+        for task in std::iter::from_fn(|| tasks.pop_next()).take(level - identity.tasks.len()) {
+            if task.away && task.born == worker {
+                homecoming.push(task);
+            } else {
+                identity.deliver(task, false);
+            }
+        }
+        (left, others) = (left.saturating_sub(level), others - 1);
+    }
+    homecoming
 }
 
 /// Whether a task would have to wait there for longer than a commit takes. It is then better off on

@@ -47,6 +47,10 @@ impl Bank {
                 self.open_table_beside(worker, table, references, nonce)
             }
             Request::KeepReferences(table) => self.keep_references(worker, table),
+            Request::NameType(kind, name) => {
+                self.name_type(worker, kind, &name);
+                Ok(Reply::Ok)
+            }
             _ if self.id != BankId::FIRST => Err(Refusal::NotFirstBank),
             Request::Submit { name, type_name, kind, tables, payload } => {
                 self.submit(worker, name, FirstTask { type_name, kind, payload }, &tables)

@@ -177,15 +177,11 @@ impl Bank {
         let results = outputs.iter();
         let results =
             results.map(|Output { tables, payload }| Piece { tables: tables.len(), payload });
-        let continuation = Continuation {
-            kind: task.kind,
-            task: own,
-            results: results.collect(),
-            was_cancelled: ending.is_some(),
-        };
+        let continuation =
+            Continuation { task: own, results: results.collect(), was_cancelled: ending.is_some() };
         let mut payload = Vec::new();
         codec::append(&mut payload, &continuation);
-        (task.kind, task.payload) = (Continuation::KIND, payload.into());
+        (task.kind, task.payload) = (task.kind.with_results(), payload.into());
         self.place_here(Place::Anywhere, task);
     }
 }

@@ -48,7 +48,8 @@ impl Lead {
         if self.balance.poll_timeout() > now {
             return;
         }
-        let survey = self.survey(desk, now);
+        let mut survey = self.survey(desk, now);
+        self.keep_wanted(&desk.bank, &mut survey.excess, now);
         let owed = self.owe_other_banks(desk, survey.load, now);
         let told = self.tell_load(survey.load, now);
         let short = (survey.lack + owed).saturating_sub(desk.bank.surplus.len() as u64);
@@ -60,7 +61,8 @@ impl Lead {
     }
 
     fn survey(&self, desk: &Desk, now: Time) -> Survey {
-        let (identities, surplus) = (&desk.bank.identities.live, desk.bank.surplus.len() as u64);
+        let identities = &desk.bank.identities.live;
+        let surplus = (desk.bank.surplus.len() + desk.bank.matching.runnable()) as u64;
         let width: u64 =
             identities.values().map(|identity| u64::from(identity.appetite.width)).sum();
         let tasks =

@@ -42,14 +42,17 @@ impl Lead {
         let open = self.peers.values().filter(|peer| peer.is_open(now)).count();
         let chosen = desk.random.usize(..open.max(1));
         let peer = self.peers.values_mut().filter(|peer| peer.is_open(now)).nth(chosen);
-        if let Some(peer) = peer.filter(|_| !shelves.is_empty()) {
+        if let Some(peer) = peer
+            .filter(|_| !shelves.is_empty() && !desk.bank.matching.is_mixed(&desk.bank.directory))
+        {
             peer.dialer.send(&ToBank::Shelves(shelves), now);
         }
     }
 
     /// Has tasks passed to the owners of `shelves`, and adds them to those.
     pub fn grant_wishes(&mut self, desk: &mut Desk, shelves: &mut [(WorkerId, Shelf)]) {
-        if shelves.is_empty() {
+        // A shelf does not say of which types its tasks are.
+        if shelves.is_empty() || desk.bank.matching.is_mixed(&desk.bank.directory) {
             return;
         }
         let mut jobs: Vec<_> = offers(&desk.bank).into_values().collect();

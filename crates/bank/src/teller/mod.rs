@@ -9,6 +9,7 @@ mod balance;
 mod doubt;
 mod lead;
 mod links;
+mod matching;
 mod mixing;
 mod peer;
 mod peers;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use allback_protocol::BankId;
 use allback_protocol::dialer::Dialer;
+use allback_protocol::kind::TaskTypes;
 use allback_protocol::link::{Address, LinkId, Time};
 use allback_protocol::message::{FromBank, Lane, Load, PerLane, Prefix, ToBank};
 
@@ -29,6 +30,9 @@ pub(super) struct Peer {
     /// What it was last told of our load, and when.
     pub told_load: Option<(Load, Time)>,
     pub has_roster: bool,
+    /// The task types that it was last told our workers know, and those that it says its own do.
+    pub told_types: Option<TaskTypes>,
+    pub types: Option<TaskTypes>,
     pub told_directory: Option<u64>,
     /// The banks that it knows, once it has said.
     pub knows: Option<Vec<BankId>>,
@@ -62,6 +66,8 @@ impl Peer {
             load: Load::default(),
             told_load: None,
             has_roster: false,
+            told_types: None,
+            types: None,
             told_directory: None,
             knows: None,
         }

@@ -54,6 +54,7 @@ impl Lead {
                 }
             }
             ToBank::Load(load) => self.handle_load(desk, from, load, now),
+            ToBank::Types(types) => peer.types = Some(types),
             ToBank::Shelves(mut shelves) => self.grant_wishes(desk, &mut shelves),
             ToBank::Directory(banks) => {
                 peer.knows = Some(banks.iter().map(|info| info.id).collect());
@@ -86,7 +87,7 @@ impl Lead {
         match message {
             FromBank::Welcome { cluster, .. } => {
                 (peer.outgoing, peer.told_load, peer.told_directory) = (None, None, None);
-                peer.has_roster = false;
+                (peer.has_roster, peer.told_types) = (false, None);
                 if bank.cluster.is_none() {
                     self.proposals.push(&Command::Enroll(cluster));
                 }
@@ -137,6 +138,15 @@ impl Lead {
                 if trimmed.into_iter().zip(replicated).any(|(trimmed, upto)| trimmed < upto) {
                     self.proposals.push(&Command::Trim { to: id, batches: replicated });
                 }
+            }
+            if peer.told_types.as_ref() != Some(bank.matching.known()) {
+                let types = peer.told_types.insert(bank.matching.known().clone());
+                peer.dialer.send(&ToBank::Types(types.clone()), now);
+            }
+            if let Some((types, route)) = peer.types.as_ref().zip(bank.directory.get(id))
+                && *types != route.types
+            {
+                self.proposals.push(&Command::Types { bank: id, types: types.clone() });
             }
             let open = peer.is_open(now) && !doubts;
             if bank.directory.get(id).is_some_and(|route| route.open != open) {

@@ -11,5 +11,6 @@ pub(super) fn of(lead: &Lead, desk: &Desk) -> Vec<Wait> {
     if !witnesses.is_empty() {
         waits.push(Wait::of_bank(desk.bank.id, Need::Witnesses(witnesses)));
     }
+    waits.extend(desk.bank.unmatched());
     waits
 }

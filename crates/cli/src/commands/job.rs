@@ -4,7 +4,7 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use allback::status::{JobStatus, Verdict};
+use allback::status::{JobStatus, Verdict, Wait};
 use allback::{Client, ClientOptions, Job};
 use anyhow::{Context, Result};
 use indicatif::HumanCount;
@@ -50,14 +50,15 @@ pub fn submit(args: SubmitArgs, out: Output) -> Result<Exit> {
     let client = Client::connect(args.job.client)?;
     let job = client.submit_json(&args.job.name, &args.task, &args.payload)?;
     if args.wait {
-        return follow(&job, None, out);
+        return follow(&client, &job, None, out);
     }
     show(&job.status()?, out)?;
     Ok(Exit::Success)
 }
 
 pub fn wait(args: WaitArgs, out: Output) -> Result<Exit> {
-    follow(&args.job.find()?, args.timeout, out)
+    let client = Client::connect(args.job.client)?;
+    follow(&client, &find(&client, &args.job.name)?, args.timeout, out)
 }
 
 pub fn cancel(name: Name, out: Output) -> Result<Exit> {
@@ -124,12 +125,13 @@ impl Name {
 enum News {
     Result(Value),
     Progress(JobStatus),
+    Wait(Wait),
     /// The last result has been told.
     Verdict(JobStatus),
 }
 
 /// The job is read on other threads, so that the timeout holds even while the cluster is down.
-fn follow(job: &Job, timeout: Option<Duration>, out: Output) -> Result<Exit> {
+fn follow(client: &Client, job: &Job, timeout: Option<Duration>, out: Output) -> Result<Exit> {
     let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
     let mut latest = job.status()?;
     let (sender, news) = mpsc::sync_channel(64);
@@ -138,6 +140,16 @@ fn follow(job: &Job, timeout: Option<Duration>, out: Output) -> Result<Exit> {
         let verdict = std::iter::once_with(|| reader.wait().map(News::Verdict));
         let mut all = reader.results_json().map(|result| result.map(News::Result)).chain(verdict);
         all.try_for_each(|news| results.send(news).ok())
+    });
+    let (warnings, client, id) = (sender.clone(), client.clone(), job.id());
+    thread::spawn(move || {
+        // Otherwise a misspelt type would wait in silence.
+        let mut looks = (0..).flat_map(|n| {
+            thread::sleep(Duration::from_secs(1 << n.min(5)));
+            client.status().map(|cluster| cluster.waits).unwrap_or_default()
+        });
+        let first = looks.find(|wait| wait.account == Some(id));
+        first.map(|wait| warnings.send(Ok(News::Wait(wait))).ok())
     });
     let reader = job.clone();
     thread::spawn(move || {
@@ -163,6 +175,7 @@ fn follow(job: &Job, timeout: Option<Duration>, out: Output) -> Result<Exit> {
                 progress.update(status.tally.finished, format!("depth {}", status.tally.max_depth));
                 latest = status;
             }
+            News::Wait(wait) => progress.above(|| output::note(wait)),
             News::Verdict(status) => {
                 latest = status;
                 break;

@@ -1,8 +1,8 @@
 # A prover that does as each task's type says. $1 is a folder for its notes.
 notes=$1
 [ -e "$notes/broken" ] && exit 1
-echo allback 1 crash crash-once chatter err hang leave orphan pid put scribble stray flush spawn-stranger \
-    either gather win unended
+echo allback 1 crash crash-once chatter err hang leave orphan pid@2$(cat "$notes/revision" 2>/dev/null) put scribble stray flush spawn-stranger \
+    either gather win unended spawn-older upgrade
 while read -r _ type tables _ arguments; do
     case $type in
     crash) echo "add lost 1" && echo "about to crash" >&2 && kill -SEGV $$ ;;
@@ -22,6 +22,8 @@ while read -r _ type tables _ arguments; do
     stray) echo "map 0" ;;
     flush) echo "spawn pid :" && echo "flush 1" && read -r _ && mkdir "$notes/flushed" 2>/dev/null && exit ;;
     spawn-stranger) echo "spawn stranger :" ;;
+    spawn-older) echo "spawn pid@1 :" ;;
+    upgrade) echo b >"$notes/revision" && echo "spawn pid :" && echo done && exit ;;
     either) printf 'scope gather :\nspawn pid priority=-1 :\nscope gather priority=1 :\nspawn win priority=1 :\nspawn hang priority=-2 :\nend\nend\n' ;;
     win) printf 'put 3\nqed' && read -r _ table && echo "emit tables=$table : 1" && echo cancel ;;
     gather)

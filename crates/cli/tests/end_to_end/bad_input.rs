@@ -19,9 +19,9 @@ fn bad_tasks() {
     let bystander = client.submit("bystander", &Do::tree(10, 10)).unwrap();
     let fails = |name, task: &Do| failure(&client.submit(name, task).unwrap());
 
-    let unknown = client.submit_json("unknown", "no-such-type", "{}");
-    let unknown = unknown.map_or_else(|error| error.to_string(), |job| failure(&job));
-    assert!(unknown.contains("no-such-type"), "{unknown}");
+    let unknown = client.submit_json("unknown", "no-such-type", "{}").unwrap();
+    let unknown = crate::shapes::unmatched(&client, &unknown).to_string();
+    assert!(unknown.contains("no-such-type") && unknown.contains("no worker knows"), "{unknown}");
     let misfit = failure(&client.submit_json("misfit", "do", r#""Dance""#).unwrap());
     assert!(misfit.contains("Dance"), "{misfit}");
     assert!(client.submit_json("broken", "do", "{").is_err());

@@ -17,6 +17,7 @@ mod provers;
 mod replicas;
 mod scheduling;
 mod scopes;
+mod shapes;
 mod starts;
 mod tasks;
 mod workloads;

@@ -99,14 +99,26 @@ fn a_crash_is_charged_to_its_task_and_the_worker_carries_on() {
         ("stray", "0", "no table 0"),
         ("orphan", "0", "exit status: 7"),
         ("pid", "[\n]", "must be one line"),
-        ("spawn-stranger", "0", "task `stranger` at depth 1: unknown task type"),
-        ("stranger", "0", "knows only chatter, crash,"),
     ] {
         let reason = failure(&submit(&client, task, json));
         assert!(reason.contains(words), "{reason}");
     }
+    for (task, name, others) in
+        [("stranger", "stranger", 0), ("spawn-stranger", "stranger", 0), ("spawn-older", "pid", 1)]
+    {
+        let waiting = crate::shapes::unmatched(&client, &submit(&client, task, "0"));
+        assert_eq!((waiting.name.as_deref(), waiting.others.len()), (Some(name), others));
+    }
     assert_eq!(up.pids("worker"), workers);
     assert_eq!(total(&client, |bank| bank.totals.fenced), 0);
+}
+
+#[test]
+fn a_prover_that_was_replaced_on_disk_gets_no_task_of_its_old_version() {
+    let turn = Turn::take();
+    let (_up, client) = awkward(&turn);
+    let waiting = crate::shapes::unmatched(&client, &submit(&client, "upgrade", "0"));
+    assert_eq!((waiting.name.as_deref(), waiting.others.len()), (Some("pid"), 1));
 }
 
 #[test]

@@ -18,17 +18,15 @@ use crate::scopes::Goal;
 #[test]
 #[ignore = "not a test: `allback up` runs it as a worker"]
 fn worker_program() {
+    work(Worker::new().task::<Do>().task::<Goal>().task::<Link>().task::<Chore>());
+}
+
+/// Runs a worker, if the environment says for which cluster.
+pub fn work(worker: Worker) {
     let from_env =
         WorkerOptions::augment_args(clap::Command::new("worker")).try_get_matches_from(["worker"]);
     if let Ok(matches) = from_env {
-        let options = WorkerOptions::from_arg_matches(&matches).unwrap();
-        Worker::new()
-            .task::<Do>()
-            .task::<Goal>()
-            .task::<Link>()
-            .task::<Chore>()
-            .run(options)
-            .unwrap();
+        worker.run(WorkerOptions::from_arg_matches(&matches).unwrap()).unwrap();
     }
 }
 

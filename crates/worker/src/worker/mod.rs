@@ -11,6 +11,7 @@ use allback_protocol::dialer::Dialer;
 use allback_protocol::link::{Address, Time};
 use allback_protocol::message::Profile;
 use allback_protocol::tables::{Copies, FromCatalog};
+use allback_protocol::task::Kind;
 use allback_protocol::{AccountId, BankId, ClusterId, JobId, WorkerId};
 
 use crate::appetite::Timing;
@@ -125,7 +126,7 @@ impl Worker {
         let WorkerConfig { bank, replicas, cluster, profile, cores } = config;
         let slots = profile.slots;
         Worker {
-            tasks: Tasks::new(profile.nonce),
+            tasks: Tasks::new(profile.nonce, profile.types.clone()),
             away_key: profile.nonce,
             uplink: Uplink::new(Dialer::new(&replicas, 0), bank, cluster, profile),
             timing: Timing::new(slots, cores),
@@ -144,6 +145,12 @@ impl Worker {
             was_fed: false,
             events: VecDeque::new(),
         }
+    }
+
+    /// Whether it knows the type of such a task, in the same shape and version.
+    #[inline]
+    pub fn can_run(&self, kind: Kind) -> bool {
+        self.tasks.types.contains(kind)
     }
 
     /// Asks something of the bank. `tables` are those that the request names.

@@ -1,0 +1,161 @@
+//! The shape of a task type: the names, order and types of its fields and variants, at every depth.
+//!
+//! A task's encoding has no names in it, so a type of another shape would misread it without a word.
+//! The shape is therefore part of the task's [`Kind`], and only a worker with that kind gets the task.
+
+mod trace;
+
+use std::any::TypeId;
+
+use allback_protocol::task::Kind;
+use allback_worker::{Handle, Handles};
+use parking_lot::Mutex;
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use serde::de::DeserializeOwned;
+
+use crate::table::with_tables;
+use crate::{Error, Task};
+
+/// The name of a task's type, and its kind.
+pub(crate) fn type_of<T: Task>(task: &T) -> Result<(&str, Kind), Error> {
+    match task.as_dynamic() {
+        Some(task) => Ok((&task.name, Kind::new(&task.name, &task.shape))),
+        None => Ok((T::NAME, kind_of::<T>()?)),
+    }
+}
+
+/// The kind of a Rust type. It is traced once.
+pub(crate) fn kind_of<T: Task>() -> Result<Kind, Error> {
+    static KINDS: Mutex<FxHashMap<TypeId, Kind>> =
+        Mutex::new(FxHashMap::with_hasher(FxBuildHasher));
+    if let Some(&kind) = KINDS.lock().get(&TypeId::of::<T>()) {
+        return Ok(kind);
+    }
+    let kind = Kind::new(T::NAME, &describe::<T>()?);
+    KINDS.lock().insert(TypeId::of::<T>(), kind);
+    Ok(kind)
+}
+
+/// All that tells a type from others of its name.
+pub(crate) fn describe<T: Task>() -> Result<String, Error> {
+    match shape::<T>() {
+        (shape, false) if T::VERSION == 0 => Err(Error::Untraceable { name: T::NAME, shape }),
+        (shape, _) => Ok(format!("version {} of {shape}", T::VERSION)),
+    }
+}
+
+fn shape<T: DeserializeOwned>() -> (String, bool) {
+    // A made-up reference names table 0 or 1 of those beside its payload.
+    let mut tables = Handles::from([Handle::void(), Handle::void()]);
+    with_tables(&mut tables, trace::trace::<T>)
+}
+
+#[cfg(test)]
+#[allow(dead_code)]
+mod tests {
+    use std::collections::{BTreeMap, HashSet};
+    use std::net::SocketAddr;
+    use std::num::NonZeroU8;
+    use std::path::PathBuf;
+    use std::time::{Duration, SystemTime};
+
+    use serde::{Deserialize, Serialize};
+
+    use super::*;
+    use crate::{Context, TableRef, TaskError};
+
+    fn whole<T: DeserializeOwned>() -> String {
+        let (text, is_whole) = shape::<T>();
+        assert!(is_whole, "{text}");
+        text
+    }
+
+    /// The shape of `T`, which is one of these items.
+    macro_rules! shape_of {
+        ($($item:item)*) => {{
+            $(#[derive(Deserialize)] $item)*
+            whole::<T>()
+        }};
+    }
+
+    /// Refuses every value that the tracer can make up.
+    #[derive(Serialize, Deserialize, PartialEq, Eq, PartialOrd, Ord)]
+    #[serde(try_from = "u32")]
+    struct Picky(u32);
+
+    impl TryFrom<u32> for Picky {
+        type Error = &'static str;
+
+        fn try_from(number: u32) -> Result<Picky, &'static str> {
+            if number == 1234 { Ok(Picky(number)) } else { Err("not that one") }
+        }
+    }
+
+    #[test]
+    fn every_change_that_would_be_misread_changes_the_shape() {
+        let shapes = [
+            shape_of! { struct T { a: u32, b: u32 } },
+            shape_of! { struct T { b: u32, a: u32 } },
+            shape_of! { struct T { a: u32, c: u32 } },
+            shape_of! { struct T { a: u32, b: i32 } },
+            shape_of! { struct T { a: u32, b: u32, c: () } },
+            shape_of! { struct T(A, B); struct A(u32); struct B(u32); },
+            shape_of! { struct T(B, A); struct A(u32); struct B(u32); },
+            shape_of! { struct T(Vec<Option<E>>); enum E { X, Y(F) } enum F { P, Q { a: u8, b: u8 } } },
+            shape_of! { struct T(Vec<Option<E>>); enum E { X, Y(F) } enum F { P, Q { b: u8, a: u8 } } },
+            shape_of! { struct T(Vec<Option<E>>); enum E { Y(F), X } enum F { P, Q { a: u8, b: u8 } } },
+            shape_of! { struct T(Result<u8, u8>, Result<u8, u16>); },
+            shape_of! { struct T(Result<u8, u8>, Result<u8, u32>); },
+            shape_of! { struct T(BTreeMap<String, (TableRef, u8)>); },
+            shape_of! { struct T(BTreeMap<String, (TableRef, u16)>); },
+            shape_of! { struct T { a: Picky, b: u8 } },
+            shape_of! { struct T { a: Picky, b: u16 } },
+            shape_of! { enum T { A(u8, u8), B(u8, u16) } },
+            shape_of! { enum T { A(u8, u8), B(u8, u8) } },
+        ];
+        assert_eq!(shapes.iter().collect::<HashSet<_>>().len(), shapes.len(), "{shapes:#?}");
+    }
+
+    #[test]
+    fn a_recursive_type_is_traced_though_its_first_variant_never_ends() {
+        let shape = shape_of! { enum T { Pair(Box<T>, Box<T>, char), List(Vec<T>), Leaf } };
+        assert_eq!(shape, "[Pair: (#0, #0, char) | List: Seq<#0> | Leaf: ()]");
+        assert_eq!(shape_of! { #[serde(transparent)] struct T(Vec<T>); }, "Seq<^0>");
+    }
+
+    #[test]
+    fn common_types_are_traced_whole() {
+        whole::<(
+            SocketAddr,
+            NonZeroU8,
+            Duration,
+            SystemTime,
+            PathBuf,
+            [u8; 32],
+            serde_json::Value,
+            u8,
+        )>();
+        shape_of! {
+            struct T { #[serde(alias = "z")] a: E, #[serde(with = "serde_bytes")] b: Vec<u8>, c: Never }
+            enum E { #[serde(alias = "Z")] X, Y, #[serde(other)] Other }
+            enum Never {}
+        };
+    }
+
+    #[test]
+    fn a_type_that_hides_a_part_must_declare_a_version() {
+        #[derive(Serialize, Deserialize)]
+        struct Hiding<const VERSION: u32>(BTreeMap<Picky, u8>);
+
+        impl<const VERSION: u32> Task for Hiding<VERSION> {
+            const NAME: &'static str = "hiding";
+            const VERSION: u32 = VERSION;
+
+            fn run(self, _: &mut Context) -> Result<(), TaskError> {
+                Ok(())
+            }
+        }
+        assert!(kind_of::<Hiding<0>>().unwrap_err().to_string().contains("(Map<u32, ?>)"));
+        assert_ne!(kind_of::<Hiding<1>>().unwrap(), kind_of::<Hiding<2>>().unwrap());
+    }
+}

@@ -1,0 +1,67 @@
+//! Finds the kind of each child that a thread spawns, fast enough for tiny tasks.
+
+use std::any::TypeId;
+use std::sync::Arc;
+
+use allback_protocol::commit::Request;
+use allback_protocol::task::Kind;
+use allback_worker::Handles;
+use rustc_hash::FxHashMap;
+
+use crate::node::Identity;
+use crate::{Error, Task, shape};
+
+/// The task types that one thread has spawned. Rust has no statics for each type, or this would be one.
+pub(super) struct Kinds {
+    last: (TypeId, Spawned),
+    by_type: FxHashMap<TypeId, Spawned>,
+    by_kind: FxHashMap<Kind, Spawned>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Spawned {
+    pub kind: Kind,
+    /// Whether this worker can run it.
+    pub is_known: bool,
+}
+
+impl Kinds {
+    pub fn new() -> Kinds {
+        let last = (TypeId::of::<()>(), Spawned { kind: Kind(0), is_known: false });
+        Kinds { last, by_type: FxHashMap::default(), by_kind: FxHashMap::default() }
+    }
+
+    #[inline(always)] // Part of every tiny task.
+    pub fn of<T: Task>(&mut self, task: &T, identity: &Arc<Identity>) -> Result<Spawned, Error> {
+        if task.as_dynamic().is_some() {
+            return self.look_up(task, identity);
+        }
+        let id = TypeId::of::<T>();
+        if self.last.0 != id {
+            let spawned = match self.by_type.get(&id) {
+                Some(&spawned) => spawned,
+                None => {
+                    self.look_up(task, identity).inspect(|&new| _ = self.by_type.insert(id, new))?
+                }
+            };
+            self.last = (id, spawned);
+        }
+        Ok(self.last.1)
+    }
+
+    #[inline(never)]
+    fn look_up(&mut self, task: &impl Task, identity: &Arc<Identity>) -> Result<Spawned, Error> {
+        let (name, kind) = shape::type_of(task)?;
+        crate::error::check_name(name)?;
+        Ok(*self.by_kind.entry(kind).or_insert_with(|| {
+            identity.with(|state, _| {
+                let is_known = state.worker.can_run(kind);
+                if !is_known {
+                    // Perhaps no worker knows it, and then `status` could not name it.
+                    state.worker.request(Request::NameType(kind, name.into()), Handles::new());
+                }
+                Spawned { kind, is_known }
+            })
+        }))
+    }
+}
