@@ -63,8 +63,14 @@ impl Worker {
         let maps = fs::read_to_string(process.join("maps")).ok()?;
         let open = fs::read_dir(process.join("fd")).ok()?.flatten();
         let open = open.filter_map(|fd| fs::read_link(fd.path()).ok());
-        let files = maps.matches(&tables).count()
-            + open.filter(|path| path.to_string_lossy().starts_with(&tables)).count();
+        // The cache's files have no names: they are in memory, or else known only by their inode.
+        let is_table = |path: &str| {
+            path.contains(&tables)
+                || path.contains("/memfd:table-")
+                || path.contains("/#") && !path.contains("/dev/shm/allback-")
+        };
+        let files = maps.lines().filter(|line| is_table(line)).count()
+            + open.filter(|path| is_table(&path.to_string_lossy())).count();
         let status = fs::read_to_string(process.join("status")).ok()?;
         let resident = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?;
         let kib: u64 = resident.split_whitespace().next()?.parse().ok()?;

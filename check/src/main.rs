@@ -23,6 +23,7 @@ use record::{Conduct, Entry, Fault, Reader};
 
 /// Checks allback's promises from outside, with real processes under real faults.
 #[derive(Parser)]
+#[allow(clippy::large_enum_variant, reason = "there is only ever one")]
 enum Command {
     /// Runs the scenarios on this machine, and prints a table of promises, faults and results
     Run(rig::suite::Options),

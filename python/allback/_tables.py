@@ -42,8 +42,12 @@ class Tables:
         return self._native.put_object(location, cleanup._call(args, kwargs))
 
     def map(self, table: TableRef) -> memoryview:
-        """A read-only view of this process's one copy of a table, fetched if need be."""
+        """A read-only view of this machine's one copy of a table, fetched if need be."""
         return self._native.map(table)
+
+    def read(self, table: TableRef, start: int, stop: int) -> bytes:
+        """A table's bytes from `start` up to `stop`. It fetches only the chunks that they are in."""
+        return self._native.read(table, start, stop)
 
 
 def _to_bytes(data: ReadableBuffer) -> bytes:

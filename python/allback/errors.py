@@ -28,7 +28,7 @@ class Cancelled(AllbackError):
 
 
 class TablesFull(AllbackError):
-    """Mapped tables fill the worker's memory budget. The task runs again, and is not blamed."""
+    """Mapped tables fill the machine's cache. The task runs again, and is not blamed."""
 
 
 class Refused(AllbackError):

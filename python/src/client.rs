@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use pyo3::exceptions::PyStopIteration;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
-use pyo3::types::PyMemoryView;
+use pyo3::types::{PyBytes, PyMemoryView};
 use serde::Serialize;
 
 use crate::error::{AllbackError, raise};
@@ -95,6 +95,16 @@ impl Client {
 
     fn references(&self, py: Python, table: TableRef) -> PyResult<Vec<TableRef>> {
         self.call(py, move |client| client.references(&table.0)).map(table::wrap)
+    }
+
+    fn read<'py>(
+        &self,
+        py: Python<'py>,
+        table: TableRef,
+        start: u64,
+        stop: u64,
+    ) -> PyResult<Bound<'py, PyBytes>> {
+        Ok(PyBytes::new(py, &self.call(py, move |client| client.read(&table.0, start..stop))?))
     }
 
     fn map<'py>(&self, py: Python<'py>, table: TableRef) -> PyResult<Bound<'py, PyMemoryView>> {

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 use pyo3::sync::OnceLockExt;
-use pyo3::types::{PyDict, PyMemoryView};
+use pyo3::types::{PyBytes, PyDict, PyMemoryView};
 
 use crate::error::{AllbackError, raise};
 use crate::output::Output;
@@ -123,6 +123,16 @@ impl Context {
 
     fn references(&self, py: Python, table: TableRef) -> PyResult<Vec<TableRef>> {
         self.wait(py, |cx| cx.references(&table.0)).map(table::wrap)
+    }
+
+    fn read<'py>(
+        &self,
+        py: Python<'py>,
+        table: TableRef,
+        start: u64,
+        stop: u64,
+    ) -> PyResult<Bound<'py, PyBytes>> {
+        Ok(PyBytes::new(py, &self.wait(py, |cx| cx.read(&table.0, start..stop))?))
     }
 
     fn map<'py>(&self, py: Python<'py>, table: TableRef) -> PyResult<Bound<'py, PyMemoryView>> {

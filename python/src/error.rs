@@ -28,7 +28,9 @@ pub(crate) fn raise(error: Error) -> PyErr {
         Error::Oversized(_)
         | Error::BadName(_)
         | Error::OverLimit(_)
-        | Error::Table(StoreError::OverBudget { .. }) => PyValueError::new_err(text),
+        | Error::Table(StoreError::OverBudget { .. } | StoreError::OutOfRange { .. }) => {
+            PyValueError::new_err(text)
+        }
         _ => AllbackError::new_err(text),
     }
 }

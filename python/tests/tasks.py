@@ -66,6 +66,10 @@ def read_goal(cx, goal):
     return Goal(goal.name, {"both": cx.put(text)})
 
 
+def read_part(cx, table, start, stop):
+    return cx.read(table, start, stop)
+
+
 def look_at_array(cx, table):
     first, second = (np.frombuffer(cx.map(table), np.float32) for _ in range(2))
     return [float(first.sum()), first.ctypes.data == second.ctypes.data, first.flags.writeable]

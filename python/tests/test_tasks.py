@@ -40,6 +40,16 @@ def test_references_travel_inside_ordinary_arguments(cluster):
     expect_no_tables(cluster)
 
 
+def test_part_of_a_table_is_read(cluster):
+    table = cluster.put(bytes(300_000) + b"a lemma" + bytes(300_000))
+    assert cluster.read(table, 300_000, 300_007) == b"a lemma"
+    assert cluster.run(call, tasks.read_part, table, 300_002, 300_007).results == [b"lemma"]
+    with pytest.raises(ValueError, match="not within"):
+        cluster.read(table, 0, 700_000)
+    del table
+    expect_no_tables(cluster)
+
+
 def test_numpy_views_a_table_in_place(cluster):
     table = cluster.put(np.ones((1000, 2000), np.float32)[:, ::2])
     assert table.nbytes == 4_000_000

@@ -19,6 +19,9 @@ pub enum Error {
     /// The task's job or scope is ending early. The task should stop.
     #[error("the job or scope is ending early")]
     Cancelled,
+    /// A table that the task had mapped was changed on this machine's disk. The task runs again.
+    #[error("a table was changed in this machine's cache while the task had it mapped")]
+    CacheDamaged,
     /// A task that is in no scope tried to cancel it.
     #[error("the task is in no scope")]
     NoScope,

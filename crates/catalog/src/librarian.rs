@@ -109,7 +109,8 @@ impl Librarian {
                     self.record(from, copies, record);
                 }
             }
-            ToCatalog::Locate(table) => {
+            ToCatalog::Locate(table) | ToCatalog::Find(table) => {
+                let passes_on = matches!(message, ToCatalog::Locate(_));
                 if let Some(record) = self.look_up(from, table, catalog) {
                     if record.disks.iter().all(|&disk| self.roster.by_disk(disk).is_none()) {
                         if catalog.is_written_off(table, record) {
@@ -117,7 +118,7 @@ impl Librarian {
                         }
                         self.missed.note(table, now);
                     }
-                    self.locate(from, table, record, now);
+                    self.locate(from, table, record, passes_on, now);
                 }
             }
             ToCatalog::Audit { saved, cached } => self.audit(from, saved, cached, catalog, now),
@@ -248,7 +249,14 @@ impl Librarian {
         }
     }
 
-    fn locate(&mut self, from: WorkerId, table: TableId, record: &Record, now: Time) {
+    fn locate(
+        &mut self,
+        from: WorkerId,
+        table: TableId,
+        record: &Record,
+        passes_on: bool,
+        now: Time,
+    ) {
         let Some(digest) = record.digest else { return };
         self.holders.entry(table).or_default().insert(from, now);
         let mut sources: Vec<_> =
@@ -256,6 +264,7 @@ impl Librarian {
         self.rng.shuffle(&mut sources);
         // Only a worker with a disk serves chunks, so only it joins the tree.
         if let Some((_, reader)) = self.roster.by_worker(from)
+            && passes_on
             && !sources.is_empty()
         {
             let roots = sources.iter().map(|(worker, disk)| (*worker, disk.domain.as_str()));

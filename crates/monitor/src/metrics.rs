@@ -37,7 +37,7 @@ const OF_BANK: &[Figure<BankStatus>] = &[
     (Gauge, "tables", "Live tables whose home it is", |b| b.tables_live),
     (Gauge, "table_bytes", "The size of those tables, each counted once", |b| b.table_bytes),
     (Gauge, "table_memory_bytes", "Table bytes in its workers' memory", |b| sum(b, |w| w.usage.memory_bytes)),
-    (Gauge, "table_budget_bytes", "Its workers' memory budgets", |b| sum(b, |w| w.usage.budget_bytes)),
+    (Gauge, "table_budget_bytes", "Its workers' memory budgets", |b| sum(b, |w| w.usage.budget_share())),
     (Gauge, "table_saved_bytes", "Saved copies on its workers' disks", |b| sum(b, |w| w.usage.saved_bytes)),
     (Counter, "log_entries", "Log entries applied", |b| b.position),
     (Counter, "commits", "Commits applied", |b| b.totals.commits),

@@ -61,7 +61,7 @@ fn bank(Bank { status, logged_per_s, .. }: &Bank) -> Value {
 
 /// A list, since there may be thousands and names would double their size.
 fn worker(WorkerStatus { id, host, pid, slots, tasks, usage, .. }: &WorkerStatus) -> Value {
-    let (memory, budget, saved) = (usage.memory_bytes, usage.budget_bytes, usage.saved_bytes);
+    let (memory, budget, saved) = (usage.memory_bytes, usage.budget_share(), usage.saved_bytes);
     json!([id.to_string(), host, pid, slots, tasks, memory, budget, saved])
 }
 

@@ -30,14 +30,25 @@ pub struct Disk {
 pub struct Usage {
     /// The saved copies on its disk.
     pub saved_bytes: u64,
-    /// What counts against its memory budget now.
+    /// Its part of what counts against its machine's memory budget now.
     pub memory_bytes: u64,
-    /// The most that ever did.
+    /// Its part of what its machine has cached on disk, for want of memory.
+    pub overflow_bytes: u64,
+    /// The most that it has seen its machine have cached in memory.
     pub peak_memory_bytes: u64,
     /// What it has fetched from other nodes since it started.
     pub fetched_bytes: u64,
-    /// Its memory budget.
+    /// Its machine's memory budget.
     pub budget_bytes: u64,
+    /// How many workers share that budget.
+    pub sharers: u64,
+}
+
+impl Usage {
+    /// Its even part of its machine's memory budget, which can be added up over workers.
+    pub fn budget_share(&self) -> u64 {
+        self.budget_bytes / self.sharers.max(1)
+    }
 }
 
 /// Tells a table's bytes from any others.
@@ -65,6 +76,8 @@ pub enum ToCatalog {
     Saved(Copies),
     /// Asks where to fetch a table from. Answered by [`Answer::Sources`].
     Locate(TableId),
+    /// The same, from a node that will not pass the table on, and so joins no tree of readers.
+    Find(TableId),
     /// Lists what the sender holds of this home's tables. Answered by [`FromCatalog::Free`], if any
     /// of them has closed.
     Audit {

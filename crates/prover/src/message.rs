@@ -15,6 +15,7 @@ pub(crate) enum Message<'a> {
     Results,
     Flush(u64),
     Map(usize),
+    Read { table: usize, offset: u64, len: u64 },
     Put(u64),
     Emit { tables: Vec<usize>, value: serde_json::Value },
     Add(&'a str, u64),
@@ -63,6 +64,9 @@ pub(crate) fn parse(line: &[u8]) -> Result<Message<'_>, Problem> {
         }
         ["flush", name] => Message::Flush(number(name)?),
         ["map", table] => Message::Map(number(table)?),
+        ["read", table, offset, len] => {
+            Message::Read { table: number(table)?, offset: number(offset)?, len: number(len)? }
+        }
         ["put", len] => Message::Put(number(len)?),
         ["add", counter, amount] => Message::Add(name(counter)?, number(amount)?),
         ["max", counter, value] => Message::Max(name(counter)?, number(value)?),

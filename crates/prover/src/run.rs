@@ -65,6 +65,11 @@ impl Run<'_> {
                     self.answer(cx, &[b"flushed"])?;
                 }
                 Message::Map(index) => self.map(cx, &self.choose(&line, &[index])?[0])?,
+                Message::Read { table, offset, len } => {
+                    let table = &self.choose(&line, &[table])?[0];
+                    let bytes = cx.read(table, offset..offset.saturating_add(len))?;
+                    self.answer(cx, &[format!("bytes {len}\n").as_bytes(), &bytes])?;
+                }
                 Message::Put(len) => self.put(cx, len)?,
                 Message::End if nesting == 0 => return refuse("no scope is open"),
                 Message::Done if nesting > 0 => return refuse("a scope lacks its `end`"),

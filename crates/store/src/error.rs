@@ -27,13 +27,30 @@ pub enum StoreError {
         /// The last failure.
         reason: String,
     },
-    /// The table could never be mapped here.
-    #[error("a table of {} is over this node's memory budget of {}", ByteSize(*len), ByteSize(*budget))]
+    /// The table, with the others that its reader has mapped, could never fit in this machine's cache.
+    #[error(
+        "{} of tables at once are over this machine's budgets: {} in memory, and {} on the disk of {}",
+        ByteSize(*len), ByteSize(*memory), ByteSize(*disk), folder.display()
+    )]
     OverBudget {
-        /// Its size in bytes.
+        /// Their size in bytes.
         len: u64,
-        /// The node's memory budget in bytes.
-        budget: u64,
+        /// The memory budget in bytes.
+        memory: u64,
+        /// The most that the cache could put on disk.
+        disk: u64,
+        /// Where it would put that.
+        folder: PathBuf,
+    },
+    /// A partial read asked for bytes that the table does not have.
+    #[error("bytes {}..{} are not within table {table}, which has {len}", range.start, range.end)]
+    OutOfRange {
+        /// The table.
+        table: TableId,
+        /// What was asked for.
+        range: std::ops::Range<u64>,
+        /// The table's size in bytes.
+        len: u64,
     },
     /// The caller's share of the table was taken back, which only happens when it is fenced.
     #[error("table {0} was freed after this node was fenced")]

@@ -1,25 +1,27 @@
-//! Table bytes: saved copies on disk, a cache in memory, and transfers between workers.
+//! Table bytes: saved copies on disk, a cache for each machine, and transfers between workers.
 //!
 //! A [`Store`] knows nothing of credit. It saves what it is given, fetches what it is asked for, and
 //! deletes a table only on its home's word that the account has closed.
 //!
 //! ```text
 //!  store      the public face; it hands all work to a thread of its own
-//!  put  fetch  serve  upkeep      what a node does
-//!  home  peers  wire              whom it talks to, and how
-//!  folder  cache  manifest        where bytes are, and how they are checked
+//!  put  claim  fetch  serve  upkeep   what a node does
+//!  home  outline  peers  wire         whom it talks to, and how
+//!  folder  cache  manifest            where bytes are, and how they are checked
 //! ```
 
 mod blocking;
 mod cache;
+mod claim;
 mod error;
+mod excerpt;
 mod fetch;
 mod folder;
 mod home;
 mod manifest;
-mod memory_file;
 mod node;
 mod options;
+mod outline;
 mod patience;
 mod peers;
 mod put;
@@ -29,7 +31,7 @@ mod store;
 mod upkeep;
 mod wire;
 
-pub use cache::Mapped;
+pub use cache::{Counted, Mapped, Reader};
 pub use error::StoreError;
 pub use home::SendHome;
 pub use options::{Options, Role};

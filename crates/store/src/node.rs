@@ -7,8 +7,10 @@ use allback_protocol::ClusterId;
 use allback_protocol::tables::DiskId;
 
 use crate::cache::Cache;
+use crate::claim::Gates;
 use crate::folder::Folder;
 use crate::home::Homes;
+use crate::outline::Outlines;
 use crate::peers::Peers;
 
 /// What all of a store's tasks share.
@@ -16,6 +18,8 @@ pub(crate) struct Node {
     pub cluster: OnceLock<ClusterId>,
     pub folder: Option<Arc<Folder>>,
     pub cache: Cache,
+    pub gates: Gates,
+    pub outlines: Outlines,
     pub homes: Homes,
     pub peers: Peers,
     pub fetched_bytes: AtomicU64,

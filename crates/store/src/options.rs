@@ -23,14 +23,24 @@ pub struct Options {
     /// The failure domain: nodes that may be lost together [default: the host's name]
     #[arg(long, env = "ALLBACK_DOMAIN")]
     pub domain: Option<String>,
-    /// The most table bytes to hold in memory, such as 500MB or 4GiB
-    #[arg(long, env = "ALLBACK_MEMORY_BUDGET", value_name = "SIZE")]
-    #[arg(value_parser = parse_size, default_value = "2GiB")]
+    /// The most table bytes that this machine's workers together hold in memory, such as 4GiB
+    /// [default: a quarter of its memory]
+    #[arg(long, env = "ALLBACK_MEMORY_BUDGET", value_name = "SIZE", value_parser = parse_size)]
+    #[arg(default_value_t = default_memory_budget(), hide_default_value = true)]
     pub memory_budget: u64,
+    /// Where to cache the tables that do not fit in memory [default: --dir, or else /var/tmp]
+    #[arg(long, env = "ALLBACK_CACHE_DIR", value_name = "DIR")]
+    pub cache_dir: Option<PathBuf>,
+    /// The most that this machine's workers together cache on disk [default: until it is nearly full]
+    #[arg(long, env = "ALLBACK_CACHE_DISK_BUDGET", value_name = "SIZE", value_parser = parse_size)]
+    pub cache_disk_budget: Option<u64>,
+    /// Share a cache, and its budgets, only with this machine's workers that give the same name
+    #[arg(long, env = "ALLBACK_CACHE_NAME", value_name = "NAME")]
+    pub cache_name: Option<String>,
     /// The most table bytes to save on disk [default: until the disk is nearly full]
     #[arg(long, env = "ALLBACK_DISK_BUDGET", value_name = "SIZE", value_parser = parse_size)]
     pub disk_budget: Option<u64>,
-    /// Whether copies in memory are files that other processes can map: see
+    /// Whether even small copies are files that other processes can map: see
     /// [`Mapped::path`](crate::Mapped::path). Each then takes a file descriptor. Linux only.
     #[arg(skip)]
     pub as_files: bool,
@@ -41,7 +51,7 @@ pub struct Options {
 pub enum Role {
     /// A worker: it saves copies in its data folder, if it has one, and serves them.
     Disk,
-    /// A client: it has only a cache in memory, and does not listen.
+    /// A client: it has only a cache of its own, and does not listen.
     Client,
 }
 
@@ -54,7 +64,10 @@ impl Default for Options {
             listen: LISTEN.into(),
             advertise: None,
             domain: None,
-            memory_budget: 2 << 30,
+            memory_budget: default_memory_budget(),
+            cache_dir: None,
+            cache_disk_budget: None,
+            cache_name: None,
             disk_budget: None,
             as_files: false,
         }
@@ -64,6 +77,11 @@ impl Default for Options {
 impl Options {
     pub(crate) fn failure_domain(&self) -> String {
         self.domain.clone().unwrap_or_else(host_name)
+    }
+
+    pub(crate) fn overflow_folder(&self) -> PathBuf {
+        // Unlike /tmp, it is nearly always on a disk.
+        self.cache_dir.clone().or(self.dir.clone()).unwrap_or("/var/tmp".into())
     }
 
     pub(crate) fn address(&self, bound: SocketAddr) -> Address {
@@ -77,6 +95,14 @@ impl Options {
             None => bound.to_string(),
         }
     }
+}
+
+/// A quarter of the machine's memory, or of its container's.
+fn default_memory_budget() -> u64 {
+    let read = |path| std::fs::read_to_string(path).unwrap_or_default();
+    let kib = read("/proc/meminfo").split_whitespace().nth(1).and_then(|kib| kib.parse().ok());
+    let limit = read("/sys/fs/cgroup/memory.max").trim().parse().unwrap_or(u64::MAX);
+    kib.map_or(8 << 30, |kib: u64| kib << 10).min(limit) / 4
 }
 
 fn parse_size(text: &str) -> Result<u64, String> {

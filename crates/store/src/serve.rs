@@ -1,5 +1,6 @@
 //! Answering other nodes.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use allback_net::{Connection, Incoming, Listener, Outgoing, Service};
@@ -40,9 +41,9 @@ async fn answer(node: &Node, connection: &mut Connection) -> Result<(), Failure>
     let Request { to, table, wish } = decode(&recv(incoming, CLIENT_SILENCE).await?)?;
     let outcome = match wish {
         _ if !node.owns(to.1) || node.name(to.1) != to => Err(Refusal::WrongNode.into()),
-        Wish::Get { digest, first_chunk } => {
+        Wish::Get { digest, chunks, has_manifest } => {
             match busy(outgoing, find(node, table, digest)).await {
-                Ok(source) => return send_chunks(outgoing, &source, first_chunk).await,
+                Ok(source) => return send_chunks(outgoing, &source, chunks, has_manifest).await,
                 Err(failure) => Err(failure),
             }
         }
@@ -66,9 +67,15 @@ async fn find(node: &Node, table: TableId, digest: Digest) -> Result<Source, Fai
     if source.manifest.digest(table) == digest { Ok(source) } else { Err(Refusal::NoCopy.into()) }
 }
 
-async fn send_chunks(to: &mut Outgoing, source: &Source, first: usize) -> Result<(), Failure> {
-    send(to, &encode(&Reply::Sending(source.manifest.clone()))).await?;
-    for index in first..source.manifest.chunks() {
+async fn send_chunks(
+    to: &mut Outgoing,
+    source: &Source,
+    chunks: Range<usize>,
+    has_manifest: bool,
+) -> Result<(), Failure> {
+    let manifest = (!has_manifest).then(|| source.manifest.clone());
+    send(to, &encode(&Reply::Sending(manifest))).await?;
+    for index in chunks.start..chunks.end.min(source.manifest.chunks()) {
         let chunk = busy(to, source.chunk(index)).await?;
         send(to, &chunk).await?;
         // One fast reader must not starve the others.

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use tokio::time::timeout;
 
 use crate::blocking::blocking;
-use crate::cache::Cached;
+use crate::cache::{Cached, Piece};
 use crate::folder::SavedCopy;
 use crate::manifest::Manifest;
 use crate::node::Node;
@@ -49,7 +49,7 @@ impl Source {
 
     /// This node's copy in memory, even if it is still filling, or else its saved copy.
     pub async fn any(node: &Node, table: TableId) -> Result<Source, Failure> {
-        if let Some(copy) = node.cache.get(table)
+        if let Some(copy) = node.cache.get(Piece::whole(table))
             && let Ok(Some(manifest)) = timeout(STALL, copy.manifest()).await
         {
             return Ok(Source { manifest, place: Place::Cached(copy) });
@@ -64,7 +64,7 @@ impl Source {
             Place::Given(bytes) => bytes.slice(range),
             Place::Saved(copy) => blocking(move || copy.chunk(index)).await?.into(),
             Place::Cached(copy) => {
-                timeout(STALL, copy.chunk(range)).await?.ok_or(Refusal::NoCopy)?
+                timeout(STALL, copy.chunk(index)).await?.ok_or(Refusal::NoCopy)?
             }
         })
     }

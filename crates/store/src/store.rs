@@ -1,5 +1,6 @@
 //! The store as its node sees it, and the thread behind it.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
@@ -13,12 +14,14 @@ use tokio::sync::{mpsc, oneshot};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::blocking::{blocking, joined};
-use crate::cache::Cache;
+use crate::cache::{Cache, Piece};
+use crate::claim::{self, Wanted};
+use crate::excerpt::Excerpt;
 use crate::folder::Folder;
 use crate::home::Homes;
 use crate::node::Node;
 use crate::peers::Peers;
-use crate::{Mapped, Options, Role, SendHome, StoreError, fetch, put, serve, upkeep};
+use crate::{Counted, Mapped, Options, Reader, Role, SendHome, StoreError, put, serve, upkeep};
 
 /// One node's table bytes. Clones share them, and dropping the last clone stops the store.
 ///
@@ -63,6 +66,7 @@ impl Store {
         if ours != cluster {
             return Err(StoreError::OtherCluster { ours, theirs: cluster });
         }
+        self.node.cache.join(cluster);
         let node = self.node.clone();
         self.thread.runtime.spawn(async move {
             // Frees that were meant for an earlier identity are lost.
@@ -83,8 +87,12 @@ impl Store {
 
     /// Refuses a table that this node could never map.
     pub fn check_len(&self, len: u64) -> Result<(), StoreError> {
-        let budget = self.node.cache.budget;
-        if len > budget { Err(StoreError::OverBudget { len, budget }) } else { Ok(()) }
+        self.node.cache.check_fit(len, 0)
+    }
+
+    /// Counts bytes that the caller holds in order to put them, so that cached copies make way.
+    pub fn count_put(&self, bytes: u64) -> Counted {
+        self.node.cache.count_put(bytes)
     }
 
     /// Saves the bytes of a table whose account the caller has opened and holds a share of.
@@ -113,16 +121,80 @@ impl Store {
     /// [`StoreError::Stalled`] if it can reach none of those that have, or
     /// [`StoreError::TablesFull`] if mapped tables leave no room.
     pub async fn map(&self, table: TableId, len: u64) -> Result<Mapped, StoreError> {
-        if let Some(mapped) = self.try_map(table) {
-            return Ok(mapped);
-        }
-        self.check_len(len)?;
-        self.thread.run(fetch::map(self.node.clone(), table, len)).await
+        self.map_for(&mut Reader::default(), table, len).await
     }
 
-    /// Maps a table if it is in memory already.
+    /// Like [`Store::map`], for a reader that may hold other tables meanwhile.
+    pub async fn map_for(
+        &self,
+        reader: &mut Reader,
+        table: TableId,
+        len: u64,
+    ) -> Result<Mapped, StoreError> {
+        if let Some(mapped) = self.try_map_for(reader, table) {
+            return Ok(mapped);
+        }
+        let wanted =
+            Wanted { piece: Piece::whole(table), table_len: len, in_hand: reader.in_hand() };
+        self.node.cache.check_fit(len, wanted.in_hand.bytes)?;
+        Ok(reader.hold(self.thread.run(claim::get(self.node.clone(), wanted)).await?))
+    }
+
+    /// Maps a table if this node has it already.
     pub fn try_map(&self, table: TableId) -> Option<Mapped> {
-        self.node.cache.get(table)?.try_map()
+        self.try_map_for(&mut Reader::default(), table)
+    }
+
+    /// Like [`Store::try_map`], for a reader that may hold other tables meanwhile.
+    pub fn try_map_for(&self, reader: &mut Reader, table: TableId) -> Option<Mapped> {
+        Some(reader.hold(self.node.cache.get_whole(Piece::whole(table))?))
+    }
+
+    /// Caches a table of at most 256 KiB whose bytes are known to be right, if there is room.
+    /// It never waits, and makes no file unless [`Options::as_files`] says so.
+    pub fn insert(&self, table: TableId, bytes: &[u8]) -> Option<Mapped> {
+        Some(Reader::default().hold(self.node.cache.insert(table, bytes)?))
+    }
+
+    /// Copies `range` out of a saved table of `len` bytes, and fetches only the chunks that it touches.
+    ///
+    /// It waits and fails as [`Store::map`] does.
+    pub async fn read(
+        &self,
+        reader: &Reader,
+        table: TableId,
+        len: u64,
+        range: Range<u64>,
+    ) -> Result<Bytes, StoreError> {
+        let mut excerpt = Excerpt::new(table, len, range)?;
+        if excerpt.take_cached(&self.node.cache) {
+            return Ok(excerpt.into_bytes());
+        }
+        // While this holds it, it is in the cache.
+        let _whole = self.thread.run(claim::nearby(self.node.clone(), table, len)).await;
+        let in_hand = reader.in_hand();
+        while !excerpt.take_cached(&self.node.cache) {
+            let start = |piece| {
+                let get = claim::get(self.node.clone(), Wanted { piece, table_len: len, in_hand });
+                AbortOnDropHandle::new(self.thread.runtime.spawn(get))
+            };
+            for get in Vec::from_iter(excerpt.missing().take(CHUNKS_AT_ONCE).map(start)) {
+                let copy = joined(get.await).await?;
+                excerpt.take(&copy);
+            }
+        }
+        Ok(excerpt.into_bytes())
+    }
+
+    /// Like [`Store::read`], if this node has those bytes already.
+    pub fn try_read(&self, table: TableId, len: u64, range: Range<u64>) -> Option<Bytes> {
+        let mut excerpt = Excerpt::new(table, len, range).ok()?;
+        excerpt.take_cached(&self.node.cache).then(|| excerpt.into_bytes())
+    }
+
+    /// A timer, for callers that wait for the store on a thread without one.
+    pub async fn sleep(&self, time: std::time::Duration) {
+        self.thread.run(async move { tokio::time::sleep(time).await }).await;
     }
 
     /// How much this node holds now.
@@ -130,13 +202,14 @@ impl Store {
         let Node { folder, cache, fetched_bytes, .. } = &*self.node;
         Usage {
             saved_bytes: folder.as_ref().map_or(0, |folder| folder.saved_bytes()),
-            memory_bytes: cache.used_bytes.load(Relaxed),
-            peak_memory_bytes: cache.peak_bytes.load(Relaxed),
             fetched_bytes: fetched_bytes.load(Relaxed),
-            budget_bytes: cache.budget,
+            ..cache.usage()
         }
     }
 }
+
+/// How many chunks of one partial read are fetched at once, each on a connection of its own.
+const CHUNKS_AT_ONCE: usize = 4;
 
 async fn open(
     options: Options,
@@ -148,7 +221,9 @@ async fn open(
     let mut node = Node {
         cluster: Default::default(),
         folder: None,
-        cache: Cache::new(options.memory_budget, options.as_files),
+        cache: Cache::new(&options, role)?,
+        gates: Default::default(),
+        outlines: Default::default(),
         homes: Homes::new(send),
         peers: Peers::new(security.clone()),
         fetched_bytes: 0.into(),
@@ -167,6 +242,8 @@ async fn open(
     let node = Arc::new(node);
     tokio::spawn(upkeep::obey_homes(node.clone(), orders));
     tokio::spawn(upkeep::audit_regularly(node.clone()));
+    let tended = node.clone();
+    tokio::spawn(async move { tended.cache.tend().await });
     if let Some(listener) = listener {
         tokio::spawn(serve::serve(node.clone(), listener));
         tokio::spawn(upkeep::scrub(node.clone()));

@@ -64,6 +64,7 @@ pub(crate) async fn audit_regularly(node: Arc<Node>) {
         sleep(AUDIT_PERIOD.mul_f32(0.8 + 0.2 * fastrand::f32())).await;
         audit(&node);
         node.peers.tidy();
+        node.outlines.tidy();
     }
 }
 
@@ -105,8 +106,11 @@ pub(crate) async fn scrub(node: Arc<Node>) {
 }
 
 fn free(node: &Node, mut tables: Vec<TableId>) {
-    tables.iter().for_each(|&table| node.homes.answer(table, None));
-    let cached: Vec<_> = tables.iter().filter_map(|&table| node.cache.remove(table)).collect();
+    for &table in &tables {
+        node.homes.answer(table, None);
+        node.outlines.forget(table);
+    }
+    let cached = node.cache.remove(&tables);
     let folder = node.folder.clone();
     tables.retain(|&table| folder.as_ref().is_some_and(|folder| folder.contains(table)));
     start_blocking(move || {

@@ -9,6 +9,7 @@
 //! give up on silence quickly, however slow a disk or a parent in the tree may be.
 
 use std::io;
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,13 +34,14 @@ pub(crate) struct Request {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Wish {
-    Get { digest: Digest, first_chunk: usize },
+    Get { digest: Digest, chunks: Range<usize>, has_manifest: bool },
     Save(Arc<Manifest>),
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Reply {
-    Sending(Arc<Manifest>),
+    /// With the manifest, unless the client has it.
+    Sending(Option<Arc<Manifest>>),
     Saved,
     Refused(Refusal),
 }
@@ -134,9 +136,8 @@ impl From<io::Error> for Failure {
 pub fn decode_for_fuzzing(bytes: &[u8]) {
     let table = TableId::new(BankId::FIRST, 0);
     let manifest = match (decode(bytes), decode(bytes)) {
-        (Ok(Request { wish: Wish::Save(manifest), .. }), _) | (_, Ok(Reply::Sending(manifest))) => {
-            Some(manifest)
-        }
+        (Ok(Request { wish: Wish::Save(manifest), .. }), _)
+        | (_, Ok(Reply::Sending(Some(manifest)))) => Some(manifest),
         _ => Manifest::from_trailer(table, bytes).map(Arc::new),
     };
     if let Some(manifest) = manifest {

@@ -1,5 +1,6 @@
 //! Table bytes that any node can make, and check, from a seed.
 
+use std::ops::Range;
 use std::str::FromStr;
 
 use allback::{Context, TableRef, TaskError};
@@ -60,6 +61,11 @@ impl Content {
         let intact = self.matches(&cx.map(table)?);
         cx.add(TABLES_READ, intact.into());
         Ok(())
+    }
+
+    /// The bytes that belong in `range`.
+    pub fn part(self, range: Range<u64>) -> impl Iterator<Item = u8> {
+        range.map(move |at| self.word(at as usize / 8)[at as usize % 8])
     }
 
     pub fn matches(self, bytes: &[u8]) -> bool {

@@ -9,6 +9,7 @@ mod chain;
 mod content;
 mod fanout;
 mod latency;
+mod library;
 pub mod meter;
 mod scatter;
 mod search;
@@ -22,6 +23,7 @@ pub use chain::Chain;
 pub use content::ByteRange;
 pub use fanout::Fanout;
 pub use latency::Latency;
+pub use library::Library;
 pub use scatter::Scatter;
 pub use search::Search;
 pub use tables::Tables;
@@ -38,6 +40,8 @@ pub enum Workload {
     Chain(Chain),
     /// Full-size tables under a memory budget, then one table that every node reads at once
     Tables(Tables),
+    /// Short tasks, keyed by their table, that each look up a few bytes in a large one
+    Library(Library),
     /// Unbalanced Tree Search, one task for each node of a published tree
     Uts(Uts),
     /// One task that spawns all the others
@@ -54,6 +58,7 @@ impl Workload {
             Workload::Scatter(_) => "scatter",
             Workload::Chain(_) => "chain",
             Workload::Tables(_) => "tables",
+            Workload::Library(_) => "library",
             Workload::Uts(_) => "uts",
             Workload::Fanout(_) => "fanout",
             Workload::Latency(_) => "latency",
@@ -76,6 +81,8 @@ pub fn worker() -> Worker {
         .task::<tables::Read>()
         .task::<tables::Publish>()
         .task::<tables::ReadHot>()
+        .task::<library::Start>()
+        .task::<library::LookUp>()
         .task::<uts::Node>()
         .task::<fanout::Start>()
         .task::<fanout::Leaf>()

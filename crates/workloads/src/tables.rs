@@ -14,7 +14,7 @@ use crate::{Bench, BenchError};
 /// The size of a `tables`.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Tables {
-    /// How much to pass through the cluster [default: five times a worker's memory budget]
+    /// How much to pass through the cluster [default: five times a worker's part of the memory budget]
     #[arg(long, value_name = "BYTES")]
     pub total_bytes: Option<ByteSize>,
     /// The sizes of the tables
@@ -206,7 +206,7 @@ impl Start {
 fn workers_and_budget(client: &Client) -> Result<(u64, u64), BenchError> {
     loop {
         let workers = client.status()?.banks.into_iter().flat_map(|bank| bank.workers);
-        let budgets: Vec<_> = workers.map(|worker| worker.usage.budget_bytes).collect();
+        let budgets: Vec<_> = workers.map(|worker| worker.usage.budget_share()).collect();
         match budgets.iter().max() {
             Some(&budget @ 1..) => return Ok((budgets.len() as u64, budget)),
             _ => std::thread::sleep(Duration::from_millis(100)),

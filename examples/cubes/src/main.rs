@@ -20,7 +20,7 @@ use crate::formula::{Formula, Literal};
 #[derive(Parser)]
 enum Command {
     /// Run a worker
-    Worker(WorkerOptions),
+    Worker(Box<WorkerOptions>),
     /// Solve a DIMACS file. Exits with 10 if it has a model, and 20 if it has none
     Solve {
         file: PathBuf,
@@ -38,7 +38,7 @@ enum Command {
 
 fn main() -> Result<ExitCode> {
     match Command::parse() {
-        Command::Worker(options) => Worker::new().task::<Cube>().run(options)?,
+        Command::Worker(options) => Worker::new().task::<Cube>().run(*options)?,
         Command::Solve { file, conflicts, cluster } => {
             let formula = read(&file).with_context(|| format!("cannot read {}", file.display()))?;
             return Ok(report(solve(&formula, conflicts, &Client::connect(cluster)?)?));

@@ -6,6 +6,7 @@ mod succession;
 mod watch;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use allback_net::Security;
@@ -14,7 +15,7 @@ use allback_protocol::message::{Answer, Query};
 use allback_protocol::status::JobStatus;
 use allback_protocol::task::Kind;
 use allback_protocol::{BankId, ClusterId, JobId};
-use allback_store::Mapped;
+use allback_store::{Mapped, Reader};
 use allback_worker::{Handle, Handles, Outcome};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -149,7 +150,12 @@ impl Client {
 
     /// A table's bytes, fetched if need be.
     pub fn map(&self, table: &TableRef) -> Result<Mapped, Error> {
-        self.identity()?.map(table, || false)
+        self.identity()?.map(&mut Reader::default(), table, &|| true)
+    }
+
+    /// Some of a table's bytes. It fetches only the chunks that they are in.
+    pub fn read(&self, table: &TableRef, range: Range<u64>) -> Result<Bytes, Error> {
+        self.identity()?.read(&Reader::default(), table, range, &|| true)
     }
 
     /// Keeps a table under a name until it is unpinned, in place of any other of that name.

@@ -55,6 +55,9 @@ pub(crate) struct Demand {
     pub has_brisk_thread: bool,
 }
 
+/// How often a task that waits for bytes looks whether it has been cancelled.
+const CANCEL_INTERVAL: Duration = Duration::from_millis(50);
+
 impl Identity {
     pub(super) fn new(
         config: WorkerConfig,
@@ -188,6 +191,26 @@ impl Identity {
             Some(nonce) if self.nonces.contains(&nonce) => Err(Error::Fenced),
             Some(_) => Err(Error::ForeignTable),
         }
+    }
+
+    /// Like [`Identity::wait_for`], but gives up soon after the work is no longer wanted.
+    pub(super) fn wait_for_bytes<T>(
+        self: &Arc<Self>,
+        work: impl Future<Output = T>,
+        is_wanted: &dyn Fn() -> bool,
+    ) -> Result<T, Error> {
+        let unwanted = async {
+            while is_wanted() {
+                self.store.sleep(CANCEL_INTERVAL).await;
+            }
+        };
+        self.wait_for(async {
+            tokio::select! {
+                biased;
+                result = work => Ok(result),
+                () = unwanted => Err(if self.has_ended() { Error::Fenced } else { Error::Cancelled }),
+            }
+        })?
     }
 
     /// Blocks the calling thread. On a worker that is a task's, and another may take its core.

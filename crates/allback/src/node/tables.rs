@@ -1,10 +1,12 @@
 //! Making and reading tables: the bank keeps the account, and the store the bytes.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use allback_protocol::commit::{Cleanup, Contents, Request};
-use allback_store::{Mapped, StoreError};
+use allback_store::{Mapped, Reader, StoreError};
 use allback_worker::{Handle, Handles, Outcome};
 use bytes::Bytes;
 
@@ -23,6 +25,9 @@ pub(crate) struct NewTable {
 /// A table that is nested deeper than this is homed with the deepest table in it. Freeing a chain
 /// takes a round trip for each change of home, and staying at one takes a round trip for each put.
 const MAX_ROAMING_NESTING: u32 = 64;
+
+/// After this long without room for its table, a task is better off on another machine.
+const WAIT_FOR_ROOM: Duration = Duration::from_secs(10);
 
 impl NewTable {
     pub fn plain() -> NewTable {
@@ -70,6 +75,7 @@ impl Identity {
     ) -> Result<TableRef, Error> {
         let len = bytes.len() as u64;
         self.store.check_len(len)?;
+        let _counted = self.store.count_put(len);
         let Outcome::Table(handle, _) = self.request(request, tables)? else {
             return Err(Error::Protocol);
         };
@@ -98,15 +104,61 @@ impl Identity {
         }
     }
 
+    /// Maps a table. While it waits, it looks now and then whether that `is_wanted` any more.
     pub fn map(
         self: &Arc<Self>,
+        reader: &mut Reader,
         table: &TableRef,
-        mut is_patient: impl FnMut() -> bool,
+        is_wanted: &dyn Fn() -> bool,
     ) -> Result<Mapped, Error> {
         self.check(std::slice::from_ref(&table.handle))?;
-        match self.store.try_map(table.id()) {
-            Some(mapped) => Ok(mapped),
-            None => self.with_room(&mut is_patient, || self.store.map(table.id(), table.len)),
+        if let Some(mapped) = self.store.try_map_for(reader, table.id()) {
+            return Ok(mapped);
+        }
+        let holds_any = reader.holds_any();
+        self.fetch(holds_any, is_wanted, async || {
+            self.store.map_for(reader, table.id(), table.len).await
+        })
+    }
+
+    /// Copies part of a table, and waits as [`Identity::map`] does.
+    pub fn read(
+        self: &Arc<Self>,
+        reader: &Reader,
+        table: &TableRef,
+        range: Range<u64>,
+        is_wanted: &dyn Fn() -> bool,
+    ) -> Result<Bytes, Error> {
+        self.check(std::slice::from_ref(&table.handle))?;
+        if let Some(bytes) = self.store.try_read(table.id(), table.len, range.clone()) {
+            return Ok(bytes);
+        }
+        self.fetch(reader.holds_any(), is_wanted, async || {
+            self.store.read(reader, table.id(), table.len, range.clone()).await
+        })
+    }
+
+    /// Waits for bytes. A task that holds no table can also wait a while for room: it is not what
+    /// is in the way.
+    fn fetch<T>(
+        self: &Arc<Self>,
+        holds_any: bool,
+        is_wanted: &dyn Fn() -> bool,
+        mut attempt: impl AsyncFnMut() -> Result<T, StoreError>,
+    ) -> Result<T, Error> {
+        let (is_task, began) = (self.crew.is_some(), Instant::now());
+        loop {
+            match self.wait_for_bytes(attempt(), is_wanted)? {
+                Err(full @ StoreError::TablesFull { .. })
+                    if is_task && !holds_any && began.elapsed() < WAIT_FOR_ROOM =>
+                {
+                    tracing::warn!("{full}; waiting")
+                }
+                result => match self.judge(result) {
+                    Some(result) => return result,
+                    None => continue,
+                },
+            }
         }
     }
 
@@ -132,14 +184,25 @@ impl Identity {
                 Err(full @ StoreError::TablesFull { .. }) if is_patient() => {
                     tracing::warn!("{full}; waiting")
                 }
-                // A task is better off on another worker, but a client has nowhere to go.
-                Err(stalled @ StoreError::Stalled { .. }) if self.crew.is_none() => {
-                    tracing::warn!("{stalled}; waiting")
-                }
-                // Our share was taken back, so the fence has happened even if we have not heard.
-                Err(StoreError::Freed(_)) => return Err(Error::Fenced),
-                result => return Ok(result?),
+                result => match self.judge(result) {
+                    Some(result) => return result,
+                    None => continue,
+                },
             }
+        }
+    }
+
+    /// What the store's answer means for its caller, or `None` if it should ask again.
+    fn judge<T>(&self, result: Result<T, StoreError>) -> Option<Result<T, Error>> {
+        match result {
+            // A task is better off on another worker, but a client has nowhere to go.
+            Err(stalled @ StoreError::Stalled { .. }) if self.crew.is_none() => {
+                tracing::warn!("{stalled}; waiting");
+                None
+            }
+            // Our share was taken back, so the fence has happened even if we have not heard.
+            Err(StoreError::Freed(_)) => Some(Err(Error::Fenced)),
+            result => Some(result.map_err(Error::from)),
         }
     }
 }

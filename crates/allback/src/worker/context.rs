@@ -1,6 +1,7 @@
 //! The API of a running task. `scope` and `pause` add to it.
 
 use std::any::{Any, TypeId};
+use std::ops::Range;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Instant;
@@ -9,7 +10,7 @@ use allback_protocol::limits::{Limit, MAX_CHILDREN_BYTES};
 use allback_protocol::streak::Streak;
 use allback_protocol::task::{Counter, Kind, Label, Place};
 use allback_protocol::{BankId, JobId, WorkerId};
-use allback_store::{Mapped, StoreError};
+use allback_store::{Mapped, Reader, StoreError};
 use allback_worker::{Call, Effects, Emitted};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -43,7 +44,7 @@ pub struct Context {
     pub(super) pause: Option<Pause>,
     /// Whether a call failed for a reason that is not the task's fault.
     pub(super) was_hindered: bool,
-    pub(super) has_mapped: bool,
+    pub(super) reader: Reader,
     /// What its scope left for it, while a continuation runs.
     pub(super) gathered: Option<Gathered>,
 }
@@ -88,6 +89,7 @@ impl Context {
             return Err(Error::FlushInScope);
         }
         self.spending.flush()?;
+        self.check_mapped()?;
         let children = std::mem::take(self.children());
         self.spending.children_bytes = 0;
         let outcome = self.identity.ask(|worker, now| {
@@ -184,16 +186,25 @@ impl Context {
         self.identity.check_table_len(len)
     }
 
-    /// A table's bytes, fetched if need be. All tasks on a worker share one read-only copy.
+    /// A table's bytes, fetched if need be. All tasks on a machine share one read-only copy.
     ///
-    /// It waits while no live worker has a copy, or while other tasks' tables fill the memory budget.
-    /// A task that has mapped something already might be waiting for itself, so it gets
-    /// [`StoreError::TablesFull`] instead; if it passes that on, it runs again without blame.
-    /// The same goes for [`StoreError::Stalled`], when this worker cannot reach the copies.
+    /// It waits while no live worker has a copy, and gives [`Error::Cancelled`] if the task is
+    /// cancelled meanwhile. If other tasks' tables fill both the memory budget and the disk, it may
+    /// give [`StoreError::TablesFull`]; a task that passes that on runs again without blame. The same
+    /// goes for [`StoreError::Stalled`], when this worker cannot reach the copies.
     pub fn map(&mut self, table: &TableRef) -> Result<Mapped, Error> {
-        let mapped = self.identity.map(table, || !self.has_mapped && !self.is_cancelled());
-        self.has_mapped |= mapped.is_ok();
+        let Context { identity, burst, reader, .. } = self;
+        let mapped = identity.map(reader, table, &|| !is_cancelled(identity, burst));
         self.watch(mapped)
+    }
+
+    /// A copy of some of a table's bytes. It fetches only the chunks of 256 KiB that they are in.
+    ///
+    /// It waits and fails as [`Context::map`] does, which is the better choice for a table that
+    /// tasks read much of.
+    pub fn read(&mut self, table: &TableRef, range: Range<u64>) -> Result<Bytes, Error> {
+        let bytes = self.identity.read(&self.reader, table, range, &|| !self.is_cancelled());
+        self.watch(bytes)
     }
 
     /// Adds a result to the job. It may contain table references, which last until the job is deleted.
@@ -244,10 +255,7 @@ impl Context {
     /// Whether nothing that this run does can count any more, because its job or scope is ending early or
     /// its worker was fenced. A long task should look now and then, and return if so.
     pub fn is_cancelled(&self) -> bool {
-        self.identity.has_ended()
-            || self.identity.with(|state, _| {
-                self.burst.lock().run.as_ref().is_some_and(|run| state.worker.is_abandoned(run))
-            })
+        is_cancelled(&self.identity, &self.burst)
     }
 
     /// Says that this worker is at fault if the run ends in an error, so that the error does not
@@ -292,7 +300,7 @@ impl Context {
             name: "",
             pause: None,
             was_hindered: false,
-            has_mapped: false,
+            reader: Reader::default(),
             gathered: None,
         }
     }
@@ -301,8 +309,19 @@ impl Context {
     #[inline]
     pub(super) fn begin(&mut self, kind: Kind, depth: u32, streak: Streak) {
         (self.label.kind, self.label.depth, self.label.streak) = (kind, depth, streak);
-        (self.was_hindered, self.has_mapped) = (false, false);
         self.spending = Spending::default();
+        self.was_hindered = false;
+        self.reader.clear();
+    }
+
+    /// Voids a run that may have read wrong bytes, because a cached file was changed under it.
+    #[inline]
+    pub(super) fn check_mapped(&mut self) -> Result<(), Error> {
+        if !self.reader.saw_damage() {
+            return Ok(());
+        }
+        self.excuse();
+        Err(Error::CacheDamaged)
     }
 
     /// All children so far. This moves the youngest to `effects`.
@@ -340,6 +359,13 @@ impl Context {
         }
         result
     }
+}
+
+fn is_cancelled(identity: &Arc<Identity>, burst: &BurstLock) -> bool {
+    identity.has_ended()
+        || identity.with(|state, _| {
+            burst.lock().run.as_ref().is_some_and(|run| state.worker.is_abandoned(run))
+        })
 }
 
 /// The rest of a task.

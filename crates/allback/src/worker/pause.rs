@@ -10,6 +10,7 @@ use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use allback_protocol::task::Label;
+use allback_store::Reader;
 use allback_worker::{Effects, Run};
 use tokio::runtime;
 
@@ -67,10 +68,11 @@ impl Context {
     fn lend(&mut self) -> Lent {
         // This counts the youngest children toward what the run has spent.
         self.children();
-        let Context { name, was_hindered, has_mapped, mut spending, .. } = *self;
+        let Context { name, was_hindered, mut spending, .. } = *self;
         spending.open_scopes = 0;
         let gathered = self.gathered.take().map(Box::new);
-        Lent { name, was_hindered, has_mapped, spending, gathered }
+        let reader = self.reader.has_mapped().then(|| Box::new(std::mem::take(&mut self.reader)));
+        Lent { name, was_hindered, reader, spending, gathered }
     }
 }
 
@@ -78,7 +80,7 @@ impl Context {
 struct Lent {
     name: &'static str,
     was_hindered: bool,
-    has_mapped: bool,
+    reader: Option<Box<Reader>>,
     spending: Spending,
     gathered: Option<Box<Gathered>>,
 }
@@ -86,7 +88,8 @@ struct Lent {
 impl Lent {
     fn restore(self, cx: &mut Context) -> &mut Context {
         (cx.name, cx.gathered) = (self.name, self.gathered.map(|gathered| *gathered));
-        (cx.was_hindered, cx.has_mapped) = (self.was_hindered, self.has_mapped);
+        cx.was_hindered = self.was_hindered;
+        self.reader.into_iter().for_each(|reader| cx.reader = *reader);
         cx.spending = self.spending;
         cx
     }

@@ -98,7 +98,7 @@ impl Runner {
             if !tables.is_empty() {
                 tables.clear();
             }
-            if cx.pause.is_some() {
+            if cx.pause.is_some() || cx.reader.saw_damage() {
                 return Ok(());
             }
             let mut burst = burst.lock();
@@ -142,7 +142,7 @@ impl Runner {
 /// What it means that the user's code returned.
 fn conclude(result: Result<(), String>, cx: &mut Context) -> End {
     cx.children();
-    match (result, cx.pause.take()) {
+    match (cx.check_mapped().map_err(|error| error.to_string()).and(result), cx.pause.take()) {
         (Ok(()), None) => {
             cx.effects.end_task(&cx.label);
             End::Finished

@@ -39,9 +39,12 @@ pub struct Options {
     /// How many tasks each worker runs at once [default: up to 256; for your program, its part of the cores]
     #[arg(long, env = "ALLBACK_SLOTS", value_parser = clap::value_parser!(u32).range(1..))]
     pub slots: Option<u32>,
-    /// The most table bytes that each worker holds in memory [default: 1GiB]
+    /// The most table bytes that the workers together hold in memory [default: 1GiB for each]
     #[arg(long, env = "ALLBACK_MEMORY_BUDGET", value_name = "SIZE")]
     pub memory_budget: Option<ByteSize>,
+    /// The most that they together cache on disk [default: until it is nearly full]
+    #[arg(long, env = "ALLBACK_CACHE_DISK_BUDGET", value_name = "SIZE")]
+    pub cache_disk_budget: Option<ByteSize>,
     /// Whether connections use TLS. The credentials are made in the cluster's folder.
     #[arg(skip)]
     pub tls: bool,

@@ -108,10 +108,15 @@ impl Node {
                     true => (built_in("worker"), (8192 / workers as u32).clamp(1, 256)),
                     false => (options.program.clone(), cores),
                 };
-                let memory_budget = options.memory_budget.map_or(1 << 30, |budget| budget.0);
+                let memory_budget =
+                    options.memory_budget.map_or((workers as u64) << 30, |budget| budget.0);
                 env.push(("ALLBACK_CORES", text(&cores)));
                 env.push(("ALLBACK_SLOTS", text(&options.slots.unwrap_or(slots))));
                 env.push(("ALLBACK_MEMORY_BUDGET", text(&memory_budget)));
+                env.push((
+                    "ALLBACK_CACHE_DISK_BUDGET",
+                    options.cache_disk_budget.and_then(|budget| text(&budget.0)),
+                ));
                 command
             }
         };

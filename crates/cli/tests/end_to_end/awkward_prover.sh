@@ -2,7 +2,7 @@
 notes=$1
 [ -e "$notes/broken" ] && exit 1
 echo allback 1 crash crash-once chatter err hang leave orphan pid@2$(cat "$notes/revision" 2>/dev/null) put scribble stray flush spawn-stranger \
-    either gather win unended spawn-older upgrade
+    either gather win unended spawn-older upgrade excerpt
 while read -r _ type tables _ arguments; do
     case $type in
     crash) echo "add lost 1" && echo "about to crash" >&2 && kill -SEGV $$ ;;
@@ -18,6 +18,11 @@ while read -r _ type tables _ arguments; do
         echo "map 0" && read -r _ _ length path
         (printf J 1<>"$path" || : >"$path") 2>/dev/null
         echo "emit tables=0 : \"$tables $length $(cat "$path")\""
+        ;;
+    excerpt)
+        printf 'put 600000\n%262141sa lemma%337852s' '' '' && read -r _ table
+        echo "read $table $arguments 7" && read -r _ length && read -r text
+        echo "emit : \"$length $text\""
         ;;
     stray) echo "map 0" ;;
     flush) echo "spawn pid :" && echo "flush 1" && read -r _ && mkdir "$notes/flushed" 2>/dev/null && exit ;;

@@ -14,7 +14,8 @@ const SMALL: &str = "--banks 1 --workers 3 --slots 8";
 #[test]
 fn bad_tasks() {
     let turn = Turn::take();
-    let up = Up::with_test_tasks(&turn, &format!("{SMALL} --memory-budget 10MB"));
+    let up =
+        Up::with_test_tasks(&turn, &format!("{SMALL} --memory-budget 10MB --cache-disk-budget 0"));
     let client = up.client();
     let bystander = client.submit("bystander", &Do::tree(10, 10)).unwrap();
     let fails = |name, task: &Do| failure(&client.submit(name, task).unwrap());

@@ -14,6 +14,7 @@ mod harness;
 mod operators;
 mod pauses;
 mod provers;
+mod reading;
 mod replicas;
 mod scheduling;
 mod scopes;

@@ -76,7 +76,10 @@ fn a_paused_task_can_fail_or_be_cancelled() {
 #[test]
 fn a_task_that_paused_with_a_table_mapped_does_not_wait_for_itself() {
     let turn = Turn::take();
-    let up = Up::with_test_tasks(&turn, "--banks 1 --workers 1 --memory-budget 3MB");
+    let up = Up::with_test_tasks(
+        &turn,
+        "--banks 1 --workers 1 --memory-budget 3MB --cache-disk-budget 0",
+    );
     let client = up.client();
     let put = || client.put(vec![7; 2_000_000]).unwrap();
     let job = client.submit("job", &Do::Overfill(put(), put())).unwrap();

@@ -165,6 +165,16 @@ fn tables_are_files_that_cannot_be_changed() {
 }
 
 #[test]
+fn a_prover_reads_part_of_a_table() {
+    let turn = Turn::take();
+    let (_up, client) = awkward(&turn);
+    let text: String = submit(&client, "excerpt", "262141").results().next().unwrap().unwrap();
+    assert_eq!(text, "7 a lemma");
+    let reason = failure(&client.submit_json("past the end", "excerpt", "599994").unwrap());
+    assert!(reason.contains("599994..600001"), "{reason}");
+}
+
+#[test]
 fn scopes_nest_and_one_can_be_cancelled_alone() {
     let turn = Turn::take();
     let notes = turn.path("");

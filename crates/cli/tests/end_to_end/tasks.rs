@@ -12,13 +12,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::contents::Link;
 use crate::harness::{Turn, eventually, signal};
+use crate::reading::Reader;
 use crate::scheduling::Chore;
 use crate::scopes::Goal;
 
 #[test]
 #[ignore = "not a test: `allback up` runs it as a worker"]
 fn worker_program() {
-    work(Worker::new().task::<Do>().task::<Goal>().task::<Link>().task::<Chore>());
+    work(Worker::new().task::<Do>().task::<Goal>().task::<Link>().task::<Chore>().task::<Reader>());
 }
 
 /// Runs a worker, if the environment says for which cluster.
@@ -120,7 +121,8 @@ impl Task for Do {
             Do::Overfill(first, second) => {
                 let mapped = cx.map(&first)?;
                 cx.after_delay(Duration::from_millis(1), move |cx| {
-                    assert!(cx.map(&second).is_err() && !mapped.is_empty());
+                    let refusal = cx.map(&second).unwrap_err().to_string();
+                    assert!(refusal.contains("at once") && !mapped.is_empty());
                     Ok(())
                 })?;
             }

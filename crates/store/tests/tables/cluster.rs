@@ -100,7 +100,9 @@ impl Cluster {
         self.try_start(options).await.unwrap()
     }
 
-    pub async fn try_start(&self, options: Options) -> Result<Node, StoreError> {
+    pub async fn try_start(&self, mut options: Options) -> Result<Node, StoreError> {
+        // Each node is a machine of its own, unless a test says otherwise.
+        options.cache_name.get_or_insert_with(|| format!("-{:x}", fastrand::u64(..)));
         let (id, inbox) = {
             let mut home = self.home.lock();
             home.serial += 1;

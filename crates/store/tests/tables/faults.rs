@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 use crate::MB;
 use crate::cluster::{Cluster, Table, still_waiting, within};
 
-fn flip_a_bit(file: &Path, at: usize) {
+pub fn flip_a_bit(file: &Path, at: usize) {
     let byte = fs::read(file).unwrap()[at] ^ 1;
     fs::File::options().write(true).open(file).unwrap().write_all_at(&[byte], at as u64).unwrap();
 }

@@ -1,5 +1,6 @@
 //! Tables on several real stores at once.
 
+mod cache;
 mod cluster;
 mod faults;
 mod speed;
@@ -79,8 +80,13 @@ async fn readers_of_a_hot_table_feed_each_other_and_each_node_fetches_it_once() 
 async fn the_memory_budget_holds_and_mapped_tables_are_pinned() {
     let cluster = Cluster::new();
     let nodes = cluster.workers(3).await;
-    let reader =
-        cluster.start(Options { memory_budget: 5 * MB as u64, ..Options::default() }).await;
+    let reader = cluster
+        .start(Options {
+            memory_budget: 5 * MB as u64,
+            cache_disk_budget: Some(0),
+            ..Options::default()
+        })
+        .await;
     let mut tables = Vec::new();
     for _ in 0..10 {
         tables.push(cluster.put(&nodes[0], 2 * MB).await);

@@ -70,6 +70,7 @@ impl<'a> Bench<'a> {
             Workload::Scatter(scatter) => scatter.run(&mut bench),
             Workload::Chain(chain) => chain.run(&mut bench),
             Workload::Tables(tables) => tables.run(&mut bench),
+            Workload::Library(library) => library.run(&mut bench),
             Workload::Uts(uts) => uts.run(&mut bench),
             Workload::Fanout(fanout) => fanout.run(&mut bench),
             Workload::Latency(latency) => latency.run(&mut bench),

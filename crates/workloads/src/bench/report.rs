@@ -45,7 +45,7 @@ pub struct Report {
     pub seconds_to_free: f64,
     /// The most bytes of live tables that a sample saw, each table counted once.
     pub peak_table_bytes: u64,
-    /// The most memory that any one worker has had in tables since it started.
+    /// The most memory that any one machine has had in cached tables since its workers started.
     pub peak_worker_memory_bytes: u64,
     /// Table bytes that workers fetched from each other.
     pub bytes_fetched: u64,

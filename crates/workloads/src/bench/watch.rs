@@ -59,7 +59,7 @@ impl Watch {
         let fetched_before: u64 = workers(&self.start).map(|w| w.usage.fetched_bytes).sum();
         report.bytes_fetched = seen.fetched.values().sum::<u64>().saturating_sub(fetched_before);
         if let Some(worker) = &seen.over_budget {
-            report.problem(format!("{worker} went over its memory budget"));
+            report.problem(format!("the machine of {worker} went over its memory budget"));
         }
         for bank in &end.banks {
             let before = self.start.banks.iter().find(|before| before.id == bank.id);
@@ -86,7 +86,9 @@ pub fn tables_live(status: &ClusterStatus) -> u64 {
 
 /// The bytes that workers say they hold, if there is no table that could account for any.
 pub fn stray_bytes(status: &ClusterStatus) -> u64 {
-    let held = workers(status).map(|worker| worker.usage.saved_bytes + worker.usage.memory_bytes);
+    let held = workers(status)
+        .map(|it| it.usage)
+        .map(|it| it.saved_bytes + it.memory_bytes + it.overflow_bytes);
     if tables_live(status) == 0 { held.sum() } else { 0 }
 }
 

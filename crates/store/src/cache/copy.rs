@@ -1,0 +1,304 @@
+//! One cached copy, from the first chunk that is written to it until it is whole.
+
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use allback_protocol::tables::Digest;
+use bytes::Bytes;
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+use super::files::{self, Backing, OnDisk};
+use super::machine::{Piece, Room};
+use crate::blocking::blocking;
+use crate::manifest::{CHUNK_BYTES, Manifest};
+
+/// A copy, which may still be filling. It is not evicted while anyone holds it.
+pub(crate) struct Cached {
+    pub piece: Piece,
+    backing: Backing,
+    /// Only the node that fills a copy has its manifest, and so only that one can serve it.
+    manifest: OnceLock<Arc<Manifest>>,
+    progress: watch::Receiver<Progress>,
+    /// Set once it is whole.
+    whole: OnceLock<Whole>,
+    /// Last, so that the budget is given back after the memory.
+    pub(super) charge: Charge,
+}
+
+/// The sole right to write a copy.
+pub(crate) struct Filler {
+    copy: Arc<Cached>,
+    progress: watch::Sender<Progress>,
+    /// For a copy on disk.
+    writer: Option<Arc<File>>,
+}
+
+/// Why a copy will never be whole.
+#[derive(Clone, Debug)]
+pub(crate) enum Setback {
+    /// Another try may do better.
+    Retry(String),
+    /// This node cannot reach the copies.
+    Stalled(String),
+}
+
+/// What a copy counts against.
+pub(super) enum Charge {
+    Small(#[allow(dead_code, reason = "it counts until it is dropped")] Counted),
+    Shared(Arc<Room>),
+}
+
+/// Bytes that count against the memory budget for as long as this lives.
+#[must_use]
+pub struct Counted(Arc<AtomicU64>, u64);
+
+#[derive(Default)]
+struct Progress {
+    /// This prefix is checked, and is never written again.
+    bytes: usize,
+    setback: Option<Setback>,
+}
+
+struct Whole {
+    digest: Digest,
+    was_leased: bool,
+}
+
+/// A disk that takes longer than this over one chunk is taken to hang.
+pub(super) const DISK_PATIENCE: Duration = Duration::from_secs(5);
+
+impl Cached {
+    /// A copy that another process has filled.
+    pub(super) fn adopted(room: Arc<Room>, backing: Backing, digest: Digest) -> Arc<Cached> {
+        let Filler { copy, .. } = Filler::new(room.piece, backing, None, Charge::Shared(room));
+        copy.declare_whole(digest);
+        copy
+    }
+
+    pub fn len(&self) -> u64 {
+        self.backing.memory().len() as u64
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.whole.get().is_some()
+    }
+
+    pub fn is_on_disk(&self) -> bool {
+        self.on_disk().is_some()
+    }
+
+    /// Whether somebody has tried to write to its file. This never waits for the disk.
+    pub fn is_threatened(&self) -> bool {
+        let whole = self.on_disk().zip(self.whole.get());
+        whole.is_some_and(|(disk, whole)| whole.was_leased && !disk.has_lease())
+    }
+
+    /// Whether somebody has succeeded.
+    pub fn is_damaged(&self) -> bool {
+        let whole = self.on_disk().zip(self.whole.get());
+        whole.is_some_and(|(disk, whole)| !disk.has_lease() && disk.check(whole.digest).is_err())
+    }
+
+    pub async fn filled(&self) -> Result<(), Setback> {
+        self.wait(|_| self.is_whole()).await
+    }
+
+    /// Waits until the filler has the manifest. There is none, if another process filled it.
+    pub async fn manifest(&self) -> Option<Arc<Manifest>> {
+        self.wait(|_| self.manifest.get().is_some()).await.ok()?;
+        self.manifest.get().cloned()
+    }
+
+    /// Waits for a chunk of a whole table's copy.
+    pub async fn chunk(self: &Arc<Self>, index: usize) -> Option<Bytes> {
+        let (manifest, copy) = (self.manifest.get()?.clone(), self.clone());
+        let range = manifest.range(index);
+        self.wait(|progress| progress.bytes >= range.end).await.ok()?;
+        match self.is_on_disk() {
+            true => blocking(move || copy.on_disk()?.read(&manifest, 0, index).ok())
+                .await
+                .map(Bytes::from),
+            false => Some(Bytes::from_owner(Prefix(copy, range.end)).slice(range)),
+        }
+    }
+
+    /// All its bytes, once it is whole.
+    pub fn bytes(&self) -> &[u8] {
+        assert!(self.is_whole());
+        let memory = self.backing.memory();
+        // SAFETY: nobody writes to a whole copy. `files` says what keeps other processes from it.
+        unsafe { std::slice::from_raw_parts(memory.as_ptr(), memory.len()) }
+    }
+
+    pub(super) fn file(&self) -> Option<&File> {
+        self.backing.file()
+    }
+
+    pub(super) fn path(&self) -> Option<PathBuf> {
+        self.file().map(files::own_path)
+    }
+
+    fn on_disk(&self) -> Option<&OnDisk> {
+        if let Backing::Disk(disk) = &self.backing { Some(disk) } else { None }
+    }
+
+    fn declare_whole(&self, digest: Digest) {
+        let was_leased = self.on_disk().is_some_and(OnDisk::has_lease);
+        self.whole.get_or_init(|| Whole { digest, was_leased });
+    }
+
+    async fn wait(&self, mut reached: impl FnMut(&Progress) -> bool) -> Result<(), Setback> {
+        let mut progress = self.progress.clone();
+        if progress.wait_for(&mut reached).await.is_ok() {
+            return Ok(());
+        }
+        let setback = progress.borrow().setback.clone();
+        Err(setback.unwrap_or_else(|| Setback::Retry("its fetch was given up".into())))
+    }
+}
+
+impl Filler {
+    pub(super) fn new(
+        piece: Piece,
+        backing: Backing,
+        writer: Option<File>,
+        charge: Charge,
+    ) -> Self {
+        let (sender, progress) = watch::channel(Progress::default());
+        let (manifest, whole) = Default::default();
+        let copy = Arc::new(Cached { piece, backing, manifest, progress, whole, charge });
+        Filler { copy, progress: sender, writer: writer.map(Arc::new) }
+    }
+
+    pub fn copy(&self) -> &Arc<Cached> {
+        &self.copy
+    }
+
+    /// The table's chunks that it still lacks.
+    pub fn missing(&self) -> Range<usize> {
+        let chunks = |bytes: usize| self.first_chunk() + bytes.div_ceil(CHUNK_BYTES);
+        chunks(self.progress.borrow().bytes)..chunks(self.copy.len() as usize)
+    }
+
+    pub fn set_manifest(&self, manifest: &Arc<Manifest>) {
+        self.copy.manifest.get_or_init(|| manifest.clone());
+        self.progress.send_modify(|_| ());
+    }
+
+    /// Appends a chunk that has been checked. Only a copy on disk can fail.
+    pub async fn append(&mut self, chunk: Bytes) -> io::Result<()> {
+        let Some(writer) = self.writer.clone() else {
+            self.append_in_memory(&chunk);
+            return Ok(());
+        };
+        let (start, len) = (self.progress.borrow().bytes, chunk.len());
+        on_disk(DISK_PATIENCE, move || writer.write_all_at(&chunk, start as u64)).await?;
+        self.progress.send_modify(|progress| progress.bytes += len);
+        Ok(())
+    }
+
+    pub(super) fn append_in_memory(&mut self, chunk: &[u8]) {
+        let (memory, start) = (self.copy.backing.memory(), self.progress.borrow().bytes);
+        assert!(!self.copy.is_on_disk() && start + chunk.len() <= memory.len());
+        // One call costs far less than a fault for each page.
+        #[cfg(target_os = "linux")]
+        let _ = memory.advise_range(memmap2::Advice::PopulateWrite, start, chunk.len());
+        // SAFETY: the range is inside the mapping and past the prefix that others may read, and
+        // there is one filler for each copy.
+        unsafe { memory.as_mut_ptr().add(start).copy_from(chunk.as_ptr(), chunk.len()) };
+        self.progress.send_modify(|progress| progress.bytes += chunk.len());
+    }
+
+    /// Lets readers have it.
+    pub async fn finish(&mut self) -> io::Result<()> {
+        if self.writer.take().is_some() {
+            let (copy, first, (manifest, digest)) =
+                (self.copy.clone(), self.first_chunk(), self.contents());
+            // It is read once more, from the disk itself if it is larger than memory.
+            let patience = DISK_PATIENCE + Duration::from_secs(copy.len() / 10_000_000);
+            let guard =
+                move || copy.on_disk().map_or(Ok(()), |it| it.guard(&manifest, first, digest));
+            on_disk(patience, guard).await?;
+        }
+        self.publish();
+        Ok(())
+    }
+
+    pub fn abandon(self, setback: Setback) {
+        self.progress.send_modify(|progress| progress.setback = Some(setback));
+    }
+
+    pub(super) fn publish(&mut self) {
+        let (backing, (_, digest)) = (&self.copy.backing, self.contents());
+        let memory = backing.memory();
+        assert_eq!(self.progress.borrow().bytes, memory.len());
+        // A second line of defence, for readers in other languages: the copy is sound without it.
+        // SAFETY: this is our own mapping, and its only writer ends here.
+        let _ = unsafe {
+            let read_only = rustix::mm::MprotectFlags::READ;
+            rustix::mm::mprotect(memory.as_mut_ptr().cast(), memory.len(), read_only)
+        };
+        if let Backing::Sealed(_, file) = backing {
+            // Without its stamp it is only of no use to other processes.
+            let _ = files::stamp(file, digest);
+        }
+        self.copy.declare_whole(digest);
+        self.progress.send_modify(|_| ());
+    }
+
+    /// The manifest, and what tells this piece from any other.
+    fn contents(&self) -> (Arc<Manifest>, Digest) {
+        let manifest = self.copy.manifest.get().expect("its chunks were checked against one");
+        (manifest.clone(), piece_digest(manifest.digest(self.copy.piece.table), self.copy.piece))
+    }
+
+    fn first_chunk(&self) -> usize {
+        self.copy.piece.chunk.unwrap_or(0)
+    }
+}
+
+/// Tells a piece of the table that has `digest` from every other piece of any table.
+pub(super) fn piece_digest(digest: Digest, piece: Piece) -> Digest {
+    let of_chunk = |index: usize| blake3::keyed_hash(&digest.checksum, &index.to_le_bytes()).into();
+    Digest { checksum: piece.chunk.map_or(digest.checksum, of_chunk), ..digest }
+}
+
+/// Does `work` on the blocking pool, but does not wait for a disk that hangs.
+pub(super) async fn on_disk<T: Send + 'static>(
+    patience: Duration,
+    work: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    let hangs = |_| io::Error::new(ErrorKind::TimedOut, "the disk does not answer");
+    timeout(patience, blocking(work)).await.map_err(hangs)?
+}
+
+impl Counted {
+    pub(super) fn new(total: &Arc<AtomicU64>, bytes: u64) -> Counted {
+        total.fetch_add(bytes, Relaxed);
+        Counted(total.clone(), bytes)
+    }
+}
+
+impl Drop for Counted {
+    fn drop(&mut self) {
+        self.0.fetch_sub(self.1, Relaxed);
+    }
+}
+
+/// The first so many bytes of a copy in memory, which have been filled.
+struct Prefix(Arc<Cached>, usize);
+
+impl AsRef<[u8]> for Prefix {
+    fn as_ref(&self) -> &[u8] {
+        // SAFETY: the filler has published this prefix, and never writes to it again.
+        unsafe { std::slice::from_raw_parts(self.0.backing.memory().as_ptr(), self.1) }
+    }
+}

@@ -1,0 +1,282 @@
+//! The memory or the file behind a cached copy.
+//!
+//! No file has a name. Other processes open it through `/proc`, and it is gone as soon as its last
+//! holder drops it or dies. A whole file has its table's checksum as its modification time, its
+//! **stamp**: that tells it from any other file, and any write spoils it.
+//!
+//! A file in memory is sealed, so that not even root can change it. A file on disk cannot be sealed.
+//! Its holders take a **lease** instead, so that the kernel holds up whoever opens it for writing
+//! until they have let go.
+
+use std::fs::{self, File, Permissions};
+use std::io::{self, ErrorKind};
+use std::mem::ManuallyDrop;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use allback_protocol::TableId;
+use allback_protocol::tables::Digest;
+use memmap2::{MmapMut, MmapOptions, MmapRaw};
+
+use super::bus_error::Explained;
+use super::machine::{Offer, Tier};
+use crate::manifest::{CHUNK_BYTES, Manifest};
+
+pub(super) enum Backing {
+    /// Memory that only this process sees.
+    Private(MmapRaw),
+    Sealed(MmapRaw, File),
+    Disk(OnDisk),
+}
+
+/// Letting go of a file can take as long as its disk likes, so a thread of its own does that.
+pub(super) struct OnDisk(ManuallyDrop<(Explained, MmapRaw, File)>);
+
+/// The folder for copies that do not fit in memory.
+#[derive(Clone)]
+pub(super) struct Overflow(pub PathBuf);
+
+pub(super) fn descriptor_path(pid: u32, fd: i32) -> PathBuf {
+    format!("/proc/{pid}/fd/{fd}").into()
+}
+
+pub(super) fn own_path(file: &File) -> PathBuf {
+    descriptor_path(std::process::id(), file.as_raw_fd())
+}
+
+/// Raises this process's limit on open files as far as it may go, since each mapped table is one.
+pub(super) fn allow_many() {
+    use rustix::process::{Resource::Nofile, Rlimit, getrlimit, setrlimit};
+    let maximum = getrlimit(Nofile).maximum;
+    let _ = setrlimit(Nofile, Rlimit { current: maximum, maximum });
+}
+
+impl Backing {
+    pub fn private(len: u64) -> io::Result<Backing> {
+        Ok(Backing::Private(MmapMut::map_anon(len as usize)?.into()))
+    }
+
+    /// A file in memory, and the only mapping through which it can ever be written.
+    pub fn sealed(table: TableId, len: u64) -> io::Result<Backing> {
+        let file = os::memory_file(&format!("table-{table}"))?;
+        file.set_len(len)?;
+        let memory = MmapRaw::map_raw(&file)?;
+        os::seal(&file)?;
+        Ok(Backing::Sealed(memory, file))
+    }
+
+    /// Opens another process's copy, if it proves to be of the table that has `digest`.
+    pub fn adopt(offer: &Offer, digest: Digest) -> io::Result<Backing> {
+        // The descriptor may be anything by now, such as a pipe that opening would disturb.
+        let path = descriptor_path(offer.pid, offer.fd);
+        check_stamp(&fs::metadata(&path)?, offer.room.len, digest)?;
+        let file = File::options().read(true).custom_flags(libc::O_NONBLOCK).open(path)?;
+        let is_sealed = os::is_sealed(&file);
+        if !is_sealed {
+            os::take_lease(&file)?;
+        }
+        check_stamp(&file.metadata()?, offer.room.len, digest)?;
+        match is_sealed {
+            true => Ok(Backing::Sealed(MmapOptions::new().map_raw_read_only(&file)?, file)),
+            false => OnDisk::map(file).map(Backing::Disk),
+        }
+    }
+
+    pub fn memory(&self) -> &MmapRaw {
+        match self {
+            Backing::Private(memory) | Backing::Sealed(memory, _) => memory,
+            Backing::Disk(disk) => &disk.0.1,
+        }
+    }
+
+    pub fn file(&self) -> Option<&File> {
+        match self {
+            Backing::Private(_) => None,
+            Backing::Sealed(_, file) => Some(file),
+            Backing::Disk(disk) => Some(disk.file()),
+        }
+    }
+
+    pub fn tier(&self) -> Tier {
+        if matches!(self, Backing::Disk(_)) { Tier::Disk } else { Tier::Memory }
+    }
+}
+
+impl OnDisk {
+    fn map(file: File) -> io::Result<OnDisk> {
+        let memory = MmapOptions::new().map_raw_read_only(&file)?;
+        Ok(OnDisk(ManuallyDrop::new((Explained::new(&memory), memory, file))))
+    }
+
+    fn file(&self) -> &File {
+        &self.0.2
+    }
+
+    /// Reads and checks the chunk `index`, of a copy that begins with the chunk `first`.
+    pub fn read(&self, manifest: &Manifest, first: usize, index: usize) -> io::Result<Vec<u8>> {
+        let mut chunk = vec![0; manifest.range(index).len()];
+        self.file().read_exact_at(&mut chunk, ((index - first) * CHUNK_BYTES) as u64)?;
+        manifest.matches(index, &chunk).then_some(chunk).ok_or_else(damaged)
+    }
+
+    /// Guards a file whose writer has been closed, and checks that it holds what was written.
+    pub fn guard(&self, manifest: &Manifest, first: usize, digest: Digest) -> io::Result<()> {
+        // A child process that is being started may have the writer open for a moment.
+        let is_held_up = || {
+            let is_held_up = os::take_lease(self.file()).is_err();
+            std::thread::sleep(Duration::from_millis(if is_held_up { 10 } else { 0 }));
+            is_held_up
+        };
+        if (0..100).all(|_| is_held_up()) {
+            return Err(damaged());
+        }
+        stamp(self.file(), digest)?;
+        let chunks = self.0.1.len().div_ceil(CHUNK_BYTES);
+        (first..first + chunks)
+            .try_for_each(|index| self.read(manifest, first, index).map(drop))?;
+        self.check(digest)
+    }
+
+    /// Fails if anyone has written to it since it was stamped.
+    pub fn check(&self, digest: Digest) -> io::Result<()> {
+        check_stamp(&self.file().metadata()?, self.0.1.len() as u64, digest)
+    }
+
+    /// Whether nobody is waiting to write to it. A file system without leases always says no.
+    pub fn has_lease(&self) -> bool {
+        os::has_lease(self.file())
+    }
+}
+
+impl Drop for OnDisk {
+    fn drop(&mut self) {
+        // SAFETY: it is not used again.
+        let parts = unsafe { ManuallyDrop::take(&mut self.0) };
+        let _ = std::thread::Builder::new().name("table-close".into()).spawn(|| drop(parts));
+    }
+}
+
+impl Overflow {
+    /// The most that it could hold if nothing else were on its disk.
+    pub fn capacity(&self) -> u64 {
+        space(&self.0).map_or(0, |(capacity, _)| capacity)
+    }
+
+    /// A file with room for `len` bytes, and its writer.
+    pub fn create(&self, len: u64) -> io::Result<(Backing, File)> {
+        if space(&self.0)?.1 < len {
+            return Err(io::Error::new(ErrorKind::StorageFull, "the disk is nearly full"));
+        }
+        let writer = tempfile::tempfile_in(&self.0)?;
+        match rustix::fs::fallocate(&writer, rustix::fs::FallocateFlags::empty(), 0, len) {
+            Err(rustix::io::Errno::NOSPC) => return Err(ErrorKind::StorageFull.into()),
+            _ => writer.set_len(len)?,
+        }
+        writer.set_permissions(Permissions::from_mode(0o400))?;
+        Ok((Backing::Disk(OnDisk::map(os::reader(&writer)?)?), writer))
+    }
+}
+
+/// How much a disk holds in all and has free, less some room for whatever shares it.
+fn space(folder: &Path) -> io::Result<(u64, u64)> {
+    let space = rustix::fs::statvfs(folder)?;
+    let (all, free) = (space.f_blocks * space.f_frsize, space.f_bavail * space.f_frsize);
+    let spare = (all / 20).min(1 << 30);
+    Ok((all - spare, free.saturating_sub(spare)))
+}
+
+pub(super) fn stamp(file: &File, digest: Digest) -> io::Result<()> {
+    file.set_modified(stamp_of(digest))
+}
+
+/// A moment before the year 2000, which no write will have.
+fn stamp_of(digest: Digest) -> SystemTime {
+    let nanos =
+        u64::from_le_bytes(digest.checksum.as_chunks().0[0]) % (946_684_800 * 1_000_000_000);
+    SystemTime::UNIX_EPOCH + Duration::from_nanos(nanos)
+}
+
+fn check_stamp(file: &fs::Metadata, len: u64, digest: Digest) -> io::Result<()> {
+    let is_sound = file.is_file() && file.len() == len && file.modified()? == stamp_of(digest);
+    is_sound.then_some(()).ok_or_else(damaged)
+}
+
+fn damaged() -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, "a cached file was changed")
+}
+
+#[cfg(target_os = "linux")]
+mod os {
+    use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, fcntl_get_seals, memfd_create};
+
+    use super::*;
+
+    const SEALS: SealFlags =
+        SealFlags::FUTURE_WRITE.union(SealFlags::SHRINK).union(SealFlags::GROW);
+    const F_SETSIG: i32 = 10;
+
+    pub fn memory_file(name: &str) -> io::Result<File> {
+        Ok(memfd_create(name, MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?.into())
+    }
+
+    pub fn seal(file: &File) -> io::Result<()> {
+        Ok(fcntl_add_seals(file, SEALS)?)
+    }
+
+    pub fn is_sealed(file: &File) -> bool {
+        fcntl_get_seals(file).is_ok_and(|seals| seals.contains(SEALS))
+    }
+
+    pub fn reader(writer: &File) -> io::Result<File> {
+        File::open(own_path(writer))
+    }
+
+    /// Fails if the file is open for writing, but not if its file system has no leases.
+    pub fn take_lease(file: &File) -> io::Result<()> {
+        // The kernel signals when a writer comes. Its usual signal would end the process.
+        // SAFETY: these calls touch no memory.
+        let has_failed = unsafe {
+            libc::fcntl(file.as_raw_fd(), F_SETSIG, libc::SIGURG) < 0
+                || libc::fcntl(file.as_raw_fd(), libc::F_SETLEASE, libc::F_RDLCK) < 0
+        };
+        let error = io::Error::last_os_error();
+        if has_failed && error.kind() == ErrorKind::WouldBlock { Err(error) } else { Ok(()) }
+    }
+
+    pub fn has_lease(file: &File) -> bool {
+        // SAFETY: the call touches no memory.
+        unsafe { libc::fcntl(file.as_raw_fd(), libc::F_GETLEASE) == libc::F_RDLCK }
+    }
+}
+
+/// Elsewhere nobody can open these files, so they need no guard.
+#[cfg(not(target_os = "linux"))]
+mod os {
+    use super::*;
+
+    pub fn memory_file(_: &str) -> io::Result<File> {
+        tempfile::tempfile()
+    }
+
+    pub fn seal(_: &File) -> io::Result<()> {
+        Ok(())
+    }
+
+    pub fn is_sealed(_: &File) -> bool {
+        false
+    }
+
+    pub fn reader(writer: &File) -> io::Result<File> {
+        writer.try_clone()
+    }
+
+    pub fn take_lease(_: &File) -> io::Result<()> {
+        Ok(())
+    }
+
+    pub fn has_lease(_: &File) -> bool {
+        false
+    }
+}

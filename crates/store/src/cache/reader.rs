@@ -1,0 +1,129 @@
+//! What one reader, such as a task, has mapped.
+
+use std::fmt;
+use std::ops::Deref;
+use std::path::PathBuf;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+
+use rustc_hash::FxHashMap;
+
+use super::copy::Cached;
+use super::index::uptime;
+use super::machine::Uptime;
+
+/// A table's bytes, read-only and page-aligned, shared by every reader on this machine.
+///
+/// They stay valid for as long as this does, even after a free or a fence, and take up room in the
+/// cache until then.
+#[derive(Clone)]
+pub struct Mapped(Arc<Hold>);
+
+/// Remembers what one run of a task has mapped, so that it never waits for room that it holds itself.
+#[derive(Default)]
+pub struct Reader {
+    /// When it first mapped something. When room is short, the oldest reader goes first.
+    since: Option<Uptime>,
+    holds: Vec<Weak<Hold>>,
+    /// Made when it first maps a copy on disk, since no other can be damaged.
+    saw_damage: Option<Arc<AtomicBool>>,
+}
+
+/// What a reader has in hand when it asks for more.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct InHand {
+    pub bytes: u64,
+    /// When it began, if it holds anything.
+    pub since: Option<Uptime>,
+}
+
+struct Hold {
+    copy: Arc<Cached>,
+    saw_damage: Option<Arc<AtomicBool>>,
+}
+
+impl Mapped {
+    /// A read-only file of these very bytes, for this user's other processes to map for as long as
+    /// this lives. A small table has one only under [`Options::as_files`](crate::Options::as_files).
+    pub fn path(&self) -> Option<PathBuf> {
+        self.0.copy.path()
+    }
+}
+
+impl Reader {
+    /// Whether it has mapped anything since it was made or cleared.
+    #[inline]
+    pub fn has_mapped(&self) -> bool {
+        self.since.is_some()
+    }
+
+    /// Whether anything that it has mapped is still mapped.
+    pub fn holds_any(&self) -> bool {
+        self.holds.iter().any(|hold| hold.strong_count() > 0)
+    }
+
+    /// Whether a file was changed while it had it mapped. Nothing that it made may count then.
+    #[inline]
+    pub fn saw_damage(&self) -> bool {
+        self.saw_damage.as_ref().is_some_and(|saw_damage| {
+            let mut holds = self.holds.iter().filter_map(Weak::upgrade);
+            holds.any(|hold| hold.copy.is_damaged()) || saw_damage.load(Relaxed)
+        })
+    }
+
+    /// Makes it another reader.
+    #[inline]
+    pub fn clear(&mut self) {
+        if self.since.take().is_some() {
+            self.holds.clear();
+            self.saw_damage = None;
+        }
+    }
+
+    pub(crate) fn hold(&mut self, copy: Arc<Cached>) -> Mapped {
+        let saw_damage = copy.is_on_disk().then(|| self.saw_damage.get_or_insert_default().clone());
+        let hold = Arc::new(Hold { copy, saw_damage });
+        if self.holds.len() == self.holds.capacity() {
+            self.holds.retain(|hold| hold.strong_count() > 0);
+            self.holds.reserve(self.holds.len());
+        }
+        self.holds.push(Arc::downgrade(&hold));
+        self.since.get_or_insert_with(uptime);
+        Mapped(hold)
+    }
+
+    pub(crate) fn in_hand(&self) -> InHand {
+        let holds = self.holds.iter().filter_map(Weak::upgrade);
+        let lens: FxHashMap<_, _> = holds.map(|hold| (hold.copy.piece, hold.copy.len())).collect();
+        InHand { bytes: lens.values().sum(), since: self.since.filter(|_| !lens.is_empty()) }
+    }
+}
+
+impl Drop for Hold {
+    fn drop(&mut self) {
+        if let Some(saw_damage) = self.saw_damage.as_ref().filter(|_| self.copy.is_damaged()) {
+            saw_damage.store(true, Relaxed);
+        }
+    }
+}
+
+impl Deref for Mapped {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        self.0.copy.bytes()
+    }
+}
+
+impl AsRef<[u8]> for Mapped {
+    fn as_ref(&self) -> &[u8] {
+        self
+    }
+}
+
+impl fmt::Debug for Mapped {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Mapped({} bytes)", self.len())
+    }
+}

@@ -1,0 +1,261 @@
+//! The cache that a machine's workers share, and partial reads.
+
+use std::fs;
+use std::io::Write;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use allback_store::{Mapped, Options, Reader, StoreError};
+use tokio::task::JoinSet;
+
+use crate::MB;
+use crate::cluster::{CLUSTER, Cluster, Node, Table, within};
+
+const CHUNK: u64 = 256 << 10;
+
+/// Some workers that share a cache, with budgets of so many megabytes in memory and on disk.
+async fn machine(cluster: &Cluster, workers: usize, memory: usize, disk: usize) -> Vec<Node> {
+    let (name, mut nodes) = (format!("-{:x}", fastrand::u64(..)), Vec::new());
+    for n in 0..workers {
+        let options = Options {
+            cache_name: Some(name.clone()),
+            memory_budget: (memory * MB) as u64,
+            cache_disk_budget: Some((disk * MB) as u64),
+            // It takes no saved copies, so all that it reads is fetched.
+            disk_budget: Some(0),
+            ..cluster.options(format!("{name}-{n}"))
+        };
+        nodes.push(cluster.start(options).await);
+    }
+    nodes
+}
+
+/// Three workers, and these tables on them.
+async fn library(cluster: &Cluster, lens: &[usize]) -> (Vec<Node>, Vec<Table>) {
+    let (keepers, mut tables) = (cluster.workers(3).await, Vec::new());
+    for &len in lens {
+        tables.push(cluster.put(&keepers[0], len).await);
+    }
+    (keepers, tables)
+}
+
+fn fetched(nodes: &[Node]) -> usize {
+    nodes.iter().map(|node| node.store.usage().fetched_bytes as usize).sum()
+}
+
+fn inode(mapped: &Mapped) -> u64 {
+    fs::metadata(mapped.path().unwrap()).unwrap().ino()
+}
+
+/// Whether this process has the file of that inode and length open.
+fn is_open((inode, len): (u64, usize)) -> bool {
+    let files = fs::read_dir("/proc/self/fd").unwrap().flatten();
+    let mut files = files.flat_map(|file| fs::metadata(file.path()));
+    files.any(|file| file.ino() == inode && file.len() == len as u64)
+}
+
+#[tokio::test]
+async fn a_machine_fetches_a_table_once_and_frees_it_without_the_worker_that_did() {
+    for memory in [100, 0] {
+        let cluster = Cluster::new();
+        let (_keepers, tables) = library(&cluster, &[9 * MB + memory]).await;
+        let (mut nodes, table) = (machine(&cluster, 8, memory, 100).await, &tables[0]);
+        let mut reads = JoinSet::new();
+        for node in nodes.iter().chain(&nodes) {
+            let (table, store) = (table.clone(), node.store.clone());
+            reads.spawn(async move { inode(&table.map(&store).await.unwrap()) });
+        }
+        let mut inodes = reads.join_all().await;
+        inodes.dedup();
+        assert_eq!((inodes.len(), fetched(&nodes)), (1, table.bytes.len()));
+
+        let filler = nodes.iter().position(|node| node.store.usage().fetched_bytes > 0).unwrap();
+        cluster.kill_and_fence(nodes.remove(filler));
+        let options = Options { dir: cluster.options("late").dir, ..nodes[0].options.clone() };
+        nodes.push(cluster.start(options).await);
+        table.read(&nodes[7]).await;
+        assert_eq!(fetched(&nodes), 0);
+
+        let file = (inodes[0], table.bytes.len());
+        assert!(is_open(file));
+        cluster.close(table.id);
+        within(2, "the free", || !is_open(file)).await;
+    }
+}
+
+#[tokio::test]
+async fn a_cache_of_the_same_name_in_a_copied_cluster_is_not_believed() {
+    let (cluster, twin) = (Cluster::new(), Cluster::new());
+    let (_keepers, tables) = library(&cluster, &[MB]).await;
+    let twin_keepers = twin.workers(3).await;
+    let other = Table { id: twin.open(), bytes: vec![1; MB].into() };
+    twin_keepers[0].store.save(other.id, other.bytes.clone()).await.unwrap();
+    assert_eq!(other.id, tables[0].id);
+
+    let nodes = machine(&cluster, 1, 100, 0).await;
+    tables[0].read(&nodes[0]).await;
+    let options = Options { dir: twin.options("twin").dir, ..nodes[0].options.clone() };
+    other.read(&twin.start(options).await).await;
+}
+
+#[tokio::test]
+async fn cold_copies_of_other_workers_make_way_and_warm_ones_do_not() {
+    let cluster = Cluster::new();
+    let (_keepers, tables) = library(&cluster, &[3 * MB; 4]).await;
+    let nodes = machine(&cluster, 2, 8, 100).await;
+    let on_disk = || nodes[1].store.usage().overflow_bytes;
+    tables[0].read(&nodes[0]).await;
+    tables[1].read(&nodes[0]).await;
+    tokio::time::sleep(Duration::from_millis(2500)).await;
+    let _in_use = tables[2].map(&nodes[1].store).await.unwrap();
+    assert_eq!(on_disk(), 0);
+    assert!(nodes[0].store.try_map(tables[0].id).is_none());
+
+    let _warm = tables[1].map(&nodes[1].store).await.unwrap();
+    tables[3].read(&nodes[1]).await;
+    assert_eq!(on_disk(), 3 * MB as u64);
+    assert!(nodes.iter().all(|node| node.store.usage().peak_memory_bytes <= 8 * MB as u64));
+}
+
+#[tokio::test]
+async fn copies_make_way_for_a_put() {
+    let cluster = Cluster::new();
+    let (_keepers, tables) = library(&cluster, &[3 * MB]).await;
+    let nodes = machine(&cluster, 2, 8, 100).await;
+    tables[0].read(&nodes[0]).await;
+    let _put = nodes[1].store.count_put(6 * MB as u64);
+    within(3, "the eviction", || nodes[0].store.usage().memory_bytes == 0).await;
+    tables[0].read(&nodes[0]).await;
+    assert_eq!(nodes[0].store.usage().overflow_bytes, 3 * MB as u64);
+}
+
+/// Opens a file for writing, as its owner can however it is marked.
+fn force_open(path: &Path) -> std::io::Result<fs::File> {
+    fs::set_permissions(path, fs::Permissions::from_mode(0o600))?;
+    fs::File::options().write(true).open(path)
+}
+
+#[tokio::test]
+async fn a_copy_in_memory_cannot_be_changed() {
+    let cluster = Cluster::new();
+    let (keepers, tables) = library(&cluster, &[MB]).await;
+    let mapped = tables[0].map(&keepers[0].store).await.unwrap();
+    let mut file = force_open(&mapped.path().unwrap()).unwrap();
+    assert!(file.write_all(b"wrong").is_err() && file.set_len(5).is_err());
+    assert!(*mapped == *tables[0].bytes);
+}
+
+#[tokio::test]
+async fn a_copy_on_disk_is_changed_only_once_nobody_reads_it() {
+    let cluster = Cluster::new();
+    let (_keepers, tables) = library(&cluster, &[2 * MB]).await;
+    let (nodes, table) = (machine(&cluster, 3, 0, 100).await, &tables[0]);
+    table.read(&nodes[0]).await;
+    let mapped = table.map(&nodes[1].store).await.unwrap();
+    let path = mapped.path().unwrap();
+    let vandal = std::thread::spawn(move || {
+        let mut file = force_open(&path).unwrap();
+        file.write_all(b"wrong").and_then(|()| file.set_len(5)).unwrap();
+    });
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    assert!(!vandal.is_finished() && *mapped == *table.bytes);
+    for node in &nodes {
+        table.read(node).await;
+    }
+    assert_eq!(fetched(&nodes), 4 * MB);
+    drop(mapped);
+    within(2, "the vandal gets its turn", || vandal.is_finished()).await;
+    for node in &nodes {
+        table.read(node).await;
+    }
+}
+
+#[tokio::test]
+async fn a_damaged_deleted_or_stuck_index_costs_only_time() {
+    let cluster = Cluster::new();
+    let (_keepers, tables) = library(&cluster, &[MB; 3]).await;
+    let nodes = machine(&cluster, 2, 100, 0).await;
+    let user = fs::metadata("/proc/self").unwrap().uid();
+    let name = nodes[0].options.cache_name.as_ref().unwrap();
+    let index = format!("/dev/shm/allback-{user}/{CLUSTER}{name}");
+    let lock = || fs::File::open(&index).ok().inspect(|file| file.lock().unwrap());
+    let harms: [&dyn Fn() -> Option<fs::File>; 3] = [
+        &|| fs::write(&index, [0xff; 100]).map(|()| None).unwrap(),
+        &|| fs::remove_file(&index).map(|()| None).unwrap(),
+        &lock,
+    ];
+    for (table, harm) in tables.iter().zip(harms) {
+        table.read(&nodes[0]).await;
+        let (_lock, began) = (harm(), Instant::now());
+        table.read(&nodes[1]).await;
+        assert!(began.elapsed() < Duration::from_secs(5));
+    }
+    let last = cluster.put(&nodes[0], MB).await;
+    let (first, second) = tokio::join!(last.map(&nodes[0].store), last.map(&nodes[1].store));
+    assert_eq!(inode(&first.unwrap()), inode(&second.unwrap()), "they share again");
+}
+
+#[tokio::test]
+async fn a_cache_folder_that_has_gone_is_reported_and_tried_again() {
+    let cluster = Cluster::new();
+    let (_keepers, tables) = library(&cluster, &[MB]).await;
+    let folder = cluster.dir.path().join("cache");
+    let options =
+        Options { memory_budget: 0, cache_dir: Some(folder.clone()), ..Options::default() };
+    let node = cluster.start(options).await;
+    fs::remove_dir(&folder).unwrap();
+    let error = tables[0].map(&node.store).await.unwrap_err();
+    assert!(matches!(error, StoreError::TablesFull { .. }), "{error}");
+    assert!(error.to_string().contains(folder.to_str().unwrap()), "{error}");
+    fs::create_dir(&folder).unwrap();
+    for _ in 0..3 {
+        if tables[0].map(&node.store).await.is_ok() {
+            return;
+        }
+    }
+    panic!("the folder is not used again");
+}
+
+#[tokio::test]
+async fn a_partial_read_fetches_only_the_chunks_that_it_touches() {
+    let cluster = Cluster::new();
+    let (keepers, tables) = library(&cluster, &[8 * MB + 5, 100, 0]).await;
+    let nodes = machine(&cluster, 2, 100, 0).await;
+    let read = async |node: &Node, table: &Table, range: std::ops::Range<u64>| {
+        let (len, reader) = (table.bytes.len() as u64, Reader::default());
+        let bytes = node.store.read(&reader, table.id, len, range.clone()).await?;
+        assert!(bytes == table.bytes[range.start as usize..range.end as usize], "{range:?}");
+        Ok::<_, StoreError>(fetched(&nodes) as u64)
+    };
+    let (large, end) = (&tables[0], 8 * MB as u64 + 5);
+    assert_eq!(read(&nodes[0], large, 7..7).await.unwrap(), 0);
+    assert_eq!(read(&nodes[0], large, CHUNK..CHUNK + 64).await.unwrap(), CHUNK);
+    assert_eq!(read(&nodes[0], large, CHUNK - 1..2 * CHUNK).await.unwrap(), 2 * CHUNK);
+    assert_eq!(read(&nodes[0], large, end - 1..end).await.unwrap(), 2 * CHUNK + 5);
+    assert!(matches!(read(&nodes[0], large, 0..end + 1).await, Err(StoreError::OutOfRange { .. })));
+
+    // Two of the three saved copies are damaged in the chunk that is read.
+    for file in &cluster.files(large.id)[..2] {
+        crate::faults::flip_a_bit(file, 5 * CHUNK as usize);
+    }
+    read(&nodes[0], large, 5 * CHUNK..5 * CHUNK + 1).await.unwrap();
+    read(&keepers[1], large, 3..end).await.unwrap();
+
+    large.read(&nodes[1]).await;
+    let before = fetched(&nodes) as u64;
+    assert_eq!(read(&nodes[0], large, 1..end).await.unwrap(), before, "the machine has it all");
+    read(&nodes[0], &tables[1], 10..100).await.unwrap();
+    read(&nodes[0], &tables[2], 0..0).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_partial_read_may_be_larger_than_the_memory_budget() {
+    let cluster = Cluster::new();
+    let (_keepers, tables) = library(&cluster, &[8 * MB]).await;
+    for (memory, disk) in [(2, 0), (0, 2)] {
+        let (nodes, reader) = (machine(&cluster, 1, memory, disk).await, Reader::default());
+        let bytes = nodes[0].store.read(&reader, tables[0].id, 8 * MB as u64, 1..8 * MB as u64);
+        assert!(bytes.await.unwrap() == tables[0].bytes[1..]);
+    }
+}
