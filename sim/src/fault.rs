@@ -7,6 +7,7 @@ use allback_protocol::BankId;
 
 use crate::checker::Trust;
 use crate::disk::Disk;
+use crate::network::address;
 use crate::replica::Folder;
 use crate::world::Role;
 use crate::{Machine, World};
@@ -26,6 +27,8 @@ pub enum Fault {
     Pause(Machine),
     /// A replica's teller is busy for this long, while its consensus goes on.
     Stall(Machine, Duration),
+    /// A replica that leads is asked to make way for the second.
+    HandOver(Machine, Machine),
     /// A worker is asked to drain.
     Drain(Machine),
     /// Nothing gets from the first machine to the second.
@@ -97,6 +100,14 @@ impl World {
                     &mut self.machines[machine].role
                 {
                     replica.stalled_until = now + time;
+                    self.wake(machine);
+                }
+            }
+            Fault::HandOver(machine, to) => {
+                if let Role::Replica { process: Some(replica), .. } =
+                    &mut self.machines[machine].role
+                {
+                    replica.hand_over(&address(to));
                     self.wake(machine);
                 }
             }

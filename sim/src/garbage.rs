@@ -49,6 +49,7 @@ pub fn pester_teller(script: &[u8]) -> u64 {
         address,
         domain,
         voter: true,
+        leads: true,
         healthy: true,
     }]);
     desk.teller.handle_role(Role::Leader { roll_call: 1 }, Time::ZERO);

@@ -112,6 +112,10 @@ impl Replica {
         Some((self.started + self.consensus.poll_timeout()).min(teller_at).min(sync_at))
     }
 
+    pub fn hand_over(&mut self, address: &str) {
+        self.leads.into_iter().for_each(|term| self.consensus.hand_over(term, address));
+    }
+
     fn take_outputs(&mut self) {
         self.outputs.extend(std::iter::from_fn(|| self.consensus.poll_output()));
     }

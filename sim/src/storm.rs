@@ -58,6 +58,8 @@ struct Storm {
     /// The ends of faults, and when they are due.
     ends: Vec<(Duration, Fault)>,
     may_wipe_worker: bool,
+    /// In some runs, leaders make way for followers between the faults. This draws which.
+    hand_overs: Option<Rng>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -105,8 +107,9 @@ impl Storm {
         let mut world = World::new(shape);
         world.shared.trace(format_args!("{:?}", world.shape));
         workload::draw(&mut world, &mut rng, span, is_heavy);
+        let hand_overs = seed.is_multiple_of(3).then(|| Rng::with_seed(!seed));
         let may_wipe_worker = world.shape.copies > 1;
-        Storm { world, rng, span, mean_gap, kinds, ends: Vec::new(), may_wipe_worker }
+        Storm { world, rng, span, mean_gap, kinds, ends: Vec::new(), hand_overs, may_wipe_worker }
     }
 
     fn rage(&mut self) {
@@ -119,6 +122,7 @@ impl Storm {
                 self.world.inject(end);
             }
             self.world.run(next.saturating_sub(self.world.now()));
+            self.hand_over();
             self.aim();
             if let Some(&kind) = self.rng.choice(&self.kinds) {
                 self.strike(kind);
@@ -133,6 +137,14 @@ impl Storm {
         while tasks(&self.world) == before && self.world.step(end) {}
         for _ in 0..self.rng.usize(..60) {
             self.world.step(end);
+        }
+    }
+
+    fn hand_over(&mut self) {
+        let Some(rng) = &mut self.hand_overs else { return };
+        let bank = rng.u16(..self.world.shape.banks.len() as u16);
+        if let Some(leader) = self.world.leader(bank).filter(|_| one_in(rng, 3)) {
+            self.world.inject(Fault::HandOver(leader, rng.usize(self.world.replicas(bank))));
         }
     }
 

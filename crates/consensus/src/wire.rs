@@ -72,6 +72,11 @@ pub enum Message {
     Present {
         term: Term,
     },
+    /// The leader of `term` has stepped down, and `successor` has all of its log.
+    Resigned {
+        term: Term,
+        successor: Id,
+    },
     /// Part of a snapshot, from the leader of `term`.
     Chunk {
         term: Term,
@@ -153,7 +158,9 @@ impl Message {
                     && numbers.iter().all(|&number| number < MAX_NUMBER)
                     && (raft.kind != Kind::Append || raft.entries_follow())
             }
-            Message::RollCall { term, .. } | Message::Present { term } => is_number(*term),
+            Message::RollCall { term, .. }
+            | Message::Present { term }
+            | Message::Resigned { term, .. } => is_number(*term),
             Message::Chunk { term, of, .. } => {
                 is_number(*term)
                     && is_number(of.position.index)

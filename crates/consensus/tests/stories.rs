@@ -27,6 +27,30 @@ fn a_leader_that_falls_silent_is_succeeded_within_a_second() {
 }
 
 #[test]
+fn a_busy_leader_makes_way_for_any_follower_in_a_few_round_trips() {
+    for_many_banks(|mut cluster, seats| {
+        let successor = (cluster.leader().unwrap() + cluster.rng.usize(1..seats)) % seats;
+        let leads = cluster.leads;
+        cluster.hand_over(successor);
+        assert!(cluster.run_until(ms(40), |c| c.leader() == Some(successor)).is_some());
+        cluster.run(ms(2000));
+        assert_eq!((cluster.leader(), cluster.leads), (Some(successor), leads + 1));
+    });
+}
+
+#[test]
+fn a_leader_stays_and_drops_nothing_if_its_successor_is_behind() {
+    for_many_banks(|mut cluster, seats| {
+        let (successor, leads) = ((cluster.leader().unwrap() + 1) % seats, cluster.leads);
+        cluster.machines[successor].sync_time = ms(5000);
+        cluster.run(ms(200));
+        cluster.hand_over(successor);
+        cluster.expect_progress(ms(300));
+        assert_eq!(cluster.leads, leads);
+    });
+}
+
+#[test]
 fn a_bank_comes_back_from_a_power_loss_with_one_old_disk() {
     for_many_banks(|mut cluster, seats| {
         let n = cluster.rng.usize(..seats);

@@ -64,6 +64,10 @@ pub enum ToBank<'a> {
     Types(TaskTypes),
     /// What waits on some of another bank's workers.
     Shelves(Vec<(WorkerId, Shelf)>),
+    /// To the first bank: on which machines another bank's leader runs, and could.
+    Hosts(Hosts),
+    /// From the first bank: the replica on this machine should lead.
+    LeadOn(String),
     /// The banks that another bank knows.
     Directory(Vec<BankInfo>),
     /// The disks of another bank's live workers.
@@ -214,6 +218,15 @@ pub struct BankInfo {
     pub version: u64,
     /// Where its replicas listen.
     pub replicas: Vec<Address>,
+}
+
+/// The machines of a bank, each named as in its replica's address.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hosts {
+    /// Where its leader runs.
+    pub leader: String,
+    /// Where it has followers that are fit to take over.
+    pub others: Vec<String>,
 }
 
 /// A channel between banks has two lanes, so that credit never queues behind tasks.

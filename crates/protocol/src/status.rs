@@ -133,6 +133,8 @@ pub struct ReplicaStatus {
     pub domain: String,
     /// Whether it votes. If not, it is catching up or spare.
     pub voter: bool,
+    /// Whether it is the leader.
+    pub leads: bool,
     /// Whether the leader hears from it.
     pub healthy: bool,
 }

@@ -3,7 +3,7 @@
 use allback_bank::{Role, Teller};
 use allback_consensus::{Consensus, Output, Term, Ticket};
 use allback_protocol::codec::Malformed;
-use allback_protocol::link::Time;
+use allback_protocol::link::{Address, Time};
 use bytes::Bytes;
 
 /// Joins a [`Teller`] to consensus. It does no I/O, so a simulator can use it too.
@@ -41,9 +41,11 @@ impl Bridge {
         Ok(None)
     }
 
-    /// The teller's next proposal.
+    /// The teller's next request.
     pub fn poll(&self, teller: &mut Teller, now: Time) -> Option<Request> {
-        Some(Request::Propose(self.term?, teller.poll_proposal(now)?))
+        let term = self.term?;
+        let proposal = teller.poll_proposal(now).map(|entry| Request::Propose(term, entry));
+        proposal.or_else(|| Some(Request::HandOver(term, teller.poll_successor()?)))
     }
 }
 
@@ -52,6 +54,8 @@ impl Bridge {
 pub enum Request {
     /// Add an entry to the log, if this replica still leads in that term.
     Propose(Term, Bytes),
+    /// Have the replica at this address lead instead, if this one still leads in that term.
+    HandOver(Term, Address),
     /// Here is the snapshot that was asked for.
     Snapshot(Ticket, Bytes),
 }
@@ -61,6 +65,7 @@ impl Request {
     pub fn give_to(self, consensus: &mut Consensus) {
         match self {
             Request::Propose(term, entry) => consensus.propose(term, entry),
+            Request::HandOver(term, address) => consensus.hand_over(term, &address),
             Request::Snapshot(ticket, state) => consensus.handle_snapshot(ticket, state),
         }
     }

@@ -10,6 +10,7 @@ use allback_protocol::{BankId, WorkerId};
 
 use super::attendance::Attendance;
 use super::peer::Peer;
+use super::planner::Planner;
 use super::proposals::Proposals;
 use super::readers::Readers;
 use crate::command::Command;
@@ -26,6 +27,8 @@ pub(super) struct Lead {
     pub doubted_roll_call: Option<u64>,
     pub balance: Balance,
     pub readers: Readers,
+    /// Only the first bank's is told anything.
+    pub planner: Planner,
     pub librarian: Librarian,
     /// The disks of every bank's workers, as last heard.
     pub rosters: BTreeMap<BankId, Vec<(WorkerId, Disk)>>,

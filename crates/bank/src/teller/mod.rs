@@ -13,9 +13,11 @@ mod matching;
 mod mixing;
 mod peer;
 mod peers;
+mod planner;
 mod proposals;
 mod queries;
 mod readers;
+mod spread;
 mod tables;
 mod term;
 mod waits;
@@ -33,6 +35,7 @@ use bytes::Bytes;
 
 use self::lead::Lead;
 use self::links::{Links, Standing};
+use self::spread::Successors;
 use crate::{Bank, Halt, Rules};
 
 /// How often leases are counted and other chores done.
@@ -104,6 +107,7 @@ struct Desk {
     leader: Option<Address>,
     /// Without what the bank cannot choose a leader.
     need: Option<Need>,
+    successors: Successors,
     random: fastrand::Rng,
 }
 
@@ -111,8 +115,8 @@ impl Teller {
     /// A follower with empty books.
     pub fn new(config: TellerConfig) -> Self {
         let (bank, random) = (Bank::new(config.bank), fastrand::Rng::with_seed(config.seed));
-        let (links, replicas, leader, need) = Default::default();
-        let desk = Desk { config, bank, links, replicas, leader, need, random };
+        let (links, replicas, leader, need, successors) = Default::default();
+        let desk = Desk { config, bank, links, replicas, leader, need, successors, random };
         Teller { desk, lead: None, ticked_at: Time::ZERO }
     }
 
@@ -265,9 +269,15 @@ impl Teller {
         self.lead.as_mut()?.proposals.poll(&self.desk.bank, unix_ms, now)
     }
 
+    /// The replica that should lead instead, so that the banks' leaders are spread evenly.
+    pub fn poll_successor(&mut self) -> Option<Address> {
+        self.desk.successors.poll()
+    }
+
     /// Proposals may now be lost, so every caller must start over with the next leader.
     fn step_down(&mut self) {
         if let Some(lead) = self.lead.take() {
+            self.desk.successors.end_term();
             lead.hang_up(&mut self.desk.links);
             self.desk.links.close_all(|standing| standing != Standing::Waiting);
         }

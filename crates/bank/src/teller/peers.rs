@@ -63,6 +63,8 @@ impl Lead {
                     self.proposals.push(&Command::Learn(info));
                 }
             }
+            ToBank::Hosts(hosts) => self.planner.hear(from, hosts, now),
+            ToBank::LeadOn(host) => desk.successors.choose(&host, now),
             ToBank::Roster(roster) => self.handle_roster(from, roster),
             ToBank::FromWorker(worker, message) => {
                 self.pass_to_catalog(desk, worker, desk.bank.id, message, now)

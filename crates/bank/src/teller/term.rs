@@ -10,8 +10,10 @@ use allback_protocol::message::{BankInfo, ToBank};
 use super::Desk;
 use super::lead::{Balance, Lead};
 use super::links::Standing;
+use super::planner::Planner;
 use super::proposals::{Proposals, Waiter};
 use super::readers::Readers;
+use super::spread;
 use crate::Bank;
 use crate::bank::Effect;
 use crate::command::Command;
@@ -28,6 +30,7 @@ impl Lead {
             doubted_roll_call: (roll_call != bank.vouched_roll_call).then_some(roll_call),
             balance: Balance::default(),
             readers: Readers::default(),
+            planner: Planner::default(),
             librarian: Librarian::new(bank.id, config.settings.copies, random.u64(..), now),
             rosters: BTreeMap::new(),
             roster_version: None,
@@ -98,6 +101,7 @@ impl Lead {
             self.update_roster(desk);
             self.resolve_doubt(desk, now);
             self.tend_peers(desk, now);
+            spread::tend(&mut self.planner, &mut self.peers, desk, now);
             self.mix(desk, now);
             self.answer_held_back(desk, now);
             self.librarian.handle_timeout(&desk.bank.catalog, now);

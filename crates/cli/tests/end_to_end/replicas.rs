@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::process::Command;
+use std::time::{Duration, Instant};
 
 use serde_json::Value;
 
@@ -40,6 +42,46 @@ fn a_bank_without_a_leader_says_what_it_waits_for_even_if_it_is_the_first() {
     eventually("the page has no wait", || browser.eval("all('#waits p').length") == 0);
 }
 
+#[test]
+fn leaders_end_up_spread_evenly_and_stay_put() {
+    let turn = Turn::take();
+    let machines = if full_size() { 10 } else { 3 };
+    let hosts: Vec<_> = (0..machines).map(|_| host(&free_address())).collect();
+    let address = |bank, seat| format!("{}:{}", hosts[(3 * bank + seat) % machines], 7400 + bank);
+    let seats = |bank| (0..3).map(|seat| address(bank, seat)).collect();
+    let mut site = Site::at(&turn, (0..2 * machines).map(seats).collect());
+    let client = connect(&site.join());
+    let _workers = [0, 1, 2, 3].map(|n| site.worker(n));
+    let _load = Process::start(&mut site.command("bench chain --depth 1000000000"));
+
+    let leaders = || -> Vec<_> {
+        client.status().unwrap().banks.into_iter().filter_map(|bank| bank.leader).collect()
+    };
+    let is_even = |leaders: &[String]| {
+        hosts.iter().all(|name| leaders.iter().filter(|it| host(it) == *name).count() == 2)
+    };
+    within(60, "each machine has two leaders", || is_even(&leaders()));
+
+    let doomed: Vec<_> = (site.running.keys().copied())
+        .filter(|&(bank, seat)| host(&site.addresses[bank][seat]) == hosts[0])
+        .collect();
+    doomed.iter().for_each(|&(bank, seat)| site.stop(bank, seat));
+    eventually("others lead", || leaders().len() == 2 * machines);
+    doomed.iter().for_each(|&(bank, seat)| site.run(bank, seat));
+    let began = Instant::now();
+    within(60, "each machine has two leaders again", || is_even(&leaders()));
+    println!("even again after {:?}", began.elapsed());
+
+    let settled = leaders();
+    std::thread::sleep(Duration::from_secs(8));
+    assert_eq!(leaders(), settled);
+    assert_eq!(total(&client, |bank| bank.totals.fenced), 0);
+}
+
+fn host(address: &str) -> String {
+    address.split_once(':').unwrap().0.into()
+}
+
 /// Banks of three seats each.
 struct Site<'a> {
     turn: &'a Turn,
@@ -50,7 +92,11 @@ struct Site<'a> {
 
 impl<'a> Site<'a> {
     fn start(turn: &'a Turn, banks: usize) -> Site<'a> {
-        let addresses = (0..banks).map(|_| (0..3).map(|_| free_address()).collect()).collect();
+        Site::at(turn, (0..banks).map(|_| (0..3).map(|_| free_address()).collect()).collect())
+    }
+
+    fn at(turn: &'a Turn, addresses: Vec<Vec<String>>) -> Site<'a> {
+        let banks = addresses.len();
         let mut site = Site { turn, addresses, running: BTreeMap::new() };
         for bank in 0..banks {
             let peers = site.addresses[bank].join(",");
@@ -84,8 +130,19 @@ impl<'a> Site<'a> {
         self.running.remove(&(bank, seat));
     }
 
+    fn worker(&self, n: usize) -> Process {
+        let mut command = self.command(&format!("worker --slots 2 --domain d{n} --dir"));
+        Process::start(command.arg(self.turn.path(&format!("worker-{n}"))))
+    }
+
+    fn command(&self, args: &str) -> Command {
+        let mut command = allback(args);
+        command.env("ALLBACK_JOIN", self.join());
+        command
+    }
+
     fn ask(&self, args: &str) -> Ran {
-        run(&mut allback(&format!("{args} --join {}", self.join())))
+        run(&mut self.command(args))
     }
 
     /// Waits until the command shows a wait of this kind.

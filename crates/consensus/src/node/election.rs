@@ -8,6 +8,7 @@ use allback_protocol::wait::Need;
 use raft::INVALID_ID;
 
 use super::Consensus;
+use crate::seating::Id;
 use crate::wire::Name;
 use crate::{Output, Term};
 
@@ -55,6 +56,8 @@ pub struct Election {
     /// The term that `retry_at` was set in, and how many have begun since there was a leader.
     term: Term,
     terms_without_leader: u32,
+    /// The term whose leader has said that it stepped down. Its late messages mean nothing.
+    pub resigned: Term,
 }
 
 impl Consensus {
@@ -72,6 +75,7 @@ impl Consensus {
             retry_at: self.clock.now + PATIENCE,
             term: self.term(),
             terms_without_leader: 0,
+            resigned: 0,
         };
     }
 
@@ -88,6 +92,17 @@ impl Consensus {
     pub(super) fn step_down(&mut self) {
         self.node.raft.become_follower(self.term(), INVALID_ID);
         self.forget_leader();
+    }
+
+    /// Gives up this term's leader, and stands at once only if `successor` is this replica.
+    pub(super) fn make_way(&mut self, successor: Id) {
+        self.step_down();
+        self.election.resigned = self.term();
+        if successor == self.id() {
+            self.election.retry_at = self.clock.now;
+        } else {
+            self.wait_for_election();
+        }
     }
 
     /// Does whatever is due in order that the bank may have a leader.

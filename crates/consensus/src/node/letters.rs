@@ -13,6 +13,7 @@ impl Consensus {
             Message::Raft(message) => self.handle_raft(from, message),
             Message::RollCall { term, last } => self.answer_roll_call(from.id, term, last),
             Message::Present { term } => self.count_present(from.id, term),
+            Message::Resigned { term, successor } => self.handle_resignation(term, successor),
             Message::Chunk { term, of, total_bytes, offset, bytes } => {
                 if let Some(snapshot) = self.snapshots.assemble(of, total_bytes, offset, &bytes) {
                     self.install(from, term, snapshot);
@@ -31,6 +32,7 @@ impl Consensus {
             Kind::AskPreVote if message.term > self.term() + 1 => {
                 message.commit = Position::default()
             }
+            Kind::Append | Kind::Heartbeat if message.term == self.election.resigned => return,
             Kind::Append if self.is_congested => return,
             Kind::Append if is_current => {
                 if let Some(lost) = message.positions().find(|&at| self.contradicts_commit(at)) {

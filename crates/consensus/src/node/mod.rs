@@ -3,6 +3,7 @@
 mod clock;
 mod divergence;
 mod election;
+mod hand_over;
 mod letters;
 mod ready;
 mod roll_call;
@@ -43,6 +44,7 @@ pub struct Consensus {
     role: Role,
     election: election::Election,
     complaint: election::Complaint,
+    hand_over: Option<hand_over::HandOver>,
     roll_call: roll_call::RollCall,
     seats: seats::Seats,
     snapshots: snapshots::Snapshots,
@@ -110,6 +112,7 @@ impl Consensus {
             role: Role::Follower(None),
             election: Default::default(),
             complaint: Default::default(),
+            hand_over: None,
             roll_call: Default::default(),
             seats: Default::default(),
             snapshots: snapshots::Snapshots::new(&mut rng),
@@ -185,6 +188,9 @@ impl Consensus {
     pub fn propose(&mut self, term: Term, entry: Bytes) {
         assert!(!entry.is_empty(), "an empty entry would never be applied");
         if self.role == Role::Leader(term) && self.is_leader() && self.term() == term {
+            if let Some(hand_over) = &mut self.hand_over {
+                return hand_over.held.push(entry);
+            }
             self.append(Entry { position: Position::default(), is_seating: false, data: entry });
         }
     }
@@ -209,7 +215,8 @@ impl Consensus {
 
     /// When to call [`handle_timeout`](Self::handle_timeout).
     pub fn poll_timeout(&self) -> Time {
-        let timers = [self.peers.redial_at(), Some(self.election.retry_at)];
+        let give_up_at = self.hand_over.as_ref().map(|hand_over| hand_over.give_up_at);
+        let timers = [self.peers.redial_at(), Some(self.election.retry_at), give_up_at];
         let pending = timers.into_iter().flatten().filter(|&at| at > self.clock.now);
         let due = if self.is_stirred { self.clock.now } else { self.clock.tick_at };
         self.clock.outside + pending.fold(due, Time::min).saturating_sub(self.clock.now)
@@ -236,6 +243,7 @@ impl Consensus {
             self.peers.announce(self.presence());
             self.keep_links();
             self.check_nothing_is_lost();
+            self.tend_hand_over();
             self.seek_leader();
             self.fill_seats();
             self.peers.announce(self.presence());
@@ -247,7 +255,10 @@ impl Consensus {
     }
 
     fn is_unsettled(&self) -> bool {
-        self.role == Role::Follower(None) || self.seating.is_joint() || self.has_learners()
+        self.role == Role::Follower(None)
+            || self.seating.is_joint()
+            || self.has_learners()
+            || self.hand_over.is_some()
     }
 
     fn append(&mut self, entry: Entry) {

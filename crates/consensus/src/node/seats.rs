@@ -197,6 +197,7 @@ impl Consensus {
             address: voter.address.clone(),
             domain: voter.domain.clone(),
             voter: true,
+            leads: voter.id == self.id(),
             healthy: self.peers.at(&voter.address).is_some_and(|there| there.name.id == voter.id)
                 && (!self.seating.is_joint() || self.seating.outgoing.contains(voter)),
         });
@@ -204,6 +205,7 @@ impl Consensus {
             address: spare.name.address.clone(),
             domain: spare.domain.clone(),
             voter: false,
+            leads: false,
             healthy: true,
         });
         let replicas: Vec<_> = voters.chain(spares).collect();

@@ -160,6 +160,13 @@ impl Cluster {
         self.start(n);
     }
 
+    /// Asks the leader, if there is one, to make way for the replica on this machine.
+    pub fn hand_over(&mut self, to: usize) {
+        let Some(leader) = self.leader() else { return };
+        let process = self.machines[leader].process.as_mut().unwrap();
+        process.consensus.hand_over(process.leads.unwrap(), &address(to));
+    }
+
     pub fn isolate(&mut self, n: usize) {
         self.cuts.extend((0..self.machines.len()).flat_map(|other| [(n, other), (other, n)]));
     }

@@ -1,0 +1,72 @@
+//! How a leader makes way for a chosen follower.
+//!
+//! It takes no more entries until the follower has them all, then steps down and tells the voters
+//! who is to stand first. What follows is an ordinary election, so no safety rests on any of this.
+
+use std::time::Duration;
+
+use allback_protocol::link::Time;
+use bytes::Bytes;
+
+use super::{Consensus, Role};
+use crate::Term;
+use crate::seating::Id;
+use crate::wire::Message;
+
+/// The longest that the log stands still for the successor. One that needs more would lead badly.
+const MAX_PAUSE: Duration = Duration::from_millis(200);
+
+/// A hand-over that waits for the successor's log.
+pub struct HandOver {
+    successor: Id,
+    term: Term,
+    pub give_up_at: Time,
+    /// What was proposed meanwhile. It is appended after all if the hand-over is given up.
+    pub held: Vec<Bytes>,
+}
+
+impl Consensus {
+    /// Tries to have the voter at `address` lead instead, if this replica still leads in `term`.
+    pub fn hand_over(&mut self, term: Term, address: &str) {
+        let mut others = self.seating.voters.iter().filter(|voter| voter.id != self.id());
+        if let Some(successor) = others.find(|voter| voter.address == address)
+            && self.role == Role::Leader(term)
+            && self.hand_over.is_none()
+        {
+            let give_up_at = self.clock.now + MAX_PAUSE;
+            let (successor, held) = (successor.id, Vec::new());
+            self.hand_over = Some(HandOver { successor, term, give_up_at, held });
+            self.is_dirty = true;
+        }
+    }
+
+    /// Completes or gives up a hand-over, if it is time.
+    pub(super) fn tend_hand_over(&mut self) {
+        let Some(hand_over) = self.hand_over.take() else { return };
+        let HandOver { successor, term, .. } = hand_over;
+        if !self.is_leader() || term != self.term() {
+            return;
+        }
+        let (raft, last) = (&self.node.raft, self.last().index);
+        let has_all = raft.prs().get(successor).is_some_and(|progress| progress.matched == last);
+        if has_all && self.applied.index == last && !self.seating.is_joint() {
+            tracing::info!(term, "handing the lead over");
+            for voter in &self.seating.voters {
+                self.peers.send(voter.id, Message::Resigned { term, successor });
+            }
+            self.make_way(successor);
+        } else if self.clock.now >= hand_over.give_up_at {
+            tracing::info!(term, "keeping the lead, since its successor is behind");
+            hand_over.held.into_iter().for_each(|entry| self.propose(term, entry));
+        } else {
+            self.hand_over = Some(hand_over);
+        }
+    }
+
+    /// The leader of `term` has stepped down, and wants `successor` to stand first.
+    pub(super) fn handle_resignation(&mut self, term: Term, successor: Id) {
+        if term == self.term() && !self.is_leader() {
+            self.make_way(successor);
+        }
+    }
+}
