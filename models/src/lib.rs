@@ -3,4 +3,5 @@
 //! Each comes with deliberately broken variants, which show that the check can fail.
 
 pub mod credit;
+pub mod loans;
 pub mod restart;
