@@ -18,7 +18,6 @@ pub mod queue;
 pub mod scope;
 pub mod shelf;
 pub mod status;
-pub mod streak;
 pub mod tables;
 pub mod task;
 pub mod wait;

@@ -108,8 +108,6 @@ pub enum FromBank<'a> {
         position: u64,
         /// The pause that lets all of the bank's workers have their turn.
         pace_us: u32,
-        /// The pause for commits that no chain or caller waits for. It is longer while a chain passes.
-        hush_us: u32,
         /// One for each of the commit's requests.
         replies: Vec<Reply>,
     },

@@ -12,8 +12,7 @@ use crate::shelf::{MAX_JOBS, Shelf, Stock};
 use crate::task::Label;
 use crate::{JobId, ScopeId};
 
-/// Waiting tasks. Jobs take turns; within a job it is highest priority first, then the steps of
-/// [chains](crate::streak), then deepest first.
+/// Waiting tasks. Jobs take turns; within a job it is highest priority first, then deepest first.
 ///
 /// Deepest first keeps the frontier small. Of the highest priority,
 /// the shallowest are given away, since they tend to have the most work below them.
@@ -28,13 +27,6 @@ pub struct Queue<T> {
     spare: Pile<T>,
 }
 
-/// A task's rank is its depth, but for these.
-const CHAIN: u32 = u32::MAX;
-const MAYBE_CHAIN: u32 = CHAIN - 1;
-const HEIR: u32 = CHAIN - 2;
-/// With this many tasks waiting, a chain that went first would only pile up more side work.
-const MAX_LEAD: usize = 1 << 18;
-
 /// Tasks that were taken out of a queue together.
 pub struct Removed<T> {
     /// Those that were not packed.
@@ -43,7 +35,7 @@ pub struct Removed<T> {
     pub packs: Vec<Pack<T>>,
 }
 
-/// One job's tasks by priority, rank and scope. No level is empty.
+/// One job's tasks by priority, depth and scope. No level is empty.
 type Levels<T> = BTreeMap<(i32, u32, Option<ScopeId>), Pile<T>>;
 
 #[derive(Clone, Copy)]
@@ -62,13 +54,7 @@ impl<T> Default for Queue<T> {
 impl<T: Serialize + DeserializeOwned> Queue<T> {
     /// Adds a task.
     pub fn push(&mut self, label: &Label, task: T) {
-        self.level(label.depth.min(HEIR - 1), label).push(task);
-        self.len += 1;
-    }
-
-    /// Adds the last child of a task that has just ended, so that it takes over its parent's slot.
-    pub fn push_heir(&mut self, label: &Label, task: T) {
-        self.level(HEIR, label).push(task);
+        self.level(label).push(task);
         self.len += 1;
     }
 
@@ -76,7 +62,7 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
     pub fn push_pack(&mut self, label: &Label, tasks: Pack<T>) {
         if !tasks.is_empty() {
             self.len += tasks.len();
-            self.level(label.depth.min(HEIR - 1), label).push_pack(tasks);
+            self.level(label).push_pack(tasks);
         }
     }
 
@@ -199,16 +185,13 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
         levels.map(|(&(priority, ..), tasks)| (priority, tasks.len()))
     }
 
-    /// Where a task waits. Unless it is an heir or in a chain, its `rank` is its depth.
-    fn level(&mut self, rank: u32, label: &Label) -> &mut Pile<T> {
-        let rank = match label.streak {
-            _ if self.len >= MAX_LEAD => rank,
-            streak if streak.is_chain() => CHAIN,
-            streak if streak.may_be_chain() => MAYBE_CHAIN,
-            _ => rank,
-        };
-        let level =
-            self.jobs.entry(label.job).or_default().entry((label.priority, rank, label.scope));
+    /// Where a task waits.
+    fn level(&mut self, label: &Label) -> &mut Pile<T> {
+        let level = self.jobs.entry(label.job).or_default().entry((
+            label.priority,
+            label.depth,
+            label.scope,
+        ));
         level.or_insert_with(|| std::mem::take(&mut self.spare))
     }
 
@@ -262,12 +245,11 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
 mod tests {
     use super::*;
     use crate::BankId;
-    use crate::streak::Streak;
     use crate::task::Kind;
 
     fn label(job: u64, priority: i32, depth: u32) -> Label {
-        let (job, streak) = (JobId::new(BankId::FIRST, job), Streak::default());
-        Label { job, scope: None, kind: Kind(0), depth, priority, streak }
+        let job = JobId::new(BankId::FIRST, job);
+        Label { job, scope: None, kind: Kind(0), depth, priority }
     }
 
     fn queue(tasks: &[(u64, i32, u32)]) -> Queue<(u64, i32, u32)> {
@@ -285,20 +267,6 @@ mod tests {
         assert_eq!(queue.pop_last(), Some((0, 0, 1)));
         assert_eq!(queue.pop_next(), Some((0, 0, 9)));
         assert_eq!(queue.len(), 1);
-    }
-
-    #[test]
-    fn a_chain_goes_before_heirs_and_deeper_tasks_until_too_many_wait() {
-        let mut queue = queue(&[(0, 0, 99)]);
-        let chain = Label { streak: crate::streak::follow(&[(2, 2)]), ..label(0, 0, 1) };
-        queue.push(&chain, (0, 0, 1));
-        queue.push_heir(&label(0, 0, 2), (0, 0, 2));
-        let depths: Vec<_> = std::iter::from_fn(|| queue.pop_next()).map(|task| task.2).collect();
-        assert_eq!(depths, [1, 2, 99]);
-
-        (0..MAX_LEAD).for_each(|_| queue.push(&label(0, 0, 99), (0, 0, 99)));
-        queue.push(&chain, (0, 0, 1));
-        assert_eq!(queue.pop_next(), Some((0, 0, 99)));
     }
 
     #[test]

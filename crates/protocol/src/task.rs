@@ -5,7 +5,6 @@ use smallvec::SmallVec;
 
 pub use crate::counters::{Counter, Counters};
 pub use crate::kind::Kind;
-use crate::streak::Streak;
 use crate::{AccountId, JobId, ScopeId, TableId, WorkerId};
 
 /// The tables that a task or result refers to. Its payload names them by their index here.
@@ -24,8 +23,6 @@ pub struct Label {
     pub depth: u32,
     /// Within a job, higher runs first.
     pub priority: i32,
-    /// Tells whether it is a step of a chain.
-    pub streak: Streak,
 }
 
 impl Label {

@@ -102,12 +102,6 @@ impl Effects {
         self.tally.max_depth = self.tally.max_depth.max(depth);
     }
 
-    /// Ends the task whose effects these are.
-    pub fn end_task(&mut self, label: &Label) {
-        self.count_task(label.depth);
-        label.streak.pass_on(&mut self.children, |child| &mut child.label.streak);
-    }
-
     /// Moves all of `later` into these.
     #[inline(always)] // Part of every tiny task.
     pub fn absorb(&mut self, later: &mut Effects) {

@@ -83,8 +83,6 @@ pub(crate) struct Changes {
     pub saved: Vec<Copies>,
     /// Roughly the size of all that must not be left for a later commit, and of the errors.
     pub bytes: usize,
-    /// Whether a step of a chain is among those sent.
-    pub sends_chain: bool,
 }
 
 /// Effects that go to the bank over several commits.
@@ -195,15 +193,14 @@ impl Tasks {
         self.changes.bytes += task.id.map_or(0, |_| ending_bytes(&task.call));
         // The members of a new scope go to the bank with its continuation: only a bank can open it.
         let mut members = 0_u32;
-        let mut children = effects.children.drain(..).peekable();
-        while let Some(child) = children.next() {
+        for child in effects.children.drain(..) {
             if child.place == Place::Anywhere
                 && members == 0
                 && self.types.contains(child.label.kind)
             {
-                let (label, is_last) = (child.label, children.peek().is_none());
+                let label = child.label;
                 let at = self.bear(child, State::Waiting);
-                if is_last { self.queue.push_heir(&label, at) } else { self.queue.push(&label, at) }
+                self.queue.push(&label, at);
             } else {
                 members = members.saturating_sub(1);
                 if let Place::After(Members(more)) = child.place {
@@ -212,7 +209,6 @@ impl Tasks {
                 self.send(child);
             }
         }
-        drop(children);
         let label = task.call.label;
         let report = self.changes.report(label.job);
         report.tally.merge(effects.tally);
@@ -344,7 +340,6 @@ impl Tasks {
         self.changes.bytes += call.bytes();
         let tables = call::ids(&call.tables);
         call.tables.clear();
-        self.changes.sends_chain |= call.label.streak.is_chain();
         self.changes.sent.push((call, tables));
     }
 }
@@ -395,8 +390,8 @@ fn a_worker_spills_the_worst_tasks_of_its_largest_job() {
     let jobs_and_priorities = [(0, -9), (1, 3), (1, 1), (1, 4), (1, 2)];
     for (n, (job, priority)) in (0..).zip(jobs_and_priorities) {
         let (job, kind) = (JobId::new(BankId::FIRST, job), allback_protocol::task::Kind(0));
-        let (scope, depth, streak, keyed, moved, tables) = Default::default();
-        let label = Label { job, scope, kind, depth, priority, streak };
+        let (scope, depth, keyed, moved, tables) = Default::default();
+        let label = Label { job, scope, kind, depth, priority };
         tasks.deliver(TaskId::delivered(n), Delivery { label, keyed, moved, tables, payload: &[] });
     }
     tasks.spill(3);

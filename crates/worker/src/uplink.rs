@@ -24,7 +24,7 @@ const READ_BYTES: usize = 512 << 10;
 pub(crate) enum Urgency {
     /// Tasks that cannot start without it, here or elsewhere.
     Tasks,
-    /// A chain, or a caller in a flush, a put or a request. These are rare, so they have a
+    /// A caller in a flush, a put or a request. These are rare, so they have a
     /// pace of their own and seldom wait at all.
     Caller,
     Nobody,
@@ -44,9 +44,9 @@ pub(crate) struct Uplink {
     commits: u64,
     in_flight: Option<Bytes>,
     committed_at: Time,
-    /// One for commits that tasks wait for, and one that only chains and callers may use.
+    /// One for commits that tasks wait for, and one that only callers may use.
     paces: [Pace; 2],
-    intervals: [Duration; 2],
+    interval: Duration,
     read_bytes: usize,
     lease_until: Time,
 }
@@ -65,7 +65,7 @@ impl Uplink {
             in_flight: None,
             committed_at: Time::ZERO,
             paces: Default::default(),
-            intervals: Default::default(),
+            interval: Duration::ZERO,
             read_bytes: 0,
             lease_until: Time::ZERO,
         }
@@ -99,12 +99,12 @@ impl Uplink {
     }
 
     /// Says whether this is the receipt for the commit in flight.
-    pub fn handle_receipt(&mut self, seq: u64, position: u64, intervals_us: [u32; 2]) -> bool {
+    pub fn handle_receipt(&mut self, seq: u64, position: u64, pace_us: u32) -> bool {
         if seq != self.commits + 1 || self.in_flight.take().is_none() {
             return false;
         }
         (self.commits, self.position) = (seq, self.position.max(position));
-        self.intervals = intervals_us.map(|us| Duration::from_micros(us.into()));
+        self.interval = Duration::from_micros(pace_us.into());
         true
     }
 
@@ -126,7 +126,7 @@ impl Uplink {
 
     /// The usual time between commits that nobody waits for.
     pub fn lazy_interval(&self) -> Duration {
-        LAZY.max(self.intervals[0])
+        LAZY.max(self.interval)
     }
 
     /// When a commit may be sent.
@@ -147,7 +147,7 @@ impl Uplink {
         // A commit that was due anyway is free, or those would use up the pace of the urgent ones.
         if !was_due {
             let pace = usize::from(self.paces[0].ready_at() > now);
-            self.paces[pace].spend(self.intervals[pace], SAVINGS, now);
+            self.paces[pace].spend(self.interval, SAVINGS, now);
         }
         self.send_in_flight(now);
     }

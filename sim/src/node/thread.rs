@@ -116,8 +116,7 @@ impl Identity {
                 Step::Borrow => tables.extend(self.state().kept.first().map(|kept| kept.1.clone())),
                 Step::Spawn { child, place, priority, tables: count, padding } => {
                     let (kind, depth) = (kind_of(child), label.depth.saturating_add(1));
-                    let label =
-                        Label { kind, depth, priority, streak: Default::default(), ..label };
+                    let label = Label { kind, depth, priority, ..label };
                     let (tables, payload) = (last(&tables, count), padded(&child, padding).into());
                     effects.children.push(Call { label, place, tables, payload });
                 }
@@ -150,7 +149,7 @@ impl Identity {
         }
         effects.counters.count("sum", Counter::Sum(mark(task)));
         effects.counters.count("max", Counter::Max(mark(task)));
-        effects.end_task(&label);
+        effects.count_task(label.depth);
         self.shared.checker().completed(worker, job, task);
         Ok(())
     }

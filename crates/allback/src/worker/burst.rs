@@ -69,7 +69,7 @@ impl Burst {
             self.stack.pop();
         } else {
             self.has_room(children).then(|| self.stack.pop())?;
-            self.stack.append(children, label.streak);
+            self.stack.append(children);
         }
         self.done.counters.absorb(&mut effects.counters);
         self.done.count_task(label.depth);

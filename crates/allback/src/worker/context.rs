@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use allback_protocol::limits::{Limit, MAX_CHILDREN_BYTES};
-use allback_protocol::streak::Streak;
 use allback_protocol::task::{Counter, Kind, Label, Place};
 use allback_protocol::{BankId, JobId, WorkerId};
 use allback_store::{Mapped, Reader, StoreError};
@@ -286,7 +285,6 @@ impl Context {
             kind: Kind(0),
             depth: 0,
             priority: 0,
-            streak: Streak::default(),
         };
         Context {
             identity,
@@ -307,8 +305,8 @@ impl Context {
 
     /// Starts on a task that differs from the last one only in these.
     #[inline]
-    pub(super) fn begin(&mut self, kind: Kind, depth: u32, streak: Streak) {
-        (self.label.kind, self.label.depth, self.label.streak) = (kind, depth, streak);
+    pub(super) fn begin(&mut self, kind: Kind, depth: u32) {
+        (self.label.kind, self.label.depth) = (kind, depth);
         self.spending = Spending::default();
         self.was_hindered = false;
         self.reader.clear();

@@ -75,7 +75,7 @@ impl Runner {
             });
             let Some(work) = work else { if idlers.sleep() { continue } else { return } };
             let began = Instant::now();
-            cx.begin(cx.label.kind, cx.label.depth, cx.label.streak);
+            cx.begin(cx.label.kind, cx.label.depth);
             let result = match work {
                 Work::Start(tables) => self.run_burst(&payload, tables, &mut cx),
                 Work::Resume(then) => handlers::run_rest(then, &mut cx),
@@ -104,7 +104,7 @@ impl Runner {
             let mut burst = burst.lock();
             let next = burst.advance(&cx.label, &mut cx.effects, &mut cx.youngest);
             let Some((child, on_stack, handles)) = next else { return Ok(()) };
-            cx.begin(child.kind, child.depth, child.streak);
+            cx.begin(child.kind, child.depth);
             handles.iter().for_each(|handle| tables.push(handle.clone()));
             // SAFETY: the bytes stay as they are until the burst advances or begins anew. Only this
             // thread has it do either, and not before the task that reads them has returned.
@@ -144,7 +144,7 @@ fn conclude(result: Result<(), String>, cx: &mut Context) -> End {
     cx.children();
     match (cx.check_mapped().map_err(|error| error.to_string()).and(result), cx.pause.take()) {
         (Ok(()), None) => {
-            cx.effects.end_task(&cx.label);
+            cx.effects.count_task(cx.label.depth);
             End::Finished
         }
         (Ok(()), Some(pause)) => End::Paused(pause),

@@ -1,6 +1,5 @@
 //! Children, packed so that a tiny task has few bytes to write and move.
 
-use allback_protocol::streak::Streak;
 use allback_protocol::task::{Kind, Label, Place};
 use allback_worker::{Call, Handle, Handles, Payload};
 
@@ -22,7 +21,6 @@ pub(super) struct Stack {
 pub(super) struct Packed {
     pub kind: Kind,
     pub depth: u32,
-    pub streak: Streak,
     /// Where its payload is.
     start: u32,
     end: u32,
@@ -75,8 +73,8 @@ impl Stack {
             }
             self.tables.extend(handles.drain(..));
         }
-        let (streak, end) = (Streak::default(), self.payloads.len() as u32);
-        self.children.push(Packed { kind, depth, streak, start: start as u32, end, tables });
+        let end = self.payloads.len() as u32;
+        self.children.push(Packed { kind, depth, start: start as u32, end, tables });
         Ok(())
     }
 
@@ -90,10 +88,9 @@ impl Stack {
         }
     }
 
-    /// Moves all of `later` onto this. They are the children of a task with this `streak`.
+    /// Moves all of `later` onto this.
     #[inline]
-    pub fn append(&mut self, later: &mut Stack, streak: Streak) {
-        streak.pass_on(&mut later.children, |child| &mut child.streak);
+    pub fn append(&mut self, later: &mut Stack) {
         let base = self.payloads.len() as u32;
         let moved =
             |child: &Packed| Packed { start: base + child.start, end: base + child.end, ..*child };
@@ -110,14 +107,14 @@ impl Stack {
     /// The payloads are only read, and stay until [`Stack::clear`]: one may be in use.
     pub fn unpack(&mut self, ancestor: Label, calls: &mut Vec<Call>) {
         let mut handles = self.tables.drain(..);
-        calls.extend(self.children.drain(..).map(
-            |Packed { kind, depth, streak, start, end, tables }| Call {
-                label: Label { kind, depth, streak, ..ancestor },
+        calls.extend(self.children.drain(..).map(|Packed { kind, depth, start, end, tables }| {
+            Call {
+                label: Label { kind, depth, ..ancestor },
                 place: Place::Anywhere,
                 tables: handles.by_ref().take(tables as usize).collect(),
                 payload: Payload::from_slice(&self.payloads[start as usize..end as usize]),
-            },
-        ));
+            }
+        }));
     }
 
     /// Empties it, and keeps no more memory than tiny tasks need.

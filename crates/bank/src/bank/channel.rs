@@ -57,9 +57,6 @@ pub(crate) struct Outbox {
     /// Each with the prefix that it ends.
     batches: VecDeque<(Prefix, ByteBuf)>,
     unsealed: ByteBuf,
-    /// Whether a step of a chain is in `unsealed`. Only within an entry.
-    #[serde(skip)]
-    is_urgent: bool,
 }
 
 impl Channels {
@@ -89,11 +86,6 @@ impl Channels {
         self.by_bank.values().any(|channel| !channel.outboxes[lane as usize].unsealed.is_empty())
     }
 
-    pub(super) fn seal_urgent(&mut self) {
-        let outboxes = self.by_bank.values_mut().flat_map(|channel| &mut channel.outboxes);
-        outboxes.filter(|outbox| outbox.is_urgent).for_each(Outbox::seal);
-    }
-
     pub(super) fn seal(&mut self, lane: Lane) {
         self.by_bank.values_mut().for_each(|channel| channel.outboxes[lane as usize].seal());
     }
@@ -104,7 +96,6 @@ impl Channel {
     pub(super) fn push(&mut self, lane: Lane, item: &Item) {
         let outbox = &mut self.outboxes[lane as usize];
         codec::append(&mut outbox.unsealed, item);
-        outbox.is_urgent |= matches!(item, Item::Task(_, task) if task.streak.is_chain());
         if outbox.unsealed.len() >= BATCH_BYTES {
             outbox.seal();
         }
@@ -162,7 +153,6 @@ impl Outbox {
     }
 
     fn seal(&mut self) {
-        self.is_urgent = false;
         if !self.unsealed.is_empty() {
             let sealed = self.batches.back().map_or(self.trimmed, |(prefix, _)| *prefix);
             let batch = std::mem::take(&mut self.unsealed);

@@ -48,8 +48,6 @@ pub(crate) struct Identity {
     /// What `delivered` was at a roll call, until its next commit. A hello may be stale, but a commit
     /// shows that the worker has taken a new link, on which no forgotten delivery can come.
     pub(super) delivered_at_roll_call: Option<u64>,
-    /// How many of those to send without waiting for more: the last of them is a step of a chain.
-    pub urgent: u64,
     /// How many tasks it has logged for itself.
     pub(super) logged: u64,
     pub tasks: TaskMap,
@@ -98,7 +96,6 @@ impl Identities {
             replies: Vec::new(),
             delivered: 0,
             delivered_at_roll_call: None,
-            urgent: 0,
             logged: 0,
             tasks: TaskMap::default(),
             keyed: 0,
@@ -160,9 +157,6 @@ impl Identity {
     pub(super) fn deliver(&mut self, mut task: Task, keyed: bool) {
         task.keyed = keyed;
         self.keyed += u32::from(keyed);
-        if task.streak.is_chain() {
-            self.urgent = self.delivered + 1;
-        }
         self.tasks.insert(TaskId::delivered(self.delivered), task);
         self.delivered += 1;
     }

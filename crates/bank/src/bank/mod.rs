@@ -200,7 +200,6 @@ impl Bank {
         for lane in Lane::ALL.into_iter().filter(|&lane| seal[lane as usize]) {
             self.seal(lane);
         }
-        self.channels.seal_urgent();
         effects
     }
 

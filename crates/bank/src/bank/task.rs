@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 
 use allback_credit::{Ledger, Pool, Share};
 use allback_protocol::status::Suspect;
-use allback_protocol::streak::Streak;
 use allback_protocol::task::{Delivery, Kind, Label, Place, Spawn};
 use allback_protocol::{JobId, ScopeId, WorkerId};
 use serde::{Deserialize, Serialize};
@@ -26,7 +25,6 @@ pub(crate) struct Task {
     pub kind: Kind,
     pub depth: u32,
     pub priority: i32,
-    pub streak: Streak,
     /// Where its parent ran, or where it was last hindered.
     pub born: WorkerId,
     /// Whether it is with its present worker for its key.
@@ -56,7 +54,7 @@ pub(crate) type Placed = (Place, Task);
 impl Task {
     /// Accepts a spawn, with shares from `pool`.
     pub fn accept(spawn: &Spawn, born: WorkerId, pool: &mut Pool, ledger: &mut Ledger) -> Task {
-        let Label { job, scope, kind, depth, priority, streak } = spawn.label;
+        let Label { job, scope, kind, depth, priority } = spawn.label;
         let tables = scope.iter().chain(&spawn.tables);
         Task {
             job: pool.withdraw(ledger, job),
@@ -65,7 +63,6 @@ impl Task {
             kind,
             depth,
             priority,
-            streak,
             born,
             keyed: false,
             away: matches!(spawn.place, Place::Away(_)),
@@ -90,7 +87,6 @@ impl Task {
             kind,
             depth: 0,
             priority: 0,
-            streak: Streak::default(),
             born,
             keyed: false,
             away: false,
@@ -137,8 +133,8 @@ impl Task {
     }
 
     pub fn label(&self) -> Label {
-        let Task { kind, depth, priority, streak, .. } = *self;
-        Label { job: self.job(), scope: self.scope(), kind, depth, priority, streak }
+        let Task { kind, depth, priority, .. } = *self;
+        Label { job: self.job(), scope: self.scope(), kind, depth, priority }
     }
 
     pub fn delivery(&self, to: WorkerId) -> Delivery<'_> {

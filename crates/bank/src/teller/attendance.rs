@@ -63,12 +63,12 @@ impl Line {
         &mut self,
         links: &mut Links,
         position: u64,
-        (pace_us, hush_us): (u32, u32),
+        pace_us: u32,
         identity: &Identity,
     ) {
         self.receipts = identity.commits;
         let (seq, replies) = (identity.commits, identity.replies.clone());
-        links.send(self.link, &FromBank::Receipt { seq, position, pace_us, hush_us, replies });
+        links.send(self.link, &FromBank::Receipt { seq, position, pace_us, replies });
     }
 
     pub fn send_deliveries(&mut self, links: &mut Links, worker: WorkerId, identity: &Identity) {

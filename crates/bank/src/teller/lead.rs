@@ -20,8 +20,6 @@ pub(super) struct Lead {
     pub workers: BTreeMap<WorkerId, Attendance>,
     /// When the first of the deliveries that wait for their pace may go.
     pub deliveries_due: Time,
-    /// Until when workers are to commit less often, for the sake of a chain.
-    pub hushed_until: Time,
     pub peers: BTreeMap<BankId, Peer>,
     /// The last roll call, until the other banks have vouched for what this one took from its disks.
     pub doubted_roll_call: Option<u64>,

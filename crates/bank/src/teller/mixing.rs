@@ -120,8 +120,7 @@ fn one_good_task_among_poor_ones_in_the_surplus_is_wished_for() {
     let queue = |priorities: &[i32]| {
         let (mut queue, job) = (Queue::default(), JobId::new(BankId::FIRST, 0));
         for &priority in priorities {
-            let (kind, streak) = (Kind(0), Default::default());
-            queue.push(&Label { job, scope: None, kind, depth: 0, priority, streak }, ());
+            queue.push(&Label { job, scope: None, kind: Kind(0), depth: 0, priority }, ());
         }
         queue
     };

@@ -25,7 +25,6 @@ impl Lead {
             proposals: Proposals::new(bank),
             workers: BTreeMap::new(),
             deliveries_due: Time::MAX,
-            hushed_until: Time::ZERO,
             peers: BTreeMap::new(),
             doubted_roll_call: (roll_call != bank.vouched_roll_call).then_some(roll_call),
             balance: Balance::default(),

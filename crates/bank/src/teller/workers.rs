@@ -15,12 +15,6 @@ use crate::command::Command;
 
 /// What one commit costs the bank. Its workers are told to pace themselves so that they share it.
 const COMMIT_INTERVAL_US: u32 = 100;
-/// The same while a chain passes through. Each of its hops queues behind everyone else's packets.
-const HUSHED_INTERVAL_US: u32 = 170;
-/// Even a few workers keep the log busy, unless they pause for several of its rounds.
-const MIN_HUSH_US: u32 = 8000;
-/// How long the hush lasts after a chain's last step came here.
-const HUSH: Duration = Duration::from_secs(2);
 const MAX_PACE_US: u32 = 100_000;
 /// Deliveries that no receipt carries are paced too, since each costs a packet and wakes a worker.
 /// This many may follow each other at once after a quiet spell.
@@ -126,11 +120,9 @@ impl Lead {
     /// Sends each worker whatever the books hold for it that it has not been sent.
     pub fn update_workers(&mut self, desk: &mut Desk, now: Time) {
         let Desk { bank, links, .. } = desk;
-        let shared =
-            |each_us| (bank.identities.live.len() as u32).saturating_mul(each_us).min(MAX_PACE_US);
-        let (pace_us, is_hushed) = (shared(COMMIT_INTERVAL_US), now < self.hushed_until);
-        let hush_us = if is_hushed { shared(HUSHED_INTERVAL_US).max(MIN_HUSH_US) } else { pace_us };
-        let interval = Duration::from_micros(if is_hushed { hush_us } else { pace_us / 2 }.into());
+        let workers = bank.identities.live.len() as u32;
+        let pace_us = workers.saturating_mul(COMMIT_INTERVAL_US).min(MAX_PACE_US);
+        let interval = Duration::from_micros((pace_us / 2).into());
         self.deliveries_due = Time::MAX;
         self.workers.retain(|&worker, attendance| {
             let identity = bank.identities.live.get(&worker);
@@ -138,10 +130,7 @@ impl Lead {
                 (Some(identity), Some(line)) => {
                     let has_receipt = line.receipts < identity.commits;
                     if line.deliveries < identity.sendable() {
-                        if line.deliveries < identity.urgent {
-                            line.send_deliveries(links, worker, identity);
-                            self.hushed_until = now + HUSH;
-                        } else if has_receipt {
+                        if has_receipt {
                             line.send_deliveries(links, worker, identity);
                         } else if line.pace.ready_at() <= now {
                             line.send_deliveries(links, worker, identity);
@@ -153,7 +142,7 @@ impl Lead {
                     let more_at = line.send_cancelled(links, &bank.cancelled, now);
                     self.deliveries_due = self.deliveries_due.min(more_at);
                     if has_receipt {
-                        line.send_receipt(links, bank.position, (pace_us, hush_us), identity);
+                        line.send_receipt(links, bank.position, pace_us, identity);
                         attendance.shedding.0 = 0;
                     }
                     // After the receipt, which may be the one that puts the request off.

@@ -31,11 +31,7 @@ impl Worker {
         let has_spare = || !changes.born.is_empty() && !self.told.had_spare && self.spare() > 0;
         let urgency = if self.stage == Stage::Ended {
             return Time::MAX;
-        } else if !staging.is_empty()
-            || !self.requests.is_empty()
-            || changes.sends_chain
-            || self.stage == Stage::Leaving
-        {
+        } else if !staging.is_empty() || !self.requests.is_empty() || self.stage == Stage::Leaving {
             Urgency::Caller
         } else if changes.is_awaited() || ran_dry() || has_spare() {
             Urgency::Tasks

@@ -36,8 +36,8 @@ impl Worker {
                 }
                 self.handle_deliveries(tasks);
             }
-            Some(FromBank::Receipt { seq, position, pace_us, hush_us, replies }) => {
-                let is_awaited = self.uplink.handle_receipt(seq, position, [hush_us, pace_us]);
+            Some(FromBank::Receipt { seq, position, pace_us, replies }) => {
+                let is_awaited = self.uplink.handle_receipt(seq, position, pace_us);
                 if is_awaited {
                     self.handle_replies(replies);
                 }
