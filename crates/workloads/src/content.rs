@@ -55,6 +55,17 @@ impl Content {
         Ok(table)
     }
 
+    /// Like [`Content::put`], for a table that contains `references`.
+    pub fn put_with(
+        self,
+        cx: &mut Context,
+        references: &[TableRef],
+    ) -> Result<TableRef, TaskError> {
+        let table = cx.put_with(self.bytes(), references)?;
+        cx.add(TABLES_CREATED, 1);
+        Ok(table)
+    }
+
     /// Reads every byte of `table`. A wrong one spoils the job's answer for good, where an error
     /// could be hidden by a retry.
     pub fn read(self, cx: &mut Context, table: &TableRef) -> Result<(), TaskError> {

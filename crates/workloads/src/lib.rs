@@ -11,6 +11,7 @@ mod fanout;
 mod latency;
 mod library;
 pub mod meter;
+mod relay;
 mod scatter;
 mod search;
 mod tables;
@@ -24,6 +25,7 @@ pub use content::ByteRange;
 pub use fanout::Fanout;
 pub use latency::Latency;
 pub use library::Library;
+pub use relay::Relay;
 pub use scatter::Scatter;
 pub use search::Search;
 pub use tables::Tables;
@@ -38,6 +40,8 @@ pub enum Workload {
     Scatter(Scatter),
     /// One long chain of tasks that passes a table along: the time of a hop
     Chain(Chain),
+    /// A chain whose every step reads a small table, follows a reference in it, and puts another
+    Relay(Relay),
     /// Full-size tables under a memory budget, then one table that every node reads at once
     Tables(Tables),
     /// Short tasks, keyed by their table, that each look up a few bytes in a large one
@@ -57,6 +61,7 @@ impl Workload {
             Workload::Search(_) => "search",
             Workload::Scatter(_) => "scatter",
             Workload::Chain(_) => "chain",
+            Workload::Relay(_) => "relay",
             Workload::Tables(_) => "tables",
             Workload::Library(_) => "library",
             Workload::Uts(_) => "uts",
@@ -76,6 +81,8 @@ pub fn worker() -> Worker {
         .task::<chain::Start>()
         .task::<chain::Hop>()
         .task::<chain::Leaf>()
+        .task::<relay::Start>()
+        .task::<relay::Step>()
         .task::<tables::Start>()
         .task::<tables::Create>()
         .task::<tables::Read>()

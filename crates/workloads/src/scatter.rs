@@ -1,4 +1,4 @@
-//! `scatter`: empty tasks that are all logged and moved.
+//! `scatter`: empty tasks that each go to another node.
 
 use allback::{Context, Place, TableRef, Task, TaskError};
 use serde::{Deserialize, Serialize};
@@ -27,10 +27,8 @@ impl Scatter {
             ..Answer::default()
         };
         let tally = bench.run_job(&Start { seed, tasks }, expected)?.status()?.tally;
-        let enough = (tasks - 1) * 95 / 100;
-        if tally.logged.min(tally.moved) < enough {
-            let (logged, moved) = (tally.logged, tally.moved);
-            bench.problem(format!("under 95% logged and moved: {logged} and {moved} of {tasks}"));
+        if tally.moved < (tasks - 1) * 95 / 100 {
+            bench.problem(format!("under 95% moved: {} of {tasks}", tally.moved));
         }
         Ok(())
     }

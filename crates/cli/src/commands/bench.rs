@@ -134,7 +134,7 @@ fn measure(
     };
     let seed = args.seed.unwrap_or_else(new_seed);
     let mut report = Bench::run(&args.workload, seed, &client, &mut run)?;
-    run.add_figures(&mut report);
+    run.add_figures(&mut report, matches!(&args.workload, Workload::Search(search) if search.spin));
     Ok(report)
 }
 
@@ -191,7 +191,7 @@ impl Run<'_> {
         });
     }
 
-    fn add_figures(&self, report: &mut Report) {
+    fn add_figures(&self, report: &mut Report, spins: bool) {
         let [before, after] = &self.costs[..] else { return };
         let tasks = report.tasks_expected as f64;
         if let Some((before, after)) = before.meter.zip(after.meter) {
@@ -203,6 +203,11 @@ impl Run<'_> {
                 report.figure("busy_seconds", busy.as_secs_f64());
                 report
                     .figure("first_run_share", first_runs / (report.slots as f64 * report.seconds));
+                // Only a temporary cluster is known to have this process's cores, and no others.
+                if spins && self.cluster.is_some() {
+                    let cores = local::cores() as f64;
+                    report.figure("core_share", first_runs / (cores * report.seconds));
+                }
             }
         }
         if let Some((before, after)) = before.cpu.zip(after.cpu) {

@@ -57,6 +57,7 @@ fn search(cluster: &Cluster, seed: u64) -> Result<Report> {
         keyed_percent: 12,
         needle: true,
         blocking: false,
+        spin: false,
         shuffle: false,
     });
     let (progress, events) = (Progress::of(TASKS), follow_events(client.clone()));

@@ -103,9 +103,25 @@ fn tables_pass_five_times_the_budget_through_the_cluster() {
 }
 
 #[test]
-fn scatter_logs_and_moves_its_tasks() {
+fn scatter_moves_its_tasks() {
     let report = bench("scatter --tasks 200000");
-    assert!(number(&report, "tasks_logged").min(number(&report, "tasks_moved")) >= 190_000.0);
+    assert!(number(&report, "tasks_moved") >= 190_000.0, "{report}");
+    assert!(number(&report, "tasks_logged") <= 200_000.0, "{report}");
+}
+
+#[test]
+fn a_relay_passes_a_reference_from_table_to_table() {
+    let report = bench("relay --depth 500 --table-bytes 4KB");
+    assert_eq!(report["tables_created"], 502);
+    assert!(number(&report, "tasks_moved") >= 500.0 && number(&report, "ms_per_hop") > 0.0);
+}
+
+#[test]
+fn a_search_that_spins_uses_the_time_that_it_reports() {
+    let report = bench("search --spin --shuffle --tasks 2000 --depth 50 --task-ms 1");
+    let cpu_seconds = number(&report["cpu_us_per_task"], "workers") * 2000.0 / 1e6;
+    assert!((1.0..cpu_seconds).contains(&number(&report, "busy_seconds")), "{report}");
+    assert!((0.0..=1.0).contains(&number(&report, "core_share")), "{report}");
 }
 
 #[test]

@@ -2,9 +2,11 @@
 
 mod tree;
 
+use std::hint::black_box;
 use std::time::{Duration, Instant};
 
 use allback::{Context, Place, TableRef, Task, TaskError};
+use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
 use self::tree::{Node, Tree};
@@ -21,7 +23,7 @@ pub struct Search {
     /// How deep its chains are [default: 1000, or a tenth of the tasks]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..1 << 31))]
     pub depth: Option<u32>,
-    /// The mean time that a task sleeps, in milliseconds
+    /// The mean time that a task takes, in milliseconds
     #[arg(long, default_value_t = 0.1)]
     pub task_ms: f64,
     /// How many tables the tasks create [default: 100, or a tenth of the tasks]
@@ -39,6 +41,9 @@ pub struct Search {
     /// Have each task block a thread while it sleeps, as a prover that computes would
     #[arg(long)]
     pub blocking: bool,
+    /// Have each task compute for its time instead of sleeping
+    #[arg(long, conflicts_with = "blocking")]
+    pub spin: bool,
     /// Spawn children in a random order, so that nothing shows which of them continues a chain
     #[arg(long)]
     pub shuffle: bool,
@@ -57,8 +62,13 @@ impl Search {
         }
         let tree = Tree { seed: bench.seed(), depth };
         let work_us = (self.task_ms * 1000.0).round() as u64;
-        let Search { keyed_percent, table_bytes, needle, blocking, shuffle, .. } = *self;
-        let plan = Plan { tree, work_us, keyed_percent, table_bytes, needle, blocking, shuffle };
+        let Search { keyed_percent, table_bytes, needle, shuffle, .. } = *self;
+        let manner = match (self.spin, self.blocking) {
+            (true, _) => Manner::Spin,
+            (_, true) => Manner::Block,
+            _ => Manner::Pause,
+        };
+        let plan = Plan { tree, work_us, keyed_percent, table_bytes, needle, manner, shuffle };
 
         let walked = tree.answer(tree.root(self.tasks, tables));
         let expected = Answer { results: self.needle.into(), ..walked };
@@ -105,18 +115,35 @@ impl Task for Goal {
         if self.plan.work_us == 0 {
             return self.expand(cx);
         }
-        let (work, blocking) = (Duration::from_micros(self.plan.work_us), self.plan.blocking);
-        let (work, began) = (self.plan.tree.work(&self.node, work), Instant::now());
-        let then = move |cx: &mut Context| {
-            meter::count_busy(began.elapsed());
-            self.expand(cx)
-        };
-        if blocking {
-            std::thread::sleep(work);
-            then(cx)
-        } else {
-            cx.after_delay(work, then)
+        let work = self.plan.tree.work(&self.node, Duration::from_micros(self.plan.work_us));
+        let began = Instant::now();
+        match self.plan.manner {
+            Manner::Pause => cx.after_delay(work, move |cx| {
+                meter::count_busy(began.elapsed());
+                self.expand(cx)
+            }),
+            Manner::Block => {
+                std::thread::sleep(work);
+                meter::count_busy(began.elapsed());
+                self.expand(cx)
+            }
+            Manner::Spin => {
+                spin(work);
+                meter::count_busy(work);
+                self.expand(cx)
+            }
         }
+    }
+}
+
+/// Computes until this thread has had a core for `work`. By the wall clock, a thread that only waited
+/// for a core would seem to have worked.
+fn spin(work: Duration) {
+    let cpu = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+    let end = cpu() + work;
+    while cpu() < end {
+        // About two microseconds, since reading that clock is a system call.
+        black_box((0..500).fold(black_box(0), mix));
     }
 }
 
@@ -168,8 +195,19 @@ struct Plan {
     keyed_percent: u8,
     table_bytes: ByteRange,
     needle: bool,
-    blocking: bool,
+    manner: Manner,
     shuffle: bool,
+}
+
+/// How a task spends its time.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Manner {
+    /// With a slot but no thread.
+    Pause,
+    /// Asleep on a thread.
+    Block,
+    /// On a core.
+    Spin,
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
