@@ -14,3 +14,18 @@ The same chain was then freed in 3.7 s, against 2.5 s with one bank (one run eac
 **Regression test.** `contents::so_is_one_whose_links_alternate_between_banks` in `crates/cli/tests/end_to_end` bounds
 the changes of home. Its `hops` now count changes of the putting worker's bank, which is what they were before. The
 simulator opens half of its nested tables by errand.
+
+## It came back, in three ways
+
+An outside check freed a chain of 25,000 links in 40 s, without any fault. Each link contained the link before and, by turns, a still
+deeper table of one of two banks. "Beside the deepest" bounds the changes of home on the deepest path, and on no other. Looking for the
+class, we found two more ways to pay a message for each link. A pin forgot how deep its table was, so a chain that was pinned every 40 links never
+counted as deep. And a link whose share of the next was another bank's note sent it there and back, although both had the same home.
+
+**The fix.** A deep table is homed at the *lowest* bank among its deep references ([the rule](../../crates/protocol/src/nesting.rs)), so homes only ascend along any
+path. Pins and tables keep the exact depth of what they hold. And a home swaps other banks' notes for its own when it opens a table.
+
+We also weighed a limit on the changes of home, enforced at `put`, which would refuse an honest chain for where its tasks happened to
+run; and homing every deep table at the first bank, which running tasks otherwise do not need.
+
+**Regression tests.** Three in `contents.rs` count the messages that free 600 links: 598 to 600 before the fix. A test beside the rule draws random structures.

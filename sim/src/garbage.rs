@@ -66,7 +66,7 @@ pub fn pester_teller(script: &[u8]) -> u64 {
             payload,
         }
     };
-    let pin = Request::Pin { name: String::new(), table, len: 0 };
+    let pin = Request::Pin { name: String::new(), table, extent: Default::default() };
     let requests = vec![submit("first", &[]), Request::OpenTable, submit("", &[table]), pin];
     desk.commit(0, &codec::encode(&Commit { requests, ..Commit::default() }));
 

@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::fmt;
 
 use allback_protocol::TableId;
+use allback_protocol::nesting::Extent;
 use allback_worker::{Handle, Handles};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 
@@ -23,11 +24,19 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 pub struct TableRef {
     pub(crate) handle: Handle,
     pub(crate) len: u64,
-    /// About how many levels of tables it contains. It decides only where outer tables are homed.
+    /// How many levels of tables it contains, which decides where outer tables are homed.
     pub(crate) nesting: u32,
 }
 
 impl TableRef {
+    pub(crate) fn new(handle: Handle, Extent { len, nesting }: Extent) -> TableRef {
+        TableRef { handle, len, nesting }
+    }
+
+    pub(crate) fn extent(&self) -> Extent {
+        Extent { len: self.len, nesting: self.nesting }
+    }
+
     /// The table's id, as events and file names give it. An id keeps nothing alive.
     pub fn id(&self) -> TableId {
         self.handle.table()

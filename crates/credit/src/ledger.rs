@@ -75,8 +75,7 @@ impl Ledger {
     pub fn split_among(&mut self, share: &mut Share, holders: u32) -> Share {
         // Home passes on no other bank's notes. Most credit then returns straight to it, and few
         // pledges stand between the last share and the closing (journal/unsplittable-credit.md).
-        let is_home = share.account.home() == self.bank;
-        if share.units == 1 || (is_home && share.issuer.bank(share.account) != self.bank) {
+        if share.units == 1 || self.is_foreign_note_at_home(share) {
             self.reissue(share);
         }
         if share.units == 1 {
@@ -86,6 +85,17 @@ impl Ledger {
         let units = (share.units / holders).max(1);
         share.units -= units;
         Share { account: share.account, issuer: share.issuer, units }
+    }
+
+    /// Makes sure that a share of an account of this bank can be given back without a message.
+    pub fn repatriate(&mut self, share: &mut Share) {
+        if self.is_foreign_note_at_home(share) {
+            self.reissue(share);
+        }
+    }
+
+    fn is_foreign_note_at_home(&self, share: &Share) -> bool {
+        share.account.home() == self.bank && share.issuer.bank(share.account) != self.bank
     }
 
     /// Swaps a share for a full note of this bank's.

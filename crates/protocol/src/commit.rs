@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::limits::Limit;
+use crate::nesting::Extent;
 use crate::shelf::Shelf;
 use crate::tables::Copies;
 use crate::task::{Counters, Kind, Output, Place, Spawn, TableIds, Tally};
@@ -110,8 +111,8 @@ pub enum Request {
     OpenTableBeside {
         /// The reference whose home it is to have.
         table: TableId,
-        /// The tables that it contains, with their lengths.
-        references: Vec<(TableId, u64)>,
+        /// The tables that it contains, with their extents.
+        references: Vec<(TableId, Extent)>,
         /// Tells this request from the worker's others.
         nonce: u64,
     },
@@ -142,8 +143,8 @@ pub enum Request {
         name: String,
         /// The table, of which the sender holds a share.
         table: TableId,
-        /// Its length, for whoever looks the pin up.
-        len: u64,
+        /// For whoever looks the pin up.
+        extent: Extent,
     },
     /// Forgets a pin.
     Unpin {
@@ -167,8 +168,8 @@ pub enum Request {
 /// What a table holds besides its bytes.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Contents {
-    /// The tables that it contains, with their lengths.
-    pub references: Vec<(TableId, u64)>,
+    /// The tables that it contains, with their extents.
+    pub references: Vec<(TableId, Extent)>,
     /// The task to run when it is freed.
     pub cleanup: Option<Cleanup>,
 }
@@ -202,10 +203,10 @@ pub enum Reply {
     Ok,
     /// The job that was submitted.
     Job(JobId),
-    /// The table of which a handle is now kept, and its length if it is pinned.
-    Table(TableId, u64),
-    /// The tables of which handles are now kept, with their lengths.
-    Tables(Vec<(TableId, u64)>),
+    /// The table of which a handle is now kept, and its extent if it is pinned.
+    Table(TableId, Extent),
+    /// The tables of which handles are now kept, with their extents.
+    Tables(Vec<(TableId, Extent)>),
     /// Another bank has the answer. Ask again after [`AskAgain`](crate::message::FromBank::AskAgain).
     Later,
     /// Nothing was changed.

@@ -12,6 +12,7 @@ pub mod limits;
 pub mod link;
 pub mod membership;
 pub mod message;
+pub mod nesting;
 pub mod pace;
 pub mod pack;
 pub mod queue;

@@ -153,7 +153,7 @@ impl Identity {
     async fn pin(&self, table: &Table, diary: &RefCell<Diary>) {
         let id = table.handle.table();
         let name = format!("pin of {id}");
-        let request = Request::Pin { name: name.clone(), table: id, len: 1 };
+        let request = Request::Pin { name: name.clone(), table: id, extent: Default::default() };
         self.request(request, std::slice::from_ref(table)).await;
         diary.borrow_mut().pin = Some((name, id, self.shared.checker().hold(None, id)));
     }

@@ -2,6 +2,7 @@
 
 use allback_protocol::codec;
 use allback_protocol::commit::{Cleanup, Contents, Request};
+use allback_protocol::nesting::Extent;
 use allback_protocol::task::Kind;
 use allback_worker::{Call, Outcome};
 
@@ -13,7 +14,8 @@ pub(super) const CLEANUP: Kind = Kind::of("cleanup");
 
 impl Identity {
     pub(super) async fn put_with(&self, inner: &[Table]) -> Option<Table> {
-        let references = inner.iter().map(|table| (table.handle.table(), 1)).collect();
+        let references =
+            inner.iter().map(|table| (table.handle.table(), Extent::default())).collect();
         // No simulated chain is deep enough to need a home beside its last link, so toss a coin.
         let nonce = self.shared.rng().u64(..);
         let request = match inner.first().filter(|_| nonce.is_multiple_of(2)) {

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use allback_protocol::commit::{Cleanup, Contents, Request};
+use allback_protocol::nesting::{Extent, required_home};
 use allback_store::{Mapped, Reader, StoreError};
 use allback_worker::{Handle, Handles, Outcome};
 use bytes::Bytes;
@@ -22,10 +23,6 @@ pub(crate) struct NewTable {
     nesting: u32,
 }
 
-/// A table that is nested deeper than this is homed with the deepest table in it. Freeing a chain
-/// takes a round trip for each change of home, and staying at one takes a round trip for each put.
-const MAX_ROAMING_NESTING: u32 = 64;
-
 /// After this long without room for its table, a task is better off on another machine.
 const WAIT_FOR_ROOM: Duration = Duration::from_secs(10);
 
@@ -37,14 +34,13 @@ impl NewTable {
     pub fn containing(references: &[TableRef]) -> Result<NewTable, Error> {
         let tables = references.iter().map(|table| table.handle.clone()).collect();
         payload::check_size(&[], &tables)?;
-        let deepest = references.iter().max_by_key(|table| table.nesting);
-        let nesting = deepest.map_or(0, |table| table.nesting.saturating_add(1));
-        let references = references.iter().map(|table| (table.id(), table.len)).collect();
-        let request = match deepest.filter(|_| nesting > MAX_ROAMING_NESTING) {
-            Some(deepest) => {
+        let references: Vec<_> = references.iter().map(|it| (it.id(), it.extent())).collect();
+        let (nesting, home) = (Extent::of(0, &references).nesting, required_home(&references));
+        let request = match references.iter().find(|(table, _)| Some(table.home()) == home) {
+            Some(&(table, _)) => {
                 static NONCES: AtomicU64 = AtomicU64::new(0);
                 let nonce = NONCES.fetch_add(1, Relaxed);
-                Request::OpenTableBeside { table: deepest.id(), references, nonce }
+                Request::OpenTableBeside { table, references, nonce }
             }
             None => Request::OpenTableWith(Contents { references, cleanup: None }),
         };
@@ -96,8 +92,7 @@ impl Identity {
         let outer = [table.handle.clone()].into_iter().collect();
         match self.request(Request::KeepReferences(table.id()), outer)? {
             Outcome::Tables(inner) => {
-                let nesting = table.nesting.saturating_sub(1);
-                let reference = |(handle, len)| TableRef { handle, len, nesting };
+                let reference = |(handle, extent)| TableRef::new(handle, extent);
                 Ok(inner.into_iter().map(reference).collect())
             }
             _ => Err(Error::Protocol),
@@ -165,7 +160,7 @@ impl Identity {
     /// A request whose answer is a table.
     pub fn request_table(self: &Arc<Self>, request: Request) -> Result<TableRef, Error> {
         match self.request(request, Handles::new())? {
-            Outcome::Table(handle, len) => Ok(TableRef { handle, len, nesting: 0 }),
+            Outcome::Table(handle, extent) => Ok(TableRef::new(handle, extent)),
             _ => Err(Error::Protocol),
         }
     }

@@ -4,13 +4,14 @@
 
 use allback_credit::Share;
 use allback_protocol::WorkerId;
+use allback_protocol::nesting::Extent;
 use allback_protocol::task::Kind;
 use serde::{Deserialize, Serialize};
 
 use super::events::Stamp;
 
-/// A share of each of some tables, with its length.
-pub(crate) type References = Vec<(Share, u64)>;
+/// A share of each of some tables, with its extent.
+pub(crate) type References = Vec<(Share, Extent)>;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Contents {

@@ -3,6 +3,7 @@
 use allback_credit::Share;
 use allback_protocol::commit::{Refusal, Reply};
 use allback_protocol::limits::{Limit, MAX_PINS};
+use allback_protocol::nesting::Extent;
 use allback_protocol::{TableId, WorkerId};
 use serde::{Deserialize, Serialize};
 
@@ -12,8 +13,7 @@ use super::events::Stamp;
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Pin {
     pub share: Share,
-    /// The table's size in bytes.
-    len: u64,
+    extent: Extent,
     pub since: Stamp,
 }
 
@@ -23,14 +23,14 @@ impl Bank {
         worker: WorkerId,
         name: String,
         table: TableId,
-        len: u64,
+        extent: Extent,
     ) -> Result<Reply, Refusal> {
         if self.pins.len() >= MAX_PINS && !self.pins.contains_key(&name) {
             return Err(Refusal::OverLimit(Limit::Pins));
         }
         let share = self.split_handle(worker, table)?;
         self.unpin(&name);
-        self.pins.insert(name, Pin { share, len, since: self.events.now() });
+        self.pins.insert(name, Pin { share, extent, since: self.events.now() });
         Ok(Reply::Ok)
     }
 
@@ -42,7 +42,7 @@ impl Bank {
 
     pub(super) fn keep_pinned(&mut self, worker: WorkerId, name: &str) -> Result<Reply, Refusal> {
         let pin = self.pins.get_mut(name).ok_or(Refusal::NoSuchTable)?;
-        let (share, len) = (self.ledger.split(&mut pin.share), pin.len);
-        Ok(Reply::Table(self.hand_out(worker, share), len))
+        let (share, extent) = (self.ledger.split(&mut pin.share), pin.extent);
+        Ok(Reply::Table(self.hand_out(worker, share), extent))
     }
 }

@@ -3,6 +3,7 @@
 use allback_credit::Share;
 use allback_protocol::commit::{Refusal, Reply, Request};
 use allback_protocol::limits::{Limit, MAX_KEPT_TABLES, PAGE_BYTES};
+use allback_protocol::nesting::Extent;
 use allback_protocol::status::Verdict;
 use allback_protocol::{BankId, TableId, WorkerId};
 
@@ -36,12 +37,12 @@ impl Bank {
         match request {
             Request::OpenTable => {
                 let share = self.open_table(None);
-                Ok(Reply::Table(self.hand_out(worker, share), 0))
+                Ok(Reply::Table(self.hand_out(worker, share), Extent::default()))
             }
             Request::OpenTableWith(contents) => {
                 let contents = self.gather(worker, contents)?;
                 let share = self.open_table(Some(contents));
-                Ok(Reply::Table(self.hand_out(worker, share), 0))
+                Ok(Reply::Table(self.hand_out(worker, share), Extent::default()))
             }
             Request::OpenTableBeside { table, references, nonce } => {
                 self.open_table_beside(worker, table, references, nonce)
@@ -61,7 +62,7 @@ impl Bank {
                 Ok(Reply::Ok)
             }
             Request::Delete(job) => self.delete(job),
-            Request::Pin { name, table, len } => self.pin(worker, name, table, len),
+            Request::Pin { name, table, extent } => self.pin(worker, name, table, extent),
             Request::Unpin { name } => {
                 self.unpin(&name);
                 Ok(Reply::Ok)
@@ -71,7 +72,7 @@ impl Bank {
                 let job = self.jobs.by_id.get_mut(&job).ok_or(Refusal::NoSuchJob)?;
                 let share =
                     self.ledger.split(job.tables.get_mut(&table).ok_or(Refusal::NoSuchTable)?);
-                Ok(Reply::Table(self.hand_out(worker, share), 0))
+                Ok(Reply::Table(self.hand_out(worker, share), Extent::default()))
             }
         }
     }

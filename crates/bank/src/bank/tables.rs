@@ -4,6 +4,7 @@ use allback_credit::Share;
 use allback_protocol::commit::{self, Refusal, Reply};
 use allback_protocol::limits::MAX_PAYLOAD_BYTES;
 use allback_protocol::message::Lane;
+use allback_protocol::nesting::Extent;
 use allback_protocol::status::EventKind;
 use allback_protocol::task::Place;
 use allback_protocol::{TableId, WorkerId};
@@ -17,7 +18,10 @@ use super::task::Task;
 
 impl Bank {
     /// Opens a table here. Its `contents`, if any, are kept until it is freed.
-    pub(super) fn open_table(&mut self, contents: Option<Contents>) -> Share {
+    pub(super) fn open_table(&mut self, mut contents: Option<Contents>) -> Share {
+        // Another bank's note would have to go there and back before the next link could be freed.
+        let inner = contents.iter_mut().flat_map(|contents| &mut contents.references);
+        inner.for_each(|(share, _)| self.ledger.repatriate(share));
         let share = self.ledger.open();
         self.catalog.open(share.account());
         self.contents.extend(contents.map(|contents| (share.account(), contents)));
@@ -30,7 +34,7 @@ impl Bank {
         &mut self,
         worker: WorkerId,
         table: TableId,
-        references: Vec<(TableId, u64)>,
+        references: Vec<(TableId, Extent)>,
         nonce: u64,
     ) -> Result<Reply, Refusal> {
         let purpose = Purpose::Opening(nonce);
@@ -52,7 +56,7 @@ impl Bank {
             }
             self.open_table(Some(contents))
         };
-        Ok(Reply::Table(self.hand_out(worker, share), 0))
+        Ok(Reply::Table(self.hand_out(worker, share), Extent::default()))
     }
 
     /// Splits shares off the worker's for all that a new table is to hold.
@@ -76,7 +80,10 @@ impl Bank {
         let mut split =
             |table| self.ledger.split(identity.share_of(table).expect("it was checked"));
         Ok(Contents {
-            references: references.into_iter().map(|(table, len)| (split(table), len)).collect(),
+            references: references
+                .into_iter()
+                .map(|(table, extent)| (split(table), extent))
+                .collect(),
             cleanup: cleanup.map(|commit::Cleanup { kind, tables, payload }| Cleanup {
                 kind,
                 tables: tables.into_iter().map(split).collect(),
@@ -109,7 +116,7 @@ impl Bank {
             self.channels.with(table.home()).push(Lane::Work, &errand);
             return Ok(Reply::Later);
         };
-        let keep = |(share, len)| (self.hand_out(worker, share), len);
+        let keep = |(share, extent)| (self.hand_out(worker, share), extent);
         Ok(Reply::Tables(references.into_iter().map(keep).collect()))
     }
 
@@ -124,7 +131,7 @@ impl Bank {
                 self.ledger.give_back(share);
             }
             Errand::Open { worker, nonce, contents } => {
-                let references = vec![(self.open_table(Some(*contents)), 0)];
+                let references = vec![(self.open_table(Some(*contents)), Extent::default())];
                 let errand = Errand::Back { worker, purpose: Purpose::Opening(nonce), references };
                 self.channels.with(worker.bank).push(Lane::Work, &Item::Errand(errand));
             }
@@ -173,6 +180,6 @@ impl Bank {
     fn split_references(&mut self, table: TableId) -> References {
         let references =
             self.contents.get_mut(&table).into_iter().flat_map(|it| &mut it.references);
-        references.map(|(share, len)| (self.ledger.split(share), *len)).collect()
+        references.map(|(share, extent)| (self.ledger.split(share), *extent)).collect()
     }
 }

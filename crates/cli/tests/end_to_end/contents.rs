@@ -23,6 +23,18 @@ pub enum Link {
         last: Option<(TableRef, u16)>,
         away: bool,
     },
+    /// Like `Grow`, but each link also contains the top of one of two towers, by turns. The towers
+    /// begin on two banks, and are always deeper than the chain.
+    Braid {
+        links: u32,
+        last: Option<TableRef>,
+        towers: Vec<TableRef>,
+    },
+    /// Like `Grow`, but each link contains the last so often that its bank has to issue notes.
+    Thicken {
+        links: u32,
+        last: Option<TableRef>,
+    },
     /// Reads each table of a chain on another worker, and counts `links`.
     Walk(TableRef),
     /// Makes a file in the folder, passes the gate, and emits a table that contains the file.
@@ -45,6 +57,26 @@ impl Task for Link {
                 cx.add("new homes", has_new_home.into());
                 let next = Link::Grow { links: links - 1, last: Some((table, bank)), away };
                 cx.spawn_at(if away { elsewhere } else { Place::Anywhere }, &next)?;
+            }
+            Link::Braid { links: 0, last, .. } | Link::Thicken { links: 0, last } => {
+                cx.emit(&last)?
+            }
+            Link::Braid { mut links, mut last, mut towers } => {
+                if let [a, b] = &mut towers[..] {
+                    let tower = if links % 2 == 0 { a } else { b };
+                    *tower = raise(cx, tower.clone(), 4)?;
+                    let inner: Vec<_> = last.into_iter().chain([tower.clone()]).collect();
+                    (links, last) = (links - 1, Some(cx.put_with("a link", &inner)?));
+                } else if towers.iter().all(|tower| tower.id().home() != cx.worker().bank) {
+                    let ground = cx.put("")?;
+                    towers.push(raise(cx, ground, 70 + 2 * towers.len() as u32)?);
+                }
+                cx.spawn_at(elsewhere, &Link::Braid { links, last, towers })?;
+            }
+            Link::Thicken { links, last } => {
+                let inner = last.map(|last| vec![last; 40]).unwrap_or_default();
+                let last = Some(cx.put_with("a link", &inner)?);
+                cx.spawn_at(elsewhere, &Link::Thicken { links: links - 1, last })?;
             }
             Link::Walk(table) => {
                 for inner in cx.references(&table)? {
@@ -69,6 +101,10 @@ impl Task for Link {
         }
         Ok(())
     }
+}
+
+fn raise(cx: &mut Context, tower: TableRef, levels: u32) -> Result<TableRef, allback::Error> {
+    (0..levels).try_fold(tower, |tower, _| cx.put_with("", &[tower]))
 }
 
 fn live_tables(client: &Client) -> u64 {
@@ -103,6 +139,56 @@ fn so_is_one_whose_links_alternate_between_banks() {
     let links = if full_size() { 10_000 } else { 1000 };
     let hops = free_a_chain("--banks 2 --workers 2", links, true);
     assert!(hops > u64::from(links) * 9 / 10, "{hops}");
+}
+
+/// Lets go of a chain of `LINKS` tables, and checks that the messages that freed it did not grow
+/// with its length. Each takes a write to a log, so a long enough chain would break any limit.
+fn expect_few_messages(up: &Up, client: &Client, let_go: impl FnOnce()) {
+    // What the chain's makers dropped must have gone home, since only the freeing is to be counted.
+    thread::sleep(Duration::from_millis(500));
+    let messages = || total(client, |bank| bank.totals.credit_messages);
+    let before = messages();
+    let_go();
+    up.expect_no_tables(client);
+    let messages = messages() - before;
+    assert!(messages < 200, "freeing {LINKS} links took {messages} messages");
+}
+
+const LINKS: u32 = 600;
+
+fn free_in_few_messages(chain: Link) {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 2 --workers 2");
+    let client = up.client();
+    let job = client.submit("chain", &chain).unwrap();
+    done(&job);
+    expect_few_messages(&up, &client, || job.delete().unwrap());
+}
+
+#[test]
+fn deeper_tables_of_two_banks_do_not_pull_a_chain_to_and_fro() {
+    free_in_few_messages(Link::Braid { links: LINKS, last: None, towers: Vec::new() });
+}
+
+#[test]
+fn the_notes_of_another_bank_do_not_slow_the_freeing_of_a_chain() {
+    free_in_few_messages(Link::Thicken { links: LINKS, last: None });
+}
+
+#[test]
+fn a_pin_does_not_hide_how_deep_a_chain_is() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 2 --workers 2");
+    let client = up.client();
+    client.pin("chain", &client.put("").unwrap()).unwrap();
+    for _ in 0..LINKS / 40 {
+        let last = Some((client.pinned("chain").unwrap(), 0));
+        let job = client.submit("grow", &Link::Grow { links: 40, last, away: true }).unwrap();
+        done(&job);
+        client.pin("chain", &job.results::<TableRef>().next().unwrap().unwrap()).unwrap();
+        job.delete().unwrap();
+    }
+    expect_few_messages(&up, &client, || client.unpin("chain").unwrap());
 }
 
 #[test]

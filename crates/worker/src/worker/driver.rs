@@ -154,9 +154,11 @@ impl Worker {
             let outcome = match reply {
                 Reply::Ok => Outcome::Ok,
                 Reply::Job(job) => Outcome::Job(job),
-                Reply::Table(table, len) => Outcome::Table(self.tasks.tables.keep(table), len),
+                Reply::Table(table, extent) => {
+                    Outcome::Table(self.tasks.tables.keep(table), extent)
+                }
                 Reply::Tables(tables) => {
-                    let keep = |(table, len)| (self.tasks.tables.keep(table), len);
+                    let keep = |(table, extent)| (self.tasks.tables.keep(table), extent);
                     Outcome::Tables(tables.into_iter().map(keep).collect())
                 }
                 Reply::Later => {

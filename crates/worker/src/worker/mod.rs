@@ -10,6 +10,7 @@ use allback_protocol::commit::{Appetite, Refusal, Request};
 use allback_protocol::dialer::Dialer;
 use allback_protocol::link::{Address, Time};
 use allback_protocol::message::Profile;
+use allback_protocol::nesting::Extent;
 use allback_protocol::tables::{Copies, FromCatalog};
 use allback_protocol::task::Kind;
 use allback_protocol::{AccountId, BankId, ClusterId, JobId, WorkerId};
@@ -85,10 +86,10 @@ pub enum Outcome {
     Ok,
     /// The job that was submitted.
     Job(JobId),
-    /// A table, and its length if it is pinned.
-    Table(Handle, u64),
-    /// The tables in a table, with their lengths.
-    Tables(Vec<(Handle, u64)>),
+    /// A table, and its extent if it is pinned.
+    Table(Handle, Extent),
+    /// The tables in a table, with their extents.
+    Tables(Vec<(Handle, Extent)>),
     /// The bank changed nothing.
     Refused(Refusal),
     /// The flushing task's job or scope is ending early.
