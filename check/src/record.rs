@@ -336,6 +336,7 @@ pub enum Event {
     TableFreed { table: String },
     Verdict { name: String, verdict: allback::Verdict },
     CleanupFailed { error: String },
+    Removal { bank: u16, stage: allback::status::Removal },
 }
 
 /// A bank's status.

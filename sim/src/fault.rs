@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use allback_consensus::{MemoryDisk, Saved};
 use allback_protocol::BankId;
+use allback_protocol::membership::{Order, WrittenOff};
 
 use crate::checker::Trust;
 use crate::disk::Disk;
@@ -51,6 +52,14 @@ pub enum Fault {
     RollBack(Machine),
     /// A replica or worker loses its power, and its disk is replaced by an empty one.
     Wipe(Machine),
+    /// The operator retires a bank.
+    Retire(u16),
+    /// A bank's machines lose their power, and healing does not bring them back.
+    Destroy(u16),
+    /// The operator writes a bank off, whether or not it is really gone.
+    WriteOff(u16),
+    /// The operator writes off the workers' disks that have been wiped so far.
+    WriteOffDisks,
 }
 
 impl World {
@@ -138,10 +147,29 @@ impl World {
             Fault::Wipe(machine) => {
                 self.replace_disk(machine, |_| Saved::default());
                 if let Some(disk) = self.shared.disks.borrow_mut().get_mut(&machine) {
-                    *disk = Disk::new(machine, self.shared.rng().u64(..));
+                    let blank = Disk::new(machine, self.shared.rng().u64(..));
+                    self.wiped.push(std::mem::replace(disk, blank));
                 }
             }
+            Fault::Retire(bank) => self.order(Order::Retire(BankId(bank))),
+            Fault::Destroy(bank) => {
+                self.destroyed.push(BankId(bank));
+                self.replicas(bank).for_each(|machine| self.stop(machine, true));
+            }
+            Fault::WriteOff(bank) => self.order(Order::WriteOffBank(BankId(bank))),
+            Fault::WriteOffDisks => {
+                let tables = self.wiped.iter().flat_map(|disk| &disk.tables);
+                self.shared.checker().disk_destroyed(tables.copied());
+                let disks = self.wiped.iter().map(|disk| disk.id).collect();
+                self.order(Order::WriteOffBytes(WrittenOff { disks, ..WrittenOff::default() }));
+            }
         }
+    }
+
+    /// Has the clients pass an order on, until the first bank has confirmed it.
+    fn order(&mut self, order: Order) {
+        self.shared.orders.borrow_mut().push((order, false));
+        (self.worker(0)..self.machines.len()).for_each(|node| self.wake(node));
     }
 
     fn replace_disk(&mut self, machine: Machine, with: impl Fn(&Folder) -> Saved) {

@@ -197,7 +197,7 @@ impl Desk {
 
     fn count_credit(&self) {
         let (bank, mut balances) = (self.teller.bank(), BTreeMap::<_, i128>::new());
-        let out = bank.credit_out().map(|credit| (credit, 1));
+        let out = bank.credit_out(|_, _| 0).into_iter().map(|credit| (credit, 1));
         let held = bank.credit_held(|_, _| 0).into_iter().map(|credit| (credit, -1));
         for ((account, issuer, units), sign) in out.chain(held) {
             *balances.entry((account, issuer)).or_default() += sign * units as i128;

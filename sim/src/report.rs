@@ -72,6 +72,14 @@ report! {
         frees,
         /// Copies of tables that were repaired.
         repairs,
+        /// Banks that were retired.
+        retired,
+        /// Banks that were written off.
+        written_off,
+        /// Jobs that failed because work of theirs was lost with a bank.
+        lost_jobs,
+        /// Times that a user was told that a table is lost.
+        lost_reads,
         /// A hash of when every turn was taken and of every log entry.
         trail,
     }

@@ -6,6 +6,7 @@ use std::fmt;
 use std::rc::Rc;
 
 use allback_protocol::link::Time;
+use allback_protocol::membership::Order;
 use fastrand::Rng;
 
 use crate::checker::Checker;
@@ -16,6 +17,8 @@ use crate::{Machine, Shape};
 pub(crate) struct Shared {
     pub disks: RefCell<BTreeMap<Machine, Disk>>,
     pub clock: Rc<Clock>,
+    /// What the operator has ordered so far, and whether the first bank has confirmed it.
+    pub orders: RefCell<Vec<(Order, bool)>>,
     rng: RefCell<Rng>,
     checker: RefCell<Checker>,
 }
@@ -24,7 +27,13 @@ impl Shared {
     pub fn new(shape: &Shape, disks: BTreeMap<Machine, Disk>, rng: Rng) -> Shared {
         let clock = Rc::new(Clock::new(shape.trace));
         let checker = Checker::new(shape, clock.clone());
-        Shared { disks: disks.into(), clock, rng: rng.into(), checker: checker.into() }
+        Shared {
+            disks: disks.into(),
+            orders: RefCell::default(),
+            clock,
+            rng: rng.into(),
+            checker: checker.into(),
+        }
     }
 
     pub fn now(&self) -> Time {

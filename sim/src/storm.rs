@@ -14,6 +14,7 @@ use crate::{Fault, Machine, Mission, Report, Shape, World, hostile, ms, one_in, 
 /// If a promise is broken.
 pub fn simulate(seed: u64, trace: bool) -> Report {
     let mut storm = Storm::draw(seed, trace, |_| {});
+    storm.plan_removals(Rng::with_seed(!seed).fork());
     storm.rage();
     storm.world.settle()
 }
@@ -60,6 +61,9 @@ struct Storm {
     may_wipe_worker: bool,
     /// In some runs, leaders make way for followers between the faults. This draws which.
     hand_overs: Option<Rng>,
+    /// What is still to be removed, and from when on.
+    removals: Vec<(Duration, Removal)>,
+    may_have_lost_tables: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -79,6 +83,16 @@ enum Kind {
     LoseDisk,
     /// Beyond the failure model.
     LoseBank,
+}
+
+#[derive(Clone, Copy)]
+enum Removal {
+    Retire(u16),
+    /// The bank is lost, and then written off. Other faults may bring some of its replicas back.
+    Destroy(u16),
+    /// The bank is written off while it runs.
+    Disown(u16),
+    Disks,
 }
 
 impl Storm {
@@ -109,7 +123,64 @@ impl Storm {
         workload::draw(&mut world, &mut rng, span, is_heavy);
         let hand_overs = seed.is_multiple_of(3).then(|| Rng::with_seed(!seed));
         let may_wipe_worker = world.shape.copies > 1;
-        Storm { world, rng, span, mean_gap, kinds, ends: Vec::new(), hand_overs, may_wipe_worker }
+        let (ends, removals, may_have_lost_tables) = Default::default();
+        Storm {
+            world,
+            rng,
+            span,
+            mean_gap,
+            kinds,
+            ends,
+            hand_overs,
+            may_wipe_worker,
+            removals,
+            may_have_lost_tables,
+        }
+    }
+
+    /// It has its own `rng`, so that the other seeds run as if there were no removals.
+    fn plan_removals(&mut self, mut rng: Rng) {
+        // A write-off gives up a witness, so it promises nothing if a bank is rolled back as well.
+        if self.kinds.contains(&Kind::LoseBank) || !one_in(&mut rng, 4) {
+            return;
+        }
+        let mut at = self.span.mul_f64(0.8 * rng.f64());
+        for _ in 0..rng.usize(1..=3) {
+            let bank = rng.u16(1..(self.world.shape.banks.len() as u16).max(2));
+            let removals = [Removal::Retire(bank), Removal::Destroy(bank), Removal::Disown(bank)];
+            let removal =
+                if one_in(&mut rng, 8) { Removal::Disks } else { pick(&mut rng, &removals) };
+            self.removals.push((at, removal));
+            at += ms(pick(&mut rng, &[0, 30, 300, 3000])).mul_f64(rng.f64());
+        }
+    }
+
+    /// One follows another within milliseconds, so that removals overlap at every stage.
+    fn remove(&mut self) {
+        let now = self.world.now();
+        while let Some(&(at, removal)) = self.removals.first().filter(|(at, _)| *at <= now) {
+            self.removals.remove(0);
+            match removal {
+                Removal::Disks => {
+                    let keepers = (0..self.world.shape.keepers).map(|n| self.world.worker(n));
+                    for keeper in keepers.filter(|_| self.rng.bool()).collect::<Vec<_>>() {
+                        self.hold(Fault::Wipe(keeper), ms(100), Fault::Start(keeper));
+                    }
+                    self.world.inject(Fault::WriteOffDisks);
+                    self.may_have_lost_tables = true;
+                }
+                Removal::Retire(bank) | Removal::Destroy(bank) | Removal::Disown(bank)
+                    if !self.world.is_member(bank) => {}
+                Removal::Retire(bank) => self.world.inject(Fault::Retire(bank)),
+                Removal::Disown(bank) => self.world.inject(Fault::WriteOff(bank)),
+                Removal::Destroy(bank) => {
+                    self.world.inject(Fault::Destroy(bank));
+                    self.world.run(ms(pick(&mut self.rng, &[0, 100, 1500])));
+                    self.world.inject(Fault::WriteOff(bank));
+                }
+            }
+            self.world.run(ms(self.rng.u64(..40)).min(now - at));
+        }
     }
 
     fn rage(&mut self) {
@@ -127,6 +198,11 @@ impl Storm {
             if let Some(&kind) = self.rng.choice(&self.kinds) {
                 self.strike(kind);
             }
+            self.remove();
+        }
+        if self.may_have_lost_tables {
+            // Disks that were wiped later may have had the last copies.
+            self.world.inject(Fault::WriteOffDisks);
         }
     }
 

@@ -8,6 +8,7 @@ use allback_bank::{Rules, Settings, TellerConfig};
 use allback_consensus::{self as consensus, MemoryDisk, Saved};
 use allback_protocol::BankId;
 use allback_protocol::link::{Address, Time};
+use allback_protocol::membership::Removal;
 use fastrand::Rng;
 
 use crate::disk::Disk;
@@ -28,6 +29,9 @@ pub struct World {
     pub(crate) machines: Vec<Computer>,
     /// When each machine is next due. Never, if it is paused or has no process.
     pub(crate) due_at: Vec<Time>,
+    /// The banks whose machines are not brought back, and the workers' disks that were replaced.
+    pub(crate) destroyed: Vec<BankId>,
+    pub(crate) wiped: Vec<Disk>,
     is_healed: bool,
     missions: usize,
 }
@@ -87,6 +91,8 @@ impl World {
             due_at: vec![Time::MAX; roles.len()],
             machines: roles.into_iter().map(computer).collect(),
             shape,
+            destroyed: Vec::new(),
+            wiped: Vec::new(),
             is_healed: false,
             missions: 0,
         };
@@ -266,6 +272,23 @@ impl World {
     /// Whether the cluster needs the machine back. A worker without a disk may stay away.
     pub(crate) fn is_needed(&self, machine: Machine) -> bool {
         !(self.worker(self.shape.keepers)..self.client(0)).contains(&machine)
+            && !self.is_removed(machine)
+    }
+
+    /// Whether the first bank counts `bank` among the members.
+    pub fn is_member(&self, bank: u16) -> bool {
+        self.shared.checker().books.bank(BankId::FIRST).knows(BankId(bank))
+    }
+
+    /// How far the first bank has come in removing `bank`.
+    pub fn removal(&self, bank: u16) -> Option<Removal> {
+        self.shared.checker().books.bank(BankId::FIRST).removal(BankId(bank))
+    }
+
+    /// Whether the machine is a replica of a bank that is gone for good.
+    fn is_removed(&self, machine: Machine) -> bool {
+        let Role::Replica { bank, .. } = self.machines[machine].role else { return false };
+        self.destroyed.contains(&bank) || self.shared.checker().is_out(bank)
     }
 
     fn turn(&mut self, machine: Machine) {
@@ -294,7 +317,7 @@ impl World {
         self.shared.trace(format_args!("m{machine} ends"));
         self.stop(machine, false);
         // A drain that outlasts the other faults is the last fault.
-        if self.is_healed && self.shared.checker().is_strict() {
+        if self.is_healed && self.shared.checker().is_strict() && !self.is_removed(machine) {
             self.shared.checker().healed();
             self.start(machine);
         }
@@ -330,21 +353,33 @@ impl World {
     fn leftovers(&self) -> Option<String> {
         let is_running = |&machine: &Machine| self.network.hosts[machine].is_listening;
         let nodes = (self.worker(0)..self.machines.len()).filter(is_running).count();
+        let is_kept: Vec<_> = (0..self.machines.len()).map(|m| !self.is_removed(m)).collect();
         let checker = self.shared.checker();
         checker.books.count_credit();
-        let banks =
-            || (0..self.shape.banks.len() as u16).map(|id| (id, checker.books.bank(BankId(id))));
+        let orders = self.shared.orders.borrow();
+        let unconfirmed = orders.iter().find(|(_, is_confirmed)| !is_confirmed);
+        let unconfirmed = unconfirmed.map(|(order, _)| format!("{order:?} is not confirmed"));
+        if let Some(left) = unconfirmed.or(checker.unfinished_removal()) {
+            return Some(left);
+        }
+        let members =
+            || (0..self.shape.banks.len() as u16).filter(|&id| !checker.is_out(BankId(id)));
+        let banks = || members().map(|id| (id, checker.books.bank(BankId(id))));
         let identities: usize = banks().map(|(_, bank)| bank.identities()).sum();
         let in_banks = banks().flat_map(|(id, bank)| {
             bank.remembered().into_iter().map(move |(what, count)| ("bank", id.into(), what, count))
         });
-        let in_processes = self.machines.iter().enumerate().map(|(machine, computer)| {
-            let count = match &computer.role {
-                Role::Replica { process, .. } => process.as_ref().map(|r| r.teller.remembered()),
-                Role::Node { process, .. } => process.as_ref().map(|node| node.remembered()),
-            };
-            ("machine", machine, "things in memory", count.unwrap_or(0))
-        });
+        let in_processes = self.machines.iter().enumerate().filter(|(m, _)| is_kept[*m]).map(
+            |(machine, computer)| {
+                let count = match &computer.role {
+                    Role::Replica { process, .. } => {
+                        process.as_ref().map(|r| r.teller.remembered())
+                    }
+                    Role::Node { process, .. } => process.as_ref().map(|node| node.remembered()),
+                };
+                ("machine", machine, "things in memory", count.unwrap_or(0))
+            },
+        );
         let disks = self.shared.disks.borrow();
         let on_disks = disks.iter().map(|(&m, disk)| ("machine", m, "copies", disk.tables.len()));
         let mut all = in_banks.chain(in_processes).chain(on_disks);

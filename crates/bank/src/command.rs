@@ -3,6 +3,7 @@
 use allback_catalog::Change;
 use allback_protocol::kind::TaskTypes;
 use allback_protocol::limits::{MAX_JOB_RESULTS_BYTES, MAX_JOBS_BYTES};
+use allback_protocol::membership::Membership;
 use allback_protocol::message::{BankInfo, Lane, PerLane, Profile};
 use allback_protocol::shelf::Pass;
 use allback_protocol::{BankId, ClusterId, WorkerId};
@@ -58,6 +59,8 @@ pub(crate) enum Command<'a> {
     },
     /// News for the directory.
     Learn(BankInfo),
+    /// The first bank's decisions about removals.
+    Membership(Membership),
     /// Whether keyed tasks should go to `bank`: it can be reached and has workers.
     Route {
         bank: BankId,

@@ -12,6 +12,8 @@ use crate::{AccountId, BankId, Credit, Issuer, Share};
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Ledger {
     bank: BankId,
+    /// The removed banks whose books are here too.
+    inherited: Vec<BankId>,
     note_units: u32,
     /// How many accounts have been opened here.
     opened: u64,
@@ -42,7 +44,36 @@ pub struct Return {
     units: u128,
 }
 
+/// All of a ledger's books for one account, on their way from a retiring bank to its heir.
+#[derive(Debug, Serialize, Deserialize)]
+#[must_use = "dropped books leave their credit with nowhere to return"]
+pub struct Books {
+    account: AccountId,
+    books: Vec<(Issuer, Book)>,
+}
+
+impl Books {
+    /// The account that they are for.
+    pub fn account(&self) -> AccountId {
+        self.account
+    }
+
+    /// The credit that they say is out.
+    pub fn credit_out(&self) -> impl Iterator<Item = Credit> {
+        self.books.iter().map(|(issuer, book)| (self.account, *issuer, book.units_out))
+    }
+
+    /// The shares that back their notes.
+    pub fn pledges(&self) -> impl Iterator<Item = &Share> {
+        self.books.iter().filter_map(|(_, book)| book.pledge.as_ref())
+    }
+}
+
 impl Return {
+    pub(crate) fn new(account: AccountId, issuer: Issuer, units: u128) -> Return {
+        Return { account, issuer, units }
+    }
+
     /// Whose credit this is, and how much.
     pub fn credit(&self) -> Credit {
         (self.account, self.issuer, self.units)
@@ -53,8 +84,8 @@ impl Ledger {
     /// Empty books. An account's first share has `note_units` of credit, and so has each note.
     pub fn new(bank: BankId, note_units: u32) -> Self {
         assert!(note_units > 0, "a note must carry credit");
-        let (books, returns, emptied) = Default::default();
-        Ledger { bank, note_units, opened: 0, books, returns, emptied }
+        let (inherited, books, returns, emptied) = Default::default();
+        Ledger { bank, inherited, note_units, opened: 0, books, returns, emptied }
     }
 
     /// Opens an account at this bank, and hands out its credit but for home's reserve.
@@ -119,7 +150,7 @@ impl Ledger {
     }
 
     /// One unit of every account's credit stays at home, so that home's pledge waits for no one.
-    fn take_reserve(&mut self, account: AccountId) -> Share {
+    pub(crate) fn take_reserve(&mut self, account: AccountId) -> Share {
         self.book((account, Issuer::Account)).units_out += 1;
         Share { account, issuer: Issuer::Account, units: 1 }
     }
@@ -142,7 +173,7 @@ impl Ledger {
     /// If more comes back than went out: the books are then wrong, and so could a verdict be.
     pub fn accept(&mut self, credit: Return) {
         let id = (credit.account, credit.issuer);
-        if credit.issuer.bank(credit.account) != self.bank {
+        if !self.keeps(credit.issuer.bank(credit.account)) {
             *self.returns.entry(id).or_default() += credit.units;
             return;
         }
@@ -211,6 +242,43 @@ impl Ledger {
     /// What [`Ledger::take_returns`] would give, in no order.
     pub fn unsent(&self) -> impl Iterator<Item = Credit> {
         self.returns.iter().map(|(&(account, issuer), &sum)| (account, issuer, sum))
+    }
+
+    /// Gives up every book, in order, for another bank to [adopt](Ledger::adopt). Settle first.
+    pub fn bequeath(&mut self) -> Vec<Books> {
+        let mut accounts = BTreeMap::<_, Vec<_>>::new();
+        for ((account, issuer), book) in self.books.drain().collect::<BTreeMap<_, _>>() {
+            accounts.entry(account).or_default().push((issuer, book));
+        }
+        accounts.into_iter().map(|(account, books)| Books { account, books }).collect()
+    }
+
+    /// Takes another bank's books. They take no returns until that bank is [inherited](Ledger::inherit).
+    pub fn adopt(&mut self, Books { account, books }: Books) {
+        self.books.extend(books.into_iter().map(|(issuer, book)| ((account, issuer), book)));
+    }
+
+    /// From now on, credit that `bank` issued comes back here.
+    pub fn inherit(&mut self, bank: BankId) {
+        self.inherited.push(bank);
+    }
+
+    pub(crate) fn keeps(&self, bank: BankId) -> bool {
+        bank == self.bank || self.inherited.contains(&bank)
+    }
+
+    pub(crate) fn has_book(&self, account: AccountId, issuer: Issuer) -> bool {
+        self.books.contains_key(&(account, issuer))
+    }
+
+    pub(crate) fn open_book(
+        &mut self,
+        account: AccountId,
+        issuer: Issuer,
+        units_out: u128,
+        pledge: Option<Share>,
+    ) {
+        self.books.insert((account, issuer), Book { units_out, pledge });
     }
 
     fn book(&mut self, id: BookId) -> &mut Book {

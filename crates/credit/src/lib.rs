@@ -33,10 +33,12 @@
 
 mod ledger;
 mod pool;
+mod recount;
 mod share;
 
-pub use ledger::{Ledger, Return};
+pub use ledger::{Books, Ledger, Return};
 pub use pool::Pool;
+pub use recount::{Loss, Recount, Surplus};
 pub use share::{AccountId, BankId, Credit, Issuer, Share};
 
 #[cfg(doctest)]

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::limits::Limit;
+use crate::membership::Order;
 use crate::nesting::Extent;
 use crate::shelf::Shelf;
 use crate::tables::Copies;
@@ -163,6 +164,8 @@ pub enum Request {
         /// The table.
         table: TableId,
     },
+    /// Starts to remove a bank, or writes off table bytes.
+    Remove(Order),
 }
 
 /// What a table holds besides its bytes.
@@ -237,4 +240,16 @@ pub enum Refusal {
     /// The request went to another bank than the first.
     #[error("jobs and pins are kept by the first bank")]
     NotFirstBank,
+    /// The table's home was written off, and with it the list of what the table contains.
+    #[error("the references in table {0} are lost: an operator wrote off its bank")]
+    ContentsLost(TableId),
+    /// No bank of that number has ever joined.
+    #[error("there is no such bank")]
+    NoSuchBank,
+    /// It keeps the jobs, and takes over from every bank that is removed.
+    #[error("the first bank cannot be removed: move its replicas, or restore it from a backup")]
+    FirstBankStays,
+    /// Every bank keeps the list for good, so it has a limit.
+    #[error("no more than 100,000 disks and tables can be written off")]
+    TooMuchWrittenOff,
 }

@@ -138,7 +138,10 @@ impl Dialer {
                 self.close(link, now + GIVE_UP);
                 Some(message)
             }
-            FromBank::Fenced | FromBank::Leaderless(_) => Some(message),
+            FromBank::Fenced
+            | FromBank::Move
+            | FromBank::Membership(_)
+            | FromBank::Leaderless(_) => Some(message),
             _ if leads => {
                 self.close_followers(now);
                 Some(message)

@@ -6,6 +6,7 @@ use crate::commit::Reply;
 use crate::explain::Explanation;
 use crate::kind::TaskTypes;
 use crate::link::Address;
+use crate::membership::Membership;
 use crate::shelf::{Pass, Shelf};
 use crate::status::{BankStatus, Event, JobStatus};
 use crate::tables::{Disk, DiskId, FromCatalog, ToCatalog, Usage};
@@ -70,6 +71,8 @@ pub enum ToBank<'a> {
     LeadOn(String),
     /// The banks that another bank knows.
     Directory(Vec<BankInfo>),
+    /// What another bank knows of removals.
+    Membership(Membership),
     /// The disks of another bank's live workers.
     Roster(Vec<(WorkerId, Disk)>),
     /// Passed on by another bank, from one of its workers to this catalog.
@@ -100,6 +103,10 @@ pub enum FromBank<'a> {
     TurnedAway(String),
     /// The caller's identity no longer stands.
     Fenced,
+    /// The bank is being retired: let the running tasks finish, leave, and join another.
+    Move,
+    /// What is known of removals. A bank hears it before its welcome, or in place of one if it is out.
+    Membership(Membership),
     /// Commit `seq` is replicated. The next should wait `pace_us` unless commits were rare.
     Receipt {
         /// The commit's number.
@@ -228,7 +235,7 @@ pub struct Hosts {
 }
 
 /// A channel between banks has two lanes, so that credit never queues behind tasks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Lane {
     /// Returns, counters and cancellations.
     Credit,
@@ -267,7 +274,8 @@ pub struct Load {
 /// A question that changes nothing. The answer reflects all that was acknowledged before it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Query {
-    /// Which bank a worker should join: the one that it wishes for, once that exists.
+    /// Which bank a worker should join: the one that it wishes for, once that exists and unless it
+    /// is being removed.
     Referral {
         /// The bank that its operator named.
         wish: Option<BankId>,
@@ -276,6 +284,8 @@ pub enum Query {
     },
     /// Which banks there are.
     Directory,
+    /// How far the removals of banks have come, and what was written off.
+    Membership,
     /// How this bank is.
     Status,
     /// A page of the jobs, from this id on.
@@ -315,6 +325,8 @@ pub enum Query {
 pub enum Answer {
     /// The banks asked for.
     Banks(Vec<BankInfo>),
+    /// What is known of removals.
+    Membership(Membership),
     /// How this bank is, and what waits there for an operator.
     Status(Box<BankStatus>, Vec<Wait>),
     /// The jobs asked for that exist.

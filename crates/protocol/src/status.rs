@@ -9,6 +9,7 @@ use crate::count::Count;
 pub use crate::explain::{AccountKind, Explanation, Holder, HolderKind, Holding, Suspect};
 pub use crate::kind::Unmatched;
 use crate::link::Address;
+pub use crate::membership::Removal;
 use crate::tables::Usage;
 pub use crate::task::Tally;
 pub use crate::wait::{Need, Wait};
@@ -231,10 +232,17 @@ pub enum EventKind {
         /// The table.
         table: TableId,
     },
-    /// A table's clean-up task erred too often, and will not run again.
+    /// A table's clean-up task erred too often or was lost with a bank, and will not run again.
     CleanupFailed {
         /// Its last error.
         error: String,
+    },
+    /// The removal of a bank has reached a new stage.
+    Removal {
+        /// The bank that goes.
+        bank: BankId,
+        /// How far it has come.
+        stage: Removal,
     },
     /// A job's credit is all back.
     Verdict {
@@ -269,6 +277,7 @@ impl fmt::Display for Event {
             }
             EventKind::TableFreed { table } => write!(f, "table {table} freed"),
             EventKind::CleanupFailed { error } => write!(f, "clean-up failed: {error}"),
+            EventKind::Removal { bank, stage } => write!(f, "bank {bank} {stage}"),
             EventKind::Verdict { name, verdict, .. } => write!(f, "job {name}: {verdict}"),
         }
     }

@@ -7,6 +7,7 @@ use std::hash::BuildHasher;
 use allback_bank::{Bank, Settings, Teller, TellerConfig};
 use allback_protocol::BankId;
 use allback_protocol::link::Time;
+use allback_protocol::membership::Removal;
 use allback_protocol::status::Event;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
@@ -76,9 +77,17 @@ impl Books {
     /// For each account and issuer, the credit that is out must be the credit that is held.
     pub fn count_credit(&self) {
         let mut balances = FxHashMap::<_, i128>::default();
-        for id in (0..self.0.len() as u16).map(BankId) {
+        let banks = (0..self.0.len() as u16).map(BankId);
+        let removal = |id| self.bank(BankId::FIRST).removal(id);
+        // The books balance again, without the lost banks, once their loss has been counted.
+        if banks.clone().any(|id| removal(id) == Some(Removal::Recounting)) {
+            return;
+        }
+        for id in banks.filter(|&id| removal(id) != Some(Removal::WrittenOff)) {
             let bank = self.bank(id);
-            for (account, issuer, units) in bank.credit_out() {
+            for (account, issuer, units) in
+                bank.credit_out(|to, lane| self.bank(to).received(id, lane))
+            {
                 *balances.entry((account, issuer)).or_default() += units as i128;
             }
             for (account, issuer, units) in

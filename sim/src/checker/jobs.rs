@@ -166,6 +166,10 @@ impl Checker {
                 self.report.failed += 1;
                 self.report.over_limit += 1;
             }
+            Verdict::Failed { reason } if reason.contains("lost with bank") => {
+                assert!(self.has_lost_a_bank(), "P6: job {id} failed without cause: {reason}");
+                self.report.lost_jobs += 1;
+            }
             Verdict::Failed { reason } => {
                 let is_named = |task| reason.contains(&format!("task {task} "));
                 let is_fair = job.errors.iter().any(|(t, &n)| n >= MAX_ATTEMPTS && is_named(t));

@@ -7,6 +7,7 @@ mod books;
 mod fingerprint;
 mod jobs;
 mod limits;
+mod removals;
 mod scopes;
 
 use std::fmt;
@@ -22,6 +23,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use self::books::Books;
 use self::jobs::Job;
 pub(crate) use self::jobs::job_name;
+use self::removals::Removals;
 use self::scopes::Contents;
 use crate::clock::Clock;
 use crate::program::Program;
@@ -51,6 +53,7 @@ pub(crate) struct Checker {
     holds: FxHashMap<TableId, Vec<Weak<Option<WorkerId>>>>,
     freed: FxHashSet<TableId>,
     contents: Contents,
+    removals: Removals,
 }
 
 /// How much of the promises the faults so far have left standing.
@@ -85,6 +88,7 @@ impl Checker {
             holds: FxHashMap::default(),
             freed: FxHashSet::default(),
             contents: Contents::default(),
+            removals: Removals::default(),
         }
     }
 
@@ -105,8 +109,10 @@ impl Checker {
 
     pub fn halted(&mut self, bank: BankId, reason: &str) {
         self.clock.trace(format_args!("bank {bank} halts: {reason}"));
-        self.demand(false, format_args!("P7: bank {bank} halted: {reason}"));
-        self.report.halted = 1;
+        if !self.is_out(bank) {
+            self.demand(false, format_args!("P7: bank {bank} halted: {reason}"));
+            self.report.halted = 1;
+        }
     }
 
     /// A replica has applied `entry`, and its books are now `replica`.
@@ -117,6 +123,9 @@ impl Checker {
         for event in self.books.compare(bank, replica, entry, &mut self.report) {
             self.clock.trace(format_args!("bank {bank}: {event}"));
             match event.kind {
+                EventKind::Removal { bank, stage } => self.removal_reached(bank, stage),
+                // A bank that was written off may live on for a while, and fence whom it likes.
+                EventKind::Fenced { .. } if self.is_lost(bank) => {}
                 EventKind::Fenced { worker, reason } => self.fenced(worker, &reason),
                 EventKind::Left { worker } => _ = self.retired.insert(worker),
                 EventKind::TableFreed { table } => self.freed(table),
@@ -139,6 +148,10 @@ impl Checker {
     }
 
     pub fn deleted_copy(&mut self, table: TableId) {
+        // No event says that a lost bank's table has gone. The deletion must then meet the same test.
+        if self.is_lost(table.home()) && !self.freed.contains(&table) {
+            self.freed(table);
+        }
         let why = format_args!("P3: a copy of table {table} was deleted while it was open");
         self.demand(self.freed.contains(&table), why);
     }
@@ -194,14 +207,15 @@ impl Checker {
     fn freed(&mut self, table: TableId) {
         self.report.frees += 1;
         self.release_contents(table);
-        assert!(self.freed.insert(table), "P3: table {table} was freed twice");
+        let is_first = self.freed.insert(table);
+        assert!(is_first || self.is_lost(table.home()), "P3: table {table} was freed twice");
         for holder in self.holds.remove(&table).into_iter().flatten().filter_map(|h| h.upgrade()) {
             assert!(!self.is_live(*holder), "P3: table {table} was freed while {holder:?} held it");
         }
     }
 
     fn is_live(&self, holder: Option<WorkerId>) -> bool {
-        holder.is_none_or(|worker| !self.retired.contains(&worker))
+        holder.is_none_or(|worker| !self.retired.contains(&worker) && !self.is_lost(worker.bank))
     }
 
     /// The clock of P5: the time since `start`, or since the last fault's end if that is later.

@@ -1,7 +1,7 @@
 //! The promises of scopes, and of tables that hold references or a clean-up task.
 
 use allback_protocol::scope::Continuation;
-use allback_protocol::{JobId, TableId, codec};
+use allback_protocol::{BankId, JobId, TableId, codec};
 use rustc_hash::FxHashMap;
 
 use super::{Checker, Hold};
@@ -62,7 +62,7 @@ impl Checker {
     /// The bank has opened `table`, which contains `references`.
     pub fn contains(&mut self, table: TableId, references: &[TableId]) {
         // The worker may have been fenced before it heard.
-        if !self.freed.contains(&table) {
+        if !self.freed.contains(&table) && !self.is_lost(table.home()) {
             let held = references.iter().map(|&inner| (inner, self.hold(None, inner))).collect();
             self.contents.references.insert(table, held);
         }
@@ -72,7 +72,7 @@ impl Checker {
         self.report.references += got.len() as u64;
         let put =
             self.contents.references.get(&table).into_iter().flatten().map(|(inner, _)| inner);
-        let is_same = put.eq(got) || self.freed.contains(&table);
+        let is_same = put.eq(got) || self.freed.contains(&table) || self.is_lost(table.home());
         self.demand(is_same, format_args!("P3: table {table} never contained {got:?}"));
     }
 
@@ -97,11 +97,21 @@ impl Checker {
     pub fn check_objects(&self) {
         let left = self.contents.objects.iter().filter(|object| !object.is_cleaned);
         let left: Vec<_> = left.filter_map(|object| object.table).collect();
-        self.demand(left.is_empty(), format_args!("object: {left:?} were never cleaned up"));
+        // A clean-up may have been at any bank.
+        let is_excused = self.has_lost_a_bank();
+        self.demand(
+            left.is_empty() || is_excused,
+            format_args!("object: {left:?} were never cleaned up"),
+        );
     }
 
     pub(super) fn release_contents(&mut self, table: TableId) {
         self.contents.references.remove(&table);
+    }
+
+    /// Nobody can take references out of a lost bank's tables any more.
+    pub(super) fn release_contents_at(&mut self, home: BankId) {
+        self.contents.references.retain(|table, _| table.home() != home);
     }
 
     fn check_cleanup(&self, object: usize) {

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use allback_protocol::commit::Request;
+use allback_protocol::membership::Order;
 use allback_protocol::message::{Answer, Query};
 use allback_protocol::status::JobStatus;
 use allback_protocol::task::Output;
@@ -38,6 +39,24 @@ impl Identity {
                 self.shared.checker().round_is_over();
             } else {
                 self.sleep(ms(300)).await;
+            }
+        }
+    }
+
+    /// Passes the operator's orders on, one after another.
+    pub(super) async fn operate(self) {
+        let orders = &self.shared.orders;
+        loop {
+            let next =
+                self.until(|_| orders.borrow().iter().position(|(_, is_sent)| !is_sent)).await;
+            let order = orders.borrow()[next].0.clone();
+            let is_of_bytes = matches!(order, Order::WriteOffBytes(_));
+            let outcome = self.request(Request::Remove(order), &[]).await;
+            let why = format_args!("an operator's order gave {outcome:?}");
+            self.shared.checker().demand(matches!(outcome, Outcome::Ok), why);
+            orders.borrow_mut()[next].1 = true;
+            if is_of_bytes {
+                self.shared.checker().wrote_off();
             }
         }
     }
@@ -93,13 +112,13 @@ impl Identity {
         self.shared.checker().read_job(mission.root, &status, &outputs);
         for &table in outputs.iter().flat_map(|output| &output.tables).take(3) {
             let kept = self.request_table(Request::KeepOutput { job, table }).await;
-            self.map(&self.unless_deleted(job, kept)?).await;
+            _ = self.map(&self.unless_deleted(job, kept)?).await;
         }
 
         if let Some(table) = self.pinned(diary).await {
             let (name, ..) = diary.borrow_mut().pin.take()?;
             self.unpin(name).await;
-            self.map(&table).await;
+            _ = self.map(&table).await;
         }
         self.delete(job).await;
         Some(())

@@ -1,11 +1,12 @@
 //! Tables that hold references or a clean-up task.
 
 use allback_protocol::codec;
-use allback_protocol::commit::{Cleanup, Contents, Request};
+use allback_protocol::commit::{Cleanup, Contents, Refusal, Request};
 use allback_protocol::nesting::Extent;
 use allback_protocol::task::Kind;
 use allback_worker::{Call, Outcome};
 
+use super::store::Lost;
 use super::{Identity, Table};
 use crate::ms;
 
@@ -26,7 +27,7 @@ impl Identity {
         };
         let table = self.open_with(request, inner).await?;
         self.shared.checker().contains(table.handle.table(), &ids(inner));
-        self.save(table.handle.table()).await;
+        self.save(table.handle.table()).await.ok()?;
         Some(table)
     }
 
@@ -41,23 +42,24 @@ impl Identity {
             )
             .await?;
         self.shared.checker().stands_for(table.handle.table(), object);
-        self.save(table.handle.table()).await;
+        self.save(table.handle.table()).await.ok()?;
         Some(table)
     }
 
-    pub(super) async fn references(&self, outer: Table) -> Vec<Table> {
+    pub(super) async fn references(&self, outer: Table) -> Result<Vec<Table>, Lost> {
         let id = outer.handle.table();
         let inner = match self.request(Request::KeepReferences(id), &[outer]).await {
             Outcome::Tables(inner) => {
                 inner.into_iter().map(|(handle, _)| self.hold(handle)).collect()
             }
+            Outcome::Refused(Refusal::ContentsLost(table)) => return Err(self.lost(table)),
             other => {
                 self.shared.checker().demand(false, format_args!("table {id} gave {other:?}"));
                 Vec::new()
             }
         };
         self.shared.checker().took_references(id, &ids(&inner));
-        inner
+        Ok(inner)
     }
 
     pub(super) async fn clean_up(&self, Call { tables, payload, .. }: Call) {

@@ -39,11 +39,19 @@ pub(crate) enum Duty {
     Missions(Vec<Rc<RefCell<Diary>>>),
 }
 
+/// How often a worker that cannot reach its bank asks whether it was removed.
+const LOST_INTERVAL: Duration = Duration::from_secs(3);
+const FIRST_LOOK: Duration = Duration::from_millis(500);
+
 pub(crate) struct Node {
     machine: Machine,
     duty: Duty,
     shared: Rc<Shared>,
     reader: Reader<u64>,
+    first_bank: Vec<Address>,
+    /// When a worker without a lease next asks the first bank whether its own was removed.
+    ask_at: Time,
+    is_looking: bool,
     /// Known once the first bank has referred it to a bank.
     config: Option<WorkerConfig>,
     identity: Option<Identity>,
@@ -98,8 +106,11 @@ impl Node {
         Node {
             machine,
             duty,
+            ask_at: Time::ZERO,
             shared,
             reader,
+            first_bank: first_bank.into(),
+            is_looking: false,
             config,
             identity,
             threads,
@@ -142,6 +153,11 @@ impl Node {
             }
             if is_fenced {
                 network.hang_up(machine, Port::Worker, now);
+                if identity.state().worker.is_moving() {
+                    (self.identity, self.threads) = (None, Vec::new());
+                    self.ask_for_referral(network);
+                    return Some(now);
+                }
                 self.config.as_mut()?.replicas = identity.state().worker.replicas();
                 self.reader.withdraw(|_| true, now);
                 self.join();
@@ -155,11 +171,19 @@ impl Node {
             state.queries.drain(..).for_each(|(asker, query)| self.reader.ask(query, asker, now));
             due_at = state.wake_at.min(identity.born.saturating_add(state.worker.poll_timeout()));
             due_at = if state.wants_driver { now } else { due_at };
+            // Only then, so that runs without a removal have no traffic for it.
+            let may_be_removed = !self.shared.orders.borrow().is_empty()
+                && self.config.as_ref()?.bank != BankId::FIRST;
+            if state.worker.has_lease(identity.now()) {
+                (self.ask_at, self.is_looking) = (now + FIRST_LOOK, false);
+            } else if may_be_removed && now >= self.ask_at {
+                self.ask_for_referral(network);
+            }
         } else if self.is_draining {
             return None;
         }
 
-        if self.identity.is_some() && matches!(self.duty, Duty::Work { .. }) {
+        if self.identity.is_some() && matches!(self.duty, Duty::Work { .. }) && !self.is_looking {
             network.hang_up(machine, Port::Reader, now);
             return Some(due_at);
         }
@@ -170,9 +194,26 @@ impl Node {
         Some(due_at.min(self.reader.poll_timeout()))
     }
 
+    fn ask_for_referral(&mut self, network: &mut Network) {
+        let (now, config) = (self.shared.now(), self.config.as_ref().expect("it had a bank"));
+        network.hang_up(self.machine, Port::Reader, now);
+        self.reader = Reader::new(BankId::FIRST, &self.first_bank, config.cluster);
+        self.reader.ask(Query::Referral { wish: Some(config.bank), disk: None }, 0, now);
+        (self.ask_at, self.is_looking) = (now + LOST_INTERVAL, true);
+    }
+
     fn handle_answer(&mut self, asker: u64, answer: Answer) {
+        let was_looking = std::mem::take(&mut self.is_looking);
         if let Some(identity) = &self.identity {
-            identity.state().answers.insert(asker, answer);
+            let mut state = identity.state();
+            let is_ours = |id| self.config.as_ref().is_some_and(|config| config.bank == id);
+            match answer {
+                Answer::Banks(banks) if was_looking && !banks.iter().any(|it| is_ours(it.id)) => {
+                    state.worker.desert();
+                    state.wants_driver = true;
+                }
+                answer => _ = state.answers.insert(asker, answer),
+            }
         } else if let Answer::Banks(mut banks) = answer
             && let Some(bank) = banks.pop()
         {
@@ -211,13 +252,17 @@ impl Node {
         };
         let (shared, state) = (self.shared.clone(), Rc::new(RefCell::new(state)));
         let identity = Identity { machine: self.machine, types, born: shared.now(), shared, state };
+        (self.ask_at, self.is_looking) = (identity.born + LOST_INTERVAL, false);
         (self.threads, self.missions) = (Vec::new(), 0);
         for slot in 0..slots {
             self.threads.push(Box::pin(identity.clone().work(slot)));
         }
         match self.duty {
             Duty::Work { .. } => self.threads.push(Box::pin(identity.clone().audit_regularly())),
-            Duty::Missions(_) => self.threads.push(Box::pin(identity.clone().tidy_up())),
+            Duty::Missions(_) => {
+                self.threads.push(Box::pin(identity.clone().tidy_up()));
+                self.threads.push(Box::pin(identity.clone().operate()));
+            }
         }
         self.identity = Some(identity);
     }

@@ -12,20 +12,23 @@ use crate::ms;
 
 const DIGEST: Digest = Digest { len: 1 << 20, checksum: [0; 32] };
 
+/// A table was written off.
+pub(super) struct Lost;
+
 impl Identity {
     pub(super) async fn put(&self) -> Option<Table> {
         let opened = self.request_table(Request::OpenTable).await;
         self.shared.checker().demand(opened.is_some(), format_args!("a table was not opened"));
-        self.save(opened.as_ref()?.handle.table()).await;
+        self.save(opened.as_ref()?.handle.table()).await.ok()?;
         opened
     }
 
-    pub(super) async fn save(&self, table: TableId) {
+    pub(super) async fn save(&self, table: TableId) -> Result<(), Lost> {
         let (mut saved, mut covered, mut avoid) = (Vec::new(), Vec::new(), Vec::new());
         loop {
             let question =
                 ToCatalog::Place { table, covered: covered.clone(), avoid: avoid.clone() };
-            let Answer::Placement { mut disks, copies } = self.ask_catalog(table, question).await
+            let Answer::Placement { mut disks, copies } = self.ask_catalog(table, question).await?
             else {
                 continue;
             };
@@ -48,22 +51,24 @@ impl Identity {
         let copies = Copies { table, digest: DIGEST, disks: saved };
         let is_task = !self.state().bursts.is_empty();
         if is_task && self.state().id.is_some_and(|id| id.bank == table.home()) {
-            return self.state().worker.record(copies);
+            self.state().worker.record(copies);
+            return Ok(());
         }
         let saved = ToCatalog::Saved(copies);
-        while self.ask_catalog(table, saved.clone()).await != Answer::Recorded {}
+        while self.ask_catalog(table, saved.clone()).await? != Answer::Recorded {}
+        Ok(())
     }
 
-    /// Waits until a copy can be read, which is for ever if all were lost or deleted.
-    pub(super) async fn map(&self, table: &Table) {
+    /// Waits until a copy can be read, which is for ever if all were deleted, or lost and not written off.
+    pub(super) async fn map(&self, table: &Table) -> Result<(), Lost> {
         let table = table.handle.table();
         let has_it = |disk| self.with_disk(&disk, |tables| tables.contains(&table)) == Some(true);
         loop {
             if let Answer::Sources { sources, .. } =
-                self.ask_catalog(table, ToCatalog::Locate(table)).await
+                self.ask_catalog(table, ToCatalog::Locate(table)).await?
                 && sources.into_iter().any(has_it)
             {
-                return;
+                return Ok(());
             }
             self.sleep(ms(200)).await;
         }
@@ -120,7 +125,7 @@ impl Identity {
     }
 
     /// Asks until something is said of `table`, which may answer another question.
-    async fn ask_catalog(&self, table: TableId, question: ToCatalog) -> Answer {
+    async fn ask_catalog(&self, table: TableId, question: ToCatalog) -> Result<Answer, Lost> {
         let mut patience = ms(250);
         loop {
             self.state().worker.send_to_catalog(table.home(), question.clone(), self.now());
@@ -128,11 +133,17 @@ impl Identity {
                 let at = state.catalog_answers.iter().position(|(about, _)| *about == table)?;
                 Some(state.catalog_answers.remove(at).1)
             };
-            if let Some(answer) = self.within(patience, about_it).await {
-                return answer;
+            match self.within(patience, about_it).await {
+                Some(Answer::Lost) => return Err(self.lost(table)),
+                Some(answer) => return Ok(answer),
+                None => patience = ms(750).min(2 * patience),
             }
-            patience = ms(750).min(2 * patience);
         }
+    }
+
+    pub(super) fn lost(&self, table: TableId) -> Lost {
+        self.shared.checker().told_of_loss(table);
+        Lost
     }
 
     /// Uses a disk, if it can be reached.

@@ -9,6 +9,7 @@ use allback_worker::{Call, Effects, Emitted, Outcome, Run, Worker};
 use serde::Serialize;
 
 use super::contents::CLEANUP;
+use super::store::Lost;
 use super::{Identity, Table, handles};
 use crate::program::{kind_of, mark};
 use crate::{Step, TaskNo, ms, one_in};
@@ -80,6 +81,10 @@ impl Identity {
         self.shared.checker().continued(job, task, continuation.as_ref());
         let mut tables: Vec<_> = tables.into_iter().map(|handle| self.hold(handle)).collect();
         let last = |tables: &[Table], count| handles(&tables[tables.len().saturating_sub(count)..]);
+        let met_loss = |Lost| {
+            self.shared.checker().erred(job, task);
+            Stop::Erred(format!("task {task} met a lost table"))
+        };
 
         for (at, &step) in steps.iter().enumerate() {
             match step {
@@ -94,7 +99,7 @@ impl Identity {
                 }
                 Step::References => {
                     if let Some(outer) = tables.pop() {
-                        tables.extend(self.references(outer).await);
+                        tables.extend(self.references(outer).await.map_err(met_loss)?);
                     }
                 }
                 Step::PutObject => {
@@ -104,7 +109,7 @@ impl Identity {
                 Step::Cancel => effects.cancels |= label.scope.is_some(),
                 Step::Map => {
                     if let Some(table) = tables.last() {
-                        self.map(table).await;
+                        self.map(table).await.map_err(met_loss)?;
                     }
                 }
                 Step::Drop => _ = tables.pop(),

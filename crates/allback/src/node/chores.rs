@@ -11,18 +11,23 @@ use super::{Identity, Node, Post, Queries};
 
 /// How often the bank is told of a change in the table bytes held.
 const USAGE_INTERVAL: Duration = Duration::from_millis(500);
-/// How often a node that cannot reach its bank asks the first bank whether it has moved.
+/// How often a node that cannot reach its bank asks the first bank whether it has moved,
+/// or was removed.
 const LOST_INTERVAL: Duration = Duration::from_secs(3);
+/// It first asks this long after it last had a lease, since the workers of a removed bank may be all
+/// that a job has.
+const FIRST_LOOK: Duration = Duration::from_millis(400);
 
 pub(super) struct Chores {
     usage: Option<Usage>,
     looked_at: Instant,
-    in_touch_at: Instant,
+    /// When to ask the first bank, unless its own is heard from before.
+    ask_at: Instant,
 }
 
 impl Chores {
     pub fn new() -> Self {
-        Chores { usage: None, looked_at: Instant::now(), in_touch_at: Instant::now() }
+        Chores { usage: None, looked_at: Instant::now(), ask_at: Instant::now() + LOST_INTERVAL }
     }
 
     pub fn run(&mut self, node: &Node, identity: &Arc<Identity>, post: &Post) {
@@ -42,9 +47,9 @@ impl Chores {
             state.worker.has_lease(now)
         });
         if has_lease {
-            self.in_touch_at = self.looked_at;
-        } else if self.looked_at > self.in_touch_at + LOST_INTERVAL {
-            self.in_touch_at = self.looked_at;
+            self.ask_at = self.looked_at + FIRST_LOOK;
+        } else if self.looked_at >= self.ask_at {
+            self.ask_at = self.looked_at + LOST_INTERVAL;
             tracing::warn!("cannot reach the leader of bank {}; still trying", post.bank);
             let first_bank =
                 Queries::start(BankId::FIRST, &post.first_bank, Some(post.cluster), &node.security);
@@ -61,7 +66,13 @@ async fn find_bank(first_bank: Queries, bank: BankId, identity: Arc<Identity>) {
         first_bank.ask(Query::Referral { wish: Some(bank), disk: None }).await
     {
         identity.with(|state, _| {
-            banks.iter().for_each(|bank| state.worker.learn_replicas(&bank.replicas))
+            for referred in &banks {
+                match referred.id == bank {
+                    true => state.worker.learn_replicas(&referred.replicas),
+                    false => state.worker.desert(),
+                }
+            }
         });
+        identity.stir();
     }
 }

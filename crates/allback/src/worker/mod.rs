@@ -17,6 +17,7 @@ mod scope;
 mod spending;
 mod stack;
 
+use std::convert::Infallible;
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
@@ -142,10 +143,19 @@ impl Worker {
             let result = tokio::select! {
                 result = node.drive(&identity, &mut post) => result,
                 () = drain_on_signal(&identity, &mut signals, options.drain_timeout, &mut is_stopping) => Ok(()),
+                never = move_in_time(&identity, options.drain_timeout) => match never {},
             };
             identity.end();
             if is_stopping || result.is_err() {
                 return result;
+            }
+            if identity.with(|state, _| state.worker.is_moving()) {
+                tracing::info!("bank {} is being removed: joining another", post.bank);
+                post = tokio::select! {
+                    post = find_post(&node, &options, &security) => post?,
+                    () = signals.next() => return Ok(()),
+                };
+                continue;
             }
             tracing::warn!(worker = %identity.id(), "fenced: dropping all tasks and joining anew");
         }
@@ -179,6 +189,17 @@ async fn find_post(
         replicas: bank.replicas,
         first_bank: options.cluster.join.clone(),
     })
+}
+
+/// If the worker's bank is retired, gives the running tasks as long to finish as a signal would.
+async fn move_in_time(identity: &Arc<Identity>, timeout: Duration) -> Infallible {
+    while !identity.with(|state, _| state.worker.is_moving()) {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    tokio::time::sleep(timeout).await;
+    identity.with(|state, _| state.worker.leave());
+    identity.stir();
+    std::future::pending().await
 }
 
 /// Returns only if the bank does not hear the worker leave.

@@ -44,6 +44,11 @@ impl Bank {
         self.events.since(seq)
     }
 
+    /// Whether this bank counts `bank` among the members.
+    pub fn knows(&self, bank: BankId) -> bool {
+        self.directory.get(bank).is_some()
+    }
+
     /// How many workers and clients are live.
     pub fn identities(&self) -> usize {
         self.identities.live.len()
@@ -51,7 +56,6 @@ impl Bank {
 
     /// How much it keeps for jobs, tables and tasks. Once those are gone, all of this is zero.
     pub fn remembered(&self) -> Vec<(&'static str, usize)> {
-        let outboxes = self.channels.by_bank.values().flat_map(|channel| &channel.outboxes);
         let identities = || self.identities.live.values();
         vec![
             ("jobs", self.jobs.by_id.len() + self.jobs.by_name.len()),
@@ -59,20 +63,21 @@ impl Bank {
             ("tables", self.catalog.len()),
             ("bytes of tables", self.catalog.bytes() as usize),
             ("shares", self.credit_held(|_, _| 0).len()),
-            ("open books", self.credit_out().count()),
+            ("open books", self.ledger.credit_out().count()),
             ("staged tasks", identities().map(|identity| identity.staged.len()).sum()),
             ("keyed tasks", identities().map(|identity| identity.keyed as usize).sum()),
             ("cancelled jobs and scopes", self.cancelled.len()),
             ("scopes", self.scopes.remembered()),
             ("contents of tables", self.contents.len()),
             ("errands", identities().map(|identity| identity.errands.len()).sum()),
-            ("items for other banks", outboxes.flat_map(|outbox| outbox.items_after(0)).count()),
+            ("items for other banks", self.in_transit(|_, _| 0).count()),
         ]
     }
 
-    /// The credit that is out in this bank's name.
-    pub fn credit_out(&self) -> impl Iterator<Item = Credit> {
-        self.ledger.credit_out()
+    /// The credit that is out by this bank's books, and by those that it is sending to another.
+    pub fn credit_out(&self, received: impl Fn(BankId, Lane) -> u64) -> Vec<Credit> {
+        let sent = self.in_transit(received).flat_map(|(_, item)| item.credit_out());
+        self.ledger.credit_out().chain(sent).collect()
     }
 
     /// All the credit at this bank. `received` says how many of its batches another has applied.
@@ -88,6 +93,29 @@ impl Bank {
         received: impl Fn(BankId, Lane) -> u64,
         mut visit: impl FnMut(Credit, Spot<'a>, Stamp),
     ) {
+        self.visit_own_credit(&mut visit);
+        for (bank, item) in self.in_transit(received) {
+            let credit = item.credit_held().into_iter();
+            credit.for_each(|sum| visit(sum, Spot::InTransit(bank), Stamp::default()));
+        }
+    }
+
+    /// The items that this bank has for others, and that they have not `received`.
+    fn in_transit(
+        &self,
+        received: impl Fn(BankId, Lane) -> u64,
+    ) -> impl Iterator<Item = (BankId, Item)> {
+        let lanes = self.channels.by_bank.iter().flat_map(|(&bank, channel)| {
+            channel.outboxes.iter().zip(Lane::ALL).map(move |(outbox, lane)| (bank, lane, outbox))
+        });
+        let sent = lanes.flat_map(move |(bank, lane, outbox)| {
+            outbox.items_after(received(bank, lane)).map(move |item| (bank, item))
+        });
+        sent.chain(self.channels.parked())
+    }
+
+    /// The same as [`Bank::visit_credit`], without what is in channels. A census rests on this.
+    pub(super) fn visit_own_credit<'a>(&'a self, mut visit: impl FnMut(Credit, Spot<'a>, Stamp)) {
         let unknown = Stamp::default();
         let mut all = |shares: &mut dyn Iterator<Item = &Share>, spot, since| {
             shares.for_each(|share| visit(share.credit(), spot, since));
@@ -140,21 +168,5 @@ impl Bank {
         for sum @ (account, issuer, _) in self.ledger.unsent() {
             visit(sum, Spot::InTransit(issuer.bank(account)), unknown);
         }
-        for (&bank, channel) in &self.channels.by_bank {
-            let outboxes = channel.outboxes.iter().zip(Lane::ALL);
-            let items =
-                outboxes.flat_map(|(outbox, lane)| outbox.items_after(received(bank, lane)));
-            items.flat_map(credit_in).for_each(|sum| visit(sum, Spot::InTransit(bank), unknown));
-        }
-    }
-}
-
-fn credit_in(item: Item) -> Vec<Credit> {
-    match item {
-        Item::Task(_, task) => task.shares().map(Share::credit).collect(),
-        Item::Parcel(parcel) => parcel.shares().map(Share::credit).collect(),
-        Item::Errand(errand) => errand.shares().into_iter().map(Share::credit).collect(),
-        Item::Return(sum) => vec![sum.credit()],
-        Item::Cancel(_) | Item::Forget(_) => Vec::new(),
     }
 }

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use allback_credit::Return;
+use allback_credit::{Credit, Return, Share};
 use allback_protocol::limits::MAX_BATCH_BYTES;
 use allback_protocol::message::{Lane, PerLane, Prefix};
 use allback_protocol::task::Place;
@@ -13,8 +13,10 @@ use allback_protocol::{AccountId, BankId, codec};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
+use super::directory::Directory;
 use super::errand::Errand;
 use super::parcel::Parcel;
+use super::removal::Notice;
 use super::task::Task;
 
 /// A batch this large is sealed without waiting.
@@ -31,11 +33,32 @@ pub(super) enum Item {
     /// The cancelled job or scope is over.
     Forget(AccountId),
     Errand(Errand),
+    Notice(Box<Notice>),
+}
+
+impl Item {
+    pub fn credit_held(&self) -> Vec<Credit> {
+        match self {
+            Item::Task(_, task) => task.shares().map(Share::credit).collect(),
+            Item::Parcel(parcel) => parcel.shares().map(Share::credit).collect(),
+            Item::Errand(errand) => errand.shares().into_iter().map(Share::credit).collect(),
+            Item::Return(sum) => vec![sum.credit()],
+            Item::Notice(notice) => notice.credit_held(),
+            Item::Cancel(_) | Item::Forget(_) => Vec::new(),
+        }
+    }
+
+    /// Books travel too, when a bank is removed.
+    pub fn credit_out(&self) -> Vec<Credit> {
+        if let Item::Notice(notice) = self { notice.credit_out() } else { Vec::new() }
+    }
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Channels {
     pub by_bank: BTreeMap<BankId, Channel>,
+    /// What is addressed to a bank that takes no more. It is never sent, but waits for that bank's heir.
+    parked: BTreeMap<BankId, Channel>,
 }
 
 /// This bank's end of the channel with one other bank.
@@ -60,8 +83,56 @@ pub(crate) struct Outbox {
 }
 
 impl Channels {
+    /// Where to put what is addressed to `bank`, whether or not it is still a member.
     pub(super) fn with(&mut self, bank: BankId) -> &mut Channel {
-        self.by_bank.entry(bank).or_default()
+        self.parked.get_mut(&bank).unwrap_or_else(|| self.by_bank.entry(bank).or_default())
+    }
+
+    /// Sends a mark to a member, even if all else for it is parked.
+    pub(super) fn push_in_both_lanes(&mut self, bank: BankId, mark: &Item) {
+        let channel = self.by_bank.entry(bank).or_default();
+        Lane::ALL.into_iter().for_each(|lane| channel.push(lane, mark));
+    }
+
+    /// From now on, keeps what is addressed to `bank` for its heir.
+    pub(super) fn park(&mut self, bank: BankId) {
+        self.parked.entry(bank).or_default();
+        self.by_bank.entry(bank).and_modify(|channel| channel.owed = 0);
+    }
+
+    /// Drops what `bank` has not acknowledged. It may have had it, so nobody else must.
+    pub(super) fn close(&mut self, bank: BankId) {
+        self.by_bank.remove(&bank);
+        self.park(bank);
+    }
+
+    /// What waits for an heir, with the bank that it is addressed to.
+    pub(super) fn parked(&self) -> impl Iterator<Item = (BankId, Item)> {
+        let channels = self.parked.iter();
+        channels.flat_map(|(&bank, channel)| channel.items().map(move |(_, item)| (bank, item)))
+    }
+
+    /// Whether [`Channels::take_parked`] would give anything.
+    pub(super) fn has_parked(&self, directory: &Directory) -> bool {
+        self.parked
+            .iter()
+            .any(|(&bank, it)| directory.heir(bank) == BankId::FIRST && !it.is_empty())
+    }
+
+    /// Takes what is parked for banks that have an heir by now.
+    pub(super) fn take_parked(&mut self, directory: &Directory) -> Vec<(Lane, Item)> {
+        let due =
+            self.parked.iter_mut().filter(|(bank, _)| directory.heir(**bank) == BankId::FIRST);
+        due.flat_map(|(_, channel)| std::mem::take(channel).items().collect::<Vec<_>>()).collect()
+    }
+
+    /// Whether all that was sent is known to have arrived.
+    pub(super) fn are_empty(&self) -> bool {
+        self.by_bank.values().all(Channel::is_empty)
+    }
+
+    pub(super) fn trim(&mut self, bank: BankId, batches: PerLane<u64>) {
+        self.by_bank.entry(bank).and_modify(|channel| channel.trim(batches));
     }
 
     /// The batches from `bank` that have been applied.
@@ -101,6 +172,15 @@ impl Channel {
         }
     }
 
+    fn items(&self) -> impl Iterator<Item = (Lane, Item)> {
+        let outboxes = self.outboxes.iter().zip(Lane::ALL);
+        outboxes.flat_map(|(outbox, lane)| outbox.items_after(0).map(move |item| (lane, item)))
+    }
+
+    fn is_empty(&self) -> bool {
+        self.outboxes.iter().all(|outbox| outbox.batches.is_empty() && outbox.unsealed.is_empty())
+    }
+
     /// Notes results for `account`, and says how much of them has piled up.
     pub(super) fn count_results(&mut self, account: AccountId, bytes: usize) -> usize {
         let piled = self.results.entry(account).or_default();
@@ -108,7 +188,7 @@ impl Channel {
         *piled
     }
 
-    pub(super) fn trim(&mut self, batches: PerLane<u64>) {
+    fn trim(&mut self, batches: PerLane<u64>) {
         if batches[Lane::Work as usize] > self.outboxes[Lane::Work as usize].trimmed.batches {
             self.results.clear();
         }

@@ -1,15 +1,20 @@
 //! The banks of the cluster. The first bank admits them, and every bank keeps a copy.
+//!
+//! This is the one place that says which banks are members. A retiring bank is one until it has handed
+//! everything over, and a lost bank until it is declared so.
 
 use allback_protocol::BankId;
 use allback_protocol::kind::TaskTypes;
+use allback_protocol::membership::{Membership, Removal};
 use allback_protocol::message::BankInfo;
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Directory {
-    /// In order of id, this bank included.
+    /// The members in order of id, this bank included.
     routes: Vec<Route>,
-    /// Rises whenever a [`BankInfo`] changes.
+    membership: Membership,
+    /// Rises whenever a [`BankInfo`] or the membership changes.
     pub version: u64,
 }
 
@@ -43,6 +48,40 @@ impl Directory {
     pub fn is_news(&self, info: &BankInfo) -> bool {
         let newer = |known: &BankInfo| known.nonce == info.nonce && known.version < info.version;
         self.get(info.id).is_none_or(|route| newer(&route.info))
+            && !self.removal(info.id).is_some_and(Removal::is_out)
+    }
+
+    pub fn membership(&self) -> &Membership {
+        &self.membership
+    }
+
+    pub fn removal(&self, bank: BankId) -> Option<Removal> {
+        self.membership.removals.get(&bank).copied()
+    }
+
+    /// The bank that answers for `bank`: the first once its removal is complete, and else itself.
+    pub fn heir(&self, bank: BankId) -> BankId {
+        if self.removal(bank).is_some_and(Removal::is_complete) { BankId::FIRST } else { bank }
+    }
+
+    /// Whether a new bank may join. Not while a removal waits for a word from every member.
+    pub fn admits_banks(&self) -> bool {
+        let waits = |stage: &Removal| matches!(stage, Removal::HandingOver | Removal::Recounting);
+        !self.membership.removals.values().any(waits)
+    }
+
+    /// What the first bank's next decision starts from.
+    pub(super) fn next_membership(&self) -> Membership {
+        let (version, banks) = (self.membership.version + 1, self.infos());
+        Membership { version, banks, ..self.membership.clone() }
+    }
+
+    /// Gives the membership that it replaces.
+    pub(super) fn adopt(&mut self, membership: Membership) -> Membership {
+        let is_out = |bank| membership.removals.get(&bank).is_some_and(|stage| stage.is_out());
+        self.routes.retain(|route| !is_out(route.info.id));
+        self.version += 1;
+        std::mem::replace(&mut self.membership, membership)
     }
 
     /// Says whether the bank was unknown.

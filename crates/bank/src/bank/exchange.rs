@@ -1,7 +1,8 @@
 //! What a bank puts into its channels to other banks, and what it does with what comes out.
 
+use allback_protocol::membership::Removal;
 use allback_protocol::message::{BankInfo, Lane};
-use allback_protocol::{BankId, codec};
+use allback_protocol::{AccountId, BankId, codec};
 
 use super::channel::Item;
 use super::{Bank, Halt};
@@ -10,14 +11,20 @@ impl Bank {
     /// Whether sealing the lane would make a batch.
     pub(crate) fn has_unsealed(&self, lane: Lane) -> bool {
         self.channels.has_unsealed(lane)
+            || self.channels.has_parked(&self.directory)
             || lane == Lane::Credit && (self.ledger.has_returns() || !self.parcels.is_empty())
     }
 
     /// A bank that is new must also hear what is being cancelled.
     pub(super) fn learn(&mut self, info: BankInfo) {
         let bank = info.id;
+        let is_new = self.directory.get(bank).is_none();
+        if is_new && self.id == BankId::FIRST && !self.directory.admits_banks() {
+            return;
+        }
         if self.directory.learn(info) && bank != self.id {
-            for &job in self.cancelled.iter().filter(|job| job.home() == self.id) {
+            let is_home = |job: &&AccountId| self.directory.heir(job.home()) == self.id;
+            for &job in self.cancelled.iter().filter(is_home) {
                 self.channels.with(bank).push(Lane::Credit, &Item::Cancel(job));
             }
         }
@@ -38,28 +45,37 @@ impl Bank {
 
     /// Applies another bank's batch, unless it is a repeat or came too early.
     pub(super) fn receive(&mut self, from: BankId, lane: Lane, seq: u64, items: &[u8]) {
-        if !self.channels.with(from).receive(lane, seq, items) {
+        if self.removal(from).is_some_and(Removal::is_out)
+            || !self.channels.by_bank.entry(from).or_default().receive(lane, seq, items)
+        {
             return;
         }
         self.totals.credit_messages += u64::from(lane == Lane::Credit);
         for item in codec::decode_each(items) {
             match item {
-                Ok(Item::Task(place, task)) => self.place_here(place, task),
-                Ok(Item::Parcel(parcel)) => self.send_home(*parcel),
-                Ok(Item::Return(credit)) if self.ledger.expects(&credit) => {
-                    self.ledger.accept(credit)
-                }
-                Ok(Item::Cancel(account)) => self.handle_cancel(account),
-                Ok(Item::Forget(account)) => _ = self.cancelled.remove(&account),
-                Ok(Item::Errand(errand)) => self.run_errand(errand),
-                Ok(Item::Return(credit)) => {
-                    let (account, ..) = credit.credit();
-                    let reason =
-                        format!("bank {from} returned credit of {account} that is not out");
-                    self.halt = Some(Halt(reason));
+                Ok(item) => {
+                    self.count_in_transit(from, lane, &item);
+                    self.handle_item(from, lane, item);
                 }
                 Err(error) => self.halt = Some(Halt(format!("bank {from} sent a {error}"))),
             }
+        }
+    }
+
+    pub(super) fn handle_item(&mut self, from: BankId, lane: Lane, item: Item) {
+        match item {
+            Item::Task(place, task) => self.place_here(place, task),
+            Item::Parcel(parcel) => self.send_home(*parcel),
+            Item::Return(credit) if self.ledger.expects(&credit) => self.ledger.accept(credit),
+            Item::Cancel(account) => self.handle_cancel(account),
+            Item::Forget(account) => _ = self.cancelled.remove(&account),
+            Item::Errand(errand) => self.run_errand(errand),
+            Item::Return(credit) => {
+                let (account, ..) = credit.credit();
+                let reason = format!("bank {from} returned credit of {account} that is not out");
+                self.halt = Some(Halt(reason));
+            }
+            Item::Notice(notice) => self.handle_notice(from, lane, *notice),
         }
     }
 

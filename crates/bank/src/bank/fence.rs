@@ -11,7 +11,7 @@ use super::{Bank, Halt};
 
 impl Bank {
     pub(super) fn join(&mut self, profile: Profile) {
-        if self.identities.with_nonce(profile.nonce).is_some() {
+        if self.identities.with_nonce(profile.nonce).is_some() || self.removal(self.id).is_some() {
             return;
         }
         // A data folder has one worker at a time, so the last one is gone: why wait for its lease?

@@ -15,7 +15,7 @@ impl Bank {
         if self.scopes.contains(account) {
             return self.file_for_scope(parcel);
         }
-        if account.home() == self.id {
+        if self.directory.heir(account.home()) == self.id {
             return self.file_for_job(parcel);
         }
         let (channel, bytes) = (self.channels.with(account.home()), parcel.results_bytes());

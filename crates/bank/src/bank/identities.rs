@@ -118,6 +118,14 @@ impl Identities {
         }
     }
 
+    /// Has every worker ask again for what another bank has not sent yet: that bank may be lost.
+    pub(super) fn abandon_errands(&mut self) {
+        for identity in self.live.values_mut() {
+            identity.errands.retain(|_, shares| shares.is_some());
+            identity.errands_back += 1;
+        }
+    }
+
     pub(super) fn attend(&mut self, id: WorkerId, is_absent: bool) {
         let Some(identity) = self.live.get_mut(&id) else { return };
         let appetite = identity.absence.take().unwrap_or(identity.appetite);

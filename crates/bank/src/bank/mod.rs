@@ -22,6 +22,7 @@ mod matching;
 mod parcel;
 mod pins;
 mod placement;
+mod removal;
 mod requests;
 mod scopes;
 mod tables;
@@ -49,6 +50,7 @@ use self::jobs::Jobs;
 use self::matching::Matching;
 use self::parcel::Parcel;
 use self::pins::Pin;
+use self::removal::Removals;
 use self::scopes::{Opening, Scopes};
 use self::task::Task;
 use self::vetting::Breach;
@@ -90,6 +92,7 @@ pub struct Bank {
 
     pub(crate) directory: Directory,
     pub(crate) channels: Channels,
+    removals: Removals,
     pub(crate) events: Events,
     pub(crate) totals: Totals,
 
@@ -143,6 +146,7 @@ impl Bank {
             pins: BTreeMap::new(),
             directory: Directory::default(),
             channels: Channels::default(),
+            removals: Removals::default(),
             events: Events::new(id),
             totals: Totals::default(),
             pool: Pool::default(),
@@ -168,6 +172,7 @@ impl Bank {
                 }
                 Command::Vouched { roll_call } => self.vouched_roll_call = roll_call,
                 Command::Learn(info) => self.learn(info),
+                Command::Membership(membership) => self.hear_of(membership),
                 Command::Route { bank, open } => {
                     self.directory.route(bank, open);
                     self.matching.note_change();
@@ -184,7 +189,7 @@ impl Bank {
                 Command::Fence(worker) => self.fence(worker, "it missed its lease".into()),
                 Command::Oversized { worker, bytes } => self.refuse(worker, Breach::Commit(bytes)),
                 Command::Batch { from, lane, seq, items } => self.receive(from, lane, seq, items),
-                Command::Trim { to, batches } => self.channels.with(to).trim(batches),
+                Command::Trim { to, batches } => self.channels.trim(to, batches),
                 Command::Seal(lane) => seal[lane as usize] = true,
                 Command::Owe { to, tasks } => self.channels.with(to).owed = tasks,
                 Command::Pass(pass) => self.pass(pass),
@@ -192,9 +197,11 @@ impl Bank {
                 Command::Halt(reason) => self.halt = Some(Halt(reason)),
             }
         }
+        self.advance_removals();
         self.rematch();
         self.place_backlog();
         self.settle(&mut effects);
+        self.retire_self();
         self.share_surplus();
         seal[Lane::Credit as usize] |= std::mem::take(&mut self.is_credit_urgent);
         for lane in Lane::ALL.into_iter().filter(|&lane| seal[lane as usize]) {

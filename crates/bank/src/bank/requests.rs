@@ -62,6 +62,7 @@ impl Bank {
                 Ok(Reply::Ok)
             }
             Request::Delete(job) => self.delete(job),
+            Request::Remove(order) => self.take_order(order),
             Request::Pin { name, table, extent } => self.pin(worker, name, table, extent),
             Request::Unpin { name } => {
                 self.unpin(&name);

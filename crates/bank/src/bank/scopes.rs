@@ -13,7 +13,7 @@ use allback_protocol::{AccountId, BankId, ScopeId, codec};
 use serde::{Deserialize, Serialize};
 
 use super::Bank;
-use super::parcel::{Ending, Parcel};
+use super::parcel::{Ending, Failure, Parcel};
 use super::task::{Placed, Task};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -65,7 +65,19 @@ impl Opening {
     }
 }
 
+impl Scope {
+    pub fn shares(&self) -> impl Iterator<Item = &Share> {
+        self.continuation.iter().flat_map(Task::shares).chain(&self.tables)
+    }
+}
+
 impl Scopes {
+    /// Gives up a scope, with its continuation and results.
+    pub fn remove(&mut self, id: ScopeId) -> Option<Scope> {
+        let continuation = self.take_continuation(id);
+        Some(Scope { continuation, ..self.open.remove(&id)? })
+    }
+
     pub fn contains(&self, scope: ScopeId) -> bool {
         self.open.contains_key(&scope)
     }
@@ -107,16 +119,30 @@ impl Bank {
 
     fn open_scope(&mut self, mut continuation: Task) -> Share {
         let share = self.ledger.open();
-        let id = share.account();
-        for account in enclosing(&continuation) {
-            self.scopes.within.insert((account, id));
-            self.unswept.extend(self.cancelled.get(&account));
-        }
         continuation.since = self.events.now();
         let (outputs, tables, bytes, ending) = Default::default();
         let scope = Scope { continuation: Some(continuation), outputs, tables, bytes, ending };
-        self.scopes.open.insert(id, scope);
+        self.keep_scope(share.account(), scope);
         share
+    }
+
+    pub(super) fn keep_scope(&mut self, id: ScopeId, scope: Scope) {
+        for account in scope.continuation.iter().flat_map(enclosing) {
+            self.scopes.within.insert((account, id));
+            self.unswept.extend(self.cancelled.get(&account));
+        }
+        self.scopes.open.insert(id, scope);
+    }
+
+    /// The continuation must not run on the results that the scope has, so its job fails.
+    pub(super) fn fail_scope(&mut self, id: ScopeId, error: String) {
+        let Some(scope) = self.scopes.open.get_mut(&id) else { return };
+        scope.ending = Some(Ending::Abandoned);
+        if let Some(continuation) = &mut scope.continuation {
+            let failure = Some(Failure { errors: 0, error });
+            let job = self.ledger.split(&mut continuation.job);
+            self.send_home(Parcel { failure, ..Parcel::empty(job) });
+        }
     }
 
     /// Files a parcel's contents, and only then takes its share back.
@@ -160,9 +186,8 @@ impl Bank {
 
     /// The scope's account has closed: its continuation becomes a task like any other.
     pub(super) fn queue_continuation(&mut self, id: ScopeId) {
-        let waiting = self.scopes.take_continuation(id);
-        let Scope { outputs, tables, ending, .. } =
-            self.scopes.open.remove(&id).expect("the caller found it");
+        let Scope { continuation: waiting, outputs, tables, ending, .. } =
+            self.scopes.remove(id).expect("the caller found it");
         let Some(mut task) = waiting else {
             return tables.into_iter().for_each(|share| self.ledger.give_back(share));
         };

@@ -3,6 +3,7 @@
 use allback_credit::Share;
 use allback_protocol::commit::{self, Refusal, Reply};
 use allback_protocol::limits::MAX_PAYLOAD_BYTES;
+use allback_protocol::membership::Removal;
 use allback_protocol::message::Lane;
 use allback_protocol::nesting::Extent;
 use allback_protocol::status::EventKind;
@@ -13,6 +14,7 @@ use super::Bank;
 use super::channel::Item;
 use super::contents::{Cleanup, Contents, References};
 use super::errand::{Errand, Purpose};
+use super::identities::Identity;
 use super::parcel::Parcel;
 use super::task::Task;
 
@@ -109,6 +111,8 @@ impl Bank {
             let Some(references) = errand.take() else { return Ok(Reply::Later) };
             identity.errands.remove(&purpose);
             references
+        } else if self.directory.removal(table.home()).is_some_and(Removal::is_loss) {
+            return Err(Refusal::ContentsLost(table));
         } else {
             let share = self.ledger.split(identity.share_of(table).ok_or(Refusal::NoSuchTable)?);
             identity.errands.insert(purpose, None);
@@ -136,7 +140,9 @@ impl Bank {
                 self.channels.with(worker.bank).push(Lane::Work, &Item::Errand(errand));
             }
             Errand::Back { worker, purpose, references } => {
-                match self.identities.live.get_mut(&worker) {
+                // An errand that was abandoned and made again comes back twice.
+                let awaits = |it: &&mut Identity| matches!(it.errands.get(&purpose), Some(None));
+                match self.identities.live.get_mut(&worker).filter(awaits) {
                     Some(identity) => {
                         identity.errands.insert(purpose, Some(references));
                         identity.errands_back += 1;

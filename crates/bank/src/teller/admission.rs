@@ -1,6 +1,7 @@
 //! Answers a hello: welcomes the caller, turns it away, or learns from it that data was lost.
 
 use allback_protocol::link::{LinkId, Time};
+use allback_protocol::membership::Removal;
 use allback_protocol::message::{Caller, FromBank, Hello, Lane};
 use allback_protocol::{BankId, ClusterId, WorkerId};
 
@@ -50,6 +51,18 @@ impl Lead {
         let (Some(cluster), Some(hello)) = (desk.bank.cluster, desk.links.hello(link)) else {
             return;
         };
+        let bank = &desk.bank;
+        if let Caller::Bank { info, .. } = &hello.caller {
+            // A new bank must know who is out before it is enrolled, or it might trade with them.
+            let is_out = bank.removal(info.id).is_some_and(Removal::is_out);
+            desk.links.send(link, &FromBank::Membership(bank.directory.membership().clone()));
+            if is_out {
+                return desk.links.close(link);
+            }
+        } else if bank.removal(bank.id).is_some() && !matches!(hello.caller, Caller::Reader) {
+            desk.links.send(link, &FromBank::Move);
+        }
+        let Some(hello) = desk.links.hello(link) else { return };
         let standing = match judge(&desk.bank, hello) {
             Ok(standing) => standing,
             Err(Denial::Stranger(reason)) => {
@@ -120,6 +133,9 @@ fn judge(bank: &Bank, hello: &Hello) -> Result<Standing, Denial> {
             Ok(Standing::Worker(worker))
         }
         Caller::Bank { info, batches, received } => {
+            if bank.directory.get(info.id).is_none() && !bank.directory.admits_banks() {
+                return Err(Denial::Stranger("no bank can join while another is removed".into()));
+            }
             let listed =
                 bank.directory.get(info.id).is_some_and(|route| route.info.nonce == info.nonce);
             if !listed || info.id == bank.id {

@@ -17,6 +17,7 @@ mod planner;
 mod proposals;
 mod queries;
 mod readers;
+mod removals;
 mod spread;
 mod tables;
 mod term;

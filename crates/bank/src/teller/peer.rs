@@ -81,7 +81,9 @@ impl Peer {
 
     /// Whether it has only batches that `bank` remembers sending, and knows no bank that `bank` forgot.
     pub fn vouches(&self, bank: &Bank) -> bool {
-        let all_listed = |ids: &Vec<BankId>| ids.iter().all(|&id| bank.directory.get(id).is_some());
+        let is_known =
+            |&id: &BankId| bank.directory.get(id).is_some() || bank.removal(id).is_some();
+        let all_listed = |ids: &Vec<BankId>| ids.iter().all(is_known);
         self.outgoing.is_some() && self.knows.as_ref().is_some_and(all_listed)
     }
 

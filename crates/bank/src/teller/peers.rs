@@ -65,6 +65,7 @@ impl Lead {
             }
             ToBank::Hosts(hosts) => self.planner.hear(from, hosts, now),
             ToBank::LeadOn(host) => desk.successors.choose(&host, now),
+            ToBank::Membership(membership) => self.handle_membership(desk, membership),
             ToBank::Roster(roster) => self.handle_roster(from, roster),
             ToBank::FromWorker(worker, message) => {
                 self.pass_to_catalog(desk, worker, desk.bank.id, message, now)
@@ -106,6 +107,7 @@ impl Lead {
                     peer.send_batches(channel, now);
                 }
             }
+            FromBank::Membership(membership) => self.handle_membership(desk, membership),
             FromBank::TurnedAway(reason) => {
                 tracing::error!(%reason, "bank {id} turned this bank away")
             }
@@ -155,6 +157,7 @@ impl Lead {
                 self.proposals.push(&Command::Route { bank: id, open });
             }
             if peer.told_directory.replace(bank.directory.version) != Some(bank.directory.version) {
+                peer.dialer.send(&ToBank::Membership(bank.directory.membership().clone()), now);
                 peer.dialer.send(&ToBank::Directory(bank.directory.infos()), now);
             }
             if let (false, Some(roster)) = (peer.has_roster, self.rosters.get(&bank.id)) {

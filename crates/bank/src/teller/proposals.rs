@@ -92,7 +92,8 @@ impl Proposals {
     pub fn handle_applied(&mut self, bank: &Bank, now: Time) -> Vec<Waiter> {
         for lane in Lane::ALL {
             let (index, sealed) = (lane as usize, sealed(bank, lane));
-            let batches = sealed - std::mem::replace(&mut self.sealed[index], sealed);
+            // The sum falls when the channel to a removed bank is dropped.
+            let batches = sealed.saturating_sub(std::mem::replace(&mut self.sealed[index], sealed));
             if self.paces[index].ready_at() <= now + MAX_DEBT[index] {
                 self.paces[index].spend(
                     BATCH_INTERVAL[index] * batches as u32,

@@ -61,6 +61,7 @@ impl Lead {
         let status = |id| jobs.get(id).map(|job| job.status(*id));
         Some(match query {
             &Query::Referral { wish, disk } => {
+                let wish = wish.filter(|&wish| bank.removal(wish).is_none());
                 let referred = wish.unwrap_or_else(|| self.refer(desk, disk, now));
                 Answer::Banks(vec![bank.directory.get(referred)?.info.clone()])
             }
@@ -71,6 +72,7 @@ impl Lead {
                 Answer::Explanation(explanation)
             }
             Query::Directory => Answer::Banks(bank.directory.infos()),
+            Query::Membership => Answer::Membership(bank.directory.membership().clone()),
             Query::Status => Answer::Status(Box::new(self.status(desk)), waits::of(self, desk)),
             Query::Jobs { from } => {
                 let rest = from.map_or(jobs.range(..), |from| jobs.range(from..)).take(PAGE_ITEMS);
@@ -106,7 +108,8 @@ impl Lead {
 
     /// The bank that the disk was last seen at, or else the one with the fewest workers.
     fn refer(&mut self, desk: &Desk, disk: Option<DiskId>, now: Time) -> BankId {
-        let mut rosters = self.rosters.iter();
+        let stays = |bank: &BankId| desk.bank.removal(*bank).is_none();
+        let mut rosters = self.rosters.iter().filter(|(bank, _)| stays(bank));
         if let Some((&bank, _)) =
             rosters.find(|(_, roster)| roster.iter().any(|(_, known)| Some(known.id) == disk))
         {
@@ -122,8 +125,14 @@ impl Lead {
             let referred = referrals.get(bank).map_or(0, VecDeque::len);
             self.rosters.get(bank).map_or(0, Vec::len) + referred
         };
-        let bank =
-            desk.bank.directory.ids().filter(reachable).min_by_key(workers).unwrap_or(desk.bank.id);
+        let bank = desk
+            .bank
+            .directory
+            .ids()
+            .filter(stays)
+            .filter(reachable)
+            .min_by_key(workers)
+            .unwrap_or(desk.bank.id);
         referrals.entry(bank).or_default().push_back((now, disk));
         bank
     }

@@ -41,6 +41,7 @@ impl Lead {
         message: ToCatalog,
         now: Time,
     ) {
+        let home = desk.bank.directory.heir(home);
         if home == desk.bank.id {
             self.librarian.handle_message(from, message, &desk.bank.catalog, now);
             self.serve_librarian(desk, now);

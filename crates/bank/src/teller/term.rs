@@ -69,6 +69,7 @@ impl Lead {
 
     /// Tells everyone what the last entry means for them.
     pub fn handle_applied(&mut self, desk: &mut Desk, effects: Vec<Effect>, now: Time) {
+        self.drop_removed_peers(desk);
         for waiter in self.proposals.handle_applied(&desk.bank, now) {
             match waiter {
                 Waiter::Hello(link) => self.admit(desk, link, now),
@@ -97,6 +98,7 @@ impl Lead {
             self.list_self(desk);
             desk.links.waiting().into_iter().for_each(|link| self.consider(desk, link));
             self.count_leases(desk, listened);
+            self.move_workers(desk);
             self.update_roster(desk);
             self.resolve_doubt(desk, now);
             self.tend_peers(desk, now);

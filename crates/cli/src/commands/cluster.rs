@@ -152,6 +152,9 @@ fn event_json(event: &Event) -> Value {
             json!({ "event": "table_freed", "table": table.to_string() })
         }
         EventKind::CleanupFailed { error } => json!({ "event": "cleanup_failed", "error": error }),
+        EventKind::Removal { bank, stage } => {
+            json!({ "event": "removal", "removed": bank, "stage": stage })
+        }
         EventKind::Verdict { job, name, verdict } => {
             let mut json = json!({ "event": "verdict", "job": job.to_string(), "name": name });
             job::add_verdict(&mut json, verdict);

@@ -57,6 +57,10 @@ impl Worker {
             Some(FromBank::AskAgain) => self.requests.extend(self.put_off.drain(..)),
             Some(FromBank::Catalog(message)) => self.events.push_back(Event::Catalog(message)),
             Some(FromBank::TurnedAway(reason)) => self.events.push_back(Event::TurnedAway(reason)),
+            Some(FromBank::Move) => {
+                self.is_moving = true;
+                self.drain();
+            }
             Some(FromBank::Fenced) => {
                 self.stage = Stage::Ended;
                 self.events.push_back(Event::Fenced);

@@ -29,6 +29,7 @@ pub struct Worker {
     /// How many running tasks have stepped off their threads.
     aside: u32,
     stage: Stage,
+    is_moving: bool,
     cancelled: Vec<AccountId>,
     requests: VecDeque<Asked>,
     /// Requests that the bank cannot answer until another bank has.
@@ -133,6 +134,7 @@ impl Worker {
             timing: Timing::new(slots, cores),
             aside: 0,
             stage: Stage::Working,
+            is_moving: false,
             cancelled: Vec::new(),
             requests: VecDeque::new(),
             put_off: Vec::new(),
@@ -176,6 +178,17 @@ impl Worker {
     /// Leaves without waiting for running tasks. They will run again elsewhere.
     pub fn leave(&mut self) {
         self.stage = self.stage.max(Stage::Leaving);
+    }
+
+    /// Whether its bank is being removed, so that the next identity must be at another.
+    pub fn is_moving(&self) -> bool {
+        self.is_moving
+    }
+
+    /// Ends the identity without a word from its bank, which is out of reach and being removed.
+    pub fn desert(&mut self) {
+        (self.is_moving, self.stage) = (true, Stage::Ended);
+        self.events.push_back(Event::Fenced);
     }
 
     fn free_slots(&self) -> usize {

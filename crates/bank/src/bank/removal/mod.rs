@@ -1,0 +1,251 @@
+//! Takes a bank out of the cluster: a live one by `retirement`, a lost one by a `census`.
+//!
+//! The first bank decides each step, and is the heir: it ends up with the books of the removed bank,
+//! and with all that is addressed to it. Every step follows from replicated state, so one that is
+//! interrupted goes on by itself. `journal/removing-banks.md` has the reasons.
+
+mod census;
+mod retirement;
+
+use allback_credit::{Credit, Loss, Recount};
+use allback_protocol::commit::{Refusal, Reply};
+use allback_protocol::membership::{Membership, Order, Removal};
+use allback_protocol::message::Lane;
+use allback_protocol::status::EventKind;
+use allback_protocol::{AccountId, BankId};
+use serde::{Deserialize, Serialize};
+
+use self::census::Census;
+use self::retirement::{Bequest, Retirement};
+use super::channel::Item;
+use super::{Bank, Halt};
+
+/// Every bank keeps all that was ever written off, and sends it in one frame.
+const MAX_WRITTEN_OFF: usize = 100_000;
+
+/// A bank's part in the removals that are under way.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Removals {
+    retirement: Retirement,
+    census: Option<Census>,
+    /// Obeyed at the end of the entry, when no credit is in anyone's hands. Empty between entries.
+    #[serde(skip)]
+    orders: Vec<Order>,
+}
+
+/// What banks tell each other about a removal, in order with their tasks and credit.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Notice {
+    /// From a retiring bank to the first: its last worker has gone.
+    Vacated,
+    /// To a retiring bank: no more tasks or credit will come in this lane.
+    Last,
+    /// From a retiring bank to the first: one of its accounts.
+    Bequest(Box<Bequest>),
+    /// From a retiring bank to the first: all that it ever sent has arrived.
+    Finished,
+    /// The sender has counted its credit. What follows in this lane was in that count.
+    Counted(Membership),
+    /// To the first bank: a part of the sender's count, or with none, the end of it.
+    Count { number: usize, part: Option<Recount> },
+    /// From the first bank to an account's home: what it lost with these banks.
+    Loss(Loss, Vec<BankId>),
+    /// From the first bank: of a removed bank's scopes, just these are still being cancelled.
+    Cancelled { home: BankId, scopes: Vec<AccountId> },
+}
+
+impl Notice {
+    pub fn credit_held(&self) -> Vec<Credit> {
+        match self {
+            Notice::Bequest(bequest) => bequest.credit_held(),
+            Notice::Loss(loss, _) => loss.credit_held().collect(),
+            _ => Vec::new(),
+        }
+    }
+
+    pub fn credit_out(&self) -> Vec<Credit> {
+        match self {
+            Notice::Bequest(bequest) => bequest.credit_out(),
+            Notice::Loss(loss, _) => vec![loss.credit_out()],
+            _ => Vec::new(),
+        }
+    }
+}
+
+impl Bank {
+    /// How far the removal of `bank` has come, as far as this bank knows.
+    pub fn removal(&self, bank: BankId) -> Option<Removal> {
+        self.directory.removal(bank)
+    }
+
+    /// Takes an operator's order, at the first bank.
+    pub(super) fn take_order(&mut self, order: Order) -> Result<Reply, Refusal> {
+        match &order {
+            Order::Retire(bank) | Order::WriteOffBank(bank) => {
+                if *bank == BankId::FIRST {
+                    return Err(Refusal::FirstBankStays);
+                }
+                if self.directory.get(*bank).is_none() && self.removal(*bank).is_none() {
+                    return Err(Refusal::NoSuchBank);
+                }
+            }
+            Order::WriteOffBytes(more) => {
+                let both = [more, &self.directory.membership().written_off];
+                let count: usize = both.iter().map(|it| it.disks.len() + it.tables.len()).sum();
+                if count > MAX_WRITTEN_OFF {
+                    return Err(Refusal::TooMuchWrittenOff);
+                }
+            }
+        }
+        self.removals.orders.push(order);
+        Ok(Reply::Ok)
+    }
+
+    /// Takes the steps that an entry has made possible, before its accounts are settled.
+    pub(super) fn advance_removals(&mut self) {
+        for order in std::mem::take(&mut self.removals.orders) {
+            self.obey(order);
+        }
+        self.conclude_census();
+        self.direct_retirements();
+        self.forward_parked();
+    }
+
+    fn obey(&mut self, order: Order) {
+        match order {
+            Order::Retire(bank) if self.removal(bank).is_none() => {
+                self.decide(&[bank], Removal::Draining)
+            }
+            Order::WriteOffBank(bank) if !self.removal(bank).is_some_and(Removal::is_out) => {
+                self.decide(&[bank], Removal::Recounting)
+            }
+            Order::WriteOffBytes(more) => {
+                let mut membership = self.directory.next_membership();
+                membership.written_off.disks.extend(more.disks);
+                membership.written_off.tables.extend(more.tables);
+                self.adopt(membership);
+            }
+            Order::Retire(_) | Order::WriteOffBank(_) => {}
+        }
+    }
+
+    /// At the first bank: moves the removal of `banks` on to `stage`.
+    fn decide(&mut self, banks: &[BankId], stage: Removal) {
+        let mut membership = self.directory.next_membership();
+        for &bank in banks {
+            membership.removals.insert(bank, stage);
+            self.events.push(EventKind::Removal { bank, stage });
+        }
+        self.adopt(membership);
+    }
+
+    /// Takes the first bank's decisions from another bank, which may have them at second hand.
+    pub(super) fn hear_of(&mut self, membership: Membership) {
+        if membership.version <= self.directory.membership().version {
+            return;
+        }
+        if self.id == BankId::FIRST {
+            let reason = "it has lost state that it acknowledged (it forgot a removal)";
+            self.halt = Some(Halt(reason.into()));
+        } else {
+            self.adopt(membership);
+        }
+    }
+
+    fn adopt(&mut self, membership: Membership) {
+        let before = self.directory.adopt(membership.clone());
+        if let Some(stage) = self.removal(self.id).filter(|stage| stage.is_out()) {
+            let fate = if stage.is_loss() { Removal::WrittenOff } else { stage };
+            let advice = "stop its replicas for good, and give a new bank a new number";
+            self.halt = Some(Halt(format!("bank {} {fate}: {advice}", self.id)));
+            return;
+        }
+        let own = self.id;
+        membership.banks.iter().filter(|it| it.id != own).for_each(|it| self.learn(it.clone()));
+        self.matching.note_change();
+        self.catalog.write_off(membership.written_off.clone());
+        for (&bank, &stage) in &membership.removals {
+            if bank != own && before.removals.get(&bank) != Some(&stage) {
+                self.part_from(bank, stage);
+            }
+        }
+        if membership.at(Removal::Recounting).next().is_none() {
+            self.removals.census = None;
+        } else if membership.losses() > before.losses() {
+            self.begin_census();
+        }
+    }
+
+    /// Another bank's removal has reached `stage`.
+    fn part_from(&mut self, bank: BankId, stage: Removal) {
+        if stage == Removal::HandingOver {
+            self.channels.push_in_both_lanes(bank, &Notice::Last.into());
+            self.channels.park(bank);
+        } else if stage.is_out() {
+            self.channels.close(bank);
+        }
+        if stage.is_complete() && self.id == BankId::FIRST {
+            self.ledger.inherit(bank);
+            self.catalog.inherit(bank);
+            // Errands to that bank now end here, and so do the answers for workers of this one.
+            self.channels.park(self.id);
+            // The bank may have closed a cancelled scope, and not told everyone.
+            let is_over = |id: &AccountId| id.home() == bank && !self.scopes.contains(*id);
+            self.cancelled.retain(|id| !is_over(id) || self.catalog.is_orphan(*id));
+            let scopes = self.cancelled.iter().copied().filter(|id| id.home() == bank).collect();
+            self.broadcast(&Notice::Cancelled { home: bank, scopes }.into());
+        }
+    }
+
+    /// Passes on to the heir what was addressed to banks whose removal is complete.
+    fn forward_parked(&mut self) {
+        for (lane, item) in self.channels.take_parked(&self.directory) {
+            match item {
+                // The heir has had its own.
+                Item::Cancel(_) | Item::Forget(_) => {}
+                item if self.id == BankId::FIRST => self.handle_item(self.id, lane, item),
+                item => self.channels.with(BankId::FIRST).push(lane, &item),
+            }
+        }
+    }
+
+    pub(super) fn handle_notice(&mut self, from: BankId, lane: Lane, notice: Notice) {
+        match notice {
+            Notice::Vacated => self.removals.retirement.vacated(from),
+            Notice::Last => self.removals.retirement.heard_last(from, lane),
+            Notice::Bequest(bequest) => self.accept_bequest(*bequest),
+            Notice::Finished => self.removals.retirement.finished(from),
+            Notice::Counted(membership) => {
+                let number = membership.losses();
+                self.hear_of(membership);
+                self.handle_counted(from, lane, number);
+            }
+            Notice::Count { number, part } => self.handle_count(from, number, part),
+            Notice::Loss(loss, banks) => self.bear(loss, &banks),
+            Notice::Cancelled { home, scopes } => {
+                self.cancelled.retain(|id| id.home() != home);
+                scopes.into_iter().for_each(|scope| self.handle_cancel(scope));
+            }
+        }
+    }
+
+    fn tell_first_bank(&mut self, notice: Notice) {
+        if self.id == BankId::FIRST {
+            self.handle_notice(self.id, Lane::Credit, notice);
+        } else {
+            self.channels.with(BankId::FIRST).push(Lane::Credit, &notice.into());
+        }
+    }
+
+    /// The lanes that come in from the other members.
+    fn incoming_lanes(&self) -> impl Iterator<Item = (BankId, Lane)> {
+        let others = self.directory.ids().filter(|&bank| bank != self.id);
+        others.flat_map(|bank| Lane::ALL.map(|lane| (bank, lane)))
+    }
+}
+
+impl From<Notice> for Item {
+    fn from(notice: Notice) -> Item {
+        Item::Notice(Box::new(notice))
+    }
+}

@@ -1,0 +1,172 @@
+//! A live bank leaves, and nothing is lost.
+//!
+//! Its workers move first, while it goes on as usual. Then every other bank sends it a last word in
+//! each lane, and parks whatever else it has for it. With nothing more to come, it sends its tasks and
+//! accounts to the first bank. Once all that it sent has arrived, what was parked goes there too.
+
+use std::collections::BTreeSet;
+
+use allback_catalog::Record;
+use allback_credit::{Books, Credit, Share};
+use allback_protocol::BankId;
+use allback_protocol::membership::Removal;
+use allback_protocol::message::Lane;
+use allback_protocol::task::Place;
+use serde::{Deserialize, Serialize};
+
+use super::Notice;
+use crate::Bank;
+use crate::bank::channel::Item;
+use crate::bank::contents::Contents;
+use crate::bank::scopes::Scope;
+
+/// How many waiting tasks one entry sends away, so that no entry takes long.
+const TASKS_PER_ENTRY: usize = 32_000;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Retirement {
+    /// At the retiring bank: what it has told the first bank so far.
+    told: Told,
+    /// At the retiring bank: the lanes in which nothing more will come.
+    ended: BTreeSet<(BankId, Lane)>,
+    /// At the first bank: who has said `Vacated`, and waits for its turn.
+    vacated: BTreeSet<BankId>,
+    /// At the first bank: who has said `Finished`.
+    finished: BTreeSet<BankId>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+enum Told {
+    #[default]
+    Nothing,
+    Vacated,
+    Bequests,
+    Finished,
+}
+
+/// All that a retiring bank keeps for one account. It travels whole, so that if the bank is lost half
+/// way, each account has either moved or not.
+#[derive(Debug, Serialize, Deserialize)]
+pub(in crate::bank) struct Bequest {
+    books: Books,
+    record: Option<Record>,
+    contents: Option<Contents>,
+    scope: Option<Scope>,
+}
+
+impl Retirement {
+    pub fn vacated(&mut self, bank: BankId) {
+        self.vacated.insert(bank);
+    }
+
+    pub fn heard_last(&mut self, from: BankId, lane: Lane) {
+        self.ended.insert((from, lane));
+    }
+
+    pub fn finished(&mut self, bank: BankId) {
+        self.finished.insert(bank);
+    }
+}
+
+impl Bequest {
+    pub fn credit_held(&self) -> Vec<Credit> {
+        let contained = self.contents.iter().flat_map(Contents::shares);
+        let shares = contained.chain(self.scope.iter().flat_map(Scope::shares));
+        shares.chain(self.books.pledges()).map(Share::credit).collect()
+    }
+
+    pub fn credit_out(&self) -> Vec<Credit> {
+        self.books.credit_out().collect()
+    }
+}
+
+impl Bank {
+    /// At the first bank: lets one bank at a time hand over, since each must have passed on all that
+    /// it has parked. A census needs the same members from its start to its end, so it goes first.
+    pub(super) fn direct_retirements(&mut self) {
+        if self.removals.census.is_some() {
+            return;
+        }
+        while let Some(bank) = self.removals.retirement.finished.pop_first() {
+            if self.removal(bank) == Some(Removal::HandingOver) {
+                self.decide(&[bank], Removal::Retired);
+            }
+        }
+        while self.directory.admits_banks()
+            && let Some(bank) = self.removals.retirement.vacated.pop_first()
+        {
+            if self.removal(bank) == Some(Removal::Draining) {
+                self.decide(&[bank], Removal::HandingOver);
+            }
+        }
+    }
+
+    /// Goes on with this bank's own retirement, as far as it can. Its accounts must have been settled.
+    pub(in crate::bank) fn retire_self(&mut self) {
+        while self.removal(self.id).is_some()
+            && let Some(told) = self.take_next_step()
+        {
+            self.removals.retirement.told = told;
+        }
+    }
+
+    fn take_next_step(&mut self) -> Option<Told> {
+        let Retirement { told, ended, .. } = &self.removals.retirement;
+        let is_cut_off = || self.incoming_lanes().all(|lane| ended.contains(&lane));
+        let is_its_turn =
+            self.removal(self.id) == Some(Removal::HandingOver) && self.removals.census.is_none();
+        match told {
+            Told::Nothing if self.identities.live.is_empty() => {
+                self.tell_first_bank(Notice::Vacated);
+                Some(Told::Vacated)
+            }
+            Told::Vacated if is_its_turn && is_cut_off() => self.send_tasks_away().then(|| {
+                self.bequeath();
+                Told::Bequests
+            }),
+            Told::Bequests if self.channels.are_empty() => {
+                self.tell_first_bank(Notice::Finished);
+                Some(Told::Finished)
+            }
+            _ => None,
+        }
+    }
+
+    /// Says whether none are left.
+    fn send_tasks_away(&mut self) -> bool {
+        let heir = self.channels.with(BankId::FIRST);
+        let queues = self.matching.queues_mut().map(|(_, tasks)| tasks).chain([&mut self.surplus]);
+        let waiting = queues.flat_map(|tasks| std::iter::from_fn(|| tasks.pop_next()));
+        for task in waiting.take(TASKS_PER_ENTRY) {
+            heir.push(Lane::Work, &Item::Task(Place::Anywhere, task));
+        }
+        self.surplus.len() + self.matching.len() == 0 && self.backlog.is_empty()
+    }
+
+    fn bequeath(&mut self) {
+        self.seal(Lane::Credit);
+        self.forward_parked();
+        // An empty catalog knows of no table that has closed, so it has no copy deleted.
+        let mut catalog = std::mem::take(&mut self.catalog);
+        for books in self.ledger.bequeath() {
+            let account = books.account();
+            let (record, contents) = (catalog.close(account), self.contents.remove(&account));
+            let scope = self.scopes.remove(account);
+            let bequest = Bequest { books, record, contents, scope };
+            self.tell_first_bank(Notice::Bequest(bequest.into()));
+        }
+    }
+
+    /// The account cannot close here until the retirement is complete: its returns are parked.
+    pub(super) fn accept_bequest(&mut self, Bequest { books, record, contents, scope }: Bequest) {
+        let account = books.account();
+        self.ledger.adopt(books);
+        if record.is_some() {
+            self.catalog.adopt(account, record);
+        }
+        self.contents.extend(contents.map(|contents| (account, contents)));
+        if let Some(scope) = scope {
+            self.keep_scope(account, scope);
+        }
+    }
+}
