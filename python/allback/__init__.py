@@ -20,6 +20,7 @@ from ._client import Client, Job, JobStatus, Outcome
 from ._context import Context
 from ._local import LocalCluster
 from ._native import TableRef
+from ._tables import TableWriter
 from ._task import Task, task
 from .errors import (
     AllbackError,
@@ -49,6 +50,7 @@ __all__ = [
     "Outcome",
     "Refused",
     "TableRef",
+    "TableWriter",
     "TablesFull",
     "Task",
     "UncountedReference",

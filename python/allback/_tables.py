@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import io
+import os
 from collections.abc import Iterable
 from typing import TYPE_CHECKING
 
@@ -13,6 +15,32 @@ if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
 
 
+# A writer takes a buffer in pieces of this size, so that it never copies much.
+_PIECE_BYTES = 1 << 20
+
+
+class TableWriter(io.RawIOBase):
+    """A binary file to write a table's bytes to, and then to give to `put`.
+
+    It holds a few megabytes. The rest waits on this node's disk.
+    """
+
+    def __init__(self, native: _native.Writer) -> None:
+        self._native = native
+
+    def writable(self) -> bool:
+        return True
+
+    def write(self, data: ReadableBuffer, /) -> int:
+        view = memoryview(data)
+        if not view.nbytes:
+            return 0
+        view = view.cast("B") if view.c_contiguous else memoryview(view.tobytes())
+        for start in range(0, len(view), _PIECE_BYTES):
+            self._native.write(view[start : start + _PIECE_BYTES].tobytes())
+        return len(view)
+
+
 class Tables:
     """Makes and reads tables."""
 
@@ -20,12 +48,27 @@ class Tables:
 
     _native: _native.Client | _native.Context
 
-    def put(self, data: ReadableBuffer, references: Iterable[TableRef] = ()) -> TableRef:
+    def put(
+        self,
+        data: ReadableBuffer | os.PathLike[str] | TableWriter,
+        references: Iterable[TableRef] = (),
+    ) -> TableRef:
         """Makes a table of some bytes, or of an array's. It returns once they are saved.
 
+        They need not fit in memory: `data` may be a file's `pathlib.Path`, or a `writer`.
         The table keeps those in `references` for as long as it lasts.
         """
-        return self._native.put(_to_bytes(data), list(references))
+        if type(data) is bytes or isinstance(data, os.PathLike):
+            return self._native.put(data, list(references))
+        if not isinstance(data, TableWriter):
+            # It could change while it is being saved.
+            buffer, data = data, self.writer()
+            data.write(buffer)
+        return self._native.put(data._native, list(references))
+
+    def writer(self) -> TableWriter:
+        """Starts on the bytes of a table that is made a piece at a time."""
+        return TableWriter(self._native.writer())
 
     def references(self, table: TableRef) -> list[TableRef]:
         """The references that a table was put with, in order."""
@@ -48,8 +91,3 @@ class Tables:
     def read(self, table: TableRef, start: int, stop: int) -> bytes:
         """A table's bytes from `start` up to `stop`. It fetches only the chunks that they are in."""
         return self._native.read(table, start, stop)
-
-
-def _to_bytes(data: ReadableBuffer) -> bytes:
-    """Copies whatever could change while it is being saved."""
-    return data if type(data) is bytes else memoryview(data).tobytes()

@@ -7,17 +7,16 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
 
-use allback::{Bytes, ClientOptions, Error, JobId};
+use allback::{ClientOptions, Error, JobId};
 use parking_lot::Mutex;
 use pyo3::exceptions::PyStopIteration;
 use pyo3::prelude::*;
-use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::{PyBytes, PyMemoryView};
 use serde::Serialize;
 
 use crate::error::{AllbackError, raise};
 use crate::output::Output;
-use crate::table::{self, TableRef};
+use crate::table::{self, Given, TableRef, Writer};
 use crate::task::Call;
 
 /// Empty once it is closed. Statuses reach Python as JSON.
@@ -80,12 +79,16 @@ impl Client {
         self.call(py, |client| client.status().map(json))
     }
 
-    fn put(&self, py: Python, bytes: PyBackedBytes, inner: Vec<TableRef>) -> PyResult<TableRef> {
-        let (bytes, inner) = (Bytes::from_owner(bytes), table::unwrap(inner));
+    fn put(&self, py: Python, given: Given, inner: Vec<TableRef>) -> PyResult<TableRef> {
+        let (bytes, inner) = (given.into_bytes(py)?, table::unwrap(inner));
         let put = move |client: &allback::Client| {
             if inner.is_empty() { client.put(bytes) } else { client.put_with(bytes, &inner) }
         };
         self.call(py, put).map(TableRef)
+    }
+
+    fn writer(&self, py: Python) -> PyResult<Writer> {
+        self.call(py, |client| client.writer()).map(Writer::new)
     }
 
     fn put_object(&self, py: Python, location: String, cleanup: Call) -> PyResult<TableRef> {

@@ -3,17 +3,16 @@
 use std::ptr::NonNull;
 use std::sync::OnceLock;
 
+use allback::Error;
 use allback::limits::MAX_NAME_BYTES;
-use allback::{Bytes, Error};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
-use pyo3::pybacked::PyBackedBytes;
 use pyo3::sync::OnceLockExt;
 use pyo3::types::{PyBytes, PyDict, PyMemoryView};
 
 use crate::error::{AllbackError, raise};
 use crate::output::Output;
-use crate::table::{self, TableRef};
+use crate::table::{self, Given, TableRef, Writer};
 use crate::task::{Call, Child};
 
 #[pyclass(frozen, module = "allback._native")]
@@ -107,13 +106,17 @@ impl Context {
         self.wait(py, |cx| cx.flush(name))
     }
 
-    fn put(&self, py: Python, bytes: PyBackedBytes, inner: Vec<TableRef>) -> PyResult<TableRef> {
-        let (bytes, inner) = (Bytes::from_owner(bytes), table::unwrap(inner));
+    fn put(&self, py: Python, given: Given, inner: Vec<TableRef>) -> PyResult<TableRef> {
+        let (bytes, inner) = (given.into_bytes(py)?, table::unwrap(inner));
         self.wait(
             py,
             |cx| if inner.is_empty() { cx.put(bytes) } else { cx.put_with(bytes, &inner) },
         )
         .map(TableRef)
+    }
+
+    fn writer(&self, py: Python) -> PyResult<Writer> {
+        self.with(py, |cx| Ok(cx.writer())).map(Writer::new)
     }
 
     fn put_object(&self, py: Python, location: String, cleanup: Call) -> PyResult<TableRef> {

@@ -18,7 +18,9 @@ pub(crate) fn raise(error: Error) -> PyErr {
     match error {
         Error::Fenced => Fenced::new_err(text),
         Error::Cancelled => Cancelled::new_err(text),
-        Error::Table(StoreError::TablesFull { .. }) => TablesFull::new_err(text),
+        Error::Table(StoreError::TablesFull { .. } | StoreError::NoSpool(_)) => {
+            TablesFull::new_err(text)
+        }
         Error::Refused(Refusal::NoSuchJob | Refusal::NoSuchTable) => NotFound::new_err(text),
         Error::Refused(_) => Refused::new_err(text),
         Error::Table(StoreError::Stalled { .. })
@@ -28,9 +30,9 @@ pub(crate) fn raise(error: Error) -> PyErr {
         Error::Oversized(_)
         | Error::BadName(_)
         | Error::OverLimit(_)
-        | Error::Table(StoreError::OverBudget { .. } | StoreError::OutOfRange { .. }) => {
-            PyValueError::new_err(text)
-        }
+        | Error::Table(
+            StoreError::OverBudget { .. } | StoreError::OutOfRange { .. } | StoreError::TooLarge(_),
+        ) => PyValueError::new_err(text),
         _ => AllbackError::new_err(text),
     }
 }

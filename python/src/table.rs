@@ -1,9 +1,15 @@
 //! Table references, and tables as buffers.
 
 use std::ffi::c_int;
+use std::io::Write;
+use std::path::PathBuf;
 
+use allback::{Bytes, TableBytes, TableWriter};
+use parking_lot::Mutex;
+use pyo3::exceptions::PyValueError;
 use pyo3::ffi;
 use pyo3::prelude::*;
+use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::PyMemoryView;
 
 use crate::error::UncountedReference;
@@ -68,6 +74,48 @@ pub(crate) fn wrap(tables: Vec<allback::TableRef>) -> Vec<TableRef> {
 
 pub(crate) fn unwrap(tables: Vec<TableRef>) -> Vec<allback::TableRef> {
     tables.into_iter().map(|table| table.0).collect()
+}
+
+/// Takes a table's bytes a piece at a time. It is empty once it has been put.
+#[pyclass(frozen, module = "allback._native")]
+pub(crate) struct Writer(Mutex<Option<TableWriter>>);
+
+#[pymethods]
+impl Writer {
+    fn write(&self, py: Python, bytes: PyBackedBytes) -> PyResult<()> {
+        py.detach(|| Ok(self.0.lock().as_mut().ok_or_else(was_put)?.write_all(&bytes)?))
+    }
+}
+
+impl Writer {
+    pub fn new(writer: TableWriter) -> Writer {
+        Writer(Mutex::new(Some(writer)))
+    }
+}
+
+/// What `put` takes.
+#[derive(FromPyObject)]
+pub(crate) enum Given {
+    Bytes(PyBackedBytes),
+    Written(Py<Writer>),
+    File(PathBuf),
+}
+
+impl Given {
+    pub fn into_bytes(self, py: Python) -> PyResult<TableBytes> {
+        match self {
+            Given::Bytes(bytes) => Ok(Bytes::from_owner(bytes).into()),
+            Given::Written(writer) => {
+                let writer = writer.get();
+                py.detach(|| Ok(writer.0.lock().take().ok_or_else(was_put)?.into()))
+            }
+            Given::File(path) => Ok(py.detach(|| TableBytes::file(path))?),
+        }
+    }
+}
+
+fn was_put() -> PyErr {
+    PyValueError::new_err("this writer's table has been put")
 }
 
 /// A read-only view of the node's one copy. It stays mapped until the last view of it is gone.

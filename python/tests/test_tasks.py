@@ -61,6 +61,20 @@ def test_numpy_views_a_table_in_place(cluster):
     assert view.sum() == 1e6
 
 
+def test_files_and_writers_become_tables(cluster, tmp_path):
+    numbers = np.arange(1_500_000)
+    (tmp_path / "numbers").write_bytes(numbers.tobytes())
+    assert cluster.map(cluster.put(tmp_path / "numbers")) == numbers.tobytes()
+    assert cluster.map(cluster.put(numbers)) == numbers.tobytes()
+    writer = cluster.writer()
+    pickle.dump(numbers, writer)
+    assert (pickle.loads(cluster.map(cluster.put(writer))) == numbers).all()
+    with pytest.raises(ValueError, match="has been put"):
+        writer.write(b"more")
+    with pytest.raises(FileNotFoundError):
+        cluster.put(tmp_path / "missing")
+
+
 def test_a_reference_cannot_be_pickled_elsewhere(cluster):
     with pytest.raises(allback.UncountedReference, match="pin it"):
         pickle.dumps([cluster.put(b"x")])

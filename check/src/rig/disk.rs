@@ -46,6 +46,14 @@ impl Disk {
         Ok(())
     }
 
+    pub fn freeze(&self) -> Result<()> {
+        system(&format!("fsfreeze --freeze {}", self.root), "")
+    }
+
+    pub fn thaw(&self) -> Result<()> {
+        system(&format!("fsfreeze --unfreeze {}", self.root), "")
+    }
+
     /// After [`Disk::fail`], brings back what had reached the device, as a reboot would.
     pub fn remount(&self) -> Result<()> {
         let unmount = || system(&format!("umount {}", self.root), "");

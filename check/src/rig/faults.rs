@@ -50,6 +50,8 @@ pub enum Fault {
     FullDisk(Who, Ms),
     /// Every write and sync gives an error.
     FailingDisk(Who, Ms),
+    /// Every write and sync waits until the time is over.
+    HungDisk(Who, Ms),
     /// A rolled-back follower and one that lags are left alone together, as a majority.
     StaleMajority,
     /// A power loss everywhere, after which their disks have come to harm as well.
@@ -202,6 +204,11 @@ impl Strike<'_> {
                 c.kill(them)?;
                 allow_exit(c, them, false);
                 disks(c, them, Disk::remount).and_then(|()| c.restart(them))
+            }),
+            Fault::HungDisk(who, ms) => self.hit(who, |c, them| {
+                let hung = disks(c, them, Disk::freeze).and_then(|()| c.sleep(time(ms)));
+                // Whatever happened, since a process that waits for a frozen disk cannot be killed.
+                disks(c, them, Disk::thaw).and(hung)
             }),
             Fault::StaleMajority => self.hit(Who::Bank, stale_majority),
             Fault::ClockJump(who, most) => {

@@ -121,6 +121,9 @@ pub const FULL: &[Scenario] = &[
         FullDisk(Leader, 3_000), FullDisk(Worker, 3_000), FullDisk(Bank, 4_000), FullDisk(AllWorkers, 6_000),
         FailingDisk(Leader, 3_000), FailingDisk(Worker, 3_000), FailingDisk(BankAndWorkers, 3_000),
     ]),
+    scenario("hung-disks", Layout { load: Load::Rust(Mix::Large), ..USUAL }, 1, &[
+        HungDisk(Workers(0, 1), 25_000), HungDisk(Worker, 3_000), HungDisk(AllWorkers, 5_000),
+    ]),
     scenario("five-replicas", FIVE, 2, &[
         Kill(Machines(1)), Disk(Machines(1), Empty), Disk(Machines(1), Old), Disk(Machines(1), Damaged),
         Cut(Machines(1), 4_000), Deaf(TwoReplicas, 3_000), Pause(Machines(1), 4_000), PowerLoss(Everything),

@@ -55,7 +55,7 @@ pub use allback_protocol::status;
 pub use allback_protocol::status::{JobStatus, Verdict};
 pub use allback_protocol::task::Place;
 pub use allback_protocol::{AccountId, BankId, JobId, TableId, WorkerId};
-pub use allback_store::{Mapped, Options as TableOptions, StoreError};
+pub use allback_store::{Mapped, Options as TableOptions, StoreError, TableBytes, TableWriter};
 pub use bytes::Bytes;
 pub use client::{Client, Job};
 pub use error::Error;

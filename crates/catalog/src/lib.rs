@@ -12,6 +12,7 @@ mod librarian;
 mod missed;
 mod repair;
 mod roster;
+mod shortage;
 mod tree;
 
 pub use catalog::{Catalog, Change, Record};

@@ -4,13 +4,15 @@ use std::collections::{BTreeMap, VecDeque};
 
 use allback_protocol::limits::MAX_LISTED;
 use allback_protocol::link::Time;
-use allback_protocol::tables::{Answer, Copies, Disk, DiskId, FromCatalog, ToCatalog};
+use allback_protocol::tables::{Answer, Copies, Disk, DiskId, FromCatalog, ToCatalog, Trouble};
+use allback_protocol::wait::Need;
 use allback_protocol::{BankId, TableId, WorkerId};
 use fastrand::Rng;
 
 use crate::missed::Missed;
 use crate::repair::Repairs;
 use crate::roster::Roster;
+use crate::shortage::Shortage;
 use crate::tree::Tree;
 use crate::{Catalog, Change, Record};
 
@@ -22,6 +24,7 @@ pub struct Librarian {
     roster: Roster,
     repairs: Repairs,
     missed: Missed,
+    shortage: Shortage,
     /// Who may hold bytes of each open table that its record does not show, and since when.
     /// They are told of the free at once, where others find out at their next audit.
     holders: BTreeMap<TableId, BTreeMap<WorkerId, Time>>,
@@ -73,6 +76,7 @@ impl Librarian {
             roster: Roster::default(),
             repairs: Repairs::new(bank, copies),
             missed: Missed::default(),
+            shortage: Shortage::default(),
             holders: BTreeMap::new(),
             trees: BTreeMap::new(),
             savers: BTreeMap::new(),
@@ -99,7 +103,7 @@ impl Librarian {
             {
                 self.answer(from, table, Answer::Lost);
             }
-            ToCatalog::Place { table, covered, avoid } => {
+            ToCatalog::Place { table, covered, avoid, .. } => {
                 if self.look_up(from, table, catalog).is_some() {
                     self.place(from, table, covered, &avoid, now);
                 }
@@ -175,6 +179,7 @@ impl Librarian {
     pub fn handle_timeout(&mut self, catalog: &Catalog, now: Time) {
         self.roster.forgive(now);
         self.missed.forget_old(now);
+        self.shortage.forget_old(now);
         let frees = std::mem::take(&mut self.frees);
         self.send_lists(frees, FromCatalog::Free);
         if now >= self.repairs_begin {
@@ -188,6 +193,11 @@ impl Librarian {
     /// Some of the tables that readers have long been asking for, with no copy on a live worker.
     pub fn missed(&self) -> impl Iterator<Item = TableId> {
         self.missed.for_long()
+    }
+
+    /// What puts have long been lacking, if anything.
+    pub fn shortage(&self) -> Option<Need> {
+        self.shortage.need()
     }
 
     /// How much it keeps about tables. Once they are all freed, this comes down to zero.
@@ -220,17 +230,24 @@ impl Librarian {
         from: WorkerId,
         table: TableId,
         mut covered: Vec<String>,
-        avoid: &[DiskId],
+        avoid: &[(DiskId, Trouble)],
         now: Time,
     ) {
+        for &(disk, _) in avoid {
+            self.roster.shun(disk, now);
+        }
+        let is_avoided = |disk: &Disk| avoid.iter().any(|&(avoided, _)| avoided == disk.id);
         let mut disks = Vec::new();
         while covered.len() < self.copies {
-            let suits = |disk: &Disk| !covered.contains(&disk.domain) && !avoid.contains(&disk.id);
+            let suits = |disk: &Disk| !covered.contains(&disk.domain) && !is_avoided(disk);
             // The sender's own disk costs no network, and is where the first readers will be.
             let own = self.roster.by_worker(from).filter(|(_, disk)| suits(disk));
-            let Some((worker, disk)) =
-                own.or_else(|| self.roster.draw(self.bank, &mut self.rng, suits))
-            else {
+            let keeper = match own {
+                Some((_, disk)) if !self.roster.is_shunned(disk.id) => own,
+                _ => self.roster.draw(self.bank, &mut self.rng, suits),
+            };
+            let Some((worker, disk)) = keeper else {
+                self.note_shortage(&covered, avoid, now);
                 break;
             };
             self.holders.entry(table).or_default().insert(*worker, now);
@@ -238,6 +255,18 @@ impl Librarian {
             disks.push(disk.clone());
         }
         self.answer(from, table, Answer::Placement { disks, copies: self.copies });
+    }
+
+    /// Notes that no disk is left outside the `covered` domains, but for those to `avoid`.
+    fn note_shortage(&mut self, covered: &[String], avoid: &[(DiskId, Trouble)], now: Time) {
+        let unfit = avoid.iter().filter_map(|&(disk, trouble)| {
+            let (_, disk) = self.roster.by_disk(disk)?;
+            (!covered.contains(&disk.domain)).then(|| (disk.address.clone(), trouble))
+        });
+        let unfit: Vec<_> = unfit.collect();
+        if unfit.iter().all(|&(_, trouble)| trouble != Trouble::Slow) {
+            self.shortage.note(covered.len(), self.copies, unfit, now);
+        }
     }
 
     fn record(&mut self, from: WorkerId, copies: Copies, record: &Record) {

@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 
 /// The largest encoded task or result. Anything larger belongs in a table.
 pub const MAX_PAYLOAD_BYTES: usize = 1 << 20;
+/// The largest table. The hashes of its chunks travel in one frame.
+pub const MAX_TABLE_BYTES: u64 = 128 << 30;
 /// The longest name of a job, pin, counter or task type.
 pub const MAX_NAME_BYTES: usize = 256;
 /// A task's error is [shortened](shorten) to this length.

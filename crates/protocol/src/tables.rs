@@ -25,6 +25,21 @@ pub struct Disk {
     pub domain: String,
 }
 
+/// Why a copy was not saved on a disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Trouble {
+    /// It has no room.
+    Full,
+    /// Its system calls give errors.
+    Failing,
+    /// Its system calls do not return.
+    Hung,
+    /// Its worker does not answer the sender.
+    Unreachable,
+    /// Others are quicker. Alone among these, it does not keep a put from ending.
+    Slow,
+}
+
 /// How much table data a node holds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Usage {
@@ -67,10 +82,12 @@ pub enum ToCatalog {
     Place {
         /// The table being put.
         table: TableId,
-        /// The failure domains that have a copy already.
+        /// Its size.
+        len: u64,
+        /// The failure domains that have a copy, or soon will.
         covered: Vec<String>,
-        /// Disks that have just failed or refused.
-        avoid: Vec<DiskId>,
+        /// Disks that have just failed, refused or lagged.
+        avoid: Vec<(DiskId, Trouble)>,
     },
     /// Reports copies that are safe on disk. Answered by [`Answer::Recorded`].
     Saved(Copies),
@@ -144,5 +161,18 @@ pub struct Copies {
 impl fmt::Display for DiskId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:016x}", self.0)
+    }
+}
+
+/// It follows "the worker at ADDRESS".
+impl fmt::Display for Trouble {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Trouble::Full => "has a full disk",
+            Trouble::Failing => "has a failing disk",
+            Trouble::Hung => "has a disk that hangs",
+            Trouble::Unreachable => "is out of reach",
+            Trouble::Slow => "is slow",
+        })
     }
 }

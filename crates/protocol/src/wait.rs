@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::kind::Unmatched;
 use crate::link::Address;
+use crate::tables::Trouble;
 use crate::{AccountId, BankId};
 
 /// Something that will not go on by itself.
@@ -39,7 +40,23 @@ pub enum Need {
     Witnesses(Vec<BankId>),
     /// No worker can run these tasks.
     Worker(Unmatched),
+    /// Puts wait, because workers with disks are in too few failure domains.
+    Domains {
+        /// In how many they are.
+        have: usize,
+        /// How many a table needs.
+        copies: usize,
+    },
+    /// Puts wait, because too few of the disks that there are take a copy.
+    Disks {
+        /// Some of those that do not, by their workers' addresses.
+        unfit: Vec<(Address, Trouble)>,
+        /// How many failure domains a table needs.
+        copies: usize,
+    },
 }
+
+const WORKER: &str = "`allback worker --dir DIR --domain NAME`";
 
 impl Wait {
     /// A wait that may hold up any job or table.
@@ -62,6 +79,8 @@ impl Wait {
             Need::LostDisks(_) => "lost_disks",
             Need::Witnesses(_) => "witnesses",
             Need::Worker(_) => "worker",
+            Need::Domains { .. } => "domains",
+            Need::Disks { .. } => "disks",
         }
     }
 
@@ -90,6 +109,16 @@ impl Wait {
                  are a majority of bank {bank}",
                 list(blank)
             ),
+            Need::Domains { have, copies } => format!(
+                "puts wait at bank {bank}: a table is saved in {copies} failure domains, and \
+                 workers with data folders are in only {have}"
+            ),
+            Need::Disks { unfit, copies } => {
+                let worker =
+                    |(address, trouble): &(_, _)| format!("the worker at {address} {trouble}");
+                let unfit = list(&unfit.iter().map(worker).collect::<Vec<_>>());
+                format!("puts wait at bank {bank} for disks in {copies} failure domains: {unfit}")
+            }
             Need::Witnesses(banks) => format!(
                 "bank {bank} has restarted, and exchanges no tasks or credit until it has heard \
                  from bank {}",
@@ -112,6 +141,10 @@ impl Wait {
             Need::RightFolder(_) => format!("run {start} there, on this bank's or an empty folder"),
             Need::LostDisks(_) => format!("bring back one of their disks, and run {start} on it"),
             Need::Worker(_) => "start a worker that matches, or run `allback cancel JOB`".into(),
+            Need::Domains { .. } => format!("start a worker in another domain with {WORKER}"),
+            Need::Disks { .. } => format!(
+                "mend those disks, or make room with `allback delete JOB`, or add a disk with {WORKER}"
+            ),
             Need::Witnesses(banks) => {
                 let first = banks.first().unwrap_or(&BankId::FIRST);
                 format!("start the missing replicas with `allback bank --bank {first} --dir DIR`")

@@ -17,6 +17,7 @@ pub(crate) enum Message<'a> {
     Map(usize),
     Read { table: usize, offset: u64, len: u64 },
     Put(u64),
+    PutFile(&'a [u8]),
     Emit { tables: Vec<usize>, value: serde_json::Value },
     Add(&'a str, u64),
     Max(&'a str, u64),
@@ -67,6 +68,7 @@ pub(crate) fn parse(line: &[u8]) -> Result<Message<'_>, Problem> {
         ["read", table, offset, len] => {
             Message::Read { table: number(table)?, offset: number(offset)?, len: number(len)? }
         }
+        ["put", "file"] => Message::PutFile(text),
         ["put", len] => Message::Put(number(len)?),
         ["add", counter, amount] => Message::Add(name(counter)?, number(amount)?),
         ["max", counter, value] => Message::Max(name(counter)?, number(value)?),

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use allback::MAX_PAYLOAD_BYTES;
+use allback::{MAX_PAYLOAD_BYTES, TableWriter};
 use parking_lot::Mutex;
 
 use crate::Error;
@@ -20,6 +20,7 @@ use crate::message::{self, Problem, Types};
 const POLL: Duration = Duration::from_millis(100);
 /// How long a prover that has closed its output may take to exit and to finish its last words.
 const DYING: Duration = Duration::from_millis(500);
+const PIECE_BYTES: u64 = 256 << 10;
 const LAST_WORDS_BYTES: usize = 2 << 10;
 const MAX_LINE_BYTES: usize = 2 * MAX_PAYLOAD_BYTES;
 
@@ -90,12 +91,20 @@ impl Process {
         Ok(line)
     }
 
-    pub fn hear_bytes(&mut self, len: u64, is_cancelled: IsCancelled) -> Result<Vec<u8>, Error> {
-        let (mut bytes, mut filled) = (vec![0; len as usize], 0);
-        while filled < bytes.len() {
-            filled += self.patiently(is_cancelled, |socket| socket.read(&mut bytes[filled..]))?;
+    pub fn hear_bytes(
+        &mut self,
+        mut len: u64,
+        to: &mut TableWriter,
+        is_cancelled: IsCancelled,
+    ) -> Result<(), Error> {
+        let mut piece = vec![0; len.min(PIECE_BYTES) as usize];
+        while len > 0 {
+            let piece = &mut piece[..len.min(PIECE_BYTES) as usize];
+            let heard = self.patiently(is_cancelled, |socket| socket.read(piece))?;
+            to.write_all(&piece[..heard]).expect("a table's writer never fails");
+            len -= heard as u64;
         }
-        Ok(bytes)
+        Ok(())
     }
 
     fn spawn(command: &[OsString]) -> io::Result<Process> {

@@ -1,8 +1,9 @@
 //! One run of a task: the prover speaks, and the worker does as it says.
 
+use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 
-use allback::{Context, DynamicTask, Mapped, TableRef};
+use allback::{Context, DynamicTask, Mapped, TableBytes, TableRef};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -70,7 +71,16 @@ impl Run<'_> {
                     let bytes = cx.read(table, offset..offset.saturating_add(len))?;
                     self.answer(cx, &[format!("bytes {len}\n").as_bytes(), &bytes])?;
                 }
-                Message::Put(len) => self.put(cx, len)?,
+                Message::Put(len) => {
+                    cx.check_table_len(len)?;
+                    let mut writer = cx.writer();
+                    self.process.hear_bytes(len, &mut writer, &|| cx.is_cancelled())?;
+                    self.put(cx, writer.into())?;
+                }
+                Message::PutFile(path) => match TableBytes::file(OsStr::from_bytes(path)) {
+                    Ok(bytes) => self.put(cx, bytes)?,
+                    Err(cause) => return refuse(&format!("that file cannot be read: {cause}")),
+                },
                 Message::End if nesting == 0 => return refuse("no scope is open"),
                 Message::Done if nesting > 0 => return refuse("a scope lacks its `end`"),
                 Message::End | Message::Done => return Ok(()),
@@ -89,9 +99,7 @@ impl Run<'_> {
         self.answer(cx, &[words.as_bytes(), path.as_os_str().as_bytes()])
     }
 
-    fn put(&mut self, cx: &mut Context, len: u64) -> Result<(), Error> {
-        cx.check_table_len(len)?;
-        let bytes = self.process.hear_bytes(len, &|| cx.is_cancelled())?;
+    fn put(&mut self, cx: &mut Context, bytes: TableBytes) -> Result<(), Error> {
         self.tables.push(cx.put(bytes)?);
         self.answer(cx, &[format!("table {}", self.tables.len() - 1).as_bytes()])
     }

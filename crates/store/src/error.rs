@@ -4,11 +4,12 @@ use std::io;
 use std::path::PathBuf;
 
 use allback_net::NetError;
+use allback_protocol::limits::MAX_TABLE_BYTES;
 use allback_protocol::{ClusterId, TableId};
 use bytesize::ByteSize;
 
-/// Why a store could not do as asked. Only [`StoreError::TablesFull`] and
-/// [`StoreError::Stalled`] are worth retrying.
+/// Why a store could not do as asked. Only [`StoreError::TablesFull`], [`StoreError::Stalled`] and
+/// [`StoreError::NoSpool`] are worth retrying.
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
     /// There is no room now. Drop what you have mapped, wait, and try again.
@@ -27,6 +28,15 @@ pub enum StoreError {
         /// The last failure.
         reason: String,
     },
+    /// This node's disk could not keep the bytes of a writer until they were saved. Another's may.
+    #[error("this node cannot hold a table while it is written: {0}")]
+    NoSpool(String),
+    /// The bytes that were to be put cannot be had, or changed meanwhile.
+    #[error("cannot read the bytes of the table: {0}")]
+    Unreadable(String),
+    /// The table is too large for any cluster.
+    #[error("a table of {} is over the limit of {}", ByteSize(*.0), ByteSize(MAX_TABLE_BYTES))]
+    TooLarge(u64),
     /// The table, with the others that its reader has mapped, could never fit in this machine's cache.
     #[error(
         "{} of tables at once are over this machine's budgets: {} in memory, and {} on the disk of {}",

@@ -1,4 +1,4 @@
-//! A worker's data folder. Whatever touches a file here blocks, and belongs on the blocking pool.
+//! A worker's data folder. Whatever touches a file here blocks, and must go through its [`Drive`].
 //!
 //! ```text
 //! lock                     held for as long as a worker uses the folder
@@ -12,19 +12,22 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use allback_protocol::tables::DiskId;
 use allback_protocol::{ClusterId, TableId};
+use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use crate::StoreError;
+use crate::drive::Drive;
 use crate::manifest::Manifest;
 
 pub(crate) struct Folder {
     pub id: DiskId,
+    pub drive: Drive,
     root: PathBuf,
     tables: PathBuf,
     budget: u64,
@@ -45,7 +48,7 @@ pub(crate) struct Draft {
     path: PathBuf,
     file: File,
     size: u64,
-    unsynced: usize,
+    is_named: AtomicBool,
 }
 
 /// A saved copy, open for reading. One that proves damaged is deleted, and home then replaces it.
@@ -56,8 +59,8 @@ pub(crate) struct SavedCopy {
     file: File,
 }
 
-/// Syncing as a copy is written keeps one long fsync from stalling a bank's log on the same disk.
-const SYNC_BYTES: usize = 16 << 20;
+/// A smaller copy fits in the room that is always left.
+const RESERVE_ABOVE: u64 = 1 << 20;
 
 impl Folder {
     /// Opens or makes a data folder, and says which cluster it belongs to.
@@ -85,6 +88,10 @@ impl Folder {
         Ok(())
     }
 
+    pub fn root(&self) -> &Path {
+        &self.root
+    }
+
     pub fn contains(&self, table: TableId) -> bool {
         self.saved.lock().contains_key(&table)
     }
@@ -101,27 +108,35 @@ impl Folder {
     pub fn draft(self: Arc<Self>, table: TableId, len: u64) -> io::Result<Draft> {
         let path = self.tables.join(format!("{table}.draft-{:x}", fastrand::u64(..)));
         let file = File::create_new(&path)?;
-        let space = rustix::fs::fstatvfs(&file);
         let size = len + Manifest::trailer_len(len);
         let drafts = self.draft_bytes.fetch_add(size, Relaxed) + size;
-        let draft = Draft { folder: self, table, path, file, size, unsynced: 0 };
+        let draft = Draft { folder: self, table, path, file, size, is_named: false.into() };
         if draft.folder.saved_bytes() + drafts > draft.folder.budget {
             return Err(io::Error::new(ErrorKind::StorageFull, "its disk budget is used up"));
         }
-        // Leave some room for whatever shares the disk, such as a bank's log.
-        let space = space?;
-        let spare = (space.f_blocks * space.f_frsize / 20).min(1 << 30);
-        if space.f_bavail * space.f_frsize < size + spare {
-            return Err(io::Error::new(ErrorKind::StorageFull, "its disk is nearly full"));
+        check_room(&draft.file, size)?;
+        // Otherwise copies that begin together all count on the same room, and fail half way.
+        #[cfg(target_os = "linux")]
+        if size > RESERVE_ABOVE {
+            use rustix::fs::{FallocateFlags, fallocate};
+            match fallocate(&draft.file, FallocateFlags::KEEP_SIZE, 0, size) {
+                Ok(()) | Err(rustix::io::Errno::OPNOTSUPP) => {}
+                Err(error) => return Err(error.into()),
+            }
         }
         Ok(draft)
     }
 
-    pub fn read(self: Arc<Self>, table: TableId) -> io::Result<SavedCopy> {
-        let file = File::open(self.path(table)).map_err(|error| self.judge(table, None, error))?;
-        let manifest =
-            read_manifest(table, &file).map_err(|e| self.judge(table, Some(&file), e))?;
-        Ok(SavedCopy { manifest: Arc::new(manifest), folder: self, table, file })
+    /// Opens a saved copy, unless the disk hangs.
+    pub async fn read(self: Arc<Self>, table: TableId) -> io::Result<Arc<SavedCopy>> {
+        let drive = self.drive.clone();
+        let open = move || {
+            let file = File::open(self.path(table)).map_err(|e| self.judge(table, None, e))?;
+            let manifest =
+                read_manifest(table, &file).map_err(|e| self.judge(table, Some(&file), e))?;
+            Ok(Arc::new(SavedCopy { manifest: Arc::new(manifest), folder: self, table, file }))
+        };
+        drive.read(open).await
     }
 
     /// Deletes the copy of a table that has been freed.
@@ -156,6 +171,7 @@ impl Folder {
         File::create(root.join(format!("disk-{id}")))?;
         let folder = Folder {
             id,
+            drive: Drive::new(),
             root: root.into(),
             tables,
             budget,
@@ -202,23 +218,27 @@ impl Folder {
 }
 
 impl Draft {
-    pub fn append(&mut self, chunk: &[u8]) -> io::Result<()> {
-        if self.unsynced >= SYNC_BYTES {
-            self.file.sync_data()?;
-            self.unsynced = 0;
-        }
-        self.unsynced += chunk.len();
-        self.file.write_all(chunk)
+    pub fn drive(&self) -> &Drive {
+        &self.folder.drive
+    }
+
+    pub fn append(&self, chunk: &[u8]) -> io::Result<()> {
+        (&self.file).write_all(chunk)
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        self.file.sync_data()
     }
 
     /// Makes the copy survive a power loss. A failed fsync is never repeated: the draft is dropped.
-    pub fn save(mut self, manifest: &Manifest) -> io::Result<()> {
-        self.file.write_all(&manifest.trailer(self.table))?;
-        self.file.sync_data()?;
+    pub fn save(&self, manifest: &Manifest) -> io::Result<()> {
+        self.append(&manifest.trailer(self.table))?;
+        self.sync()?;
         let folder = &self.folder;
         let names = folder.names.lock();
         fs::rename(&self.path, folder.path(self.table))?;
         drop(names);
+        self.is_named.store(true, Relaxed);
         if let Err(error) = File::open(&folder.tables).and_then(|tables| tables.sync_all()) {
             let _names = folder.names.lock();
             if !folder.contains(self.table) {
@@ -235,14 +255,23 @@ impl Draft {
 
 impl Drop for Draft {
     fn drop(&mut self) {
-        let _ = fs::remove_file(&self.path);
+        if !*self.is_named.get_mut() {
+            // This may be the store's own thread, which must never wait for a disk.
+            let path = std::mem::take(&mut self.path);
+            self.folder.drive.detach(|| drop(fs::remove_file(path)));
+        }
         self.folder.draft_bytes.fetch_sub(self.size, Relaxed);
     }
 }
 
 impl SavedCopy {
-    /// Reads and checks one chunk.
-    pub fn chunk(&self, index: usize) -> io::Result<Vec<u8>> {
+    /// Reads and checks one chunk, unless the disk hangs.
+    pub async fn read(self: &Arc<Self>, index: usize) -> io::Result<Bytes> {
+        let copy = self.clone();
+        self.folder.drive.read(move || copy.chunk(index).map(Bytes::from)).await
+    }
+
+    fn chunk(&self, index: usize) -> io::Result<Vec<u8>> {
         let range = self.manifest.range(index);
         let mut chunk = vec![0; range.len()];
         let error = match self.file.read_exact_at(&mut chunk, range.start as u64) {
@@ -252,6 +281,16 @@ impl SavedCopy {
         };
         Err(self.folder.judge(self.table, Some(&self.file), error))
     }
+}
+
+/// Fails unless `bytes` more in `file` leave some room for whatever shares its disk, such as a bank's log.
+pub(crate) fn check_room(file: &File, bytes: u64) -> io::Result<()> {
+    let space = rustix::fs::fstatvfs(file)?;
+    let spare = (space.f_blocks * space.f_frsize / 20).min(1 << 30);
+    if space.f_bavail * space.f_frsize < bytes + spare {
+        return Err(io::Error::new(ErrorKind::StorageFull, "its disk is nearly full"));
+    }
+    Ok(())
 }
 
 fn read_manifest(table: TableId, file: &File) -> io::Result<Manifest> {

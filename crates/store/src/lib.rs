@@ -6,17 +6,21 @@
 //! ```text
 //!  store      the public face; it hands all work to a thread of its own
 //!  put  claim  fetch  serve  upkeep   what a node does
+//!  given  writer  copy                what a put is given, and how one copy is made
 //!  home  outline  peers  wire         whom it talks to, and how
-//!  folder  cache  manifest            where bytes are, and how they are checked
+//!  folder  drive  cache  manifest     where bytes are, and how they are checked
 //! ```
 
 mod blocking;
 mod cache;
 mod claim;
+mod copy;
+mod drive;
 mod error;
 mod excerpt;
 mod fetch;
 mod folder;
+mod given;
 mod home;
 mod manifest;
 mod node;
@@ -30,11 +34,14 @@ mod source;
 mod store;
 mod upkeep;
 mod wire;
+mod writer;
 
 pub use cache::{Counted, Mapped, Reader};
 pub use error::StoreError;
+pub use given::TableBytes;
 pub use home::SendHome;
 pub use options::{Options, Role};
 pub use store::Store;
 #[doc(hidden)]
 pub use wire::decode_for_fuzzing;
+pub use writer::TableWriter;

@@ -59,13 +59,18 @@ impl Peers {
         let outcome = self.attempt(disk, exchange).await;
         match outcome {
             Ok(()) => drop(self.suspects.lock().remove(&disk.id)),
-            Err(Failure::Refused(_)) => {}
+            Err(Failure::Refused(_) | Failure::Unreadable(_)) => {}
             Err(_) => {
-                self.suspects.lock().insert(disk.id, Instant::now());
+                self.suspect(disk.id);
                 self.idle.lock().retain(|(_, idle)| idle.peer() != disk.address);
             }
         }
         outcome
+    }
+
+    /// Has `disk` tried last for a while.
+    pub fn suspect(&self, disk: DiskId) {
+        self.suspects.lock().insert(disk, Instant::now());
     }
 
     /// The disks that are best tried last.

@@ -1,38 +1,55 @@
-//! Saving copies: ask home where, send the bytes there, and tell home once they are safe.
+//! A put: ask home where, send the bytes to all those disks at once, and tell home once they are safe.
+//!
+//! A copy that fails is replaced. One that lags is not given up, since it may be the best to be had:
+//! a spare is started beside it, and the first to finish counts.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use allback_net::Connection;
 use allback_protocol::TableId;
-use allback_protocol::codec::encode;
-use allback_protocol::tables::{Answer, Copies, Disk, DiskId, ToCatalog};
-use bytes::Bytes;
-use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use allback_protocol::tables::{Answer, Copies, Disk, DiskId, ToCatalog, Trouble};
+use tokio::task::{AbortHandle, Id, JoinSet};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::StoreError;
-use crate::blocking::{blocking, joined};
-use crate::folder::Draft;
-use crate::manifest::Manifest;
+use crate::blocking::joined;
+use crate::copy::{Original, Progress};
+use crate::drive::HUNG_AFTER;
 use crate::node::Node;
 use crate::patience::Patience;
-use crate::peers::{Exchange, Stall};
-use crate::source::Source;
-use crate::wire::{Failure, Refusal, Reply, Request, Wish, recv_reply};
+use crate::peers::Stall;
+use crate::wire::Failure;
+use crate::{StoreError, TableBytes};
 
 const RETRY: Duration = Duration::from_millis(200);
 /// How long a put waits for frees to make room on disks that refuse it.
 const FULL_WAIT: Duration = Duration::from_secs(3);
+/// A spare must promise to gain this much, besides being twice as quick.
+const WORTH_A_SPARE: Duration = Duration::from_secs(1);
 
 pub(crate) async fn save(
     node: Arc<Node>,
     table: TableId,
-    bytes: Bytes,
+    bytes: TableBytes,
 ) -> Result<Copies, StoreError> {
-    let source = Source::given(bytes).await;
-    let disks = save_copies(&node, table, &source).await?;
-    Ok(Copies { table, digest: source.manifest.digest(table), disks })
+    let manifest = bytes.manifest().await.map_err(|cause| bytes.blame(&cause))?;
+    let digest = manifest.digest(table);
+    let put = Put {
+        original: Arc::new(Original::Given(bytes.clone(), manifest)),
+        bytes,
+        table,
+        copies: usize::MAX,
+        saved: Vec::new(),
+        running: Vec::new(),
+        tasks: JoinSet::new(),
+        failures: Vec::new(),
+        suspects: node.peers.suspects(),
+        quickest: None,
+        stall: Stall::default(),
+        node,
+    };
+    Ok(Copies { table, digest, disks: put.run().await? })
 }
 
 pub(crate) async fn record(node: Arc<Node>, copies: Copies) -> Result<(), StoreError> {
@@ -40,143 +57,196 @@ pub(crate) async fn record(node: Arc<Node>, copies: Copies) -> Result<(), StoreE
     node.homes.ask(copies.table, ToCatalog::Saved(copies), recorded).await
 }
 
-/// Saves one copy on `disk`, which may be this node's own.
-pub(crate) async fn save_copy(
-    node: &Node,
-    disk: &Disk,
+struct Put {
+    node: Arc<Node>,
     table: TableId,
-    source: &Source,
-) -> Result<(), Failure> {
-    if node.owns(disk.id) {
-        let mut writer = Writer::new(node, table, &source.manifest).await?;
-        for index in 0..source.manifest.chunks() {
-            writer = writer.append(source.chunk(index).await?).await?;
-        }
-        return writer.save().await;
-    }
-    let wish = Wish::Save(source.manifest.clone());
-    let request = encode(&Request { to: node.name(disk.id), table, wish });
-    node.peers.call(disk, &mut Push { request, source }).await
+    bytes: TableBytes,
+    original: Arc<Original>,
+    /// How many are needed, once home has said.
+    copies: usize,
+    /// Each in a failure domain of its own.
+    saved: Vec<Disk>,
+    running: Vec<Attempt>,
+    tasks: JoinSet<Result<(), Failure>>,
+    /// These two are passed over until home has no other disks.
+    failures: Vec<(Disk, Failure)>,
+    suspects: Vec<DiskId>,
+    /// The least time that a copy to another node has taken, which is what a spare may hope for.
+    quickest: Option<Duration>,
+    stall: Stall,
 }
 
-/// Writes a copy to this node's disk, by way of the blocking pool.
-pub(crate) struct Writer(Draft, Arc<Manifest>);
-
-impl Writer {
-    pub async fn new(node: &Node, table: TableId, of: &Arc<Manifest>) -> Result<Writer, Failure> {
-        let ours = node.folder.clone().zip(node.cluster.get().copied());
-        let ((folder, cluster), len) = (ours.ok_or(Refusal::WrongNode)?, of.len());
-        let draft = move || folder.dedicate(cluster).and_then(|()| folder.draft(table, len));
-        Ok(Writer(blocking(draft).await?, of.clone()))
-    }
-
-    pub async fn append(mut self, chunk: Bytes) -> Result<Writer, Failure> {
-        Ok(blocking(move || self.0.append(&chunk).map(|()| self)).await?)
-    }
-
-    pub async fn save(self) -> Result<(), Failure> {
-        Ok(blocking(move || self.0.save(&self.1)).await?)
-    }
+/// A copy that is being made.
+struct Attempt {
+    disk: Disk,
+    task: AbortHandle,
+    began: Instant,
+    progress: Arc<Progress>,
+    /// How far it had come when that was last seen to change, and when.
+    seen: (usize, Instant),
+    /// Why a spare is wanted for it.
+    lag: Option<Trouble>,
 }
 
-/// Goes round until enough failure domains have a copy, and returns their disks.
-async fn save_copies(
-    node: &Arc<Node>,
-    table: TableId,
-    source: &Source,
-) -> Result<Vec<DiskId>, StoreError> {
-    let (mut saved, mut covered, mut avoid) = (Vec::new(), Vec::new(), node.peers.suspects());
-    let (started, mut patience, mut stall) = (Instant::now(), Patience::new(), Stall::default());
-    let explain = |(disk, why): &(Disk, Failure)| format!("the worker at {}: {why}", disk.address);
-    let mut failures: Vec<(Disk, Failure)> = Vec::new();
-    loop {
-        let question = ToCatalog::Place { table, covered: covered.clone(), avoid: avoid.clone() };
-        let placement = |answer| match answer {
-            Answer::Placement { disks, copies } => Some((disks, copies)),
-            _ => None,
-        };
-        let (mut disks, copies) = node.homes.ask(table, question, placement).await?;
-        // The answer may be to an earlier question.
-        disks.retain(|disk| !covered.contains(&disk.domain) && !saved.contains(&disk.id));
-        let (exhausted, earlier_failures) = (disks.is_empty(), failures.len());
-        for (disk, outcome) in save_on_each(node, disks, table, source).await {
-            if let Err(failure) = outcome {
-                tracing::debug!("cannot save table {table} at {}: {failure}", disk.address);
-                avoid.push(disk.id);
-                failures.push((disk, failure));
-            } else {
-                saved.push(disk.id);
-                covered.push(disk.domain);
+impl Put {
+    /// Goes on until enough failure domains have a copy, and returns their disks.
+    async fn run(mut self) -> Result<Vec<DiskId>, StoreError> {
+        let (began, mut patience) = (Instant::now(), Patience::new());
+        let mut next_question = began;
+        while self.saved.len() < self.copies {
+            self.look_for_lag();
+            if self.wants_a_disk() && Instant::now() >= next_question && !self.place().await? {
+                let is_full = |(_, why): &&(Disk, Failure)| {
+                    matches!(why.trouble(), Trouble::Full | Trouble::Failing)
+                };
+                if let Some(full) = self.failures.iter().find(is_full)
+                    && began.elapsed() > FULL_WAIT
+                    && self.hopeful_domains() < self.copies
+                {
+                    return Err(StoreError::TablesFull {
+                        table: self.table,
+                        reason: explain(full),
+                    });
+                }
+                if patience.wears_thin() {
+                    self.warn();
+                }
+                self.suspects.clear();
+                self.failures.clear();
+                next_question = Instant::now() + RETRY;
+            }
+            match timeout(RETRY, self.tasks.join_next_with_id()).await {
+                Ok(Some(Err(ended))) if ended.is_cancelled() => {}
+                Ok(Some(ended)) => self.conclude(joined(ended).await)?,
+                Ok(None) => sleep(next_question.saturating_duration_since(Instant::now())).await,
+                Err(_) => {}
             }
         }
-        if saved.len() >= copies {
-            return Ok(saved);
-        }
-        let mut latest = failures[earlier_failures..].iter();
-        if let Some(last) = latest.find(|(_, why)| stall.is_hopeless(why, saved.len())) {
-            return Err(StoreError::Stalled { table, reason: explain(last) });
-        }
-        if !exhausted {
-            continue;
-        }
-
-        let full =
-            failures.iter().find(|(_, why)| matches!(why, Failure::Refused(Refusal::Disk(_))));
-        if let Some(full) = full.filter(|_| started.elapsed() > FULL_WAIT) {
-            return Err(StoreError::TablesFull { table, reason: explain(full) });
-        }
-        if patience.wears_thin() {
-            let hint = "start more workers with data folders in other failure domains".to_owned();
-            let (have, why) = (saved.len(), failures.last().map_or(hint, explain));
-            tracing::warn!("table {table} has {have} of its {copies} copies, and waits: {why}");
-        }
-        (avoid, failures) = Default::default();
-        sleep(RETRY).await;
+        // They were overtaken, so the next puts had better go elsewhere.
+        self.running
+            .iter()
+            .filter(|it| it.lag.is_some())
+            .for_each(|it| self.node.peers.suspect(it.disk.id));
+        Ok(self.saved.iter().map(|disk| disk.id).collect())
     }
-}
 
-async fn save_on_each(
-    node: &Arc<Node>,
-    disks: Vec<Disk>,
-    table: TableId,
-    source: &Source,
-) -> Vec<(Disk, Result<(), Failure>)> {
-    let mut saves = JoinSet::new();
-    for disk in disks {
-        let (node, source) = (node.clone(), source.clone());
-        saves.spawn(async move {
-            let outcome = save_copy(&node, &disk, table, &source).await;
-            (disk, outcome)
-        });
+    /// The failure domains that have a copy, or will soon.
+    fn covered(&self) -> Vec<String> {
+        let on_time = self.running.iter().filter(|it| it.lag.is_none()).map(|it| &it.disk);
+        self.saved.iter().chain(on_time).map(|disk| disk.domain.clone()).collect()
     }
-    let mut outcomes = Vec::new();
-    while let Some(outcome) = saves.join_next().await {
-        outcomes.push(joined(outcome).await);
+
+    /// How many failure domains have a copy, or may get one from the copies that are running.
+    fn hopeful_domains(&self) -> usize {
+        let disks = self.saved.iter().chain(self.running.iter().map(|it| &it.disk));
+        disks.map(|disk| &disk.domain).collect::<BTreeSet<_>>().len()
     }
-    outcomes
-}
 
-struct Push<'a> {
-    request: Bytes,
-    source: &'a Source,
-}
+    fn wants_a_disk(&self) -> bool {
+        // When this node's own link is at fault, every copy lags, and each spare makes it worse.
+        let slow = self.running.iter().filter(|it| it.lag == Some(Trouble::Slow)).count();
+        self.covered().len() < self.copies
+            && (slow <= self.copies || self.hopeful_domains() < self.copies)
+    }
 
-impl Exchange for Push<'_> {
-    async fn run(&mut self, on: &mut Connection) -> Result<(), Failure> {
-        let (incoming, outgoing) = on.split();
-        let send = async {
-            // The request leaves with the first chunk, so a small table is one write.
-            let mut frames = vec![self.request.clone()];
-            for index in 0..self.source.manifest.chunks() {
-                frames.push(self.source.chunk(index).await?);
-                outgoing.send(&frames).await?;
-                frames.clear();
+    fn look_for_lag(&mut self) {
+        let (chunks, now) = (self.original.manifest().chunks(), Instant::now());
+        for attempt in &mut self.running {
+            let done = attempt.progress.load(Relaxed);
+            if done != attempt.seen.0 {
+                attempt.seen = (done, now);
             }
-            Ok(outgoing.send(&frames).await?)
-        };
-        match tokio::try_join!(recv_reply(incoming), send)? {
-            (Reply::Saved, ()) => Ok(()),
-            _ => Err(Failure::WrongBytes),
+            let taken = now - attempt.began;
+            let left = taken.mul_f64((chunks - done) as f64 / done.max(1) as f64);
+            let is_overtakable = |spare| taken > WORTH_A_SPARE && left > 2 * spare + WORTH_A_SPARE;
+            if now - attempt.seen.1 >= HUNG_AFTER {
+                attempt.lag = Some(Trouble::Hung);
+            } else if attempt.lag.is_some() || self.quickest.is_some_and(is_overtakable) {
+                attempt.lag = Some(Trouble::Slow);
+            }
         }
     }
+
+    /// Asks home for more disks and starts their copies. Says whether there were any.
+    async fn place(&mut self) -> Result<bool, StoreError> {
+        let failed = self.failures.iter().map(|(disk, why)| (disk.id, why.trouble()));
+        let lagging = self.running.iter().filter_map(|it| Some((it.disk.id, it.lag?)));
+        let suspects = self.suspects.iter().map(|&disk| (disk, Trouble::Slow));
+        let (covered, avoid) = (self.covered(), failed.chain(lagging).chain(suspects).collect());
+        let (table, len) = (self.table, self.bytes.len());
+        let question = ToCatalog::Place { table, len, covered: covered.clone(), avoid };
+        let (disks, copies) = (self.node.homes)
+            .ask(table, question, |answer| match answer {
+                Answer::Placement { disks, copies } => Some((disks, copies)),
+                _ => None,
+            })
+            .await?;
+        self.copies = copies;
+        let before = self.running.len();
+        for disk in disks {
+            // The answer may be to an earlier question.
+            let mut taken = self.saved.iter().chain(self.running.iter().map(|it| &it.disk));
+            if !covered.contains(&disk.domain) && taken.all(|taken| taken.id != disk.id) {
+                self.start(disk);
+            }
+        }
+        Ok(self.running.len() > before)
+    }
+
+    fn start(&mut self, disk: Disk) {
+        let (progress, began) = (Arc::<Progress>::default(), Instant::now());
+        let (node, original, table) = (self.node.clone(), self.original.clone(), self.table);
+        let (to, report) = (disk.clone(), progress.clone());
+        let task =
+            self.tasks.spawn(async move { original.copy_to(&node, &to, table, &report).await });
+        self.running.push(Attempt { disk, task, began, progress, seen: (0, began), lag: None });
+    }
+
+    fn conclude(&mut self, (task, outcome): (Id, Result<(), Failure>)) -> Result<(), StoreError> {
+        let Some(at) = self.running.iter().position(|it| it.task.id() == task) else {
+            return Ok(());
+        };
+        let (Attempt { disk, began, .. }, table) = (self.running.swap_remove(at), self.table);
+        match outcome {
+            Ok(()) => {
+                if !self.node.owns(disk.id) {
+                    self.quickest = self.quickest.into_iter().chain([began.elapsed()]).min();
+                }
+                for rival in self.running.extract_if(.., |it| it.disk.domain == disk.domain) {
+                    rival.task.abort();
+                    rival.lag.inspect(|_| self.node.peers.suspect(rival.disk.id));
+                }
+                self.saved.push(disk);
+            }
+            Err(Failure::Unreadable(cause)) => return Err(self.bytes.blame(&cause)),
+            Err(why) => {
+                tracing::debug!("cannot save table {table} at {}: {why}", disk.address);
+                // A spare that fails is no loss while the copy that it stands in for goes on.
+                let is_hopeless = self.hopeful_domains() < self.copies
+                    && self.stall.is_hopeless(&why, self.saved.len());
+                let failure = (disk, why);
+                if is_hopeless {
+                    return Err(StoreError::Stalled { table, reason: explain(&failure) });
+                }
+                self.failures.push(failure);
+            }
+        }
+        Ok(())
+    }
+
+    fn warn(&self) {
+        let lagging = self.running.iter().find_map(|it| Some((&it.disk.address, it.lag?)));
+        let why = (lagging.map(|(address, lag)| format!("the worker at {address} {lag}")))
+            .or(self.failures.last().map(explain))
+            .unwrap_or("start more workers with data folders in other failure domains".into());
+        let Put { table, saved, copies, .. } = self;
+        tracing::warn!(
+            "table {table} has {} of its {copies} copies, and waits: {why}",
+            saved.len()
+        );
+    }
+}
+
+fn explain((disk, why): &(Disk, Failure)) -> String {
+    format!("the worker at {}: {why}", disk.address)
 }

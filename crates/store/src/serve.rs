@@ -9,9 +9,9 @@ use allback_protocol::codec::{decode, encode};
 use allback_protocol::tables::Digest;
 use tokio::sync::Semaphore;
 
+use crate::copy::Writer;
 use crate::manifest::Manifest;
 use crate::node::Node;
-use crate::put::Writer;
 use crate::source::Source;
 use crate::wire::{
     CLIENT_SILENCE, Failure, Refusal, Reply, Request, Wish, busy, recv, recv_chunk, send,
@@ -93,7 +93,7 @@ async fn save(
     let mut writer = Writer::new(node, table, &manifest).await?;
     for index in 0..manifest.chunks() {
         let chunk = recv_chunk(incoming, &manifest, index, CLIENT_SILENCE).await?;
-        writer = writer.append(chunk).await?;
+        writer.append(chunk).await?;
     }
     writer.save().await
 }

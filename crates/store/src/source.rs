@@ -7,7 +7,6 @@ use allback_protocol::TableId;
 use bytes::Bytes;
 use tokio::time::timeout;
 
-use crate::blocking::blocking;
 use crate::cache::{Cached, Piece};
 use crate::folder::SavedCopy;
 use crate::manifest::Manifest;
@@ -23,7 +22,6 @@ pub(crate) struct Source {
 
 #[derive(Clone)]
 enum Place {
-    Given(Bytes),
     Saved(Arc<SavedCopy>),
     Cached(Arc<Cached>),
 }
@@ -33,18 +31,12 @@ enum Place {
 const STALL: Duration = Duration::from_millis(2500);
 
 impl Source {
-    /// The bytes of a put.
-    pub async fn given(bytes: Bytes) -> Source {
-        blocking(|| Source { manifest: Manifest::of(&bytes).into(), place: Place::Given(bytes) })
-            .await
-    }
-
     /// This node's saved copy.
     pub async fn saved(node: &Node, table: TableId) -> Result<Source, Failure> {
         let folder = node.folder.clone().filter(|folder| folder.contains(table));
         let folder = folder.ok_or(Refusal::NoCopy)?;
-        let copy = blocking(move || folder.read(table)).await?;
-        Ok(Source { manifest: copy.manifest.clone(), place: Place::Saved(copy.into()) })
+        let copy = folder.read(table).await?;
+        Ok(Source { manifest: copy.manifest.clone(), place: Place::Saved(copy) })
     }
 
     /// This node's copy in memory, even if it is still filling, or else its saved copy.
@@ -59,10 +51,8 @@ impl Source {
 
     /// A chunk that matches the manifest.
     pub async fn chunk(&self, index: usize) -> Result<Bytes, Failure> {
-        let range = self.manifest.range(index);
         Ok(match self.place.clone() {
-            Place::Given(bytes) => bytes.slice(range),
-            Place::Saved(copy) => blocking(move || copy.chunk(index)).await?.into(),
+            Place::Saved(copy) => copy.read(index).await?,
             Place::Cached(copy) => {
                 timeout(STALL, copy.chunk(index)).await?.ok_or(Refusal::NoCopy)?
             }

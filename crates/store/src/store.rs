@@ -4,8 +4,10 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
+use std::time::Duration;
 
 use allback_net::{Listener, Security};
+use allback_protocol::limits::MAX_TABLE_BYTES;
 use allback_protocol::tables::{Copies, Disk, FromCatalog, Usage};
 use allback_protocol::{ClusterId, TableId, WorkerId};
 use bytes::Bytes;
@@ -13,15 +15,20 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::blocking::{blocking, joined};
+use crate::blocking::joined;
 use crate::cache::{Cache, Piece};
 use crate::claim::{self, Wanted};
+use crate::drive::Drive;
 use crate::excerpt::Excerpt;
 use crate::folder::Folder;
+use crate::given::Place;
 use crate::home::Homes;
 use crate::node::Node;
 use crate::peers::Peers;
-use crate::{Counted, Mapped, Options, Reader, Role, SendHome, StoreError, put, serve, upkeep};
+use crate::{
+    Counted, Mapped, Options, Reader, Role, SendHome, StoreError, TableBytes, TableWriter, put,
+    serve, upkeep,
+};
 
 /// One node's table bytes. Clones share them, and dropping the last clone stops the store.
 ///
@@ -72,7 +79,8 @@ impl Store {
             // Frees that were meant for an earlier identity are lost.
             upkeep::audit(&node);
             if let Some(folder) = node.folder.clone()
-                && let Err(error) = blocking(move || folder.dedicate(cluster)).await
+                && let Err(error) =
+                    folder.drive.clone().write(move || folder.dedicate(cluster)).await
             {
                 tracing::warn!("worker {identity} cannot write to its data folder: {error}");
             }
@@ -85,14 +93,25 @@ impl Store {
         let _ = self.orders.send(message);
     }
 
-    /// Refuses a table that this node could never map.
-    pub fn check_len(&self, len: u64) -> Result<(), StoreError> {
-        self.node.cache.check_fit(len, 0)
-    }
-
     /// Counts bytes that the caller holds in order to put them, so that cached copies make way.
     pub fn count_put(&self, bytes: u64) -> Counted {
         self.node.cache.count_put(bytes)
+    }
+
+    /// Refuses bytes that can never be saved, so that no account is opened for them.
+    pub fn check(&self, bytes: &TableBytes) -> Result<(), StoreError> {
+        match &bytes.0 {
+            Place::Spilled(cause) => Err(bytes.blame(cause)),
+            _ if bytes.len() > MAX_TABLE_BYTES => Err(StoreError::TooLarge(bytes.len())),
+            _ => Ok(()),
+        }
+    }
+
+    /// Starts on the bytes of a table that is made a piece at a time.
+    pub fn writer(&self) -> TableWriter {
+        let own = self.node.folder.iter().map(|it| (it.root().to_owned(), it.drive.clone()));
+        let folders = own.chain([(std::env::temp_dir(), Drive::new())]).collect();
+        TableWriter::new(self.thread.runtime.clone(), folders)
     }
 
     /// Saves the bytes of a table whose account the caller has opened and holds a share of.
@@ -100,7 +119,11 @@ impl Store {
     /// It returns once they are on disks in enough failure domains and home has recorded that. It
     /// waits for as long as there are too few domains. After [`StoreError::TablesFull`] or
     /// [`StoreError::Stalled`] it may be called again with the same bytes.
-    pub async fn save(&self, table: TableId, bytes: Bytes) -> Result<(), StoreError> {
+    pub async fn save(
+        &self,
+        table: TableId,
+        bytes: impl Into<TableBytes>,
+    ) -> Result<(), StoreError> {
         let copies = self.save_unrecorded(table, bytes).await?;
         self.thread.run(put::record(self.node.clone(), copies)).await
     }
@@ -109,9 +132,10 @@ impl Store {
     pub async fn save_unrecorded(
         &self,
         table: TableId,
-        bytes: Bytes,
+        bytes: impl Into<TableBytes>,
     ) -> Result<Copies, StoreError> {
-        self.check_len(bytes.len() as u64)?;
+        let bytes = bytes.into();
+        self.check(&bytes)?;
         self.thread.run(put::save(self.node.clone(), table, bytes)).await
     }
 
@@ -246,6 +270,7 @@ async fn open(
     tokio::spawn(async move { tended.cache.tend().await });
     if let Some(listener) = listener {
         tokio::spawn(serve::serve(node.clone(), listener));
+        tokio::spawn(upkeep::watch_disk(node.clone()));
         tokio::spawn(upkeep::scrub(node.clone()));
     }
     Ok((node, disk))
@@ -261,11 +286,15 @@ impl Thread {
     fn start() -> std::io::Result<Thread> {
         let runtime = Builder::new_current_thread()
             .enable_all()
-            .max_blocking_threads(16)
+            .max_blocking_threads(32)
             .thread_name("table-files")
             .build()?;
         let (handle, (stop, stopped)) = (runtime.handle().clone(), oneshot::channel());
-        let run = move || drop(runtime.block_on(stopped));
+        let run = move || {
+            let _ = runtime.block_on(stopped);
+            // A call to a disk that hangs may never return.
+            runtime.shutdown_timeout(Duration::from_secs(5));
+        };
         let thread = thread::Builder::new().name("tables".into()).spawn(run)?;
         Ok(Thread { runtime: handle, running: Some((stop, thread)) })
     }

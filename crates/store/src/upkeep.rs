@@ -13,10 +13,12 @@ use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::blocking::start_blocking;
+use crate::copy::{Original, Progress};
+use crate::drive::HUNG_AFTER;
+use crate::folder::Folder;
 use crate::node::Node;
-use crate::put::save_copy;
-use crate::source::Source;
-use crate::wire::Failure;
+use crate::patience::Patience;
+use crate::wire::{Failure, Refusal};
 
 /// Short enough that a free comes within 30 s even if its message and two audits are lost.
 const AUDIT_PERIOD: Duration = Duration::from_secs(7);
@@ -24,6 +26,9 @@ const AUDIT_PERIOD: Duration = Duration::from_secs(7);
 const MAX_REPAIRS: usize = 256;
 /// Longer than a round trip to home and a write to its log.
 const REPEAT_WINDOW: Duration = Duration::from_millis(400);
+/// A disk that has hung for this long is taken to have lost its copies, so that they are made anew.
+/// If it recovers, the next audit reports them again.
+const GIVEN_UP_AFTER: Duration = Duration::from_secs(15);
 const SCRUB_PAUSE: Duration = Duration::from_secs(60);
 /// After each chunk, which makes at most 5 MB a second.
 const SCRUB_REST: Duration = Duration::from_millis(50);
@@ -39,7 +44,8 @@ pub(crate) async fn obey_homes(node: Arc<Node>, mut orders: mpsc::UnboundedRecei
             }
             FromCatalog::Expect(mut tables) => {
                 let Some(folder) = &node.folder else { continue };
-                tables.retain(|&table| !folder.contains(table));
+                let is_given_up = is_given_up(folder);
+                tables.retain(|&table| is_given_up || !folder.contains(table));
                 if let Some(first) = tables.first() {
                     (node.homes.send)(first.home(), ToCatalog::Lost(folder.id, tables));
                 }
@@ -71,7 +77,8 @@ pub(crate) async fn audit_regularly(node: Arc<Node>) {
 /// Tells each home what this node holds of its tables, which catches missed frees and the remains
 /// of half-finished puts.
 pub(crate) fn audit(node: &Node) {
-    let saved = node.folder.as_ref().map(|folder| folder.tables()).unwrap_or_default();
+    let folder = node.folder.as_ref().filter(|folder| !is_given_up(folder));
+    let saved = folder.map(|folder| folder.tables()).unwrap_or_default();
     let is_saved: FxHashSet<_> = saved.iter().copied().collect();
     let mut homes = BTreeMap::<BankId, Vec<TableId>>::new();
     let cached = node.cache.tables().into_iter().filter(|table| !is_saved.contains(table));
@@ -86,6 +93,29 @@ pub(crate) fn audit(node: &Node) {
     }
 }
 
+/// Warns for as long as the disk hangs, whether or not anything waits for it.
+pub(crate) async fn watch_disk(node: Arc<Node>) {
+    let Some(folder) = &node.folder else { return };
+    let (dir, mut reminder) = (folder.root().display(), None::<Patience>);
+    loop {
+        sleep(HUNG_AFTER / 2).await;
+        match folder.drive.hung_for() {
+            Some(time) if reminder.as_mut().is_none_or(Patience::wears_thin) => {
+                reminder.get_or_insert_with(Patience::new);
+                tracing::warn!(
+                    "the disk of {dir} has hung for {time:.0?}, and takes no new copies"
+                );
+            }
+            None if reminder.take().is_some() => tracing::info!("the disk of {dir} answers again"),
+            _ => {}
+        }
+    }
+}
+
+fn is_given_up(folder: &Folder) -> bool {
+    folder.drive.hung_for().is_some_and(|time| time >= GIVEN_UP_AFTER)
+}
+
 /// Slowly reads every saved copy, so that damage is found while the other copies are still sound.
 pub(crate) async fn scrub(node: Arc<Node>) {
     let Some(folder) = &node.folder else { return };
@@ -94,9 +124,12 @@ pub(crate) async fn scrub(node: Arc<Node>) {
         let tables = folder.tables();
         sleep(SCRUB_PAUSE).await;
         for table in tables {
-            let Ok(source) = Source::saved(&node, table).await else { continue };
-            for index in 0..source.manifest.chunks() {
-                if !folder.contains(table) || source.chunk(index).await.is_err() {
+            if !folder.contains(table) {
+                continue;
+            }
+            let Ok(copy) = folder.clone().read(table).await else { continue };
+            for index in 0..copy.manifest.chunks() {
+                if !folder.contains(table) || copy.read(index).await.is_err() {
                     break;
                 }
                 sleep(SCRUB_REST).await;
@@ -111,23 +144,27 @@ fn free(node: &Node, mut tables: Vec<TableId>) {
         node.outlines.forget(table);
     }
     let cached = node.cache.remove(&tables);
-    let folder = node.folder.clone();
-    tables.retain(|&table| folder.as_ref().is_some_and(|folder| folder.contains(table)));
-    start_blocking(move || {
-        drop(cached);
-        folder.inspect(|folder| tables.into_iter().for_each(|table| folder.delete(table)));
-    });
+    start_blocking(move || drop(cached));
+    // Once a disk that hangs has recovered, the next audit has these freed again.
+    if let Some(folder) = node.folder.clone().filter(|folder| folder.drive.check().is_ok()) {
+        tables.retain(|&table| folder.contains(table));
+        let drive = folder.drive.clone();
+        tokio::spawn(async move {
+            for table in tables {
+                let folder = folder.clone();
+                drive.write(move || folder.delete(table)).await;
+            }
+        });
+    }
 }
 
 async fn repair(node: Arc<Node>, table: TableId, to: Disk) {
     let attempt = async {
-        let source = Source::saved(&node, table).await?;
-        save_copy(&node, &to, table, &source).await?;
-        Ok::<_, Failure>(Copies {
-            table,
-            digest: source.manifest.digest(table),
-            disks: vec![to.id],
-        })
+        let folder = node.folder.clone().ok_or(Refusal::NoCopy)?;
+        let original = Original::Saved(folder.read(table).await?);
+        original.copy_to(&node, &to, table, &Progress::default()).await?;
+        let digest = original.manifest().digest(table);
+        Ok::<_, Failure>(Copies { table, digest, disks: vec![to.id] })
     };
     let outcome = attempt.await.map(ToCatalog::Saved).unwrap_or_else(|failure| {
         tracing::debug!("cannot copy table {table} to {}: {failure}", to.address);

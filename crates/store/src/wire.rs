@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use allback_net::{Incoming, NetError, Outgoing};
 use allback_protocol::codec::{Malformed, decode};
-use allback_protocol::tables::{Digest, DiskId};
+use allback_protocol::tables::{Digest, DiskId, Trouble};
 use allback_protocol::{BankId, ClusterId, TableId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -52,8 +52,8 @@ pub(crate) enum Refusal {
     WrongNode,
     #[error("it has no sound copy")]
     NoCopy,
-    #[error("{0}")]
-    Disk(String),
+    #[error("{1}")]
+    Disk(Trouble, String),
 }
 
 /// Why a transfer failed. Another peer, or another attempt, may do better.
@@ -69,6 +69,9 @@ pub(crate) enum Failure {
     Malformed(#[from] Malformed),
     #[error("it sent the wrong bytes")]
     WrongBytes,
+    /// The fault is this node's, and not the peer's.
+    #[error("the original cannot be read: {0}")]
+    Unreadable(io::Error),
 }
 
 /// How long a client bears with a silent server.
@@ -126,9 +129,24 @@ pub(crate) async fn busy<T>(
     }
 }
 
+impl Failure {
+    /// What to tell home about the disk that was to get a copy.
+    pub fn trouble(&self) -> Trouble {
+        match self {
+            Failure::Refused(Refusal::Disk(trouble, _)) => *trouble,
+            _ => Trouble::Unreachable,
+        }
+    }
+}
+
 impl From<io::Error> for Failure {
     fn from(error: io::Error) -> Failure {
-        Refusal::Disk(error.to_string()).into()
+        let trouble = match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Trouble::Full,
+            io::ErrorKind::TimedOut => Trouble::Hung,
+            _ => Trouble::Failing,
+        };
+        Refusal::Disk(trouble, error.to_string()).into()
     }
 }
 

@@ -26,8 +26,12 @@ impl Identity {
     pub(super) async fn save(&self, table: TableId) -> Result<(), Lost> {
         let (mut saved, mut covered, mut avoid) = (Vec::new(), Vec::new(), Vec::new());
         loop {
-            let question =
-                ToCatalog::Place { table, covered: covered.clone(), avoid: avoid.clone() };
+            let question = ToCatalog::Place {
+                table,
+                len: DIGEST.len,
+                covered: covered.clone(),
+                avoid: avoid.clone(),
+            };
             let Answer::Placement { mut disks, copies } = self.ask_catalog(table, question).await?
             else {
                 continue;
@@ -38,7 +42,7 @@ impl Identity {
                     saved.push(disk.id);
                     covered.push(disk.domain.clone());
                 } else {
-                    avoid.push(disk.id);
+                    avoid.push((disk.id, tables::Trouble::Unreachable));
                 }
             }
             if saved.len() >= copies {

@@ -25,7 +25,7 @@ pub use self::job::Job;
 use self::succession::Succession;
 use crate::error::check_name;
 use crate::node::{Identity, NewTable, Queries};
-use crate::{ClientOptions, Error, TableRef, Task, payload, shape};
+use crate::{ClientOptions, Error, TableBytes, TableRef, TableWriter, Task, payload, shape};
 
 /// A connection to a cluster. Clones share it.
 ///
@@ -119,18 +119,26 @@ impl Client {
     }
 
     /// Makes a table. It returns once the bytes are on workers' disks in several failure domains.
-    pub fn put(&self, bytes: impl Into<Bytes>) -> Result<TableRef, Error> {
+    ///
+    /// They need not fit in memory: they may be a [file's](TableBytes::file) or a
+    /// [writer's](Client::writer).
+    pub fn put(&self, bytes: impl Into<TableBytes>) -> Result<TableRef, Error> {
         let bytes = bytes.into();
-        self.through_fences(|identity| identity.put(bytes.clone(), NewTable::plain(), || false))
+        self.through_fences(|identity| identity.put(bytes.clone(), NewTable::plain(), &|| true))
+    }
+
+    /// Starts on the bytes of a table, as [`Context::writer`](crate::Context::writer) does.
+    pub fn writer(&self) -> Result<TableWriter, Error> {
+        Ok(self.identity()?.writer())
     }
 
     /// Makes a table that contains references, as [`Context::put_with`](crate::Context::put_with) does.
     pub fn put_with(
         &self,
-        bytes: impl Into<Bytes>,
+        bytes: impl Into<TableBytes>,
         references: &[TableRef],
     ) -> Result<TableRef, Error> {
-        self.identity()?.put(bytes.into(), NewTable::containing(references)?, || false)
+        self.identity()?.put(bytes.into(), NewTable::containing(references)?, &|| true)
     }
 
     /// Counts references to an object that is stored elsewhere, as
@@ -140,7 +148,7 @@ impl Client {
         location: impl Into<Bytes>,
         cleanup: &impl Task,
     ) -> Result<TableRef, Error> {
-        self.identity()?.put(location.into(), NewTable::with_cleanup(cleanup)?, || false)
+        self.identity()?.put(location.into().into(), NewTable::with_cleanup(cleanup)?, &|| true)
     }
 
     /// The references that a table was [put with](Client::put_with), in order.

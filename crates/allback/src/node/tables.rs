@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use allback_protocol::commit::{Cleanup, Contents, Request};
 use allback_protocol::nesting::{Extent, required_home};
-use allback_store::{Mapped, Reader, StoreError};
+use allback_store::{Mapped, Reader, StoreError, TableBytes, TableWriter};
 use allback_worker::{Handle, Handles, Outcome};
 use bytes::Bytes;
 
@@ -58,20 +58,20 @@ impl NewTable {
 }
 
 impl Identity {
-    pub fn check_table_len(&self, len: u64) -> Result<(), Error> {
-        Ok(self.store.check_len(len)?)
+    pub fn writer(&self) -> TableWriter {
+        self.store.writer()
     }
 
     /// Opens a table's account, then saves its bytes. In that order, a crash leaves no orphan.
     pub fn put(
         self: &Arc<Self>,
-        bytes: Bytes,
+        bytes: TableBytes,
         NewTable { request, tables, nesting }: NewTable,
-        mut is_patient: impl FnMut() -> bool,
+        is_wanted: &dyn Fn() -> bool,
     ) -> Result<TableRef, Error> {
-        let len = bytes.len() as u64;
-        self.store.check_len(len)?;
-        let _counted = self.store.count_put(len);
+        self.store.check(&bytes)?;
+        let len = bytes.len();
+        let _counted = bytes.in_memory().map(|_| self.store.count_put(len));
         let Outcome::Table(handle, _) = self.request(request, tables)? else {
             return Err(Error::Protocol);
         };
@@ -80,10 +80,10 @@ impl Identity {
         if self.crew.is_some() && id.home() == self.id().bank {
             // Nothing that a task does counts before its commit, so the record can travel in that.
             let copies =
-                self.with_room(&mut is_patient, || self.store.save_unrecorded(id, bytes.clone()))?;
+                self.with_room(is_wanted, || self.store.save_unrecorded(id, bytes.clone()))?;
             self.with(|state, _| state.worker.record(copies));
         } else {
-            self.with_room(&mut is_patient, || self.store.save(id, bytes.clone()))?;
+            self.with_room(is_wanted, || self.store.save(id, bytes.clone()))?;
         }
         Ok(table)
     }
@@ -165,18 +165,18 @@ impl Identity {
         }
     }
 
-    /// Tries again while the store has no room and the caller `is_patient`.
+    /// Waits for a save. A task tries again while there is no room, and a client is told.
     fn with_room<T, F>(
         self: &Arc<Self>,
-        is_patient: &mut dyn FnMut() -> bool,
+        is_wanted: &dyn Fn() -> bool,
         attempt: impl Fn() -> F,
     ) -> Result<T, Error>
     where
         F: Future<Output = Result<T, StoreError>>,
     {
         loop {
-            match self.wait_for(attempt())? {
-                Err(full @ StoreError::TablesFull { .. }) if is_patient() => {
+            match self.wait_for_bytes(attempt(), is_wanted)? {
+                Err(full @ StoreError::TablesFull { .. }) if self.crew.is_some() => {
                     tracing::warn!("{full}; waiting")
                 }
                 result => match self.judge(result) {

@@ -6,10 +6,10 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Instant;
 
-use allback_protocol::limits::{Limit, MAX_CHILDREN_BYTES};
+use allback_protocol::limits::{Limit, MAX_CHILDREN_BYTES, MAX_TABLE_BYTES};
 use allback_protocol::task::{Counter, Kind, Label, Place};
 use allback_protocol::{BankId, JobId, WorkerId};
-use allback_store::{Mapped, Reader, StoreError};
+use allback_store::{Mapped, Reader, StoreError, TableBytes, TableWriter};
 use allback_worker::{Call, Effects, Emitted};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -108,8 +108,27 @@ impl Context {
     ///
     /// If this worker cannot reach them, it gives [`StoreError::Stalled`]. A task that passes that
     /// on runs again on another worker, without blame.
-    pub fn put(&mut self, bytes: impl Into<Bytes>) -> Result<TableRef, Error> {
+    ///
+    /// The bytes need not fit in memory: they may be a [file's](TableBytes::file) or a
+    /// [writer's](Context::writer).
+    pub fn put(&mut self, bytes: impl Into<TableBytes>) -> Result<TableRef, Error> {
         self.put_table(bytes.into(), NewTable::plain())
+    }
+
+    /// Starts on the bytes of a table that is made a piece at a time.
+    ///
+    /// ```no_run
+    /// # use std::io::Write;
+    /// # fn squares(cx: &mut allback::Context) -> Result<(), allback::TaskError> {
+    /// let mut writer = cx.writer();
+    /// for n in 0..1_000_000_000_u64 {
+    ///     writer.write_all(&(n * n).to_le_bytes())?;
+    /// }
+    /// let squares = cx.put(writer)?;
+    /// # Ok(()) }
+    /// ```
+    pub fn writer(&self) -> TableWriter {
+        self.identity.writer()
     }
 
     /// Makes a table that contains references, and keeps their tables for as long as it lasts.
@@ -126,7 +145,7 @@ impl Context {
     /// ```
     pub fn put_with(
         &mut self,
-        bytes: impl Into<Bytes>,
+        bytes: impl Into<TableBytes>,
         references: &[TableRef],
     ) -> Result<TableRef, Error> {
         self.put_table(bytes.into(), NewTable::containing(references)?)
@@ -177,12 +196,12 @@ impl Context {
         location: impl Into<Bytes>,
         cleanup: &impl Task,
     ) -> Result<TableRef, Error> {
-        self.put_table(location.into(), NewTable::with_cleanup(cleanup)?)
+        self.put_table(location.into().into(), NewTable::with_cleanup(cleanup)?)
     }
 
     /// Refuses the size of a table that [`Context::put`] would refuse, before its bytes are at hand.
     pub fn check_table_len(&self, len: u64) -> Result<(), Error> {
-        self.identity.check_table_len(len)
+        if len > MAX_TABLE_BYTES { Err(StoreError::TooLarge(len).into()) } else { Ok(()) }
     }
 
     /// A table's bytes, fetched if need be. All tasks on a machine share one read-only copy.
@@ -330,8 +349,8 @@ impl Context {
         &mut self.effects.children
     }
 
-    fn put_table(&mut self, bytes: Bytes, new: NewTable) -> Result<TableRef, Error> {
-        let table = self.identity.put(bytes, new, || !self.is_cancelled());
+    fn put_table(&mut self, bytes: TableBytes, new: NewTable) -> Result<TableRef, Error> {
+        let table = self.identity.put(bytes, new, &|| !self.is_cancelled());
         self.spending.get_tables(1);
         self.watch(table)
     }
@@ -345,10 +364,12 @@ impl Context {
     /// Remembers a failure that must not count toward failing the job.
     #[inline]
     fn watch<T>(&mut self, result: Result<T, Error>) -> Result<T, Error> {
-        use StoreError::{Stalled, TablesFull};
+        use StoreError::{NoSpool, Stalled, TablesFull};
         match result {
             Err(
-                Error::Fenced | Error::Cancelled | Error::Table(TablesFull { .. } | Stalled { .. }),
+                Error::Fenced
+                | Error::Cancelled
+                | Error::Table(TablesFull { .. } | Stalled { .. } | NoSpool(_)),
             ) => self.was_hindered = true,
             Err(Error::Refused(Refusal::OverLimit(Limit::KeptTables))) => {
                 self.was_hindered |= !self.spending.has_hoarded()

@@ -12,5 +12,6 @@ pub(super) fn of(lead: &Lead, desk: &Desk) -> Vec<Wait> {
         waits.push(Wait::of_bank(desk.bank.id, Need::Witnesses(witnesses)));
     }
     waits.extend(desk.bank.unmatched());
+    waits.extend(lead.librarian.shortage().map(|need| Wait::of_bank(desk.bank.id, need)));
     waits
 }

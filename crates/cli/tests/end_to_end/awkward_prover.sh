@@ -2,7 +2,7 @@
 notes=$1
 [ -e "$notes/broken" ] && exit 1
 echo allback 1 crash crash-once chatter err hang leave orphan pid@2$(cat "$notes/revision" 2>/dev/null) put scribble stray flush spawn-stranger \
-    either gather win unended spawn-older upgrade excerpt
+    either gather win unended spawn-older upgrade excerpt put-large
 while read -r _ type tables _ arguments; do
     case $type in
     crash) echo "add lost 1" && echo "about to crash" >&2 && kill -SEGV $$ ;;
@@ -14,6 +14,11 @@ while read -r _ type tables _ arguments; do
     orphan) sleep 600 & exit 7 ;;
     pid) echo "emit : $$" ;;
     put) printf 'put 5\nhello' && read -r _ table && echo "spawn scribble tables=$table key=1 priority=2 :" ;;
+    put-large)
+        echo "put 300000000" && head -c 300000000 /dev/zero && read -r _ streamed
+        truncate -s 200000000 "$notes/large" && echo "put file : $notes/large" && read -r _ filed
+        echo "emit tables=$streamed,$filed : \"$(awk '/VmHWM/ { print $2 }' "/proc/$PPID/status")\""
+        ;;
     scribble)
         echo "map 0" && read -r _ _ length path
         (printf J 1<>"$path" || : >"$path") 2>/dev/null

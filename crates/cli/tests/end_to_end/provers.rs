@@ -146,13 +146,26 @@ fn no_task_is_charged_for_a_prover_that_ends_between_tasks_or_cannot_start() {
     done(&job);
 }
 
+#[derive(serde::Deserialize)]
+struct WithTables {
+    value: String,
+    tables: Vec<TableRef>,
+}
+
+#[test]
+fn large_tables_are_put_without_passing_through_memory() {
+    let turn = Turn::take();
+    let (_up, client) = awkward(&turn);
+    let job = submit(&client, "put-large", "0");
+    let WithTables { value: peak_kb, tables } = job.results().next().unwrap().unwrap();
+    assert!(peak_kb.parse::<u64>().unwrap() < 150_000, "the worker grew to {peak_kb} kB");
+    for (table, len) in tables.iter().zip([300_000_000, 200_000_000]) {
+        assert!(*client.map(table).unwrap() == vec![0; len]);
+    }
+}
+
 #[test]
 fn tables_are_files_that_cannot_be_changed() {
-    #[derive(serde::Deserialize)]
-    struct WithTables {
-        value: String,
-        tables: Vec<TableRef>,
-    }
     let turn = Turn::take();
     let (up, client) = awkward(&turn);
     let job = submit(&client, "put", "0");

@@ -32,7 +32,7 @@ pub struct Home {
     pub loss: f32,
     /// How far the librarian's clock has been put forward.
     pub skipped: Time,
-    librarian: Librarian,
+    pub librarian: Librarian,
     stores: BTreeMap<WorkerId, Store>,
     roster: BTreeMap<WorkerId, Disk>,
     inbox: Arc<Mutex<Vec<(WorkerId, ToCatalog)>>>,

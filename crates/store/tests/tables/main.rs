@@ -3,6 +3,8 @@
 mod cache;
 mod cluster;
 mod faults;
+mod relay;
+mod saving;
 mod speed;
 
 use std::pin::pin;

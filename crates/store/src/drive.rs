@@ -1,0 +1,102 @@
+//! Runs the system calls of one disk, and notices when they hang.
+
+use std::collections::BTreeSet;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+use crate::blocking::blocking;
+
+/// The way to a disk. A system call cannot be cancelled, so a disk that hangs keeps the threads that
+/// called it. This bounds how many, and lets everybody else find out without trying.
+#[derive(Clone)]
+pub(crate) struct Drive {
+    /// Reads have turns of their own: a disk that takes no writes can often still be read.
+    reads: Arc<Semaphore>,
+    writes: Arc<Semaphore>,
+    calls: Calls,
+}
+
+/// When each call in progress began, and a number to tell them apart.
+type Calls = Arc<Mutex<BTreeSet<(Instant, u64)>>>;
+
+/// Of each kind. The blocking pool has more threads than both kinds together.
+const TURNS: usize = 8;
+/// No call moves more than a few tens of megabytes, so a sound disk is far quicker than this.
+pub(crate) const HUNG_AFTER: Duration = Duration::from_secs(2);
+
+impl Drive {
+    pub fn new() -> Drive {
+        let turns = || Arc::new(Semaphore::new(TURNS));
+        Drive { reads: turns(), writes: turns(), calls: Calls::default() }
+    }
+
+    /// Reads, but fails with `TimedOut` if that takes long. Another disk has the same bytes.
+    pub async fn read<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        self.read_within(HUNG_AFTER, work).await
+    }
+
+    /// Like [`Drive::read`], for bytes that deserve more patience.
+    pub async fn read_within<T: Send + 'static>(
+        &self,
+        patience: Duration,
+        work: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        timeout(patience, self.call(&self.reads, work)).await.map_err(|_| hung())?
+    }
+
+    /// Writes, however long that takes. The disk may only be slow, and the only one left.
+    pub async fn write<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        self.call(&self.writes, work).await
+    }
+
+    /// Writes in the background, unless the store is stopping.
+    pub fn detach(&self, work: impl FnOnce() + Send + 'static) {
+        let drive = self.clone();
+        if let Ok(runtime) = Handle::try_current() {
+            runtime.spawn(async move { drive.write(work).await });
+        }
+    }
+
+    /// For how long the oldest call in progress has taken, if that is too long.
+    pub fn hung_for(&self) -> Option<Duration> {
+        let oldest = self.calls.lock().first().map(|(began, _)| began.elapsed());
+        oldest.filter(|&age| age >= HUNG_AFTER)
+    }
+
+    /// Fails with `TimedOut` while the disk hangs.
+    pub fn check(&self) -> io::Result<()> {
+        self.hung_for().map_or(Ok(()), |_| Err(hung()))
+    }
+
+    async fn call<T: Send + 'static>(
+        &self,
+        turns: &Arc<Semaphore>,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        static NUMBERS: AtomicU64 = AtomicU64::new(0);
+        let (turn, calls) = (turns.clone().acquire_owned().await, self.calls.clone());
+        blocking(move || {
+            let call = (Instant::now(), NUMBERS.fetch_add(1, Relaxed));
+            calls.lock().insert(call);
+            let outcome = work();
+            calls.lock().remove(&call);
+            drop(turn);
+            outcome
+        })
+        .await
+    }
+}
+
+fn hung() -> io::Error {
+    io::Error::new(ErrorKind::TimedOut, "its disk does not answer")
+}

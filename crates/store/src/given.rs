@@ -1,0 +1,143 @@
+//! The bytes that a put is given: in memory, or in a file that need not fit there.
+
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::StoreError;
+use crate::blocking::{blocking, joined, start_blocking};
+use crate::drive::Drive;
+use crate::manifest::{CHUNK_BYTES, Manifest};
+
+/// The bytes of a table that is about to be put. Clones share them.
+///
+/// Whatever converts to [`Bytes`] converts to this, without a copy, and so does a
+/// [`TableWriter`](crate::TableWriter). For a file, there is [`TableBytes::file`].
+#[derive(Clone)]
+pub struct TableBytes(pub(crate) Place);
+
+#[derive(Clone)]
+pub(crate) enum Place {
+    Memory(Bytes),
+    /// The user's file, and its length when it was opened.
+    File(Arc<File>, u64),
+    Spool(Arc<Spool>),
+    /// A writer could not keep what it was given, for this reason.
+    Spilled(Arc<io::Error>),
+}
+
+/// A nameless file that a writer has filled.
+pub(crate) struct Spool {
+    pub file: File,
+    pub drive: Drive,
+    pub manifest: Arc<Manifest>,
+}
+
+/// All that was written is lost when a spool's disk is given up, so this is longer than others wait.
+pub(crate) const SPOOL_PATIENCE: Duration = Duration::from_secs(10);
+/// No copy can begin before all is hashed, so a large table is hashed on this many threads.
+const HASHERS: usize = 4;
+const MIN_CHUNKS_PER_HASHER: usize = 16;
+
+impl TableBytes {
+    /// The bytes of a file, which are read a chunk at a time while they are saved.
+    ///
+    /// If they change before the put has returned, it gives [`StoreError::Unreadable`], or saves
+    /// some mixture of old and new. Every copy is the same either way.
+    pub fn file(path: impl AsRef<Path>) -> io::Result<TableBytes> {
+        // Opening a pipe could wait for ever, and its length says nothing.
+        if !std::fs::metadata(&path)?.is_file() {
+            return Err(io::Error::new(ErrorKind::InvalidInput, "it is not a regular file"));
+        }
+        let file = File::open(path)?;
+        let len = file.metadata()?.len();
+        Ok(TableBytes(Place::File(Arc::new(file), len)))
+    }
+
+    /// How many bytes there are.
+    pub fn len(&self) -> u64 {
+        match &self.0 {
+            Place::Memory(bytes) => bytes.len() as u64,
+            Place::File(_, len) => *len,
+            Place::Spool(spool) => spool.manifest.len(),
+            Place::Spilled(_) => 0,
+        }
+    }
+
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// The bytes, if they are in memory.
+    pub fn in_memory(&self) -> Option<&Bytes> {
+        if let Place::Memory(bytes) = &self.0 { Some(bytes) } else { None }
+    }
+
+    /// Whose fault it is that these bytes cannot be read: the user's, or this node's.
+    pub(crate) fn blame(&self, cause: &io::Error) -> StoreError {
+        match self.0 {
+            Place::Memory(_) | Place::File(..) => StoreError::Unreadable(cause.to_string()),
+            _ if cause.kind() == ErrorKind::FileTooLarge => {
+                StoreError::Unreadable(cause.to_string())
+            }
+            Place::Spool(_) | Place::Spilled(_) => StoreError::NoSpool(cause.to_string()),
+        }
+    }
+
+    pub(crate) async fn manifest(&self) -> io::Result<Arc<Manifest>> {
+        if let Place::Spool(spool) = &self.0 {
+            return Ok(spool.manifest.clone());
+        }
+        let chunks = self.len().div_ceil(CHUNK_BYTES as u64) as usize;
+        let share = chunks.div_ceil(HASHERS).max(MIN_CHUNKS_PER_HASHER);
+        let start = |first| {
+            let (bytes, indices) = (self.clone(), first..chunks.min(first + share));
+            let hash = move |index| Ok(*blake3::hash(&bytes.read(index)?).as_bytes());
+            start_blocking(|| indices.map(hash).collect::<io::Result<Vec<_>>>())
+        };
+        let mut hashes = Vec::with_capacity(chunks);
+        for hasher in (0..chunks).step_by(share).map(start).collect::<Vec<_>>() {
+            hashes.extend(joined(hasher.await).await?);
+        }
+        Ok(Arc::new(Manifest::try_from((self.len(), hashes)).expect("each chunk was hashed")))
+    }
+
+    /// A chunk that matches `manifest`, which must be of these bytes.
+    pub(crate) async fn chunk(&self, manifest: &Arc<Manifest>, index: usize) -> io::Result<Bytes> {
+        let (bytes, manifest) = (self.clone(), manifest.clone());
+        let checked = move || match bytes.read(index)? {
+            chunk if manifest.matches(index, &chunk) => Ok(chunk),
+            _ => Err(io::Error::new(ErrorKind::InvalidData, "the file has changed")),
+        };
+        match &self.0 {
+            Place::Memory(_) | Place::Spilled(_) => self.read(index),
+            Place::File(..) => blocking(checked).await,
+            Place::Spool(spool) => spool.drive.read_within(SPOOL_PATIENCE, checked).await,
+        }
+    }
+
+    fn read(&self, index: usize) -> io::Result<Bytes> {
+        let range = index * CHUNK_BYTES..(self.len() as usize).min((index + 1) * CHUNK_BYTES);
+        let file = match &self.0 {
+            Place::Memory(bytes) => return Ok(bytes.slice(range)),
+            Place::File(file, _) => file,
+            Place::Spool(spool) => &spool.file,
+            Place::Spilled(_) => return Err(ErrorKind::NotFound.into()),
+        };
+        let mut chunk = vec![0; range.len()];
+        file.read_exact_at(&mut chunk, range.start as u64)?;
+        Ok(chunk.into())
+    }
+}
+
+impl<B: Into<Bytes>> From<B> for TableBytes {
+    fn from(bytes: B) -> TableBytes {
+        TableBytes(Place::Memory(bytes.into()))
+    }
+}

@@ -1,0 +1,49 @@
+//! A slow network card.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use allback_protocol::tables::Disk;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep_until};
+
+use crate::cluster::{Cluster, Node};
+
+/// Puts a relay in front of a worker, which caps the bytes a second that it takes and that it serves.
+pub async fn cap(cluster: &Cluster, node: &Node, takes: f64, serves: f64) {
+    let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let disk = node.store.disk().unwrap();
+    let address = relay.local_addr().unwrap().to_string();
+    cluster.list(node.id, Some(Disk { address, ..disk.clone() }));
+    let [inward, outward] = [(); 2].map(|()| Arc::new(Mutex::new(Instant::now())));
+    tokio::spawn(async move {
+        while let Ok((client, _)) = relay.accept().await {
+            let server = TcpStream::connect(&disk.address).await.unwrap();
+            client.set_nodelay(true).and(server.set_nodelay(true)).unwrap();
+            let (client, server) = (client.into_split(), server.into_split());
+            tokio::spawn(pass(client.0, server.1, takes, inward.clone()));
+            tokio::spawn(pass(server.0, client.1, serves, outward.clone()));
+        }
+    });
+}
+
+async fn pass(
+    mut from: OwnedReadHalf,
+    mut to: OwnedWriteHalf,
+    bytes_per_s: f64,
+    card_free_at: Arc<Mutex<Instant>>,
+) -> std::io::Result<()> {
+    let mut packet = vec![0; 64 << 10];
+    while let len @ 1.. = from.read(&mut packet).await? {
+        let mut free_at = card_free_at.lock().await;
+        *free_at = (*free_at).max(Instant::now() - Duration::from_millis(10))
+            + Duration::from_secs_f64(len as f64 / bytes_per_s);
+        sleep_until(*free_at).await;
+        drop(free_at);
+        to.write_all(&packet[..len]).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,165 @@
+//! Puts that meet hung, slow and full disks, and puts of files and writers.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::pin::pin;
+use std::time::Duration;
+
+use allback_protocol::tables::Trouble;
+use allback_protocol::wait::Need;
+use allback_store::{Options, StoreError, TableBytes};
+use rustix::fs::{CWD, Mode, mkfifoat};
+use tokio::time::timeout;
+
+use crate::MB;
+use crate::cluster::{CLUSTER, Cluster, Node, Table, still_waiting, within};
+use crate::relay::cap;
+
+/// A named pipe in the place of a file. Opening it hangs, as on a disk that does not answer, until
+/// this is dropped.
+struct Hang(PathBuf, Vec<u8>);
+
+impl Hang {
+    fn at(path: PathBuf) -> Hang {
+        let bytes = fs::read(&path).inspect(|_| fs::remove_file(&path).unwrap());
+        mkfifoat(CWD, &path, Mode::RWXU).unwrap();
+        Hang(path, bytes.unwrap_or_default())
+    }
+
+    /// A worker that can save no copy. It writes this marker before its first.
+    async fn worker(cluster: &Cluster, name: &str) -> (Hang, Node) {
+        let options = cluster.options(name);
+        let dir = options.dir.as_ref().unwrap();
+        fs::create_dir(dir).unwrap();
+        (Hang::at(dir.join(format!("cluster-{CLUSTER}"))), cluster.start(options).await)
+    }
+}
+
+impl Drop for Hang {
+    fn drop(&mut self) {
+        let _both_ends = File::options().read(true).write(true).open(&self.0);
+        let _ = fs::remove_file(&self.0).and_then(|()| fs::write(&self.0, &self.1));
+    }
+}
+
+async fn soon<T>(work: impl Future<Output = T>) -> T {
+    timeout(Duration::from_secs(20), work).await.expect("it hangs")
+}
+
+fn is_on(cluster: &Cluster, name: &str, file: &Path) -> bool {
+    file.starts_with(cluster.dir.path().join(name))
+}
+
+#[tokio::test]
+async fn a_hung_disk_holds_up_no_put_not_even_its_own_worker_s() {
+    let cluster = Cluster::new();
+    let nodes = cluster.workers(3).await;
+    let (_hang, hung) = Hang::worker(&cluster, "hung").await;
+    // More than a store has threads.
+    let mut puts = tokio::task::JoinSet::new();
+    for by in nodes.iter().chain([&hung]).cycle().take(200) {
+        let (table, store) = (Table::new(cluster.open(), 300_000), by.store.clone());
+        puts.spawn(async move { store.save(table.id, table.bytes.clone()).await.map(|()| table) });
+    }
+    for table in soon(puts.join_all()).await {
+        let table = table.unwrap();
+        assert_eq!(cluster.sound_copies(&table), 3);
+        table.read(&hung).await;
+    }
+}
+
+#[tokio::test]
+async fn a_put_that_needs_a_hung_disk_or_another_domain_says_so_and_goes_on_later() {
+    let cluster = Cluster::new();
+    let nodes = cluster.workers(2).await;
+    let shortage = || cluster.home.lock().librarian.shortage();
+    let mut put = pin!(cluster.put(&nodes[0], MB));
+    let operator = async {
+        within(20, "the wait", || shortage() == Some(Need::Domains { have: 2, copies: 3 })).await;
+        let (hang, hung) = Hang::worker(&cluster, "hung").await;
+        let unfit = vec![(hung.store.disk().unwrap().address, Trouble::Hung)];
+        let need = Some(Need::Disks { unfit, copies: 3 });
+        within(20, "the wait", || shortage() == need).await;
+        (hang, hung)
+    };
+    let (hang, _hung) = tokio::select! {
+        _ = &mut put => panic!("two copies are too few"),
+        hung = operator => hung,
+    };
+    drop(hang);
+    assert_eq!(cluster.sound_copies(&soon(put).await), 3);
+    within(5, "the wait is over", || shortage().is_none()).await;
+}
+
+#[tokio::test]
+async fn copies_on_hung_disks_are_read_elsewhere_and_in_the_end_made_anew() {
+    let cluster = Cluster::new();
+    let nodes = cluster.workers(3).await;
+    let table = cluster.put(&nodes[0], MB).await;
+    let file = |name| cluster.dir.path().join(format!("{name}/tables/{}", table.id));
+    let _hangs = [0, 1].map(|name| Hang::at(file(name)));
+    let (client, _spare) = (cluster.client().await, cluster.start(cluster.options(3)).await);
+    tokio::join!(table.read(&nodes[0]), table.read(&client));
+    within(40, "the repair", || file(3).exists()).await;
+}
+
+#[tokio::test]
+async fn a_slow_disk_is_overtaken_but_does_if_there_is_no_other() {
+    let cluster = Cluster::new();
+    let nodes = cluster.workers(2).await;
+    let slow = cluster.start(cluster.options("slow")).await;
+    cap(&cluster, &slow, MB as f64, f64::INFINITY).await;
+    assert_eq!(cluster.sound_copies(&soon(cluster.put(&nodes[0], 3 * MB)).await), 3);
+
+    let mut put = pin!(cluster.put(&nodes[0], 60 * MB));
+    let begun = || fs::read_dir(cluster.dir.path().join("slow/tables")).unwrap().count() == 2;
+    tokio::select! {
+        _ = &mut put => panic!("the relay is not slow"),
+        () = within(20, "the slow copy has begun", begun) => {}
+    }
+    let _quick = cluster.start(cluster.options("quick")).await;
+    let table = soon(put).await;
+    assert_eq!(cluster.sound_copies(&table), 3);
+    let is_cleared = || !cluster.files(table.id).iter().any(|file| is_on(&cluster, "slow", file));
+    within(20, "the slow copy is dropped", is_cleared).await;
+}
+
+#[tokio::test]
+async fn files_and_writers_are_saved_whatever_the_memory_budget() {
+    let cluster = Cluster::new();
+    let mut nodes = cluster.workers(2).await;
+    nodes.push(cluster.start(Options { memory_budget: 1, ..cluster.options(2) }).await);
+    nodes.push(cluster.start(Options { memory_budget: 1, ..Options::default() }).await);
+    let path = cluster.dir.path().join("file");
+    for len in [0, 1, 4 * MB, 4 * MB + 1, 8 * MB, 21 * MB + 7] {
+        for by in &nodes[2..] {
+            let [filed, written] = [(); 2].map(|()| Table::new(cluster.open(), len));
+            fs::write(&path, &filed.bytes).unwrap();
+            by.store.save(filed.id, TableBytes::file(&path).unwrap()).await.unwrap();
+            let mut writer = by.store.writer();
+            written.bytes.chunks(99_991).for_each(|piece| writer.write_all(piece).unwrap());
+            let bytes = TableBytes::from(writer);
+            assert_eq!(bytes.in_memory().is_some(), len <= 4 * MB);
+            by.store.save(written.id, bytes).await.unwrap();
+            for table in [filed, written] {
+                assert_eq!(cluster.sound_copies(&table), 3);
+                table.read(&nodes[0]).await;
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_file_that_changes_while_it_is_put_is_an_error() {
+    let cluster = Cluster::new();
+    let nodes = cluster.workers(2).await;
+    let (table, path) = (Table::new(cluster.open(), MB), cluster.dir.path().join("file"));
+    fs::write(&path, &table.bytes).unwrap();
+    let mut put = pin!(nodes[0].store.save(table.id, TableBytes::file(&path).unwrap()));
+    still_waiting(&mut put).await;
+    fs::write(&path, vec![0; MB]).unwrap();
+    let _third = cluster.start(cluster.options(2)).await;
+    assert!(matches!(soon(put).await, Err(StoreError::Unreadable(_))));
+    assert!(TableBytes::file(cluster.dir.path()).is_err());
+}
