@@ -23,6 +23,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 
 - [Tasks that wait without a thread](waiting-without-a-thread.md): why a slot is no longer a thread.
 - [Task shapes](task-shapes.md): why no worker can misread a task, and where one waits that none can run.
+- [A task that crashes its process](poison-tasks.md): the dying worker names it in a last commit.
 - [The critical path](critical-path.md): the main job is bound by its chains.
 - [Recognising chains](chains.md), and what it gains to let them skip the batches.
 - [Pacing commits](pacing.md), and how large a bank should be.

@@ -6,6 +6,7 @@ It takes its options from the environment.
 import gc
 import json
 import os
+import posix
 import signal
 import sys
 import threading
@@ -29,6 +30,8 @@ def main(modules: list[str]) -> NoReturn:
         os.close(int(stdout))
     sys.stdout = open(1, "w", buffering=1, closefd=False)  # noqa: SIM115
     sys.path.append(os.getcwd())
+    # Before the tasks are imported, since they may take it by name.
+    os._exit = report_and_exit
     _modules.load(modules)
     if not TASKS:
         sys.exit(f"error: {', '.join(modules)} defines no task")
@@ -44,6 +47,12 @@ def main(modules: list[str]) -> NoReturn:
     sys.stdout.flush()
     # Threads may still be in tasks that were handed back, so the interpreter must not be finalized.
     os._exit(0)
+
+
+def report_and_exit(status: int) -> NoReturn:
+    """Stands in for `os._exit`, which would end the process without a word to the bank."""
+    _native.report_exit()
+    posix._exit(status)
 
 
 def run(

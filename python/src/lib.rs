@@ -12,5 +12,8 @@ mod worker;
 #[pyo3::pymodule]
 mod _native {
     #[pymodule_export]
-    use crate::{client::Client, context::Context, table::TableRef, table::Writer, worker::work};
+    use crate::{
+        client::Client, context::Context, table::TableRef, table::Writer, worker::report_exit,
+        worker::work,
+    };
 }

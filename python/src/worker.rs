@@ -1,5 +1,6 @@
 //! A worker whose tasks are Python functions.
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use allback::{DynamicTask, TaskError, Worker, WorkerFlags};
@@ -30,6 +31,12 @@ pub(crate) fn work(py: Python, types: Vec<(String, String)>, run: Py<PyAny>) -> 
     py.detach(|| worker.run(options)).map_err(raise)
 }
 
+/// Has the exit that follows count as a crash of the calling task.
+#[pyfunction]
+pub(crate) fn report_exit() {
+    allback::report_exit();
+}
+
 fn run_task(
     run: &Py<PyAny>,
     task: DynamicTask,
@@ -37,17 +44,20 @@ fn run_task(
 ) -> Result<(), TaskError> {
     THREAD_STATE.with(|_| ());
     let DynamicTask { name, arguments, tables, .. } = task;
+    IS_IN_TASK.set(true);
     let traceback = Python::attach(|py| {
         Context::lend(py, cx, |cx| {
             run.call1(py, (cx, name, arguments, table::wrap(tables)))?.extract::<Option<String>>(py)
         })
         .unwrap_or_else(|error| Some(error.to_string()))
     });
+    IS_IN_TASK.set(false);
     traceback.map_or(Ok(()), |traceback| Err(traceback.into()))
 }
 
 thread_local! {
     static THREAD_STATE: ThreadState = ThreadState::new();
+    static IS_IN_TASK: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Python's record of a task thread. Unless it is kept, each task makes and destroys one, which
@@ -66,6 +76,10 @@ impl Drop for ThreadState {
         // SAFETY: this undoes `new` on the same thread. A worker exits without finalizing the
         // interpreter, so that is still running.
         unsafe {
+            // An extension has called `exit` in the middle of a task, and this would wait for itself.
+            if IS_IN_TASK.get() {
+                return;
+            }
             ffi::PyEval_RestoreThread(self.1);
             ffi::PyGILState_Release(self.0);
         }

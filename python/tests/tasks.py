@@ -1,7 +1,10 @@
 """What the tests' workers run."""
 
+import ctypes
+import json
 import os
 import pickle
+import sys
 import time
 from contextlib import suppress
 from dataclasses import dataclass
@@ -211,3 +214,23 @@ def make_file(cx, path):
     file = cx.put_object(path, remove, path)
     Path(path).write_text("trace")
     return file
+
+
+@allback.task
+def crash(cx, how):
+    match how:
+        case "abort":
+            os.abort()
+        case "segfault":
+            ctypes.string_at(8)
+        case "overflow":
+            sys.setrecursionlimit(10**9)
+            json.loads("[" * 10**7)
+        case "_exit":
+            os._exit(0)
+        case "exit":
+            ctypes.PyDLL(None).exit(0)
+        case "fork":
+            if not (child := os.fork()):
+                os.abort()
+            os.waitpid(child, 0)

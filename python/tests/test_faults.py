@@ -4,7 +4,7 @@ import signal
 import numpy as np
 import pytest
 from support import expect_no_tables, pids, processes, within
-from tasks import fibonacci, gate, halve
+from tasks import crash, fibonacci, gate, halve
 
 import allback
 
@@ -76,3 +76,17 @@ def test_a_cluster_resumes_its_job_from_its_folder(tmp_path):
         within(60, lambda: job.status().tasks > 500)
     with allback.LocalCluster(3, dir=tmp_path, modules=["tasks"]) as cluster:
         expect_exact(cluster.job("squares"))
+
+
+def test_a_task_that_crashes_the_interpreter_fails_its_job_by_name(cluster):
+    cluster.run(crash, "fork")
+    assert cluster.status()["banks"][0]["totals"]["fenced"] == 0
+    for how, words in [
+        ("abort", "SIGABRT"),
+        ("segfault", "SIGSEGV"),
+        ("overflow", "SIGSEGV"),
+        ("_exit", "exit"),
+        ("exit", "exit"),
+    ]:
+        with pytest.raises(allback.JobFailed, match=f"task `crash` .* 3 times.* alone.*{words}"):
+            cluster.run(crash, how)

@@ -69,6 +69,14 @@ pub enum Step {
     },
     /// Adds the last table to the list so many times more.
     Clone(usize),
+    /// Crashes its worker's process the first so many times that it comes here. Three
+    /// or more may fail the job.
+    Crash {
+        /// How often.
+        times: u32,
+        /// Whether the crash looks as if it came from the task in another slot, whose memory it damaged.
+        misleads: bool,
+    },
     /// Hands itself back without blame the first time that it comes here.
     GiveUp,
 }

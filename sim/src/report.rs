@@ -52,6 +52,10 @@ report! {
         failed,
         /// Those of them that went over a limit.
         over_limit,
+        /// Those of them that failed for a crash.
+        convicted,
+        /// Processes that tasks crashed.
+        crashes,
         /// Distinct tasks that ran to completion.
         tasks,
         /// Runs of tasks that were begun.

@@ -10,6 +10,8 @@ use crate::{Mission, Step, TaskNo, World, ms, one_in, pick};
 /// Gives `world` jobs that begin at any time within `span`. Heavy ones have megabytes of effects.
 pub(crate) fn draw(world: &mut World, rng: &mut Rng, span: Duration, is_heavy: bool) {
     let (jobs, most_tasks) = pick(rng, &[(1, 200), (3, 60), (8, 20), (25, 4)]);
+    // Of its own, so that every seed draws the rest as it did before there were crashes.
+    let mut crashes = Rng::with_seed(!rng.get_seed());
     for job in 0..jobs {
         let style = Style::draw(rng, span);
         let tasks = rng.usize(1..=most_tasks);
@@ -26,6 +28,11 @@ pub(crate) fn draw(world: &mut World, rng: &mut Rng, span: Duration, is_heavy: b
                 steps.insert(0, Step::scope(world.task([]), 2));
             }
             root = world.task(steps);
+        }
+        if one_in(&mut crashes, 25) {
+            let (times, misleads) = (pick(&mut crashes, &[1, 2, u32::MAX]), crashes.bool());
+            let crasher = world.task([Step::Work(style.work), Step::Crash { times, misleads }]);
+            root = world.task([root, crasher].map(|child| style.spawn(&mut crashes, child, 0)));
         }
         let puts = one_in(rng, 3);
         world.submit(Mission {

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::crash::Crash;
 use crate::limits::Limit;
 use crate::membership::Order;
 use crate::nesting::Extent;
@@ -50,6 +51,8 @@ pub struct Commit<'a> {
     pub shelf: Option<Shelf>,
     /// Whether this is the identity's last commit.
     pub leaving: bool,
+    /// If it is the last because the process is crashing, the evidence.
+    pub crash: Option<Crash>,
 }
 
 /// What the tasks of one job or scope counted and emitted. Counts always go to the job.

@@ -4,6 +4,7 @@ pub mod codec;
 pub mod commit;
 mod count;
 mod counters;
+pub mod crash;
 pub mod dialer;
 pub mod explain;
 mod ids;

@@ -128,6 +128,8 @@ pub enum FromBank<'a> {
     },
     /// Others are short of work: give up about this many tasks.
     Shed(u32),
+    /// Another worker is idle: give up the tasks that wait to [run alone](crate::crash).
+    ShedSuspects,
     /// Another worker has too few tasks of a job, or worse ones.
     Pass(Pass),
     /// Every job and scope that is ending early and not over yet, in order. If they are too many for

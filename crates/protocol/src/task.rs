@@ -76,6 +76,8 @@ pub struct Delivery<'a> {
     pub keyed: bool,
     /// Whether its parent ran on another worker.
     pub moved: bool,
+    /// Whether it may have [crashed](crate::crash) a worker, and so must run alone.
+    pub is_suspect: bool,
     /// The tables of which it holds a share.
     pub tables: TableIds,
     /// The user's value, encoded.

@@ -57,6 +57,8 @@ pub enum Error {
         last_words: String,
         /// Whether it never read its task.
         was_idle: bool,
+        /// Whether it ended by a signal that comes from outside, such as SIGKILL.
+        was_killed: bool,
     },
     /// Its program was replaced while the worker ran.
     #[error("the prover has other task types or versions than when the worker started")]
@@ -128,7 +130,9 @@ impl Prover {
         let result = run::converse(&mut process, &self.types, task, cx);
         match &result {
             Ok(()) | Err(Error::Reported(_)) => IDLE.set(Some(process)),
-            Err(Error::Worker(allback::Error::Cancelled)) => cx.excuse(),
+            Err(
+                Error::Worker(allback::Error::Cancelled) | Error::Ended { was_killed: true, .. },
+            ) => cx.excuse(),
             Err(_) => {}
         }
         result

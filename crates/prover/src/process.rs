@@ -4,8 +4,8 @@ use std::ffi::OsString;
 use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
-use std::os::unix::process::CommandExt;
-use std::process::{Child, ChildStderr, Command, Stdio};
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::process::{Child, ChildStderr, Command, ExitStatus, Stdio};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -181,28 +181,34 @@ impl Process {
         while !(self.has_exited() && self.logger.is_finished()) && began.elapsed() < DYING {
             thread::sleep(Duration::from_micros(200));
         }
-        let status = if self.has_exited() { self.kill() } else { "it closed its output".into() };
+        let (status, signal) = match self.has_exited().then(|| self.kill()) {
+            Some(Ok(status)) => (status.to_string(), status.signal()),
+            Some(Err(error)) => (error.to_string(), None),
+            None => ("it closed its output".into(), None),
+        };
+        let was_killed =
+            matches!(signal, Some(libc::SIGKILL | libc::SIGTERM | libc::SIGINT | libc::SIGHUP));
         let last_words = match String::from_utf8_lossy(&self.last_words.lock()).trim_end() {
             "" => String::new(),
             words => format!("; its last words:\n{words}"),
         };
-        Error::Ended { status, last_words, was_idle }
+        Error::Ended { status, last_words, was_idle, was_killed }
     }
 
     /// Ends its group, and says how the prover itself ended.
-    fn kill(&mut self) -> String {
+    fn kill(&mut self) -> io::Result<ExitStatus> {
         if !std::mem::replace(&mut self.is_reaped, true) {
             // SAFETY: killpg touches no memory. The prover is not reaped, so the id is still its own.
             unsafe { libc::killpg(self.child.id() as i32, libc::SIGKILL) };
             let _ = self.child.kill();
         }
-        self.child.wait().map_or_else(|error| error.to_string(), |status| status.to_string())
+        self.child.wait()
     }
 }
 
 impl Drop for Process {
     fn drop(&mut self) {
-        self.kill();
+        _ = self.kill();
     }
 }
 

@@ -42,6 +42,7 @@ impl Tasks {
         erred.iter().for_each(|&(at, ..)| self.tables.uncarry(&self.held[at].call.tables));
         let (mut parts, ends) = self.take_parts();
         let (kept, dropped) = self.tables.cut();
+        let crash = self.quarantine.testify(&self.held);
 
         let flushes = ends.iter().filter_map(|(parent, then)| match *then {
             Then::Flush(name, ticket) => Some(((self.id(*parent), name), ticket)),
@@ -70,6 +71,7 @@ impl Tasks {
             saved,
             kept,
             dropped,
+            crash,
             ..commit
         };
         let mut encoded = Vec::with_capacity(bytes + 256);

@@ -10,6 +10,7 @@ mod appetite;
 mod call;
 mod cut;
 mod handles;
+mod quarantine;
 mod reader;
 mod tasks;
 mod ticket;
@@ -19,6 +20,7 @@ mod worker;
 
 pub use call::{Call, Effects, Emitted, Handles, Payload};
 pub use handles::Handle;
+pub use quarantine::Origin;
 pub use reader::Reader;
 pub use tasks::Run;
 pub use ticket::Ticket;

@@ -14,6 +14,7 @@ use slab::Slab;
 
 use crate::call::{self, Call, Effects, Emitted, Payload};
 use crate::handles::Tables;
+use crate::quarantine::Quarantine;
 use crate::ticket::Ticket;
 use crate::turns::Turns;
 
@@ -36,6 +37,7 @@ pub(crate) struct Tasks {
     pub queue: Queue<usize>,
     /// What the worker can run. A child of another type goes to the bank.
     pub types: TaskTypes,
+    pub quarantine: Quarantine,
     pub turns: Turns,
     pub tables: Tables,
     /// How many slots are taken, and how many of those by abandoned tasks.
@@ -106,6 +108,7 @@ impl Tasks {
             held,
             queue,
             types,
+            quarantine: Quarantine::default(),
             turns: Turns::default(),
             tables: Tables::new(nonce),
             running: 0,
@@ -117,13 +120,13 @@ impl Tasks {
     }
 
     pub fn deliver(&mut self, id: TaskId, delivery: Delivery) {
-        let Delivery { label, keyed, moved, tables, payload } = delivery;
+        let Delivery { label, keyed, moved, is_suspect, tables, payload } = delivery;
         let tables = tables.into_iter().map(|table| self.tables.handle(table)).collect();
         let call =
             Call { label, place: Place::Anywhere, tables, payload: Payload::from_slice(payload) };
         self.tables.carry(&call.tables);
         let at = self.held.insert(Held { call, id: Some(id), state: State::Waiting, keyed, moved });
-        self.queue.push(&label, at);
+        if is_suspect { self.quarantine.admit(at) } else { self.queue.push(&label, at) }
     }
 
     /// Whether commits keep up with what tasks make. If not, no more tasks start until they do.
@@ -139,6 +142,7 @@ impl Tasks {
             _ => None,
         };
         let at = match turn {
+            _ if self.quarantine.is_on() => self.quarantine.start(),
             Some(job) => self.queue.pop_next_of(job),
             None => self.queue.pop_next(),
         }?;
@@ -158,6 +162,7 @@ impl Tasks {
     /// Frees the run's slot. Gives the task and when it started, unless it was abandoned.
     pub fn stop(&mut self, Run(at): Run, now: Option<Time>) -> Option<(usize, Time)> {
         self.running -= 1;
+        self.quarantine.stop(at);
         let Held { call, state, .. } = &self.held[at];
         let has_rival = || self.queue.jobs().any(|job| job != call.label.job);
         let took = match (*state, now) {
@@ -246,6 +251,11 @@ impl Tasks {
         }
     }
 
+    /// Gives up the tasks that wait to run alone.
+    pub fn shed_suspects(&mut self) {
+        self.quarantine.release(|_| true).into_iter().for_each(|at| self.give_up(at));
+    }
+
     /// Gives the bank what waits here beyond `most` tasks: the worst of the job that has the most.
     ///
     /// A bank keeps a worker's tasks unpacked, and takes them all back in the entry that fences it.
@@ -289,6 +299,7 @@ impl Tasks {
         self.queue.remove_scopes(|scope| cancelled.binary_search(&scope).is_ok());
         let is_dropped = |at: usize| is_in(&self.held[at].call.label, cancelled);
         self.changes.erred.retain(|&(at, _)| !is_dropped(at));
+        self.quarantine.release(is_dropped);
         let mut flushes = Vec::new();
         self.staging.retain(|staging| {
             if let (true, Then::Flush(_, ticket)) = (is_dropped(staging.parent), &staging.then) {
@@ -390,9 +401,12 @@ fn a_worker_spills_the_worst_tasks_of_its_largest_job() {
     let jobs_and_priorities = [(0, -9), (1, 3), (1, 1), (1, 4), (1, 2)];
     for (n, (job, priority)) in (0..).zip(jobs_and_priorities) {
         let (job, kind) = (JobId::new(BankId::FIRST, job), allback_protocol::task::Kind(0));
-        let (scope, depth, keyed, moved, tables) = Default::default();
+        let (scope, depth, keyed, moved, is_suspect, tables) = Default::default();
         let label = Label { job, scope, kind, depth, priority };
-        tasks.deliver(TaskId::delivered(n), Delivery { label, keyed, moved, tables, payload: &[] });
+        tasks.deliver(
+            TaskId::delivered(n),
+            Delivery { label, keyed, moved, is_suspect, tables, payload: &[] },
+        );
     }
     tasks.spill(3);
     assert_eq!(tasks.changes.given_up, [2, 4].map(TaskId::delivered));

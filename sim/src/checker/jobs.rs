@@ -20,6 +20,7 @@ pub(super) struct Job {
     completed: FxHashSet<TaskNo>,
     stumbles: FxHashMap<TaskNo, u32>,
     errors: FxHashMap<TaskNo, u32>,
+    crashes: FxHashMap<TaskNo, u32>,
     busy_until: Time,
     was_cancelled: bool,
     was_deleted: bool,
@@ -62,6 +63,13 @@ impl Checker {
 
     pub fn erred(&mut self, job: JobId, task: TaskNo) {
         *self.job(job).errors.entry(task).or_default() += 1;
+        self.busy_for(job, Duration::ZERO);
+    }
+
+    pub fn crashed(&mut self, job: JobId, task: TaskNo) {
+        self.clock.trace(format_args!("task {task} of job {job} crashes its worker"));
+        self.report.crashes += 1;
+        *self.job(job).crashes.entry(task).or_default() += 1;
         self.busy_for(job, Duration::ZERO);
     }
 
@@ -169,6 +177,15 @@ impl Checker {
             Verdict::Failed { reason } if reason.contains("lost with bank") => {
                 assert!(self.has_lost_a_bank(), "P6: job {id} failed without cause: {reason}");
                 self.report.lost_jobs += 1;
+            }
+            Verdict::Failed { reason } if reason.contains("crashed its worker") => {
+                // Its first two crashes may have been those of a task beside it, but never the last.
+                assert!(
+                    !job.crashes.is_empty(),
+                    "P6: job {id} was blamed for another's crash: {reason}"
+                );
+                self.report.failed += 1;
+                self.report.convicted += 1;
             }
             Verdict::Failed { reason } => {
                 let is_named = |task| reason.contains(&format!("task {task} "));

@@ -199,6 +199,9 @@ impl Checker {
         self.report.fences += 1;
         assert!(self.retired.insert(worker), "P4: {worker} was fenced twice");
         assert!(!reason.contains("refused"), "P4: correct {worker} was fenced: {reason}");
+        if reason.contains("crashed") {
+            return assert!(self.report.crashes > 0, "P4: {worker} made up a crash");
+        }
         assert!(self.report.faults > 0, "P4: {worker} was fenced though nothing was wrong");
         let calm = self.since(Time::ZERO);
         assert!(calm <= 2 * VERDICT_LIMIT, "P5: {worker} was fenced after {calm:?} of calm");

@@ -32,6 +32,8 @@ use crate::network::{Network, Port};
 use crate::program::{OUTDATED, kind_of};
 use crate::shared::Shared;
 
+const CRASH_PATIENCE: Duration = Duration::from_secs(3);
+
 /// What a machine's process is for.
 #[derive(Clone)]
 pub(crate) enum Duty {
@@ -86,6 +88,8 @@ struct State {
     is_stirred: bool,
     /// Whether a thread has asked for the driver's turn.
     wants_driver: bool,
+    /// When a task crashed the process, which then stays only to tell its bank.
+    crashed_at: Option<Time>,
     wake_at: Time,
 }
 
@@ -151,7 +155,9 @@ impl Node {
             {
                 return None;
             }
-            if is_fenced {
+            // A process that has crashed is restarted at once, and so is as good as a fenced one.
+            let has_died = identity.state().crashed_at.is_some_and(|at| now >= at + CRASH_PATIENCE);
+            if is_fenced || has_died {
                 network.hang_up(machine, Port::Worker, now);
                 if identity.state().worker.is_moving() {
                     (self.identity, self.threads) = (None, Vec::new());
@@ -248,6 +254,7 @@ impl Node {
             catalog_answers: Vec::new(),
             is_stirred: false,
             wants_driver: true,
+            crashed_at: None,
             wake_at: Time::MAX,
         };
         let (shared, state) = (self.shared.clone(), Rc::new(RefCell::new(state)));

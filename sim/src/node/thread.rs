@@ -5,12 +5,12 @@ use allback_protocol::kind::TaskTypes;
 use allback_protocol::link::Time;
 use allback_protocol::scope::Continuation;
 use allback_protocol::task::{Counter, Label, Place};
-use allback_worker::{Call, Effects, Emitted, Outcome, Run, Worker};
+use allback_worker::{Call, Effects, Emitted, Origin, Outcome, Run, Worker};
 use serde::Serialize;
 
 use super::contents::CLEANUP;
 use super::store::Lost;
-use super::{Identity, Table, handles};
+use super::{Identity, State, Table, handles};
 use crate::program::{kind_of, mark};
 use crate::{Step, TaskNo, ms, one_in};
 
@@ -45,6 +45,7 @@ impl Identity {
                     None => break end,
                 }
             };
+            self.until(|state| state.crashed_at.is_none().then_some(())).await;
             let state = &mut *self.state();
             state.bursts[slot].report(end, effects, &mut state.worker, self.now());
         }
@@ -55,7 +56,10 @@ impl Identity {
             let run = state.worker.start(self.now())?;
             let call = state.worker.call(&run).clone();
             // The books must cope with a burst at any time, not only when they would advise one.
-            let is_allowed = state.worker.allows_burst() || one_in(&mut self.shared.rng(), 3);
+            let is_allowed = state.worker.allows_burst()
+                || one_in(&mut self.shared.rng(), 3) && !state.worker.is_suspect(&run);
+            let is_alone = state.bursts.iter().all(|burst| burst.run.is_none());
+            assert!(is_alone || !state.worker.is_suspect(&run), "a suspect does not run alone");
             state.bursts[slot] = Burst { run: Some(run), is_allowed, ..Burst::default() };
             Some(call)
         })
@@ -149,7 +153,14 @@ impl Identity {
                     self.sleep(ms(5)).await;
                     return Err(Stop::Hindered);
                 }
-                Step::Err(_) | Step::GiveUp => {}
+                Step::Crash { times, misleads }
+                    if self.shared.checker().stumbled(job, task) <= times =>
+                {
+                    self.shared.checker().crashed(job, task);
+                    self.crash(slot, misleads);
+                    return std::future::pending().await;
+                }
+                Step::Err(_) | Step::GiveUp | Step::Crash { .. } => {}
             }
         }
         effects.counters.count("sum", Counter::Sum(mark(task)));
@@ -157,6 +168,22 @@ impl Identity {
         effects.count_task(label.depth);
         self.shared.checker().completed(worker, job, task);
         Ok(())
+    }
+
+    fn crash(&self, slot: usize, misleads: bool) {
+        let State { worker, bursts, crashed_at, wants_driver, .. } = &mut *self.state();
+        bursts.iter_mut().for_each(|burst| _ = burst.harvest(worker, self.now()));
+        let own = bursts[slot].run.as_ref().expect("only a run crashes");
+        let mut others = bursts.iter().filter_map(|burst| burst.run.as_ref());
+        let origin = match self.shared.rng().u8(..4) {
+            _ if misleads => {
+                Origin::Run(others.find(|&run| !std::ptr::eq(run, own)).unwrap_or(own))
+            }
+            0 => Origin::NewThread,
+            _ => Origin::Run(own),
+        };
+        worker.crash("a simulated crash", origin);
+        (*crashed_at, *wants_driver) = (Some(self.shared.now()), true);
     }
 
     async fn flush(&self, slot: usize, name: u64, effects: &mut Effects) -> Result<(), Stop> {

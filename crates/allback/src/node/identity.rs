@@ -83,6 +83,7 @@ impl Identity {
 
     /// Uses the books, then wakes whoever has something to do as a result.
     pub fn with<R>(self: &Arc<Self>, work: impl FnOnce(&mut State, Time) -> R) -> R {
+        probe_stack();
         let mut state = self.state.lock();
         let now = self.born.elapsed();
         let result = work(&mut state, now);
@@ -227,4 +228,11 @@ impl Identity {
         self.with(|state, now| is_task.then(|| state.worker.step_back(now)));
         result
     }
+}
+
+/// Has a task that is nearly out of stack overflow now. With the books locked, the crash could not be reported.
+#[inline(never)]
+fn probe_stack() {
+    let mut frame = std::mem::MaybeUninit::<[u8; 32 << 10]>::uninit();
+    std::hint::black_box(&mut frame);
 }

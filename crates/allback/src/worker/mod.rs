@@ -6,6 +6,7 @@
 
 mod burst;
 mod context;
+mod crash;
 mod crew;
 mod dynamic;
 mod handlers;
@@ -30,6 +31,8 @@ use clap::Parser;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 pub use self::context::Context;
+use self::crash::Witness;
+pub use self::crash::report_exit;
 use self::crew::ThreadCrew;
 pub use self::dynamic::DynamicTask;
 use self::handlers::Handlers;
@@ -99,7 +102,8 @@ impl Worker {
     /// Works until SIGTERM or SIGINT, then drains: it hands back the tasks that wait and lets the
     /// running ones finish. A second signal cuts that short.
     ///
-    /// It waits out any outage of the cluster, and joins anew if it is fenced.
+    /// It waits out any outage of the cluster, and joins anew if it is fenced. It installs handlers for
+    /// the signals of a crash, by which a task that keeps ending the process fails its job.
     pub fn run(self, options: WorkerOptions) -> Result<(), Error> {
         tokio::runtime::Builder::new_current_thread()
             .enable_all()
@@ -136,6 +140,7 @@ impl Worker {
             .cores
             .unwrap_or(std::thread::available_parallelism().map_or(1, |n| n.get() as u32));
         let (slots, handlers) = (options.slots.unwrap_or(cores), Arc::new(self.handlers));
+        let witness = Witness::new()?;
         loop {
             let crew = ThreadCrew::new(handlers.clone(), slots, self.keeps_threads);
             let identity = node.new_identity(&post, Some(Box::new(crew)), slots, cores);
@@ -144,7 +149,9 @@ impl Worker {
                 result = node.drive(&identity, &mut post) => result,
                 () = drain_on_signal(&identity, &mut signals, options.drain_timeout, &mut is_stopping) => Ok(()),
                 never = move_in_time(&identity, options.drain_timeout) => match never {},
+                () = witness.testify(&identity) => Ok(()),
             };
+            witness.stand_down();
             identity.end();
             if is_stopping || result.is_err() {
                 return result;

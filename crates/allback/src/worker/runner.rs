@@ -8,6 +8,7 @@ use allback_worker::{Handles, Worker};
 
 use super::burst::BurstLock;
 use super::context::{Context, Pause, Then};
+use super::crash::{self, TaskThread};
 use super::handlers::{self, Handlers};
 use super::idlers::Idlers;
 use super::pause::Paused;
@@ -44,7 +45,9 @@ impl Runner {
     pub fn work(self, mut cx: Context) {
         let Runner { identity, idlers, burst, .. } = &self;
         let (mut end, mut took, mut payload) = (None, Duration::ZERO, Vec::new());
+        let _thread = TaskThread::enter(identity, burst);
         loop {
+            crash::halt_if_crashed();
             let work = identity.with(|state, now| {
                 let worker = &mut state.worker;
                 match end.take() {
@@ -59,6 +62,9 @@ impl Runner {
                     cx.label = paused.label;
                     (paused.run, Work::Resume(then))
                 } else if let Some(run) = worker.start(now) {
+                    if worker.is_suspect(&run) {
+                        crash::note_threads();
+                    }
                     took = Duration::ZERO;
                     let call = worker.call(&run);
                     cx.label = call.label;

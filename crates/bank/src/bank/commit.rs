@@ -140,7 +140,9 @@ impl Bank {
         parcels.into_iter().for_each(|parcel| self.send_home(parcel));
 
         self.serve(worker, commit.requests);
-        if commit.leaving {
+        if let Some(crash) = commit.crash {
+            self.handle_crash(worker, crash);
+        } else if commit.leaving {
             self.leave(worker);
         }
     }

@@ -9,6 +9,7 @@ mod cancel;
 pub(crate) mod channel;
 mod commit;
 mod contents;
+mod crash;
 pub(crate) mod directory;
 mod errand;
 mod events;

@@ -9,6 +9,7 @@ use allback_protocol::{BankId, WorkerId};
 
 use super::Bank;
 use super::channel::Item;
+use super::crash::emptiest;
 use super::identities::{Identities, Identity};
 use super::task::Task;
 
@@ -41,6 +42,9 @@ impl Bank {
         }
         task.since = self.events.now();
         let worker = match place {
+            Place::Anywhere if task.is_suspect() => {
+                emptiest(&self.identities, &task).map(|(worker, _)| worker)
+            }
             Place::Anywhere | Place::After(_) => None,
             Place::Key(key) => self.worker_for(key, None, &task),
             Place::Away(key) => self.worker_for(key, Some(task.born), &task),

@@ -45,6 +45,8 @@ pub(crate) struct History {
     pub errors: u32,
     /// How many workers were fenced while they held it.
     pub fences: u32,
+    /// How many workers named it as they crashed.
+    pub crashes: u32,
     pub flushed: BTreeSet<u64>,
 }
 
@@ -122,6 +124,11 @@ impl Task {
         left
     }
 
+    /// Whether it must run alone.
+    pub fn is_suspect(&self) -> bool {
+        self.history.as_ref().is_some_and(|history| history.crashes > 0)
+    }
+
     pub fn suspect(&self) -> Option<Suspect> {
         let fences = self.history.as_ref()?.fences;
         (fences >= SUSPECT_FENCES).then(|| Suspect { fences, depth: self.depth, job: self.job() })
@@ -142,6 +149,7 @@ impl Task {
             label: self.label(),
             keyed: self.keyed,
             moved: self.born != to,
+            is_suspect: self.is_suspect(),
             tables: self.tables[self.is_scoped.into()..].iter().map(Share::account).collect(),
             payload: &self.payload,
         }

@@ -104,6 +104,7 @@ impl Lead {
             self.tend_peers(desk, now);
             spread::tend(&mut self.planner, &mut self.peers, desk, now);
             self.mix(desk, now);
+            self.move_suspects(desk);
             self.answer_held_back(desk, now);
             self.librarian.handle_timeout(&desk.bank.catalog, now);
             self.serve_librarian(desk, now);

@@ -117,6 +117,15 @@ impl Lead {
         }
     }
 
+    /// Has suspects go where they can run alone at once.
+    pub fn move_suspects(&self, desk: &mut Desk) {
+        for worker in desk.bank.crowded_suspects() {
+            if let Some(link) = self.workers.get(&worker).and_then(|attendance| attendance.link()) {
+                desk.links.send(link, &FromBank::ShedSuspects);
+            }
+        }
+    }
+
     /// Sends each worker whatever the books hold for it that it has not been sent.
     pub fn update_workers(&mut self, desk: &mut Desk, now: Time) {
         let Desk { bank, links, .. } = desk;

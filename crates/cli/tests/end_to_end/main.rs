@@ -7,6 +7,7 @@ mod bursts;
 mod come_and_go;
 mod commands;
 mod contents;
+mod crashes;
 mod docs;
 mod explain;
 mod full_log;

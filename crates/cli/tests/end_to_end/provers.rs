@@ -122,6 +122,13 @@ fn a_prover_that_was_replaced_on_disk_gets_no_task_of_its_old_version() {
 }
 
 #[test]
+fn no_task_is_charged_for_a_prover_that_is_killed() {
+    let turn = Turn::take();
+    let (_up, client) = awkward(&turn);
+    done(&submit(&client, "killed", "0"));
+}
+
+#[test]
 fn an_error_keeps_the_prover() {
     let turn = Turn::take();
     let (_up, client) = awkward(&turn);

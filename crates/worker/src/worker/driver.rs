@@ -49,6 +49,7 @@ impl Worker {
                     .saturating_sub((self.timing.is_tiny() && !self.timing.tasks_wait()).into());
                 self.tasks.shed(spare.min(tasks as usize), self.timing.wait(spare, now) > SWAMPED);
             }
+            Some(FromBank::ShedSuspects) if self.tasks.running > 0 => self.tasks.shed_suspects(),
             Some(FromBank::Cancelled(accounts)) => self.handle_cancelled(accounts),
             Some(FromBank::Pass(pass)) => {
                 self.tasks.pass(pass);
@@ -78,6 +79,7 @@ impl Worker {
         }
         if self.stage == Stage::Draining {
             self.tasks.shed(usize::MAX, true);
+            self.tasks.shed_suspects();
             if self.tasks.held.len() == self.tasks.abandoned as usize {
                 self.stage = Stage::Leaving;
             }

@@ -19,7 +19,7 @@ use crate::appetite::Timing;
 use crate::tasks::Tasks;
 use crate::ticket::Ticket;
 use crate::uplink::Uplink;
-use crate::{Handle, Handles};
+use crate::{Handle, Handles, Origin};
 
 /// One identity's books. Once it is [fenced](Event::Fenced), drop it and make another.
 pub struct Worker {
@@ -191,6 +191,12 @@ impl Worker {
         self.events.push_back(Event::Fenced);
     }
 
+    /// The process is crashing. Like [`Worker::leave`], but tells the bank who may be to blame.
+    pub fn crash(&mut self, cause: &str, origin: Origin) {
+        self.tasks.quarantine.record_crash(cause, origin);
+        self.leave();
+    }
+
     fn free_slots(&self) -> usize {
         self.width().saturating_sub(self.tasks.running - self.tasks.abandoned) as usize
     }
@@ -201,7 +207,7 @@ impl Worker {
 
     fn width(&self) -> u32 {
         let width = self.timing.width(self.aside).min(self.timing.slots() - self.tasks.abandoned);
-        if self.stage == Stage::Working { width } else { 0 }
+        if self.stage == Stage::Working && !self.tasks.quarantine.is_on() { width } else { 0 }
     }
 
     /// How many tasks wait with no slot free for them.

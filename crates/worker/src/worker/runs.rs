@@ -6,7 +6,7 @@ use allback_protocol::limits;
 use allback_protocol::link::Time;
 use allback_protocol::task::Place;
 
-use super::{Event, Outcome, Worker};
+use super::{Event, Outcome, Stage, Worker};
 use crate::tasks::{Staging, State, Then, error_bytes};
 use crate::ticket::Ticket;
 use crate::{Call, Effects, Run};
@@ -15,7 +15,9 @@ impl Worker {
     /// How many tasks could start now.
     pub fn startable(&self, now: Time) -> usize {
         let may_start = self.uplink.has_lease(now) && self.tasks.has_room();
-        if may_start {
+        if self.tasks.quarantine.is_on() {
+            usize::from(may_start && self.stage == Stage::Working && self.tasks.running == 0)
+        } else if may_start {
             self.tasks.queue.len().min(self.free_slots()).min(self.free_threads())
         } else {
             0
@@ -55,9 +57,15 @@ impl Worker {
         &self.tasks.held[run.0].call
     }
 
+    /// Whether `run` runs alone, because its task may have crashed a worker before.
+    pub fn is_suspect(&self, run: &Run) -> bool {
+        self.tasks.quarantine.is_running(run.0)
+    }
+
     /// Whether a thread may run the children of its task by itself, and report them as one run.
     pub fn allows_burst(&self) -> bool {
         self.timing.is_tiny()
+            && !self.tasks.quarantine.is_on()
             && !self.timing.tasks_wait()
             && self.free_slots() <= self.tasks.queue.len()
     }

@@ -1,0 +1,66 @@
+//! Blames tasks for the crashes that their workers report.
+
+use allback_protocol::WorkerId;
+use allback_protocol::crash::Crash;
+use allback_protocol::limits;
+
+use super::Bank;
+use super::identities::{Identities, Identity};
+use super::parcel::{Failure, Parcel};
+use super::task::Task;
+
+impl Bank {
+    /// Ends the identity of a worker whose last commit says that its process is crashing.
+    pub(super) fn handle_crash(&mut self, worker: WorkerId, crash: Crash) {
+        let Crash { mut cause, suspects, is_proven } = crash;
+        limits::shorten(&mut cause);
+        for id in suspects {
+            let identity = self.identities.committing(worker);
+            let Some(task) = identity.tasks.get_mut(&id) else { continue };
+            let history = task.history.get_or_insert_default();
+            history.crashes = history.crashes.saturating_add(1);
+            let (crashes, kind, depth) = (history.crashes, task.kind.without_results(), task.depth);
+            if !is_proven || crashes < self.rules.max_attempts {
+                continue;
+            }
+            let name = identity.profile.types.iter().find(|(known, _)| *known == kind);
+            let error = format!(
+                "task `{}` at depth {depth} crashed its worker {crashes} times, the last while it \
+                 ran alone on {}: {cause}",
+                name.map_or("?", |(_, name)| name),
+                identity.profile.host,
+            );
+            let task = identity.take_back(id, &mut self.ledger).expect("it was just seen");
+            let job = self.abandon(task);
+            self.send_home(Parcel {
+                failure: Some(Failure { errors: 0, error }),
+                ..Parcel::empty(job)
+            });
+        }
+        self.fence(worker, format!("its process crashed: {cause}"));
+    }
+
+    /// The workers on which a suspect waits for other tasks to end, while an idle one could run it now.
+    pub(crate) fn crowded_suspects(&self) -> impl Iterator<Item = WorkerId> {
+        let has_idle_worker = |task: &Task| {
+            emptiest(&self.identities, task).is_some_and(|(_, identity)| identity.held() == 0)
+        };
+        // A worker that has a suspect wants no other tasks.
+        let closed =
+            self.identities.live.iter().filter(|(_, it)| it.appetite.want == 0 && it.held() > 1);
+        closed
+            .filter(move |(_, it)| {
+                it.tasks.values().any(|task| task.is_suspect() && has_idle_worker(task))
+            })
+            .map(|(&worker, _)| worker)
+    }
+}
+
+/// Where a suspect is soonest alone.
+pub(super) fn emptiest<'a>(
+    identities: &'a Identities,
+    task: &Task,
+) -> Option<(WorkerId, &'a Identity)> {
+    let open = identities.live.iter().filter(|(_, it)| it.appetite.want > 0 && it.can_run(task));
+    open.map(|(&worker, identity)| (worker, identity)).min_by_key(|(_, identity)| identity.held())
+}

@@ -1,0 +1,106 @@
+//! Runs alone the tasks that may have crashed a worker, and gathers the evidence of a crash.
+//!
+//! The thread that crashes need not be at fault: the task beside it may have damaged its memory, or
+//! used it all up. So a crash only makes suspects, and only one that ran alone can be found guilty.
+
+use std::collections::VecDeque;
+
+use allback_protocol::crash::Crash;
+use slab::Slab;
+
+use crate::Run;
+use crate::tasks::{Held, State};
+
+/// Where in its process a crash came from.
+pub enum Origin<'a> {
+    /// The thread of this run.
+    Run(&'a Run),
+    /// A thread that is no task's own, but may be working for any.
+    OtherThread,
+    /// A thread that did not exist when the last [suspect](crate::Worker::is_suspect) started.
+    NewThread,
+    /// A task that is not this identity's.
+    Stranger,
+}
+
+/// Tasks are named by their place in `Tasks::held`.
+#[derive(Default)]
+pub(crate) struct Quarantine {
+    /// They are in no queue, so that they are never shed, passed on or run like other tasks.
+    waiting: VecDeque<usize>,
+    running: Option<usize>,
+    evidence: Option<Evidence>,
+}
+
+struct Evidence {
+    cause: String,
+    suspects: Suspects,
+    is_proven: bool,
+}
+
+enum Suspects {
+    Nobody,
+    One(usize),
+    AllThatRun,
+}
+
+impl Quarantine {
+    /// Whether other tasks must not start.
+    #[inline]
+    pub fn is_on(&self) -> bool {
+        self.running.is_some() || !self.waiting.is_empty()
+    }
+
+    pub fn is_running(&self, at: usize) -> bool {
+        self.running == Some(at)
+    }
+
+    pub fn admit(&mut self, at: usize) {
+        self.waiting.push_back(at);
+    }
+
+    /// Takes the next suspect. No other task may be running.
+    pub fn start(&mut self) -> Option<usize> {
+        self.running = self.waiting.pop_front();
+        self.running
+    }
+
+    /// Some task's run is over.
+    #[inline]
+    pub fn stop(&mut self, at: usize) {
+        self.running.take_if(|running| *running == at);
+    }
+
+    /// Takes out those that wait and are `chosen`.
+    pub fn release(&mut self, chosen: impl Fn(usize) -> bool) -> VecDeque<usize> {
+        let released;
+        (released, self.waiting) = self.waiting.iter().partition(|&&at| chosen(at));
+        released
+    }
+
+    pub fn record_crash(&mut self, cause: &str, origin: Origin) {
+        let (suspects, is_proven) = match (origin, self.running) {
+            (Origin::Run(run), _) => (Suspects::One(run.0), self.is_running(run.0)),
+            (Origin::NewThread, Some(alone)) => (Suspects::One(alone), true),
+            (Origin::NewThread | Origin::OtherThread, _) => (Suspects::AllThatRun, false),
+            (Origin::Stranger, _) => (Suspects::Nobody, false),
+        };
+        self.evidence.get_or_insert(Evidence { cause: cause.into(), suspects, is_proven });
+    }
+
+    /// The evidence for a commit, once that has logged every live task.
+    pub fn testify(&mut self, held: &Slab<Held>) -> Option<Crash> {
+        let Evidence { cause, suspects, is_proven } = self.evidence.take()?;
+        let running = held.iter().filter(|(_, task)| matches!(task.state, State::Running { .. }));
+        let suspects = running.filter(|&(at, _)| match suspects {
+            Suspects::Nobody => false,
+            Suspects::One(suspect) => at == suspect,
+            Suspects::AllThatRun => true,
+        });
+        Some(Crash {
+            cause,
+            suspects: suspects.filter_map(|(_, task)| task.id).collect(),
+            is_proven,
+        })
+    }
+}

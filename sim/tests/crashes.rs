@@ -1,0 +1,47 @@
+//! Tasks that crash their worker's process, and those that only stand beside them.
+
+use allback_sim::{Fault, Mission, Shape, Step, World, ms};
+
+const ALWAYS: u32 = u32::MAX;
+
+#[test]
+fn a_child_that_crashes_before_it_is_logged_fails_its_job_at_the_third_crash() {
+    let mut world = World::new(Shape::default());
+    let child = world.task([Step::Crash { times: ALWAYS, misleads: false }]);
+    let parent = world.task([Step::spawn(child)]);
+    world.submit(Mission::new(parent));
+    let report = world.settle();
+    assert_eq!((report.convicted, report.crashes), (1, 3));
+}
+
+#[test]
+fn the_task_on_whose_thread_another_crashes_is_not_blamed() {
+    let mut world =
+        World::new(Shape { workers: vec![None], keepers: 1, copies: 1, ..Shape::default() });
+    for _ in 0..3 {
+        let innocent = world.task([Step::Work(ms(500))]);
+        world.submit(Mission::new(innocent));
+    }
+    let guilty = world.task([Step::Work(ms(50)), Step::Crash { times: ALWAYS, misleads: true }]);
+    world.submit(Mission::new(guilty));
+    let report = world.settle();
+    assert_eq!((report.done, report.convicted), (3, 1));
+    assert!(report.crashes > 3, "no crash was laid to an innocent task");
+}
+
+#[test]
+fn kills_and_power_losses_add_nothing_to_two_crashes() {
+    let mut world =
+        World::new(Shape { workers: vec![None], keepers: 1, copies: 1, ..Shape::default() });
+    let task = world.task([Step::Crash { times: 2, misleads: false }, Step::Work(ms(1000))]);
+    world.submit(Mission::new(task));
+    let worker = world.worker(0);
+    for (runs, fault) in
+        (3..).zip([Fault::Kill(worker), Fault::PowerOff(worker), Fault::Kill(worker)])
+    {
+        world.run_until(|world| world.report().runs == runs);
+        world.inject(fault);
+        world.inject(Fault::Start(worker));
+    }
+    assert_eq!(world.settle().done, 1);
+}
