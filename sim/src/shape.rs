@@ -36,6 +36,8 @@ pub struct Shape {
     pub note_units: u32,
     /// The limit on the results of one job.
     pub job_results_bytes: usize,
+    /// How much of what earlier entries left is done in one entry.
+    pub work_per_entry: u32,
     /// How much a log grows before it is replaced by a snapshot.
     pub snapshot_after_bytes: usize,
     /// The pieces in which snapshots are sent.
@@ -66,6 +68,7 @@ impl Default for Shape {
             copies: 2,
             note_units: 2,
             job_results_bytes: MAX_JOB_RESULTS_BYTES,
+            work_per_entry: 32_000,
             snapshot_after_bytes: 8000,
             chunk_bytes: 4000,
             replace_after: ms(3000),
@@ -104,6 +107,8 @@ impl Shape {
             replace_after: ms(rng.u64(300..4000)),
             delay: Duration::from_micros(pick(rng, &[200, 2000, 2000, 10_000])),
             sync_time: Duration::from_micros(pick(rng, &[100, 2000, 2000, 10_000])),
+            // From a copy of the generator, which leaves the faults of every seed as they are.
+            work_per_entry: pick(&mut rng.clone(), &[1, 12, 32_000]),
             trace: false,
         }
     }

@@ -343,6 +343,7 @@ impl World {
         let rules = Rules {
             note_units,
             job_results_bytes: self.shape.job_results_bytes,
+            work_per_entry: self.shape.work_per_entry,
             ..Rules::default()
         };
         let settings = Settings { copies, rules, ..Settings::default() };

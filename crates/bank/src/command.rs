@@ -6,7 +6,7 @@ use allback_protocol::limits::{MAX_JOB_RESULTS_BYTES, MAX_JOBS_BYTES};
 use allback_protocol::membership::Membership;
 use allback_protocol::message::{BankInfo, Lane, PerLane, Profile};
 use allback_protocol::shelf::Pass;
-use allback_protocol::{BankId, ClusterId, WorkerId};
+use allback_protocol::{BankId, ClusterId, JobId, WorkerId};
 use serde::{Deserialize, Serialize};
 
 /// What all replicas of a bank must agree on. It is fixed when the bank is created.
@@ -20,6 +20,8 @@ pub struct Rules {
     pub job_results_bytes: usize,
     /// The same for all jobs together.
     pub jobs_bytes: usize,
+    /// About how many tasks one entry drops, or results it sends home, of those left by earlier ones.
+    pub work_per_entry: u32,
 }
 
 impl Default for Rules {
@@ -29,6 +31,7 @@ impl Default for Rules {
             max_attempts: 3,
             job_results_bytes: MAX_JOB_RESULTS_BYTES,
             jobs_bytes: MAX_JOBS_BYTES,
+            work_per_entry: 32_000,
         }
     }
 }
@@ -109,6 +112,11 @@ pub(crate) enum Command<'a> {
     Owe {
         to: BankId,
         tasks: u32,
+    },
+    /// The tasks here are over their limit, and this job has the most.
+    Overflow {
+        job: JobId,
+        limit_mb: u32,
     },
     /// A worker is to have tasks from the surplus.
     Pass(Pass),

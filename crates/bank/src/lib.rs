@@ -11,4 +11,4 @@ mod teller;
 
 pub use bank::{Bank, Halt};
 pub use command::Rules;
-pub use teller::{Role, Settings, Teller, TellerConfig};
+pub use teller::{Inquiry, Role, Settings, Teller, TellerConfig};

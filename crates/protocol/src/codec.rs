@@ -1,5 +1,7 @@
 //! One encoding for messages, log entries and snapshots.
 
+use std::io;
+
 use bytes::Bytes;
 use postcard::ser_flavors::Flavor;
 use serde::{Deserialize, Serialize};
@@ -25,6 +27,11 @@ pub fn append<T: Serialize + ?Sized>(bytes: &mut Vec<u8>, value: &T) {
 #[inline(always)] // Part of every tiny task.
 pub fn try_append<T: Serialize + ?Sized>(bytes: &mut Vec<u8>, value: &T) -> postcard::Result<()> {
     value.serialize(&mut postcard::Serializer { output: Append(bytes) })
+}
+
+/// Encodes one of the runtime's own types into `sink`, in very small writes.
+pub fn write<T: Serialize + ?Sized>(sink: &mut impl io::Write, value: &T) -> io::Result<()> {
+    postcard::to_io(value, sink).map(drop).map_err(io::Error::other)
 }
 
 /// Decodes what [`encode`] made.

@@ -40,6 +40,15 @@ pub const MAX_PINS: usize = 100_000;
 /// A worker or client that keeps references to so many tables can ask for no more.
 pub const MAX_KEPT_TABLES: usize = 1_000_000;
 
+/// How many MiB the unfinished tasks at one bank may count for, unless its replicas are told otherwise.
+pub const DEFAULT_FRONTIER_MB: u32 = 2048;
+/// What a task counts toward that, besides its payload.
+pub const FRONTIER_TASK_BYTES: usize = 64;
+/// What each of its table references counts, and its being in a scope.
+pub const FRONTIER_SHARE_BYTES: usize = 24;
+/// What an open scope counts, and each mix of priority, depth and scope that waits at the bank.
+pub const FRONTIER_LEVEL_BYTES: usize = 512;
+
 /// The largest frame that a link carries. It holds a log entry with a commit or batch of any size.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
 /// The largest commit. A worker splits what it has to say, so that its commits stay well below this.

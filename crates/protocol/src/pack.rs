@@ -77,7 +77,7 @@ pub(crate) struct Pile<T> {
 }
 
 /// More than a busy worker holds or one commit brings, so that only what really waits is packed.
-const MAX_LOOSE: usize = 8192;
+pub(crate) const MAX_LOOSE: usize = 8192;
 /// Small enough to pack or unpack without holding anything up.
 const PACK_BYTES: usize = 64 << 10;
 
@@ -105,8 +105,8 @@ impl<T> Pile<T> {
 
 impl<T: Serialize + DeserializeOwned> Pile<T> {
     #[inline]
-    pub fn push(&mut self, value: T) {
-        if self.loose.len() >= MAX_LOOSE {
+    pub fn push(&mut self, value: T, most_loose: usize) {
+        if self.loose.len() >= most_loose {
             self.pack();
         }
         self.loose.push_back(value);
@@ -136,11 +136,6 @@ impl<T: Serialize + DeserializeOwned> Pile<T> {
         self.loose.iter().for_each(visit);
     }
 
-    /// What is loose, and what is packed.
-    pub fn into_parts(self) -> (VecDeque<T>, Vec<Pack<T>>) {
-        (self.loose, self.packs)
-    }
-
     #[inline]
     fn top(&mut self) -> &mut VecDeque<T> {
         if self.loose.is_empty() {
@@ -152,9 +147,11 @@ impl<T: Serialize + DeserializeOwned> Pile<T> {
     #[cold]
     fn pack(&mut self) {
         // Half at most, or a pile could be packed and unpacked at every step.
-        let oldest = std::iter::from_fn(|| self.loose.pop_front()).take(MAX_LOOSE / 2);
+        let half = self.loose.len() / 2;
+        let oldest = std::iter::from_fn(|| self.loose.pop_front()).take(half);
         let pack = Pack::new(oldest, PACK_BYTES);
         self.push_pack(pack);
+        self.loose.shrink_to(4 * self.loose.len());
     }
 
     #[cold]
@@ -176,7 +173,7 @@ mod tests {
 
     fn tall_pile() -> Pile<usize> {
         let mut pile = Pile::default();
-        (0..TALL).for_each(|n| pile.push(n));
+        (0..TALL).for_each(|n| pile.push(n, MAX_LOOSE));
         pile
     }
 
@@ -196,7 +193,7 @@ mod tests {
         let (mut pile, mut inside, mut fresh) = (Pile::default(), BTreeSet::new(), 0_u64..);
         for (pushes, pops) in [(TALL, TALL / 2), (MAX_LOOSE + 1, 3), (5, TALL / 2), (TALL, 0)] {
             for n in fresh.by_ref().take(pushes) {
-                pile.push(n);
+                pile.push(n, MAX_LOOSE);
                 inside.insert(n);
             }
             for step in 0..pops {
@@ -205,7 +202,7 @@ mod tests {
                 assert_eq!(pile.len(), inside.len());
             }
         }
-        let (loose, packs) = pile.into_parts();
+        let Pile { loose, packs, .. } = pile;
         assert!(packs.into_iter().flat_map(Pack::unpack).chain(loose).eq(inside));
     }
 

@@ -7,7 +7,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::pack::{Pack, Pile};
+use crate::pack::{MAX_LOOSE, Pack, Pile};
 use crate::shelf::{MAX_JOBS, Shelf, Stock};
 use crate::task::Label;
 use crate::{JobId, ScopeId};
@@ -27,13 +27,10 @@ pub struct Queue<T> {
     spare: Pile<T>,
 }
 
-/// Tasks that were taken out of a queue together.
-pub struct Removed<T> {
-    /// Those that were not packed.
-    pub loose: Vec<T>,
-    /// The rest, which may be millions.
-    pub packs: Vec<Pack<T>>,
-}
+/// A queue this long keeps only a few tasks of each level unpacked. With thousands of priorities it
+/// would otherwise take three times the memory, and all its levels would grow in the same moment.
+const HUGE: usize = 1 << 18;
+const MAX_LOOSE_IF_HUGE: usize = 32;
 
 /// One job's tasks by priority, depth and scope. No level is empty.
 type Levels<T> = BTreeMap<(i32, u32, Option<ScopeId>), Pile<T>>;
@@ -54,7 +51,8 @@ impl<T> Default for Queue<T> {
 impl<T: Serialize + DeserializeOwned> Queue<T> {
     /// Adds a task.
     pub fn push(&mut self, label: &Label, task: T) {
-        self.level(label).push(task);
+        let most_loose = if self.len < HUGE { MAX_LOOSE } else { MAX_LOOSE_IF_HUGE };
+        self.level(label).push(task, most_loose);
         self.len += 1;
     }
 
@@ -127,21 +125,10 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
         Shelf { depth, stocks: self.jobs().take(MAX_JOBS).map(stock).collect() }
     }
 
-    /// Takes every task of `job`.
-    pub fn remove_job(&mut self, job: JobId) -> Removed<T> {
+    /// Drops every task of `job`.
+    pub fn remove_job(&mut self, job: JobId) {
         let levels = self.jobs.remove(&job).unwrap_or_default();
-        self.count_out(levels.into_values())
-    }
-
-    /// Takes every task whose scope is one of `scopes`.
-    pub fn remove_scopes(&mut self, scopes: impl Fn(ScopeId) -> bool) -> Removed<T> {
-        let mut removed = Vec::new();
-        self.jobs.retain(|_, levels| {
-            let levels_of_scopes = levels.extract_if(.., |level, _| level.2.is_some_and(&scopes));
-            removed.extend(levels_of_scopes.map(|(_, tasks)| tasks));
-            !levels.is_empty()
-        });
-        self.count_out(removed)
+        self.len -= levels.values().map(Pile::len).sum::<usize>();
     }
 
     /// Takes at most `most` of the tasks whose scope is one of `scopes`.
@@ -193,17 +180,6 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
             label.scope,
         ));
         level.or_insert_with(|| std::mem::take(&mut self.spare))
-    }
-
-    fn count_out(&mut self, levels: impl IntoIterator<Item = Pile<T>>) -> Removed<T> {
-        let mut removed = Removed { loose: Vec::new(), packs: Vec::new() };
-        for level in levels {
-            self.len -= level.len();
-            let (loose, packs) = level.into_parts();
-            removed.loose.extend(loose);
-            removed.packs.extend(packs);
-        }
-        removed
     }
 
     fn take_turn(&mut self) -> Option<JobId> {

@@ -96,6 +96,10 @@ pub struct BankStatus {
     pub tasks_staged: u64,
     /// Logged tasks that its workers hold.
     pub tasks_held: u64,
+    /// What all of these, and its open scopes, count against its limit.
+    pub frontier_bytes: u64,
+    /// Beyond this, the job that has the most of them fails.
+    pub frontier_limit_bytes: u64,
     /// Open tables whose home it is.
     pub tables_live: u64,
     /// The size of those tables, each counted once.
@@ -106,8 +110,19 @@ pub struct BankStatus {
     pub pin_count: u64,
     /// What it has done since it was created.
     pub totals: Totals,
+    /// The longest that its leader kept everyone waiting in the last minute or two.
+    pub longest_stall: Stall,
     /// Its latest few fences, oldest first.
     pub fences: Vec<Fence>,
+}
+
+/// A stretch in which a leader did one thing, and served nobody.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Stall {
+    /// How long it lasted.
+    pub ms: u32,
+    /// How long the leader computed. If that is far less, its machine is short of cores or memory.
+    pub cpu_ms: u32,
 }
 
 /// An identity that a bank fenced.

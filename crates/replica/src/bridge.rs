@@ -58,6 +58,8 @@ pub enum Request {
     HandOver(Term, Address),
     /// Here is the snapshot that was asked for.
     Snapshot(Ticket, Bytes),
+    /// That snapshot could not be taken.
+    NoSnapshot(Ticket),
 }
 
 impl Request {
@@ -67,6 +69,7 @@ impl Request {
             Request::Propose(term, entry) => consensus.propose(term, entry),
             Request::HandOver(term, address) => consensus.hand_over(term, &address),
             Request::Snapshot(ticket, state) => consensus.handle_snapshot(ticket, state),
+            Request::NoSnapshot(ticket) => consensus.handle_no_snapshot(ticket),
         }
     }
 }

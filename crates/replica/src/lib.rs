@@ -11,12 +11,16 @@
 //!    └────────┘ ◄──────── └───────────┘ ◄──────── └────────┘
 //!                 Output                 written
 //! ```
+//!
+//! What reads all of the books, as a snapshot does, is left to a forked child once they are large.
 
 mod bridge;
 mod error;
 mod folder;
+mod fork;
 mod options;
 mod replication;
+mod surveys;
 mod teller;
 mod turns;
 

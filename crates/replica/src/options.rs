@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use allback_protocol::limits::DEFAULT_FRONTIER_MB;
 use allback_protocol::link::Address;
 
 /// How to run one replica of a bank.
@@ -35,6 +36,10 @@ pub struct Options {
     #[arg(long, env = "ALLBACK_COPIES", default_value_t = 3, value_name = "N",
           value_parser = clap::value_parser!(u8).range(1..))]
     pub copies: u8,
+    /// How many MiB the bank's unfinished tasks may count for. Beyond it, the job with the most fails
+    #[arg(long, env = "ALLBACK_FRONTIER_MB", default_value_t = DEFAULT_FRONTIER_MB, value_name = "MIB",
+          value_parser = clap::value_parser!(u32).range(1..))]
+    pub frontier_mb: u32,
     /// How long a worker may be silent before it is fenced
     #[arg(long, env = "ALLBACK_LEASE_MS", default_value_t = 2500, value_name = "MS")]
     pub lease_ms: u64,

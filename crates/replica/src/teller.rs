@@ -3,11 +3,13 @@
 use std::time::{Duration, Instant, SystemTime};
 
 use allback_bank::{Settings, Teller, TellerConfig};
+use allback_consensus::Output;
 use allback_net::{Hub, Security, Service};
 use allback_protocol::BankId;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::turns::{self, Alarm};
+use crate::surveys::Surveys;
+use crate::turns::{self, Alarm, Stopwatch};
 use crate::{Bridge, Error, Options, Replication, random};
 
 /// How long the teller may apply entries before it turns to its links again.
@@ -25,21 +27,29 @@ pub(crate) async fn serve(options: Options) -> Result<(), Error> {
     tracing::info!(bank = options.bank, address = options.listen, "a replica listens");
     let mut hub = Hub::new(Service::Bank, security);
     let (mut bridge, mut alarm, mut warn_at) = (Bridge::default(), Alarm::new(started), started);
+    let mut surveys = Surveys::default();
     loop {
         let mut next_output = None;
         tokio::select! {
             output = replication.outputs.next() => next_output = Some(output),
             event = hub.next() => teller.handle_link(event, started.elapsed()),
             Some(connection) = replication.callers.recv() => hub.adopt(connection),
+            Some(survey) = surveys.next() => {
+                surveys.finish(survey, &mut teller).into_iter().for_each(|it| replication.request(it));
+            }
             () = alarm.at(teller.poll_timeout()) => {}
             _ = terminate.recv() => return Ok(()),
             _ = interrupt.recv() => return Ok(()),
         }
-        let turn = Instant::now();
+        let (turn, stopwatch) = (Instant::now(), Stopwatch::start());
         while turn.elapsed() < MAX_APPLY_TIME || next_output.is_some() {
             let output = next_output.take().or_else(|| replication.outputs.try_next());
             let Some(output) = output else { break };
-            if let Some(answer) = bridge.tell(&mut teller, output?, started.elapsed())? {
+            let answer = match output? {
+                Output::Snapshot(ticket) => surveys.snapshot(&teller, ticket),
+                output => bridge.tell(&mut teller, output, started.elapsed())?,
+            };
+            if let Some(answer) = answer {
                 replication.request(answer);
             }
         }
@@ -57,6 +67,7 @@ pub(crate) async fn serve(options: Options) -> Result<(), Error> {
         while let Some(command) = teller.poll_link() {
             hub.execute(command);
         }
+        surveys.explain(&mut teller);
         if turn >= warn_at
             && let Some(refusal) = hub.take_refusal()
         {
@@ -68,6 +79,7 @@ pub(crate) async fn serve(options: Options) -> Result<(), Error> {
             tokio::time::sleep(Duration::from_millis(200)).await;
             return Err(halt.clone().into());
         }
+        teller.handle_stall(stopwatch.stop(), now);
         turns::end(turn).await;
     }
 }
@@ -80,6 +92,7 @@ fn new_teller(options: &Options) -> Result<Teller, Error> {
     let settings = Settings {
         lease: Duration::from_millis(options.lease_ms),
         copies: options.copies.into(),
+        frontier_mb: options.frontier_mb,
         epoch_unix_ms: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64),
         ..Settings::default()
     };

@@ -3,6 +3,7 @@
 use std::pin::Pin;
 use std::time::{Duration, Instant};
 
+use allback_protocol::status::Stall;
 use tokio::runtime::Runtime;
 use tokio::time::Sleep;
 
@@ -31,6 +32,31 @@ impl Alarm {
         }
         self.sleep.as_mut().await;
     }
+}
+
+/// Times a turn, by the clock and by what the thread computed.
+pub struct Stopwatch {
+    began: Instant,
+    computed: Duration,
+}
+
+impl Stopwatch {
+    pub fn start() -> Stopwatch {
+        Stopwatch { began: Instant::now(), computed: computed() }
+    }
+
+    pub fn stop(self) -> Stall {
+        let ms = self.began.elapsed().as_millis() as u32;
+        // Nearly all turns are too short to be worth a second system call.
+        let cpu_ms = if ms == 0 { 0 } else { (computed() - self.computed).as_millis() as u32 };
+        Stall { ms, cpu_ms }
+    }
+}
+
+/// For how long this thread has had a core.
+fn computed() -> Duration {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+    time.try_into().expect("it is not negative")
 }
 
 pub fn runtime() -> Result<Runtime, Error> {

@@ -22,6 +22,8 @@ use crate::turns::Turns;
 const STAGE_BYTES: usize = 512 << 10;
 /// While the next commit is this large, no task starts and all effects are staged.
 const FULL_BYTES: usize = 4 << 20;
+/// The same while it has so many tasks to place, each of which may open a scope in one entry.
+const FULL_SENT: usize = 16 << 10;
 /// Nor does one start while so many finished tasks wait to be staged: their effects would pile up.
 const FULL_STAGING: usize = 64;
 
@@ -132,7 +134,7 @@ impl Tasks {
     /// Whether commits keep up with what tasks make. If not, no more tasks start until they do.
     pub fn has_room(&self) -> bool {
         // Each running task may be in a flush.
-        self.changes.bytes < FULL_BYTES && self.staging.len() < FULL_STAGING + self.running as usize
+        !self.changes.is_full() && self.staging.len() < FULL_STAGING + self.running as usize
     }
 
     pub fn start(&mut self, now: Time) -> Option<Run> {
@@ -181,7 +183,7 @@ impl Tasks {
 
     /// Finishes a task in the next commit, or in a later one if its effects are large.
     pub fn finish_or_stage(&mut self, at: usize, effects: &mut Effects) {
-        if effects.bytes() <= STAGE_BYTES && self.changes.bytes < FULL_BYTES {
+        if effects.bytes() <= STAGE_BYTES && !self.changes.is_full() {
             return self.finish(at, effects);
         }
         let mut rest = std::mem::take(effects);
@@ -295,8 +297,8 @@ impl Tasks {
     /// Gives the bank back every task of these jobs and scopes, which are in order, and names the
     /// flushes that were waiting.
     pub fn drop_cancelled(&mut self, cancelled: &[AccountId]) -> Vec<Ticket> {
-        cancelled.iter().for_each(|&job| drop(self.queue.remove_job(job)));
-        self.queue.remove_scopes(|scope| cancelled.binary_search(&scope).is_ok());
+        cancelled.iter().for_each(|&job| self.queue.remove_job(job));
+        self.queue.take_of_scopes(|scope| cancelled.binary_search(&scope).is_ok(), usize::MAX);
         let is_dropped = |at: usize| is_in(&self.held[at].call.label, cancelled);
         self.changes.erred.retain(|&(at, _)| !is_dropped(at));
         self.quarantine.release(is_dropped);
@@ -384,6 +386,10 @@ impl Changes {
             && self.reports.is_empty()
             && self.saved.is_empty()
             && !self.is_awaited()
+    }
+
+    fn is_full(&self) -> bool {
+        self.bytes >= FULL_BYTES || self.sent.len() >= FULL_SENT
     }
 
     /// Whether some task cannot run until this is committed.

@@ -114,7 +114,7 @@ impl Client {
         pages.flatten()
     }
 
-    /// Each bank's answer, if it gave one in time.
+    /// Each bank's answer, unless it fell silent.
     fn ask_every_bank<T, F>(
         &self,
         ask: impl Fn(Queries) -> F,
@@ -125,8 +125,13 @@ impl Client {
     {
         let mut asked = Vec::new();
         for (id, bank) in self.banks()? {
-            let answer = ask(bank);
-            let in_time = async move { tokio::time::timeout(PATIENCE, answer).await.ok() };
+            let answer = ask(bank.clone());
+            let in_time = async move {
+                tokio::select! {
+                    answer = answer => Some(answer),
+                    () = falls_silent(bank) => None,
+                }
+            };
             asked.push((id, self.0.background.runtime.spawn(in_time)));
         }
         let wait =
@@ -149,6 +154,16 @@ impl Client {
             (bank.id, line)
         };
         Ok(banks.into_iter().map(line).collect())
+    }
+}
+
+/// A bank with a huge frontier takes seconds to explain something, but answers others meanwhile.
+async fn falls_silent(bank: Queries) {
+    loop {
+        tokio::time::sleep(PATIENCE / 4).await;
+        if tokio::time::timeout(PATIENCE * 3 / 4, bank.ask(Query::Directory)).await.is_err() {
+            return;
+        }
     }
 }
 

@@ -67,6 +67,8 @@ impl Bank {
             ("staged tasks", identities().map(|identity| identity.staged.len()).sum()),
             ("keyed tasks", identities().map(|identity| identity.keyed as usize).sum()),
             ("cancelled jobs and scopes", self.cancelled.len()),
+            ("arrears", self.arrears.len() + usize::from(!self.unswept.is_empty())),
+            ("bytes of the frontier", self.frontier_bytes()),
             ("scopes", self.scopes.remembered()),
             ("contents of tables", self.contents.len()),
             ("errands", identities().map(|identity| identity.errands.len()).sum()),
@@ -143,6 +145,7 @@ impl Bank {
         for brood in &self.backlog {
             brood.tasks.visit(|task| all(&mut task.shares(), Spot::Queued, task.since));
         }
+        self.arrears.visit_shares(|share| all(&mut once(share), Spot::Queued, unknown));
         all(&mut self.opening.shares(), Spot::Queued, unknown);
         for (&id, scope) in &self.scopes.open {
             scope

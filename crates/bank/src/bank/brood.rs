@@ -1,12 +1,13 @@
 //! Children that were staged together. They may be millions, so they stay packed while they wait.
 
 use allback_credit::{Ledger, Pool};
-use allback_protocol::WorkerId;
 use allback_protocol::pack::Pack;
 use allback_protocol::task::{Label, Place, Spawn};
+use allback_protocol::{JobId, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use super::events::Stamp;
+use super::footprints::Footprint;
 use super::task::{Placed, Task};
 
 /// The children of one task that came in one commit.
@@ -17,6 +18,9 @@ pub(crate) struct Brood {
     places: Pack<Place>,
     /// Their label, if they all have the same and may run anywhere.
     pub(super) alike: Option<Label>,
+    /// What they count for together.
+    bytes: usize,
+    job: Option<JobId>,
 }
 
 impl Brood {
@@ -32,16 +36,19 @@ impl Brood {
         let is_common = |label: &Label| {
             spawns.iter().all(|spawn| (spawn.label, spawn.place) == (*label, Place::Anywhere))
         };
+        let mut bytes = 0;
         Brood {
-            tasks: spawns.iter().map(accept).collect(),
+            tasks: spawns.iter().map(accept).inspect(|task| bytes += task.footprint().1).collect(),
+            bytes,
+            job: spawns.first().map(|spawn| spawn.label.job),
             places: spawns.iter().map(|spawn| spawn.place).collect(),
             alike: spawns.first().map(|spawn| spawn.label).filter(is_common),
         }
     }
 
-    /// Tasks from the surplus, which are to be placed again one by one.
-    pub(super) fn unplaced(tasks: Pack<Task>) -> Brood {
-        Brood { tasks, places: [].into_iter().collect(), alike: None }
+    /// Children are in their parent's job, so they are all in one.
+    pub(super) fn footprint(&self) -> Option<Footprint> {
+        Some((self.job?, self.bytes))
     }
 
     pub fn len(&self) -> usize {

@@ -4,14 +4,34 @@ use std::collections::BTreeSet;
 
 use allback_credit::Share;
 use allback_protocol::AccountId;
-use allback_protocol::queue::{Queue, Removed};
 use allback_protocol::task::Label;
+use serde::{Deserialize, Serialize};
 
 use super::Bank;
-use super::brood::Brood;
+use super::arrears::Allowance;
 use super::channel::Item;
 use super::parcel::Parcel;
+use super::surplus::Surplus;
 use super::task::Task;
+
+/// What may still wait here of the jobs and scopes that were cancelled.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Unswept {
+    accounts: BTreeSet<AccountId>,
+    /// Whether the surplus may have members of cancelled scopes. One search finds those of all.
+    has_members: bool,
+}
+
+impl Unswept {
+    pub fn add(&mut self, account: AccountId) {
+        self.accounts.insert(account);
+        self.has_members = true;
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.accounts.is_empty() && !self.has_members
+    }
+}
 
 impl Bank {
     /// Has every bank drop the tasks of an account whose home is here.
@@ -23,37 +43,41 @@ impl Bank {
     /// Drops the account's tasks that come from now on. Workers drop theirs when told.
     pub(super) fn handle_cancel(&mut self, account: AccountId) {
         self.cancelled.insert(account);
-        self.unswept.push(account);
+        self.unswept.add(account);
     }
 
-    /// Drops what is here of the accounts that this entry cancelled.
-    pub(super) fn sweep(&mut self) {
-        if self.unswept.is_empty() {
-            return;
+    /// Drops some of what is here of cancelled accounts. Millions at once would take seconds.
+    ///
+    /// A task that is handed out before its turn comes is given back by its worker.
+    pub(super) fn sweep(&mut self, allowance: &mut Allowance) {
+        while !allowance.is_spent()
+            && let Some(account) = self.unswept.accounts.pop_last()
+        {
+            while !allowance.is_spent() {
+                let task = self.queues_mut().find_map(|tasks| tasks.pop_next_of(account));
+                let Some(task) = task else { break };
+                allowance.spend(1, task.footprint().1);
+                self.drop_task(task);
+            }
+            self.drop_continuations(account, allowance);
+            self.unswept.accounts.extend(allowance.is_spent().then_some(account));
         }
-        while let Some(account) = self.unswept.pop() {
-            self.drop_waiting(|tasks, _| tasks.remove_job(account));
-            self.drop_continuations(account);
+        if self.unswept.has_members && !allowance.is_spent() {
+            let is_cancelled = |scope| self.cancelled.contains(&scope);
+            let mut members = Vec::new();
+            for tasks in self.matching.queues_mut().map(|(_, it)| it).chain([&mut self.surplus]) {
+                members
+                    .extend(tasks.take_of_scopes(is_cancelled, allowance.left() - members.len()));
+            }
+            allowance.spend(members.len(), 0);
+            self.unswept.has_members = allowance.is_spent();
+            members.into_iter().for_each(|task| self.drop_task(task));
         }
-        self.drop_waiting(|tasks, cancelled| {
-            tasks.remove_scopes(|scope| cancelled.contains(&scope))
-        });
     }
 
-    fn drop_waiting(
-        &mut self,
-        remove: impl Fn(&mut Queue<Task>, &BTreeSet<AccountId>) -> Removed<Task>,
-    ) {
-        let queues = self.matching.queues_mut().map(|(_, tasks)| tasks).chain([&mut self.surplus]);
-        let removed: Vec<_> = queues.map(|tasks| remove(tasks, &self.cancelled)).collect();
-        removed.into_iter().for_each(|tasks| self.drop_all(tasks));
-    }
-
-    /// Millions would take seconds. So packs go back to the backlog, and are dropped from there a
-    /// few at a time.
-    fn drop_all(&mut self, Removed { loose, packs }: Removed<Task>) {
-        loose.into_iter().for_each(|task| self.drop_task(task));
-        self.backlog.extend(packs.into_iter().map(Brood::unplaced));
+    /// Wherever tasks wait for a worker.
+    pub(super) fn queues_mut(&mut self) -> impl Iterator<Item = &mut Surplus> {
+        self.matching.queues_mut().map(|(_, tasks)| tasks).chain([&mut self.surplus])
     }
 
     /// The account has closed, so none of its tasks can come any more.

@@ -8,6 +8,7 @@ use allback_protocol::shelf::MAX_JOBS;
 use allback_protocol::task::{Place, Spawn};
 use allback_protocol::{AccountId, TaskId, WorkerId, codec};
 
+use super::arrears::{Arrears, Chore};
 use super::brood::Brood;
 use super::events::Stamp;
 use super::identities::Identity;
@@ -57,7 +58,7 @@ impl Bank {
         lenders: Vec<(AccountId, Lender)>,
     ) {
         let now = self.events.now();
-        let Bank { identities, pool, ledger, totals, backlog, cancelled, .. } = self;
+        let Bank { identities, pool, ledger, totals, backlog, arrears, cancelled, .. } = self;
         let identity = identities.committing(worker);
         (identity.commits, identity.delivered_at_roll_call) = (identity.commits + 1, None);
         (identity.appetite, identity.absence) = (commit.appetite, None);
@@ -87,7 +88,7 @@ impl Bank {
             }
             if let Some(staged) = identity.staged.remove(&id) {
                 backlog.extend(staged.children);
-                parcels.extend(staged.parcels);
+                arrears.add(staged.parcels.into_iter().map(Chore::Send));
             }
         }
         for (share, _) in commit.dropped.iter().filter_map(|table| identity.handles.remove(table)) {
@@ -112,11 +113,11 @@ impl Bank {
 
         // Shares that only move.
         for (parent, name) in commit.flushed {
-            backlog.extend(flush(identity, parent, name, ledger));
+            backlog.extend(flush(identity, parent, name, arrears));
             let task = identity.tasks.get_mut(&parent).filter(|task| task.flushes() > MAX_FLUSHES);
             parcels.extend(task.map(|task| Parcel::over_limit(task, Limit::Flushes, ledger)));
         }
-        let mut take_back = |id| identity.take_back(id, ledger);
+        let mut take_back = |id| identity.take_back(id, arrears);
         let given_up: Vec<_> = commit.given_up.into_iter().filter_map(&mut take_back).collect();
         let passed = commit.passed.into_iter().filter_map(|(id, to)| Some((to, take_back(id)?)));
         let passed: Vec<_> = passed.collect();
@@ -166,13 +167,13 @@ fn stage(
 }
 
 /// Releases the children that `parent` has staged, unless an earlier run flushed this name.
-fn flush(identity: &mut Identity, parent: TaskId, name: u64, ledger: &mut Ledger) -> Vec<Brood> {
+fn flush(identity: &mut Identity, parent: TaskId, name: u64, arrears: &mut Arrears) -> Vec<Brood> {
     let Some(task) = identity.tasks.get_mut(&parent) else { return Vec::new() };
     let staged = identity.staged.get_mut(&parent);
     let children = staged.map(|staged| std::mem::take(&mut staged.children)).unwrap_or_default();
     if task.history.get_or_insert_default().flushed.insert(name) {
         return children;
     }
-    children.into_iter().for_each(|brood| brood.discard(ledger));
+    arrears.add(children.into_iter().map(Chore::Discard));
     Vec::new()
 }

@@ -30,7 +30,7 @@ impl Bank {
                 name.map_or("?", |(_, name)| name),
                 identity.profile.host,
             );
-            let task = identity.take_back(id, &mut self.ledger).expect("it was just seen");
+            let task = identity.take_back(id, &mut self.arrears).expect("it was just seen");
             let job = self.abandon(task);
             self.send_home(Parcel {
                 failure: Some(Failure { errors: 0, error }),

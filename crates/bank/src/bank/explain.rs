@@ -3,13 +3,24 @@
 use std::collections::BTreeMap;
 
 use allback_protocol::explain::{AccountKind, Explanation, Holder, HolderKind, Suspect};
+use allback_protocol::limits::FRONTIER_TASK_BYTES;
 use allback_protocol::{AccountId, WorkerId};
 
 use super::Bank;
 use super::audit::Spot;
 use super::task::Task;
 
+/// Reading this many tasks, tables or shares takes some 20 ms.
+const QUICK_ITEMS: usize = 100_000;
+
 impl Bank {
+    pub(crate) fn is_slow_to_explain(&self) -> bool {
+        let handles: usize = self.identities.live.values().map(|it| it.handles.len()).sum();
+        let tasks = self.frontier_bytes() / FRONTIER_TASK_BYTES;
+        let jobs = self.jobs.by_id.values().map(|job| 1 + job.tables.len()).sum::<usize>();
+        tasks + handles + jobs + self.catalog.len() > QUICK_ITEMS || self.arrears.len() > 0
+    }
+
     pub(crate) fn explain(&self, account: AccountId) -> Explanation {
         let now = self.events.now();
         let mut spots = BTreeMap::<Spot, (u64, Option<u32>)>::new();

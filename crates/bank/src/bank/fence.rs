@@ -80,10 +80,10 @@ impl Bank {
         let Some(mut identity) = self.identities.remove(worker) else { return };
         self.matching.note_change();
         for id in identity.task_ids() {
-            let task = identity.take_back(id, &mut self.ledger).expect("it was just listed");
+            let task = identity.take_back(id, &mut self.arrears).expect("it was just listed");
             self.requeue(task);
         }
-        identity.handles.into_values().for_each(|(share, _)| self.ledger.give_back(share));
+        self.arrears.give_back(identity.handles.into_values().map(|(share, _)| share));
         let fetched = identity.errands.into_values().flatten().flatten();
         fetched.for_each(|(share, _)| self.ledger.give_back(share));
     }

@@ -11,10 +11,12 @@ use allback_protocol::shelf::Shelf;
 use allback_protocol::{TableId, TaskId, WorkerId};
 use serde::{Deserialize, Serialize};
 
+use super::arrears::{Arrears, Chore};
 use super::brood::Brood;
 use super::contents::References;
 use super::errand::Purpose;
 use super::events::Stamp;
+use super::footprints::Footprints;
 use super::parcel::Parcel;
 use super::task::Task;
 use super::task_map::TaskMap;
@@ -51,6 +53,7 @@ pub(crate) struct Identity {
     /// How many tasks it has logged for itself.
     pub(super) logged: u64,
     pub tasks: TaskMap,
+    pub(super) footprints: Footprints,
     /// How many of `tasks` are here for their key.
     pub(super) keyed: u32,
     pub handles: BTreeMap<TableId, (Share, Stamp)>,
@@ -98,6 +101,7 @@ impl Identities {
             delivered_at_roll_call: None,
             logged: 0,
             tasks: TaskMap::default(),
+            footprints: Footprints::default(),
             keyed: 0,
             handles: BTreeMap::new(),
             errands: BTreeMap::new(),
@@ -165,26 +169,29 @@ impl Identity {
     pub(super) fn deliver(&mut self, mut task: Task, keyed: bool) {
         task.keyed = keyed;
         self.keyed += u32::from(keyed);
+        self.footprints.add(task.footprint());
         self.tasks.insert(TaskId::delivered(self.delivered), task);
         self.delivered += 1;
     }
 
     pub(super) fn log(&mut self, task: Task) {
+        self.footprints.add(task.footprint());
         self.tasks.insert(TaskId::local(self.logged), task);
         self.logged += 1;
     }
 
     pub(super) fn remove(&mut self, id: TaskId) -> Option<Task> {
         let task = self.tasks.remove(&id)?;
+        self.footprints.remove(task.footprint());
         self.keyed -= u32::from(task.keyed);
         Some(task)
     }
 
     /// Takes a task back unfinished, and undoes what its run staged.
-    pub(super) fn take_back(&mut self, id: TaskId, ledger: &mut Ledger) -> Option<Task> {
+    pub(super) fn take_back(&mut self, id: TaskId, arrears: &mut Arrears) -> Option<Task> {
         if let Some(Staged { children, parcels }) = self.staged.remove(&id) {
-            children.into_iter().for_each(|brood| brood.discard(ledger));
-            parcels.into_iter().for_each(|parcel| parcel.discard(ledger));
+            let children = children.into_iter().map(Chore::Discard);
+            arrears.add(children.chain(parcels.into_iter().map(Chore::Undo)));
         }
         self.remove(id)
     }

@@ -8,11 +8,12 @@ use allback_protocol::limits::{
     JOB_ALLOWANCE_BYTES, Limit, MAX_COUNTERS, MAX_PAYLOAD_BYTES, MAX_RUNNING_JOBS,
 };
 use allback_protocol::status::{EventKind, JobStatus, Verdict};
-use allback_protocol::task::{Counters, Kind, Output, Place, Tally};
+use allback_protocol::task::{Counters, Kind, Place, Tally};
 use allback_protocol::{JobId, TableId, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use super::Bank;
+use super::outputs::Outputs;
 use super::parcel::{Failure, Parcel};
 use super::task::Task;
 use crate::Rules;
@@ -35,7 +36,7 @@ pub(crate) struct Job {
     phase: Phase,
     tally: Tally,
     counters: Counters,
-    pub outputs: Vec<Output>,
+    pub outputs: Outputs,
     /// What `outputs` count for toward the limits.
     results_bytes: usize,
     /// The tables that `outputs` refer to.
@@ -73,7 +74,7 @@ impl Job {
             verdict: self.verdict().cloned(),
             tally: self.tally,
             counters: self.counters.iter().map(|(name, value)| (name.into(), value)).collect(),
-            results: self.outputs.len() as u64,
+            results: self.outputs.len(),
         }
     }
 
@@ -108,7 +109,7 @@ impl Job {
             return Some(Limit::AllJobs);
         }
         self.results_bytes += more;
-        self.outputs.append(&mut parcel.outputs);
+        self.outputs.extend(std::mem::take(&mut parcel.outputs));
         // One share of each table is enough. The spare ones are left in the parcel.
         let spare = parcel.tables.drain(..).flat_map(|it| self.tables.insert(it.account(), it));
         parcel.tables = spare.collect();
@@ -181,7 +182,7 @@ impl Bank {
         if let Some(job) = self.jobs.by_id.remove(&id) {
             self.jobs.by_name.remove(&job.name);
             self.jobs.bytes -= job.bytes();
-            job.tables.into_values().for_each(|share| self.ledger.give_back(share));
+            self.arrears.give_back(job.tables.into_values());
         }
         Ok(Reply::Ok)
     }

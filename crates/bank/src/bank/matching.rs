@@ -7,17 +7,16 @@ use std::collections::BTreeMap;
 
 use allback_protocol::kind::{TaskTypes, Unmatched};
 use allback_protocol::message::Lane;
-use allback_protocol::queue::{Queue, Removed};
 use allback_protocol::task::{Kind, Place};
 use allback_protocol::wait::{Need, Wait};
 use allback_protocol::{BankId, JobId, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use super::Bank;
-use super::brood::Brood;
 use super::channel::Item;
 use super::directory::{Directory, Route};
 use super::identities::{Identities, Identity};
+use super::surplus::Surplus;
 use super::task::Task;
 
 /// A status lists no more waits than this, and no more other shapes in each.
@@ -34,7 +33,9 @@ pub(crate) struct Matching {
     /// they have none either, every type is common.
     common: Option<TaskTypes>,
     /// The tasks of other kinds than those.
-    waiting: BTreeMap<Kind, Queue<Task>>,
+    waiting: BTreeMap<Kind, Surplus>,
+    /// Tasks that have a better place to wait now. They may be millions, and move a part at a time.
+    displaced: Vec<Surplus>,
     /// Whether a worker or a route has changed in this entry.
     #[serde(skip)]
     is_stale: bool,
@@ -47,7 +48,11 @@ impl Matching {
 
     /// How many tasks wait here.
     pub fn len(&self) -> usize {
-        self.waiting.values().map(Queue::len).sum()
+        self.queues().map(|tasks| tasks.len()).sum()
+    }
+
+    pub(super) fn has_displaced(&self) -> bool {
+        !self.displaced.is_empty()
     }
 
     /// How many of them some worker of this bank can run.
@@ -68,11 +73,11 @@ impl Matching {
         self.common.as_ref().is_none_or(|common| common.contains(kind))
     }
 
-    pub(super) fn queues(&self) -> impl Iterator<Item = &Queue<Task>> {
-        self.waiting.values()
+    pub(super) fn queues(&self) -> impl Iterator<Item = &Surplus> {
+        self.waiting.values().chain(&self.displaced)
     }
 
-    pub(super) fn queues_mut(&mut self) -> impl Iterator<Item = (Kind, &mut Queue<Task>)> {
+    pub(super) fn queues_mut(&mut self) -> impl Iterator<Item = (Kind, &mut Surplus)> {
         self.waiting.iter_mut().map(|(&kind, tasks)| (kind, tasks))
     }
 
@@ -139,14 +144,13 @@ impl Bank {
             return;
         }
         if self.matching.count_types(&self.identities, &self.directory) {
-            let surplus = std::mem::take(&mut self.surplus);
-            self.place_again(surplus);
+            self.matching.displaced.push(std::mem::take(&mut self.surplus));
         }
         for (kind, tasks) in std::mem::take(&mut self.matching.waiting) {
             let is_elsewhere = banks_knowing(&self.directory, kind).next().is_some();
             if self.matching.is_common(kind) || is_elsewhere && !self.matching.known.contains(kind)
             {
-                self.place_again(tasks);
+                self.matching.displaced.push(tasks);
             } else {
                 self.matching.waiting.insert(kind, tasks);
             }
@@ -195,13 +199,18 @@ impl Bank {
         Unmatched { name: name.map(String::from), fingerprint: kind.to_string(), tasks, others }
     }
 
-    /// They may be millions, so they go through the backlog.
-    fn place_again(&mut self, mut tasks: Queue<Task>) {
-        for job in tasks.jobs().collect::<Vec<_>>() {
-            let Removed { loose, packs } = tasks.remove_job(job);
-            self.backlog.extend(
-                packs.into_iter().chain([loose.into_iter().collect()]).map(Brood::unplaced),
-            );
+    pub(super) fn place_displaced(&mut self) {
+        let mut allowance = self.allowance();
+        while !allowance.is_spent()
+            && let Some(tasks) = self.matching.displaced.last_mut()
+        {
+            match tasks.pop_next() {
+                Some(task) => {
+                    allowance.spend(1, task.footprint().1);
+                    self.place_here(Place::Anywhere, task);
+                }
+                None => _ = self.matching.displaced.pop(),
+            }
         }
     }
 }

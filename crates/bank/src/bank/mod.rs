@@ -3,6 +3,7 @@
 //! Everything here must be deterministic, and must not depend on the order of a hash map: a replica
 //! that was restored from a snapshot has the same contents in another order.
 
+mod arrears;
 mod audit;
 pub(crate) mod brood;
 mod cancel;
@@ -16,16 +17,20 @@ mod events;
 mod exchange;
 mod explain;
 mod fence;
+mod footprints;
+mod frontier;
 mod homeward;
 pub(crate) mod identities;
 mod jobs;
 mod matching;
+mod outputs;
 mod parcel;
 mod pins;
 mod placement;
 mod removal;
 mod requests;
 mod scopes;
+mod surplus;
 mod tables;
 mod task;
 mod task_map;
@@ -36,12 +41,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use allback_catalog::{Catalog, Change, Record};
 use allback_credit::{Ledger, Pool, Share};
 use allback_protocol::message::{Lane, PerLane};
-use allback_protocol::queue::Queue;
 use allback_protocol::status::{EventKind, Totals};
 use allback_protocol::{AccountId, BankId, ClusterId, JobId, TableId, codec};
 use serde::{Deserialize, Serialize};
 
+use self::arrears::Arrears;
 use self::brood::Brood;
+use self::cancel::Unswept;
 use self::channel::Channels;
 use self::contents::Contents;
 use self::directory::Directory;
@@ -53,9 +59,12 @@ use self::parcel::Parcel;
 use self::pins::Pin;
 use self::removal::Removals;
 use self::scopes::{Opening, Scopes};
-use self::task::Task;
+use self::surplus::Surplus;
 use self::vetting::Breach;
 use crate::command::{Command, Rules};
+
+/// Closing an account takes about as long as dropping this many tasks.
+const CLOSING_UNITS: usize = 4;
 
 /// A bank's books: its workers, their tasks and handles, and the accounts that it is home to.
 #[derive(Debug, Serialize, Deserialize)]
@@ -73,7 +82,7 @@ pub struct Bank {
 
     pub(crate) identities: Identities,
     /// Tasks that no worker holds, and that any of them can run.
-    pub(crate) surplus: Queue<Task>,
+    pub(crate) surplus: Surplus,
     pub(crate) matching: Matching,
     /// The children of a very wide task, which are placed a part at a time.
     pub(crate) backlog: VecDeque<Brood>,
@@ -81,6 +90,8 @@ pub struct Bank {
     opening: Opening,
     /// Jobs and scopes that are ending early, wherever their home is.
     pub(crate) cancelled: BTreeSet<AccountId>,
+    unswept: Unswept,
+    arrears: Arrears,
     /// Counts on their way home, added up until the credit lane is sealed.
     parcels: BTreeMap<JobId, Parcel>,
 
@@ -100,9 +111,6 @@ pub struct Bank {
     /// Empty between commits, and kept only for its memory.
     #[serde(skip)]
     pool: Pool,
-    /// Cancelled accounts that may still have tasks waiting here. Empty between entries.
-    #[serde(skip)]
-    unswept: Vec<AccountId>,
     /// Whether this entry seals the credit lane whatever the pace. False between entries.
     #[serde(skip)]
     is_credit_urgent: bool,
@@ -134,7 +142,7 @@ impl Bank {
             rules,
             ledger: Ledger::new(id, rules.note_units),
             identities: Identities::default(),
-            surplus: Queue::default(),
+            surplus: Surplus::default(),
             matching: Matching::default(),
             backlog: VecDeque::new(),
             opening: Opening::default(),
@@ -151,7 +159,8 @@ impl Bank {
             events: Events::new(id),
             totals: Totals::default(),
             pool: Pool::default(),
-            unswept: Vec::new(),
+            unswept: Unswept::default(),
+            arrears: Arrears::default(),
             is_credit_urgent: false,
         }
     }
@@ -193,6 +202,7 @@ impl Bank {
                 Command::Trim { to, batches } => self.channels.trim(to, batches),
                 Command::Seal(lane) => seal[lane as usize] = true,
                 Command::Owe { to, tasks } => self.channels.with(to).owed = tasks,
+                Command::Overflow { job, limit_mb } => self.overflow(job, limit_mb),
                 Command::Pass(pass) => self.pass(pass),
                 Command::Catalog(change) => effects.push(self.change_catalog(change)),
                 Command::Halt(reason) => self.halt = Some(Halt(reason)),
@@ -200,7 +210,9 @@ impl Bank {
         }
         self.advance_removals();
         self.rematch();
+        self.place_displaced();
         self.place_backlog();
+        self.do_chores();
         self.settle(&mut effects);
         self.retire_self();
         self.share_surplus();
@@ -216,17 +228,27 @@ impl Bank {
         Effect::Changed(change)
     }
 
-    /// Closes the accounts whose credit is all back, and those that close as a result.
+    /// Closes the accounts whose credit is all back, and those that close as a result. If they are
+    /// very many, the rest close in the next entries.
     fn settle(&mut self, effects: &mut Vec<Effect>) {
-        let mut cleanups = None;
+        let (mut cleanups, mut drops, mut closings) = (None, self.allowance(), self.allowance());
         loop {
-            self.sweep();
-            let closed = self.ledger.settle();
-            if closed.is_empty() {
+            self.sweep(&mut drops);
+            for account in self.ledger.settle() {
+                self.arrears.close(account, self.catalog.contains(account));
+            }
+            let left = closings.left();
+            while !closings.is_spent()
+                && let Some(account) = self.arrears.next_closing()
+            {
+                let inside = self.contents.get(&account).map_or(0, |it| it.shares().count());
+                closings.spend(CLOSING_UNITS + inside, 0);
+                effects.extend(self.close(account, &mut cleanups));
+            }
+            if closings.left() == left {
                 let Some(share) = cleanups.take() else { return };
                 self.ledger.give_back(share);
             }
-            effects.extend(closed.into_iter().filter_map(|id| self.close(id, &mut cleanups)));
         }
     }
 

@@ -21,7 +21,7 @@ pub(crate) struct Parcel {
     pub has_overflowed: bool,
     /// For a job.
     pub failure: Option<Failure>,
-    /// For a scope.
+    /// For a scope, or for a job whose tasks a bank has begun to drop.
     pub ending: Option<Ending>,
 }
 

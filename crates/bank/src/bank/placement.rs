@@ -2,7 +2,6 @@
 
 use allback_protocol::commit::Appetite;
 use allback_protocol::message::Lane;
-use allback_protocol::queue::Queue;
 use allback_protocol::shelf::Pass;
 use allback_protocol::task::{Kind, Place};
 use allback_protocol::{BankId, WorkerId};
@@ -11,6 +10,7 @@ use super::Bank;
 use super::channel::Item;
 use super::crash::emptiest;
 use super::identities::{Identities, Identity};
+use super::surplus::Surplus;
 use super::task::Task;
 
 /// How much of the backlog one entry places, so that no entry takes long.
@@ -73,7 +73,7 @@ impl Bank {
             let alike = brood.alike.filter(|label| self.matching.is_common(label.kind));
             match alike.filter(|label| opening.is_empty() && !self.is_cancelled(label)) {
                 // One by one they would all end up there anyway.
-                Some(label) => self.surplus.push_pack(&label, brood.tasks),
+                Some(label) => self.surplus.push_brood(&label, brood),
                 None => {
                     placed += brood.len();
                     self.place_children(brood.unpack(), &mut opening);
@@ -188,7 +188,7 @@ impl Bank {
 ///
 /// Gives back the tasks that came up for the very worker that they are to keep away from.
 fn feed_from(
-    tasks: &mut Queue<Task>,
+    tasks: &mut Surplus,
     kind: Option<Kind>,
     identities: &mut Identities,
     limit: impl Fn(&Identity) -> u32,

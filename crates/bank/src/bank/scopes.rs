@@ -6,21 +6,28 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use allback_credit::{Ledger, Share};
-use allback_protocol::limits::{Limit, MAX_RESULTS_BYTES};
+use allback_protocol::limits::{FRONTIER_LEVEL_BYTES, Limit, MAX_RESULTS_BYTES};
 use allback_protocol::scope::{Continuation, Piece};
 use allback_protocol::task::{Members, Output, Place};
 use allback_protocol::{AccountId, BankId, ScopeId, codec};
 use serde::{Deserialize, Serialize};
 
 use super::Bank;
+use super::arrears::Allowance;
+use super::footprints::{Footprint, Footprints};
 use super::parcel::{Ending, Failure, Parcel};
 use super::task::{Placed, Task};
+
+/// Ending a scope takes about as long as dropping this many tasks.
+const SCOPE_UNITS: usize = 4;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Scopes {
     pub open: BTreeMap<ScopeId, Scope>,
     /// Each scope that has a continuation, under that task's job and under its scope.
     within: BTreeSet<(AccountId, ScopeId)>,
+    /// Of the scopes that have a continuation.
+    footprints: Footprints,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -83,14 +90,36 @@ impl Scopes {
     }
 
     pub fn remembered(&self) -> usize {
-        self.open.len() + self.within.len()
+        self.open.len() + self.within.len() + self.footprints.total()
+    }
+
+    pub fn footprints(&self) -> &Footprints {
+        &self.footprints
+    }
+
+    /// One of the continuations that belong to a job or scope.
+    pub fn first_continuation(&mut self, outer: AccountId) -> Option<&mut Task> {
+        let id = self.first_within(outer)?;
+        self.open.get_mut(&id)?.continuation.as_mut()
+    }
+
+    fn first_within(&self, outer: AccountId) -> Option<ScopeId> {
+        let first = self.within.range((outer, ScopeId::new(BankId::FIRST, 0))..).next();
+        first.filter(|(found, _)| *found == outer).map(|&(_, id)| id)
     }
 
     fn take_continuation(&mut self, id: ScopeId) -> Option<Task> {
-        let task = self.open.get_mut(&id)?.continuation.take()?;
+        let scope = self.open.get_mut(&id)?;
+        let task = scope.continuation.take()?;
+        self.footprints.remove(footprint(&task, scope.bytes));
         enclosing(&task).for_each(|account| _ = self.within.remove(&(account, id)));
         Some(task)
     }
+}
+
+fn footprint(continuation: &Task, result_bytes: usize) -> Footprint {
+    let (job, bytes) = continuation.footprint();
+    (job, FRONTIER_LEVEL_BYTES + bytes + result_bytes)
 }
 
 fn enclosing(task: &Task) -> impl Iterator<Item = AccountId> + use<> {
@@ -129,7 +158,10 @@ impl Bank {
     pub(super) fn keep_scope(&mut self, id: ScopeId, scope: Scope) {
         for account in scope.continuation.iter().flat_map(enclosing) {
             self.scopes.within.insert((account, id));
-            self.unswept.extend(self.cancelled.get(&account));
+            self.cancelled.get(&account).inspect(|&&account| self.unswept.add(account));
+        }
+        if let Some(continuation) = &scope.continuation {
+            self.scopes.footprints.add(footprint(continuation, scope.bytes));
         }
         self.scopes.open.insert(id, scope);
     }
@@ -155,7 +187,9 @@ impl Bank {
             return parcel.discard(&mut self.ledger);
         };
         let bytes = |output: &Output| 4 + output.payload.len() + 24 * output.tables.len();
-        scope.bytes += parcel.outputs.iter().map(bytes).sum::<usize>();
+        let bytes = parcel.outputs.iter().map(bytes).sum();
+        scope.bytes += bytes;
+        self.scopes.footprints.add((continuation.job(), bytes));
         scope.outputs.extend(parcel.outputs);
         scope.tables.extend(parcel.tables);
         scope.ending = scope.ending.max(parcel.ending);
@@ -171,11 +205,12 @@ impl Bank {
     }
 
     /// Drops the continuations that wait here and belong to a cancelled job or scope.
-    pub(super) fn drop_continuations(&mut self, cancelled: AccountId) {
-        let from = (cancelled, ScopeId::new(BankId::FIRST, 0));
-        let within = self.scopes.within.range(from..).take_while(|(outer, _)| *outer == cancelled);
-        for id in within.map(|&(_, id)| id).collect::<Vec<_>>() {
-            let task = self.scopes.take_continuation(id).expect("it was just listed");
+    pub(super) fn drop_continuations(&mut self, cancelled: AccountId, allowance: &mut Allowance) {
+        while !allowance.is_spent()
+            && let Some(id) = self.scopes.first_within(cancelled)
+        {
+            let task = self.scopes.take_continuation(id).expect("it was just found");
+            allowance.spend(SCOPE_UNITS, task.footprint().1);
             // A job's cancellation reaches its tasks at every depth by itself.
             if !self.cancelled.contains(&task.job()) && !self.cancelled.contains(&id) {
                 self.cancel(id);

@@ -175,8 +175,12 @@ impl Bank {
         }
     }
 
-    /// Nobody reads what a clean-up task reports, and its failure stops no other.
+    /// Nobody reads what a clean-up task reports, and its failure stops no other, unless they have
+    /// outgrown a bank.
     pub(super) fn file_for_cleanup(&mut self, mut parcel: Parcel) {
+        if parcel.ending.is_some() {
+            self.cancel(parcel.share.account());
+        }
         if let Some(failure) = parcel.failure.take() {
             self.events.push(EventKind::CleanupFailed { error: failure.error });
         }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use allback_credit::{Ledger, Pool, Share};
+use allback_protocol::limits::{FRONTIER_SHARE_BYTES, FRONTIER_TASK_BYTES};
 use allback_protocol::status::Suspect;
 use allback_protocol::task::{Delivery, Kind, Label, Place, Spawn};
 use allback_protocol::{JobId, ScopeId, WorkerId};
@@ -10,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::events::Stamp;
+use super::footprints::Footprint;
 
 /// After this many fences, people are told of a task.
 const SUSPECT_FENCES: u32 = 3;
@@ -100,6 +102,12 @@ impl Task {
 
     pub fn job(&self) -> JobId {
         self.job.account()
+    }
+
+    /// What it counts against the limit on a bank's frontier.
+    pub fn footprint(&self) -> Footprint {
+        let shares = FRONTIER_SHARE_BYTES * self.tables.len();
+        (self.job(), FRONTIER_TASK_BYTES + shares + self.payload.len())
     }
 
     pub fn scope(&self) -> Option<ScopeId> {

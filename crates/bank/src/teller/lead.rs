@@ -13,6 +13,7 @@ use super::peer::Peer;
 use super::planner::Planner;
 use super::proposals::Proposals;
 use super::readers::Readers;
+use super::stalls::Stalls;
 use crate::command::Command;
 
 pub(super) struct Lead {
@@ -27,6 +28,7 @@ pub(super) struct Lead {
     pub readers: Readers,
     /// Only the first bank's is told anything.
     pub planner: Planner,
+    pub stalls: Stalls,
     pub librarian: Librarian,
     /// The disks of every bank's workers, as last heard.
     pub rosters: BTreeMap<BankId, Vec<(WorkerId, Disk)>>,

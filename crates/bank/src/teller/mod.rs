@@ -19,6 +19,7 @@ mod queries;
 mod readers;
 mod removals;
 mod spread;
+mod stalls;
 mod tables;
 mod term;
 mod waits;
@@ -28,14 +29,16 @@ use std::time::Duration;
 
 use allback_protocol::BankId;
 use allback_protocol::codec::{self, Malformed};
+use allback_protocol::limits::DEFAULT_FRONTIER_MB;
 use allback_protocol::link::{Address, LinkCommand, LinkEvent, LinkId, Time};
 use allback_protocol::message::{Caller, FromBank, ToBank};
-use allback_protocol::status::ReplicaStatus;
+use allback_protocol::status::{Explanation, ReplicaStatus, Stall};
 use allback_protocol::wait::Need;
 use bytes::Bytes;
 
 use self::lead::Lead;
 use self::links::{Links, Standing};
+pub use self::readers::Inquiry;
 use self::spread::Successors;
 use crate::{Bank, Halt, Rules};
 
@@ -69,6 +72,8 @@ pub struct Settings {
     pub lease: Duration,
     /// In how many failure domains a table is saved.
     pub copies: usize,
+    /// How many MiB the unfinished tasks here may count for, before the job with the most fails.
+    pub frontier_mb: u32,
     /// The wall clock at `Time::ZERO`, for the time stamps of events.
     pub epoch_unix_ms: u64,
     /// Used if this replica is the one that founds the bank.
@@ -78,7 +83,13 @@ pub struct Settings {
 impl Default for Settings {
     fn default() -> Self {
         let lease = Duration::from_millis(2500);
-        Settings { lease, copies: 3, epoch_unix_ms: 0, rules: Rules::default() }
+        Settings {
+            lease,
+            copies: 3,
+            frontier_mb: DEFAULT_FRONTIER_MB,
+            epoch_unix_ms: 0,
+            rules: Rules::default(),
+        }
     }
 }
 
@@ -161,6 +172,31 @@ impl Teller {
         let mut bytes = Vec::new();
         codec::append(&mut bytes, &self.desk.bank);
         bytes
+    }
+
+    /// Encodes the books into `sink`.
+    pub fn write_snapshot(&self, sink: &mut impl std::io::Write) -> std::io::Result<()> {
+        codec::write(sink, &self.desk.bank)
+    }
+
+    /// The next explanation to make elsewhere than on this thread, from a copy of the teller.
+    pub fn poll_inquiry(&mut self) -> Option<Inquiry> {
+        let inquiries = &mut self.lead.as_mut()?.readers.inquiries;
+        std::iter::from_fn(|| inquiries.pop_front()).find(|it| self.desk.links.is_open(it.link))
+    }
+
+    /// Reads all the books, which takes seconds.
+    pub fn explain(&self, inquiry: &Inquiry) -> Explanation {
+        self.desk.bank.explain(inquiry.account)
+    }
+
+    /// Sends an explanation, or else says that this bank could give none.
+    pub fn answer(&mut self, inquiry: Inquiry, explanation: Option<Explanation>) {
+        let (Some(lead), Inquiry { link, id, account }) = (&self.lead, inquiry) else { return };
+        let none =
+            || Explanation { unreachable: vec![self.desk.bank.id], ..Explanation::new(account) };
+        let answer = lead.complete(&self.desk, explanation.unwrap_or_else(none));
+        self.desk.links.send(link, &FromBank::Answer { id, answer });
     }
 
     /// Replaces the books with a snapshot.
@@ -248,6 +284,13 @@ impl Teller {
         }
         if let Some(lead) = &mut self.lead {
             lead.handle_timeout(&mut self.desk, listened, now);
+        }
+    }
+
+    /// Takes how long its thread has just been busy without a break.
+    pub fn handle_stall(&mut self, stall: Stall, now: Time) {
+        if let Some(lead) = &mut self.lead {
+            lead.stalls.record(stall, now);
         }
     }
 

@@ -14,8 +14,9 @@ use crate::command::Command;
 
 /// While this many entries are being replicated, commands gather for the next.
 const MAX_IN_FLIGHT: usize = 3;
-/// An entry this large takes no more commands.
-const ENTRY_BYTES: usize = 2 << 20;
+/// An entry this large takes no more commands. It may hold 30,000 tasks, and the leader serves
+/// nobody while it applies them.
+const ENTRY_BYTES: usize = 512 << 10;
 /// What each batch to another bank uses up of its lane's pace. Credit can wait longer than work,
 /// and the longer it waits, the more of it adds up.
 const BATCH_INTERVAL: PerLane<Duration> = [Duration::from_millis(4), Duration::from_micros(250)];
@@ -85,7 +86,7 @@ impl Proposals {
         }
         let unsealed = Lane::ALL.into_iter().filter(|&lane| bank.has_unsealed(lane));
         let seals = unsealed.map(|lane| self.paces[lane as usize].ready_at());
-        seals.chain((!bank.backlog.is_empty()).then_some(Time::ZERO)).min().unwrap_or(Time::MAX)
+        seals.chain(bank.is_behind().then_some(Time::ZERO)).min().unwrap_or(Time::MAX)
     }
 
     /// Gives those who waited for the entry that was just applied.

@@ -7,10 +7,11 @@ use allback_protocol::BankId;
 use allback_protocol::limits::{PAGE_BYTES, PAGE_ITEMS};
 use allback_protocol::link::Time;
 use allback_protocol::message::{Answer, FromBank, Query};
-use allback_protocol::status::{BankStatus, WorkerStatus};
+use allback_protocol::status::{BankStatus, Explanation, WorkerStatus};
 use allback_protocol::tables::DiskId;
 
 use super::lead::Lead;
+use super::readers::Inquiry;
 use super::{Desk, waits};
 use crate::bank::brood::Brood;
 
@@ -39,6 +40,12 @@ impl Lead {
             if self.readers.answered_bytes.get(&link).is_some_and(|&bytes| bytes >= TICK_BYTES) {
                 return true;
             }
+            if let &Query::Explain(account) = query
+                && desk.bank.is_slow_to_explain()
+            {
+                self.readers.inquiries.push_back(Inquiry { link, id, account });
+                return false;
+            }
             let Some(answer) = self.answer(desk, query, now) else { return true };
             let bytes = desk.links.send(link, &FromBank::Answer { id, answer });
             *self.readers.answered_bytes.entry(link).or_default() += bytes;
@@ -55,6 +62,13 @@ impl Lead {
         }
     }
 
+    /// Adds what only the leader knows to what the books say.
+    pub fn complete(&self, desk: &Desk, mut explanation: Explanation) -> Answer {
+        explanation.waits = waits::of(self, desk);
+        explanation.waits.retain(|wait| wait.may_hold_up(explanation.account));
+        Answer::Explanation(explanation)
+    }
+
     fn answer(&mut self, desk: &Desk, query: &Query, now: Time) -> Option<Answer> {
         let bank = &desk.bank;
         let jobs = &bank.jobs.by_id;
@@ -65,12 +79,7 @@ impl Lead {
                 let referred = wish.unwrap_or_else(|| self.refer(desk, disk, now));
                 Answer::Banks(vec![bank.directory.get(referred)?.info.clone()])
             }
-            &Query::Explain(account) => {
-                let mut explanation = bank.explain(account);
-                explanation.waits = waits::of(self, desk);
-                explanation.waits.retain(|wait| wait.may_hold_up(account));
-                Answer::Explanation(explanation)
-            }
+            &Query::Explain(account) => self.complete(desk, bank.explain(account)),
             Query::Directory => Answer::Banks(bank.directory.infos()),
             Query::Membership => Answer::Membership(bank.directory.membership().clone()),
             Query::Status => Answer::Status(Box::new(self.status(desk)), waits::of(self, desk)),
@@ -90,12 +99,12 @@ impl Lead {
             Query::Job { job, .. } => Answer::Jobs(status(job).into_iter().collect()),
             Query::Outputs { job, from } => {
                 let Some(job) = jobs.get(job) else { return Some(Answer::Jobs(Vec::new())) };
-                let unread = job.outputs.get(*from as usize..).unwrap_or_default();
-                if unread.is_empty() && job.verdict().is_none() {
+                if *from >= job.outputs.len() && job.verdict().is_none() {
                     return None;
                 }
-                let page = page(unread.iter(), |it| it.payload.len() + 8 * (1 + it.tables.len()));
-                Answer::Outputs(page.cloned().collect())
+                let unread = job.outputs.since(*from);
+                let page = page(unread, |it| it.payload.len() + 8 * (1 + it.tables.len()));
+                Answer::Outputs(page.collect())
             }
             Query::Events { from, wait: true } if bank.events.since(*from).next().is_none() => {
                 return None;
@@ -162,6 +171,8 @@ impl Lead {
                 + bank.backlog.iter().map(Brood::len).sum::<usize>())
                 as u64,
             tasks_staged: bank.identities.live.values().map(|it| it.staged_children() as u64).sum(),
+            frontier_bytes: bank.frontier_bytes() as u64,
+            frontier_limit_bytes: u64::from(desk.config.settings.frontier_mb) << 20,
             tasks_held: workers.iter().map(|worker| worker.tasks).sum(),
             workers,
             tables_live: bank.catalog.len() as u64,
@@ -169,6 +180,7 @@ impl Lead {
             pins: bank.pins.keys().take(PAGE_ITEMS).cloned().collect(),
             pin_count: bank.pins.len() as u64,
             totals: bank.totals,
+            longest_stall: self.stalls.longest(),
             fences: bank.events.fences.clone().into(),
         }
     }

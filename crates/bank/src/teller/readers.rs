@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use allback_protocol::link::{LinkId, Time};
 use allback_protocol::message::Query;
 use allback_protocol::tables::{Disk, DiskId};
-use allback_protocol::{BankId, WorkerId};
+use allback_protocol::{AccountId, BankId, WorkerId};
 
 #[derive(Default)]
 pub(super) struct Readers {
@@ -13,8 +13,17 @@ pub(super) struct Readers {
     pub waiting: Vec<(LinkId, u64, Query)>,
     /// How much each reader has been sent since the last tick.
     pub answered_bytes: BTreeMap<LinkId, usize>,
+    pub inquiries: VecDeque<Inquiry>,
     /// The workers that were sent to each bank and are not on its roster yet, oldest first.
     pub referrals: BTreeMap<BankId, VecDeque<(Time, Option<DiskId>)>>,
+}
+
+/// A reader's wish for an explanation, when the books are too large to read between two entries.
+#[derive(Debug)]
+pub struct Inquiry {
+    pub(super) link: LinkId,
+    pub(super) id: u64,
+    pub(super) account: AccountId,
 }
 
 impl Readers {
@@ -32,5 +41,6 @@ impl Readers {
 
     pub fn withdraw(&mut self, link: LinkId, id: u64) {
         self.waiting.retain(|waiting| (waiting.0, waiting.1) != (link, id));
+        self.inquiries.retain(|inquiry| (inquiry.link, inquiry.id) != (link, id));
     }
 }

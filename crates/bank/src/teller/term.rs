@@ -30,6 +30,7 @@ impl Lead {
             balance: Balance::default(),
             readers: Readers::default(),
             planner: Planner::default(),
+            stalls: Default::default(),
             librarian: Librarian::new(bank.id, config.settings.copies, random.u64(..), now),
             rosters: BTreeMap::new(),
             roster_version: None,
@@ -99,6 +100,7 @@ impl Lead {
             desk.links.waiting().into_iter().for_each(|link| self.consider(desk, link));
             self.count_leases(desk, listened);
             self.move_workers(desk);
+            self.limit_frontier(desk);
             self.update_roster(desk);
             self.resolve_doubt(desk, now);
             self.tend_peers(desk, now);
@@ -121,6 +123,13 @@ impl Lead {
         let dialers = self.peers.values().map(|peer| peer.dialer.poll_timeout());
         let others = [self.proposals.poll_timeout(bank), self.balance.poll_timeout()];
         dialers.chain(others).fold(self.deliveries_due, Time::min)
+    }
+
+    fn limit_frontier(&mut self, desk: &Desk) {
+        let limit_mb = desk.config.settings.frontier_mb;
+        if let Some(job) = desk.bank.overflowing_job((limit_mb as usize) << 20) {
+            self.proposals.push(&Command::Overflow { job, limit_mb });
+        }
     }
 
     /// Keeps this bank's entry in the directory up to date.

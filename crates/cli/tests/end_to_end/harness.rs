@@ -22,10 +22,13 @@ pub fn full_size() -> bool {
     cores() >= 16
 }
 
-/// `allback` with these space-separated arguments.
+/// `allback` with these space-separated arguments. Those like `ALLBACK_NAME=VALUE` are variables.
 pub fn allback(args: &str) -> Command {
     let mut command = Command::new(ALLBACK);
-    command.args(args.split_whitespace()).stdin(Stdio::null());
+    let (variables, args): (Vec<_>, _) =
+        args.split_whitespace().partition(|it| it.starts_with("ALLBACK_"));
+    command.envs(variables.iter().filter_map(|variable| variable.split_once('=')));
+    command.args(args).stdin(Stdio::null());
     // A developer's shell may point at a real cluster.
     command.env_remove("ALLBACK_JOIN").env_remove("ALLBACK_CREDENTIALS");
     // SAFETY: prctl is async-signal-safe. It ends the command if the test's thread ends first.

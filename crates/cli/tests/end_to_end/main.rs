@@ -20,6 +20,7 @@ mod replicas;
 mod scheduling;
 mod scopes;
 mod shapes;
+mod stalls;
 mod starts;
 mod tasks;
 mod workloads;

@@ -15,11 +15,20 @@ use crate::harness::{Turn, eventually, signal};
 use crate::reading::Reader;
 use crate::scheduling::Chore;
 use crate::scopes::Goal;
+use crate::stalls::Growth;
 
 #[test]
 #[ignore = "not a test: `allback up` runs it as a worker"]
 fn worker_program() {
-    work(Worker::new().task::<Do>().task::<Goal>().task::<Link>().task::<Chore>().task::<Reader>());
+    work(
+        Worker::new()
+            .task::<Do>()
+            .task::<Goal>()
+            .task::<Growth>()
+            .task::<Link>()
+            .task::<Chore>()
+            .task::<Reader>(),
+    );
 }
 
 /// Runs a worker, if the environment says for which cluster.

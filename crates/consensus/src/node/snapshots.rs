@@ -17,6 +17,8 @@ use crate::{Entry, Output, Settings, Snapshot, Term, Ticket, Write};
 const WINDOW_BYTES: u64 = 8 << 20;
 /// However small they are, this many entries call for a snapshot: each may take a block of disk.
 const MAX_ENTRIES: usize = 16 << 10;
+/// The most log that is kept in memory for a replica that is behind, however large the state is.
+const MAX_KEPT_BYTES: usize = 1 << 30;
 /// How long a snapshot waits in memory for the replicas that need it.
 const OFFER_FOR: Duration = Duration::from_secs(1);
 
@@ -65,7 +67,10 @@ impl Snapshots {
         chunk: &[u8],
     ) -> Option<Snapshot> {
         if offset == 0 {
-            self.arriving = Some((of.clone(), Vec::new()));
+            // Growing step by step would copy gigabytes between two heartbeats.
+            let mut bytes = Vec::new();
+            let _ = bytes.try_reserve_exact(total_bytes as usize);
+            self.arriving = Some((of.clone(), bytes));
         }
         let (snapshot, bytes) = self.arriving.as_mut()?;
         if *snapshot == of && bytes.len() as u64 == offset {
@@ -92,6 +97,13 @@ impl Consensus {
         self.is_dirty = true;
     }
 
+    /// The snapshot that was asked for could not be taken, so another is due.
+    pub fn handle_no_snapshot(&mut self, _: Ticket) {
+        self.snapshots.taking = None;
+        self.snapshots.log_bytes = usize::MAX / 2;
+        self.is_dirty = true;
+    }
+
     pub(super) fn tend_snapshots(&mut self) {
         let transfers = std::mem::take(&mut self.snapshots.sending);
         self.snapshots.sending = transfers
@@ -114,7 +126,7 @@ impl Consensus {
 
         // Keep a little for whoever may turn out to be behind, and much more for those known to be.
         let applied = self.node.raft.raft_log.applied;
-        let most_bytes = (4 * base_bytes).max(2 * snapshots.last_bytes);
+        let most_bytes = (4 * base_bytes).max(2 * snapshots.last_bytes).min(MAX_KEPT_BYTES);
         let unneeded = self.oldest_needed().min(applied);
         self.node.mut_store().trim(unneeded, base_bytes / 2);
         self.node.mut_store().trim(applied, most_bytes);

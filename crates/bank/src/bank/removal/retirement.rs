@@ -140,7 +140,7 @@ impl Bank {
         for task in waiting.take(TASKS_PER_ENTRY) {
             heir.push(Lane::Work, &Item::Task(Place::Anywhere, task));
         }
-        self.surplus.len() + self.matching.len() == 0 && self.backlog.is_empty()
+        self.surplus.len() + self.matching.len() == 0 && !self.is_behind()
     }
 
     fn bequeath(&mut self) {

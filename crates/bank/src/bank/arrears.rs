@@ -1,0 +1,140 @@
+//! Work that is too much for one entry, and is done a part at a time in the entries that follow.
+//!
+//! Whatever waits here still holds its shares, so no account closes before its part is done.
+
+use std::collections::VecDeque;
+
+use allback_credit::Share;
+use allback_protocol::AccountId;
+use serde::{Deserialize, Serialize};
+
+use super::Bank;
+use super::brood::Brood;
+use super::parcel::Parcel;
+
+/// Copying this many bytes takes about as long as dealing with one task.
+const BYTES_PER_UNIT: usize = 128;
+const SHARES_PER_CHORE: usize = 1024;
+
+/// How much more one entry may do of some kind of work. A task, result or share costs one unit.
+pub(super) struct Allowance(usize);
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Arrears {
+    /// The lists take turns, so that a short one does not wait for a huge one.
+    chores: VecDeque<VecDeque<Chore>>,
+    /// Jobs and scopes whose credit is all back. They do not wait behind a million tables.
+    closing: VecDeque<AccountId>,
+    closing_tables: VecDeque<AccountId>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Chore {
+    /// Take home the results of a task that has finished.
+    Send(Parcel),
+    /// Undo the results of a run that does not count.
+    Undo(Parcel),
+    /// End the children of such a run.
+    Discard(Brood),
+    GiveBack(Vec<Share>),
+}
+
+impl Allowance {
+    pub fn left(&self) -> usize {
+        self.0
+    }
+
+    pub fn is_spent(&self) -> bool {
+        self.0 == 0
+    }
+
+    /// What was begun is finished, so this may be more than is left.
+    pub fn spend(&mut self, items: usize, bytes: usize) {
+        self.0 = self.0.saturating_sub(items + bytes / BYTES_PER_UNIT);
+    }
+}
+
+impl Arrears {
+    pub fn add(&mut self, chores: impl IntoIterator<Item = Chore>) {
+        let chores: VecDeque<_> = chores.into_iter().collect();
+        if !chores.is_empty() {
+            self.chores.push_back(chores);
+        }
+    }
+
+    /// Takes shares that are no longer needed, and may be millions.
+    pub fn give_back(&mut self, mut shares: impl Iterator<Item = Share>) {
+        self.add(std::iter::from_fn(|| {
+            let some: Vec<_> = shares.by_ref().take(SHARES_PER_CHORE).collect();
+            (!some.is_empty()).then_some(Chore::GiveBack(some))
+        }));
+    }
+
+    /// Notes an account whose credit is all back.
+    pub fn close(&mut self, account: AccountId, is_table: bool) {
+        if is_table { &mut self.closing_tables } else { &mut self.closing }.push_back(account);
+    }
+
+    pub fn next_closing(&mut self) -> Option<AccountId> {
+        self.closing.pop_front().or_else(|| self.closing_tables.pop_front())
+    }
+
+    pub fn len(&self) -> usize {
+        self.chores.len() + self.closing.len() + self.closing_tables.len()
+    }
+
+    pub fn visit_shares(&self, mut visit: impl FnMut(&Share)) {
+        for chore in self.chores.iter().flatten() {
+            match chore {
+                Chore::Send(parcel) | Chore::Undo(parcel) => parcel.shares().for_each(&mut visit),
+                Chore::Discard(brood) => brood.tasks.visit(|it| it.shares().for_each(&mut visit)),
+                Chore::GiveBack(shares) => shares.iter().for_each(&mut visit),
+            }
+        }
+    }
+
+    fn next_chore(&mut self) -> Option<Chore> {
+        let mut list = self.chores.pop_front()?;
+        let chore = list.pop_front();
+        self.chores.extend((!list.is_empty()).then_some(list));
+        chore
+    }
+}
+
+impl Bank {
+    /// Whether earlier entries have left work, so that it needs another though nobody asks.
+    pub(crate) fn is_behind(&self) -> bool {
+        !self.backlog.is_empty()
+            || self.arrears.len() > 0
+            || self.matching.has_displaced()
+            || !self.unswept.is_empty()
+    }
+
+    pub(super) fn allowance(&self) -> Allowance {
+        Allowance(self.rules.work_per_entry as usize)
+    }
+
+    pub(super) fn do_chores(&mut self) {
+        let mut allowance = self.allowance();
+        let size = |parcel: &Parcel| {
+            let bytes = parcel.outputs.iter().map(|output| output.payload.len()).sum();
+            (1 + parcel.outputs.len() + parcel.tables.len(), bytes)
+        };
+        while !allowance.is_spent()
+            && let Some(chore) = self.arrears.next_chore()
+        {
+            let (items, bytes) = match &chore {
+                Chore::Send(parcel) | Chore::Undo(parcel) => size(parcel),
+                Chore::Discard(brood) => (1, brood.footprint().map_or(0, |(_, bytes)| bytes)),
+                Chore::GiveBack(shares) => (shares.len(), 0),
+            };
+            allowance.spend(items, bytes);
+            match chore {
+                Chore::Send(parcel) => self.send_home(parcel),
+                Chore::Undo(parcel) => parcel.discard(&mut self.ledger),
+                Chore::Discard(brood) => brood.discard(&mut self.ledger),
+                Chore::GiveBack(all) => all.into_iter().for_each(|it| self.ledger.give_back(it)),
+            }
+        }
+    }
+}

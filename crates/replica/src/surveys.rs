@@ -1,0 +1,123 @@
+//! Snapshots and explanations, which read all of the books. Large books are read in a [child](fork).
+
+use std::io::{self, Write};
+use std::time::Duration;
+
+use allback_bank::{Inquiry, Teller};
+use allback_consensus::Ticket;
+use allback_protocol::codec;
+use bytes::Bytes;
+use tokio::task::JoinSet;
+
+use crate::Request;
+use crate::fork::fork;
+
+/// Books up to this size are encoded in a few milliseconds, which is less than a fork costs in
+/// page faults afterwards.
+const SMALL_BYTES: usize = 4 << 20;
+/// After a snapshot has failed, as it does when memory is short, the next waits this long.
+const RETRY: Duration = Duration::from_secs(1);
+
+/// The children at work: at most one for a snapshot, and one for an explanation.
+#[derive(Default)]
+pub(crate) struct Surveys {
+    children: JoinSet<Survey>,
+    is_explaining: bool,
+}
+
+/// What a child was for, and what it wrote.
+pub(crate) enum Survey {
+    Snapshot(Ticket, Option<Bytes>),
+    Explanation(Inquiry, Option<Bytes>),
+}
+
+impl Surveys {
+    /// Takes a snapshot of the books as they are now. Gives it, unless that is left to a child.
+    pub fn snapshot(&mut self, teller: &Teller, ticket: Ticket) -> Option<Request> {
+        let mut small = Small(Vec::new());
+        if teller.write_snapshot(&mut small).is_ok() {
+            return Some(Request::Snapshot(ticket, small.0.into()));
+        }
+        let child = match fork(|sink| teller.write_snapshot(sink)) {
+            Ok(child) => child,
+            Err(error) => {
+                // Without snapshots the log would fill the disk, which is worse than a stall.
+                tracing::warn!("cannot fork, so this replica pauses for its snapshot: {error}");
+                return Some(Request::Snapshot(ticket, teller.snapshot().into()));
+            }
+        };
+        self.children.spawn(async move {
+            let written = written("a snapshot", child.await);
+            if written.is_none() {
+                tokio::time::sleep(RETRY).await;
+            }
+            Survey::Snapshot(ticket, written)
+        });
+        None
+    }
+
+    /// Starts on the next explanation that the teller has put aside.
+    pub fn explain(&mut self, teller: &mut Teller) {
+        if !self.is_explaining
+            && let Some(inquiry) = teller.poll_inquiry()
+        {
+            self.is_explaining = true;
+            let child = fork(|sink| sink.write_all(&codec::encode(&teller.explain(&inquiry))));
+            self.children.spawn(async move {
+                let outcome = match child {
+                    Ok(child) => child.await,
+                    Err(error) => Ok(Err(error)),
+                };
+                Survey::Explanation(inquiry, written("an explanation", outcome))
+            });
+        }
+    }
+
+    /// Waits for a child, if any is at work. Cancel-safe.
+    pub async fn next(&mut self) -> Option<Survey> {
+        Some(self.children.join_next().await?.expect("waiting for a child does not panic"))
+    }
+
+    /// Passes on what a child found. A snapshot is for consensus.
+    pub fn finish(&mut self, survey: Survey, teller: &mut Teller) -> Option<Request> {
+        match survey {
+            Survey::Snapshot(ticket, Some(state)) => Some(Request::Snapshot(ticket, state)),
+            Survey::Snapshot(ticket, None) => Some(Request::NoSnapshot(ticket)),
+            Survey::Explanation(inquiry, written) => {
+                self.is_explaining = false;
+                teller.answer(inquiry, written.and_then(|bytes| codec::decode(&bytes).ok()));
+                None
+            }
+        }
+    }
+}
+
+fn written(
+    what: &str,
+    outcome: Result<io::Result<Bytes>, tokio::task::JoinError>,
+) -> Option<Bytes> {
+    let outcome = outcome.unwrap_or_else(|error| Err(error.into()));
+    outcome.inspect_err(|error| tracing::warn!("{what} failed: {error}")).ok()
+}
+
+/// Takes no more than [`SMALL_BYTES`].
+struct Small(Vec<u8>);
+
+impl Write for Small {
+    #[inline]
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_all(bytes).map(|()| bytes.len())
+    }
+
+    #[inline]
+    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
+        if self.0.len() + bytes.len() > SMALL_BYTES {
+            return Err(io::ErrorKind::FileTooLarge.into());
+        }
+        self.0.write_all(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
