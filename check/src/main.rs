@@ -46,6 +46,7 @@ enum Command {
 }
 
 #[derive(Subcommand)]
+#[allow(clippy::large_enum_variant, reason = "there is only ever one")]
 enum Part {
     /// Runs tasks
     Worker(allback::WorkerOptions),

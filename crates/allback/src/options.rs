@@ -34,6 +34,11 @@ pub struct WorkerOptions {
     /// [default: --cores]
     #[arg(long, env = "ALLBACK_SLOTS", value_parser = clap::value_parser!(u32).range(1..=65_536))]
     pub slots: Option<u32>,
+    /// How many more tasks may wait for table bytes, each on a thread, while others use their slots
+    /// [default: --slots; at least 4, but for provers]
+    #[arg(long, env = "ALLBACK_WAITING_TASKS", value_name = "N")]
+    #[arg(value_parser = clap::value_parser!(u32).range(..=65_536))]
+    pub waiting_tasks: Option<u32>,
     /// How many threads run at once while tasks take only microseconds [default: the machine's cores]
     #[arg(long, env = "ALLBACK_CORES", value_parser = clap::value_parser!(u32).range(1..=1024))]
     pub cores: Option<u32>,
@@ -70,6 +75,14 @@ impl WorkerOptions {
     /// The defaults, for this cluster.
     pub fn new(cluster: ClientOptions) -> Self {
         let (drain_timeout, tables) = (Duration::from_secs(30), TableOptions::default());
-        WorkerOptions { cluster, bank: None, slots: None, cores: None, drain_timeout, tables }
+        WorkerOptions {
+            cluster,
+            bank: None,
+            slots: None,
+            waiting_tasks: None,
+            cores: None,
+            drain_timeout,
+            tables,
+        }
     }
 }

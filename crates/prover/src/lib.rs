@@ -34,6 +34,8 @@ pub fn run(command: Vec<OsString>, mut options: WorkerOptions) -> Result<(), Err
         worker = worker.dynamic_task_shaped(name, version, move |task, cx| prover.run(&task, cx));
     }
     options.tables.as_files = true;
+    // Each task that waits has a prover, which may be large.
+    options.waiting_tasks = options.waiting_tasks.or(options.slots).or(options.cores);
     Ok(worker.run(options)?)
 }
 

@@ -24,4 +24,4 @@ pub use quarantine::Origin;
 pub use reader::Reader;
 pub use tasks::Run;
 pub use ticket::Ticket;
-pub use worker::{Event, Outcome, Worker, WorkerConfig};
+pub use worker::{Event, Leave, Outcome, Worker, WorkerConfig};

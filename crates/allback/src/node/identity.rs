@@ -25,6 +25,8 @@ pub(crate) struct Identity {
     pub(super) store: Store,
     pub(super) crew: Option<Box<dyn Crew>>,
     stir: Notify,
+    /// Wakes a task that has its bytes and waits for a slot.
+    slot_is_free: Notify,
     ended: watch::Sender<bool>,
 }
 
@@ -77,6 +79,7 @@ impl Identity {
             store,
             crew,
             stir: Notify::new(),
+            slot_is_free: Notify::new(),
             ended: watch::Sender::new(false),
         })
     }
@@ -94,6 +97,9 @@ impl Identity {
             free_threads: worker.free_threads(),
             has_brisk_thread: worker.has_brisk_thread(),
         };
+        if worker.has_slot_to_return_to() {
+            self.slot_is_free.notify_one();
+        }
         // The driver's timer is no finer than this, so a smaller gain is not worth waking it for.
         let due_at = worker.poll_timeout();
         let is_sooner = due_at < state.wake_at
@@ -212,6 +218,16 @@ impl Identity {
                 () = unwanted => Err(if self.has_ended() { Error::Fenced } else { Error::Cancelled }),
             }
         })?
+    }
+
+    /// Waits until a task that has left its slot can have one, or for at most `limit`.
+    pub fn wait_for_slot(self: &Arc<Self>, limit: Duration) -> Result<(), Error> {
+        self.wait_for(async {
+            tokio::select! {
+                () = self.slot_is_free.notified() => {}
+                () = self.store.sleep(limit) => {}
+            }
+        })
     }
 
     /// Blocks the calling thread. On a worker that is a task's, and another may take its core.

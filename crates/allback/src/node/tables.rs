@@ -99,6 +99,18 @@ impl Identity {
         }
     }
 
+    /// Maps a table, if that needs no wait.
+    pub fn try_map(&self, reader: &mut Reader, table: &TableRef) -> Option<Mapped> {
+        self.check(std::slice::from_ref(&table.handle)).ok()?;
+        self.store.try_map_for(reader, table.id())
+    }
+
+    /// Copies part of a table, if that needs no wait.
+    pub fn try_read(&self, table: &TableRef, range: Range<u64>) -> Option<Bytes> {
+        self.check(std::slice::from_ref(&table.handle)).ok()?;
+        self.store.try_read(table.id(), table.len, range)
+    }
+
     /// Maps a table. While it waits, it looks now and then whether that `is_wanted` any more.
     pub fn map(
         self: &Arc<Self>,
@@ -107,9 +119,6 @@ impl Identity {
         is_wanted: &dyn Fn() -> bool,
     ) -> Result<Mapped, Error> {
         self.check(std::slice::from_ref(&table.handle))?;
-        if let Some(mapped) = self.store.try_map_for(reader, table.id()) {
-            return Ok(mapped);
-        }
         let holds_any = reader.holds_any();
         self.fetch(holds_any, is_wanted, async || {
             self.store.map_for(reader, table.id(), table.len).await
@@ -125,9 +134,6 @@ impl Identity {
         is_wanted: &dyn Fn() -> bool,
     ) -> Result<Bytes, Error> {
         self.check(std::slice::from_ref(&table.handle))?;
-        if let Some(bytes) = self.store.try_read(table.id(), table.len, range.clone()) {
-            return Ok(bytes);
-        }
         self.fetch(reader.holds_any(), is_wanted, async || {
             self.store.read(reader, table.id(), table.len, range.clone()).await
         })

@@ -1,7 +1,6 @@
-//! The API of a running task. `scope` and `pause` add to it.
+//! The API of a running task. `scope`, `pause` and `fetching` add to it.
 
 use std::any::{Any, TypeId};
-use std::ops::Range;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Instant;
@@ -9,7 +8,7 @@ use std::time::Instant;
 use allback_protocol::limits::{Limit, MAX_CHILDREN_BYTES, MAX_TABLE_BYTES};
 use allback_protocol::task::{Counter, Kind, Label, Place};
 use allback_protocol::{BankId, JobId, WorkerId};
-use allback_store::{Mapped, Reader, StoreError, TableBytes, TableWriter};
+use allback_store::{Reader, StoreError, TableBytes, TableWriter};
 use allback_worker::{Call, Effects, Emitted};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -29,9 +28,9 @@ use crate::{Error, Refusal, TableRef, Task, TaskError, payload};
 /// Children, results and counts take effect together, and exactly once, when the task returns `Ok`.
 /// If it errs or its worker fails, they are dropped and the task runs again.
 pub struct Context {
-    identity: Arc<Identity>,
+    pub(super) identity: Arc<Identity>,
     kept: Arc<Kept>,
-    burst: Arc<BurstLock>,
+    pub(super) burst: Arc<BurstLock>,
     kinds: Kinds,
     pub(super) label: Label,
     pub(super) effects: Effects,
@@ -44,6 +43,8 @@ pub struct Context {
     /// Whether a call failed for a reason that is not the task's fault.
     pub(super) was_hindered: bool,
     pub(super) reader: Reader,
+    /// How many of the worker's tasks may wait for bytes without a slot.
+    pub(super) max_waiting: u32,
     /// What its scope left for it, while a continuation runs.
     pub(super) gathered: Option<Gathered>,
 }
@@ -204,27 +205,6 @@ impl Context {
         if len > MAX_TABLE_BYTES { Err(StoreError::TooLarge(len).into()) } else { Ok(()) }
     }
 
-    /// A table's bytes, fetched if need be. All tasks on a machine share one read-only copy.
-    ///
-    /// It waits while no live worker has a copy, and gives [`Error::Cancelled`] if the task is
-    /// cancelled meanwhile. If other tasks' tables fill both the memory budget and the disk, it may
-    /// give [`StoreError::TablesFull`]; a task that passes that on runs again without blame. The same
-    /// goes for [`StoreError::Stalled`], when this worker cannot reach the copies.
-    pub fn map(&mut self, table: &TableRef) -> Result<Mapped, Error> {
-        let Context { identity, burst, reader, .. } = self;
-        let mapped = identity.map(reader, table, &|| !is_cancelled(identity, burst));
-        self.watch(mapped)
-    }
-
-    /// A copy of some of a table's bytes. It fetches only the chunks of 256 KiB that they are in.
-    ///
-    /// It waits and fails as [`Context::map`] does, which is the better choice for a table that
-    /// tasks read much of.
-    pub fn read(&mut self, table: &TableRef, range: Range<u64>) -> Result<Bytes, Error> {
-        let bytes = self.identity.read(&self.reader, table, range, &|| !self.is_cancelled());
-        self.watch(bytes)
-    }
-
     /// Adds a result to the job. It may contain table references, which last until the job is deleted.
     ///
     /// In a [scope](Context::scope), the result goes to the scope's continuation instead.
@@ -273,7 +253,10 @@ impl Context {
     /// Whether nothing that this run does can count any more, because its job or scope is ending early or
     /// its worker was fenced. A long task should look now and then, and return if so.
     pub fn is_cancelled(&self) -> bool {
-        is_cancelled(&self.identity, &self.burst)
+        self.identity.has_ended()
+            || self.identity.with(|state, _| {
+                self.burst.lock().run.as_ref().is_some_and(|run| state.worker.is_abandoned(run))
+            })
     }
 
     /// Says that this worker is at fault if the run ends in an error, so that the error does not
@@ -318,6 +301,7 @@ impl Context {
             pause: None,
             was_hindered: false,
             reader: Reader::default(),
+            max_waiting: 0,
             gathered: None,
         }
     }
@@ -363,7 +347,7 @@ impl Context {
 
     /// Remembers a failure that must not count toward failing the job.
     #[inline]
-    fn watch<T>(&mut self, result: Result<T, Error>) -> Result<T, Error> {
+    pub(super) fn watch<T>(&mut self, result: Result<T, Error>) -> Result<T, Error> {
         use StoreError::{NoSpool, Stalled, TablesFull};
         match result {
             Err(
@@ -378,13 +362,6 @@ impl Context {
         }
         result
     }
-}
-
-fn is_cancelled(identity: &Arc<Identity>, burst: &BurstLock) -> bool {
-    identity.has_ended()
-        || identity.with(|state, _| {
-            burst.lock().run.as_ref().is_some_and(|run| state.worker.is_abandoned(run))
-        })
 }
 
 /// The rest of a task.

@@ -1,7 +1,7 @@
 //! Starts and wakes a worker's threads. They last while they are needed, so an idle worker is small.
 //!
 //! A slot is a place for one running task, and the books count those. A task needs a thread only
-//! while it is not paused, so there are at most as many threads as slots, and often far fewer.
+//! while it is not paused, so there are often far fewer threads than slots.
 
 use std::sync::Arc;
 use std::thread;
@@ -29,21 +29,28 @@ pub(super) struct ThreadCrew {
     handlers: Arc<Handlers>,
     kept: Arc<Kept>,
     idlers: Arc<Idlers>,
+    max_waiting: u32,
     /// One for each thread.
     bursts: Mutex<Vec<Arc<BurstLock>>>,
 }
 
 impl ThreadCrew {
-    /// A crew of at most `limit` threads.
-    pub fn new(handlers: Arc<Handlers>, limit: u32, keeps_threads: bool) -> ThreadCrew {
+    /// A crew with at most a thread for each slot, and for each task that waits for bytes without one.
+    pub fn new(
+        handlers: Arc<Handlers>,
+        slots: u32,
+        max_waiting: u32,
+        keeps_threads: bool,
+    ) -> ThreadCrew {
         let (kept, idlers) =
-            (Arc::new(Kept::default()), Arc::new(Idlers::new(limit, keeps_threads)));
-        ThreadCrew { handlers, kept, idlers, bursts: Mutex::default() }
+            (Arc::new(Kept::default()), Arc::new(Idlers::new(slots + max_waiting, keeps_threads)));
+        ThreadCrew { handlers, kept, idlers, max_waiting, bursts: Mutex::default() }
     }
 
     fn start_thread(&self, identity: &Arc<Identity>) {
         let burst = Arc::<BurstLock>::default();
-        let cx = Context::new(identity.clone(), self.kept.clone(), burst.clone());
+        let mut cx = Context::new(identity.clone(), self.kept.clone(), burst.clone());
+        cx.max_waiting = self.max_waiting;
         let runner = Runner {
             identity: identity.clone(),
             handlers: self.handlers.clone(),

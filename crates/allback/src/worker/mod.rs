@@ -9,6 +9,7 @@ mod context;
 mod crash;
 mod crew;
 mod dynamic;
+mod fetching;
 mod handlers;
 mod idlers;
 mod kinds;
@@ -142,7 +143,8 @@ impl Worker {
         let (slots, handlers) = (options.slots.unwrap_or(cores), Arc::new(self.handlers));
         let witness = Witness::new()?;
         loop {
-            let crew = ThreadCrew::new(handlers.clone(), slots, self.keeps_threads);
+            let max_waiting = options.waiting_tasks.unwrap_or(slots.max(4));
+            let crew = ThreadCrew::new(handlers.clone(), slots, max_waiting, self.keeps_threads);
             let identity = node.new_identity(&post, Some(Box::new(crew)), slots, cores);
             let mut is_stopping = false;
             let result = tokio::select! {

@@ -1,12 +1,16 @@
 //! Reading tables that are large beside the memory budget, on several workers of one machine.
 
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use allback::{Client, Context, TableRef, Task, TaskError};
 use serde::{Deserialize, Serialize};
 
-use crate::harness::{Turn, Up, done, failure, total};
-use crate::tasks::pattern;
+use crate::harness::{Process, Turn, Up, done, eventually, failure, signal, total, within};
+use crate::tasks::{Gate, pattern};
 
 const MB: usize = 1_000_000;
 
@@ -17,6 +21,15 @@ pub enum Reader {
     Many(Vec<Reader>),
     /// Maps these tables one by one, and checks them once it has them all. Counts `sets`.
     Hold(Vec<TableRef>),
+    /// Comes to the gate, maps the table, and comes to the second gate however that ended.
+    Between(Gate, TableRef, Gate),
+    /// Computes for this many milliseconds, after it has mapped the table if there is one. Counts the
+    /// most tasks that did so `at_once`.
+    Compute(Option<TableRef>, u64),
+    /// Maps the table while it holds a lock that all such tasks want.
+    Locked(TableRef),
+    /// Gives the file of a table that it has mapped this length, the first time that it comes to the gate.
+    Vandal(Gate, TableRef, u64),
 }
 
 impl Task for Reader {
@@ -34,9 +47,46 @@ impl Task for Reader {
                 cx.add("wrong", held.iter().any(|bytes| **bytes != pattern(bytes.len())).into());
                 cx.add("sets", 1);
             }
+            Reader::Between(before, table, after) => {
+                before.pass();
+                let mapped = cx.map(&table);
+                after.pass();
+                let bytes = mapped?;
+                cx.add("wrong", (*bytes != pattern(bytes.len())).into());
+            }
+            Reader::Compute(table, ms) => {
+                static AT_ONCE: AtomicU64 = AtomicU64::new(0);
+                table.map(|table| cx.map(&table)).transpose()?;
+                cx.max("at_once", AT_ONCE.fetch_add(1, SeqCst) + 1);
+                std::thread::sleep(Duration::from_millis(ms));
+                AT_ONCE.fetch_sub(1, SeqCst);
+                cx.add("computed", 1);
+            }
+            Reader::Locked(table) => {
+                let lock = cx.kept::<parking_lot::Mutex<()>>();
+                let _locked = lock.lock();
+                cx.map(&table)?;
+            }
+            Reader::Vandal(gate, table, len) => {
+                let (bytes, is_first) = (cx.map(&table)?, gate.arrived().is_empty());
+                gate.pass();
+                if is_first {
+                    cut_short(&bytes.path().unwrap(), len)?;
+                }
+                cx.add("wrong", (*bytes != pattern(bytes.len())).into());
+            }
         }
         Ok(())
     }
+}
+
+/// Does what the kernel would allow after 45 s: takes this process's lease away, and cuts the file.
+fn cut_short(path: &Path, len: u64) -> std::io::Result<()> {
+    let descriptor = path.file_name().unwrap().to_str().unwrap().parse().unwrap();
+    // SAFETY: the call touches no memory.
+    unsafe { libc::fcntl(descriptor, libc::F_SETLEASE, libc::F_UNLCK) };
+    fs::set_permissions(path, fs::Permissions::from_mode(0o600))?;
+    fs::File::options().write(true).open(path)?.set_len(len)
 }
 
 fn put(client: &Client, tables: usize, len: usize) -> Vec<TableRef> {
@@ -96,4 +146,124 @@ fn keyed_readers_fetch_each_table_once_for_the_machine() {
     let up = Up::new(&turn, "--banks 1 --workers 12 --slots 2");
     let report = up.run("bench library --tables 4 --table-bytes 8MB --tasks 20000 --json").json();
     assert!(report["bytes_fetched"].as_u64() <= report["bytes_needed"].as_u64(), "{report}");
+}
+
+/// A table whose only copy is on a worker that is paused, and more workers of one slot on its machine.
+struct OutOfReach {
+    up: Up,
+    client: Client,
+    table: TableRef,
+    readers: Vec<Process>,
+}
+
+impl OutOfReach {
+    fn new(turn: &Turn, len: usize, readers: usize) -> OutOfReach {
+        let up = Up::with_test_tasks(turn, "--banks 1 --workers 1");
+        let client = up.client();
+        let table = client.put(pattern(len)).unwrap();
+        signal(up.pids("worker")[0], libc::SIGSTOP);
+        let reader = |_| {
+            let mut command = std::process::Command::new(std::env::current_exe().unwrap());
+            command.args(["--exact", "tasks::worker_program", "--ignored", "--nocapture"]);
+            Process::start(command.env("ALLBACK_JOIN", &up.join).env("ALLBACK_SLOTS", "1"))
+        };
+        let readers: Vec<_> = (0..readers).map(reader).collect();
+        eventually("only the readers are live", || {
+            let workers = client.status().unwrap().banks.remove(0).workers.into_iter();
+            let pids: Vec<_> = workers.map(|worker| worker.pid).collect();
+            pids.len() == readers.len() && readers.iter().all(|it| pids.contains(&it.pid()))
+        });
+        OutOfReach { up, client, table, readers }
+    }
+
+    fn bring_back(&self) {
+        signal(self.up.pids("worker")[0], libc::SIGCONT);
+    }
+}
+
+fn open_gate(turn: &Turn, name: &str) -> Gate {
+    let gate = Gate::new(turn, name);
+    gate.open();
+    gate
+}
+
+#[test]
+fn a_task_that_waits_for_bytes_leaves_its_slot_and_ends_when_it_is_cancelled() {
+    let turn = Turn::take();
+    let cluster = OutOfReach::new(&turn, MB, 1);
+    let (before, after) = (open_gate(&turn, "before"), open_gate(&turn, "after"));
+    let task = Reader::Between(before.clone(), cluster.table.clone(), after.clone());
+    let waiting = cluster.client.submit("waiting", &task).unwrap();
+    before.first_arrival();
+    done(&cluster.client.submit("other", &Reader::Compute(None, 0)).unwrap());
+    assert!(after.arrived().is_empty());
+    waiting.cancel().unwrap();
+    within(2, "the task has given up", || !after.arrived().is_empty());
+    cluster.bring_back();
+}
+
+#[test]
+fn tasks_that_have_their_bytes_wait_for_a_slot() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 1 --workers 1 --slots 1");
+    let client = up.client();
+    let tables = put(&client, 8, 2 * MB).into_iter();
+    let tasks = tables.flat_map(|table| [Some(table), None]).map(|it| Reader::Compute(it, 20));
+    let status = done(&client.submit("job", &Reader::Many(tasks.collect())).unwrap());
+    assert_eq!((status.counters["computed"], status.counters["at_once"]), (16, 1));
+}
+
+#[test]
+fn a_task_may_hold_a_lock_while_it_waits_for_bytes() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 1 --workers 1 --slots 1");
+    let client = up.client();
+    let tasks = vec![Reader::Locked(client.put(pattern(20 * MB)).unwrap()); 4];
+    done(&client.submit("job", &Reader::Many(tasks)).unwrap());
+}
+
+#[test]
+fn another_worker_takes_over_from_one_that_dies_or_pauses_while_it_fills_the_cache() {
+    for fault in [libc::SIGKILL, libc::SIGSTOP] {
+        let turn = Turn::take();
+        let cluster = OutOfReach::new(&turn, 200 * MB, 2);
+        let (before, after) = (open_gate(&turn, "before"), open_gate(&turn, "after"));
+        let task = Reader::Between(before.clone(), cluster.table.clone(), after);
+        let job = cluster.client.submit("job", &Reader::Many(vec![task; 10])).unwrap();
+        eventually("both readers wait", || before.arrived().len() == 2);
+        cluster.bring_back();
+        let maps = |pid| fs::read_to_string(format!("/proc/{pid}/maps")).unwrap_or_default();
+        let fills = |pid: &u32| {
+            maps(*pid).lines().any(|it| it.contains("rw-s") && it.contains("memfd:table"))
+        };
+        let workers = || cluster.readers.iter().map(Process::pid).chain(cluster.up.pids("worker"));
+        let workers: Vec<_> = workers().collect();
+        let filler =
+            std::iter::repeat(&workers).find_map(|pids| pids.iter().find(|pid| fills(pid)));
+        signal(*filler.unwrap(), fault);
+        assert_eq!(done(&job).counters["wrong"], 0);
+
+        signal(*filler.unwrap(), libc::SIGCONT);
+        job.delete().unwrap();
+        drop((job, cluster.table));
+        within(30, "no copy is left", || {
+            workers.iter().all(|&pid| !maps(pid).contains("memfd:table"))
+        });
+    }
+}
+
+#[test]
+fn a_mapped_file_that_is_cut_short_costs_only_a_rerun() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 1 --workers 1 --memory-budget 0");
+    let client = up.client();
+    let log = || fs::read_to_string(up.dir.join("logs/worker-0.log")).unwrap();
+    // Within its last page the task reads zeros. Before that, it cannot go on.
+    for (len, is_fatal) in [(MB as u64 - 1, false), (0, true)] {
+        let gate = open_gate(&turn, &len.to_string());
+        let task = Reader::Vandal(gate.clone(), client.put(pattern(MB)).unwrap(), len);
+        assert_eq!(done(&client.submit(&len.to_string(), &task).unwrap()).counters["wrong"], 0);
+        assert_eq!(gate.arrived().len(), 1 + usize::from(is_fatal));
+        assert_eq!(log().contains("the file was cut short"), is_fatal);
+    }
 }

@@ -3,6 +3,7 @@
 mod commits;
 mod driver;
 mod runs;
+mod waiting;
 
 use std::collections::VecDeque;
 
@@ -15,6 +16,8 @@ use allback_protocol::tables::{Copies, FromCatalog};
 use allback_protocol::task::Kind;
 use allback_protocol::{AccountId, BankId, ClusterId, JobId, WorkerId};
 
+use self::waiting::Absent;
+pub use self::waiting::Leave;
 use crate::appetite::Timing;
 use crate::tasks::Tasks;
 use crate::ticket::Ticket;
@@ -28,6 +31,7 @@ pub struct Worker {
     timing: Timing,
     /// How many running tasks have stepped off their threads.
     aside: u32,
+    absent: Absent,
     stage: Stage,
     is_moving: bool,
     cancelled: Vec<AccountId>,
@@ -133,6 +137,7 @@ impl Worker {
             uplink: Uplink::new(Dialer::new(&replicas, 0), bank, cluster, profile),
             timing: Timing::new(slots, cores),
             aside: 0,
+            absent: Absent::default(),
             stage: Stage::Working,
             is_moving: false,
             cancelled: Vec::new(),
@@ -205,8 +210,11 @@ impl Worker {
         self.tasks.running - self.aside
     }
 
+    /// How many tasks should have begun, counting those that wait for bytes.
     fn width(&self) -> u32 {
-        let width = self.timing.width(self.aside).min(self.timing.slots() - self.tasks.abandoned);
+        let waiting = self.absent.waiting();
+        let room = (self.timing.slots() + waiting).saturating_sub(self.tasks.abandoned);
+        let width = (self.timing.width(self.aside.saturating_sub(waiting)) + waiting).min(room);
         if self.stage == Stage::Working && !self.tasks.quarantine.is_on() { width } else { 0 }
     }
 

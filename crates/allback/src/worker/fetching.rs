@@ -1,0 +1,75 @@
+//! Reading tables in a task. One that has to wait for bytes lets another task have its slot.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use allback_store::{Mapped, Reader};
+use bytes::Bytes;
+
+use super::context::Context;
+use crate::node::Identity;
+use crate::{Error, TableRef};
+
+/// How often a task that waits for a slot looks whether it has been cancelled.
+const CANCEL_INTERVAL: Duration = Duration::from_millis(50);
+
+impl Context {
+    /// A table's bytes, fetched if need be. All tasks on a machine share one read-only copy.
+    ///
+    /// While it waits, another task may run in its slot. It waits for as long as no live worker has a
+    /// copy, and gives [`Error::Cancelled`] if the task is cancelled meanwhile.
+    ///
+    /// If other tasks' tables fill both the memory budget and the disk, it may give
+    /// [`TablesFull`](crate::StoreError::TablesFull); a task that passes that on runs again without
+    /// blame. The same goes for [`Stalled`](crate::StoreError::Stalled), when this worker cannot
+    /// reach the copies.
+    pub fn map(&mut self, table: &TableRef) -> Result<Mapped, Error> {
+        match self.identity.try_map(&mut self.reader, table) {
+            Some(mapped) => Ok(mapped),
+            None => self.fetch(|node, reader, is_wanted| node.map(reader, table, is_wanted)),
+        }
+    }
+
+    /// A copy of some of a table's bytes. It fetches only the chunks of 256 KiB that they are in.
+    ///
+    /// It waits and fails as [`Context::map`] does, which is the better choice for a table that
+    /// tasks read much of.
+    pub fn read(&mut self, table: &TableRef, range: Range<u64>) -> Result<Bytes, Error> {
+        match self.identity.try_read(table, range.clone()) {
+            Some(bytes) => Ok(bytes),
+            None => {
+                self.fetch(|node, reader, is_wanted| node.read(reader, table, range, is_wanted))
+            }
+        }
+    }
+
+    /// Does `fetch` out of this task's slot, and then waits for a slot again.
+    fn fetch<T>(
+        &mut self,
+        fetch: impl FnOnce(&Arc<Identity>, &mut Reader, &dyn Fn() -> bool) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let mut leave = self.identity.with(|state, now| {
+            // The rest of a burst must not wait with this task.
+            self.burst.lock().harvest(&mut state.worker, now);
+            state.worker.leave_slot(self.max_waiting, now)
+        });
+        let mut reader = std::mem::take(&mut self.reader);
+        let mut result = fetch(&self.identity, &mut reader, &|| !self.is_cancelled());
+        self.reader = reader;
+        while let Some(refused) = leave.and_then(|leave| {
+            self.identity.with(|state, now| {
+                let burst = self.burst.lock();
+                let run = burst.run.as_ref().expect("a context is lent only to a run");
+                state.worker.return_to_slot(leave, run, now).err()
+            })
+        }) {
+            leave = Some(refused);
+            if let Err(fenced) = self.identity.wait_for_slot(CANCEL_INTERVAL) {
+                result = Err(fenced);
+                break;
+            }
+        }
+        self.watch(result)
+    }
+}
