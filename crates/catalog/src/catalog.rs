@@ -16,6 +16,8 @@ pub struct Catalog {
     /// The last table opened. Serials ascend, so an earlier one that has no record has closed.
     newest: Option<TableId>,
     bytes: u64,
+    /// How many of the records are blank.
+    blanks: usize,
     /// For how long each absent disk has been waited for, so that a new leader can carry on.
     pub(crate) absences: Vec<(DiskId, Time)>,
     /// The removed banks for whose tables this catalog answers too.
@@ -32,6 +34,8 @@ pub struct Record {
     pub digest: Option<Digest>,
     /// The disks that have a copy, whether or not their workers are running.
     pub disks: Vec<DiskId>,
+    /// Whether it was opened in advance, and nothing has been saved in it. It may never be.
+    pub is_blank: bool,
 }
 
 /// A change to the catalog, on its way through the bank's log. Applying it twice is harmless.
@@ -54,11 +58,18 @@ impl Catalog {
         self.newest = self.newest.max(Some(table));
     }
 
+    /// The same for a blank, which does not count as a table until it is saved.
+    pub fn open_blank(&mut self, table: TableId) {
+        self.adopt(table, Some(Record { is_blank: true, ..Record::default() }));
+        self.open(table);
+    }
+
     /// Notes that an account has closed, and returns its record if it was a table's.
     pub fn close(&mut self, table: TableId) -> Option<Record> {
         self.orphans.remove(&table);
         let record = self.records.remove(&table)?;
         self.bytes = self.bytes.wrapping_sub(record.bytes());
+        self.blanks -= usize::from(record.is_blank);
         Some(record)
     }
 
@@ -70,6 +81,7 @@ impl Catalog {
                 if record.digest.is_none() {
                     record.digest = Some(digest);
                     self.bytes = self.bytes.wrapping_add(digest.len);
+                    self.blanks -= usize::from(std::mem::take(&mut record.is_blank));
                 }
                 if record.digest == Some(digest) {
                     disks.into_iter().for_each(|disk| record.add(disk));
@@ -106,6 +118,7 @@ impl Catalog {
         match record {
             Some(record) => {
                 self.bytes = self.bytes.wrapping_add(record.bytes());
+                self.blanks += usize::from(record.is_blank);
                 self.records.insert(table, record);
             }
             None => _ = self.orphans.insert(table),
@@ -134,14 +147,19 @@ impl Catalog {
             || !record.disks.is_empty() && record.disks.iter().all(|disk| disks.contains(disk))
     }
 
-    /// How many tables are open.
+    /// How many tables are open, not counting blanks.
     pub fn len(&self) -> usize {
-        self.records.len()
+        self.records.len() - self.blanks
+    }
+
+    /// How many blanks are open.
+    pub fn blanks(&self) -> usize {
+        self.blanks
     }
 
     /// Whether no table is open.
     pub fn is_empty(&self) -> bool {
-        self.records.is_empty()
+        self.len() == 0
     }
 
     /// The size of the open tables, counting each once.

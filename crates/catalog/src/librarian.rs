@@ -104,8 +104,14 @@ impl Librarian {
                 self.answer(from, table, Answer::Lost);
             }
             ToCatalog::Place { table, covered, avoid, .. } => {
-                if self.look_up(from, table, catalog).is_some() {
-                    self.place(from, table, covered, &avoid, now);
+                match self.look_up(from, table, catalog) {
+                    Some(record)
+                        if record.digest.is_some() && record.disks.len() >= self.copies =>
+                    {
+                        self.answer(from, table, Answer::Recorded)
+                    }
+                    Some(_) => self.place(from, table, covered, &avoid, now),
+                    None => {}
                 }
             }
             ToCatalog::Saved(copies) => {

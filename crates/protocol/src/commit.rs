@@ -9,7 +9,7 @@ use crate::nesting::Extent;
 use crate::shelf::Shelf;
 use crate::tables::Copies;
 use crate::task::{Counters, Kind, Output, Place, Spawn, TableIds, Tally};
-use crate::{AccountId, JobId, TableId, TaskId};
+use crate::{AccountId, BankId, JobId, TableId, TaskId};
 
 /// One consistent cut through a worker's work. The bank applies it whole and once.
 ///
@@ -110,15 +110,19 @@ pub enum Request {
     OpenTable,
     /// The same for a table that holds something until it is freed.
     OpenTableWith(Contents),
-    /// The same, but at the home of one of the references, so that both are freed in one step.
-    /// No two such requests of a worker have the same `nonce`.
-    OpenTableBeside {
-        /// The reference whose home it is to have.
+    /// Opens the accounts of tables that have yet to be made, and keeps a handle to each.
+    OpenBlanks {
+        /// The bank that is to be their home.
+        home: BankId,
+        /// How many, up to [`MAX_BLANKS`](crate::limits::MAX_BLANKS).
+        count: u32,
+    },
+    /// Tells a blank's home what it contains. Any holder may, and only the first to do so counts.
+    Fill {
+        /// The blank, whose account some share must keep open meanwhile.
         table: TableId,
-        /// The tables that it contains, with their extents.
+        /// The tables that it contains, with their extents. All were made before it.
         references: Vec<(TableId, Extent)>,
-        /// Tells this request from the worker's others.
-        nonce: u64,
     },
     /// Keeps a handle to each table that this one contains.
     KeepReferences(TableId),

@@ -39,6 +39,8 @@ pub const MAX_RUNNING_JOBS: usize = 10_000;
 pub const MAX_PINS: usize = 100_000;
 /// A worker or client that keeps references to so many tables can ask for no more.
 pub const MAX_KEPT_TABLES: usize = 1_000_000;
+/// The most blanks that one request opens.
+pub const MAX_BLANKS: u32 = 256;
 
 /// How many MiB the unfinished tasks at one bank may count for, unless its replicas are told otherwise.
 pub const DEFAULT_FRONTIER_MB: u32 = 2048;

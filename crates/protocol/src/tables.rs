@@ -78,7 +78,8 @@ pub struct Digest {
 /// From a worker or client to a table's home.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToCatalog {
-    /// Asks where to save copies. Answered by [`Answer::Placement`].
+    /// Asks where to save copies. Answered by [`Answer::Placement`], or by [`Answer::Recorded`] if
+    /// another node has saved them.
     Place {
         /// The table being put.
         table: TableId,

@@ -178,6 +178,8 @@ impl Put {
         let (disks, copies) = (self.node.homes)
             .ask(table, question, |answer| match answer {
                 Answer::Placement { disks, copies } => Some((disks, copies)),
+                // Another node that had the bytes has saved them, so no more copies are needed.
+                Answer::Recorded => Some((Vec::new(), 0)),
                 _ => None,
             })
             .await?;

@@ -1,9 +1,9 @@
 //! Tables that hold references or a clean-up task.
 
-use allback_protocol::codec;
 use allback_protocol::commit::{Cleanup, Contents, Refusal, Request};
 use allback_protocol::nesting::Extent;
 use allback_protocol::task::Kind;
+use allback_protocol::{BankId, TableId, codec};
 use allback_worker::{Call, Outcome};
 
 use super::store::Lost;
@@ -18,14 +18,15 @@ impl Identity {
         let references =
             inner.iter().map(|table| (table.handle.table(), Extent::default())).collect();
         // No simulated chain is deep enough to need a home beside its last link, so toss a coin.
-        let nonce = self.shared.rng().u64(..);
-        let request = match inner.first().filter(|_| nonce.is_multiple_of(2)) {
-            Some(table) => {
-                Request::OpenTableBeside { table: table.handle.table(), references, nonce }
+        let table = match inner.first().filter(|_| self.shared.rng().bool()) {
+            Some(beside) => {
+                self.fill_blank(beside.handle.table().home(), references, inner).await?
             }
-            None => Request::OpenTableWith(Contents { references, cleanup: None }),
+            None => {
+                let contents = Contents { references, cleanup: None };
+                self.open_with(Request::OpenTableWith(contents), inner).await?
+            }
         };
-        let table = self.open_with(request, inner).await?;
         self.shared.checker().contains(table.handle.table(), &ids(inner));
         self.save(table.handle.table()).await.ok()?;
         Some(table)
@@ -69,6 +70,21 @@ impl Identity {
         self.shared.checker().cleaned(codec::decode(&payload).unwrap_or(usize::MAX));
     }
 
+    async fn fill_blank(
+        &self,
+        home: BankId,
+        references: Vec<(TableId, Extent)>,
+        inner: &[Table],
+    ) -> Option<Table> {
+        let opened = self.request(Request::OpenBlanks { home, count: 1 }, &[]).await;
+        let Outcome::Tables(mut blanks) = opened else { return None };
+        let blank = self.hold(blanks.pop()?.0);
+        let filled = self.request(Request::Fill { table: blank.handle.table(), references }, inner);
+        let is_filled = matches!(filled.await, Outcome::Ok);
+        self.shared.checker().demand(is_filled, format_args!("a blank was not filled"));
+        Some(blank)
+    }
+
     async fn open_with(&self, request: Request, named: &[Table]) -> Option<Table> {
         match self.request(request, named).await {
             Outcome::Table(handle, _) => Some(self.hold(handle)),
@@ -80,6 +96,6 @@ impl Identity {
     }
 }
 
-fn ids(tables: &[Table]) -> Vec<allback_protocol::TableId> {
+fn ids(tables: &[Table]) -> Vec<TableId> {
     tables.iter().map(|table| table.handle.table()).collect()
 }

@@ -32,9 +32,10 @@ impl Identity {
                 covered: covered.clone(),
                 avoid: avoid.clone(),
             };
-            let Answer::Placement { mut disks, copies } = self.ask_catalog(table, question).await?
-            else {
-                continue;
+            let (mut disks, copies) = match self.ask_catalog(table, question).await? {
+                Answer::Placement { disks, copies } => (disks, copies),
+                Answer::Recorded => return Ok(()),
+                _ => continue,
             };
             disks.retain(|disk| !covered.contains(&disk.domain));
             for disk in &disks {

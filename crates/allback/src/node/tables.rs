@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use allback_protocol::commit::{Cleanup, Contents, Request};
@@ -16,11 +15,9 @@ use crate::{Error, TableRef, Task, payload, shape};
 
 /// All of a table that is about to be put, but for its bytes.
 pub(crate) struct NewTable {
-    /// The request that opens its account.
-    request: Request,
-    /// The tables that the request names.
+    contents: Contents,
+    /// The tables that the contents name.
     tables: Handles,
-    nesting: u32,
 }
 
 /// After this long without room for its table, a task is better off on another machine.
@@ -28,23 +25,14 @@ const WAIT_FOR_ROOM: Duration = Duration::from_secs(10);
 
 impl NewTable {
     pub fn plain() -> NewTable {
-        NewTable { request: Request::OpenTable, tables: Handles::new(), nesting: 0 }
+        NewTable { contents: Contents::default(), tables: Handles::new() }
     }
 
     pub fn containing(references: &[TableRef]) -> Result<NewTable, Error> {
         let tables = references.iter().map(|table| table.handle.clone()).collect();
         payload::check_size(&[], &tables)?;
-        let references: Vec<_> = references.iter().map(|it| (it.id(), it.extent())).collect();
-        let (nesting, home) = (Extent::of(0, &references).nesting, required_home(&references));
-        let request = match references.iter().find(|(table, _)| Some(table.home()) == home) {
-            Some(&(table, _)) => {
-                static NONCES: AtomicU64 = AtomicU64::new(0);
-                let nonce = NONCES.fetch_add(1, Relaxed);
-                Request::OpenTableBeside { table, references, nonce }
-            }
-            None => Request::OpenTableWith(Contents { references, cleanup: None }),
-        };
-        Ok(NewTable { request, tables, nesting })
+        let references = references.iter().map(|it| (it.id(), it.extent())).collect();
+        Ok(NewTable { contents: Contents { references, cleanup: None }, tables })
     }
 
     pub fn with_cleanup<T: Task>(task: &T) -> Result<NewTable, Error> {
@@ -52,8 +40,7 @@ impl NewTable {
         payload::encode_task(task, &mut payload, &mut tables)?;
         let ids = tables.iter().map(Handle::table).collect();
         let cleanup = Some(Cleanup { kind: shape::type_of(task)?.1, tables: ids, payload });
-        let contents = Contents { references: Vec::new(), cleanup };
-        Ok(NewTable { request: Request::OpenTableWith(contents), tables, nesting: 0 })
+        Ok(NewTable { contents: Contents { references: Vec::new(), cleanup }, tables })
     }
 }
 
@@ -66,16 +53,14 @@ impl Identity {
     pub fn put(
         self: &Arc<Self>,
         bytes: TableBytes,
-        NewTable { request, tables, nesting }: NewTable,
+        new: NewTable,
         is_wanted: &dyn Fn() -> bool,
     ) -> Result<TableRef, Error> {
         self.store.check(&bytes)?;
         let len = bytes.len();
         let _counted = bytes.in_memory().map(|_| self.store.count_put(len));
-        let Outcome::Table(handle, _) = self.request(request, tables)? else {
-            return Err(Error::Protocol);
-        };
-        let table = TableRef { handle, len, nesting };
+        let extent = Extent::of(len, &new.contents.references);
+        let table = TableRef::new(self.open(new)?, extent);
         let id = table.id();
         if self.crew.is_some() && id.home() == self.id().bank {
             // Nothing that a task does counts before its commit, so the record can travel in that.
@@ -86,6 +71,28 @@ impl Identity {
             self.with_room(is_wanted, || self.store.save(id, bytes.clone()))?;
         }
         Ok(table)
+    }
+
+    fn open(self: &Arc<Self>, NewTable { contents, tables }: NewTable) -> Result<Handle, Error> {
+        let Some(home) = required_home(&contents.references) else {
+            let is_plain = contents.references.is_empty() && contents.cleanup.is_none();
+            let request =
+                if is_plain { Request::OpenTable } else { Request::OpenTableWith(contents) };
+            let Outcome::Table(handle, _) = self.request(request, tables)? else {
+                return Err(Error::Protocol);
+            };
+            return Ok(handle);
+        };
+        let request = Request::OpenBlanks { home, count: 1 };
+        let Outcome::Tables(mut blanks) = self.request(request, Handles::new())? else {
+            return Err(Error::Protocol);
+        };
+        let (blank, _) = blanks.pop().ok_or(Error::Protocol)?;
+        self.request(
+            Request::Fill { table: blank.table(), references: contents.references },
+            tables,
+        )?;
+        Ok(blank)
     }
 
     pub fn references(self: &Arc<Self>, table: &TableRef) -> Result<Vec<TableRef>, Error> {

@@ -1,7 +1,7 @@
 //! What a bank has a table's home do for one of its own workers.
 
 use allback_credit::Share;
-use allback_protocol::{TableId, WorkerId};
+use allback_protocol::{BankId, TableId, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use super::contents::{Contents, References};
@@ -10,11 +10,11 @@ use super::contents::{Contents, References};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Purpose {
     References(TableId),
-    /// With the request's nonce.
-    Opening(u64),
+    Blanks(BankId),
+    Fill(TableId),
 }
 
-/// Fetches shares for a worker of another bank: of the tables in a table, or of a new table.
+/// Work at a table's home for a worker of another bank, and the answer with the shares that it gave.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Errand {
     /// The share keeps the table, and so what it contains, until home has split them.
@@ -24,7 +24,12 @@ pub(super) enum Errand {
     },
     Open {
         worker: WorkerId,
-        nonce: u64,
+        home: BankId,
+        count: u32,
+    },
+    Fill {
+        worker: WorkerId,
+        table: TableId,
         contents: Box<Contents>,
     },
     Back {
@@ -38,7 +43,8 @@ impl Errand {
     pub fn shares(&self) -> Vec<&Share> {
         match self {
             Errand::Out { table, .. } => vec![table],
-            Errand::Open { contents, .. } => contents.shares().collect(),
+            Errand::Open { .. } => Vec::new(),
+            Errand::Fill { contents, .. } => contents.shares().collect(),
             Errand::Back { references, .. } => references.iter().map(|(share, _)| share).collect(),
         }
     }

@@ -215,6 +215,13 @@ impl Identity {
         shares.min_by_key(|&(id, _)| id).map(|(_, share)| share)
     }
 
+    /// Ends an errand if it has come back, and gives the shares that it brought.
+    pub(super) fn collect(&mut self, purpose: Purpose) -> Option<References> {
+        let shares = self.errands.get_mut(&purpose)?.take()?;
+        self.errands.remove(&purpose);
+        Some(shares)
+    }
+
     /// Records a handle. One share is enough however many handles there are.
     pub(super) fn keep(&mut self, share: Share, now: Stamp, ledger: &mut Ledger) {
         match self.handles.entry(share.account()) {

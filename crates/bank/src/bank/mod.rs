@@ -224,7 +224,9 @@ impl Bank {
     }
 
     fn change_catalog(&mut self, change: Change) -> Effect {
+        let blanks = self.catalog.blanks();
         self.catalog.apply(change.clone());
+        self.totals.tables_created += (blanks - self.catalog.blanks()) as u64;
         Effect::Changed(change)
     }
 
@@ -255,7 +257,7 @@ impl Bank {
     /// All of an account's credit is back. Here, and only here, jobs, scopes and tables differ.
     fn close(&mut self, account: AccountId, cleanups: &mut Option<Share>) -> Option<Effect> {
         if let Some(record) = self.catalog.close(account) {
-            self.totals.tables_freed += 1;
+            self.totals.tables_freed += u64::from(!record.is_blank);
             self.events.push(EventKind::TableFreed { table: account });
             self.release(account, cleanups);
             return Some(Effect::Closed(account, record));

@@ -44,9 +44,8 @@ impl Bank {
                 let share = self.open_table(Some(contents));
                 Ok(Reply::Table(self.hand_out(worker, share), Extent::default()))
             }
-            Request::OpenTableBeside { table, references, nonce } => {
-                self.open_table_beside(worker, table, references, nonce)
-            }
+            Request::OpenBlanks { home, count } => Ok(self.keep_blanks(worker, home, count)),
+            Request::Fill { table, references } => self.fill(worker, table, references),
             Request::KeepReferences(table) => self.keep_references(worker, table),
             Request::NameType(kind, name) => {
                 self.name_type(worker, kind, &name);
@@ -102,7 +101,7 @@ fn keeps_too_many(identity: &Identity, request: &Request) -> bool {
     let is_new = |purpose| !identity.errands.contains_key(&purpose);
     identity.handles.len() >= MAX_KEPT_TABLES
         && match *request {
-            Request::OpenTableBeside { nonce, .. } => is_new(Purpose::Opening(nonce)),
+            Request::OpenBlanks { home, .. } => is_new(Purpose::Blanks(home)),
             Request::KeepReferences(table) => is_new(Purpose::References(table)),
             Request::OpenTable
             | Request::OpenTableWith(_)

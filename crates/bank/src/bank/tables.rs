@@ -2,13 +2,13 @@
 
 use allback_credit::Share;
 use allback_protocol::commit::{self, Refusal, Reply};
-use allback_protocol::limits::MAX_PAYLOAD_BYTES;
+use allback_protocol::limits::{MAX_BLANKS, MAX_PAYLOAD_BYTES};
 use allback_protocol::membership::Removal;
 use allback_protocol::message::Lane;
 use allback_protocol::nesting::Extent;
 use allback_protocol::status::EventKind;
 use allback_protocol::task::Place;
-use allback_protocol::{TableId, WorkerId};
+use allback_protocol::{BankId, TableId, WorkerId};
 
 use super::Bank;
 use super::channel::Item;
@@ -20,50 +20,50 @@ use super::task::Task;
 
 impl Bank {
     /// Opens a table here. Its `contents`, if any, are kept until it is freed.
-    pub(super) fn open_table(&mut self, mut contents: Option<Contents>) -> Share {
-        // Another bank's note would have to go there and back before the next link could be freed.
-        let inner = contents.iter_mut().flat_map(|contents| &mut contents.references);
-        inner.for_each(|(share, _)| self.ledger.repatriate(share));
+    pub(super) fn open_table(&mut self, contents: Option<Contents>) -> Share {
         let share = self.ledger.open();
         self.catalog.open(share.account());
-        self.contents.extend(contents.map(|contents| (share.account(), contents)));
+        contents.into_iter().for_each(|contents| self.keep_contents(share.account(), contents));
         self.totals.tables_created += 1;
         share
     }
 
-    /// Has the home of `table`, which is among `references`, open a table that contains them.
-    pub(super) fn open_table_beside(
+    /// Gives the worker handles to new blanks of `home`, or sends there for them.
+    pub(super) fn keep_blanks(&mut self, worker: WorkerId, home: BankId, count: u32) -> Reply {
+        let (purpose, identity) = (Purpose::Blanks(home), self.identities.committing(worker));
+        let blanks = if home == self.id {
+            Some(self.open_blanks(count))
+        } else if identity.errands.contains_key(&purpose) {
+            identity.collect(purpose)
+        } else {
+            return self.send_errand(worker, purpose, home, Errand::Open { worker, home, count });
+        };
+        blanks.map_or(Reply::Later, |blanks| self.hand_out_all(worker, blanks))
+    }
+
+    /// Has the home of the blank `table` keep `references` in it.
+    pub(super) fn fill(
         &mut self,
         worker: WorkerId,
         table: TableId,
         references: Vec<(TableId, Extent)>,
-        nonce: u64,
     ) -> Result<Reply, Refusal> {
-        let purpose = Purpose::Opening(nonce);
-        let identity = self.identities.committing(worker);
-        let share = if let Some(errand) = identity.errands.get_mut(&purpose) {
-            let Some((share, _)) = errand.as_mut().and_then(Vec::pop) else {
-                return Ok(Reply::Later);
-            };
-            identity.errands.remove(&purpose);
-            share
-        } else {
-            references.iter().find(|(inner, _)| *inner == table).ok_or(Refusal::NoSuchTable)?;
-            let contents = self.gather(worker, commit::Contents { references, cleanup: None })?;
-            if table.home() != self.id {
-                self.identities.committing(worker).errands.insert(purpose, None);
-                let errand = Errand::Open { worker, nonce, contents: contents.into() };
-                self.channels.with(table.home()).push(Lane::Work, &Item::Errand(errand));
-                return Ok(Reply::Later);
-            }
-            self.open_table(Some(contents))
-        };
-        Ok(Reply::Table(self.hand_out(worker, share), Extent::default()))
+        let (purpose, identity) = (Purpose::Fill(table), self.identities.committing(worker));
+        if identity.errands.contains_key(&purpose) {
+            return Ok(identity.collect(purpose).map_or(Reply::Later, |_| Reply::Ok));
+        }
+        let contents = self.gather(worker, commit::Contents { references, cleanup: None })?;
+        if table.home() == self.id {
+            self.keep_contents(table, contents);
+            return Ok(Reply::Ok);
+        }
+        let errand = Errand::Fill { worker, table, contents: contents.into() };
+        Ok(self.send_errand(worker, purpose, table.home(), errand))
     }
 
     /// Splits shares off the worker's for all that a new table is to hold.
     ///
-    /// The table's own account is not open yet, so tables cannot form a cycle.
+    /// A table's references are fixed before anyone can refer to it, so tables cannot form a cycle.
     pub(super) fn gather(
         &mut self,
         worker: WorkerId,
@@ -107,37 +107,34 @@ impl Bank {
         let references = if table.home() == self.id {
             identity.share_of(table).ok_or(Refusal::NoSuchTable)?;
             self.split_references(table)
-        } else if let Some(errand) = identity.errands.get_mut(&purpose) {
-            let Some(references) = errand.take() else { return Ok(Reply::Later) };
-            identity.errands.remove(&purpose);
+        } else if identity.errands.contains_key(&purpose) {
+            let Some(references) = identity.collect(purpose) else { return Ok(Reply::Later) };
             references
         } else if self.directory.removal(table.home()).is_some_and(Removal::is_loss) {
             return Err(Refusal::ContentsLost(table));
         } else {
             let share = self.ledger.split(identity.share_of(table).ok_or(Refusal::NoSuchTable)?);
-            identity.errands.insert(purpose, None);
-            let errand = Item::Errand(Errand::Out { worker, table: share });
-            self.channels.with(table.home()).push(Lane::Work, &errand);
-            return Ok(Reply::Later);
+            let errand = Errand::Out { worker, table: share };
+            return Ok(self.send_errand(worker, purpose, table.home(), errand));
         };
-        let keep = |(share, extent)| (self.hand_out(worker, share), extent);
-        Ok(Reply::Tables(references.into_iter().map(keep).collect()))
+        Ok(self.hand_out_all(worker, references))
     }
 
     pub(super) fn run_errand(&mut self, errand: Errand) {
         match errand {
             Errand::Out { worker, table: share } => {
                 let table = share.account();
-                let (purpose, references) =
-                    (Purpose::References(table), self.split_references(table));
-                let errand = Errand::Back { worker, purpose, references };
-                self.channels.with(worker.bank).push(Lane::Work, &Item::Errand(errand));
+                let references = self.split_references(table);
+                self.answer_errand(worker, Purpose::References(table), references);
                 self.ledger.give_back(share);
             }
-            Errand::Open { worker, nonce, contents } => {
-                let references = vec![(self.open_table(Some(*contents)), Extent::default())];
-                let errand = Errand::Back { worker, purpose: Purpose::Opening(nonce), references };
-                self.channels.with(worker.bank).push(Lane::Work, &Item::Errand(errand));
+            Errand::Open { worker, home, count } => {
+                let blanks = self.open_blanks(count);
+                self.answer_errand(worker, Purpose::Blanks(home), blanks);
+            }
+            Errand::Fill { worker, table, contents } => {
+                self.keep_contents(table, *contents);
+                self.answer_errand(worker, Purpose::Fill(table), Vec::new());
             }
             Errand::Back { worker, purpose, references } => {
                 // An errand that was abandoned and made again comes back twice.
@@ -185,6 +182,38 @@ impl Bank {
             self.events.push(EventKind::CleanupFailed { error: failure.error });
         }
         parcel.discard(&mut self.ledger);
+    }
+
+    fn open_blanks(&mut self, count: u32) -> References {
+        let blanks: Vec<_> = (0..count.min(MAX_BLANKS)).map(|_| self.ledger.open()).collect();
+        blanks.iter().for_each(|share| self.catalog.open_blank(share.account()));
+        blanks.into_iter().map(|share| (share, Extent::default())).collect()
+    }
+
+    /// Keeps `contents` until `table` is freed, unless it is freed already or has them already.
+    fn keep_contents(&mut self, table: TableId, mut contents: Contents) {
+        if !self.catalog.contains(table) || self.contents.contains_key(&table) {
+            return contents.references.into_iter().for_each(|it| self.ledger.give_back(it.0));
+        }
+        // Another bank's note would have to go there and back before the next link could be freed.
+        contents.references.iter_mut().for_each(|(share, _)| self.ledger.repatriate(share));
+        self.contents.insert(table, contents);
+    }
+
+    fn send_errand(&mut self, worker: WorkerId, why: Purpose, to: BankId, errand: Errand) -> Reply {
+        self.identities.committing(worker).errands.insert(why, None);
+        self.channels.with(to).push(Lane::Work, &Item::Errand(errand));
+        Reply::Later
+    }
+
+    fn answer_errand(&mut self, worker: WorkerId, purpose: Purpose, references: References) {
+        let errand = Errand::Back { worker, purpose, references };
+        self.channels.with(worker.bank).push(Lane::Work, &Item::Errand(errand));
+    }
+
+    fn hand_out_all(&mut self, worker: WorkerId, shares: References) -> Reply {
+        let keep = |(share, extent)| (self.hand_out(worker, share), extent);
+        Reply::Tables(shares.into_iter().map(keep).collect())
     }
 
     fn split_references(&mut self, table: TableId) -> References {
