@@ -5,6 +5,10 @@
 //! the roll call. There are no clocks: anyone may stand for election or hold a roll call at any
 //! moment, and a leader goes on leading for as long as it hears nothing, as if paused or cut off.
 //!
+//! Two ways out of waiting for every seat can be switched on. A process may *resume* its
+//! predecessor's id, if a mark in the machine's memory shows that the disk has lost nothing. And an
+//! operator may declare a disk *gone*, after which a roll call may leave its seat out.
+//!
 //! A request and its answer are one step, but the steps of one election interleave with all else.
 //! An old disk is any prefix of the log, with the lowest term that fits it. Spares, snapshots and
 //! lost unsynced writes are left to the randomised tests of the real code.
@@ -26,6 +30,10 @@ pub struct RestartModel {
     /// Whether one restart may be a blank machine that takes the address of a process which, unknown
     /// to the operator, still runs.
     pub usurper: bool,
+    /// Whether processes may also be resumed, any number of times.
+    pub resumes: bool,
+    /// Whether an operator may tell processes that a disk is gone.
+    pub declarations: bool,
     /// A part of the rule to break.
     pub flaw: Option<Flaw>,
 }
@@ -45,6 +53,14 @@ pub enum Flaw {
     CallsAddresses,
     /// Those who answered a roll call may still elect by the old seating.
     OldSeatingLivesOn,
+    /// A process resumes whenever its machine has stayed up, whatever the disk holds.
+    MarkHasNoPosition,
+    /// A process that resumes may vote again in the same term.
+    MarkHasNoVote,
+    /// A process that resumes forgets the roll call that it answered.
+    MarkHasNoPromise,
+    /// A roll call leaves a seat out if its caller has been told to, whoever answers.
+    OnlyCallerIsTold,
     /// Not a flaw of the rule but its limit: a majority of the disks go bad at once.
     TwoBadDisks,
 }
@@ -60,6 +76,8 @@ pub enum Action {
         caller: usize,
         /// The term that it would lead.
         term: u8,
+        /// Whether it leaves out the seat whose disk it was told is gone.
+        skips: bool,
     },
     /// A request for a vote, or a roll call, arrives and is answered.
     Ask {
@@ -90,6 +108,20 @@ pub enum Action {
     },
     /// A process on a blank disk takes over a seat's address, while the old one runs on.
     Usurp(usize),
+    /// A process is succeeded by another on the same machine, which takes over its id.
+    Resume {
+        /// The process.
+        process: usize,
+        /// How much of the log it finds.
+        entries: usize,
+    },
+    /// An operator tells a process that the disk of a seat is gone, at a moment when that is true.
+    DeclareGone {
+        /// Who is told.
+        process: usize,
+        /// Whose disk.
+        seat: usize,
+    },
 }
 
 /// The whole bank.
@@ -98,6 +130,8 @@ pub struct State {
     processes: Vec<Process>,
     /// Every entry that any leader has committed.
     committed: Vec<Entry>,
+    /// In which term each of them first was.
+    committed_in: Vec<u8>,
     restarts: u8,
     lost: bool,
 }
@@ -116,6 +150,8 @@ struct Process {
     role: Role,
     /// Set when the disk is rolled back, and cleared when the process has a seat again.
     bad_disk: bool,
+    /// The seat whose disk it has been told is gone.
+    gone: Option<usize>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -137,6 +173,9 @@ enum Role {
 
 /// Which start of each seat's replica holds the seat.
 type Ids = [u8; 3];
+
+/// Holds a seat that a roll call left out.
+const NOBODY: u8 = u8::MAX;
 
 /// Joint, unless the two are the same.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -162,7 +201,7 @@ impl Model for RestartModel {
         let mut processes: Vec<_> =
             (0..3).map(|seat| Process::new(seat, 0, 1, vec![], 0)).collect();
         processes[0].role = Role::Leader { seating: Seating::default(), acks: [(0, 0); 3] };
-        vec![State { processes, committed: vec![], restarts: 0, lost: false }]
+        vec![State { processes, committed: vec![], committed_in: vec![], restarts: 0, lost: false }]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
@@ -173,9 +212,21 @@ impl Model for RestartModel {
                 actions.extend(others.map(|follower| Action::Replicate { leader: n, follower }));
             } else {
                 let terms = process.term + 1..=self.terms;
-                actions.extend(terms.map(|term| Action::HoldRollCall { caller: n, term }));
+                for (term, skips) in terms.flat_map(|term| [(term, false), (term, true)]) {
+                    actions.push(Action::HoldRollCall { caller: n, term, skips });
+                }
                 actions.push(Action::Campaign(n));
                 actions.extend(others.map(|voter| Action::Ask { candidate: n, voter }));
+            }
+            if self.resumes {
+                let least = if self.has(Flaw::MarkHasNoPosition) { 0 } else { process.log.len() };
+                let lengths = least..=process.log.len();
+                actions.extend(lengths.map(|entries| Action::Resume { process: n, entries }));
+            }
+            if self.declarations && n < 3 {
+                let is_lost = |p: &&Process| p.seat != n && p.bad_disk && p.log.is_empty();
+                let lost = state.processes[..3].iter().filter(is_lost);
+                actions.extend(lost.map(|p| Action::DeclareGone { process: n, seat: p.seat }));
             }
             if n < 3 && state.restarts < self.restarts {
                 actions.push(Action::Restart(n));
@@ -197,11 +248,14 @@ impl Model for RestartModel {
         let mut state = before.clone();
         match action {
             Action::Campaign(n) => self.campaign(&mut state.processes[n])?,
-            Action::HoldRollCall { caller, term } => {
-                let ids = state.ids_seen_by(caller);
+            Action::HoldRollCall { caller, term, skips } => {
+                let mut ids = state.ids_seen_by(caller);
                 let process = &mut state.processes[caller];
+                if skips {
+                    ids[process.gone?] = NOBODY;
+                }
                 process.promise(term);
-                let answered = [0, 1, 2].map(|seat| seat == process.seat);
+                let answered = [0, 1, 2].map(|seat| seat == process.seat || ids[seat] == NOBODY);
                 process.role = Role::Caller { ids, answered };
             }
             Action::Ask { candidate, voter } => self.ask(&mut state, candidate, voter)?,
@@ -218,6 +272,15 @@ impl Model for RestartModel {
             Action::RestartOnOldDisk { seat, entries } => {
                 self.restart(&mut state, seat, Some(entries))
             }
+            Action::Resume { process, entries } => {
+                let others_bad = state.processes.iter().any(|p| p.bad_disk && p.seat != process);
+                let process = &mut state.processes[process];
+                if entries < process.log.len() {
+                    process.bad_disk = (!others_bad).then_some(true)?;
+                }
+                self.resume(process, entries);
+            }
+            Action::DeclareGone { process, seat } => state.processes[process].gone = Some(seat),
             Action::Usurp(seat) => {
                 // Two disks at one seat are never as good as one.
                 state.processes.push(Process { bad_disk: true, ..state.processes[seat].clone() });
@@ -291,7 +354,9 @@ impl RestartModel {
             Role::Caller { mut ids, mut answered } => {
                 let is_addressed = ids[voter.seat] == voter.start || self.has(Flaw::CallsAddresses);
                 let is_as_good = is_as_good || self.has(Flaw::LogsNotCompared);
+                let is_told = |seat| voter.gone == Some(seat) || self.has(Flaw::OnlyCallerIsTold);
                 if !(is_addressed
+                    && (0..3).all(|seat| ids[seat] != NOBODY || is_told(seat))
                     && !answered[voter.seat]
                     && candidate.term > voter.term
                     && is_as_good)
@@ -311,6 +376,20 @@ impl RestartModel {
         Some(())
     }
 
+    /// What is lost is the role, and as much of the commit index as a real disk may lack: a change
+    /// of seating is never written before the one before it is known to be committed.
+    fn resume(&self, process: &mut Process, entries: usize) {
+        process.log.truncate(entries);
+        let changes = |&at: &usize| process.seating_at(at) != process.seating_at(at - 1);
+        let known = (1..=entries).rev().filter(changes).nth(1).unwrap_or(0);
+        process.commit = process.commit.min(known);
+        process.role = Role::Follower;
+        process.has_voted &= !self.has(Flaw::MarkHasNoVote);
+        if self.has(Flaw::MarkHasNoPromise) {
+            process.promised = 0;
+        }
+    }
+
     /// Restarts a replica, on its own disk or on one with only so many entries.
     fn restart(&self, state: &mut State, seat: usize, entries: Option<usize>) {
         let Process { mut start, mut term, mut log, commit, has_voted, bad_disk, .. } =
@@ -321,7 +400,9 @@ impl RestartModel {
             log.truncate(entries);
             term = log.last().map_or(0, |entry| entry.term);
         }
-        let commit = commit.min(log.len());
+        // A disk gets its term and its commit index in one write, so it knows of no later commit.
+        let known = state.committed_in.iter().take_while(|&&committed_in| committed_in <= term);
+        let commit = commit.min(log.len()).min(known.count());
         state.processes[seat] = Process {
             has_voted: keeps_id && has_voted && entries.is_none(),
             bad_disk: bad_disk || entries.is_some(),
@@ -370,6 +451,7 @@ impl State {
             self.lost |= self.committed.iter().zip(&leader.log).any(|(a, b)| a != b);
             if length > self.committed.len() {
                 self.committed.clone_from(&leader.log);
+                self.committed_in.resize(length, leader.term);
             }
         }
         Some(())
@@ -389,6 +471,7 @@ impl Process {
             promised: 0,
             role,
             bad_disk: false,
+            gone: None,
         }
     }
 

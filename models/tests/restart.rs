@@ -3,9 +3,18 @@
 use allback_models::restart::{Flaw, NOTHING_LOST, RestartModel};
 use stateright::{Checker, HasDiscoveries, Model};
 
-const SMALL: RestartModel =
-    RestartModel { terms: 3, entries: 2, restarts: 2, usurper: false, flaw: None };
+const SMALL: RestartModel = RestartModel {
+    terms: 3,
+    entries: 2,
+    restarts: 2,
+    usurper: false,
+    resumes: false,
+    declarations: false,
+    flaw: None,
+};
 const USURPED: RestartModel = RestartModel { restarts: 1, usurper: true, ..SMALL };
+const RESUMED: RestartModel = RestartModel { restarts: 1, resumes: true, ..SMALL };
+const DECLARED: RestartModel = RestartModel { declarations: true, ..SMALL };
 
 #[test]
 fn nothing_committed_is_lost_through_two_restarts() {
@@ -16,6 +25,23 @@ fn nothing_committed_is_lost_through_two_restarts() {
 #[test]
 fn nothing_committed_is_lost_when_a_replaced_process_still_runs() {
     explore(USURPED).assert_no_discovery(NOTHING_LOST);
+}
+
+#[test]
+fn nothing_committed_is_lost_when_processes_resume_or_a_disk_is_declared_gone() {
+    explore(RESUMED).assert_no_discovery(NOTHING_LOST);
+    explore(DECLARED).assert_properties();
+}
+
+#[test]
+#[ignore = "takes about an hour of processor time"]
+fn nothing_committed_is_lost_in_larger_models_of_resuming_and_declaring() {
+    explore(RestartModel { resumes: true, ..DECLARED }).assert_properties();
+    let usurped = RestartModel { resumes: true, declarations: true, ..USURPED };
+    explore(usurped).assert_no_discovery(NOTHING_LOST);
+    explore(RestartModel { entries: 3, ..RESUMED }).assert_no_discovery(NOTHING_LOST);
+    explore(RestartModel { entries: 4, ..RESUMED }).assert_no_discovery(NOTHING_LOST);
+    explore(RestartModel { restarts: 3, ..DECLARED }).assert_properties();
 }
 
 #[test]
@@ -36,6 +62,10 @@ fn every_flaw_is_caught() {
         (Flaw::LogsNotCompared, SMALL),
         (Flaw::CallsAddresses, SMALL),
         (Flaw::OldSeatingLivesOn, USURPED),
+        (Flaw::MarkHasNoPosition, RESUMED),
+        (Flaw::MarkHasNoVote, RESUMED),
+        (Flaw::MarkHasNoPromise, RestartModel { resumes: true, ..USURPED }),
+        (Flaw::OnlyCallerIsTold, DECLARED),
         (Flaw::TwoBadDisks, SMALL),
     ] {
         let checker = RestartModel { flaw: Some(flaw), ..model }.checker().threads(threads());
