@@ -50,6 +50,10 @@ pub enum Fault {
     Backup(Machine),
     /// A replica loses its power, and its disk is replaced by the last backup.
     RollBack(Machine),
+    /// A replica is killed and its disk is replaced by the last backup, while its machine stays up.
+    SwapDisk(Machine),
+    /// The other replicas of its bank are told that this one's disk is gone. Wipe it first.
+    DeclareGone(Machine),
     /// A replica or worker loses its power, and its disk is replaced by an empty one.
     Wipe(Machine),
     /// The operator retires a bank.
@@ -144,6 +148,23 @@ impl World {
                 self.with_folder(machine, |f| f.backup = f.disk.saved.clone())
             }
             Fault::RollBack(machine) => self.replace_disk(machine, |folder| folder.backup.clone()),
+            Fault::SwapDisk(machine) => {
+                let mut mark = None;
+                self.with_folder(machine, |folder| mark = folder.mark);
+                self.apply(Fault::RollBack(machine));
+                self.with_folder(machine, |folder| folder.mark = mark);
+            }
+            Fault::DeclareGone(gone) => {
+                // A replica refuses the word while it still takes the other to be there.
+                for machine in all {
+                    if let Role::Replica { process: Some(replica), .. } =
+                        &mut self.machines[machine].role
+                    {
+                        replica.declare_gone(&address(gone));
+                        self.wake(machine);
+                    }
+                }
+            }
             Fault::Wipe(machine) => {
                 self.replace_disk(machine, |_| Saved::default());
                 if let Some(disk) = self.shared.disks.borrow_mut().get_mut(&machine) {

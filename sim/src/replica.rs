@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use allback_bank::{Teller, TellerConfig};
-use allback_consensus::{Config, Consensus, MemoryDisk, Output, Saved, Term};
+use allback_consensus::{Config, Consensus, Mark, MemoryDisk, Output, Saved, Term};
 use allback_protocol::BankId;
-use allback_protocol::link::{LinkEvent, Time};
+use allback_protocol::link::{Address, LinkEvent, Time};
 use allback_replica::Bridge;
 
 use crate::Machine;
@@ -18,6 +18,8 @@ use crate::shared::Shared;
 pub(crate) struct Folder {
     pub disk: MemoryDisk,
     pub backup: Saved,
+    /// What is in the machine's memory, and ends with its power.
+    pub mark: Option<Mark>,
     /// From being rolled back until its replica has a seat again.
     pub is_bad: bool,
     pub sync_time: Duration,
@@ -98,6 +100,8 @@ impl Replica {
             network.execute(machine, Port::Teller, command, outside);
         }
 
+        folder.mark = Some(self.consensus.mark());
+
         let halt = self.teller.halted().map(ToString::to_string);
         if let Some(reason) = halt.or(self.consensus.halted().map(ToString::to_string)) {
             shared.checker().halted(self.bank, &reason);
@@ -114,6 +118,10 @@ impl Replica {
 
     pub fn hand_over(&mut self, address: &str) {
         self.leads.into_iter().for_each(|term| self.consensus.hand_over(term, address));
+    }
+
+    pub fn declare_gone(&mut self, address: &Address) {
+        self.consensus.declare_gone(address);
     }
 
     fn take_outputs(&mut self) {

@@ -44,6 +44,8 @@ pub struct Shape {
     pub chunk_bytes: usize,
     /// How long a replica may be silent before a spare takes its seat.
     pub replace_after: Duration,
+    /// Whether a replica's process may resume the last one, if its machine has stayed up.
+    pub keeps_marks: bool,
     /// The longest that a frame takes on a healthy network.
     pub delay: Duration,
     /// The longest that a write takes on a healthy disk.
@@ -72,6 +74,7 @@ impl Default for Shape {
             snapshot_after_bytes: 8000,
             chunk_bytes: 4000,
             replace_after: ms(3000),
+            keeps_marks: false,
             delay: ms(1),
             sync_time: ms(1),
             trace: false,
@@ -105,6 +108,7 @@ impl Shape {
             snapshot_after_bytes: pick(rng, &[2000, 2000, 20_000, 1 << 20]),
             chunk_bytes: pick(rng, &[2000, 512 << 10]),
             replace_after: ms(rng.u64(300..4000)),
+            keeps_marks: false,
             delay: Duration::from_micros(pick(rng, &[200, 2000, 2000, 10_000])),
             sync_time: Duration::from_micros(pick(rng, &[100, 2000, 2000, 10_000])),
             // From a copy of the generator, which leaves the faults of every seed as they are.

@@ -244,6 +244,7 @@ impl World {
                 *process = None;
                 folder.disk.sync(self.shared.rng().usize(..=folder.disk.unsynced()));
                 folder.disk.crash();
+                folder.mark.take_if(|_| dark);
             }
             Role::Node { process, .. } => *process = None,
         }
@@ -332,12 +333,17 @@ impl World {
         let Shape { snapshot_after_bytes, chunk_bytes, replace_after, copies, note_units, .. } =
             self.shape;
         let mut rng = self.shared.rng();
+        let mark = match &self.machines[machine].role {
+            Role::Replica { folder, .. } if self.shape.keeps_marks => folder.mark,
+            _ => None,
+        };
         let config = consensus::Config {
             bank,
             address: address(machine),
             domain: address(machine),
             peers: self.replicas(bank.0).map(address).collect(),
             seed: rng.u64(..),
+            mark,
             settings: consensus::Settings { snapshot_after_bytes, chunk_bytes, replace_after },
         };
         let rules = Rules {

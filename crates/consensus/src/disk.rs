@@ -12,7 +12,7 @@ use crate::seating::{BadSeats, Seating};
 
 /// All that is on a replica's disk. The default is a blank disk.
 ///
-/// It holds neither an id nor a vote: both end with the process.
+/// It holds neither an id nor a vote: they are in the [`Mark`](crate::Mark), or end with the process.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Saved {
     /// The highest term seen.

@@ -7,8 +7,9 @@
 //! # Every start is suspect
 //!
 //! Raft is safe only if no replica ever forgets, and a replica cannot tell that its disk is old. So
-//! **a Raft id lives no longer than its process**. A bank has a fixed number of *seats*, each an
-//! address, and every start draws a new id that holds no seat. It gets one in either of two ways:
+//! **a Raft id lives no longer than its machine's memory**. A bank has a fixed number of *seats*, each
+//! an address. Unless a [`Mark`] in that memory shows that nothing was forgotten, a start draws a new
+//! id that holds no seat. It gets one in either of two ways:
 //!
 //! - While the bank has a leader, that leader adds the new id as a learner, lets it catch up, and
 //!   swaps it in by joint consensus (`node/seats.rs`). Spares replace dead replicas in the same way.
@@ -20,6 +21,7 @@
 
 mod disk;
 mod log;
+mod mark;
 mod node;
 mod peers;
 mod seating;
@@ -34,8 +36,10 @@ use allback_protocol::wait::Need;
 use bytes::Bytes;
 
 pub use disk::{Append, Entry, MemoryDisk, Position, Saved, Snapshot, Write};
+pub use mark::Mark;
 pub use node::Consensus;
 pub use seating::BadSeats;
+pub use wire::{Declaration, Seat};
 
 /// Who a replica is.
 #[derive(Clone, Debug)]
@@ -50,6 +54,8 @@ pub struct Config {
     pub peers: Vec<Address>,
     /// Decides its id and its timeouts. **It must differ at every start of every replica.**
     pub seed: u64,
+    /// The last [`Consensus::mark`] of the process that ran before this one, if it is known.
+    pub mark: Option<Mark>,
     /// Sizes and delays.
     pub settings: Settings,
 }

@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 use raft::eraftpb::{self, EntryType};
 use raft::{GetEntriesContext, RaftState, StorageError};
 
+use crate::seating::Id;
 use crate::{Entry, Position, Snapshot, Term};
 
 /// Entries are here from the moment that they are handed to the disk. The disk is never read back:
@@ -15,8 +16,8 @@ pub struct Log {
     base: Position,
     entries: VecDeque<Entry>,
     bytes: usize,
-    /// The term and commit index that were on disk at the start.
-    initial: (Term, u64),
+    /// The term, vote and commit index at the start.
+    initial: (Term, Id, u64),
     /// A snapshot that is kept briefly for replicas that are far behind.
     pub on_offer: Option<Snapshot>,
     /// Set when Raft asks for a snapshot and none is on offer.
@@ -24,13 +25,12 @@ pub struct Log {
 }
 
 impl Log {
-    pub fn new(term: Term, commit: u64, base: Position, entries: Vec<Entry>) -> Log {
-        let last = entries.last().map_or(base, |entry| entry.position);
+    pub fn new(term: Term, vote: Id, commit: u64, base: Position, entries: Vec<Entry>) -> Log {
         Log {
             base,
             bytes: entries.iter().map(Entry::bytes).sum(),
             entries: entries.into(),
-            initial: (term.max(last.term), commit.max(base.index)),
+            initial: (term, vote, commit.max(base.index)),
             on_offer: None,
             snapshot_wanted: Cell::new(false),
         }
@@ -76,7 +76,7 @@ impl Log {
 impl raft::Storage for Log {
     fn initial_state(&self) -> raft::Result<RaftState> {
         let mut state = RaftState::default();
-        (state.hard_state.term, state.hard_state.commit) = self.initial;
+        (state.hard_state.term, state.hard_state.vote, state.hard_state.commit) = self.initial;
         Ok(state)
     }
 

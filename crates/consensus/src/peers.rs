@@ -43,6 +43,8 @@ pub enum News {
     Letter(Name, Message),
     /// The replica at this address said who it is, or its links broke.
     About(Address),
+    /// An operator on this link says that the disk at this address is gone.
+    Gone(LinkId, Address),
 }
 
 /// An address that we keep dialed.
@@ -255,6 +257,9 @@ impl Peers {
                 let is_ours = to == me.id && ![0, me.id].contains(&from.id) && from.is_kin(me);
                 is_ours.then_some(News::Letter(from, message))
             }
+            (Ok(Frame::Gone(gone)), None) if gone.bank == self.me.name.bank => {
+                Some(News::Gone(link, gone.address))
+            }
             _ => {
                 self.callers.remove(&link);
                 self.commands.push_back(LinkCommand::Close(link));
@@ -286,7 +291,7 @@ impl Peers {
         Some(News::About(address.clone()))
     }
 
-    fn answer(&mut self, link: LinkId, answer: &Answer) {
+    pub fn answer(&mut self, link: LinkId, answer: &Answer) {
         self.commands.push_back(LinkCommand::Send(link, codec::encode(answer)));
     }
 }

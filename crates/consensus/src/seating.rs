@@ -12,10 +12,10 @@ use crate::Term;
 #[error("a bank needs 1, 3 or 5 different replica addresses, not [{}]", .0.join(", "))]
 pub struct BadSeats(Vec<Address>);
 
-/// A Raft id. It names one run of one process, and is never used again.
+/// A Raft id. It names one process and those that resume it, and is never used again.
 pub type Id = u64;
 
-/// Ids below this fill the seats of a bank that has never run. No process draws one.
+/// Ids below this fill seats that are vacant, as in a bank that has never run. No process draws one.
 pub const FIRST_REAL_ID: Id = 1 << 8;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,6 +60,11 @@ impl Seating {
     /// Everyone whose vote counts. During joint consensus, some appear twice.
     pub fn seated(&self) -> impl Iterator<Item = &Replica> {
         self.voters.iter().chain(&self.outgoing)
+    }
+
+    /// The seats that are not vacant.
+    pub fn held(&self) -> impl Iterator<Item = &Replica> {
+        self.seated().filter(|replica| replica.id >= FIRST_REAL_ID)
     }
 
     pub fn is_seated(&self, id: Id) -> bool {

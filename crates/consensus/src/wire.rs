@@ -1,8 +1,11 @@
 //! What replicas send each other. Raft's messages are translated, so that protobuf never parses
 //! anything from the network, and only the kinds that we use can arrive.
 
-use allback_protocol::BankId;
+use std::collections::BTreeSet;
+
 use allback_protocol::link::Address;
+use allback_protocol::wait::Need;
+use allback_protocol::{BankId, codec};
 use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
@@ -17,16 +20,41 @@ pub enum Frame {
     Hello { from: Name, lane: Lane },
     /// A message for one run of one process. Any other that finds it drops it.
     Letter { to: Id, message: Message },
+    /// From an operator, who needs no hello.
+    Gone(Declaration),
 }
 
 /// A frame to the replica that dialed the link.
 #[derive(Debug, Serialize, Deserialize)]
-#[expect(clippy::large_enum_variant, reason = "never stored")]
 pub enum Answer {
     /// How many bytes have arrived on this link.
     Received(u64),
     /// Who listens at the address that was dialed.
     Presence(Presence),
+    /// The answer to a [`Declaration`].
+    Seat(Seat),
+}
+
+/// An operator's word that a replica's disk is gone for good.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Declaration {
+    /// The replica's bank.
+    pub bank: BankId,
+    /// The address of its seat.
+    pub address: Address,
+}
+
+/// What a replica knows of the seat that a [`Declaration`] names.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Seat {
+    /// A replica answers there, so the declaration is refused.
+    Answers,
+    /// The bank has no leader yet, for want of this if it is more than an election.
+    NoLeader(Option<Need>),
+    /// The bank has a leader, and the seat waits for a spare.
+    Vacant,
+    /// The bank has a leader, and no seat at that address.
+    NoneThere,
 }
 
 /// Each replica dials each other one twice, so that nothing urgent waits behind anything large.
@@ -58,6 +86,8 @@ pub struct Presence {
     pub committed: Position,
     /// The seats of a bank that has been created and has never voted, for blank replicas to copy.
     pub founding: Option<Seating>,
+    /// The seats whose disks it has been told are gone.
+    pub gone: BTreeSet<Address>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -124,6 +154,21 @@ const KINDS: [(Kind, MessageType); 8] = [
     (Kind::AskVote, MessageType::MsgRequestVote),
     (Kind::Vote, MessageType::MsgRequestVoteResponse),
 ];
+
+impl Declaration {
+    /// The frame to send to each replica of the bank.
+    pub fn encode(&self) -> Bytes {
+        codec::encode(&Frame::Gone(Declaration { bank: self.bank, address: self.address.clone() }))
+    }
+}
+
+impl Seat {
+    /// Reads a replica's answer to a [`Declaration`].
+    pub fn decode(frame: &[u8]) -> Option<Seat> {
+        let Ok(Answer::Seat(seat)) = codec::decode(frame) else { return None };
+        Some(seat)
+    }
+}
 
 impl Name {
     /// Whether both serve the same creation of the same bank, as far as either knows.

@@ -12,6 +12,11 @@ fn nothing_committed_is_lost_and_the_bank_recovers() {
 }
 
 #[test]
+fn nor_when_processes_resume_leaders_hand_over_and_disks_are_declared_gone() {
+    for_each_seed(150, |seed| drop(storm_with(seed, Some(fastrand::Rng::with_seed(seed << 1)))));
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 0..10 {
         assert_eq!(storm(seed), storm(seed));
@@ -41,10 +46,16 @@ fn garbled_frames_crash_no_replica() {
 
 /// Returns what was committed.
 fn storm(seed: u64) -> Vec<u64> {
+    storm_with(seed, None)
+}
+
+/// With `operator`, machines keep marks, and it draws what an operator and the planner do.
+fn storm_with(seed: u64, mut operator: Option<fastrand::Rng>) -> Vec<u64> {
     let mut rng = fastrand::Rng::with_seed(!seed);
     let seats = [1, 3, 3, 3, 5, 5][rng.usize(..6)];
     let count = seats + rng.usize(..3);
     let mut cluster = Cluster::new(seed, seats, count - seats);
+    cluster.keeps_marks = operator.is_some();
     cluster.settings.replace_after = ms(rng.u64(200..3000));
     cluster.settings.snapshot_after_bytes = [300, 4000, 1 << 20][rng.usize(..3)];
     cluster.max_delay = ms([1, 5, 40][rng.usize(..3)]);
@@ -60,6 +71,17 @@ fn storm(seed: u64) -> Vec<u64> {
             *bad &= !(is_seated && machine.disk.unsynced() == 0);
         }
         let n = cluster.leader().filter(|_| rng.u8(..3) == 0).unwrap_or(rng.usize(..count));
+        if let Some(operator) = &mut operator {
+            match operator.u8(..6) {
+                0 => cluster.hand_over(n),
+                1 | 2 => {
+                    let other = operator.usize(..count);
+                    cluster.kill(other);
+                    cluster.start(other);
+                }
+                _ => {}
+            }
+        }
         match rng.u8(..20) {
             0 => cluster.kill(n),
             1 => cluster.power_off(n),
@@ -73,10 +95,22 @@ fn storm(seed: u64) -> Vec<u64> {
                 // Before the first entry, the creation itself is on one disk only.
                 if others_bad < seats / 2 && !cluster.history.is_empty() {
                     bad[n] = true;
-                    cluster.power_off(n);
+                    let how = operator.as_mut().map_or(0, |operator| operator.u8(..3));
+                    // A disk can be swapped while its machine stays up.
+                    if how > 0 {
+                        cluster.kill(n)
+                    } else {
+                        cluster.power_off(n)
+                    }
                     cluster.machines[n].disk =
                         MemoryDisk::new(rng.choice(&backups[n]).unwrap().clone());
-                    cluster.start(n);
+                    if how == 2 {
+                        cluster.machines[n].disk = MemoryDisk::default();
+                        cluster.run(ms(50));
+                        cluster.declare_gone(n, &[rng.usize(..3 * count)]);
+                    } else {
+                        cluster.start(n);
+                    }
                 }
             }
             8 => backups[n].push(cluster.machines[n].disk.saved.clone()),

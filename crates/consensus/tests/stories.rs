@@ -51,6 +51,62 @@ fn a_leader_stays_and_drops_nothing_if_its_successor_is_behind() {
 }
 
 #[test]
+fn with_a_minority_off_any_process_may_restart() {
+    for_many_banks(|mut cluster, seats| {
+        cluster.keeps_marks = true;
+        (0..seats / 2).for_each(|n| cluster.power_off(n));
+        for n in seats / 2..seats {
+            cluster.expect_progress(ms(1500));
+            cluster.kill(n);
+            cluster.start(n);
+        }
+        cluster.expect_progress(ms(1500));
+    });
+}
+
+#[test]
+fn a_disk_that_is_swapped_while_its_machine_stays_up_gets_no_vote() {
+    for_many_banks(|mut cluster, seats| {
+        cluster.keeps_marks = true;
+        let n = cluster.rng.usize(seats / 2..seats);
+        (0..seats / 2).for_each(|n| cluster.power_off(n));
+        let old = cluster.machines[n].disk.saved.clone();
+        cluster.expect_progress(ms(1500));
+        cluster.run(ms(100));
+        cluster.restart_on(n, old);
+        cluster.run(ms(100));
+        let committed = cluster.history.len();
+        cluster.run(ms(3000));
+        assert_eq!((cluster.history.len(), cluster.leader()), (committed, None));
+    });
+}
+
+#[test]
+fn a_spare_takes_over_once_every_survivor_is_told_that_the_disk_is_gone() {
+    for seed in 0..30 {
+        let mut cluster = healthy(seed, 3, 1);
+        (0..4).for_each(|n| cluster.power_off(n));
+        (1..4).for_each(|n| cluster.start(n));
+        cluster.run(ms(500));
+        cluster.declare_gone(0, &[1 + seed as usize % 2]);
+        assert_eq!(cluster.run_until(ms(5000), |c| c.leader().is_some()), None);
+        cluster.declare_gone(0, &[]);
+        cluster.expect_health(3, ms(1000));
+    }
+}
+
+#[test]
+fn no_declaration_makes_a_minority_of_the_disks_enough() {
+    let mut cluster = healthy(1, 3, 2);
+    (0..2).for_each(|n| cluster.kill(n));
+    cluster.run(ms(1500));
+    (0..2).for_each(|n| cluster.declare_gone(n, &[]));
+    assert_eq!(cluster.run_until(ms(5000), |c| c.leader().is_some()), None);
+    let lost = Need::LostDisks(vec![address(0), address(1)]);
+    assert_eq!(cluster.process(2).consensus.need(), Some(lost));
+}
+
+#[test]
 fn a_bank_comes_back_from_a_power_loss_with_one_old_disk() {
     for_many_banks(|mut cluster, seats| {
         let n = cluster.rng.usize(..seats);

@@ -137,7 +137,11 @@ impl Wait {
                 "start its other replicas with {start} or, if the bank is new, run \
                  `allback bank create --bank {bank} --dir DIR --peers ADDRS`"
             ),
-            Need::Replicas(_) => format!("run {start} there, if need be on an empty folder"),
+            Need::Replicas(absent) => format!(
+                "run {start} there or, if the disk is gone for good, \
+                 `allback bank disk-gone {} --bank {bank} --peers OTHER-REPLICAS`",
+                absent.first().map_or("ADDR", String::as_str)
+            ),
             Need::RightFolder(_) => format!("run {start} there, on this bank's or an empty folder"),
             Need::LostDisks(_) => format!("bring back one of their disks, and run {start} on it"),
             Need::Worker(_) => "start a worker that matches, or run `allback cancel JOB`".into(),

@@ -8,6 +8,7 @@ use allback_consensus::{BadSeats, Diverged};
 use allback_net::NetError;
 use allback_protocol::BankId;
 use allback_protocol::codec::Malformed;
+use allback_protocol::wait::Wait;
 
 /// Why a replica could not start, or had to stop.
 #[derive(Debug, thiserror::Error)]
@@ -46,6 +47,15 @@ pub enum Error {
     /// Only the first bank can start without knowing another.
     #[error("bank {0} needs the addresses of the first bank: give them with --join")]
     NeedsJoin(BankId),
+    /// A disk was declared gone whose replica runs.
+    #[error("the replica at {0} answers, so its disk is not gone")]
+    NotGone(String),
+    /// A disk was declared gone at an address that the bank does not count on.
+    #[error("the bank has no seat at {0}: it is misspelled, or a spare has taken over already")]
+    NoSeat(String),
+    /// Declaring a disk gone was not enough.
+    #[error("the bank still cannot go on: {0}")]
+    Leaderless(Box<Wait>),
     /// A bank cannot be created with these addresses.
     #[error(transparent)]
     Seats(#[from] BadSeats),

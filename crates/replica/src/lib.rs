@@ -18,6 +18,8 @@ mod bridge;
 mod error;
 mod folder;
 mod fork;
+mod gone;
+mod mark;
 mod options;
 mod replication;
 mod surveys;
@@ -30,7 +32,8 @@ use allback_protocol::BankId;
 pub use bridge::{Bridge, Request};
 pub use error::Error;
 pub use folder::Folder;
-pub use options::{CreateOptions, Options};
+pub use gone::{Succession, declare_gone};
+pub use options::{CreateOptions, GoneOptions, Options};
 pub use replication::{Outputs, Replication};
 
 /// Runs a replica until SIGTERM or SIGINT, or until it cannot go on.

@@ -68,3 +68,22 @@ pub struct CreateOptions {
     )]
     pub peers: Vec<Address>,
 }
+
+/// Which replica's disk is gone, and whom to tell.
+#[derive(Clone, Debug, clap::Args)]
+#[group(id = "gone")]
+pub struct GoneOptions {
+    /// The address of the replica whose disk is gone for good
+    #[arg(value_name = "ADDR")]
+    pub address: Address,
+    /// Which bank it is of. The first is 0
+    #[arg(long, env = "ALLBACK_BANK", default_value_t = 0, value_name = "N")]
+    pub bank: u16,
+    /// The addresses of all the bank's other replicas
+    #[arg(long, env = "ALLBACK_PEERS", value_delimiter = ',', required = true)]
+    #[arg(value_name = "ADDRS")]
+    pub peers: Vec<Address>,
+    /// The folder with the cluster's credentials. Without it, only loopback is allowed
+    #[arg(long, env = "ALLBACK_CREDENTIALS", value_name = "DIR")]
+    pub credentials: Option<PathBuf>,
+}

@@ -14,6 +14,7 @@ use allback_protocol::wait::Wait;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
+use crate::mark::MarkFile;
 use crate::turns::{self, Alarm};
 use crate::{Error, Folder, Options, Request, random};
 
@@ -42,6 +43,7 @@ const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 /// The consensus thread.
 struct Driver {
     consensus: Consensus,
+    mark_file: Option<MarkFile>,
     started: Instant,
     listener: Listener,
     hub: Hub,
@@ -67,16 +69,25 @@ impl Replication {
         }
         let replace_after = Duration::from_millis(options.replace_after_ms);
         let bank = BankId(options.bank);
-        let config = Config {
+        let mut config = Config {
             bank,
             address,
             domain: options.domain.clone().unwrap_or_else(allback_net::host_name),
             peers: options.peers.clone(),
             seed: random(),
+            mark: None,
             settings: Settings { replace_after, ..Settings::default() },
         };
         tracing::info!(dir = %options.dir.display(), "reading the data folder");
         let (folder, saved) = Folder::open(&options.dir, config.bank)?;
+        let mark_file = MarkFile::open(&options.dir, &config.address)
+            .inspect_err(|error| {
+                tracing::warn!(
+                    "this replica will have no vote for a moment after each restart: {error}"
+                );
+            })
+            .ok();
+        config.mark = mark_file.as_ref().and_then(MarkFile::stored);
 
         let (requests, requests_in) = unbounded_channel();
         let (outputs_out, queue) = unbounded_channel();
@@ -96,6 +107,7 @@ impl Replication {
             listener.serve_on(Service::Bank, tellers_runtime);
             let driver = Driver {
                 consensus: Consensus::new(config, saved, Duration::ZERO),
+                mark_file,
                 started: Instant::now(),
                 listener,
                 hub: Hub::new(Service::Consensus, security),
@@ -205,7 +217,11 @@ impl Driver {
             // If the disk thread has stopped, its error is on its way here.
             let _ = self.writes.send(writes);
         }
-        while let Some(output) = self.consensus.poll_output() {
+        let outputs: Vec<_> = std::iter::from_fn(|| self.consensus.poll_output()).collect();
+        let commands: Vec<_> = std::iter::from_fn(|| self.consensus.poll_link()).collect();
+        // Both may vouch for something that the next process must not forget.
+        self.mark_file.as_mut().map_or(Ok(()), |file| file.store(self.consensus.mark()))?;
+        for output in outputs {
             match &output {
                 Output::Apply(entry) => _ = self.unapplied_bytes.fetch_add(entry.len(), Relaxed),
                 Output::Need(need) => {
@@ -216,9 +232,7 @@ impl Driver {
             let _ = self.outputs.send(Ok(output));
         }
         self.consensus.set_congested(self.unapplied_bytes.load(Relaxed) > MAX_UNAPPLIED_BYTES);
-        while let Some(command) = self.consensus.poll_link() {
-            self.hub.execute(command);
-        }
+        commands.into_iter().for_each(|command| self.hub.execute(command));
         self.consensus.halted().map_or(Ok(()), |diverged| Err(diverged.clone().into()))
     }
 

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use allback::ClientOptions;
 use allback_monitor::Monitor;
-use allback_replica::CreateOptions;
+use allback_replica::{CreateOptions, GoneOptions, Succession};
 use anyhow::Result;
 use serde_json::json;
 
@@ -14,6 +14,7 @@ use crate::output::Output;
 
 pub enum BankArgs {
     Create(CreateOptions),
+    DiskGone(GoneOptions),
     Run(allback_replica::Options),
 }
 
@@ -23,7 +24,10 @@ impl clap::Args for BankArgs {
     fn augment_args(command: clap::Command) -> clap::Command {
         let create = CreateOptions::augment_args(clap::Command::new("create"))
             .about("Create a bank, once, in the folder of one of its replicas");
+        let disk_gone = GoneOptions::augment_args(clap::Command::new("disk-gone"))
+            .about("Declare a replica's disk gone for good, so that the bank goes on without it");
         allback_replica::Options::augment_args(command)
+            .subcommand(disk_gone)
             .subcommand(create)
             .args_conflicts_with_subcommands(true)
             .subcommand_negates_reqs(true)
@@ -37,6 +41,9 @@ impl clap::Args for BankArgs {
 impl clap::FromArgMatches for BankArgs {
     fn from_arg_matches(matches: &clap::ArgMatches) -> Result<Self, clap::Error> {
         match matches.subcommand() {
+            Some(("disk-gone", gone)) => {
+                GoneOptions::from_arg_matches(gone).map(BankArgs::DiskGone)
+            }
             Some((_, create)) => CreateOptions::from_arg_matches(create).map(BankArgs::Create),
             None => allback_replica::Options::from_arg_matches(matches).map(BankArgs::Run),
         }
@@ -68,6 +75,16 @@ pub fn bank(args: BankArgs, out: Output) -> Result<Exit> {
             let CreateOptions { dir, bank, .. } = options;
             let text = format!("Created bank {bank} in {}. Now start each replica.", dir.display());
             out.print(json!({ "bank": bank, "dir": dir }), text)?;
+        }
+        BankArgs::DiskGone(options) => {
+            let is_taken = allback_replica::declare_gone(&options)? == Succession::Taken;
+            let GoneOptions { address, bank, .. } = options;
+            let seat = match is_taken {
+                true => "A spare has its seat",
+                false => "No spare has its seat yet: start one, unless one is catching up",
+            };
+            let text = format!("Bank {bank} goes on without {address}. {seat}.");
+            out.print(json!({ "bank": bank, "gone": address, "replaced": is_taken }), text)?;
         }
         BankArgs::Run(options) => {
             allow_many_files();

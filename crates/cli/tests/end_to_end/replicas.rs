@@ -1,7 +1,8 @@
 //! Banks whose replicas are started and stopped one by one, as on separate machines.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::fs;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
@@ -43,6 +44,62 @@ fn a_bank_without_a_leader_says_what_it_waits_for_even_if_it_is_the_first() {
 }
 
 #[test]
+fn with_one_replica_off_the_others_may_restart_but_not_on_an_old_disk() {
+    let turn = Turn::take();
+    let mut site = Site::start(&turn, 1);
+    let _workers = [0, 1, 2].map(|n| site.worker(n));
+    let (client, old) = (connect(&site.join()), turn.path("old"));
+    let _load = Process::start(&mut site.command("bench chain --depth 1000000000"));
+    site.stop(0, 0);
+    for round in 0..10 {
+        let logged = total(&client, |bank| bank.totals.tasks_logged);
+        site.stop(0, 1 + round % 2);
+        if round == 0 {
+            copy(&site.dir(0, 1), &old);
+        }
+        site.run(0, 1 + round % 2);
+        assert_eq!(site.ask("status").code, Some(0));
+        eventually("tasks run", || total(&client, |bank| bank.totals.tasks_logged) > logged + 20);
+    }
+
+    let job = client.submit_json("saved", "unknown", "0").unwrap();
+    site.stop(0, 1);
+    fs::remove_dir_all(site.dir(0, 1)).unwrap();
+    copy(&old, &site.dir(0, 1));
+    site.run(0, 1);
+    site.expect_wait("status --connect-timeout 2s", "replicas");
+    site.run(0, 0);
+    assert_eq!(client.job("saved").unwrap().id(), job.id());
+}
+
+#[test]
+fn one_command_has_a_spare_take_over_from_a_disk_that_is_gone() {
+    let turn = Turn::take();
+    let mut site = Site::start(&turn, 1);
+    let client = connect(&site.join());
+    let job = client.submit_json("saved", "unknown", "0").unwrap();
+    let command = format!("bank disk-gone {} --json --peers {}", site.addresses[0][0], site.join());
+    site.ask(&command).assert_error("its disk is not gone");
+
+    (0..3).for_each(|seat| site.stop(0, seat));
+    site.addresses[0].push(free_address());
+    // Elsewhere, a folder is as after a restart of its machine: nothing shows that it is not old.
+    site.generation += 1;
+    for seat in 1..3 {
+        copy(&turn.path(&format!("bank-0-{seat}-0")), &site.dir(0, seat));
+    }
+    (1..4).for_each(|seat| site.run(0, seat));
+    let wait = site.expect_wait("status --connect-timeout 2s", "replicas");
+    let remedy = format!("`allback bank disk-gone {}", site.addresses[0][0]);
+    assert!(wait["remedy"].as_str().unwrap().contains(&remedy), "{wait}");
+
+    assert_eq!(site.ask(&command).json()["replaced"], true);
+    site.ask(&command).assert_error("has no seat at");
+    site.stop(0, 1);
+    assert_eq!(client.job("saved").unwrap().id(), job.id());
+}
+
+#[test]
 fn leaders_end_up_spread_evenly_and_stay_put() {
     let turn = Turn::take();
     let machines = if full_size() { 10 } else { 3 };
@@ -78,6 +135,10 @@ fn leaders_end_up_spread_evenly_and_stay_put() {
     assert_eq!(total(&client, |bank| bank.totals.fenced), 0);
 }
 
+fn copy(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}
+
 fn host(address: &str) -> String {
     address.split_once(':').unwrap().0.into()
 }
@@ -88,6 +149,8 @@ struct Site<'a> {
     /// By bank and seat.
     addresses: Vec<Vec<String>>,
     running: BTreeMap<(usize, usize), Process>,
+    /// Names the data folders in use.
+    generation: u32,
 }
 
 impl<'a> Site<'a> {
@@ -97,7 +160,7 @@ impl<'a> Site<'a> {
 
     fn at(turn: &'a Turn, addresses: Vec<Vec<String>>) -> Site<'a> {
         let banks = addresses.len();
-        let mut site = Site { turn, addresses, running: BTreeMap::new() };
+        let mut site = Site { turn, addresses, running: BTreeMap::new(), generation: 0 };
         for bank in 0..banks {
             let peers = site.addresses[bank].join(",");
             let mut create = allback(&format!("bank create --bank {bank} --peers {peers} --dir"));
@@ -114,7 +177,7 @@ impl<'a> Site<'a> {
     }
 
     fn dir(&self, bank: usize, seat: usize) -> PathBuf {
-        self.turn.path(&format!("bank-{bank}-{seat}"))
+        self.turn.path(&format!("bank-{bank}-{seat}-{}", self.generation))
     }
 
     fn run(&mut self, bank: usize, seat: usize) {
@@ -132,7 +195,7 @@ impl<'a> Site<'a> {
 
     fn worker(&self, n: usize) -> Process {
         let mut command = self.command(&format!("worker --slots 2 --domain d{n} --dir"));
-        Process::start(command.arg(self.turn.path(&format!("worker-{n}"))))
+        Process::start(command.arg(self.turn.path(&format!("worker-{n}-{}", self.generation))))
     }
 
     fn command(&self, args: &str) -> Command {

@@ -3,6 +3,7 @@
 mod clock;
 mod divergence;
 mod election;
+mod gone;
 mod hand_over;
 mod letters;
 mod ready;
@@ -11,19 +12,19 @@ mod seats;
 mod snapshots;
 mod writes;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use allback_protocol::link::{Address, LinkCommand, LinkEvent, Time};
 use bytes::Bytes;
-use raft::{RawNode, StateRole};
+use raft::{INVALID_ID, RawNode, StateRole};
 
 use self::clock::{Clock, TICK};
 use self::writes::Disk;
 use crate::log::Log;
 use crate::peers::{News, Peers};
 use crate::seating::{FIRST_REAL_ID, Id, Seating};
-use crate::wire::{Name, Presence};
-use crate::{Config, Diverged, Entry, Output, Position, Saved, Term, Write};
+use crate::wire::{Answer, Name, Presence};
+use crate::{Append, Config, Diverged, Entry, Mark, Output, Position, Saved, Term, Write};
 
 /// One replica's part in keeping a bank's log.
 ///
@@ -47,6 +48,8 @@ pub struct Consensus {
     hand_over: Option<hand_over::HandOver>,
     roll_call: roll_call::RollCall,
     seats: seats::Seats,
+    /// The seats whose disks an operator has declared gone.
+    gone: BTreeSet<Address>,
     snapshots: snapshots::Snapshots,
     disk: Disk,
     outputs: VecDeque<Output>,
@@ -73,9 +76,22 @@ impl Consensus {
     pub fn new(config: Config, saved: Saved, now: Time) -> Consensus {
         assert!(saved.is_whole(), "a log with gaps must be refused when it is read");
         let mut rng = fastrand::Rng::with_seed(config.seed);
-        let id = rng.u64(FIRST_REAL_ID..);
-        let Saved { term, commit, snapshot, entries } = saved;
+        let mark = config.mark.filter(|mark| mark.fits(&saved));
+        let id = mark.map_or_else(|| rng.u64(FIRST_REAL_ID..), |mark| mark.id);
+        let Saved { term: saved_term, commit, snapshot, entries } = saved;
         let applied = snapshot.as_ref().map_or(Position::default(), |s| s.position);
+        let last = entries.last().map_or(applied, |entry| entry.position);
+        let term = saved_term.max(last.term).max(mark.map_or(0, |mark| mark.term));
+        let vote = mark.filter(|mark| mark.term == term).map_or(INVALID_ID, |mark| mark.vote);
+        let mut disk = Disk { term: saved_term, last, ..Disk::default() };
+        if mark.is_some() {
+            tracing::info!(
+                "this replica has forgotten nothing since it last ran, and keeps its vote"
+            );
+            // The last process may have been killed before its term reached the disk.
+            disk.term = term;
+            disk.write(Write::Append(Append { term, commit, entries: Vec::new() }));
+        }
         // Raft's own election timeout is not seeded, so it is set to never and we keep our own.
         let raft_config = raft::Config {
             id,
@@ -91,7 +107,7 @@ impl Consensus {
             max_inflight_msgs: MAX_APPENDS_IN_FLIGHT,
             ..Default::default()
         };
-        let log = Log::new(term, commit, applied, entries);
+        let log = Log::new(term, vote, commit, applied, entries);
         let logger = slog::Logger::root(slog::Discard, slog::o!());
         let node = RawNode::new(&raft_config, log, &logger).expect("the settings are valid");
         let name = Name { bank: config.bank, lineage: None, address: config.address.clone(), id };
@@ -105,6 +121,7 @@ impl Consensus {
                 last: applied,
                 committed: applied,
                 founding: None,
+                gone: BTreeSet::new(),
             }),
             clock: Clock { now: Time::ZERO, outside: now, tick_at: TICK },
             applied,
@@ -113,10 +130,11 @@ impl Consensus {
             election: Default::default(),
             complaint: Default::default(),
             hand_over: None,
-            roll_call: Default::default(),
+            roll_call: roll_call::RollCall::new(mark.map_or(0, |mark| mark.promised)),
             seats: Default::default(),
+            gone: BTreeSet::new(),
             snapshots: snapshots::Snapshots::new(&mut rng),
-            disk: Disk { term, ..Disk::default() },
+            disk,
             outputs: VecDeque::new(),
             is_congested: false,
             is_dirty: true,
@@ -140,6 +158,10 @@ impl Consensus {
         match self.peers.handle_link(event, self.clock.now) {
             _ if self.diverged.is_some() => {}
             Some(News::Letter(from, message)) => self.handle_letter(from, message),
+            Some(News::Gone(link, address)) => {
+                let seat = self.declare_gone(&address);
+                self.peers.answer(link, &Answer::Seat(seat));
+            }
             Some(News::About(address)) => {
                 self.is_stirred = true;
                 self.check_leader_is_there(&address);
@@ -222,6 +244,18 @@ impl Consensus {
         self.clock.outside + pending.fold(due, Time::min).saturating_sub(self.clock.now)
     }
 
+    /// All that has been vouched for so far. Keep it before passing on what has been polled.
+    pub fn mark(&self) -> Mark {
+        Mark {
+            id: self.id(),
+            lineage: self.seating.lineage,
+            term: self.term(),
+            vote: self.node.raft.vote,
+            promised: self.roll_call.promised(),
+            last: self.disk.last,
+        }
+    }
+
     /// Why the replica has stopped for good, if it has.
     pub fn halted(&self) -> Option<&Diverged> {
         self.diverged.as_ref()
@@ -240,6 +274,7 @@ impl Consensus {
         self.drain_raft();
         // In calm times this runs once a tick, and not for every entry.
         while std::mem::take(&mut self.is_stirred) || self.is_unsettled() {
+            self.review_gone();
             self.peers.announce(self.presence());
             self.keep_links();
             self.check_nothing_is_lost();
@@ -287,6 +322,7 @@ impl Consensus {
             last,
             committed: self.committed(),
             founding: (self.term() == 1 && lineage.is_some()).then(|| self.seating.clone()),
+            gone: self.gone.clone(),
         }
     }
 

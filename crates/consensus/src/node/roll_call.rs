@@ -13,6 +13,8 @@
 //! 4. With every answer in, the caller leads. Its first entry gives the seats to those who
 //!    answered, and is committed by a majority of them.
 //!
+//! A seat whose disk an operator has declared gone is left out, and stays vacant (`gone.rs`).
+//!
 //! `models/src/restart.rs` checks this rule, and shows what goes wrong without each part.
 
 use std::collections::BTreeSet;
@@ -24,14 +26,13 @@ use raft::INVALID_ID;
 
 use super::Consensus;
 use super::writes::Held;
-use crate::seating::{Id, Replica, Seating};
+use crate::seating::{FIRST_REAL_ID, Id, Replica, Seating};
 use crate::wire::{Message, Presence};
 use crate::{Entry, Position, Term};
 
 /// How long an ordinary election gets, if it looks possible, before a roll call is held anyway.
 const LAST_RESORT: Duration = Duration::from_millis(1500);
 
-#[derive(Default)]
 pub struct RollCall {
     /// The term of the last roll call that this process answered or held.
     promised: Term,
@@ -58,8 +59,11 @@ impl Consensus {
             let addresses: BTreeSet<_> = roll.seated().map(|seat| &seat.address).collect();
             addresses.into_iter().filter(|address| test(address)).cloned().collect()
         };
-        let is_blank = |address: &Address| self.peers.at(address).is_some_and(|there| there.blank);
-        let absent = seats(&|address| self.peers.at(address).is_none());
+        let is_blank = |address: &Address| {
+            self.peers.at(address).map_or(self.gone.contains(address), |there| there.blank)
+        };
+        let absent =
+            seats(&|address| self.peers.at(address).is_none() && !self.is_left_out(address, &roll));
         if roll.voters.is_empty() {
             Some(Need::Data)
         } else if let Some(address) = absent.iter().find(|address| self.peers.is_foreign(address)) {
@@ -95,7 +99,11 @@ impl Consensus {
 
     /// False if so many of these ids have been succeeded that the rest can never be a majority.
     pub(super) fn may_have_quorum(&self, seating: &Seating) -> bool {
-        seating.has_quorum(|r| self.peers.at(&r.address).is_none_or(|there| there.name.id == r.id))
+        seating.has_quorum(|r| {
+            self.peers
+                .at(&r.address)
+                .map_or(!self.gone.contains(&r.address), |there| there.name.id == r.id)
+        })
     }
 
     /// Begins, ends or abandons a roll call, as needed. Returns whether one is under way.
@@ -104,7 +112,7 @@ impl Consensus {
         let call = self.roll_call.call.take().filter(|call| call.term == self.term());
         match call {
             Some(call) if call.unanswered.is_empty() => self.win_roll_call(&call.seating),
-            Some(call) if !is_overdue && call.seating.seated().all(is_there) => {
+            Some(call) if !is_overdue && call.seating.held().all(is_there) => {
                 self.roll_call.call = Some(call);
             }
             _ => return self.consider_roll_call(),
@@ -173,7 +181,7 @@ impl Consensus {
             return false;
         }
         let seating = Seating { roll_call: term, ..self.reseat(roll) };
-        let unanswered = seating.seated().map(|r| r.id).filter(|&id| id != self.id()).collect();
+        let unanswered = seating.held().map(|r| r.id).filter(|&id| id != self.id()).collect();
         tracing::info!(term, "holding a roll call");
         self.promise(term, self.id());
         self.roll_call.call = Some(Call { term, seating, unanswered });
@@ -185,8 +193,8 @@ impl Consensus {
 
     /// Who is at each seat, if all answer, none has a leader and enough of them have data.
     fn all_present(&self, roll: &Seating) -> Option<Vec<&Presence>> {
-        let present: Vec<_> =
-            roll.seated().map(|r| self.peers.at(&r.address)).collect::<Option<_>>()?;
+        let called = roll.seated().filter(|r| !self.is_left_out(&r.address, roll));
+        let present: Vec<_> = called.map(|r| self.peers.at(&r.address)).collect::<Option<_>>()?;
         let has_data = |r: &Replica| self.peers.at(&r.address).is_some_and(|there| !there.blank);
         // In a new bank, wait until all have the first entry: they cannot copy it once we vote.
         let enough_data =
@@ -195,10 +203,19 @@ impl Consensus {
             .then_some(present)
     }
 
+    /// Whether we and all who answer at a seat have been told that the disk at `address` is gone.
+    fn is_left_out(&self, address: &Address, roll: &Seating) -> bool {
+        let mut present = roll.seated().filter_map(|r| self.peers.at(&r.address));
+        self.gone.contains(address) && present.all(|there| there.gone.contains(address))
+    }
+
     /// Gives each seat to the process that is there now.
     fn reseat(&self, mut seating: Seating) -> Seating {
         for seat in seating.voters.iter_mut().chain(&mut seating.outgoing) {
-            *seat = self.peers.at(&seat.address).expect("all are present").into();
+            match self.gone.iter().position(|address| *address == seat.address) {
+                Some(nth) => seat.id = FIRST_REAL_ID - 1 - nth as Id,
+                None => *seat = self.peers.at(&seat.address).expect("all are present").into(),
+            }
         }
         seating.learners.clear();
         if !seating.is_seated(self.id()) {
@@ -230,6 +247,14 @@ impl Consensus {
 }
 
 impl RollCall {
+    pub fn new(promised: Term) -> RollCall {
+        RollCall { promised, possible_since: None, call: None }
+    }
+
+    pub fn promised(&self) -> Term {
+        self.promised
+    }
+
     pub fn cancel(&mut self) {
         (self.call, self.possible_since) = (None, None);
     }

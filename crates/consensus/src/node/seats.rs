@@ -1,7 +1,8 @@
 //! How a leader keeps the bank's seats filled.
 //!
 //! A seat needs a *successor* when another process answers at its address, or when nothing has for
-//! a long time and there is a spare. The successor becomes a learner, catches up, and takes the seat
+//! a long time, or its disk is declared gone, and there is a spare.
+//! The successor becomes a learner, catches up, and takes the seat
 //! by joint consensus. Each of these steps needs a majority of the old voters, so a deposed leader
 //! cannot take any.
 
@@ -164,7 +165,8 @@ impl Consensus {
             return (there.name.id != holder.id).then(|| there.into());
         }
         let silent_since = self.peers.seen_at(&holder.address).max(self.seats.leading_since);
-        if self.clock.now < silent_since + self.config.settings.replace_after {
+        let is_awaited = self.clock.now < silent_since + self.config.settings.replace_after;
+        if is_awaited && !self.gone.contains(&holder.address) {
             return None;
         }
         // A spare must not leave the bank in fewer failure domains than before.

@@ -6,7 +6,7 @@ use allback_protocol::link::Time;
 
 use crate::seating::Id;
 use crate::wire::Message;
-use crate::{Term, Write};
+use crate::{Position, Term, Write};
 
 /// The writes on their way to the disk, and what waits for them.
 #[derive(Default)]
@@ -20,17 +20,27 @@ pub struct Disk {
     pub term: Term,
     /// Each is released once `written` reaches its number.
     pub held: VecDeque<(u64, Held)>,
+    /// The end of the log that is durable.
+    pub last: Position,
 }
 
 pub enum Held {
     Ready(u64),
+    /// The log on disk now ends here.
+    Last(Position),
     Letter(Id, Message),
 }
 
 impl Disk {
     pub fn write(&mut self, write: Write) {
+        let last = match &write {
+            Write::Append(append) => append.entries.last().map(|entry| entry.position),
+            Write::Install(snapshot) => Some(snapshot.position),
+            Write::Compact(_) => None,
+        };
         self.queue.push_back(write);
         self.issued += 1;
+        self.held.extend(last.map(|last| (self.issued, Held::Last(last))));
     }
 
     /// Holds something back until every write so far is durable.

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use allback_consensus::{Config, Consensus, MemoryDisk, Output, Saved, Settings, Term};
+use allback_consensus::{Config, Consensus, Mark, MemoryDisk, Output, Saved, Settings, Term};
 use allback_protocol::link::{LinkCommand, LinkEvent, LinkId, Time};
 use allback_protocol::{BankId, codec};
 use bytes::Bytes;
@@ -22,6 +22,8 @@ pub struct Cluster {
     pub cuts: BTreeSet<(usize, usize)>,
     pub settings: Settings,
     pub max_delay: Duration,
+    /// Whether machines keep a [`Mark`] from one process to the next.
+    pub keeps_marks: bool,
     /// Whether leaders propose.
     pub busy: bool,
     /// Whether a replica may halt, because the test destroys more than a bank can bear.
@@ -44,6 +46,7 @@ pub struct Machine {
     pub domain: String,
     pub paused: bool,
     pub sync_time: Duration,
+    mark: Option<Mark>,
     synced_at: Time,
     starts: u64,
 }
@@ -90,6 +93,7 @@ impl Cluster {
                 replace_after: ms(3000),
             },
             max_delay: ms(2),
+            keeps_marks: false,
             busy: true,
             may_halt: false,
             history: Vec::new(),
@@ -122,6 +126,7 @@ impl Cluster {
             domain: machine.domain.clone(),
             peers,
             seed: self.rng.u64(..),
+            mark: machine.mark.filter(|_| self.keeps_marks),
             settings: self.settings.clone(),
         };
         (machine.starts, machine.paused) = (machine.starts + 1, false);
@@ -137,7 +142,9 @@ impl Cluster {
 
     /// Ends a process. Its links close.
     pub fn kill(&mut self, n: usize) {
+        let mark = self.machines[n].mark;
         self.power_off(n);
+        self.machines[n].mark = mark;
         for link in &mut self.links {
             for side in (0..2).filter(|&side| link.ends[side].machine == n).collect::<Vec<_>>() {
                 link.close(side, self.now);
@@ -148,7 +155,7 @@ impl Cluster {
     /// Ends a process without a word to its peers. Some of its last writes are lost.
     pub fn power_off(&mut self, n: usize) {
         let machine = &mut self.machines[n];
-        machine.process = None;
+        (machine.process, machine.mark) = (None, None);
         machine.disk.sync(self.rng.usize(..=machine.disk.unsynced()));
         machine.disk.crash();
     }
@@ -165,6 +172,14 @@ impl Cluster {
         let Some(leader) = self.leader() else { return };
         let process = self.machines[leader].process.as_mut().unwrap();
         process.consensus.hand_over(process.leads.unwrap(), &address(to));
+    }
+
+    /// Tells the replicas that run, except those in `but`, that a machine's disk is gone.
+    pub fn declare_gone(&mut self, gone: usize, but: &[usize]) {
+        let told = self.machines.iter_mut().enumerate().filter(|(n, _)| !but.contains(n));
+        for process in told.filter_map(|(_, machine)| machine.process.as_mut()) {
+            process.consensus.declare_gone(&address(gone));
+        }
     }
 
     pub fn isolate(&mut self, n: usize) {
@@ -350,6 +365,7 @@ impl Cluster {
         }
         let start = Some(machine.starts);
         let commands: Vec<_> = std::iter::from_fn(|| process.consensus.poll_link()).collect();
+        machine.mark = Some(process.consensus.mark());
         let machines: BTreeMap<_, _> =
             match commands.iter().any(|c| matches!(c, LinkCommand::Dial(..))) {
                 true => (0..self.machines.len()).map(|n| (address(n), n)).collect(),

@@ -1,0 +1,42 @@
+//! An operator's word that a replica's disk is gone for good.
+//!
+//! A roll call then leaves that seat out, as if a blank replica had answered there, and a leader
+//! gives it to a spare at once. The word is kept only in memory, and counts only in a roll call all
+//! of whose members have it. Otherwise it could outlive its truth: the seat may be filled again, and
+//! its new disk be the only one that has an entry which a member has since forgotten.
+
+use allback_protocol::link::Address;
+
+use super::Consensus;
+use crate::Seat;
+
+impl Consensus {
+    /// Takes an operator's word that the disk of the replica at `address` is gone for good.
+    pub fn declare_gone(&mut self, address: &Address) -> Seat {
+        if self.peers.at(address).is_some() {
+            return Seat::Answers;
+        }
+        let has_seat = self.roll().seated().any(|seat| seat.address == *address);
+        if has_seat {
+            if self.gone.insert(address.clone()) {
+                tracing::warn!("an operator has declared the disk at {address} gone");
+            }
+            (self.is_dirty, self.is_stirred) = (true, true);
+        }
+        match (self.leader_address(), has_seat) {
+            (None, _) => Seat::NoLeader(self.need()),
+            (Some(_), true) => Seat::Vacant,
+            (Some(_), false) => Seat::NoneThere,
+        }
+    }
+
+    /// Forgets the word once a replica answers at that address, or a spare has its seat.
+    pub(super) fn review_gone(&mut self) {
+        if !self.gone.is_empty() {
+            let roll = self.roll();
+            self.gone.retain(|address| {
+                self.peers.at(address).is_none() && roll.seated().any(|it| it.address == *address)
+            });
+        }
+    }
+}
