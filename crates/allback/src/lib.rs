@@ -51,10 +51,11 @@ mod worker;
 
 pub use allback_protocol::commit::Refusal;
 pub use allback_protocol::limits::{self, Limit, MAX_PAYLOAD_BYTES, MAX_RESULTS_BYTES};
-pub use allback_protocol::status;
 pub use allback_protocol::status::{JobStatus, Verdict};
+pub use allback_protocol::tables::DiskId;
 pub use allback_protocol::task::Place;
 pub use allback_protocol::{AccountId, BankId, JobId, TableId, WorkerId};
+pub use allback_protocol::{membership, status};
 pub use allback_store::{Mapped, Options as TableOptions, StoreError, TableBytes, TableWriter};
 pub use bytes::Bytes;
 pub use client::{Client, Job};

@@ -99,6 +99,7 @@ impl Librarian {
             ToCatalog::Place { table, .. }
             | ToCatalog::Saved(Copies { table, .. })
             | ToCatalog::Locate(table)
+            | ToCatalog::Find(table)
                 if catalog.is_orphan(table) =>
             {
                 self.answer(from, table, Answer::Lost);

@@ -11,13 +11,16 @@ pub enum Exit {
     Cancelled = 4,
     StillRunning = 5,
     WrongAnswer = 6,
+    /// A replica has stopped for good, and must not be started again.
+    Removed = 7,
     Interrupted = 130,
 }
 
 pub const HELP: &str = "\
 Exit codes:
   0 success, or the job is done    3 the job failed       5 the job is still running
-  1 an error   2 bad flags         4 it was cancelled     6 a benchmark's answer is wrong";
+  1 an error   2 bad flags         4 it was cancelled     6 a benchmark's answer is wrong
+  7 a replica's bank was retired or written off";
 
 impl From<Option<&Verdict>> for Exit {
     fn from(verdict: Option<&Verdict>) -> Exit {

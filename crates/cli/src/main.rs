@@ -13,7 +13,7 @@ use allback::{LogFormat, LogOptions};
 use anyhow::Result;
 use clap::{CommandFactory, Parser};
 
-use crate::commands::{bench, cluster, demo, explain, job, node, up, worker};
+use crate::commands::{bench, cluster, demo, explain, job, node, removal, up, worker};
 use crate::exit::Exit;
 use crate::output::Output;
 
@@ -65,6 +65,11 @@ enum Command {
     Events(cluster::EventsArgs),
     /// Show who keeps a job from being done, or a table from being freed
     Explain(explain::Args),
+    /// Take a live bank out of the cluster while jobs run. Nothing is lost
+    Retire(removal::RetireArgs),
+    /// Give up a lost bank, disks or tables for good, so that nothing waits for them
+    #[command(subcommand)]
+    WriteOff(removal::WriteOff),
     /// Serve a cluster's status page and Prometheus metrics
     Monitor(node::MonitorArgs),
     /// Make a new cluster's credentials
@@ -105,6 +110,8 @@ fn run(command: Command, out: Output, logging: &LogOptions) -> Result<Exit> {
         Command::Status(args) => cluster::status(args, out),
         Command::Events(args) => cluster::events(args, out),
         Command::Explain(args) => explain::run(args, out),
+        Command::Retire(args) => removal::retire(args, out),
+        Command::WriteOff(what) => removal::write_off(what, out),
         Command::Monitor(args) => node::monitor(args, out),
         Command::Credentials(args) => node::credentials(args, out),
         Command::Meter(args) => bench::meter(args, out),

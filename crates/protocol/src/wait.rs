@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::kind::Unmatched;
 use crate::link::Address;
-use crate::tables::Trouble;
-use crate::{AccountId, BankId};
+use crate::tables::{DiskId, Trouble};
+use crate::{AccountId, BankId, TableId};
 
 /// Something that will not go on by itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,6 +40,8 @@ pub enum Need {
     Witnesses(Vec<BankId>),
     /// No worker can run these tasks.
     Worker(Unmatched),
+    /// Readers wait for a table, and no live worker has any of the disks that it is on.
+    Copy(TableId, Vec<DiskId>),
     /// Puts wait, because workers with disks are in too few failure domains.
     Domains {
         /// In how many they are.
@@ -79,6 +81,7 @@ impl Wait {
             Need::LostDisks(_) => "lost_disks",
             Need::Witnesses(_) => "witnesses",
             Need::Worker(_) => "worker",
+            Need::Copy(..) => "copy",
             Need::Domains { .. } => "domains",
             Need::Disks { .. } => "disks",
         }
@@ -92,6 +95,13 @@ impl Wait {
                 format!("no replica of bank {bank} answers at {}", list(addresses))
             }
             Need::Worker(tasks) => tasks.to_string(),
+            Need::Copy(table, disks) if disks.is_empty() => {
+                format!("readers wait for table {table}, of which no sound copy is known")
+            }
+            Need::Copy(table, disks) => format!(
+                "readers wait for table {table}, which is only on disks that no live worker has: {}",
+                list(disks)
+            ),
             Need::Data => format!(
                 "a replica of bank {bank} holds no data, and no leader has brought it any: either \
                  the bank was never created, or its other replicas are out of reach, or its data \
@@ -129,6 +139,18 @@ impl Wait {
 
     /// What ends the wait, with the command in backquotes. Words in capitals are to be filled in.
     pub fn remedy(&self) -> String {
+        let lost = match &self.need {
+            Need::AnyReplica(_) | Need::Data | Need::LostDisks(_) => Some(self.bank),
+            Need::Witnesses(banks) => banks.first().copied(),
+            _ => None,
+        };
+        let last_resort = lost.filter(|&bank| bank != BankId::FIRST).map(|bank| {
+            format!("; if that bank is lost for good, run `allback write-off bank {bank}`")
+        });
+        self.repair() + &last_resort.unwrap_or_default()
+    }
+
+    fn repair(&self) -> String {
         let bank = self.bank;
         let start = format!("`allback bank --bank {bank} --dir DIR`");
         match &self.need {
@@ -145,6 +167,14 @@ impl Wait {
             Need::RightFolder(_) => format!("run {start} there, on this bank's or an empty folder"),
             Need::LostDisks(_) => format!("bring back one of their disks, and run {start} on it"),
             Need::Worker(_) => "start a worker that matches, or run `allback cancel JOB`".into(),
+            Need::Copy(table, disks) if disks.is_empty() => {
+                format!("bring back a disk that had it, or run `allback write-off tables {table}`")
+            }
+            Need::Copy(_, disks) => format!(
+                "start a worker on one of them with `allback worker --dir DIR` or, if they are \
+                 lost for good, run `allback write-off disks {}`",
+                disks.iter().map(DiskId::to_string).collect::<Vec<_>>().join(" ")
+            ),
             Need::Domains { .. } => format!("start a worker in another domain with {WORKER}"),
             Need::Disks { .. } => format!(
                 "mend those disks, or make room with `allback delete JOB`, or add a disk with {WORKER}"

@@ -68,6 +68,9 @@ pub enum Error {
     /// The bank has lost state that it acknowledged.
     #[error(transparent)]
     Halted(#[from] Halt),
+    /// An operator has retired the bank or written it off.
+    #[error(transparent)]
+    Removed(Halt),
     /// The snapshot is whole, but cannot be decoded.
     #[error("cannot restore the bank's snapshot, which another version may have made: {0}")]
     Snapshot(#[from] Malformed),

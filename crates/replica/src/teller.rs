@@ -6,6 +6,7 @@ use allback_bank::{Settings, Teller, TellerConfig};
 use allback_consensus::Output;
 use allback_net::{Hub, Security, Service};
 use allback_protocol::BankId;
+use allback_protocol::membership::Removal;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::surveys::Surveys;
@@ -77,7 +78,8 @@ pub(crate) async fn serve(options: Options) -> Result<(), Error> {
         if let Some(halt) = teller.halted() {
             // The frames that say so should leave before the process ends.
             tokio::time::sleep(Duration::from_millis(200)).await;
-            return Err(halt.clone().into());
+            let is_out = teller.bank().removal(BankId(options.bank)).is_some_and(Removal::is_out);
+            return Err(if is_out { Error::Removed(halt.clone()) } else { halt.clone().into() });
         }
         teller.handle_stall(stopwatch.stop(), now);
         turns::end(turn).await;

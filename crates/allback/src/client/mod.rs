@@ -2,6 +2,7 @@
 
 mod background;
 mod job;
+mod removal;
 mod succession;
 mod watch;
 

@@ -1,13 +1,13 @@
 //! What a client can see of the whole cluster. It asks every bank.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use allback_protocol::message::{Answer, BankInfo, Query};
 use allback_protocol::status::{ClusterStatus, Event, Explanation, Wait};
 use allback_protocol::{AccountId, BankId};
-use tokio::task::{JoinHandle, JoinSet};
+use tokio::task::{AbortHandle, JoinHandle, JoinSet};
 
 use super::Client;
 use crate::Error;
@@ -91,16 +91,20 @@ impl Client {
     fn follow_events(&self) -> impl Iterator<Item = Result<Event, Error>> + Send + use<> {
         let (client, (sender, pages)) = (self.clone(), mpsc::channel());
         // Dropping the set stops the followers.
-        let (mut followed, mut followers) = (BTreeSet::new(), JoinSet::new());
+        let (mut followed, mut followers) = (BTreeMap::<_, AbortHandle>::new(), JoinSet::new());
         let mut look_at = Instant::now();
         let pages = std::iter::from_fn(move || {
             loop {
                 if look_at <= Instant::now() {
-                    // Banks may be added at any time.
+                    // Banks may be added and removed at any time.
                     let Ok(banks) = client.banks() else { return Some(vec![Err(Error::Protocol)]) };
-                    for (_, bank) in banks.into_iter().filter(|(id, _)| followed.insert(*id)) {
-                        followers
-                            .spawn_on(follow(bank, sender.clone()), &client.0.background.runtime);
+                    let is_gone = |id: &_, _: &mut _| banks.iter().all(|(other, _)| other != id);
+                    followed.extract_if(.., is_gone).for_each(|(_, follower)| follower.abort());
+                    for (id, bank) in banks {
+                        followed.entry(id).or_insert_with(|| {
+                            let runtime = &client.0.background.runtime;
+                            followers.spawn_on(follow(bank, sender.clone()), runtime)
+                        });
                     }
                     look_at = Instant::now() + PATIENCE;
                 }
@@ -142,6 +146,7 @@ impl Client {
     fn banks(&self) -> Result<Vec<(BankId, Queries)>, Error> {
         let Answer::Banks(banks) = self.ask(Query::Directory) else { return Err(Error::Protocol) };
         let (client, mut lines) = (&self.0, self.0.other_banks.lock());
+        lines.retain(|&id, _| banks.iter().any(|bank| bank.id == id));
         let _runtime = client.background.runtime.enter();
         let line = |bank: BankInfo| {
             if bank.id == BankId::FIRST {

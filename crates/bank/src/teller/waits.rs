@@ -13,5 +13,9 @@ pub(super) fn of(lead: &Lead, desk: &Desk) -> Vec<Wait> {
     }
     waits.extend(desk.bank.unmatched());
     waits.extend(lead.librarian.shortage().map(|need| Wait::of_bank(desk.bank.id, need)));
+    for table in lead.librarian.missed() {
+        let Some(record) = desk.bank.catalog.get(table) else { continue };
+        waits.push(Wait::of_bank(desk.bank.id, Need::Copy(table, record.disks.clone())));
+    }
     waits
 }

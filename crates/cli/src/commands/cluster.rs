@@ -49,6 +49,8 @@ pub fn status(args: StatusArgs, out: Output) -> Result<Exit> {
     let (cluster, jobs) = (client.status()?, client.jobs()?);
     let mut json = json!(cluster);
     json["jobs"] = jobs.iter().map(job::to_json).collect();
+    let removals = client.membership()?.removals;
+    json["removals"] = json!(removals);
     json["waits"] = waits_json(&cluster.waits);
     for (b, bank) in cluster.banks.iter().enumerate() {
         for (w, worker) in bank.workers.iter().enumerate() {
@@ -59,6 +61,7 @@ pub fn status(args: StatusArgs, out: Output) -> Result<Exit> {
         }
     }
     let mut tables = vec![banks_table(&cluster)];
+    tables[0].extend(removals.iter().map(|(bank, stage)| format!("\nBank {bank} {stage}.")));
     tables.extend(args.workers.then(|| workers_table(&cluster)));
     tables.push(if jobs.is_empty() { "No jobs.".into() } else { jobs_table(&jobs) });
     tables.extend(cluster.waits.iter().map(wait_text));

@@ -7,6 +7,7 @@ pub mod explain;
 mod faults;
 pub mod job;
 pub mod node;
+pub mod removal;
 pub mod up;
 pub mod worker;
 

@@ -88,7 +88,13 @@ pub fn bank(args: BankArgs, out: Output) -> Result<Exit> {
         }
         BankArgs::Run(options) => {
             allow_many_files();
-            allback_replica::run(options)?;
+            match allback_replica::run(options) {
+                Err(allback_replica::Error::Removed(why)) => {
+                    tracing::warn!("{why}");
+                    return Ok(Exit::Removed);
+                }
+                other => other?,
+            }
         }
     }
     Ok(Exit::Success)

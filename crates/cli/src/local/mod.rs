@@ -16,7 +16,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use allback::status::{BankStatus, ClusterStatus};
-use allback::{Client, ClientOptions, LogOptions};
+use allback::{BankId, Client, ClientOptions, LogOptions};
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use serde::Serialize;
@@ -118,7 +118,10 @@ impl Cluster {
         fs::create_dir_all(self.dir.join("logs"))?;
         self.launch(Role::Bank)?;
         let client = self.connect()?;
-        self.wait_until(&client, "replicas vote", self.count(Role::Bank), |bank| {
+        let removals = client.membership()?.removals;
+        let stays = |node: &&Node| !removals.contains_key(&BankId(node.bank as u16));
+        let replicas = self.nodes.iter().filter(|node| node.role == Role::Bank).filter(stays);
+        self.wait_until(&client, "replicas vote", replicas.count(), |bank| {
             bank.replicas.iter().filter(|replica| replica.voter && replica.healthy).count()
         })?;
         self.launch(Role::Worker)?;

@@ -18,6 +18,7 @@ use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 
 use super::os::{self, Pid};
+use crate::exit::Exit;
 
 /// Owns the processes: dropping it kills them, and waits until they are gone.
 pub struct Supervisor {
@@ -38,6 +39,8 @@ pub struct Program {
     pub env: Vec<(&'static str, Option<OsString>)>,
     /// Where its output is appended. Without it, the output is this process's.
     pub log: Option<PathBuf>,
+    /// Whether it is a replica, which is not restarted once it says that its bank was removed.
+    pub can_be_removed: bool,
 }
 
 impl Supervisor {
@@ -192,6 +195,9 @@ impl State {
         let process = &mut self.all[number];
         process.pid = None;
         self.version += 1;
+        if status.code() == Some(Exit::Removed as i32) && process.program.can_be_removed {
+            return;
+        }
         let killed = matches!(status.signal(), Some(libc::SIGKILL | libc::SIGTERM));
         if killed || process.started.elapsed() > Duration::from_secs(2) {
             process.failures = 0;

@@ -16,6 +16,7 @@ mod operators;
 mod pauses;
 mod provers;
 mod reading;
+mod removals;
 mod replicas;
 mod scheduling;
 mod scopes;

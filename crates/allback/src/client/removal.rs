@@ -1,0 +1,68 @@
+//! What an operator does about banks and disks that are to go, or are gone.
+
+use std::time::Duration;
+
+use allback_protocol::BankId;
+use allback_protocol::commit::Request;
+use allback_protocol::membership::{Membership, Order, Removal, WrittenOff};
+use allback_protocol::message::{Answer, Query};
+use allback_worker::Handles;
+
+use super::Client;
+use crate::Error;
+
+/// How often to ask how far a removal has come.
+const POLL: Duration = Duration::from_millis(100);
+
+impl Client {
+    /// Starts to take a live bank out of the cluster, while jobs run. Nothing is lost: its workers
+    /// move to other banks, and the first bank takes over its tables and scopes.
+    ///
+    /// Once this returns, the cluster goes on with it by itself. Keep the bank running until
+    /// [`Client::follow_removal`] has ended.
+    pub fn retire_bank(&self, bank: BankId) -> Result<(), Error> {
+        self.order(Order::Retire(bank))
+    }
+
+    /// Declares a bank lost for good, with the tables whose home it was. **This cannot be undone.**
+    ///
+    /// Jobs that had work there fail and say so, and the others carry on. Once this returns, the
+    /// cluster goes on with it by itself.
+    pub fn write_off_bank(&self, bank: BankId) -> Result<(), Error> {
+        self.order(Order::WriteOffBank(bank))
+    }
+
+    /// Stops waiting for these disks and tables. A read that finds no copy of such a table, or of one
+    /// that was on such disks only, gives [`StoreError::Lost`](crate::StoreError::Lost).
+    pub fn write_off(&self, lost: WrittenOff) -> Result<(), Error> {
+        self.order(Order::WriteOffBytes(lost))
+    }
+
+    /// Which banks are being removed or were, and which disks and tables were written off.
+    pub fn membership(&self) -> Result<Membership, Error> {
+        match self.ask(Query::Membership) {
+            Answer::Membership(membership) => Ok(membership),
+            _ => Err(Error::Protocol),
+        }
+    }
+
+    /// Waits until the removal of `bank` is complete, and gives its last stage. `each_look` is told
+    /// the stage several times a second. It returns nothing if no such removal was ordered.
+    pub fn follow_removal(
+        &self,
+        bank: BankId,
+        mut each_look: impl FnMut(Removal),
+    ) -> Result<Option<Removal>, Error> {
+        loop {
+            match self.membership()?.removals.get(&bank) {
+                Some(&stage) if !stage.is_complete() => each_look(stage),
+                last => return Ok(last.copied()),
+            }
+            std::thread::sleep(POLL);
+        }
+    }
+
+    fn order(&self, order: Order) -> Result<(), Error> {
+        self.request(Request::Remove(order), Handles::new()).map(drop)
+    }
+}

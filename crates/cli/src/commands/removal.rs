@@ -1,0 +1,120 @@
+//! `allback retire` and `allback write-off`.
+
+use std::time::{Duration, Instant};
+
+use allback::membership::{Removal, WrittenOff};
+use allback::{BankId, Client, ClientOptions, DiskId, TableId};
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+
+use crate::exit::Exit;
+use crate::output::{Output, note};
+
+/// How often a removal that takes long says what may be holding it up.
+const REMIND_EVERY: Duration = Duration::from_secs(10);
+
+#[derive(clap::Args)]
+pub struct RetireArgs {
+    /// The bank's number
+    bank: u16,
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+#[derive(clap::Subcommand)]
+pub enum WriteOff {
+    /// Go on without a bank that is lost. Jobs that had work there fail
+    Bank {
+        /// The bank's number
+        bank: u16,
+        #[command(flatten)]
+        client: ClientOptions,
+    },
+    /// Stop waiting for workers' disks. Tasks that read a table that was only there fail
+    Disks {
+        /// Their ids, as `allback status` gives them
+        #[arg(required = true, value_parser = disk_id)]
+        disks: Vec<DiskId>,
+        #[command(flatten)]
+        client: ClientOptions,
+    },
+    /// Stop waiting for tables of which no copy is left. Tasks that read them fail
+    Tables {
+        /// Their ids, as in 1.42
+        #[arg(required = true, value_parser = table_id)]
+        tables: Vec<TableId>,
+        #[command(flatten)]
+        client: ClientOptions,
+    },
+}
+
+pub fn retire(RetireArgs { bank, client }: RetireArgs, out: Output) -> Result<Exit> {
+    let (client, bank) = (Client::connect(client)?, BankId(bank));
+    client.retire_bank(bank)?;
+    let stage = follow(&client, bank)?;
+    ensure!(stage == Removal::Retired, "bank {bank} {stage}, so it cannot be retired");
+    report(bank, stage, out)
+}
+
+pub fn write_off(what: WriteOff, out: Output) -> Result<Exit> {
+    let mut lost = WrittenOff::default();
+    let client = match what {
+        WriteOff::Bank { bank, client } => return write_off_bank(BankId(bank), client, out),
+        WriteOff::Disks { disks, client } => {
+            lost.disks.extend(disks);
+            client
+        }
+        WriteOff::Tables { tables, client } => {
+            lost.tables.extend(tables);
+            client
+        }
+    };
+    let disks = lost.disks.iter().map(DiskId::to_string);
+    let names: Vec<_> = disks.chain(lost.tables.iter().map(TableId::to_string)).collect();
+    Client::connect(client)?.write_off(lost)?;
+    out.print(json!({ "written_off": names }), format_args!("Wrote off {}.", names.join(", ")))?;
+    Ok(Exit::Success)
+}
+
+fn write_off_bank(bank: BankId, client: ClientOptions, out: Output) -> Result<Exit> {
+    let client = Client::connect(client)?;
+    // A mistyped number must not cost a healthy bank its work.
+    ensure!(
+        bank == BankId::FIRST || client.status()?.banks.iter().all(|live| live.id != bank),
+        "bank {bank} answers, so it is not lost: run `allback retire {bank}`, or stop it first"
+    );
+    client.write_off_bank(bank)?;
+    report(bank, follow(&client, bank)?, out)
+}
+
+/// Waits until the removal is complete, and meanwhile says how far it is and what it may wait for.
+fn follow(client: &Client, bank: BankId) -> Result<Removal> {
+    let (mut told, mut told_at) = (None, Instant::now());
+    let last = client.follow_removal(bank, |stage| {
+        if told.replace(stage) != Some(stage) {
+            note(format_args!("Bank {bank} {stage}."));
+        } else if told_at.elapsed() > REMIND_EVERY {
+            let waits = client.status().into_iter().flat_map(|cluster| cluster.waits);
+            waits.filter(|wait| wait.account.is_none()).for_each(note);
+        } else {
+            return;
+        }
+        told_at = Instant::now();
+    })?;
+    last.context("the first bank has forgotten the order")
+}
+
+fn report(bank: BankId, stage: Removal, out: Output) -> Result<Exit> {
+    let text = format!("Bank {bank} {stage}. Its replicas and their folders are no longer needed.");
+    out.print(json!({ "bank": bank, "stage": stage }), text)?;
+    Ok(Exit::Success)
+}
+
+fn disk_id(text: &str) -> Result<DiskId, &'static str> {
+    let id = u64::from_str_radix(text, 16).ok().filter(|_| text.len() == 16);
+    id.map(DiskId).ok_or("a disk's id has 16 hexadecimal digits")
+}
+
+fn table_id(text: &str) -> Result<TableId, &'static str> {
+    TableId::parse(text).ok_or("a table's id looks like 1.42")
+}

@@ -1,0 +1,171 @@
+//! Banks are retired, and lost banks and disks are written off.
+
+use std::process::Command;
+
+use allback::{Client, Error, Job, Refusal, StoreError, TableRef};
+use serde_json::Value;
+
+use crate::api::expect_tree;
+use crate::harness::*;
+use crate::tasks::{Do, Gate, pattern};
+
+/// With one worker at each bank, a task that must run away from the first runs at another bank.
+const ONE_WORKER_EACH: &str = "--banks 3 --workers 3 --slots 8";
+
+#[test]
+fn a_bank_is_retired_while_jobs_run_and_nothing_is_lost() {
+    let turn = Turn::take();
+    let (up, gate) = (Up::with_test_tasks(&turn, ONE_WORKER_EACH), Gate::new(&turn, "gate"));
+    let client = up.client();
+    let (maker, table) = put_at_another_bank(&client);
+    let bank = table.id().home().0;
+    let waiting = client.submit("waiting", &away(Do::Wait(gate.clone()))).unwrap();
+    let pid = gate.first_arrival();
+    assert_eq!(bank_of(&up, pid), bank);
+    let tree = client.submit("tree", &Do::tree(11, 20)).unwrap();
+    eventually("the job is under way", || tree.status().unwrap().tally.finished > 200);
+
+    // The order stands though its command is killed, and the first bank's leader with it.
+    let interrupted = Process::capture(&mut up.command(&format!("retire {bank}")));
+    eventually("the retirement has begun", || !client.membership().unwrap().removals.is_empty());
+    drop(interrupted);
+    let leader = client.status().unwrap().banks.swap_remove(0).leader.unwrap();
+    signal(pids(&up, |process| process["address"] == leader)[0], libc::SIGKILL);
+    assert_eq!(up.run("status --json").json()["removals"][bank.to_string()], "draining");
+    gate.open();
+    assert_eq!(up.run(&format!("retire {bank} --json")).json()["stage"], "retired");
+    assert_eq!(tree.status().unwrap().verdict, None, "the job was meant to outlast the bank");
+
+    eventually("its replicas have stopped", || replicas(&up, bank).is_empty());
+    expect_tree(&tree, 11);
+    assert_eq!(done(&waiting).tally.requeued, 0);
+    assert_eq!(gate.arrived(), [pid], "the running task was left to finish");
+    assert_eq!(total(&client, |bank| bank.workers.len() as u64), 3, "its worker has moved");
+
+    // Its table outlives it, and a restart of the whole cluster too.
+    drop((table, client, maker, tree, waiting));
+    signal(up.process.pid(), libc::SIGTERM);
+    up.process.finish();
+    let up = Up::with_test_tasks(&turn, ONE_WORKER_EACH);
+    let client = up.client();
+    let maker = client.job("maker").unwrap();
+    let table: TableRef = maker.results().next().unwrap().unwrap();
+    assert_eq!(*client.map(&table).unwrap(), pattern(1000));
+    assert_eq!(done(&client.submit("read", &Do::Read(table)).unwrap()).counters["bytes"], 1000);
+    maker.delete().unwrap();
+    up.expect_no_tables(&client);
+}
+
+#[test]
+fn a_lost_bank_is_written_off_and_only_what_depended_on_it_fails() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, ONE_WORKER_EACH);
+    let (client, here, there) = (up.client(), Gate::new(&turn, "here"), Gate::new(&turn, "there"));
+    let (maker, orphan) = put_at_another_bank(&client);
+    let (bank, shared) = (orphan.id().home().0, client.put(pattern(2000)).unwrap());
+    let read_after = |gate: &Gate| Do::All(vec![Do::Wait(gate.clone()), Do::Read(shared.clone())]);
+    let spared = client.submit("spared", &read_after(&here)).unwrap();
+    let doomed = client.submit("doomed", &away(read_after(&there))).unwrap();
+    assert_eq!([&here, &there].map(|gate| bank_of(&up, gate.first_arrival())), [0, bank]);
+    let is_held_there = || client.status().unwrap().banks[usize::from(bank)].tasks_held == 1;
+    eventually("the bank holds the task", is_held_there);
+    up.run(&format!("write-off bank {bank}")).assert_error("answers, so it is not lost");
+    up.run("write-off bank 0").assert_error("the first bank cannot be removed");
+    up.run("retire 9").assert_error("no such bank");
+    drop((shared, orphan));
+
+    // The bank is gone, and the first restarts. It then waits for the lost one to vouch for it.
+    let lost = replicas(&up, bank);
+    lost.iter().for_each(|&pid| signal(pid, libc::SIGSTOP));
+    replicas(&up, 0).into_iter().for_each(|pid| signal(pid, libc::SIGKILL));
+    let command = format!("`allback write-off bank {bank}`");
+    eventually("status names the command", || up.run("status").stdout.contains(&command));
+    assert!(up.run("explain doomed").stdout.contains(&command));
+    assert_eq!(doomed.status().unwrap().verdict, None);
+
+    assert_eq!(up.run(&format!("write-off bank {bank} --json")).json()["stage"], "written_off");
+    assert!(failure(&doomed).contains(&format!("lost with bank {bank}, which was written off")));
+    eventually("its worker has moved", || total(&client, |bank| bank.workers.len() as u64) == 3);
+    expect_tree(&client.submit("new", &Do::tree(6, 0)).unwrap(), 6);
+    assert!(client.status().unwrap().waits.is_empty());
+
+    // What it was home to is lost, and says so.
+    let orphan: TableRef = maker.results().next().unwrap().unwrap();
+    assert!(matches!(client.map(&orphan), Err(Error::Table(StoreError::Lost(_)))));
+    assert!(matches!(client.references(&orphan), Err(Error::Refused(Refusal::ContentsLost(_)))));
+
+    // If it comes back after all, it stops, and changes nothing.
+    lost.iter().for_each(|&pid| signal(pid, libc::SIGCONT));
+    eventually("its replicas have stopped", || replicas(&up, bank).is_empty());
+    there.open();
+    assert_eq!(up.table_files(), 6, "no table is freed under a live reference");
+    here.open();
+    assert_eq!(done(&spared).counters["bytes"], 2000);
+    drop(orphan);
+    maker.delete().unwrap();
+    up.expect_no_tables(&client);
+}
+
+#[test]
+fn a_task_waits_for_lost_disks_until_they_are_written_off() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 1 --workers 3");
+    let client = up.client();
+    let tables = [1000, 2000].map(|len| client.put(pattern(len)).unwrap());
+    up.pids("worker").into_iter().for_each(|pid| signal(pid, libc::SIGSTOP));
+    let mut reader = Command::new(std::env::current_exe().unwrap());
+    reader.args(["--exact", "tasks::worker_program", "--ignored"]);
+    let _reader = Process::start(reader.env("ALLBACK_JOIN", &up.join).env("ALLBACK_SLOTS", "2"));
+    eventually("the others are fenced", || total(&client, |bank| bank.totals.fenced) >= 3);
+    let read = |name, table: &TableRef| client.submit(name, &Do::Read(table.clone())).unwrap();
+    let (first, second) = (read("first", &tables[0]), read("second", &tables[1]));
+
+    let mut waits = Vec::new();
+    eventually("status says what is missing", || {
+        waits = client.status().unwrap().waits;
+        waits.iter().filter(|wait| wait.kind() == "copy").count() == 2
+    });
+    let remedy = waits[0].remedy();
+    let command = remedy.split('`').find(|part| part.starts_with("allback write-off disks"));
+    let command = command.unwrap().strip_prefix("allback ").unwrap();
+    assert!(up.run("explain first").stdout.contains(command));
+
+    // While one of its disks is still waited for, so is a table. Unless it is written off itself.
+    up.run(&format!("{} --json", command.rsplit_once(' ').unwrap().0)).json();
+    up.run(&format!("write-off tables {} --json", tables[0].id())).json();
+    assert!(failure(&first).contains(&format!("table {} is lost", tables[0].id())));
+    assert_eq!(second.status().unwrap().verdict, None);
+    up.run(&format!("{command} --json")).json();
+    assert!(failure(&second).contains(&format!("table {} is lost", tables[1].id())));
+}
+
+fn away(task: Do) -> Do {
+    Do::Away(task.into())
+}
+
+/// A finished job, and its result: a table whose home is not the first bank.
+fn put_at_another_bank(client: &Client) -> (Job, TableRef) {
+    let mut table = None::<TableRef>;
+    // Until the first bank has heard that the others have workers, it keeps its tasks.
+    eventually("a task runs at another bank", || {
+        _ = client.job("maker").and_then(|earlier| earlier.delete());
+        let maker = client.submit("maker", &away(Do::Put { len: 1000 })).unwrap();
+        done(&maker);
+        table.insert(maker.results().next().unwrap().unwrap()).id().home().0 != 0
+    });
+    (client.job("maker").unwrap(), table.unwrap())
+}
+
+fn bank_of(up: &Up, pid: u32) -> u16 {
+    let process = up.processes().into_iter().find(|process| process["pid"] == pid);
+    process.unwrap()["bank"].as_u64().unwrap() as u16
+}
+
+fn replicas(up: &Up, bank: u16) -> Vec<u32> {
+    pids(up, |process| process["role"] == "bank" && process["bank"] == bank)
+}
+
+fn pids(up: &Up, which: impl Fn(&Value) -> bool) -> Vec<u32> {
+    let processes = up.processes().into_iter().filter(which);
+    processes.map(|process| process["pid"].as_u64().unwrap() as u32).collect()
+}
