@@ -9,7 +9,7 @@ use allback_protocol::queue::Queue;
 use allback_protocol::shelf::{MAX_JOBS, Pass};
 use allback_protocol::tables::Copies;
 use allback_protocol::task::{Delivery, Label, Members, Place, TableIds};
-use allback_protocol::{AccountId, TaskId};
+use allback_protocol::{AccountId, JobId, TaskId};
 use slab::Slab;
 
 use crate::call::{self, Call, Effects, Emitted, Payload};
@@ -24,8 +24,9 @@ const STAGE_BYTES: usize = 512 << 10;
 const FULL_BYTES: usize = 4 << 20;
 /// The same while it has so many tasks to place, each of which may open a scope in one entry.
 const FULL_SENT: usize = 16 << 10;
-/// Nor does one start while so many finished tasks wait to be staged: their effects would pile up.
-const FULL_STAGING: usize = 64;
+/// No task of a job starts while so many of its finished ones are being staged, or their effects
+/// would pile up. Other jobs go on: staging those may take minutes.
+const FULL_STAGING: usize = 16;
 
 /// A task that has a slot, and is running or paused. Dropping it finishes nothing: only [`Worker::finish`] does.
 ///
@@ -131,15 +132,32 @@ impl Tasks {
         if is_suspect { self.quarantine.admit(at) } else { self.queue.push(&label, at) }
     }
 
-    /// Whether commits keep up with what tasks make. If not, no more tasks start until they do.
-    pub fn has_room(&self) -> bool {
-        // Each running task may be in a flush.
-        !self.changes.is_full() && self.staging.len() < FULL_STAGING + self.running as usize
+    /// How many waiting tasks may start, up to `most`. Those wait whose job outruns the commits.
+    pub fn startable(&self, most: usize) -> usize {
+        if self.changes.is_full() {
+            return 0;
+        }
+        if self.staging.len() < FULL_STAGING {
+            return self.queue.len().min(most);
+        }
+        let jobs = self.queue.jobs().filter(|&job| !self.is_backed_up(job)).take(most);
+        jobs.map(|job| self.queue.count(job, None, most)).sum::<usize>().min(most)
+    }
+
+    fn is_backed_up(&self, job: JobId) -> bool {
+        let finished = self.staging.iter().filter(|it| matches!(it.then, Then::Finish(_)));
+        let mut its_own = finished.filter(|it| self.held[it.parent].call.label.job == job);
+        its_own.nth(FULL_STAGING - 1).is_some()
     }
 
     pub fn start(&mut self, now: Time) -> Option<Run> {
         // Among very many jobs, looking at each would cost more than exact turns are worth.
         let turn = match self.queue.jobs().len() {
+            _ if self.staging.len() >= FULL_STAGING => {
+                let jobs = self.queue.jobs().filter(|&job| !self.is_backed_up(job));
+                let jobs: Vec<_> = jobs.take(MAX_JOBS).collect();
+                self.turns.choose(jobs.into_iter())
+            }
             2..=MAX_JOBS => self.turns.choose(self.queue.jobs()),
             _ => None,
         };
@@ -401,7 +419,7 @@ impl Changes {
 
 #[test]
 fn a_worker_spills_the_worst_tasks_of_its_largest_job() {
-    use allback_protocol::{BankId, JobId};
+    use allback_protocol::BankId;
 
     let mut tasks = Tasks::new(0, TaskTypes::default());
     let jobs_and_priorities = [(0, -9), (1, 3), (1, 1), (1, 4), (1, 2)];
@@ -416,4 +434,33 @@ fn a_worker_spills_the_worst_tasks_of_its_largest_job() {
     }
     tasks.spill(3);
     assert_eq!(tasks.changes.given_up, [2, 4].map(TaskId::delivered));
+}
+
+#[test]
+fn a_job_that_outruns_the_commits_waits_and_others_do_not() {
+    use allback_protocol::BankId;
+
+    let mut tasks = Tasks::new(0, TaskTypes::default());
+    let [greedy, modest] = [0, 1].map(|job| JobId::new(BankId::FIRST, job));
+    let deliver = |tasks: &mut Tasks, n, job| {
+        let (scope, depth, priority, keyed, moved, is_suspect, tables) = Default::default();
+        let label = Label { job, scope, kind: allback_protocol::task::Kind(0), depth, priority };
+        tasks.deliver(
+            TaskId::delivered(n),
+            Delivery { label, keyed, moved, is_suspect, tables, payload: &[] },
+        );
+    };
+    (0..100).for_each(|n| deliver(&mut tasks, n, greedy));
+    while tasks.startable(1) > 0 {
+        let run = tasks.start(Time::ZERO).unwrap();
+        let (at, _) = tasks.stop(run, None).unwrap();
+        let emitted = vec![Emitted { tables: Default::default(), payload: vec![0; 1 << 20] }];
+        tasks.finish_or_stage(at, &mut Effects { emitted, ..Effects::default() });
+    }
+    assert_eq!((tasks.staging.len(), tasks.startable(8)), (FULL_STAGING, 0));
+
+    deliver(&mut tasks, 100, modest);
+    assert_eq!(tasks.startable(8), 1);
+    let Run(at) = tasks.start(Time::ZERO).unwrap();
+    assert_eq!(tasks.held[at].call.label.job, modest);
 }

@@ -14,13 +14,12 @@ use crate::{Call, Effects, Run};
 impl Worker {
     /// How many tasks could start now.
     pub fn startable(&self, now: Time) -> usize {
-        let may_start = self.uplink.has_lease(now) && self.tasks.has_room();
-        if self.tasks.quarantine.is_on() {
-            usize::from(may_start && self.stage == Stage::Working && self.tasks.running == 0)
-        } else if may_start {
-            self.tasks.queue.len().min(self.free_slots()).min(self.free_threads())
-        } else {
+        if !self.uplink.has_lease(now) {
             0
+        } else if self.tasks.quarantine.is_on() {
+            usize::from(self.stage == Stage::Working && self.tasks.running == 0)
+        } else {
+            self.tasks.startable(self.free_slots().min(self.free_threads()))
         }
     }
 
