@@ -65,3 +65,31 @@ fn no_drawn_job_breaks_a_promise_or_delays_an_honest_one() {
     assert!(failures.is_empty(), "replay with `allback-sim --hostile --seed N`: {failures:#?}");
     assert!(report.over_limit > report.seeds / 10, "{report:#?}");
 }
+
+/// Whether a short job is done within 3 s, while another keeps the only slot busy for ten.
+fn is_a_new_job_served(shape: Shape, is_chain: bool) -> bool {
+    let mut world = World::new(Shape { slots: 1, keepers: 1, copies: 1, ..shape });
+    let (work, mut steps) = (Step::Work(ms(100)), Vec::new());
+    for _ in 0..100 {
+        let inner = if is_chain { std::mem::take(&mut steps) } else { Vec::new() };
+        steps.push(Step::spawn(world.task([&[work], &inner[..]].concat())));
+    }
+    let (long, short) = (world.task(steps), world.task([]));
+    world.submit(Mission::new(long));
+    world.submit(Mission { at: ms(2000), ..Mission::new(short) });
+    world.run(ms(5000));
+    let is_served = world.report().done == 1;
+    world.settle();
+    is_served
+}
+
+#[test]
+fn a_new_job_starts_on_a_busy_cluster_whose_first_bank_has_no_workers() {
+    let shape = Shape { banks: vec![1, 1], workers: vec![Some(1)], ..Shape::default() };
+    assert!(is_a_new_job_served(shape, false));
+}
+
+#[test]
+fn a_new_job_starts_though_a_chain_fills_the_only_slot() {
+    assert!(is_a_new_job_served(Shape { workers: vec![None], ..Shape::default() }, true));
+}

@@ -57,8 +57,12 @@ impl Matching {
 
     /// How many of them some worker of this bank can run.
     pub fn runnable(&self) -> usize {
-        let runnable = self.waiting.iter().filter(|(kind, _)| self.known.contains(**kind));
-        runnable.map(|(_, tasks)| tasks.len()).sum()
+        self.runnable_queues().map(Queue::len).sum()
+    }
+
+    /// The queues that those are in.
+    pub fn runnable_queues(&self) -> impl Iterator<Item = &Queue<Task>> {
+        self.waiting.iter().filter(|(kind, _)| self.known.contains(**kind)).map(|(_, tasks)| tasks)
     }
 
     /// Whether the cluster has workers that differ in their types.

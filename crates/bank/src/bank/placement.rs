@@ -59,10 +59,23 @@ impl Bank {
 
     /// Passes tasks from the surplus to a worker, though it has enough of other jobs or priorities.
     pub(super) fn pass(&mut self, Pass { job, above, tasks, to }: Pass) {
-        for _ in 0..self.surplus.count(job, above, tasks as usize).min(tasks as usize) {
-            let task = self.surplus.pop_next_of(job).expect("it was just counted");
-            self.place(Place::With(to), task);
+        let types = match self.identities.live.get(&to) {
+            Some(identity) => Some(&identity.profile.types),
+            None => self.directory.get(to.bank).map(|route| &route.types),
+        };
+        let mut passed = Vec::new();
+        for queue in self.matching.queues_mut().map(|(_, queue)| queue).chain([&mut self.surplus]) {
+            let wanted = tasks as usize - passed.len();
+            for _ in 0..queue.count(job, above, wanted).min(wanted) {
+                let task = queue.pop_next_of(job).expect("it was just counted");
+                if !types.is_some_and(|types| types.contains(task.kind)) {
+                    queue.push(&task.label(), task);
+                    break;
+                }
+                passed.push(task);
+            }
         }
+        passed.into_iter().for_each(|task| self.place(Place::With(to), task));
     }
 
     pub(super) fn place_backlog(&mut self) {

@@ -32,27 +32,33 @@ impl Lead {
             let Some(identity) = desk.bank.identities.live.get(&worker) else { continue };
             let (commit, shelf) = &identity.shelf;
             let is_new = std::mem::replace(&mut attendance.mixed_at, *commit) != *commit;
-            if is_new && identity.appetite.want > 0 && !shelf.stocks.is_empty() {
-                shelves.push((worker, shelf.clone()));
+            if !is_new || identity.appetite.want == 0 {
+                continue;
+            }
+            let mut shelf = shelf.clone();
+            // Chains in all its slots leave nothing waiting, and yet no room for another job.
+            if shelf.stocks.is_empty() && identity.held() >= identity.appetite.width {
+                let running = identity.tasks.values().map(|task| (task.job(), task.priority)).min();
+                shelf.stocks.extend(running.map(|(job, floor)| Stock { job, tasks: 0, floor }));
+            }
+            if !shelf.stocks.is_empty() {
+                shelves.push((worker, shelf));
             }
         }
         desk.random.shuffle(&mut shelves);
         self.grant_wishes(desk, &mut shelves);
 
-        let open = self.peers.values().filter(|peer| peer.is_open(now)).count();
+        let open = self.peers.values().filter(|peer| peer.may_offer(now)).count();
         let chosen = desk.random.usize(..open.max(1));
-        let peer = self.peers.values_mut().filter(|peer| peer.is_open(now)).nth(chosen);
-        if let Some(peer) = peer
-            .filter(|_| !shelves.is_empty() && !desk.bank.matching.is_mixed(&desk.bank.directory))
-        {
+        let peer = self.peers.values_mut().filter(|peer| peer.may_offer(now)).nth(chosen);
+        if let Some(peer) = peer.filter(|_| !shelves.is_empty()) {
             peer.dialer.send(&ToBank::Shelves(shelves), now);
         }
     }
 
     /// Has tasks passed to the owners of `shelves`, and adds them to those.
     pub fn grant_wishes(&mut self, desk: &mut Desk, shelves: &mut [(WorkerId, Shelf)]) {
-        // A shelf does not say of which types its tasks are.
-        if shelves.is_empty() || desk.bank.matching.is_mixed(&desk.bank.directory) {
+        if shelves.is_empty() {
             return;
         }
         let mut jobs: Vec<_> = offers(&desk.bank).into_values().collect();
@@ -89,10 +95,13 @@ fn wish(shelf: &Shelf, owner: WorkerId, (from, stock): &Offer) -> Option<Pass> {
 fn offers(bank: &Bank) -> BTreeMap<JobId, Vec<Offer>> {
     const BEST: usize = 16;
     let mut offers = BTreeMap::<_, Vec<Offer>>::new();
-    for stock in stocks_of_surplus(&bank.surplus) {
+    for stock in bank.matching.runnable_queues().chain([&bank.surplus]).flat_map(stocks_of_surplus)
+    {
         offers.entry(stock.job).or_default().push((None, stock));
     }
-    for (&worker, identity) in &bank.identities.live {
+    // A shelf does not say of which types its tasks are.
+    let are_alike = !bank.matching.is_mixed(&bank.directory);
+    for (&worker, identity) in bank.identities.live.iter().filter(|_| are_alike) {
         for stock in identity.shelf.1.stocks.iter().filter(|stock| stock.tasks > 1) {
             offers.entry(stock.job).or_default().push((Some(worker), *stock));
         }

@@ -75,8 +75,16 @@ impl Peer {
 
     /// Whether tasks sent there would be run soon.
     pub fn is_open(&self, now: Time) -> bool {
-        self.load.width > 0
-            && self.dialer.heard_at().is_some_and(|heard_at| now < heard_at + UNREACHABLE)
+        self.load.width > 0 && self.is_heard(now)
+    }
+
+    /// Whether it may have tasks to pass on. A first bank without workers still has each new job's.
+    pub fn may_offer(&self, now: Time) -> bool {
+        (self.load.width > 0 || self.load.tasks > 0) && self.is_heard(now)
+    }
+
+    fn is_heard(&self, now: Time) -> bool {
+        self.dialer.heard_at().is_some_and(|heard_at| now < heard_at + UNREACHABLE)
     }
 
     /// Whether it has only batches that `bank` remembers sending, and knows no bank that `bank` forgot.
