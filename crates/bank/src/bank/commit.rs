@@ -11,11 +11,11 @@ use allback_protocol::{AccountId, TaskId, WorkerId, codec};
 use super::arrears::{Arrears, Chore};
 use super::brood::Brood;
 use super::events::Stamp;
-use super::identities::Identity;
+use super::identities::{Identity, Lender};
 use super::parcel::Parcel;
 use super::scopes::Opening;
 use super::task::Task;
-use super::vetting::{Breach, Lender, spawns, vet};
+use super::vetting::{Breach, spawns, vet};
 use super::{Bank, Effect};
 
 impl Bank {
@@ -71,7 +71,7 @@ impl Bank {
 
         // Credit in.
         for (account, lender) in lenders {
-            let share = ledger.split(lender.share(identity, account));
+            let share = ledger.split(identity.lend(lender, account));
             pool.deposit(ledger, share);
         }
         let mut parcels = Vec::new();

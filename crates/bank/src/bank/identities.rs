@@ -8,7 +8,7 @@ use allback_protocol::commit::{Appetite, Reply};
 use allback_protocol::kind::TaskTypes;
 use allback_protocol::message::Profile;
 use allback_protocol::shelf::Shelf;
-use allback_protocol::{TableId, TaskId, WorkerId};
+use allback_protocol::{AccountId, TableId, TaskId, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use super::arrears::{Arrears, Chore};
@@ -69,6 +69,14 @@ pub(crate) struct Identity {
 pub(super) struct Staged {
     pub children: Vec<Brood>,
     pub parcels: Vec<Parcel>,
+}
+
+/// Where an identity has a share of an account, from which another can be split.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Lender {
+    Handle,
+    /// A task, and which of its shares.
+    Task(TaskId, usize),
 }
 
 impl Identities {
@@ -220,6 +228,36 @@ impl Identity {
         let shares = self.errands.get_mut(&purpose)?.take()?;
         self.errands.remove(&purpose);
         Some(shares)
+    }
+
+    /// Finds a share of each of `accounts`, or names one of which it has none.
+    ///
+    /// It looks through its tasks only once: they may carry 100,000 tables, and all be asked for.
+    pub(super) fn lenders(
+        &self,
+        accounts: impl IntoIterator<Item = AccountId>,
+    ) -> Result<BTreeMap<AccountId, Lender>, AccountId> {
+        let kept = |account| (account, self.handles.get(&account).map(|_| Lender::Handle));
+        let mut lenders: BTreeMap<_, _> = accounts.into_iter().map(kept).collect();
+        if lenders.values().any(Option::is_none) {
+            for (&id, task) in &self.tasks {
+                for (at, share) in task.shares().enumerate() {
+                    let Some(found) = lenders.get_mut(&share.account()) else { continue };
+                    // The least, so that every replica takes the same.
+                    *found = found.iter().copied().chain([Lender::Task(id, at)]).min();
+                }
+            }
+        }
+        lenders.into_iter().map(|(account, found)| Ok((account, found.ok_or(account)?))).collect()
+    }
+
+    /// The share that [`Identity::lenders`] found.
+    pub(super) fn lend(&mut self, lender: Lender, account: AccountId) -> &mut Share {
+        let share = match lender {
+            Lender::Handle => self.handles.get_mut(&account).map(|(share, _)| share),
+            Lender::Task(id, at) => self.tasks.get_mut(&id).and_then(|it| it.shares_mut().nth(at)),
+        };
+        share.expect("it was just found")
     }
 
     /// Records a handle. One share is enough however many handles there are.

@@ -22,6 +22,8 @@ mod frontier;
 mod homeward;
 pub(crate) mod identities;
 mod jobs;
+#[cfg(test)]
+mod limit_stories;
 mod matching;
 mod outputs;
 mod parcel;

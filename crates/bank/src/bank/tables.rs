@@ -71,16 +71,13 @@ impl Bank {
     ) -> Result<Contents, Refusal> {
         let identity = self.identities.committing(worker);
         let of_cleanup = cleanup.iter().flat_map(|cleanup| &cleanup.tables);
-        let mut named = references.iter().map(|(table, _)| table).chain(of_cleanup);
+        let named = references.iter().map(|(table, _)| table).chain(of_cleanup);
         let payload_bytes = cleanup.as_ref().map_or(0, |cleanup| cleanup.payload.len());
         if payload_bytes.max(5 * named.clone().count()) > MAX_PAYLOAD_BYTES {
             return Err(Refusal::Oversized);
         }
-        if !named.all(|&table| identity.share_of(table).is_some()) {
-            return Err(Refusal::NoSuchTable);
-        }
-        let mut split =
-            |table| self.ledger.split(identity.share_of(table).expect("it was checked"));
+        let lenders = identity.lenders(named.copied()).map_err(|_| Refusal::NoSuchTable)?;
+        let mut split = |table| self.ledger.split(identity.lend(lenders[&table], table));
         Ok(Contents {
             references: references
                 .into_iter()

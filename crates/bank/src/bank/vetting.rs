@@ -1,12 +1,14 @@
 //! Finds out whether a commit can be applied whole, before any of it is.
 
-use allback_credit::{Pool, Share};
-use allback_protocol::commit::{Commit, Part};
+use std::collections::BTreeSet;
+
+use allback_credit::Pool;
+use allback_protocol::commit::Commit;
 use allback_protocol::limits::{MAX_COMMIT_BYTES, MAX_PAYLOAD_BYTES};
 use allback_protocol::task::{Output, Spawn};
 use allback_protocol::{AccountId, TaskId, codec};
 
-use super::identities::Identity;
+use super::identities::{Identity, Lender};
 
 /// Why a commit is refused and its sender fenced. A correct worker never causes one.
 #[derive(Debug, thiserror::Error)]
@@ -21,24 +23,6 @@ pub(super) enum Breach {
     Oversized,
     #[error("it has {0} bytes, which is over the limit of {MAX_COMMIT_BYTES}")]
     Commit(usize),
-}
-
-/// Something that the worker still holds after the commit, and from which a share can be split.
-#[derive(Clone, Copy)]
-pub(super) enum Lender {
-    Handle,
-    Task(TaskId),
-}
-
-impl Lender {
-    pub fn share(self, identity: &mut Identity, account: AccountId) -> &mut Share {
-        let share = match self {
-            Lender::Handle => identity.handles.get_mut(&account).map(|(share, _)| share),
-            Lender::Task(id) => (identity.tasks.get_mut(&id))
-                .and_then(|task| task.shares_mut().find(|share| share.account() == account)),
-        };
-        share.expect("the lender was checked")
-    }
 }
 
 /// Tells `pool` what the commit wants, and finds a source for all of it. It moves no credit.
@@ -91,10 +75,14 @@ fn cover_with_what_ended(
         let task = identity.tasks.get(id).ok_or(Breach::UnknownTask)?;
         task.shares().for_each(|share| pool.cover(share.account()));
     }
-    for Part { parent, .. } in &commit.staged {
-        let mut logged_now = (identity.logged..).map(TaskId::local).take(commit.logged.len());
-        let held = identity.tasks.contains_key(parent) || logged_now.any(|id| id == *parent);
-        if !held || commit.finished.contains(parent) {
+    if !commit.staged.is_empty() {
+        let logged_now = (identity.logged..).map(TaskId::local).take(commit.logged.len());
+        let mut parents: BTreeSet<_> = commit.staged.iter().map(|part| part.parent).collect();
+        if commit.finished.iter().any(|id| parents.contains(id)) {
+            return Err(Breach::UnknownTask);
+        }
+        logged_now.for_each(|id| _ = parents.remove(&id));
+        if !parents.iter().all(|parent| identity.tasks.contains_key(parent)) {
             return Err(Breach::UnknownTask);
         }
     }
@@ -105,19 +93,6 @@ fn cover_with_what_ended(
 
 /// Rarely, what ended does not cover what began: a task flushed, or passed on a kept handle.
 fn find_lenders(identity: &Identity, pool: &Pool) -> Result<Vec<(AccountId, Lender)>, Breach> {
-    let mut task_ids = None;
-    let mut find_lender = |account| {
-        if identity.handles.contains_key(&account) {
-            return Some(Lender::Handle);
-        }
-        let holds =
-            |id: &&TaskId| identity.tasks[*id].shares().any(|share| share.account() == account);
-        task_ids
-            .get_or_insert_with(|| identity.task_ids())
-            .iter()
-            .find(holds)
-            .map(|&id| Lender::Task(id))
-    };
-    let lend = |account| Ok((account, find_lender(account).ok_or(Breach::NoShare(account))?));
-    pool.uncovered().into_iter().map(lend).collect()
+    let lenders = identity.lenders(pool.uncovered()).map_err(Breach::NoShare)?;
+    Ok(lenders.into_iter().collect())
 }

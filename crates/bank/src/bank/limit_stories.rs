@@ -1,0 +1,203 @@
+//! The limits that are too costly to reach on a running cluster, each reached on one bank's books.
+
+use std::time::{Duration, Instant};
+
+use allback_protocol::commit::{Appetite, Commit, Contents, Refusal, Reply, Report, Request};
+use allback_protocol::limits::*;
+use allback_protocol::message::{Lane, Profile};
+use allback_protocol::status::Verdict;
+use allback_protocol::task::{Kind, Label, Output, Place, Spawn};
+use allback_protocol::{BankId, JobId, TableId, TaskId, WorkerId, codec};
+
+use super::Bank;
+use super::parcel::Parcel;
+use crate::Rules;
+use crate::command::Command;
+
+const KIND: Kind = Kind(8);
+
+/// The first bank, with one worker that also acts as a client.
+struct Story {
+    bank: Bank,
+    worker: WorkerId,
+}
+
+impl Story {
+    fn new(rules: Rules) -> Story {
+        let (bank, worker) =
+            (Bank::new(BankId::FIRST), WorkerId { bank: BankId::FIRST, serial: 0 });
+        let types = [(KIND, "task")].into_iter().collect();
+        let profile = Profile { nonce: 1, host: "".into(), pid: 1, slots: 8, disk: None, types };
+        let mut story = Story { bank, worker };
+        story.apply(Command::Found { nonce: 1, rules });
+        story.apply(Command::Join(profile));
+        story
+    }
+
+    fn apply(&mut self, command: Command) {
+        self.bank.apply(&codec::encode(&command));
+    }
+
+    fn commit(&mut self, commit: Commit) -> Vec<Reply> {
+        let (worker, appetite) = (self.worker, Appetite { width: 8, want: 8 });
+        let seq = self.bank.identities.live[&worker].commits + 1;
+        let commit = &codec::encode(&Commit { appetite, ..commit });
+        self.apply(Command::Commit { worker, seq, commit });
+        self.bank.identities.live[&worker].replies.clone()
+    }
+
+    fn ask(&mut self, requests: impl IntoIterator<Item = Request>) -> Vec<Reply> {
+        self.commit(Commit { requests: requests.into_iter().collect(), ..Commit::default() })
+    }
+
+    fn submit(&mut self, name: usize) -> JobId {
+        let [Reply::Job(job)] = self.ask([submission(name)])[..] else { panic!("it was refused") };
+        job
+    }
+
+    fn open_tables(&mut self, tables: usize) -> Vec<TableId> {
+        let replies = self.ask(vec![Request::OpenTable; tables]);
+        let table = |reply| if let Reply::Table(table, _) = reply { Some(table) } else { None };
+        replies.into_iter().filter_map(table).collect()
+    }
+
+    /// Finishes the first task of the `n`th job, with a result of this size.
+    fn finish(&mut self, n: u64, job: JobId, bytes: usize) -> Verdict {
+        let reports = vec![Report { outputs: vec![output(bytes)], ..Report::empty(job) }];
+        self.commit(Commit { finished: vec![TaskId::delivered(n)], reports, ..Commit::default() });
+        self.bank.jobs.by_id[&job].verdict().unwrap().clone()
+    }
+}
+
+fn submission(name: usize) -> Request {
+    let (name, (type_name, tables, payload)) = (name.to_string(), Default::default());
+    Request::Submit { name, type_name, kind: KIND, tables, payload }
+}
+
+fn output(bytes: usize) -> Output {
+    Output { tables: Default::default(), payload: vec![0; bytes] }
+}
+
+fn over(limit: Limit) -> Reply {
+    Reply::Refused(Refusal::OverLimit(limit))
+}
+
+fn names(verdict: Verdict, limit: Limit) -> bool {
+    verdict.reason().is_some_and(|reason| reason.ends_with(&limit.to_string()))
+}
+
+#[test]
+fn a_full_cluster_refuses_jobs_and_fails_large_ones_but_lets_small_ones_finish() {
+    let mut story = Story::new(Rules { jobs_bytes: 1 << 20, ..Rules::default() });
+    let [first, large, small] = [0, 1, 2].map(|name| story.submit(name));
+    assert_eq!(story.finish(0, first, 1_000_000), Verdict::Done);
+    assert!(names(story.finish(1, large, JOB_ALLOWANCE_BYTES), Limit::AllJobs));
+    assert_eq!(story.finish(2, small, JOB_ALLOWANCE_BYTES - 64), Verdict::Done);
+    assert_eq!(story.ask([submission(3)]), [over(Limit::AllJobs)]);
+    story.ask([Request::Delete(first)]);
+    story.submit(3);
+}
+
+#[test]
+fn one_running_job_too_many_is_refused_until_another_ends() {
+    let mut story = Story::new(Rules::default());
+    let first = story.submit(0);
+    let replies = story.ask((1..=MAX_RUNNING_JOBS).map(submission));
+    let refused = replies.iter().position(|reply| *reply == over(Limit::RunningJobs));
+    assert_eq!(refused, Some(MAX_RUNNING_JOBS - 1));
+    story.finish(0, first, 0);
+    story.submit(MAX_RUNNING_JOBS);
+}
+
+#[test]
+fn one_pin_too_many_is_refused_unless_it_replaces_one() {
+    let mut story = Story::new(Rules::default());
+    let (table, extent) = (story.open_tables(1)[0], Default::default());
+    let pin = |name: usize| Request::Pin { name: name.to_string(), table, extent };
+    assert!(story.ask((0..MAX_PINS).map(pin)).iter().all(|reply| *reply == Reply::Ok));
+    assert_eq!(story.ask([pin(MAX_PINS), pin(0)]), [over(Limit::Pins), Reply::Ok]);
+}
+
+#[test]
+fn one_table_too_many_is_refused_until_another_is_dropped() {
+    let mut story = Story::new(Rules::default());
+    let tables = story.open_tables(MAX_KEPT_TABLES + 1);
+    assert_eq!(tables.len(), MAX_KEPT_TABLES);
+    assert_eq!(story.ask([Request::KeepReferences(tables[0])]), [over(Limit::KeptTables)]);
+    story.commit(Commit { dropped: vec![tables[0]], ..Commit::default() });
+    assert_eq!(story.open_tables(2).len(), 1);
+}
+
+#[test]
+fn a_task_that_flushes_too_many_names_fails_its_job() {
+    let mut story = Story::new(Rules::default());
+    let (job, task) = (story.submit(0), TaskId::delivered(0));
+    let flushed = (0..MAX_FLUSHES as u64).map(|name| (task, name)).collect();
+    story.commit(Commit { flushed, ..Commit::default() });
+    assert!(story.bank.cancelled.is_empty());
+    story.commit(Commit { flushed: vec![(task, u64::MAX)], ..Commit::default() });
+    assert!(names(story.finish(0, job, 0), Limit::Flushes));
+}
+
+#[test]
+fn a_receipt_takes_a_page_of_references_and_has_the_rest_asked_for_again() {
+    let mut story = Story::new(Rules::default());
+    let references = vec![(story.open_tables(1)[0], Default::default()); 100_000];
+    let outer = story.ask([Request::OpenTableWith(Contents { references, cleanup: None })]);
+    let Reply::Table(outer, _) = outer[0] else { panic!("it was refused") };
+    let replies = story.ask(vec![Request::KeepReferences(outer); 100]);
+    assert!(matches!(replies[..2], [Reply::Tables(_), Reply::Later]));
+    assert!(codec::encode(&replies).len() < 3 * PAGE_BYTES);
+    assert!(story.bank.identities.live[&story.worker].errands_back > 0);
+}
+
+#[test]
+fn a_task_can_pass_on_100_000_tables_that_only_it_carries() {
+    let mut story = Story::new(Rules::default());
+    let (job, tables) = (story.submit(0), story.open_tables(100_000));
+    let label = Label { job, scope: None, kind: KIND, depth: 1, priority: 0 };
+    let child = || Spawn { label, place: Place::Anywhere, tables: tables[..].into(), payload: &[] };
+    story.commit(Commit { logged: vec![child()], dropped: tables.clone(), ..Commit::default() });
+
+    // Searching the task for each of them takes over ten seconds.
+    let began = Instant::now();
+    let references = tables.iter().map(|&table| (table, Default::default())).collect();
+    let requests = vec![Request::OpenTableWith(Contents { references, cleanup: None })];
+    let replies = story.commit(Commit { sent: vec![child()], requests, ..Commit::default() });
+    assert!(matches!(replies[..], [Reply::Table(..)]) && began.elapsed() < Duration::from_secs(3));
+}
+
+#[test]
+fn results_for_a_home_that_is_down_pile_up_only_until_their_job_must_fail() {
+    let (mut home, mut other) = (Story::new(Rules::default()), Bank::new(BankId(1)));
+    let job = home.submit(0);
+    let task = home.bank.identities.live.get_mut(&home.worker).unwrap().tasks.values_mut().next();
+    let mut share = home.bank.ledger.split(&mut task.unwrap().job);
+    for _ in 0..2 * (MAX_JOB_RESULTS_BYTES >> 20) {
+        let parcel = Parcel::empty(other.ledger.split(&mut share));
+        other.send_home(Parcel { outputs: vec![output((1 << 20) - 64)], ..parcel });
+    }
+    other.ledger.give_back(share);
+    Lane::ALL.into_iter().for_each(|lane| other.seal(lane));
+
+    let mut piled = 0;
+    for (lane, outbox) in
+        Lane::ALL.into_iter().zip(&other.channels.by_bank[&BankId::FIRST].outboxes)
+    {
+        for seq in 1..=outbox.sealed() {
+            let items = outbox.batch(seq).unwrap();
+            piled += items.len();
+            home.apply(Command::Batch { from: other.id, lane, seq, items });
+        }
+    }
+    assert!(piled <= MAX_JOB_RESULTS_BYTES);
+    // What did arrive is just within the limit, so only the news of the rest can have stopped it.
+    assert!(home.bank.cancelled.contains(&job));
+}
+
+#[test]
+fn a_commit_that_is_too_large_fences_its_worker_and_says_why() {
+    let mut story = Story::new(Rules::default());
+    story.apply(Command::Oversized { worker: story.worker, bytes: 42 << 20 });
+    assert!(story.bank.events.fences[0].reason.contains("44040192 bytes, which is over the limit"));
+}
