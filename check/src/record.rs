@@ -188,6 +188,13 @@ pub enum Entry {
     Unpinned {
         table: String,
     },
+    /// A hostile job that began at `since` has ended, perhaps not as the documents say.
+    Attacked {
+        kind: u64,
+        what: String,
+        since: Time,
+        wrong: Option<String>,
+    },
     /// The cluster denies something that it had confirmed.
     Missing {
         what: String,

@@ -5,6 +5,7 @@ mod drains;
 mod fences;
 mod history;
 mod jobs;
+mod limits;
 mod names;
 mod nesting;
 pub mod report;
@@ -41,6 +42,7 @@ pub fn judge(lines: &[Line], skew: Time) -> Report {
     nesting::judge(&history, &mut report);
     fences::judge(&history, &mut report);
     drains::judge(&history, &mut report);
+    limits::judge(&history, &mut report);
     names::judge(&history, &mut report);
     restarts::judge(&history, &mut report);
     for line in lines {

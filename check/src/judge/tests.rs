@@ -6,6 +6,7 @@ use allback::Verdict;
 
 use super::judge;
 use super::report::Promise::{self, *};
+use crate::load::hostile::Attack;
 use crate::record::{
     Bank, Conduct, Counted, End, Entry, Event, Fault, Line, Members, Shape, Status, planned_failure,
 };
@@ -81,6 +82,25 @@ fn a_result_is_missing() {
         }
     });
     assert_eq!(record.broken(), [P6]);
+}
+
+#[test]
+fn a_hostile_job_ends_wrongly_or_holds_a_short_one_up() {
+    let attacked = |record: Record, wrong: Option<&str>| {
+        let attack = |kind| Entry::Attacked {
+            kind,
+            what: "".into(),
+            since: 0,
+            wrong: wrong.map(Into::into),
+        };
+        (0..Attack::KINDS).fold(record, |record, kind| record.and(900, attack(kind))).broken()
+    };
+    assert_eq!(attacked(Record::sound(), None), []);
+    assert!(attacked(Record::sound(), Some("done")).contains(&P6));
+    // Neither delay breaks P5 by itself.
+    let slow = || Record::sound().delayed(400, 3_000).delayed(200, 3_000);
+    assert_eq!(slow().broken(), []);
+    assert!(attacked(slow(), None).contains(&Service));
 }
 
 #[test]

@@ -12,6 +12,7 @@ use allback::{Client, ClientOptions, Error, Job, Refusal, Verdict};
 use anyhow::Result;
 use fastrand::Rng;
 
+use super::hostile::Attack;
 use super::object::Unruly;
 use super::table::{Held, Table, everyday_len};
 use super::task::{Outcome, Step};
@@ -52,6 +53,8 @@ pub enum Mix {
     Crowded,
     /// Tables and scopes that are nested deeply, outside objects, and cancels that abandon tasks
     Nesting,
+    /// Jobs that draw their sizes up to and past the limits, beside short ones
+    Hostile,
     /// Jobs for workers that run `record prover`
     Provers,
 }
@@ -63,6 +66,7 @@ pub fn run(options: Options, record: &record::Options) -> Result<()> {
     let load = &Load {
         client: Client::connect(options.cluster)?,
         next_job: AtomicU64::new(first.max(past.last_job) + 1),
+        next_attack: AtomicU64::new(first),
         until: options.until,
         mix: options.mix,
     };
@@ -91,6 +95,7 @@ pub fn run(options: Options, record: &record::Options) -> Result<()> {
 struct Load {
     client: Client,
     next_job: AtomicU64,
+    next_attack: AtomicU64,
     until: PathBuf,
     mix: Mix,
 }
@@ -109,6 +114,7 @@ enum Work {
     Pins,
     Bundles,
     Audits,
+    Attacks,
 }
 
 /// Something to read again and then let go. "Maybe" is what the cluster never confirmed.
@@ -156,6 +162,7 @@ impl Mix {
                 lanes.extend([Work::Bundles, Work::Audits]);
                 lanes
             }
+            Mix::Hostile => [jobs(&[Short; 3]), vec![Work::Pins, Work::Attacks]].concat(),
             Mix::Provers => {
                 let mut lanes = jobs(&[Short, Short, Short, Bushy, Pruned, Slow, Doomed]);
                 lanes.extend([Work::CancelledJobs(Pruned), Work::Pins]);
@@ -178,6 +185,10 @@ impl Lane {
                 Work::CancelledJobs(shape) => (load.submit(shape, true), 600),
                 Work::Pins => (load.put(&mut Rng::new()).map(|held| load.pin(&held)), 400),
                 Work::Bundles => (load.bundle(), 200),
+                Work::Attacks => {
+                    load.attack();
+                    (None, 100)
+                }
                 Work::Audits => {
                     load.audit();
                     (None, 1_000)
@@ -315,6 +326,17 @@ impl Load {
         self.tidy(pin);
         sleep(TIME_TO_FREE);
         Some(self.pin(&inner))
+    }
+
+    /// Runs the next kind of hostile job.
+    fn attack(&self) {
+        let (number, since) = (self.next_attack.fetch_add(1, Ordering::Relaxed), record::now());
+        let attack = Attack::draw(number, &mut Rng::with_seed(number));
+        let ended =
+            allowed("a hostile job", attack.launch(&self.client, &format!("hostile-{number}")));
+        if let Some((what, wrong)) = ended {
+            record::write(Entry::Attacked { kind: number % Attack::KINDS, what, since, wrong });
+        }
     }
 
     /// Lists the jobs, and asks for what must be refused.

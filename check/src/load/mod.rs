@@ -4,6 +4,7 @@
 //! the judge knows the right answer from `n` alone.
 
 pub mod client;
+pub mod hostile;
 mod object;
 pub mod prover;
 mod shelf;

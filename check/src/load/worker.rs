@@ -3,6 +3,7 @@
 use allback::{Worker, WorkerOptions};
 use anyhow::Result;
 
+use super::hostile::Greed;
 use super::object::{CleanUp, Unruly};
 use super::shelf::clear_shelves;
 use super::task::Step;
@@ -16,5 +17,10 @@ pub fn run(options: WorkerOptions) -> Result<()> {
         libc::mallopt(libc::M_MMAP_THRESHOLD, 128 << 10);
     }
     std::thread::spawn(clear_shelves);
-    Ok(Worker::new().task::<Step>().task::<CleanUp>().task::<Unruly>().run(options)?)
+    Ok(Worker::new()
+        .task::<Step>()
+        .task::<CleanUp>()
+        .task::<Unruly>()
+        .task::<Greed>()
+        .run(options)?)
 }

@@ -141,6 +141,11 @@ pub const FULL: &[Scenario] = &[
         ClockJump(Leader, 3_600), ClockJump(AllWorkers, 3_600), Kill(Leader), ClockJump(Everything, 20 * YEAR),
         Pause(Worker, 4_000), Crash(Everything),
     ]),
+    // No client is harmed, since one that restarts does not take its hostile job up again.
+    scenario("hostile-calm", HOSTILE, 1, &[Calm(45_000)]),
+    scenario("hostile-faults", HOSTILE, 3, &[
+        Crash(Worker), Calm(3_000), Crash(Leader), Calm(3_000), Split(Bank, OtherBanks, 4_000), Calm(3_000),
+    ]),
     scenario("intruders", USUAL, 1, &[Intruder, Crash(Leader), Intruder]),
     scenario("python-hogs", Layout { load: Load::Python { hogs: true }, ..PYTHON }, 1, &[Calm(20_000)]),
     scenario("calm", USUAL, 1, &[Calm(20_000)]),
@@ -193,6 +198,7 @@ const ONE_BANK: Layout = Layout { banks: 1, workers: 5, ..USUAL };
 const FIVE: Layout = Layout { replicas: 5, ..ONE_BANK };
 const PRUNING: Layout = Layout { load: Load::Rust(Mix::Pruning), ..USUAL };
 const CROWDED: Layout = Layout { slots: 4, load: Load::Rust(Mix::Crowded), ..USUAL };
+const HOSTILE: Layout = Layout { load: Load::Rust(Mix::Hostile), ..USUAL };
 const PROVERS: Layout = Layout { slots: 16, load: Load::Rust(Mix::Provers), ..USUAL };
 const PYTHON: Layout = Layout { slots: 32, load: Load::Python { hogs: false }, ..USUAL };
 const THREE_BANKS: Layout = Layout { banks: 3, workers: 3, ..USUAL };
