@@ -6,7 +6,7 @@ import os
 import pickle
 import sys
 import time
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -234,3 +234,14 @@ def crash(cx, how):
             if not (child := os.fork()):
                 os.abort()
             os.waitpid(child, 0)
+
+
+def count_to(cx, counters):
+    for name in range(counters):
+        cx.add(str(name))
+
+
+def nest_scopes(cx, scopes):
+    with ExitStack() as stack:
+        for _ in range(scopes):
+            stack.enter_context(cx.scope(echo))

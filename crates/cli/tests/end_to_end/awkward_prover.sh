@@ -2,7 +2,7 @@
 notes=$1
 [ -e "$notes/broken" ] && exit 1
 echo allback 1 crash crash-once chatter err hang leave orphan pid@2$(cat "$notes/revision" 2>/dev/null) put scribble stray flush spawn-stranger \
-    either gather win unended spawn-older upgrade killed excerpt put-large
+    either gather win tally nest unended spawn-older upgrade killed excerpt put-large
 while read -r _ type tables _ arguments; do
     case $type in
     crash) echo "add lost 1" && echo "about to crash" >&2 && kill -SEGV $$ ;;
@@ -46,6 +46,8 @@ while read -r _ type tables _ arguments; do
         done
         echo "emit : [\"$how\"$values]"
         ;;
+    tally) seq -f 'add counter-%g 1' "$arguments" ;;
+    nest) seq -f 'scope pid : %g' "$arguments" ;;
     unended) echo "scope gather :" ;;
     esac
     echo done

@@ -12,6 +12,7 @@ mod docs;
 mod explain;
 mod full_log;
 mod harness;
+mod limits;
 mod operators;
 mod pauses;
 mod provers;

@@ -95,6 +95,8 @@ fn a_crash_is_charged_to_its_task_and_the_worker_carries_on() {
 
     for (task, json, words) in [
         ("chatter", "0", "\"c solving\", but that is no message"),
+        ("tally", "1025", "over the limit of 1,024 counters"),
+        ("nest", "101", "over the limit of 100 scopes"),
         ("unended", "0", "a scope lacks its `end`"),
         ("stray", "0", "no table 0"),
         ("orphan", "0", "exit status: 7"),

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::contents::Link;
 use crate::harness::{Turn, eventually, signal};
+use crate::limits::Greed;
 use crate::reading::Reader;
 use crate::scheduling::Chore;
 use crate::scopes::Goal;
@@ -24,6 +25,7 @@ fn worker_program() {
         Worker::new()
             .task::<Do>()
             .task::<Goal>()
+            .task::<Greed>()
             .task::<Growth>()
             .task::<Link>()
             .task::<Chore>()
