@@ -57,11 +57,11 @@ impl Matching {
 
     /// How many of them some worker of this bank can run.
     pub fn runnable(&self) -> usize {
-        self.runnable_queues().map(Queue::len).sum()
+        self.runnable_queues().map(|tasks| tasks.len()).sum()
     }
 
     /// The queues that those are in.
-    pub fn runnable_queues(&self) -> impl Iterator<Item = &Queue<Task>> {
+    pub fn runnable_queues(&self) -> impl Iterator<Item = &Surplus> {
         self.waiting.iter().filter(|(kind, _)| self.known.contains(**kind)).map(|(_, tasks)| tasks)
     }
 

@@ -95,7 +95,11 @@ fn wish(shelf: &Shelf, owner: WorkerId, (from, stock): &Offer) -> Option<Pass> {
 fn offers(bank: &Bank) -> BTreeMap<JobId, Vec<Offer>> {
     const BEST: usize = 16;
     let mut offers = BTreeMap::<_, Vec<Offer>>::new();
-    for stock in bank.matching.runnable_queues().chain([&bank.surplus]).flat_map(stocks_of_surplus)
+    for stock in bank
+        .matching
+        .runnable_queues()
+        .chain([&bank.surplus])
+        .flat_map(|queue| stocks_of_surplus(queue))
     {
         offers.entry(stock.job).or_default().push((None, stock));
     }
