@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import atexit
 import json
 import os
 import threading
@@ -21,6 +22,8 @@ from .errors import AllbackError, JobCancelled, JobFailed
 
 if TYPE_CHECKING:
     from _typeshed import StrPath
+
+atexit.register(_native.close_clients)
 
 
 class Client(Tables):

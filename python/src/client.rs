@@ -2,8 +2,8 @@
 //! of its own while the caller's looks out for Ctrl-C.
 
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
+use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::Duration;
 
@@ -22,7 +22,7 @@ use crate::task::Call;
 /// Empty once it is closed. Statuses reach Python as JSON.
 #[pyclass(frozen, module = "allback._native")]
 #[derive(Clone, Default)]
-pub(crate) struct Client(Arc<Mutex<Option<allback::Client>>>);
+pub(crate) struct Client(Arc<Slot>);
 
 /// A job's id, which Python only hands back.
 #[pyclass(frozen, from_py_object, module = "allback._native")]
@@ -34,6 +34,19 @@ pub(crate) struct Job(JobId);
 pub(crate) struct Results {
     client: Client,
     outputs: Mutex<Receiver<Result<Output, Error>>>,
+}
+
+/// Every client, with the process that made it: a forked child must leave its parent's alone.
+static OPEN: Mutex<Vec<(u32, Weak<Slot>)>> = Mutex::new(Vec::new());
+
+type Slot = Mutex<Option<allback::Client>>;
+
+/// Closes the clients that a program has left open. Python need not drop them as it exits.
+#[pyfunction]
+pub(crate) fn close_clients(py: Python) {
+    let open = std::mem::take(&mut *OPEN.lock());
+    let own = open.into_iter().filter(|(pid, _)| *pid == std::process::id());
+    own.filter_map(|(_, client)| client.upgrade()).for_each(|client| Client(client).close(py));
 }
 
 const POLL: Duration = Duration::from_millis(50);
@@ -50,12 +63,17 @@ impl Client {
     ) -> PyResult<Self> {
         let options = ClientOptions { credentials, connect_timeout, ..ClientOptions::new(join) };
         let client = interruptibly(py, || Ok(()), move || allback::Client::connect(options))?;
-        Ok(Client(Arc::new(Mutex::new(Some(client)))))
+        let client = Arc::new(Mutex::new(Some(client)));
+        let mut open = OPEN.lock();
+        open.retain(|(_, client)| client.strong_count() > 0);
+        open.push((std::process::id(), Arc::downgrade(&client)));
+        Ok(Client(client))
     }
 
     fn close(&self, py: Python) {
         let client = self.0.lock().take();
-        py.detach(|| drop(client));
+        // A call that was interrupted still has a clone, so dropping this one is not enough.
+        py.detach(|| drop(client.inspect(allback::Client::leave)));
     }
 
     fn submit(&self, py: Python, name: String, call: Call) -> PyResult<Job> {

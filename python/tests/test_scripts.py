@@ -107,6 +107,26 @@ def test_ctrl_c_cancels_a_run_and_the_client_carries_on(cluster, tmp_path):
     within(5, lambda: cluster.jobs() == [])
 
 
+LINGERER = """
+import os, signal, sys, threading, time, allback
+
+client = allback.Client(sys.argv[1])
+table = client.put(b"kept")
+threading.Thread(target=lambda keep=client: time.sleep(600), daemon=True).start()
+if sys.argv[2] == "interrupted":
+    os.kill(os.getpid(), signal.SIGINT)
+    time.sleep(600)
+"""
+
+
+@pytest.mark.parametrize("ending", ["finished", "interrupted"])
+def test_a_client_that_is_never_closed_still_leaves(ending):
+    with allback.LocalCluster(1, modules=["tasks"]) as cluster:
+        run("-c", LINGERER, cluster.join, ending)
+        events = run("-m", "allback", "events", "--join", cluster.join).stdout
+        assert " left " in events and "fenced" not in events, events
+
+
 def test_a_killed_script_leaves_no_process(tmp_path):
     with started(write(tmp_path, WAITER), env={**os.environ, "TMPDIR": str(tmp_path)}) as script:
         nodes = pids(script.stdout.readline().strip())

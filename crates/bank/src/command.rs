@@ -88,6 +88,8 @@ pub(crate) enum Command<'a> {
     },
     /// The worker missed its lease.
     Fence(WorkerId),
+    /// A worker of another bank has a copy of this one's data folder.
+    FenceTwin(WorkerId),
     /// The worker sent a commit of so many bytes, which is too large for the log.
     Oversized {
         worker: WorkerId,

@@ -244,9 +244,12 @@ impl Librarian {
             self.roster.shun(disk, now);
         }
         let is_avoided = |disk: &Disk| avoid.iter().any(|&(avoided, _)| avoided == disk.id);
-        let mut disks = Vec::new();
+        let mut disks = Vec::<Disk>::new();
         while covered.len() < self.copies {
-            let suits = |disk: &Disk| !covered.contains(&disk.domain) && !is_avoided(disk);
+            // Two workers may have copies of one folder, and the catalog would record them as one.
+            let is_new = |disk: &Disk| disks.iter().all(|chosen| chosen.id != disk.id);
+            let suits =
+                |disk: &Disk| !covered.contains(&disk.domain) && !is_avoided(disk) && is_new(disk);
             // The sender's own disk costs no network, and is where the first readers will be.
             let own = self.roster.by_worker(from).filter(|(_, disk)| suits(disk));
             let keeper = match own {

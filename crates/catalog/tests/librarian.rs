@@ -231,3 +231,22 @@ fn what_a_large_catalog_costs_its_leader() {
     }
     println!("4,000 readers of one table took {:.2?}", started.elapsed());
 }
+
+#[test]
+fn two_workers_with_copies_of_one_folder_are_one_place_for_a_table() {
+    let mut bank = Bank::new();
+    for n in [0, 1000] {
+        let disk = Disk { id: DiskId(7), address: n.to_string(), domain: n.to_string() };
+        bank.librarian.handle_roster(worker(n).bank, vec![(worker(n), disk)]);
+    }
+    bank.catalog.open(table(0));
+    let (covered, avoid) = Default::default();
+    let actions = bank.tell(0, ToCatalog::Place { table: table(0), len: 1, covered, avoid });
+    let placed = actions.iter().find_map(|action| match action {
+        Action::Send(_, FromCatalog::Answer(_, Answer::Placement { disks, .. })) => {
+            Some(disks.len())
+        }
+        _ => None,
+    });
+    assert_eq!(placed, Some(1));
+}

@@ -4,9 +4,25 @@ use std::panic::{self, AssertUnwindSafe};
 use std::sync::mpsc;
 use std::thread;
 
+use allback::{Client, ClientOptions};
 use anyhow::Result;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
+
+use crate::exit::Exit;
+
+/// Runs a command that changes something. Its client leaves however it ends, or else the cluster
+/// would have to fence it.
+pub fn with_client(
+    options: ClientOptions,
+    command: impl FnOnce(&Client) -> Result<Exit> + Send + 'static,
+) -> Result<Exit> {
+    let client = Client::connect(options)?;
+    let (mut interrupts, shared) = (Interrupts::catch()?, client.clone());
+    let exit = interrupts.race(move || command(&shared));
+    client.leave();
+    Ok(exit?.unwrap_or(Exit::Interrupted))
+}
 
 /// While this exists, a request to stop is noted instead of ending the process.
 pub struct Interrupts(Signals);

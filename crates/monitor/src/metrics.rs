@@ -48,7 +48,7 @@ const OF_BANK: &[Figure<BankStatus>] = &[
     (Counter, "tasks_logged", "Tasks accepted from its workers", |b| b.totals.tasks_logged),
     (Counter, "tables_created", "Tables opened", |b| b.totals.tables_created),
     (Counter, "tables_freed", "Tables freed", |b| b.totals.tables_freed),
-    (Counter, "fences", "Identities fenced", |b| b.totals.fenced),
+    (Counter, "fences", "Workers fenced", |b| b.totals.fenced),
     (Counter, "shares_returned", "Shares that tasks and handles gave up", |b| b.totals.shares_returned),
     (Counter, "credit_messages", "Batches of credit from other banks", |b| b.totals.credit_messages),
 ];

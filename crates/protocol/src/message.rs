@@ -214,6 +214,13 @@ pub struct Profile {
     pub types: TaskTypes,
 }
 
+impl Profile {
+    /// Whether it runs no tasks.
+    pub fn is_client(&self) -> bool {
+        self.slots == 0
+    }
+}
+
 /// A bank's entry in the directory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BankInfo {

@@ -112,7 +112,7 @@ pub struct BankStatus {
     pub totals: Totals,
     /// The longest that its leader kept everyone waiting in the last minute or two.
     pub longest_stall: Stall,
-    /// Its latest few fences, oldest first.
+    /// Its latest few fences of workers, oldest first.
     pub fences: Vec<Fence>,
 }
 
@@ -185,7 +185,7 @@ pub struct Totals {
     pub tables_created: u64,
     /// Tables closed here.
     pub tables_freed: u64,
-    /// Identities fenced.
+    /// Workers fenced. Clients are not counted.
     pub fenced: u64,
     /// Shares that finished tasks and dropped handles gave up here.
     pub shares_returned: u64,

@@ -42,6 +42,13 @@ pub enum Need {
     Worker(Unmatched),
     /// Readers wait for a table, and no live worker has any of the disks that it is on.
     Copy(TableId, Vec<DiskId>),
+    /// A worker is turned away, because its data folder is a copy of another's.
+    OwnFolder {
+        /// The one that is turned away.
+        twin: String,
+        /// The one that works.
+        holder: String,
+    },
     /// Puts wait, because workers with disks are in too few failure domains.
     Domains {
         /// In how many they are.
@@ -82,6 +89,7 @@ impl Wait {
             Need::Witnesses(_) => "witnesses",
             Need::Worker(_) => "worker",
             Need::Copy(..) => "copy",
+            Need::OwnFolder { .. } => "own_folder",
             Need::Domains { .. } => "domains",
             Need::Disks { .. } => "disks",
         }
@@ -118,6 +126,10 @@ impl Wait {
                 "confirmed data may be lost, so the bank stays stopped: {} have no data, and they \
                  are a majority of bank {bank}",
                 list(blank)
+            ),
+            Need::OwnFolder { twin, holder } => format!(
+                "{twin} cannot join bank {bank}: its data folder is a copy of that of {holder}, \
+                 which is running"
             ),
             Need::Domains { have, copies } => format!(
                 "puts wait at bank {bank}: a table is saved in {copies} failure domains, and \
@@ -175,6 +187,9 @@ impl Wait {
                  lost for good, run `allback write-off disks {}`",
                 disks.iter().map(DiskId::to_string).collect::<Vec<_>>().join(" ")
             ),
+            Need::OwnFolder { .. } => {
+                format!("stop it, and start it on an empty folder with {WORKER}")
+            }
             Need::Domains { .. } => format!("start a worker in another domain with {WORKER}"),
             Need::Disks { .. } => format!(
                 "mend those disks, or make room with `allback delete JOB`, or add a disk with {WORKER}"

@@ -22,8 +22,8 @@ use crate::turns::Turns;
 const STAGE_BYTES: usize = 512 << 10;
 /// While the next commit is this large, no task starts and all effects are staged.
 const FULL_BYTES: usize = 4 << 20;
-/// The same while it has so many tasks to place, each of which may open a scope in one entry.
-const FULL_SENT: usize = 16 << 10;
+/// The same while it has so many new tasks. Its bank serves nobody while it takes them in.
+const FULL_SPAWNS: usize = 24 << 10;
 /// No task of a job starts while so many of its finished ones are being staged, or their effects
 /// would pile up. Other jobs go on: staging those may take minutes.
 const FULL_STAGING: usize = 16;
@@ -88,6 +88,8 @@ pub(crate) struct Changes {
     pub saved: Vec<Copies>,
     /// Roughly the size of all that must not be left for a later commit, and of the errors.
     pub bytes: usize,
+    /// How many of those that were born are alive, and how many were sent.
+    pub spawns: usize,
 }
 
 /// Effects that go to the bank over several commits.
@@ -339,7 +341,7 @@ impl Tasks {
                     self.tables.uncarry(&task.call.tables);
                     self.changes.given_up.push(id);
                 }
-                None => self.changes.bytes -= task.call.bytes(),
+                None => self.changes.uncount_spawn(&task.call),
             }
             if let State::Running { .. } = task.state {
                 task.state = State::Abandoned;
@@ -355,20 +357,20 @@ impl Tasks {
         let task = self.held.remove(at);
         match task.id {
             Some(_) => self.tables.uncarry(&task.call.tables),
-            None => self.changes.bytes -= task.call.bytes(),
+            None => self.changes.uncount_spawn(&task.call),
         }
         task
     }
 
     fn bear(&mut self, call: Call, state: State) -> usize {
-        self.changes.bytes += call.bytes();
+        self.changes.count_spawn(&call);
         let at = self.held.insert(Held { call, id: None, state, keyed: false, moved: false });
         self.changes.born.push(at);
         at
     }
 
     fn send(&mut self, mut call: Call) {
-        self.changes.bytes += call.bytes();
+        self.changes.count_spawn(&call);
         let tables = call::ids(&call.tables);
         call.tables.clear();
         self.changes.sent.push((call, tables));
@@ -406,14 +408,26 @@ impl Changes {
             && !self.is_awaited()
     }
 
+    fn count_spawn(&mut self, call: &Call) {
+        self.bytes += call.bytes();
+        self.spawns += 1;
+    }
+
+    /// A task that was born has gone before the bank heard of it.
+    fn uncount_spawn(&mut self, call: &Call) {
+        self.bytes -= call.bytes();
+        self.spawns -= 1;
+    }
+
     fn is_full(&self) -> bool {
-        self.bytes >= FULL_BYTES || self.sent.len() >= FULL_SENT
+        self.bytes >= FULL_BYTES || self.spawns >= FULL_SPAWNS
     }
 
     /// Whether some task cannot run until this is committed.
     pub fn is_awaited(&self) -> bool {
         self.sent.len() + self.erred.len() + self.given_up.len() + self.passed.len() > 0
             || self.bytes >= FULL_BYTES / 4
+            || self.spawns >= FULL_SPAWNS / 2
     }
 }
 

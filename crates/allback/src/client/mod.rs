@@ -9,6 +9,8 @@ mod watch;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use allback_net::Security;
 use allback_protocol::commit::{Refusal, Request};
@@ -39,6 +41,8 @@ pub struct Client(Arc<Shared>);
 struct Shared {
     /// Made when first needed: a client that only asks questions needs no identity.
     succession: Mutex<Option<Succession>>,
+    /// Set and read only while `succession` is locked.
+    has_left: AtomicBool,
     first_bank: Queries,
     other_banks: Mutex<BTreeMap<BankId, Queries>>,
     options: ClientOptions,
@@ -57,9 +61,10 @@ impl Client {
             let (options, security) = (options.clone(), security.clone());
             async move { Queries::connect(&options, None, &security).await }
         })?;
-        let (succession, other_banks) = Default::default();
+        let (succession, has_left, other_banks) = Default::default();
         Ok(Client(Arc::new(Shared {
             succession,
+            has_left,
             first_bank,
             other_banks,
             options,
@@ -188,6 +193,17 @@ impl Client {
         })
     }
 
+    /// Gives up this client's table references, and tells the cluster that it is going.
+    ///
+    /// Dropping the last clone and [`Job`] does the same. Call this if a thread may still hold one when
+    /// the program ends, as at Ctrl-C. Afterwards, calls that change something or use a table fail
+    /// with [`Error::Fenced`], while jobs and the cluster can still be watched.
+    pub fn leave(&self) {
+        let mut succession = self.0.succession.lock();
+        self.0.has_left.store(true, Relaxed);
+        *succession = None;
+    }
+
     fn submit_encoded(
         &self,
         name: &str,
@@ -233,6 +249,7 @@ impl Client {
     fn identity(&self) -> Result<Arc<Identity>, Error> {
         let mut succession = self.0.succession.lock();
         match &*succession {
+            _ if self.0.has_left.load(Relaxed) => Err(Error::Fenced),
             Some(succession) => Ok(succession.identity()),
             None => Ok(succession.insert(Succession::start(&self.0)?).identity()),
         }

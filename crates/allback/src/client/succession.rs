@@ -59,7 +59,9 @@ impl Succession {
 impl Drop for Succession {
     fn drop(&mut self) {
         let identity = self.current.lock().take();
-        identity.inspect(|identity| identity.with(|state, _| state.worker.leave()));
+        let identity = identity.expect("it is emptied only here");
+        identity.with(|state, _| state.worker.leave());
         let _ = self.left.recv_timeout(GOODBYE);
+        identity.end();
     }
 }

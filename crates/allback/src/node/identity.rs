@@ -152,6 +152,10 @@ impl Identity {
         *self.id.wait()
     }
 
+    pub fn id_if_joined(&self) -> Option<WorkerId> {
+        self.id.get().copied()
+    }
+
     pub(super) fn answer(&self, ticket: Ticket, outcome: Outcome) {
         if let Some(asker) = self.state.lock().waiting.remove(&ticket) {
             let _ = asker.send(outcome);

@@ -166,7 +166,9 @@ impl Worker {
                 };
                 continue;
             }
-            tracing::warn!(worker = %identity.id(), "fenced: dropping all tasks and joining anew");
+            // It has no id if a twin's hello overtook the answer to its own.
+            let worker = identity.id_if_joined().map(tracing::field::display);
+            tracing::warn!(worker, "fenced: dropping all tasks and joining anew");
         }
     }
 }

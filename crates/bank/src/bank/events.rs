@@ -48,8 +48,7 @@ impl Events {
         }
     }
 
-    pub(super) fn push_fence(&mut self, fence: Fence) {
-        self.push(EventKind::Fenced { worker: fence.worker, reason: fence.reason.clone() });
+    pub(super) fn note_fence(&mut self, fence: Fence) {
         self.fences.push_back(fence);
         if self.fences.len() > FENCES_REMEMBERED {
             self.fences.pop_front();

@@ -14,7 +14,7 @@ impl Bank {
         if self.identities.with_nonce(profile.nonce).is_some() || self.removal(self.id).is_some() {
             return;
         }
-        // A data folder has one worker at a time, so the last one is gone: why wait for its lease?
+        // The teller has seen that the folder's last worker is gone, so why wait for its lease?
         let disk_of = |profile: &Profile| profile.disk.as_ref().map(|disk| disk.id);
         let same_disk =
             |other: &Profile| disk_of(other).is_some() && disk_of(other) == disk_of(&profile);
@@ -53,9 +53,13 @@ impl Bank {
         let suspect = identity.tasks.values().filter_map(Task::suspect).max();
         let (tasks, handles) = (identity.tasks.len() as u64, identity.handles.len() as u64);
         let (host, unix_ms) = (identity.profile.host.clone(), self.events.unix_ms);
+        // A client that is killed cannot say goodbye. No work is lost, so nobody should be alarmed.
+        if !identity.profile.is_client() {
+            self.totals.fenced += 1;
+            self.events.note_fence(Fence { unix_ms, worker, host, reason: reason.clone(), tasks });
+        }
         self.retire(worker);
-        self.totals.fenced += 1;
-        self.events.push_fence(Fence { unix_ms, worker, host, reason, tasks });
+        self.events.push(EventKind::Fenced { worker, reason });
         self.events.push(EventKind::Reclaimed { worker, tasks, handles, suspect });
     }
 

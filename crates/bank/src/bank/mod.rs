@@ -199,6 +199,9 @@ impl Bank {
                 }
                 Command::Attend { worker, is_absent } => self.identities.attend(worker, is_absent),
                 Command::Fence(worker) => self.fence(worker, "it missed its lease".into()),
+                Command::FenceTwin(worker) => {
+                    self.fence(worker, "another worker has a copy of its data folder".into())
+                }
                 Command::Oversized { worker, bytes } => self.refuse(worker, Breach::Commit(bytes)),
                 Command::Batch { from, lane, seq, items } => self.receive(from, lane, seq, items),
                 Command::Trim { to, batches } => self.channels.trim(to, batches),

@@ -3,12 +3,14 @@
 use allback_protocol::link::{LinkId, Time};
 use allback_protocol::membership::Removal;
 use allback_protocol::message::{Caller, FromBank, Hello, Lane};
+use allback_protocol::wait::Wait;
 use allback_protocol::{BankId, ClusterId, WorkerId};
 
 use super::Desk;
 use super::lead::{Lead, unknown_batches};
 use super::links::Standing;
 use super::proposals::Waiter;
+use super::twins::Ruling;
 use crate::Bank;
 use crate::command::Command;
 
@@ -22,7 +24,7 @@ enum Denial {
 
 impl Lead {
     /// Sends a hello through the log, if the bank is ready for callers.
-    pub fn consider(&mut self, desk: &mut Desk, link: LinkId) {
+    pub fn consider(&mut self, desk: &mut Desk, link: LinkId, now: Time) {
         let bank = &desk.bank;
         let (Some(cluster), Some(hello)) = (bank.cluster, desk.links.hello(link)) else { return };
         if bank.directory.get(bank.id).is_none() {
@@ -32,7 +34,14 @@ impl Lead {
             return desk.links.dismiss(link, &FromBank::TurnedAway(reason));
         }
         match &hello.caller {
-            Caller::Joining(profile) => self.proposals.push(&Command::Join(profile.clone())),
+            Caller::Joining(profile) => match self.rule_on(desk, link, profile, now) {
+                Ruling::Admit => self.proposals.push(&Command::Join(profile.clone())),
+                Ruling::Hold => return,
+                Ruling::TurnAway(need) => {
+                    let reason = Wait::of_bank(bank.id, need).to_string();
+                    return desk.links.dismiss(link, &FromBank::TurnedAway(reason));
+                }
+            },
             Caller::Bank { info, .. } if info.id != bank.id && bank.directory.is_news(info) => {
                 self.proposals.push(&Command::Learn(info.clone()));
             }

@@ -14,6 +14,7 @@ use super::planner::Planner;
 use super::proposals::Proposals;
 use super::readers::Readers;
 use super::stalls::Stalls;
+use super::twins::Twins;
 use crate::command::Command;
 
 pub(super) struct Lead {
@@ -29,6 +30,7 @@ pub(super) struct Lead {
     /// Only the first bank's is told anything.
     pub planner: Planner,
     pub stalls: Stalls,
+    pub twins: Twins,
     pub librarian: Librarian,
     /// The disks of every bank's workers, as last heard.
     pub rosters: BTreeMap<BankId, Vec<(WorkerId, Disk)>>,

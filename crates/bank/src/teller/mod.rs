@@ -22,6 +22,7 @@ mod spread;
 mod stalls;
 mod tables;
 mod term;
+mod twins;
 mod waits;
 mod workers;
 
@@ -257,7 +258,7 @@ impl Teller {
                 desk.links.open(link, hello, now);
                 desk.links.send(link, &FromBank::Replicas(desk.addresses()));
                 if let Some(lead) = lead {
-                    lead.consider(desk, link);
+                    lead.consider(desk, link, now);
                 }
             }
             (Some(standing), Ok(message), lead) => {

@@ -30,6 +30,7 @@ impl Lead {
         self.readers.handle_roster(bank, &roster);
         self.librarian.handle_roster(bank, roster.clone());
         self.rosters.insert(bank, roster);
+        self.twins.note_roster();
     }
 
     /// Passes a worker's message on to the catalog of `home`.

@@ -31,6 +31,7 @@ impl Lead {
             readers: Readers::default(),
             planner: Planner::default(),
             stalls: Default::default(),
+            twins: Default::default(),
             librarian: Librarian::new(bank.id, config.settings.copies, random.u64(..), now),
             rosters: BTreeMap::new(),
             roster_version: None,
@@ -97,11 +98,12 @@ impl Lead {
     pub fn handle_timeout(&mut self, desk: &mut Desk, listened: Option<Duration>, now: Time) {
         if let Some(listened) = listened {
             self.list_self(desk);
-            desk.links.waiting().into_iter().for_each(|link| self.consider(desk, link));
+            desk.links.waiting().into_iter().for_each(|link| self.consider(desk, link, now));
             self.count_leases(desk, listened);
             self.move_workers(desk);
             self.limit_frontier(desk);
             self.update_roster(desk);
+            self.part_twins(desk, now);
             self.resolve_doubt(desk, now);
             self.tend_peers(desk, now);
             spread::tend(&mut self.planner, &mut self.peers, desk, now);

@@ -17,5 +17,6 @@ pub(super) fn of(lead: &Lead, desk: &Desk) -> Vec<Wait> {
         let Some(record) = desk.bank.catalog.get(table) else { continue };
         waits.push(Wait::of_bank(desk.bank.id, Need::Copy(table, record.disks.clone())));
     }
+    waits.extend(lead.twins.needs().map(|need| Wait::of_bank(desk.bank.id, need)));
     waits
 }

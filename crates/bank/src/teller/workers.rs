@@ -20,7 +20,7 @@ const MAX_PACE_US: u32 = 100_000;
 /// This many may follow each other at once after a quiet spell.
 const DELIVERY_BURST: u32 = 4;
 /// A worker that has missed two pings is probably gone, and tasks sent there would wait for its fence.
-const ABSENCE: Duration = Duration::from_millis(900);
+pub(super) const ABSENCE: Duration = Duration::from_millis(900);
 /// Once those fenced in one tick held this many tasks, the others wait for the next tick. Taking a
 /// whole rack's tasks back at once would stall the bank.
 const RECLAIMED_PER_TICK: u32 = 32_000;
@@ -111,7 +111,10 @@ impl Lead {
             {
                 reclaimed += identity.held();
                 attendance.silent_for = Duration::ZERO;
-                tracing::warn!(%worker, "fencing a worker whose lease ran out");
+                match identity.profile.is_client() {
+                    true => tracing::info!(%worker, "fencing a client whose lease ran out"),
+                    false => tracing::warn!(%worker, "fencing a worker whose lease ran out"),
+                }
                 self.proposals.push(&Command::Fence(worker));
             }
         }

@@ -1,7 +1,7 @@
 //! `allback bench` and `allback meter`.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use allback::status::JobStatus;
@@ -62,16 +62,19 @@ pub fn run(args: Args, out: Output) -> Result<Exit> {
         args.join.is_empty().then(|| Owner::claim(args.dir.as_deref(), options)).transpose()?;
     let (cluster, workload) = (owner.as_ref().map(Owner::cluster), args.workload.clone());
     let current = Arc::<Mutex<Option<(Client, String)>>>::default();
-    let shared = current.clone();
-    let Some(mut report) = interrupts.race(move || measure(args, cluster, &shared))? else {
+    let client = Arc::<OnceLock<Client>>::default();
+    let shared = (client.clone(), current.clone());
+    let Some(mut report) = interrupts.race(move || measure(args, cluster, &shared.0, &shared.1))?
+    else {
         if let (None, Some((client, name))) = (&owner, current.lock().take()) {
             note(format_args!("cancelling job {name}"));
             interrupts.race(move || Ok(client.job(&name)?.cancel()?))?;
         }
+        client.get().inspect(|client| client.leave());
         return Ok(Exit::Interrupted);
     };
     // The client leaves first, while there is a cluster to hear it.
-    drop(current);
+    client.get().inspect(|client| client.leave());
     drop(owner);
     if let Workload::Uts(uts) = workload {
         uts.compare(&mut report);
@@ -111,6 +114,7 @@ pub fn new_seed() -> u64 {
 fn measure(
     args: Args,
     cluster: Option<Cluster>,
+    connected: &OnceLock<Client>,
     current: &Mutex<Option<(Client, String)>>,
 ) -> Result<Report> {
     let client = match &cluster {
@@ -121,8 +125,9 @@ fn measure(
             connect_timeout: Duration::from_secs(30),
         })?,
     };
+    let client = connected.get_or_init(|| client);
     let mut run = Run {
-        client: &client,
+        client,
         cluster: cluster.as_ref(),
         dir: cluster.as_ref().map(|cluster| cluster.dir.as_path()).or(args.dir.as_deref()),
         faults: args.faults,
@@ -133,7 +138,7 @@ fn measure(
         costs: Vec::new(),
     };
     let seed = args.seed.unwrap_or_else(new_seed);
-    let mut report = Bench::run(&args.workload, seed, &client, &mut run)?;
+    let mut report = Bench::run(&args.workload, seed, client, &mut run)?;
     run.add_figures(&mut report, matches!(&args.workload, Workload::Search(search) if search.spin));
     Ok(report)
 }

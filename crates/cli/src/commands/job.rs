@@ -12,6 +12,7 @@ use serde_json::{Value, json};
 
 use super::parse_time;
 use crate::exit::Exit;
+use crate::interrupt::with_client;
 use crate::output::{self, Output};
 use crate::progress::Progress;
 
@@ -47,13 +48,16 @@ pub struct WaitArgs {
 }
 
 pub fn submit(args: SubmitArgs, out: Output) -> Result<Exit> {
-    let client = Client::connect(args.job.client)?;
-    let job = client.submit_json(&args.job.name, &args.task, &args.payload)?;
-    if args.wait {
-        return follow(&client, &job, None, out);
-    }
-    show(&job.status()?, out)?;
-    Ok(Exit::Success)
+    with_client(args.job.client, move |client| {
+        let job = client.submit_json(&args.job.name, &args.task, &args.payload)?;
+        // Watching needs no identity, so a wait of days has no lease to keep.
+        client.leave();
+        if args.wait {
+            return follow(client, &job, None, out);
+        }
+        show(&job.status()?, out)?;
+        Ok(Exit::Success)
+    })
 }
 
 pub fn wait(args: WaitArgs, out: Output) -> Result<Exit> {
@@ -61,18 +65,21 @@ pub fn wait(args: WaitArgs, out: Output) -> Result<Exit> {
     follow(&client, &find(&client, &args.job.name)?, args.timeout, out)
 }
 
-pub fn cancel(name: Name, out: Output) -> Result<Exit> {
-    let job = name.find()?;
-    job.cancel()?;
-    show(&job.wait()?, out)?;
-    Ok(Exit::Success)
+pub fn cancel(Name { name, client }: Name, out: Output) -> Result<Exit> {
+    with_client(client, move |client| {
+        let job = find(client, &name)?;
+        job.cancel()?;
+        show(&job.wait()?, out)?;
+        Ok(Exit::Success)
+    })
 }
 
-pub fn delete(name: Name, out: Output) -> Result<Exit> {
-    let job = name.find()?;
-    job.delete()?;
-    out.print(json!({ "deleted": job.name() }), format_args!("job {}: deleted", job.name()))?;
-    Ok(Exit::Success)
+pub fn delete(Name { name, client }: Name, out: Output) -> Result<Exit> {
+    with_client(client, move |client| {
+        find(client, &name)?.delete()?;
+        out.print(json!({ "deleted": name }), format_args!("job {name}: deleted"))?;
+        Ok(Exit::Success)
+    })
 }
 
 pub fn find(client: &Client, name: &str) -> Result<Job> {
@@ -113,12 +120,6 @@ pub fn add_verdict(json: &mut Value, verdict: &Verdict) {
     json["verdict"] = verdict.word().into();
     if let Some(reason) = verdict.reason() {
         json["reason"] = reason.into();
-    }
-}
-
-impl Name {
-    fn find(self) -> Result<Job> {
-        find(&Client::connect(self.client)?, &self.name)
     }
 }
 
