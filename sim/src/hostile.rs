@@ -16,6 +16,8 @@ const ON_TIME: Duration = Duration::from_secs(5);
 /// Makes a shape fit for megabytes, and lowers the one limit that would take too many.
 pub(crate) fn prepare(shape: &mut Shape) {
     shape.job_results_bytes = 6 << 20;
+    // One task for each entry would take minutes to drop 20,000.
+    shape.work_per_entry = shape.work_per_entry.max(1000);
     (shape.snapshot_after_bytes, shape.chunk_bytes) = (16 << 20, 512 << 10);
 }
 
