@@ -52,7 +52,7 @@ pub fn pester_teller(script: &[u8]) -> u64 {
         leads: true,
         healthy: true,
     }]);
-    desk.teller.handle_role(Role::Leader { roll_call: 1 }, Time::ZERO);
+    desk.teller.handle_role(Role::Leader { roll_call: 1, lineage: 0 }, Time::ZERO);
     (0..3).for_each(|_| desk.wait(ms(50)));
     // Accounts 0 and 2 are jobs. Account 1 is a table that is pinned, kept and carried by a task.
     let table = TableId::new(BankId::FIRST, 1);

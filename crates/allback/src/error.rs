@@ -74,7 +74,8 @@ pub enum Error {
         /// Why the bank has no leader, if a replica said so.
         wait: Option<Box<Wait>>,
     },
-    /// The addresses lead to another bank or cluster than was meant.
+    /// The addresses lead to another bank or cluster than was meant, or the cluster has been
+    /// restored from a backup since this client connected.
     #[error("turned away: {0}")]
     TurnedAway(String),
     /// The credentials or addresses cannot work.

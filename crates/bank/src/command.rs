@@ -47,6 +47,8 @@ pub(crate) enum Command<'a> {
         nonce: u64,
         rules: Rules,
     },
+    /// The lineage of the log. If it has changed, the bank has been restored from a backup.
+    Lineage(u64),
     /// The first bank has admitted this one.
     Enroll(ClusterId),
     /// The bank has had to trust its disks, and notes what each worker can have been sent so far.

@@ -13,7 +13,7 @@ use allback::{LogFormat, LogOptions};
 use anyhow::Result;
 use clap::{CommandFactory, Parser};
 
-use crate::commands::{bench, cluster, demo, explain, job, node, removal, up, worker};
+use crate::commands::{bench, cluster, demo, explain, job, node, removal, restore, up, worker};
 use crate::exit::Exit;
 use crate::output::Output;
 
@@ -72,6 +72,8 @@ enum Command {
     WriteOff(removal::WriteOff),
     /// Serve a cluster's status page and Prometheus metrics
     Monitor(node::MonitorArgs),
+    /// Put data folders back from a backup
+    Restore(restore::Args),
     /// Make a new cluster's credentials
     Credentials(node::CredentialsArgs),
     /// Add up how often the benchmarks' tasks ran on the workers in a folder
@@ -113,6 +115,7 @@ fn run(command: Command, out: Output, logging: &LogOptions) -> Result<Exit> {
         Command::Retire(args) => removal::retire(args, out),
         Command::WriteOff(what) => removal::write_off(what, out),
         Command::Monitor(args) => node::monitor(args, out),
+        Command::Restore(args) => restore::run(args, out),
         Command::Credentials(args) => node::credentials(args, out),
         Command::Meter(args) => bench::meter(args, out),
         Command::Completions { shell } => {

@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 
-use allback_protocol::codec;
 use allback_protocol::link::Address;
+use allback_protocol::{Restoration, codec};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -94,6 +94,20 @@ impl Saved {
     pub fn new_bank(lineage: u64, addresses: &[Address]) -> Result<Saved, BadSeats> {
         let entries = vec![Entry::founding(&Seating::founding(lineage, addresses)?)];
         Ok(Saved { term: 1, commit: 1, snapshot: None, entries })
+    }
+
+    /// The same log under another lineage, so that it never mixes with one that was not restored.
+    pub fn restored(mut self, restoration: Restoration) -> Saved {
+        let restore =
+            |seating: &mut Seating| seating.lineage = restoration.lineage(seating.lineage);
+        self.snapshot.iter_mut().for_each(|snapshot| restore(&mut snapshot.seating));
+        for entry in &mut self.entries {
+            if let Some(mut seating) = entry.seating() {
+                restore(&mut seating);
+                *entry = Entry::of_seating(entry.position, &seating);
+            }
+        }
+        self
     }
 
     /// Whether it holds no part of any bank's log.

@@ -88,6 +88,8 @@ pub enum Output {
         /// The term of the last roll call. Only a roll call has to trust the disks: whatever was
         /// committed since is in this log, however many of them were rolled back.
         roll_call: Term,
+        /// Tells this log from any other. It changes only when a backup is restored.
+        lineage: u64,
     },
     /// This replica does not lead. The one at this address may.
     Follow(Option<Address>),

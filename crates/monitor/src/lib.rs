@@ -15,6 +15,7 @@ mod view;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 use std::{io, thread};
 
@@ -93,24 +94,38 @@ impl Monitor {
         }
     }
 
-    /// Samples a cluster for ever. While its first bank does not answer, the last sample ages.
+    /// Samples a cluster for ever. While its first bank does not answer, the last sample ages. If
+    /// the cluster is restored from a backup, the history starts afresh.
     pub fn watch(&self, client: &Client) -> ! {
-        // Sampling stands still without the first bank, which is just when this must not.
-        let (history, onlooker) = (self.history.clone(), client.clone());
-        thread::spawn(move || {
-            loop {
-                history.lock().leaderless = onlooker.leaderless();
-                thread::sleep(Duration::from_secs(1));
-            }
-        });
-        let mut sampler = Sampler::default();
+        let mut client = client.clone();
         loop {
-            match sampler.sample(client) {
-                Ok(sample) => self.record(sample),
-                Err(error) => tracing::warn!(%error, "cannot sample the cluster"),
+            let error = self.watch_until_turned_away(&client);
+            tracing::warn!("connecting anew: {error}");
+            if let Ok(next) = client.reconnect().inspect_err(|_| thread::sleep(LOOK_EVERY)) {
+                (client, *self.history.lock()) = (next, History::default());
             }
-            thread::sleep(sampler.interval());
         }
+    }
+
+    fn watch_until_turned_away(&self, client: &Client) -> allback::Error {
+        thread::scope(|scope| {
+            // Sampling stands still without the first bank, which is just when this must not.
+            let (_sampling, ended) = mpsc::channel::<()>();
+            scope.spawn(move || {
+                while ended.recv_timeout(LOOK_EVERY) == Err(RecvTimeoutError::Timeout) {
+                    self.history.lock().leaderless = client.leaderless();
+                }
+            });
+            let mut sampler = Sampler::default();
+            loop {
+                match sampler.sample(client) {
+                    Ok(sample) => self.record(sample),
+                    Err(error @ allback::Error::TurnedAway(_)) => return error,
+                    Err(error) => tracing::warn!(%error, "cannot sample the cluster"),
+                }
+                thread::sleep(sampler.interval());
+            }
+        })
     }
 
     /// Shows a sample, and adds it to the history.
@@ -119,6 +134,7 @@ impl Monitor {
     }
 }
 
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 const DEFAULT_PORT: u16 = 7480;
 
 fn unix_ms() -> u64 {

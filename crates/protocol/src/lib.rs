@@ -17,6 +17,7 @@ pub mod nesting;
 pub mod pace;
 pub mod pack;
 pub mod queue;
+mod restoration;
 pub mod scope;
 pub mod shelf;
 pub mod status;
@@ -26,6 +27,7 @@ pub mod wait;
 
 pub use allback_credit::{AccountId, BankId};
 pub use ids::{ClusterId, JobId, ScopeId, TableId, TaskId, WorkerId};
+pub use restoration::Restoration;
 
 /// Nodes talk only to nodes with the same version. Raise it whenever a message changes.
 pub const VERSION: u32 = 4;

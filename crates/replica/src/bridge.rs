@@ -27,9 +27,9 @@ impl Bridge {
             Output::Snapshot(ticket) => {
                 return Ok(Some(Request::Snapshot(ticket, teller.snapshot().into())));
             }
-            Output::Lead { term, roll_call } => {
+            Output::Lead { term, roll_call, lineage } => {
                 self.term = Some(term);
-                teller.handle_role(Role::Leader { roll_call }, now);
+                teller.handle_role(Role::Leader { roll_call, lineage }, now);
             }
             Output::Follow(leader) => {
                 self.term = None;

@@ -29,6 +29,9 @@ pub enum Error {
         /// The bank that was named.
         wanted: BankId,
     },
+    /// The backup of a replica cannot be restored.
+    #[error("its copy {} is damaged or incomplete", .0.display())]
+    DamagedBackup(PathBuf),
     /// The disk is full or failing.
     #[error(
         "cannot use {}: {cause}. Nothing that was confirmed is lost: make room or mend the disk, \

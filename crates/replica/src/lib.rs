@@ -31,7 +31,7 @@ use allback_protocol::BankId;
 
 pub use bridge::{Bridge, Request};
 pub use error::Error;
-pub use folder::Folder;
+pub use folder::{Folder, restore_folder};
 pub use gone::{Succession, declare_gone};
 pub use options::{CreateOptions, GoneOptions, Options};
 pub use replication::{Outputs, Replication};

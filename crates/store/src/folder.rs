@@ -16,7 +16,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use allback_protocol::tables::DiskId;
-use allback_protocol::{ClusterId, TableId};
+use allback_protocol::{ClusterId, Restoration, TableId};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -291,6 +291,14 @@ pub(crate) fn check_room(file: &File, bytes: u64) -> io::Result<()> {
         return Err(io::Error::new(ErrorKind::StorageFull, "its disk is nearly full"));
     }
     Ok(())
+}
+
+/// Makes a copy of a worker's folder belong to a restored cluster. Says whether it belonged to any.
+pub fn restore_folder(root: &Path, restoration: Restoration) -> io::Result<bool> {
+    let marker = |cluster| root.join(format!("cluster-{cluster}"));
+    let cluster = find_marker(root, "cluster-")?.map(ClusterId);
+    let Some(old) = cluster.filter(|&cluster| marker(cluster).is_file()) else { return Ok(false) };
+    fs::rename(marker(old), marker(restoration.cluster(old))).map(|()| true)
 }
 
 fn read_manifest(table: TableId, file: &File) -> io::Result<Manifest> {

@@ -38,6 +38,7 @@ mod writer;
 
 pub use cache::{Counted, Mapped, Reader};
 pub use error::StoreError;
+pub use folder::restore_folder;
 pub use given::TableBytes;
 pub use home::SendHome;
 pub use options::{Options, Role};

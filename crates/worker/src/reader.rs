@@ -12,6 +12,9 @@ use allback_protocol::{BankId, ClusterId};
 /// A bank of which no replica has said a word for this long is taken to be down.
 const SILENCE: Duration = Duration::from_millis(1500);
 
+/// A reader that has only been turned away for this long is not just meeting a stray address.
+const REJECTION: Duration = Duration::from_secs(3);
+
 /// Puts queries to one bank, and puts them again to each new leader until they are answered.
 ///
 /// Each query carries a `T` of the caller's, which comes back with the answer.
@@ -23,6 +26,9 @@ pub struct Reader<T> {
     asked: u64,
     unanswered: BTreeMap<u64, (Query, T)>,
     turned_away: Option<String>,
+    /// When it was first turned away since its last welcome.
+    rejected_since: Option<Time>,
+    estrangement: Option<String>,
     /// When any replica was last heard.
     heard_at: Time,
     /// What replicas without a leader last said.
@@ -41,6 +47,8 @@ impl<T> Reader<T> {
             asked: 0,
             unanswered,
             turned_away: None,
+            rejected_since: None,
+            estrangement: None,
             heard_at: Time::ZERO,
             needs: BTreeMap::new(),
         }
@@ -76,6 +84,10 @@ impl<T> Reader<T> {
         match self.dialer.handle_link(event, now)? {
             FromBank::Leaderless(need) => _ = self.needs.insert(link, need),
             FromBank::Welcome { cluster, position, .. } => {
+                self.rejected_since = None;
+                if position < self.position {
+                    self.estrangement = Some(format!("bank {} has been rolled back", self.bank));
+                }
                 (self.cluster, self.position) = (Some(cluster), self.position.max(position));
                 for (&id, (query, _)) in &self.unanswered {
                     self.dialer.send(&ToBank::Query { id, query: query.clone() }, now);
@@ -87,7 +99,12 @@ impl<T> Reader<T> {
                 }
                 return Some((self.unanswered.remove(&id)?.1, answer));
             }
-            FromBank::TurnedAway(reason) => self.turned_away = Some(reason),
+            FromBank::TurnedAway(reason) => {
+                if now >= *self.rejected_since.get_or_insert(now) + REJECTION {
+                    self.estrangement = Some(reason.clone());
+                }
+                self.turned_away = Some(reason);
+            }
             _ => {}
         }
         None
@@ -127,6 +144,12 @@ impl<T> Reader<T> {
             self.needs.values().max().filter(|_| self.dialer.leader().is_none())?.clone()
         };
         Some(Wait::of_bank(self.bank, need))
+    }
+
+    /// Why the bank is no longer the one that this reader knew, if it is not. The ids that the reader
+    /// has may name other jobs and tables by now.
+    pub fn estrangement(&self) -> Option<&str> {
+        self.estrangement.as_deref()
     }
 
     /// Why a replica last turned this reader away.

@@ -34,20 +34,24 @@ impl Job {
 
     /// How it is now.
     pub fn status(&self) -> Result<JobStatus, Error> {
-        one_job(self.client.ask(Query::Job { job: self.id, wait: false }))
+        one_job(self.client.ask(Query::Job { job: self.id, wait: false })?)
     }
 
     /// Waits for the verdict. By then the counters are final, and every result can be read.
     pub fn wait(&self) -> Result<JobStatus, Error> {
-        one_job(self.client.ask(Query::Job { job: self.id, wait: true }))
+        one_job(self.client.ask(Query::Job { job: self.id, wait: true })?)
     }
 
     /// Waits for the verdict, but after `timeout` settles for the [status](Job::status).
     pub fn wait_timeout(&self, timeout: Duration) -> Result<JobStatus, Error> {
         let (first_bank, query) =
             (self.client.0.first_bank.clone(), Query::Job { job: self.id, wait: true });
-        let verdict = async move { tokio::time::timeout(timeout, first_bank.ask(query)).await };
-        self.client.0.background.run(verdict).map_or_else(|_| self.status(), one_job)
+        let verdict = async move { tokio::time::timeout(timeout, first_bank.try_ask(query)).await };
+        self.client
+            .0
+            .background
+            .run(verdict)
+            .map_or_else(|_| self.status(), |answer| one_job(answer?))
     }
 
     /// Ends it early, unless it has ended. The verdict follows once every node has dropped its tasks.
@@ -90,12 +94,12 @@ impl Job {
         let pages = std::iter::from_fn(move || {
             let from = read.take()?;
             match client.ask(Query::Outputs { job, from }) {
-                Answer::Outputs(page) if page.is_empty() => None,
-                Answer::Outputs(page) => {
+                Ok(Answer::Outputs(page)) if page.is_empty() => None,
+                Ok(Answer::Outputs(page)) => {
                     read = Some(from + page.len() as u64);
                     Some(page.into_iter().map(Ok).collect())
                 }
-                _ => Some(vec![Err(Refusal::NoSuchJob.into())]),
+                other => Some(vec![Err(other.err().unwrap_or(Refusal::NoSuchJob.into()))]),
             }
         });
         pages.flatten()

@@ -74,6 +74,12 @@ impl Client {
         })))
     }
 
+    /// A new client, for whatever cluster is at the same addresses now. It is the way on after
+    /// [`Error::TurnedAway`], which is all that a client gets from a cluster that has been restored.
+    pub fn reconnect(&self) -> Result<Client, Error> {
+        Client::connect(self.0.options.clone())
+    }
+
     /// Starts a job with `task` as its first task. When this returns, the job is saved.
     ///
     /// Repeating it is harmless: while a job of this name exists, you get that job, or an error if
@@ -101,13 +107,13 @@ impl Client {
     /// The job that was submitted under `name`, by any client.
     pub fn job(&self, name: &str) -> Result<Job, Error> {
         check_name(name)?;
-        let JobStatus { id, name, .. } = one_job(self.ask(Query::JobNamed(name.into())))?;
+        let JobStatus { id, name, .. } = one_job(self.ask(Query::JobNamed(name.into()))?)?;
         Ok(Job { client: self.clone(), id, name })
     }
 
     /// The job with this id, unless it has been deleted.
     pub fn job_with_id(&self, id: JobId) -> Result<Job, Error> {
-        let JobStatus { name, .. } = one_job(self.ask(Query::Job { job: id, wait: false }))?;
+        let JobStatus { name, .. } = one_job(self.ask(Query::Job { job: id, wait: false })?)?;
         Ok(Job { client: self.clone(), id, name })
     }
 
@@ -116,7 +122,7 @@ impl Client {
         let mut jobs = Vec::<JobStatus>::new();
         loop {
             let from = jobs.last().map(|last| JobId::new(last.id.home(), last.id.serial() + 1));
-            match self.ask(Query::Jobs { from }) {
+            match self.ask(Query::Jobs { from })? {
                 Answer::Jobs(page) if page.is_empty() => return Ok(jobs),
                 Answer::Jobs(page) => jobs.extend(page),
                 _ => return Err(Error::Protocol),
@@ -247,6 +253,7 @@ impl Client {
     }
 
     fn identity(&self) -> Result<Arc<Identity>, Error> {
+        self.0.first_bank.check()?;
         let mut succession = self.0.succession.lock();
         match &*succession {
             _ if self.0.has_left.load(Relaxed) => Err(Error::Fenced),
@@ -255,8 +262,8 @@ impl Client {
         }
     }
 
-    fn ask(&self, query: Query) -> Answer {
-        pollster::block_on(self.0.first_bank.ask(query))
+    fn ask(&self, query: Query) -> Result<Answer, Error> {
+        pollster::block_on(self.0.first_bank.try_ask(query))
     }
 }
 

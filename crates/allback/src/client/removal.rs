@@ -40,7 +40,7 @@ impl Client {
 
     /// Which banks are being removed or were, and which disks and tables were written off.
     pub fn membership(&self) -> Result<Membership, Error> {
-        match self.ask(Query::Membership) {
+        match self.ask(Query::Membership)? {
             Answer::Membership(membership) => Ok(membership),
             _ => Err(Error::Protocol),
         }

@@ -37,9 +37,15 @@ impl Succession {
         let (current, (leaving, left)) =
             (Arc::new(Mutex::new(Some(identity.clone()))), mpsc::channel());
         let succession = Succession { current: current.clone(), left };
+        let first_bank = client.first_bank.clone();
         client.background.runtime.spawn(async move {
             loop {
-                if let Err(error) = node.drive(&identity, &mut post).await {
+                let driven = tokio::select! {
+                    driven = node.drive(&identity, &mut post) => driven,
+                    // Calls that wait then fail, and learn why when they ask for the next identity.
+                    _ = first_bank.estranged() => return identity.end(),
+                };
+                if let Err(error) = driven {
                     tracing::error!("{error}");
                 }
                 let mut current = current.lock();

@@ -97,7 +97,10 @@ impl Client {
             loop {
                 if look_at <= Instant::now() {
                     // Banks may be added and removed at any time.
-                    let Ok(banks) = client.banks() else { return Some(vec![Err(Error::Protocol)]) };
+                    let banks = match client.banks() {
+                        Ok(banks) => banks,
+                        Err(error) => return Some(vec![Err(error)]),
+                    };
                     let is_gone = |id: &_, _: &mut _| banks.iter().all(|(other, _)| other != id);
                     followed.extract_if(.., is_gone).for_each(|(_, follower)| follower.abort());
                     for (id, bank) in banks {
@@ -144,7 +147,7 @@ impl Client {
     }
 
     fn banks(&self) -> Result<Vec<(BankId, Queries)>, Error> {
-        let Answer::Banks(banks) = self.ask(Query::Directory) else { return Err(Error::Protocol) };
+        let Answer::Banks(banks) = self.ask(Query::Directory)? else { return Err(Error::Protocol) };
         let (client, mut lines) = (&self.0, self.0.other_banks.lock());
         lines.retain(|&id, _| banks.iter().any(|bank| bank.id == id));
         let _runtime = client.background.runtime.enter();

@@ -19,7 +19,14 @@ const WARN_EVERY: Duration = Duration::from_secs(10);
 #[derive(Clone)]
 pub(crate) struct Queries {
     orders: mpsc::UnboundedSender<Order>,
-    wait: watch::Receiver<Option<Wait>>,
+    news: watch::Receiver<News>,
+}
+
+/// What the line knows of its bank, beside the answers.
+#[derive(Clone, Default, PartialEq)]
+struct News {
+    wait: Option<Wait>,
+    estrangement: Option<String>,
 }
 
 enum Order {
@@ -38,14 +45,14 @@ impl Queries {
         security: &Security,
     ) -> Queries {
         let (orders, inbox) = mpsc::unbounded_channel();
-        let (report, wait) = watch::channel(None);
+        let (report, news) = watch::channel(News::default());
         tokio::spawn(serve(
             Reader::new(bank, replicas, cluster),
             Hub::new(Service::Bank, security.clone()),
             inbox,
             report,
         ));
-        Queries { orders, wait }
+        Queries { orders, news }
     }
 
     /// Starts a line to the first bank, and makes sure that it works.
@@ -102,7 +109,30 @@ impl Queries {
 
     /// Why the bank has no leader, if an operator must see to that.
     pub fn wait(&self) -> Option<Wait> {
-        self.wait.borrow().clone()
+        self.news.borrow().wait.clone()
+    }
+
+    /// Like [`Queries::ask`], but it gives up if the bank is no longer the one that it was.
+    pub async fn try_ask(&self, query: Query) -> Result<Answer, Error> {
+        tokio::select! {
+            biased;
+            error = self.estranged() => Err(error),
+            answer = self.ask(query) => Ok(answer),
+        }
+    }
+
+    /// Waits until the bank turns out to be no longer the one that it was, as after a restore.
+    pub async fn estranged(&self) -> Error {
+        let _ = self.news.clone().wait_for(|news| news.estrangement.is_some()).await;
+        match self.check() {
+            Err(error) => error,
+            Ok(()) => std::future::pending().await,
+        }
+    }
+
+    /// Fails if that has happened.
+    pub fn check(&self) -> Result<(), Error> {
+        self.news.borrow().estrangement.clone().map_or(Ok(()), |why| Err(Error::TurnedAway(why)))
     }
 
     pub fn learn_replicas(&self, replicas: Vec<Address>) {
@@ -114,19 +144,19 @@ async fn serve(
     mut reader: Reader<oneshot::Sender<Answer>>,
     mut hub: Hub,
     mut orders: mpsc::UnboundedReceiver<Order>,
-    report: watch::Sender<Option<Wait>>,
+    report: watch::Sender<News>,
 ) {
     let (born, mut greeter) = (Instant::now(), None::<oneshot::Sender<_>>);
     loop {
         let now = born.elapsed();
         reader.withdraw(oneshot::Sender::is_closed, now);
         reader.handle_timeout(now);
-        let wait = reader.wait(now);
-        let before = report.send_replace(wait.clone());
-        if let Some(wait) = wait.filter(|wait| !matches!(wait.need, Need::AnyReplica(_)))
-            && before.as_ref() != Some(&wait)
-        {
-            tracing::warn!("{wait}");
+        let estrangement = reader.estrangement().map(Into::into);
+        let news = News { wait: reader.wait(now), estrangement };
+        if *report.borrow() != news {
+            let is_telling = |wait: &&Wait| !matches!(wait.need, Need::AnyReplica(_));
+            news.wait.iter().filter(is_telling).for_each(|wait| tracing::warn!("{wait}"));
+            report.send_replace(news);
         }
         std::iter::from_fn(|| reader.poll_link()).for_each(|command| hub.execute(command));
 

@@ -44,7 +44,7 @@ use allback_catalog::{Catalog, Change, Record};
 use allback_credit::{Ledger, Pool, Share};
 use allback_protocol::message::{Lane, PerLane};
 use allback_protocol::status::{EventKind, Totals};
-use allback_protocol::{AccountId, BankId, ClusterId, JobId, TableId, codec};
+use allback_protocol::{AccountId, BankId, ClusterId, JobId, Restoration, TableId, codec};
 use serde::{Deserialize, Serialize};
 
 use self::arrears::Arrears;
@@ -76,6 +76,7 @@ pub struct Bank {
     pub(crate) position: u64,
     pub(crate) nonce: Option<u64>,
     pub(crate) cluster: Option<ClusterId>,
+    pub(crate) lineage: Option<u64>,
     pub(crate) halt: Option<Halt>,
     /// The last roll call after which every other bank has vouched for this one.
     pub(crate) vouched_roll_call: u64,
@@ -139,6 +140,7 @@ impl Bank {
             position: 0,
             nonce: None,
             cluster: None,
+            lineage: None,
             halt: None,
             vouched_roll_call: 0,
             rules,
@@ -177,6 +179,7 @@ impl Bank {
                 _ if self.halt.is_some() => return effects,
                 Command::Clock { unix_ms } => self.events.unix_ms = unix_ms,
                 Command::Found { nonce, rules } => self.found(nonce, rules),
+                Command::Lineage(lineage) => self.note_lineage(lineage),
                 Command::Enroll(cluster) => _ = self.cluster.get_or_insert(cluster),
                 Command::Doubt => self.identities.doubt(),
                 Command::Returning { worker, deliveries } => {
@@ -274,6 +277,12 @@ impl Bank {
         }
         self.forget(account);
         None
+    }
+
+    fn note_lineage(&mut self, new: u64) {
+        if let Some(old) = self.lineage.replace(new) {
+            self.cluster = self.cluster.map(|id| Restoration::between(old, new).cluster(id));
+        }
     }
 
     fn found(&mut self, nonce: u64, rules: Rules) {

@@ -27,7 +27,7 @@ impl Lead {
     pub fn consider(&mut self, desk: &mut Desk, link: LinkId, now: Time) {
         let bank = &desk.bank;
         let (Some(cluster), Some(hello)) = (bank.cluster, desk.links.hello(link)) else { return };
-        if bank.directory.get(bank.id).is_none() {
+        if !desk.is_open() {
             return;
         }
         if let Some(reason) = wrong_address(bank.id, cluster, hello) {
@@ -108,9 +108,9 @@ fn wrong_address(bank: BankId, cluster: ClusterId, hello: &Hello) -> Option<Stri
         Caller::Returning { .. } => false,
     };
     match hello.cluster {
-        Some(theirs) if theirs != cluster => {
-            Some(format!("this is cluster {cluster}, not cluster {theirs}"))
-        }
+        Some(theirs) if theirs != cluster => Some(format!(
+            "this is cluster {cluster}, not cluster {theirs}: it is another, or was restored from a backup"
+        )),
         None if !may_be_new || hello.position > 0 => {
             Some("the caller did not name its cluster".into())
         }
@@ -125,7 +125,11 @@ fn judge(bank: &Bank, hello: &Hello) -> Result<Standing, Denial> {
         }
         false => Ok(()),
     };
-    remembers("log entries", hello.position, bank.position)?;
+    // A reader holds nothing that could be counted twice, and one that was merely left running must
+    // not stop a bank. It sees for itself from the welcome that the bank has gone back.
+    if !matches!(hello.caller, Caller::Reader) {
+        remembers("log entries", hello.position, bank.position)?;
+    }
     match &hello.caller {
         Caller::Joining(profile) => {
             bank.identities.with_nonce(profile.nonce).map(Standing::Worker).ok_or(Denial::Fenced)

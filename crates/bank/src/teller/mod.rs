@@ -102,6 +102,8 @@ pub enum Role {
     Leader {
         /// The term of the last roll call, in which the bank had to trust its disks.
         roll_call: u64,
+        /// Tells its log from any other. It changes only when a backup is restored.
+        lineage: u64,
     },
     /// It does not lead.
     Follower {
@@ -121,6 +123,8 @@ struct Desk {
     /// Without what the bank cannot choose a leader.
     need: Option<Need>,
     successors: Successors,
+    /// The lineage of the log in which it last led.
+    lineage: u64,
     random: fastrand::Rng,
 }
 
@@ -128,8 +132,9 @@ impl Teller {
     /// A follower with empty books.
     pub fn new(config: TellerConfig) -> Self {
         let (bank, random) = (Bank::new(config.bank), fastrand::Rng::with_seed(config.seed));
-        let (links, replicas, leader, need, successors) = Default::default();
-        let desk = Desk { config, bank, links, replicas, leader, need, successors, random };
+        let (links, replicas, leader, need, successors, lineage) = Default::default();
+        let desk =
+            Desk { config, bank, links, replicas, leader, need, successors, lineage, random };
         Teller { desk, lead: None, ticked_at: Time::ZERO }
     }
 
@@ -217,8 +222,11 @@ impl Teller {
                     self.desk.links.broadcast(&FromBank::Replicas(self.desk.addresses()));
                 }
             }
-            Role::Leader { roll_call } if self.lead.is_none() && self.halted().is_none() => {
+            Role::Leader { roll_call, lineage }
+                if self.lead.is_none() && self.halted().is_none() =>
+            {
                 (self.ticked_at, self.desk.leader) = (now, None);
+                self.desk.lineage = lineage;
                 self.lead = Some(Lead::new(&mut self.desk, roll_call, now));
             }
             Role::Leader { .. } => {}
@@ -330,6 +338,11 @@ impl Teller {
 }
 
 impl Desk {
+    /// Whether the bank may deal with others: it is listed and, if it was restored, knows that.
+    fn is_open(&self) -> bool {
+        self.bank.directory.get(self.bank.id).is_some() && self.bank.lineage == Some(self.lineage)
+    }
+
     fn sign_of_life(&self, link: LinkId) -> FromBank<'static> {
         match (&self.need, self.links.hello(link).map(|hello| &hello.caller)) {
             (Some(need), Some(Caller::Reader)) => FromBank::Leaderless(need.clone()),

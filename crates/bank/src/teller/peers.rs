@@ -192,10 +192,10 @@ impl Lead {
 
     /// Makes sure that there is a peer for every bank known, with its latest addresses.
     fn meet_peers(&mut self, desk: &mut Desk) {
-        let Desk { bank, links, config, .. } = desk;
-        if bank.directory.get(bank.id).is_none() {
+        if !desk.is_open() {
             return;
         }
+        let Desk { bank, links, config, .. } = desk;
         let listed =
             bank.directory.routes().iter().map(|route| (route.info.id, &route.info.replicas));
         for (id, addresses) in

@@ -20,7 +20,7 @@ use crate::command::Command;
 
 impl Lead {
     pub fn new(desk: &mut Desk, roll_call: u64, now: Time) -> Lead {
-        let Desk { bank, config, random, .. } = desk;
+        let Desk { bank, config, random, lineage, .. } = desk;
         let mut lead = Lead {
             proposals: Proposals::new(bank),
             workers: BTreeMap::new(),
@@ -39,6 +39,9 @@ impl Lead {
         if bank.nonce.is_none() {
             lead.proposals
                 .push(&Command::Found { nonce: random.u64(..), rules: config.settings.rules });
+        }
+        if bank.lineage != Some(*lineage) {
+            lead.proposals.push(&Command::Lineage(*lineage));
         }
         if lead.doubts() {
             lead.proposals.push(&Command::Doubt);

@@ -8,6 +8,7 @@ mod faults;
 pub mod job;
 pub mod node;
 pub mod removal;
+pub mod restore;
 pub mod up;
 pub mod worker;
 

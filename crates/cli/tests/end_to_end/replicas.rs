@@ -6,7 +6,8 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use serde_json::Value;
+use allback::Error;
+use serde_json::{Value, json};
 
 use crate::browser::Browser;
 use crate::harness::*;
@@ -15,11 +16,9 @@ use crate::harness::*;
 fn a_bank_without_a_leader_says_what_it_waits_for_even_if_it_is_the_first() {
     let turn = Turn::take();
     let mut site = Site::start(&turn, 2);
-    let (page, client) = (free_address(), connect(&site.join()));
-    let _monitor =
-        Process::start(&mut allback(&format!("monitor --http {page} --join {}", site.join())));
+    let ((page, _monitor), client) = (site.monitor(), connect(&site.join()));
     let job = client.submit_json("stuck", "unknown", "0").unwrap();
-    let browser = Browser::open(&turn, &format!("http://{page}/"));
+    let browser = Browser::open(&turn, &page);
     browser.expect("#health", "Every bank is healthy");
 
     (0..3).for_each(|seat| site.stop(1, seat));
@@ -84,10 +83,9 @@ fn one_command_has_a_spare_take_over_from_a_disk_that_is_gone() {
     (0..3).for_each(|seat| site.stop(0, seat));
     site.addresses[0].push(free_address());
     // Elsewhere, a folder is as after a restart of its machine: nothing shows that it is not old.
+    let before = site.root();
     site.generation += 1;
-    for seat in 1..3 {
-        copy(&turn.path(&format!("bank-0-{seat}-0")), &site.dir(0, seat));
-    }
+    fs::rename(before, site.root()).unwrap();
     (1..4).for_each(|seat| site.run(0, seat));
     let wait = site.expect_wait("status --connect-timeout 2s", "replicas");
     let remedy = format!("`allback bank disk-gone {}", site.addresses[0][0]);
@@ -97,6 +95,81 @@ fn one_command_has_a_spare_take_over_from_a_disk_that_is_gone() {
     site.ask(&command).assert_error("has no seat at");
     site.stop(0, 1);
     assert_eq!(client.job("saved").unwrap().id(), job.id());
+}
+
+#[test]
+fn a_monitor_that_is_left_running_does_not_halt_banks_that_were_copied_back() {
+    let turn = Turn::take();
+    let mut site = Site::start(&turn, 2);
+    let (page, _monitor) = site.monitor();
+    connect(&site.join()).submit_json("before", "unknown", "0").unwrap();
+    site.back_up();
+    site.run_all();
+    let client = connect(&site.join());
+    client.submit_json("after", "unknown", "0").unwrap();
+    (0..500).for_each(|_| drop(client.status()));
+    drop(client);
+    // A watcher learns how far the log is only when it connects.
+    site.stop_all();
+    site.run_all();
+    connect(&site.join()).submit_json("last", "unknown", "0").unwrap();
+    eventually("the page is up to date", || jobs_on(&page) == ["before", "after", "last"]);
+
+    site.stop_all();
+    site.generation += 1;
+    copy(&turn.path("backup"), &site.root());
+    site.run_all();
+    eventually("the page has gone back too", || jobs_on(&page) == ["before"]);
+    assert!(site.running.values_mut().all(Process::is_running));
+}
+
+#[test]
+fn a_restored_cluster_has_what_was_backed_up_and_shuts_out_all_that_outlived_it() {
+    let turn = Turn::take();
+    let mut site = Site::start(&turn, 2);
+    let (page, _monitor) = site.monitor();
+    let workers = [0, 1, 2].map(|n| site.worker(n));
+    let client = connect(&site.join());
+    client.pin("library", &client.put("old lemmas").unwrap()).unwrap();
+    let bench = Process::start(&mut site.command("bench chain --depth 3000"));
+    eventually("the job is under way", || total(&client, |bank| bank.totals.tasks_logged) > 100);
+    drop((bench, workers));
+    let name = client.jobs().unwrap().remove(0).name;
+    site.back_up();
+
+    // Life goes on: the table is replaced and its copies are deleted, and a job ends.
+    site.run_all();
+    let _survivors = [0, 1, 2].map(|n| site.worker(n));
+    client.pin("library", &client.put("new lemmas").unwrap()).unwrap();
+    let finished = done(&client.job(&name).unwrap()).tally.finished;
+    let lost = client.submit_json("lost", "unknown", "0").unwrap();
+    eventually("the page has both jobs", || jobs_on(&page).len() == 2);
+
+    site.stop_all();
+    let outlived = site.dir(1, 2);
+    site.generation += 1;
+    let mut restore = allback("restore --json --name monday --dir");
+    restore.args([site.root(), turn.path("backup")]);
+    assert_eq!(run(&mut restore).json(), json!({ "replicas": 6, "workers": 3 }));
+    run(&mut restore).assert_error("is not empty");
+
+    // One replica's folder is forgotten. With the longest log, it would otherwise take its bank over.
+    fs::rename(site.dir(1, 2), turn.path("forgotten")).unwrap();
+    copy(&outlived, &site.dir(1, 2));
+    site.run_all();
+    site.expect_wait("status", "right_folder");
+    site.stop(1, 2);
+    fs::remove_dir_all(site.dir(1, 2)).unwrap();
+    site.run(1, 2);
+
+    assert!(matches!(lost.wait(), Err(Error::TurnedAway(_))));
+    assert!(matches!(client.put("more"), Err(Error::TurnedAway(_))));
+    let (client, _workers) = (client.reconnect().unwrap(), [0, 1, 2].map(|n| site.worker(n)));
+    assert_eq!(&client.map(&client.pinned("library").unwrap()).unwrap()[..], b"old lemmas");
+    assert_eq!(done(&client.job(&name).unwrap()).tally.finished, finished);
+    eventually("the page has gone back too", || jobs_on(&page) == [name.clone()]);
+    eventually("no survivor has joined", || total(&client, |it| it.workers.len() as u64) == 3);
+    assert!(site.running.values_mut().all(Process::is_running));
 }
 
 #[test]
@@ -135,6 +208,14 @@ fn leaders_end_up_spread_evenly_and_stay_put() {
     assert_eq!(total(&client, |bank| bank.totals.fenced), 0);
 }
 
+/// The names of the jobs on a status page.
+fn jobs_on(page: &str) -> Vec<String> {
+    let view = run(Command::new("curl").arg("-s").arg(format!("{page}view.json"))).stdout;
+    let view: Value = serde_json::from_str(&view).unwrap_or_default();
+    let jobs = view["jobs"].as_array().into_iter().flatten();
+    jobs.map(|job| job["name"].as_str().unwrap().into()).collect()
+}
+
 fn copy(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
 }
@@ -149,7 +230,7 @@ struct Site<'a> {
     /// By bank and seat.
     addresses: Vec<Vec<String>>,
     running: BTreeMap<(usize, usize), Process>,
-    /// Names the data folders in use.
+    /// Names the folder that has all the data folders.
     generation: u32,
 }
 
@@ -176,8 +257,12 @@ impl<'a> Site<'a> {
         self.addresses[0].join(",")
     }
 
+    fn root(&self) -> PathBuf {
+        self.turn.path(&format!("data-{}", self.generation))
+    }
+
     fn dir(&self, bank: usize, seat: usize) -> PathBuf {
-        self.turn.path(&format!("bank-{bank}-{seat}-{}", self.generation))
+        self.root().join(format!("bank-{bank}-{seat}"))
     }
 
     fn run(&mut self, bank: usize, seat: usize) {
@@ -193,9 +278,29 @@ impl<'a> Site<'a> {
         self.running.remove(&(bank, seat));
     }
 
+    fn run_all(&mut self) {
+        (0..3 * self.addresses.len()).for_each(|n| self.run(n / 3, n % 3));
+    }
+
+    fn stop_all(&mut self) {
+        self.running.clear();
+    }
+
+    fn back_up(&mut self) {
+        self.stop_all();
+        copy(&self.root(), &self.turn.path("backup"));
+    }
+
+    /// Starts a monitor, and says where its page is.
+    fn monitor(&self) -> (String, Process) {
+        let address = free_address();
+        let monitor = Process::start(&mut self.command(&format!("monitor --http {address}")));
+        (format!("http://{address}/"), monitor)
+    }
+
     fn worker(&self, n: usize) -> Process {
         let mut command = self.command(&format!("worker --slots 2 --domain d{n} --dir"));
-        Process::start(command.arg(self.turn.path(&format!("worker-{n}-{}", self.generation))))
+        Process::start(command.arg(self.root().join(format!("worker-{n}"))))
     }
 
     fn command(&self, args: &str) -> Command {

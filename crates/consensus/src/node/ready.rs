@@ -4,6 +4,7 @@ use raft::eraftpb::{self, MessageType};
 
 use super::writes::Held;
 use super::{Consensus, Role};
+use crate::seating::Seating;
 use crate::wire::{Message, RaftMessage};
 use crate::{Append, Entry, Output, Write};
 
@@ -74,8 +75,8 @@ impl Consensus {
                 }
                 self.seats.take_office(self.clock.now);
                 self.report_replicas();
-                let roll_call = self.seating.roll_call;
-                self.outputs.push_back(Output::Lead { term: *term, roll_call });
+                let Seating { roll_call, lineage, .. } = self.seating;
+                self.outputs.push_back(Output::Lead { term: *term, roll_call, lineage });
             }
             Role::Follower(leader) => self.outputs.push_back(Output::Follow(leader.clone())),
         }

@@ -5,6 +5,7 @@
 
 mod files;
 mod recovery;
+mod restore;
 mod segment;
 mod snapshot;
 
@@ -18,6 +19,7 @@ use allback_protocol::BankId;
 
 use self::files::{LOG, ReadError, SET_ASIDE, SNAPSHOT, file, lock, numbers, set_aside, sync_dir};
 use self::recovery::{Found, Record, note_last_index};
+pub use self::restore::restore_folder;
 use self::segment::Segment;
 use crate::error::{At, Error};
 

@@ -1,0 +1,87 @@
+//! `allback restore`: puts data folders back from a backup, as a cluster of their own.
+
+use std::fs::{self, File};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use allback_protocol::Restoration;
+use anyhow::{Context, Result, ensure};
+use serde::Serialize;
+
+use crate::exit::Exit;
+use crate::output::Output;
+
+/// Where in the new folder the copy is made. Nothing in it can be mistaken for a finished restore.
+const STAGING: &str = "restoring";
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A copy of a replica's or worker's data folder, or of a folder of such. It is only read
+    backup: PathBuf,
+    /// The folder to make. If it exists, it must be empty
+    #[arg(long)]
+    dir: PathBuf,
+    /// Names this restore. Give the same on every machine, and a new one each time
+    #[arg(long)]
+    name: String,
+}
+
+/// How many data folders were restored.
+#[derive(Default, Serialize)]
+struct Restored {
+    replicas: usize,
+    workers: usize,
+}
+
+pub fn run(Args { backup, dir, name }: Args, out: Output) -> Result<Exit> {
+    let cannot_use = |path: &Path| format!("cannot use {}", path.display());
+    let backup = backup.canonicalize().with_context(|| cannot_use(&backup))?;
+    let present = fs::create_dir_all(&dir).and_then(|()| fs::read_dir(&dir));
+    let mut present = present.with_context(|| cannot_use(&dir))?.flatten();
+    ensure!(
+        present.all(|entry| entry.file_name() == "lost+found"),
+        "{} is not empty: stop what uses it, and move it away",
+        dir.display()
+    );
+    ensure!(!dir.canonicalize()?.starts_with(&backup), "--dir must not be inside the backup");
+
+    let (staging, mut restored) = (dir.join(STAGING), Restored::default());
+    let copied = copy(&backup, &staging, Restoration::named(&name), &mut restored).and_then(|()| {
+        ensure!(restored.replicas + restored.workers > 0, "it holds no data of any cluster");
+        Ok(())
+    });
+    if let Err(error) = copied {
+        let _ = fs::remove_dir_all(&staging);
+        return Err(error.context(format!("cannot restore {}", backup.display())));
+    }
+    rustix::fs::syncfs(File::open(&dir)?)?;
+    for entry in fs::read_dir(&staging)?.collect::<Result<Vec<_>, _>>()? {
+        fs::rename(entry.path(), dir.join(entry.file_name()))?;
+    }
+    fs::remove_dir(staging)?;
+    File::open(&dir)?.sync_all()?;
+
+    let Restored { replicas, workers } = restored;
+    let text = format!("Restored {replicas} replicas' and {workers} workers' data as `{name}`.");
+    out.print(restored, text)?;
+    Ok(Exit::Success)
+}
+
+fn copy(from: &Path, to: &Path, restoration: Restoration, restored: &mut Restored) -> Result<()> {
+    fs::create_dir(to)?;
+    for entry in fs::read_dir(from)? {
+        let entry = entry?;
+        let (from, to) = (entry.path(), to.join(entry.file_name()));
+        if from.is_file() {
+            fs::copy(&from, &to).with_context(|| format!("cannot copy {}", from.display()))?;
+            // A backup may well be read-only.
+            let mode = fs::metadata(&to)?.permissions().mode();
+            fs::set_permissions(&to, fs::Permissions::from_mode(mode | 0o200))?;
+        } else if from.is_dir() && entry.file_name() != "lost+found" {
+            copy(&from, &to, restoration, restored)?;
+        }
+    }
+    restored.replicas += usize::from(allback_replica::restore_folder(to, restoration)?);
+    restored.workers += usize::from(allback_store::restore_folder(to, restoration)?);
+    Ok(())
+}

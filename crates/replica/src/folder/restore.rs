@@ -1,0 +1,36 @@
+//! Makes a copy of a replica's folder belong to a restored cluster.
+
+use std::fs;
+use std::path::Path;
+
+use allback_consensus::{Append, Write};
+use allback_protocol::Restoration;
+
+use super::files::{LOG, ReadError, SET_ASIDE, SNAPSHOT, file, numbers};
+use super::{Folder, recovery};
+use crate::error::{At, Error};
+
+/// Rewrites `dir`, which must be a copy that nobody uses. Says whether it holds a replica's log.
+pub fn restore_folder(dir: &Path, restoration: Restoration) -> Result<bool, Error> {
+    let is_set_aside =
+        dir.file_name().is_some_and(|it| it.to_string_lossy().starts_with(SET_ASIDE));
+    if is_set_aside || numbers(dir, LOG)?.is_empty() {
+        return Ok(false);
+    }
+    let found = recovery::read(dir).map_err(|error| match error {
+        ReadError::Damaged(file) => Error::DamagedBackup(file),
+        ReadError::Failed(error) => error,
+    })?;
+    let Some(bank) = found.bank else { return Ok(false) };
+    for prefix in [LOG, SNAPSHOT] {
+        for path in numbers(dir, prefix)?.into_iter().map(|number| file(dir, prefix, number)) {
+            fs::remove_file(&path).at(&path)?;
+        }
+    }
+    let saved = found.saved.restored(restoration);
+    let append = |commit, entries| Write::Append(Append { term: saved.term, commit, entries });
+    let snapshot = saved.snapshot.into_iter().map(Write::Install);
+    let entries = saved.entries.into_iter().map(|entry| append(0, vec![entry]));
+    let writes = snapshot.chain(entries).chain([append(saved.commit, Vec::new())]);
+    Folder::open(dir, bank)?.0.write(writes).map(|()| true)
+}
