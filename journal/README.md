@@ -15,6 +15,9 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 
 - [Which Raft library](raft-library.md), and what we do about its faults.
 - [A replica that comes back](replica-restart.md): a new id at every start, and the roll call.
+- [A replica that only lost its process](resuming.md): a mark in shared memory, and a disk that is declared gone.
+- [Restoring a backup](restoring.md): why a restored cluster is another cluster.
+- [Spreading the leaders](spreading-leaders.md) over the banks' machines.
 - [The replica's log](replica-log.md): our own segments, against the libraries.
 - [Getting `scatter` over a million tasks a second](bank-speed.md): the allocator, and how far ahead workers are fed.
 - [A fan-out of ten million](fan-out.md): tasks that wait for long stay encoded.
@@ -55,6 +58,7 @@ Each says what happened, what found it, and what fixed it.
 - [`Place::Away` tasks ran on their parent's worker](bugs/away-tasks-fed-back-to-their-parent.md).
 - [A chain of tables across banks was freed a round trip at a time](bugs/chain-freed-a-round-trip-at-a-time.md).
 - [Callers could not find a leader that had been a spare](bugs/followers-kept-the-leader-secret.md).
+- [A monitor halted a cluster that was restored from a backup](bugs/monitor-halted-a-restored-cluster.md).
 - [A full log disk failed a job](bugs/full-log-failed-the-job.md).
 - [One good task waited in a bank's surplus while every worker ran poor ones](bugs/good-task-starved-in-the-surplus.md).
 - [A table was lost before its repair began](bugs/lost-before-repair-began.md).

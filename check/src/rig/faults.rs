@@ -27,7 +27,7 @@ pub enum Fault {
     Replace(Who),
     /// SIGTERM.
     Drain(Who),
-    /// SIGKILL, and every write that was not synced is lost.
+    /// SIGKILL, and every write that was not synced is lost, as is a replica's mark in shared memory.
     PowerLoss(Who),
     /// SIGSTOP, then SIGCONT.
     Pause(Who, Ms),
@@ -435,6 +435,7 @@ fn power_loss(cluster: &mut Cluster, them: &[usize]) -> Result<()> {
 
 fn switch_off(cluster: &mut Cluster, them: &[usize]) -> Result<()> {
     cluster.kill(them)?;
+    them.iter().for_each(|&i| cluster.nodes[i].clear_memory());
     disks(cluster, them, Disk::fail)?;
     disks(cluster, them, Disk::remount)
 }

@@ -29,6 +29,8 @@ pub struct Node {
     pub may_exit: bool,
     pub command: Command,
     log: PathBuf,
+    /// The file in shared memory that lets a replica keep its vote, once it has been seen.
+    mark: Option<PathBuf>,
     state: State,
 }
 
@@ -47,7 +49,17 @@ impl Node {
         let log = PathBuf::from(format!("logs/{name}.log"));
         let mut command = Command::new("nsenter");
         command.arg(format!("--net={}", network::namespace(i)));
-        Ok(Node { name, role, bank, disk, may_exit: false, command, log, state: State::Stopped })
+        Ok(Node {
+            name,
+            role,
+            bank,
+            disk,
+            may_exit: false,
+            command,
+            log,
+            mark: None,
+            state: State::Stopped,
+        })
     }
 
     pub fn disk(&self) -> Result<&Disk> {
@@ -84,10 +96,20 @@ impl Node {
     /// Kills it, and leaves it stopped.
     pub fn kill(&mut self) -> Result<()> {
         if let State::Running(mut child) = std::mem::replace(&mut self.state, State::Stopped) {
+            let open = fs::read_dir(format!("/proc/{}/fd", child.id())).into_iter().flatten();
+            let mut open = open.flatten().filter_map(|fd| fs::read_link(fd.path()).ok());
+            let mark =
+                open.find(|path| path.to_string_lossy().starts_with("/dev/shm/allback-marks-"));
+            self.mark = mark.or(self.mark.take());
             child.kill()?;
             child.wait()?;
         }
         Ok(())
+    }
+
+    /// Takes away what its machine's memory held for it, as a loss of power does.
+    pub fn clear_memory(&self) {
+        self.mark.iter().for_each(|mark| _ = fs::remove_file(mark));
     }
 
     /// Records an exit that nobody asked for, and restarts the process half a second later.
