@@ -108,8 +108,8 @@ pub fn pester_worker(script: &[u8]) -> u64 {
         }
         while worker.poll_event().is_some() {}
         match (action % 16, runs.pop_if(|_| action % 16 < 4)) {
-            (0, Some(run)) => worker.fail(run, String::new()),
-            (1, Some(run)) => worker.give_up(run),
+            (0, Some(run)) => worker.fail(run, String::new(), now),
+            (1, Some(run)) => worker.give_up(run, now),
             (_, Some(run)) => {
                 let place = if action < 128 { Place::Anywhere } else { Place::Key(0) };
                 let children = vec![Call { place, ..worker.call(&run).clone() }; 2];
@@ -208,6 +208,7 @@ impl Desk {
 
 fn profile(nonce: u64) -> Profile {
     Profile {
+        inbox: None,
         nonce,
         host: String::new(),
         pid: 0,

@@ -1,11 +1,14 @@
-//! Links that behave like TCP connections: in order, until they break or stall.
+//! Links that behave like TCP connections: in order, until they break or stall. And
+//! datagrams, which do as they please.
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::time::Duration;
 
+use allback_protocol::fleet::Inbox;
 use allback_protocol::limits::MAX_FRAME_BYTES;
 use allback_protocol::link::{Address, LinkCommand, LinkEvent, LinkId, Time};
+use allback_protocol::loan::MAX_DATAGRAM_BYTES;
 use bytes::Bytes;
 use fastrand::Rng;
 use rustc_hash::FxHashMap;
@@ -28,6 +31,11 @@ pub(crate) struct Network {
     pub hosts: Vec<Host>,
     /// One in so many frames to or from workers and readers is damaged.
     pub garble_rarity: Option<u32>,
+    /// One in so many datagrams is lost, and as many are repeated or come seconds late.
+    pub datagram_trouble: Option<u32>,
+    /// By when they arrive, and then in the order of sending. Each has its sender.
+    datagrams: BTreeMap<(Time, u64), (Machine, Inbox, Bytes)>,
+    datagrams_sent: u64,
     /// The two ends of a link are neighbours: `end ^ 1` is the other.
     ends: Vec<End>,
     due: BinaryHeap<Reverse<(Time, usize)>>,
@@ -39,6 +47,8 @@ pub(crate) struct Network {
 pub(crate) struct Host {
     /// What has arrived, and waits for the process to read it.
     pub inbox: VecDeque<(Port, LinkEvent)>,
+    /// The same for datagrams, each with the secret that it was sealed with.
+    pub datagrams: Vec<([u8; 16], Bytes)>,
     /// A bit for each machine that hears nothing from this one.
     pub cut_from: u64,
     /// The most by which what it sends is late.
@@ -78,7 +88,17 @@ pub(crate) fn address(machine: Machine) -> Address {
 impl Network {
     pub fn new(machines: usize, delay: Duration, rng: Rng) -> Network {
         let hosts = (0..machines).map(|_| Host::default()).collect();
-        Network { hosts, garble_rarity: None, ends: Vec::new(), due: BinaryHeap::new(), delay, rng }
+        Network {
+            hosts,
+            garble_rarity: None,
+            datagram_trouble: None,
+            datagrams: BTreeMap::new(),
+            datagrams_sent: 0,
+            ends: Vec::new(),
+            due: BinaryHeap::new(),
+            delay,
+            rng,
+        }
     }
 
     pub fn execute(&mut self, machine: Machine, port: Port, command: LinkCommand, now: Time) {
@@ -109,12 +129,43 @@ impl Network {
         }
     }
 
+    pub fn send_datagram(&mut self, from: Machine, to: &Inbox, datagram: Bytes, now: Time) {
+        assert!(datagram.len() <= MAX_DATAGRAM_BYTES, "a datagram is too large to send");
+        let trouble = self.datagram_trouble;
+        let mut is_troubled = || trouble.is_some_and(|rarity| crate::one_in(&mut self.rng, rarity));
+        let (is_lost, is_repeated, is_late) = (is_troubled(), is_troubled(), is_troubled());
+        for is_repeat in
+            [false, true].into_iter().filter(|&it| if it { is_repeated } else { !is_lost })
+        {
+            let late = if is_late || is_repeat {
+                crate::pick(&mut self.rng, &[5, 100, 1500, 9000])
+            } else {
+                0
+            };
+            let most = self.delay + self.hosts[from].lag + ms(late);
+            let at = now + most.mul_f64(0.25 + 0.75 * self.rng.f64());
+            self.datagrams_sent += 1;
+            self.datagrams.insert((at, self.datagrams_sent), (from, to.clone(), datagram.clone()));
+        }
+    }
+
     pub fn due_at(&self) -> Time {
+        self.frame_due_at().min(self.datagrams.keys().next().map_or(Time::MAX, |(at, _)| *at))
+    }
+
+    fn frame_due_at(&self) -> Time {
         self.due.peek().map_or(Time::MAX, |Reverse((at, _))| *at)
     }
 
     /// Moves the frames that are due first, and names the machine that has something to read.
     pub fn deliver(&mut self, now: Time) -> Option<Machine> {
+        if self.frame_due_at() > now {
+            let (_, (from, Inbox { address, secret }, datagram)) = self.datagrams.pop_first()?;
+            let to = address.parse().ok().filter(|&to: &Machine| to < self.hosts.len())?;
+            let arrives = self.hosts[to].is_listening && self.hosts[from].cut_from >> to & 1 == 0;
+            arrives.then(|| self.hosts[to].datagrams.push((secret, datagram)))?;
+            return Some(to);
+        }
         let Reverse((_, index)) = self.due.pop()?;
         let End { machine: from, state: sender, .. } = self.ends[index ^ 1];
         let End { machine: to, state, .. } = self.ends[index];
@@ -170,6 +221,7 @@ impl Network {
         let host = &mut self.hosts[machine];
         (host.is_listening, host.is_dark) = (false, host.is_dark || dark);
         host.inbox.clear();
+        host.datagrams.clear();
         for end in self.take_ends(machine, |_| true) {
             self.lose_suffix(end ^ 1);
             self.ends[end].state = State::Vanished;

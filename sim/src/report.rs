@@ -60,6 +60,12 @@ report! {
         tasks,
         /// Runs of tasks that were begun.
         runs,
+        /// Datagrams that workers sent each other.
+        datagrams,
+        /// Runs that began while no bank knew of their line on that worker.
+        speculative_runs,
+        /// Those of them that were still going on after their job was done.
+        stray_runs,
         /// Flushes begun.
         flushes,
         /// Bursts that the driver harvested.

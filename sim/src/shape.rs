@@ -50,6 +50,8 @@ pub struct Shape {
     pub delay: Duration,
     /// The longest that a write takes on a healthy disk.
     pub sync_time: Duration,
+    /// Until the world is healed, one in so many datagrams is lost, and as many are repeated or late.
+    pub datagram_trouble: Option<u32>,
     /// Whether to print what happens.
     pub trace: bool,
 }
@@ -77,6 +79,7 @@ impl Default for Shape {
             keeps_marks: false,
             delay: ms(1),
             sync_time: ms(1),
+            datagram_trouble: None,
             trace: false,
         }
     }
@@ -111,6 +114,7 @@ impl Shape {
             keeps_marks: false,
             delay: Duration::from_micros(pick(rng, &[200, 2000, 2000, 10_000])),
             sync_time: Duration::from_micros(pick(rng, &[100, 2000, 2000, 10_000])),
+            datagram_trouble: pick(rng, &[None, None, Some(3), Some(30)]),
             // From a copy of the generator, which leaves the faults of every seed as they are.
             work_per_entry: pick(&mut rng.clone(), &[1, 12, 32_000]),
             trace: false,

@@ -8,6 +8,7 @@ use allback_bank::{Rules, Settings, TellerConfig};
 use allback_consensus::{self as consensus, MemoryDisk, Saved};
 use allback_protocol::BankId;
 use allback_protocol::link::{Address, Time};
+use allback_protocol::loan::Datagram;
 use allback_protocol::membership::Removal;
 use fastrand::Rng;
 
@@ -96,6 +97,7 @@ impl World {
             is_healed: false,
             missions: 0,
         };
+        world.network.datagram_trouble = world.shape.datagram_trouble;
         first.into_iter().for_each(|machine| world.start(machine));
         world
     }
@@ -140,7 +142,7 @@ impl World {
     /// Ends every fault, then checks that every job ends, and that everything is forgotten, in time.
     pub fn settle(mut self) -> Report {
         self.heal();
-        self.is_healed = true;
+        (self.is_healed, self.network.datagram_trouble) = (true, None);
         self.shared.checker().healed();
         if self.shared.checker().is_strict() {
             // Even if no work is left, whoever was paused or restarted must have a turn.
@@ -296,6 +298,10 @@ impl World {
         let (network, now) = (&mut self.network, self.shared.now());
         if self.shape.trace {
             network.hosts[machine].inbox.iter().for_each(|news| trace(&self.shared, machine, news));
+            for (_, datagram) in &network.hosts[machine].datagrams {
+                let datagram = allback_protocol::codec::decode::<Datagram>(datagram);
+                self.shared.trace(format_args!("m{machine} {datagram:?}"));
+            }
         }
         {
             let report = &mut self.shared.checker().report;

@@ -97,6 +97,16 @@ impl Ledger {
         Share { account, issuer: Issuer::Account, units: self.note_units }
     }
 
+    /// Hands out more credit of an account whose books are here, unless it has closed.
+    ///
+    /// The caller must know that some other share is still out. Then this is the same as splitting
+    /// that share, without having to find it.
+    pub fn issue(&mut self, account: AccountId) -> Option<Share> {
+        let (issuer, units) = (Issuer::Account, self.note_units);
+        self.books.get_mut(&(account, issuer))?.units_out += u128::from(units);
+        Some(Share { account, issuer, units })
+    }
+
     /// Makes two shares of one. It never fails and never waits for another bank.
     pub fn split(&mut self, share: &mut Share) -> Share {
         self.split_among(share, 2)

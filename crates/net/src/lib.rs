@@ -1,9 +1,10 @@
 //! Connections between nodes: mutual TLS, a handshake, and frames.
 //!
 //! [`connect`] and [`Listener`] make [`Connection`]s. A [`Hub`] runs the link commands of an
-//! I/O-free core on them.
+//! I/O-free core on them. Workers write to each other in [`Datagrams`].
 
 mod connection;
+mod datagram;
 mod error;
 mod frame;
 mod handshake;
@@ -13,6 +14,7 @@ mod listener;
 mod security;
 
 pub use connection::{Connection, Incoming, Outgoing, connect};
+pub use datagram::{DatagramReader, Datagrams};
 pub use error::NetError;
 pub use frame::{FrameReader, FrameWriter};
 pub use handshake::{Hello, Service, answer};

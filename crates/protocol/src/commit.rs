@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::crash::Crash;
 use crate::limits::Limit;
+use crate::loan::{Claim, Epoch};
 use crate::membership::Order;
 use crate::nesting::Extent;
 use crate::shelf::Shelf;
@@ -24,6 +25,9 @@ pub struct Commit<'a> {
     /// New tasks for the bank to place.
     #[serde(borrow)]
     pub sent: Vec<Spawn<'a>>,
+    /// New tasks that borrowers have already, and are to be passed.
+    #[serde(borrow)]
+    pub claimed: Vec<(Claim, Spawn<'a>)>,
     /// What the finished tasks counted and emitted.
     pub reports: Vec<Report>,
     /// What unfinished tasks have made, for the bank to set aside.
@@ -41,6 +45,10 @@ pub struct Commit<'a> {
     pub kept: Vec<TableId>,
     /// Kept tables whose last handle is gone.
     pub dropped: Vec<TableId>,
+    /// Tables to which runs that will not count may still refer, on any worker.
+    pub held_back: Vec<TableId>,
+    /// The last epoch that the worker has cleared.
+    pub cleared: Epoch,
     /// Copies of this bank's new tables. Nobody else can learn of those before this is applied.
     pub saved: Vec<Copies>,
     /// Each gets a [`Reply`] in the receipt.
@@ -126,6 +134,9 @@ pub enum Request {
     },
     /// Keeps a handle to each table that this one contains.
     KeepReferences(TableId),
+    /// Keeps a handle to a table that came with a loan. The worker has no share to split, so the
+    /// table's home issues one. The loan's cover keeps the table open meanwhile.
+    KeepBorrowed(TableId),
     /// Names a type that the worker spawns and cannot run, for the status.
     NameType(Kind, String),
     /// Starts a job, unless the same was submitted under this name before.

@@ -93,6 +93,8 @@ pub enum HolderKind {
     Table,
     /// A task, result or return on its way to another bank.
     InTransit,
+    /// A share that a bank holds back after a loss, until no stray run can refer to the table.
+    HeldBack,
     /// A bank's pledge for notes of its own, which the other holders have.
     Pledge,
 }
@@ -201,6 +203,7 @@ impl fmt::Display for HolderKind {
             HolderKind::Result => "results of jobs that are not deleted",
             HolderKind::Table => "other tables",
             HolderKind::InTransit => "messages between banks",
+            HolderKind::HeldBack => "banks, for some seconds after a lent task was lost track of",
             HolderKind::Pledge => "pledges, which return once the rest has",
         })
     }

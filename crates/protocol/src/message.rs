@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::commit::Reply;
 use crate::explain::Explanation;
+use crate::fleet::{BucketChanges, FleetNews, Inbox};
 use crate::kind::TaskTypes;
 use crate::link::Address;
 use crate::membership::Membership;
@@ -31,6 +32,8 @@ pub enum ToBank<'a> {
     },
     /// A worker has read so many more bytes of deliveries, which makes room for others.
     Read(u32),
+    /// How far a worker has heard of each bank's workers. It is told the rest from then on.
+    Follow(Vec<(BankId, u64)>),
     /// A worker's table bytes, for the status.
     Usage(Usage),
     /// From a worker, to be passed on to the catalog of `home`.
@@ -73,6 +76,8 @@ pub enum ToBank<'a> {
     Directory(Vec<BankInfo>),
     /// What another bank knows of removals.
     Membership(Membership),
+    /// Which of another bank's workers have which keys.
+    Buckets(BucketChanges),
     /// The disks of another bank's live workers.
     Roster(Vec<(WorkerId, Disk)>),
     /// Passed on by another bank, from one of its workers to this catalog.
@@ -115,6 +120,8 @@ pub enum FromBank<'a> {
         position: u64,
         /// The pause that lets all of the bank's workers have their turn.
         pace_us: u32,
+        /// How many of every hundred slots in the cluster have no task.
+        idle_percent: u8,
         /// One for each of the commit's requests.
         replies: Vec<Reply>,
     },
@@ -126,6 +133,8 @@ pub enum FromBank<'a> {
         #[serde(borrow)]
         tasks: Vec<Delivery<'a>>,
     },
+    /// Workers have come or gone, or an epoch has begun.
+    Fleet(FleetNews),
     /// Others are short of work: give up about this many tasks.
     Shed(u32),
     /// Another worker is idle: give up the tasks that wait to [run alone](crate::crash).
@@ -210,6 +219,8 @@ pub struct Profile {
     pub slots: u32,
     /// Where it saves tables.
     pub disk: Option<Disk>,
+    /// Where it takes loans. Without one, it makes none either.
+    pub inbox: Option<Inbox>,
     /// The tasks that it can run.
     pub types: TaskTypes,
 }

@@ -78,6 +78,8 @@ pub struct Delivery<'a> {
     pub moved: bool,
     /// Whether it may have [crashed](crate::crash) a worker, and so must run alone.
     pub is_suspect: bool,
+    /// The serial number under which the worker has [claimed](crate::loan::Claim) it, if it has.
+    pub claim: Option<u64>,
     /// The tables of which it holds a share.
     pub tables: TableIds,
     /// The user's value, encoded.

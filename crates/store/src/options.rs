@@ -14,7 +14,7 @@ pub struct Options {
     /// The data folder for saved copies of tables. Without one, this worker saves none
     #[arg(long, env = "ALLBACK_DIR")]
     pub dir: Option<PathBuf>,
-    /// Where to serve tables to other workers
+    /// Where to serve tables to other workers (TCP), and take tasks from them (UDP)
     #[arg(long, env = "ALLBACK_LISTEN", value_name = "HOST:PORT", default_value = LISTEN)]
     pub listen: Address,
     /// How other workers reach this one [default: --listen, or the host's name if that is 0.0.0.0]
@@ -84,7 +84,8 @@ impl Options {
         self.cache_dir.clone().or(self.dir.clone()).unwrap_or("/var/tmp".into())
     }
 
-    pub(crate) fn address(&self, bound: SocketAddr) -> Address {
+    /// How others reach a socket of this node that is `bound` so.
+    pub fn address(&self, bound: SocketAddr) -> Address {
         let has_port = |address: &str| {
             address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok())
         };

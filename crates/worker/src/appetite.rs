@@ -114,6 +114,12 @@ impl Timing {
         Appetite { width, want: width + (runs.ceil() as u32).min(MAX_PREFETCH) }
     }
 
+    /// How many tasks will probably start within `time`, if enough wait.
+    pub fn starts_within(&self, time: Duration) -> usize {
+        let Appetite { width, want } = self.appetite(self.width(0), time);
+        (want - width).saturating_sub(1) as usize
+    }
+
     /// How long the last of `waiting` tasks will probably wait.
     pub fn wait(&self, waiting: usize, now: Time) -> Duration {
         let expected_s =

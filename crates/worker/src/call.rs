@@ -58,7 +58,7 @@ impl Call {
     /// Roughly its size in a commit.
     #[inline]
     pub fn bytes(&self) -> usize {
-        encoded_bytes(&self.payload, &self.tables)
+        encoded_bytes(&self.payload, self.tables.len())
     }
 
     pub(crate) fn spawn(&self) -> Spawn<'_> {
@@ -74,7 +74,7 @@ impl Call {
 impl Emitted {
     /// Roughly its size in a commit.
     pub fn bytes(&self) -> usize {
-        encoded_bytes(&self.payload, &self.tables)
+        encoded_bytes(&self.payload, self.tables.len())
     }
 
     pub(crate) fn into_output(self) -> Output {
@@ -136,6 +136,6 @@ pub(crate) fn ids(handles: &[Handle]) -> TableIds {
 }
 
 #[inline]
-fn encoded_bytes(payload: &[u8], tables: &[Handle]) -> usize {
-    32 + payload.len() + 10 * tables.len()
+pub(crate) fn encoded_bytes(payload: &[u8], tables: usize) -> usize {
+    32 + payload.len() + 10 * tables
 }

@@ -8,12 +8,12 @@ use std::mem;
 
 use allback_protocol::commit::{Commit, Part};
 use allback_protocol::limits::MAX_COMMIT_BYTES;
-use allback_protocol::task::Spawn;
 use allback_protocol::{TaskId, codec};
 use bytes::Bytes;
 
 use crate::call::{Call, Emitted};
-use crate::tasks::{Changes, State, Tasks, Then, ending_bytes, error_bytes};
+use crate::changes::{Changes, Sent, error_bytes};
+use crate::tasks::{Outlets, State, Tasks, Then, ending_bytes};
 use crate::ticket::Ticket;
 
 /// One commit stages no more after this much.
@@ -35,7 +35,17 @@ impl Tasks {
     pub fn cut(&mut self, commit: Commit<'static>) -> (Bytes, Vec<Ticket>) {
         let later = self.changes.split_off_excess();
         let Changes {
-            finished, born, sent, reports, erred, given_up, passed, saved, bytes, ..
+            finished,
+            born,
+            sent,
+            claimed,
+            reports,
+            erred,
+            given_up,
+            passed,
+            held_back,
+            bytes,
+            ..
         } = mem::replace(&mut self.changes, later);
         let logged: Vec<_> = born.into_iter().filter(|&at| self.log(at)).collect();
         let erred: Vec<_> = erred.into_iter().map(|(at, error)| (at, self.id(at), error)).collect();
@@ -58,17 +68,15 @@ impl Tasks {
         let commit = Commit {
             finished,
             logged: logged.iter().map(|&at| self.held[at].call.spawn()).collect(),
-            sent: sent
-                .iter()
-                .map(|(call, tables)| Spawn { tables: tables.clone(), ..call.spawn() })
-                .collect(),
+            sent: sent.iter().map(Sent::spawn).collect(),
+            claimed: claimed.iter().map(|(claim, task)| (*claim, task.spawn())).collect(),
             reports: reports.into_values().collect(),
             staged: staged.collect(),
             flushed,
             erred: erred.iter().map(|(_, id, error)| (*id, error.clone())).collect(),
             given_up,
             passed,
-            saved,
+            held_back,
             kept,
             dropped,
             crash,
@@ -82,7 +90,7 @@ impl Tasks {
         erred.into_iter().for_each(|(at, ..)| _ = self.held.remove(at));
         for (parent, then) in ends {
             if let Then::Finish(mut rest) = then {
-                self.finish(parent, &mut rest);
+                self.finish(parent, &mut rest, Outlets::NONE);
             }
         }
         (encoded.into(), tickets)
@@ -90,10 +98,9 @@ impl Tasks {
 
     /// Numbers the task in `held[at]`, if it is alive and the bank does not know of it yet.
     fn log(&mut self, at: usize) -> bool {
-        let unlogged = self
-            .held
-            .get_mut(at)
-            .filter(|task| task.id.is_none() && task.state != State::Abandoned);
+        let unlogged = self.held.get_mut(at).filter(|task| {
+            task.id.is_none() && task.branch.is_none() && task.state != State::Abandoned
+        });
         let Some(task) = unlogged else { return false };
         task.id = Some(TaskId::local(self.logged));
         self.logged += 1;

@@ -7,11 +7,17 @@
 //! A client is a worker without slots. A [`Reader`] only asks questions, and needs no identity.
 
 mod appetite;
+mod borrower;
+mod branch;
 mod call;
+mod changes;
 mod cut;
+mod fleet;
 mod handles;
+mod lender;
 mod quarantine;
 mod reader;
+mod speculation;
 mod tasks;
 mod ticket;
 mod turns;

@@ -1,29 +1,27 @@
 //! The tasks on a worker, and what has happened to them since the last commit.
 
-use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::collections::{BinaryHeap, VecDeque};
 
-use allback_protocol::commit::Report;
 use allback_protocol::kind::TaskTypes;
 use allback_protocol::link::Time;
+use allback_protocol::loan::LoanId;
 use allback_protocol::queue::Queue;
 use allback_protocol::shelf::{MAX_JOBS, Pass};
-use allback_protocol::tables::Copies;
-use allback_protocol::task::{Delivery, Label, Members, Place, TableIds};
+use allback_protocol::task::{Delivery, Label, Members, Place, Tally};
 use allback_protocol::{AccountId, JobId, TaskId};
 use slab::Slab;
 
+use crate::branch::{BranchNo, Branches};
 use crate::call::{self, Call, Effects, Emitted, Payload};
-use crate::handles::Tables;
+use crate::changes::Changes;
+use crate::handles::{Handle, Tables};
 use crate::quarantine::Quarantine;
+use crate::speculation::CLAIM_BYTES;
 use crate::ticket::Ticket;
 use crate::turns::Turns;
 
 /// Effects larger than this are staged at the bank in parts.
 const STAGE_BYTES: usize = 512 << 10;
-/// While the next commit is this large, no task starts and all effects are staged.
-const FULL_BYTES: usize = 4 << 20;
-/// The same while it has so many new tasks. Its bank serves nobody while it takes them in.
-const FULL_SPAWNS: usize = 24 << 10;
 /// No task of a job starts while so many of its finished ones are being staged, or their effects
 /// would pile up. Other jobs go on: staging those may take minutes.
 const FULL_STAGING: usize = 16;
@@ -50,6 +48,24 @@ pub(crate) struct Tasks {
     pub logged: u64,
     pub staging: VecDeque<Staging>,
     pub changes: Changes,
+    pub branches: Branches,
+    /// Branches whose last task has ended.
+    pub emptied: Vec<BranchNo>,
+    /// New tasks that are to be lent, if they can be.
+    pub placing: Vec<usize>,
+}
+
+/// Where the children of a task may go, besides the queue and the bank.
+#[derive(Clone, Copy)]
+pub(crate) struct Outlets {
+    /// Whether keyed ones may be lent.
+    pub lends: bool,
+    /// How many of the others should wait here. The rest may be lent.
+    pub room: usize,
+}
+
+impl Outlets {
+    pub const NONE: Outlets = Outlets { lends: false, room: usize::MAX };
 }
 
 pub(crate) struct Held {
@@ -57,39 +73,28 @@ pub(crate) struct Held {
     /// Given once the bank knows of the task. Until then an ancestor's shares cover it.
     pub id: Option<TaskId>,
     pub state: State,
-    keyed: bool,
-    moved: bool,
+    /// While it is in a branch, no commit speaks of it.
+    pub branch: Option<BranchNo>,
+    pub keyed: bool,
+    pub moved: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum State {
+    /// About to be queued, lent or sent.
+    Placing,
     Waiting,
+    /// Out of the queue until its branch is confirmed.
+    Halted,
+    /// With another worker, until the return.
+    Lent(LoanId),
     Running {
         since: Time,
     },
     /// Its run is over, but the bank must be told more before it is gone.
     Ending,
-    /// Its job or scope was cancelled while it ran. The bank has it back, but it still takes up a slot.
+    /// Its job or scope was cancelled while it ran, or its branch dropped. It will not count, but it still takes up a slot.
     Abandoned,
-}
-
-/// What the next commit will say.
-#[derive(Default)]
-pub(crate) struct Changes {
-    pub finished: Vec<TaskId>,
-    /// Where in `held` tasks were born. Many have ended since.
-    pub born: Vec<usize>,
-    /// With their tables' ids in place of handles: this commit's shares cover them.
-    pub sent: Vec<(Call, TableIds)>,
-    pub reports: BTreeMap<AccountId, Report>,
-    pub erred: Vec<(usize, String)>,
-    pub given_up: Vec<TaskId>,
-    pub passed: Vec<(TaskId, Place)>,
-    pub saved: Vec<Copies>,
-    /// Roughly the size of all that must not be left for a later commit, and of the errors.
-    pub bytes: usize,
-    /// How many of those that were born are alive, and how many were sent.
-    pub spawns: usize,
 }
 
 /// Effects that go to the bank over several commits.
@@ -108,7 +113,7 @@ pub(crate) enum Then {
 
 impl Tasks {
     pub fn new(nonce: u64, types: TaskTypes) -> Self {
-        let (held, queue, staging, changes) = Default::default();
+        let (held, queue, staging, changes, emptied, placing) = Default::default();
         Tasks {
             held,
             queue,
@@ -121,22 +126,32 @@ impl Tasks {
             logged: 0,
             staging,
             changes,
+            branches: Branches::new(first_serial(nonce)),
+            emptied,
+            placing,
         }
     }
 
     pub fn deliver(&mut self, id: TaskId, delivery: Delivery) {
-        let Delivery { label, keyed, moved, is_suspect, tables, payload } = delivery;
+        let Delivery { label, keyed, moved, is_suspect, tables, payload, .. } = delivery;
         let tables = tables.into_iter().map(|table| self.tables.handle(table)).collect();
         let call =
             Call { label, place: Place::Anywhere, tables, payload: Payload::from_slice(payload) };
         self.tables.carry(&call.tables);
-        let at = self.held.insert(Held { call, id: Some(id), state: State::Waiting, keyed, moved });
+        let at = self.held.insert(Held {
+            call,
+            id: Some(id),
+            state: State::Waiting,
+            branch: None,
+            keyed,
+            moved,
+        });
         if is_suspect { self.quarantine.admit(at) } else { self.queue.push(&label, at) }
     }
 
     /// How many waiting tasks may start, up to `most`. Those wait whose job outruns the commits.
     pub fn startable(&self, most: usize) -> usize {
-        if self.changes.is_full() {
+        if self.changes.is_full() || !self.tables.can_cut() {
             return 0;
         }
         if self.staging.len() < FULL_STAGING {
@@ -152,7 +167,28 @@ impl Tasks {
         its_own.nth(FULL_STAGING - 1).is_some()
     }
 
-    pub fn start(&mut self, now: Time) -> Option<Run> {
+    /// Starts the next task. While at most `short` wait, that is the shallowest.
+    ///
+    /// Deepest first keeps the frontier small. But a job takes as long as its longest line, and that is
+    /// shallower than its own side branches as soon as it has had to wait once.
+    pub fn start(&mut self, short: usize, now: Time) -> Option<Run> {
+        let at = loop {
+            let at = self.pop(self.queue.len() <= short)?;
+            if self
+                .branch_of(at)
+                .is_none_or(|it| now < it.halts_at && it.changes.bytes < CLAIM_BYTES)
+            {
+                break at;
+            }
+            self.held[at].state = State::Halted;
+        };
+        self.turns.start(self.held[at].call.label.job);
+        self.held[at].state = State::Running { since: now };
+        self.running += 1;
+        Some(Run(at))
+    }
+
+    fn pop(&mut self, shallowest: bool) -> Option<usize> {
         // Among very many jobs, looking at each would cost more than exact turns are worth.
         let turn = match self.queue.jobs().len() {
             _ if self.staging.len() >= FULL_STAGING => {
@@ -163,22 +199,23 @@ impl Tasks {
             2..=MAX_JOBS => self.turns.choose(self.queue.jobs()),
             _ => None,
         };
-        let at = match turn {
+        match (turn, shallowest) {
             _ if self.quarantine.is_on() => self.quarantine.start(),
-            Some(job) => self.queue.pop_next_of(job),
-            None => self.queue.pop_next(),
-        }?;
-        self.turns.start(self.held[at].call.label.job);
-        self.held[at].state = State::Running { since: now };
-        self.running += 1;
-        Some(Run(at))
+            (Some(job), false) => self.queue.pop_next_of(job),
+            (Some(job), true) => self.queue.pop_last_of(job),
+            (None, false) => self.queue.pop_next(),
+            (None, true) => self.queue.pop_last(),
+        }
     }
 
-    /// Takes on a child that a thread is running already.
-    pub fn adopt(&mut self, call: Call, now: Time) -> Run {
+    /// Finishes `held[at]`, and takes on a child that its thread is running already.
+    pub fn hand_over(&mut self, at: usize, effects: &mut Effects, next: Call, now: Time) -> Run {
+        self.make_room_for(at, effects, Some(&next), now);
         self.running += 1;
-        self.turns.start(call.label.job);
-        Run(self.bear(call, State::Running { since: now }))
+        self.turns.start(next.label.job);
+        let run = Run(self.bear(next, State::Running { since: now }, self.held[at].branch));
+        self.finish(at, effects, Outlets::NONE);
+        run
     }
 
     /// Frees the run's slot. Gives the task and when it started, unless it was abandoned.
@@ -202,63 +239,88 @@ impl Tasks {
     }
 
     /// Finishes a task in the next commit, or in a later one if its effects are large.
-    pub fn finish_or_stage(&mut self, at: usize, effects: &mut Effects) {
-        if effects.bytes() <= STAGE_BYTES && !self.changes.is_full() {
-            return self.finish(at, effects);
+    pub fn finish_or_stage(&mut self, at: usize, effects: &mut Effects, to: Outlets, now: Time) {
+        self.make_room_for(at, effects, None, now);
+        let fits = match self.branch_of(at) {
+            Some(branch) => branch.changes.bytes + effects.bytes() <= CLAIM_BYTES,
+            None => effects.bytes() <= STAGE_BYTES && !self.changes.is_full(),
+        };
+        if fits {
+            return self.finish(at, effects, to);
         }
         let mut rest = std::mem::take(effects);
         let (children, emitted) =
             (std::mem::take(&mut rest.children), std::mem::take(&mut rest.emitted));
         let (children, emitted) = (children.into(), emitted.into());
-        self.staging.push_back(Staging { parent: at, children, emitted, then: Then::Finish(rest) });
+        self.stage(Staging { parent: at, children, emitted, then: Then::Finish(rest) });
+    }
+
+    /// Has effects go to the bank in parts. Their parent must not be on loan.
+    pub fn stage(&mut self, staging: Staging) {
+        match self.held[staging.parent].branch {
+            Some(no) => self.branches[no].staging.push(staging),
+            None => {
+                staging.children.iter().for_each(|child| self.tables.need(&child.tables));
+                staging.emitted.iter().for_each(|result| self.tables.need(&result.tables));
+                self.staging.push_back(staging);
+            }
+        }
     }
 
     /// A task and its effects go into the same commit. That is what makes counts exact.
-    pub fn finish(&mut self, at: usize, effects: &mut Effects) {
-        let task = self.remove(at);
-        self.changes.finished.extend(task.id);
-        self.changes.bytes += task.id.map_or(0, |_| ending_bytes(&task.call));
+    pub fn finish(&mut self, at: usize, effects: &mut Effects, mut outlets: Outlets) {
+        let Held { call: Call { label, .. }, id, branch, moved, .. } = self.retire(at);
         // The members of a new scope go to the bank with its continuation: only a bank can open it.
         let mut members = 0_u32;
         for child in effects.children.drain(..) {
-            if child.place == Place::Anywhere
-                && members == 0
-                && self.types.contains(child.label.kind)
-            {
-                let label = child.label;
-                let at = self.bear(child, State::Waiting);
-                self.queue.push(&label, at);
-            } else {
-                members = members.saturating_sub(1);
-                if let Place::After(Members(more)) = child.place {
-                    members = members.max(more);
+            let is_free = members == 0 && self.types.contains(child.label.kind);
+            match child.place {
+                Place::Anywhere if is_free && outlets.room > 0 => {
+                    outlets.room -= 1;
+                    let label = child.label;
+                    let at = self.bear(child, State::Waiting, branch);
+                    self.queue.push(&label, at);
                 }
-                self.send(child);
+                Place::Anywhere | Place::Key(_) | Place::Away(_) if is_free && outlets.lends => {
+                    let at = self.bear(child, State::Placing, branch);
+                    self.placing.push(at);
+                }
+                place => {
+                    members = members.saturating_sub(1);
+                    if let Place::After(Members(more)) = place {
+                        members = members.max(more);
+                    }
+                    self.name(&child.tables, branch);
+                    self.changes_in(branch).send(child.into());
+                }
             }
         }
-        let label = task.call.label;
-        let report = self.changes.report(label.job);
-        report.tally.merge(effects.tally);
-        report.tally.logged += u64::from(task.id.is_some());
-        report.tally.moved += u64::from(task.moved);
-        let counted = report.counters.bytes();
-        report.counters.merge(&effects.counters);
-        let growth = report.counters.bytes() - counted;
-        self.changes.bytes += growth;
+        effects.emitted.iter().for_each(|result| self.name(&result.tables, branch));
+        let changes = self.changes_in(branch);
+        let mut tally = effects.tally;
+        tally.merge(Tally { logged: id.is_some().into(), moved: moved.into(), ..Tally::default() });
+        changes.count(label.job, tally, &effects.counters);
         if effects.cancels || !effects.emitted.is_empty() {
-            self.changes.bytes += effects.emitted.iter().map(Emitted::bytes).sum::<usize>();
-            let report = self.changes.report(label.recipient());
+            changes.bytes += effects.emitted.iter().map(Emitted::bytes).sum::<usize>();
+            let report = changes.report(label.recipient());
             report.outputs.extend(effects.emitted.drain(..).map(Emitted::into_output));
             report.cancels |= effects.cancels;
         }
     }
 
+    /// Has a task that is neither running nor queued wait its turn here.
+    pub fn enqueue(&mut self, at: usize, keyed: bool) {
+        let task = &mut self.held[at];
+        (task.state, task.keyed, task.call.place) = (State::Waiting, keyed, Place::Anywhere);
+        self.queue.push(&task.call.label, at);
+    }
+
     /// Hands a task that is not running or queued back to the bank.
     pub fn give_up(&mut self, at: usize) {
-        let task = self.remove(at);
-        match task.id {
+        let Held { call, id, branch, .. } = self.remove(at);
+        match id {
             Some(id) => self.changes.given_up.push(id),
-            None => self.send(task.call),
+            None => self.changes_in(branch).send(call.into()),
         }
     }
 
@@ -307,10 +369,10 @@ impl Tasks {
 
     /// Has the bank place a task that is not running or queued.
     pub fn pass_to(&mut self, at: usize, place: Place) {
-        let task = self.remove(at);
-        match task.id {
+        let Held { call, id, branch, .. } = self.remove(at);
+        match id {
             Some(id) => self.changes.passed.push((id, place)),
-            None => self.send(Call { place, ..task.call }),
+            None => self.changes_in(branch).send(Call { place, ..call }.into()),
         }
     }
 
@@ -319,10 +381,11 @@ impl Tasks {
     pub fn drop_cancelled(&mut self, cancelled: &[AccountId]) -> Vec<Ticket> {
         cancelled.iter().for_each(|&job| self.queue.remove_job(job));
         self.queue.take_of_scopes(|scope| cancelled.binary_search(&scope).is_ok(), usize::MAX);
+        let mut flushes =
+            self.drop_branches(self.branches.select(|branch| is_in(&branch.label, cancelled)));
         let is_dropped = |at: usize| is_in(&self.held[at].call.label, cancelled);
         self.changes.erred.retain(|&(at, _)| !is_dropped(at));
         self.quarantine.release(is_dropped);
-        let mut flushes = Vec::new();
         self.staging.retain(|staging| {
             if let (true, Then::Flush(_, ticket)) = (is_dropped(staging.parent), &staging.then) {
                 flushes.push(*ticket);
@@ -336,45 +399,87 @@ impl Tasks {
             if task.state == State::Abandoned {
                 continue;
             }
+            if let State::Lent(_) = task.state {
+                self.changes.hold_back(call::ids(&task.call.tables));
+            }
             match task.id.take() {
                 Some(id) => {
                     self.tables.uncarry(&task.call.tables);
                     self.changes.given_up.push(id);
                 }
-                None => self.changes.uncount_spawn(&task.call),
+                None => self.changes.unbear(&task.call),
             }
-            if let State::Running { .. } = task.state {
-                task.state = State::Abandoned;
-                self.abandoned += 1;
-            } else {
-                self.held.remove(at);
-            }
+            self.abandon(at);
         }
         flushes
+    }
+
+    /// Forgets a task that no changes speak of any more. If it is running, it keeps its slot meanwhile.
+    pub fn abandon(&mut self, at: usize) {
+        if let State::Running { .. } = self.held[at].state {
+            self.held[at].state = State::Abandoned;
+            self.abandoned += 1;
+        } else {
+            self.held.remove(at);
+        }
+    }
+
+    /// Takes out a task that has ended for good.
+    pub fn retire(&mut self, at: usize) -> Held {
+        let task = self.remove(at);
+        self.changes.finished.extend(task.id);
+        self.changes.bytes += task.id.map_or(0, |_| ending_bytes(&task.call));
+        task
     }
 
     pub fn remove(&mut self, at: usize) -> Held {
         let task = self.held.remove(at);
         match task.id {
             Some(_) => self.tables.uncarry(&task.call.tables),
-            None => self.changes.uncount_spawn(&task.call),
+            None => self.changes_in(task.branch).unbear(&task.call),
+        }
+        if let Some(no) = task.branch {
+            let branch = &mut self.branches[no];
+            branch.first.take_if(|first| *first == at);
+            branch.live -= 1;
+            self.emptied.extend((branch.live == 0 && branch.is_on_loan()).then_some(no));
         }
         task
     }
 
-    fn bear(&mut self, call: Call, state: State) -> usize {
-        self.changes.count_spawn(&call);
-        let at = self.held.insert(Held { call, id: None, state, keyed: false, moved: false });
-        self.changes.born.push(at);
+    /// Holds a new task, in a branch or else in the worker's own books.
+    pub fn bear(&mut self, call: Call, state: State, branch: Option<BranchNo>) -> usize {
+        self.name(&call.tables, branch);
+        let bytes = call.bytes();
+        let at =
+            self.held.insert(Held { call, id: None, state, branch, keyed: false, moved: false });
+        branch.inspect(|&no| self.branches[no].live += 1);
+        self.changes_in(branch).bear(at, bytes);
         at
     }
 
-    fn send(&mut self, mut call: Call) {
-        self.changes.count_spawn(&call);
-        let tables = call::ids(&call.tables);
-        call.tables.clear();
-        self.changes.sent.push((call, tables));
+    #[inline]
+    pub fn changes_in(&mut self, branch: Option<BranchNo>) -> &mut Changes {
+        match branch {
+            Some(no) => &mut self.branches[no].changes,
+            None => &mut self.changes,
+        }
     }
+
+    /// Makes sure that the bank has shares of these tables by the time that a commit names them.
+    #[inline]
+    fn name(&mut self, tables: &[Handle], branch: Option<BranchNo>) {
+        match branch {
+            Some(no) => self.branches[no].name(tables),
+            None => self.tables.need(tables),
+        }
+    }
+}
+
+/// Where an identity starts to number its loans and claims. A bank that was rolled back may give the
+/// same name to two identities, and their numbers must not meet even then.
+pub(crate) fn first_serial(nonce: u64) -> u64 {
+    nonce % (1 << 48)
 }
 
 /// What a commit takes to say that a task has finished, if each of its tables must then be kept.
@@ -382,53 +487,9 @@ pub(crate) fn ending_bytes(call: &Call) -> usize {
     8 + 10 * call.tables.len()
 }
 
-/// What a commit takes to say that a task has erred.
-pub(crate) fn error_bytes(error: &str) -> usize {
-    16 + error.len()
-}
-
 /// Whether a task's job or scope is one of `accounts`, which are in order.
 pub(crate) fn is_in(label: &Label, accounts: &[AccountId]) -> bool {
     label.scope.iter().chain([&label.job]).any(|account| accounts.binary_search(account).is_ok())
-}
-
-impl Changes {
-    fn report(&mut self, account: AccountId) -> &mut Report {
-        self.reports.entry(account).or_insert_with(|| {
-            self.bytes += 64;
-            Report::empty(account)
-        })
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.finished.is_empty()
-            && self.born.is_empty()
-            && self.reports.is_empty()
-            && self.saved.is_empty()
-            && !self.is_awaited()
-    }
-
-    fn count_spawn(&mut self, call: &Call) {
-        self.bytes += call.bytes();
-        self.spawns += 1;
-    }
-
-    /// A task that was born has gone before the bank heard of it.
-    fn uncount_spawn(&mut self, call: &Call) {
-        self.bytes -= call.bytes();
-        self.spawns -= 1;
-    }
-
-    fn is_full(&self) -> bool {
-        self.bytes >= FULL_BYTES || self.spawns >= FULL_SPAWNS
-    }
-
-    /// Whether some task cannot run until this is committed.
-    pub fn is_awaited(&self) -> bool {
-        self.sent.len() + self.erred.len() + self.given_up.len() + self.passed.len() > 0
-            || self.bytes >= FULL_BYTES / 4
-            || self.spawns >= FULL_SPAWNS / 2
-    }
 }
 
 #[test]
@@ -439,11 +500,11 @@ fn a_worker_spills_the_worst_tasks_of_its_largest_job() {
     let jobs_and_priorities = [(0, -9), (1, 3), (1, 1), (1, 4), (1, 2)];
     for (n, (job, priority)) in (0..).zip(jobs_and_priorities) {
         let (job, kind) = (JobId::new(BankId::FIRST, job), allback_protocol::task::Kind(0));
-        let (scope, depth, keyed, moved, is_suspect, tables) = Default::default();
+        let (scope, depth, keyed, moved, is_suspect, claim, tables) = Default::default();
         let label = Label { job, scope, kind, depth, priority };
         tasks.deliver(
             TaskId::delivered(n),
-            Delivery { label, keyed, moved, is_suspect, tables, payload: &[] },
+            Delivery { label, keyed, moved, is_suspect, claim, tables, payload: &[] },
         );
     }
     tasks.spill(3);
@@ -457,24 +518,29 @@ fn a_job_that_outruns_the_commits_waits_and_others_do_not() {
     let mut tasks = Tasks::new(0, TaskTypes::default());
     let [greedy, modest] = [0, 1].map(|job| JobId::new(BankId::FIRST, job));
     let deliver = |tasks: &mut Tasks, n, job| {
-        let (scope, depth, priority, keyed, moved, is_suspect, tables) = Default::default();
+        let (scope, depth, priority, keyed, moved, is_suspect, claim, tables) = Default::default();
         let label = Label { job, scope, kind: allback_protocol::task::Kind(0), depth, priority };
         tasks.deliver(
             TaskId::delivered(n),
-            Delivery { label, keyed, moved, is_suspect, tables, payload: &[] },
+            Delivery { label, keyed, moved, is_suspect, claim, tables, payload: &[] },
         );
     };
     (0..100).for_each(|n| deliver(&mut tasks, n, greedy));
     while tasks.startable(1) > 0 {
-        let run = tasks.start(Time::ZERO).unwrap();
+        let run = tasks.start(0, Time::ZERO).unwrap();
         let (at, _) = tasks.stop(run, None).unwrap();
         let emitted = vec![Emitted { tables: Default::default(), payload: vec![0; 1 << 20] }];
-        tasks.finish_or_stage(at, &mut Effects { emitted, ..Effects::default() });
+        tasks.finish_or_stage(
+            at,
+            &mut Effects { emitted, ..Effects::default() },
+            Outlets::NONE,
+            Time::ZERO,
+        );
     }
     assert_eq!((tasks.staging.len(), tasks.startable(8)), (FULL_STAGING, 0));
 
     deliver(&mut tasks, 100, modest);
     assert_eq!(tasks.startable(8), 1);
-    let Run(at) = tasks.start(Time::ZERO).unwrap();
+    let Run(at) = tasks.start(0, Time::ZERO).unwrap();
     assert_eq!(tasks.held[at].call.label.job, modest);
 }

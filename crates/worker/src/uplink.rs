@@ -19,6 +19,10 @@ const SAVINGS: Duration = Duration::from_millis(100);
 /// The bank is told of deliveries read after this many bytes.
 const READ_BYTES: usize = 512 << 10;
 
+/// The bounds on a loan's term, and on what a trip between workers is taken to last.
+const TERMS: (Duration, Duration) = (Duration::from_millis(4), Duration::from_millis(250));
+const TRIPS: (Duration, Duration) = (Duration::from_micros(100), Duration::from_millis(25));
+
 /// Who waits for a commit.
 #[derive(Clone, Copy)]
 pub(crate) enum Urgency {
@@ -47,6 +51,9 @@ pub(crate) struct Uplink {
     /// One for commits that tasks wait for, and one that only callers may use.
     paces: [Pace; 2],
     interval: Duration,
+    /// How long a commit has lately taken until its receipt, and the least that one ever took.
+    round: Duration,
+    least_round: Option<Duration>,
     read_bytes: usize,
     lease_until: Time,
 }
@@ -66,6 +73,8 @@ impl Uplink {
             committed_at: Time::ZERO,
             paces: Default::default(),
             interval: Duration::ZERO,
+            round: Duration::from_millis(2),
+            least_round: None,
             read_bytes: 0,
             lease_until: Time::ZERO,
         }
@@ -99,12 +108,15 @@ impl Uplink {
     }
 
     /// Says whether this is the receipt for the commit in flight.
-    pub fn handle_receipt(&mut self, seq: u64, position: u64, pace_us: u32) -> bool {
+    pub fn handle_receipt(&mut self, seq: u64, position: u64, pace_us: u32, now: Time) -> bool {
         if seq != self.commits + 1 || self.in_flight.take().is_none() {
             return false;
         }
         (self.commits, self.position) = (seq, self.position.max(position));
         self.interval = Duration::from_micros(pace_us.into());
+        let round = now.saturating_sub(self.committed_at).min(TERMS.1);
+        self.round = (7 * self.round + round) / 8;
+        self.least_round = Some(self.least_round.map_or(round, |least| least.min(round)));
         true
     }
 
@@ -127,6 +139,17 @@ impl Uplink {
     /// The usual time between commits that nobody waits for.
     pub fn lazy_interval(&self) -> Duration {
         LAZY.max(self.interval)
+    }
+
+    /// The term of a loan. A line is passed through the banks once a term, so it must be longer than
+    /// that takes, or the log would fall ever further behind.
+    pub fn term(&self) -> Duration {
+        (2 * (self.interval + 3 * self.round)).clamp(TERMS.0, TERMS.1)
+    }
+
+    /// A guess at a trip to another worker. A commit takes four trips, and a sync.
+    pub fn trip(&self) -> Duration {
+        (self.least_round.unwrap_or_default() / 8).clamp(TRIPS.0, TRIPS.1)
     }
 
     /// When a commit may be sent.

@@ -35,16 +35,29 @@ pub(crate) fn job_name(root: TaskNo) -> String {
 
 /// What tasks do.
 impl Checker {
-    pub fn started(&mut self, worker: Option<WorkerId>, job: JobId, task: TaskNo) {
+    pub fn started(
+        &mut self,
+        worker: Option<WorkerId>,
+        is_speculative: bool,
+        job: JobId,
+        task: TaskNo,
+    ) {
         self.clock.trace(format_args!("{worker:?} starts task {task} of job {job}"));
         self.report.runs += 1;
-        self.is_running(worker, job, task);
+        self.report.speculative_runs += u64::from(is_speculative);
+        self.is_running(worker, is_speculative, job, task);
     }
 
-    pub fn completed(&mut self, worker: Option<WorkerId>, job: JobId, task: TaskNo) {
+    pub fn completed(
+        &mut self,
+        worker: Option<WorkerId>,
+        is_speculative: bool,
+        job: JobId,
+        task: TaskNo,
+    ) {
         self.clock.trace(format_args!("{worker:?} completes task {task} of job {job}"));
         self.report.tasks += u64::from(self.job(job).completed.insert(task));
-        self.is_running(worker, job, task);
+        self.is_running(worker, is_speculative, job, task);
     }
 
     pub fn busy_for(&mut self, job: JobId, time: Duration) {
@@ -73,12 +86,24 @@ impl Checker {
         self.busy_for(job, Duration::ZERO);
     }
 
-    fn is_running(&mut self, worker: Option<WorkerId>, job: JobId, task: TaskNo) {
+    fn is_running(
+        &mut self,
+        worker: Option<WorkerId>,
+        is_speculative: bool,
+        job: JobId,
+        task: TaskNo,
+    ) {
         self.busy_for(job, Duration::ZERO);
         let Job { verdict, optional, .. } = self.job(job);
         let is_late =
             *verdict == Some(Verdict::Done) && !optional.contains(&task) && self.is_live(worker);
-        self.demand(!is_late, format_args!("P1: task {task} ran after job {job} was done"));
+        // Like a fenced worker's run, one on a loan that was lost may go on. Exact counts show that
+        // it did not count.
+        self.report.stray_runs += u64::from(is_late && is_speculative);
+        self.demand(
+            !is_late || is_speculative,
+            format_args!("P1: task {task} ran after job {job} was done"),
+        );
     }
 }
 

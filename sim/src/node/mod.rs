@@ -17,6 +17,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use allback_protocol::commit::Request;
+use allback_protocol::fleet::Inbox;
 use allback_protocol::kind::TaskTypes;
 use allback_protocol::link::{Address, LinkEvent, Time};
 use allback_protocol::message::{Answer, Profile, Query};
@@ -28,7 +29,7 @@ use self::thread::Burst;
 use crate::Machine;
 use crate::checker::Hold;
 use crate::disk::Disk;
-use crate::network::{Network, Port};
+use crate::network::{Network, Port, address};
 use crate::program::{OUTDATED, kind_of};
 use crate::shared::Shared;
 
@@ -67,6 +68,8 @@ pub(crate) struct Node {
 #[derive(Clone)]
 struct Identity {
     machine: Machine,
+    /// Only datagrams that were sealed with this can be read.
+    secret: [u8; 16],
     types: Rc<TaskTypes>,
     born: Time,
     shared: Rc<Shared>,
@@ -148,8 +151,12 @@ impl Node {
                 self.handle_answer(asker, answer);
             }
         }
+        let datagrams = std::mem::take(&mut network.hosts[machine].datagrams);
         let mut due_at = Time::MAX;
         if let Some(identity) = self.identity.clone() {
+            for (_, datagram) in datagrams.iter().filter(|(secret, _)| *secret == identity.secret) {
+                identity.state().worker.handle_datagram(datagram, identity.now());
+            }
             let is_fenced = identity.drive(&arrived);
             if self.is_draining && (is_fenced || !identity.state().worker.has_lease(identity.now()))
             {
@@ -173,6 +180,10 @@ impl Node {
             let mut state = identity.state();
             while let Some(command) = state.worker.poll_link() {
                 network.execute(machine, Port::Worker, command, now);
+            }
+            for (to, datagram) in state.worker.take_datagrams() {
+                self.shared.checker().report.datagrams += 1;
+                network.send_datagram(machine, &to, datagram, now);
             }
             state.queries.drain(..).for_each(|(asker, query)| self.reader.ask(query, asker, now));
             due_at = state.wake_at.min(identity.born.saturating_add(state.worker.poll_timeout()));
@@ -230,7 +241,7 @@ impl Node {
             let kinds =
                 [if is_outdated { OUTDATED } else { kind_of(0) }, kind_of(1), contents::CLEANUP];
             let types = kinds.map(|kind| (kind, "task")).into_iter().collect();
-            let profile = Profile { nonce: 0, host, pid: 0, slots, disk, types };
+            let profile = Profile { nonce: 0, host, pid: 0, slots, disk, inbox: None, types };
             let (cluster, cores) = (self.reader.cluster(), slots.div_ceil(2));
             let (bank, replicas) = (bank.id, bank.replicas);
             self.config = Some(WorkerConfig { bank, replicas, cluster, profile, cores });
@@ -242,6 +253,8 @@ impl Node {
         let mut config = self.config.clone().expect("it was referred to a bank");
         config.profile.nonce = self.shared.rng().u64(..);
         let slots = config.profile.slots as usize;
+        let (address, secret) = (address(self.machine), self.shared.rng().u128(..).to_le_bytes());
+        config.profile.inbox = (slots > 0).then_some(Inbox { address, secret });
         let types = Rc::new(config.profile.types.clone());
         let state = State {
             worker: Worker::new(config),
@@ -258,7 +271,8 @@ impl Node {
             wake_at: Time::MAX,
         };
         let (shared, state) = (self.shared.clone(), Rc::new(RefCell::new(state)));
-        let identity = Identity { machine: self.machine, types, born: shared.now(), shared, state };
+        let identity =
+            Identity { machine: self.machine, secret, types, born: shared.now(), shared, state };
         (self.ask_at, self.is_looking) = (identity.born + LOST_INTERVAL, false);
         (self.threads, self.missions) = (Vec::new(), 0);
         for slot in 0..slots {

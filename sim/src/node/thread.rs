@@ -79,9 +79,13 @@ impl Identity {
         let own =
             continuation.as_ref().map_or(&payload[..], |continuation| continuation.task.payload);
         let task: TaskNo = codec::decode(own).unwrap_or(TaskNo::MAX);
+        // Each run draws other coins for its children, so the sum is right only if every child that
+        // counts is from the run of its parent that counts.
+        let (_, coin) = codec::decode::<(TaskNo, u8)>(own).unwrap_or_default();
+        let mut sum = mark(task).wrapping_sub(coin.into());
         let steps = self.shared.checker().program.steps(task);
         let steps = steps.ok_or_else(|| Stop::Erred("there is no such task".into()))?;
-        self.shared.checker().started(worker, job, task);
+        self.shared.checker().started(worker, self.is_speculative(slot), job, task);
         self.shared.checker().continued(job, task, continuation.as_ref());
         let mut tables: Vec<_> = tables.into_iter().map(|handle| self.hold(handle)).collect();
         let last = |tables: &[Table], count| handles(&tables[tables.len().saturating_sub(count)..]);
@@ -90,6 +94,7 @@ impl Identity {
             Stop::Erred(format!("task {task} met a lost table"))
         };
 
+        let flushes_until = steps.iter().rposition(|step| matches!(step, Step::Flush));
         for (at, &step) in steps.iter().enumerate() {
             match step {
                 Step::Work(time) => {
@@ -126,7 +131,16 @@ impl Identity {
                 Step::Spawn { child, place, priority, tables: count, padding } => {
                     let (kind, depth) = (kind_of(child), label.depth.saturating_add(1));
                     let label = Label { kind, depth, priority, ..label };
-                    let (tables, payload) = (last(&tables, count), padded(&child, padding).into());
+                    // A flushed child counts whichever run of its parent does.
+                    let is_flushed = flushes_until.is_some_and(|last| at < last);
+                    let payload = if padding > 0 || is_flushed {
+                        padded(&child, padding)
+                    } else {
+                        let coin = self.shared.rng().u8(..);
+                        sum = sum.wrapping_add(coin.into());
+                        padded(&(child, coin), 0)
+                    };
+                    let (tables, payload) = (last(&tables, count), payload.into());
                     effects.children.push(Call { label, place, tables, payload });
                 }
                 Step::Flush => self.flush(slot, at as u64, effects).await?,
@@ -163,11 +177,16 @@ impl Identity {
                 Step::Err(_) | Step::GiveUp | Step::Crash { .. } => {}
             }
         }
-        effects.counters.count("sum", Counter::Sum(mark(task)));
+        effects.counters.count("sum", Counter::Sum(sum));
         effects.counters.count("max", Counter::Max(mark(task)));
         effects.count_task(label.depth);
-        self.shared.checker().completed(worker, job, task);
+        self.shared.checker().completed(worker, self.is_speculative(slot), job, task);
         Ok(())
+    }
+
+    fn is_speculative(&self, slot: usize) -> bool {
+        let state = self.state();
+        state.bursts[slot].run.as_ref().is_some_and(|run| state.worker.is_speculative(run))
     }
 
     fn crash(&self, slot: usize, misleads: bool) {
@@ -192,7 +211,7 @@ impl Identity {
             let burst = &mut state.bursts[slot];
             burst.harvest(&mut state.worker, self.now());
             let run = burst.run.as_ref().expect("only a run flushes");
-            state.worker.flush(run, name, std::mem::take(&mut effects.children))
+            state.worker.flush(run, name, std::mem::take(&mut effects.children), self.now())
         };
         // An abandoned task is answered without a frame, so nothing else would stir the driver.
         self.state().wants_driver = true;
@@ -245,8 +264,8 @@ impl Burst {
                 done.absorb(&mut effects);
                 worker.finish(run, &mut done, now);
             }
-            Err(Stop::Erred(error)) => worker.fail(run, error),
-            Err(Stop::Hindered) => worker.give_up(run),
+            Err(Stop::Erred(error)) => worker.fail(run, error, now),
+            Err(Stop::Hindered) => worker.give_up(run, now),
         }
     }
 }

@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use allback_net::{DatagramReader, Datagrams};
 use allback_protocol::WorkerId;
 use allback_protocol::commit::Request;
 use allback_protocol::kind::TaskTypes;
@@ -23,6 +24,7 @@ pub(crate) struct Identity {
     nonces: RangeInclusive<u64>,
     id: OnceLock<WorkerId>,
     pub(super) store: Store,
+    datagrams: Option<Arc<Datagrams>>,
     pub(super) crew: Option<Box<dyn Crew>>,
     stir: Notify,
     /// Wakes a task that has its bytes and waits for a slot.
@@ -57,6 +59,8 @@ pub(crate) struct Demand {
     pub has_brisk_thread: bool,
 }
 
+/// After so many datagrams, the link to the bank has its turn.
+const DATAGRAMS_PER_TURN: usize = 64;
 /// How often a task that waits for bytes looks whether it has been cancelled.
 const CANCEL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -65,6 +69,7 @@ impl Identity {
         config: WorkerConfig,
         first_nonce: u64,
         store: Store,
+        datagrams: Option<Arc<Datagrams>>,
         crew: Option<Box<dyn Crew>>,
     ) -> Arc<Self> {
         Arc::new(Identity {
@@ -77,6 +82,7 @@ impl Identity {
             born: Instant::now(),
             id: OnceLock::new(),
             store,
+            datagrams,
             crew,
             stir: Notify::new(),
             slot_is_free: Notify::new(),
@@ -90,6 +96,7 @@ impl Identity {
         let mut state = self.state.lock();
         let now = self.born.elapsed();
         let result = work(&mut state, now);
+        let outgoing = state.worker.take_datagrams();
         let worker = &state.worker;
         let demand = Demand {
             now: self.instant(now),
@@ -108,6 +115,10 @@ impl Identity {
             state.wake_at = due_at;
         }
         drop(state);
+        // From this thread, since waking another would take longer than the trip.
+        if let Some(socket) = &self.datagrams {
+            outgoing.iter().for_each(|(to, datagram)| socket.send(to, datagram));
+        }
         if is_sooner {
             self.stir.notify_one();
         }
@@ -115,6 +126,29 @@ impl Identity {
             crew.rouse(self, demand);
         }
         result
+    }
+
+    /// Hands the books what other workers send, until the identity has ended.
+    pub(super) async fn read_datagrams(self: Arc<Self>, mut reader: DatagramReader) {
+        let Some(socket) = &self.datagrams else { return };
+        let (mut ended, mut arrived) = (self.ended.subscribe(), Vec::new());
+        let read = async {
+            loop {
+                socket.receive(&mut reader, &mut arrived, DATAGRAMS_PER_TURN).await;
+                let is_flooded = arrived.len() == DATAGRAMS_PER_TURN;
+                self.with(|state, now| {
+                    arrived.drain(..).for_each(|it| state.worker.handle_datagram(&it, now))
+                });
+                if is_flooded {
+                    tokio::task::yield_now().await;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = ended.wait_for(|&ended| ended) => {}
+            () = read => {}
+        }
     }
 
     /// The moment that the books call `time`.

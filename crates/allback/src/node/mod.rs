@@ -8,7 +8,7 @@ mod tables;
 use std::sync::Arc;
 use std::time::Duration;
 
-use allback_net::{Hub, Security, Service};
+use allback_net::{DatagramReader, Datagrams, Hub, Security, Service};
 use allback_protocol::link::Address;
 use allback_protocol::message::Profile;
 use allback_protocol::tables::ToCatalog;
@@ -26,6 +26,8 @@ use crate::{Error, TableOptions};
 pub(crate) struct Node {
     pub store: Store,
     security: Security,
+    /// A worker's socket for loans, and how others reach it.
+    datagrams: Option<(Arc<Datagrams>, Address)>,
     to_catalogs: mpsc::UnboundedReceiver<(BankId, ToCatalog)>,
     /// The nonce of its first identity. The later ones count on from it.
     first_nonce: u64,
@@ -48,10 +50,20 @@ impl Node {
     ) -> Result<Node, Error> {
         let (sender, to_catalogs) = mpsc::unbounded_channel();
         let send = Box::new(move |home, message| _ = sender.send((home, message)));
+        let datagrams = match role {
+            Role::Client => None,
+            Role::Disk => Datagrams::bind(&options.listen, security.clone())
+                .await
+                .inspect_err(|error| {
+                    tracing::warn!("{error}; tasks will come and go through the banks")
+                })
+                .ok()
+                .map(|socket| (socket.clone(), options.address(socket.local_addr()))),
+        };
         let store = Store::start(options, security.clone(), role, send).await?;
         let first_nonce =
             getrandom::u64().map_err(|error| std::io::Error::other(error.to_string()))? >> 1;
-        Ok(Node { store, security, to_catalogs, first_nonce, identities: 0 })
+        Ok(Node { store, security, datagrams, to_catalogs, first_nonce, identities: 0 })
     }
 
     /// A new identity, which joins once it is driven. A client's has no crew.
@@ -67,7 +79,9 @@ impl Node {
         let host = allback_net::host_name();
         let (disk, types) =
             (self.store.disk(), crew.as_ref().map(|crew| crew.types()).unwrap_or_default());
-        let profile = Profile { nonce, host, pid: std::process::id(), slots, disk, types };
+        let (socket, address) = self.datagrams.clone().unzip();
+        let (inbox, reader) = address.map(DatagramReader::new).unzip();
+        let profile = Profile { nonce, host, pid: std::process::id(), slots, disk, inbox, types };
         let Post { cluster, bank, .. } = *post;
         let config = WorkerConfig {
             bank,
@@ -76,7 +90,11 @@ impl Node {
             profile,
             cores,
         };
-        Identity::new(config, self.first_nonce, self.store.clone(), crew)
+        let identity = Identity::new(config, self.first_nonce, self.store.clone(), socket, crew);
+        reader
+            .into_iter()
+            .for_each(|reader| _ = tokio::spawn(identity.clone().read_datagrams(reader)));
+        identity
     }
 
     /// Carries an identity's frames and keeps its time, until it has ended.

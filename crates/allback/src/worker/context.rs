@@ -99,6 +99,7 @@ impl Context {
                 burst.run.as_ref().expect("a context is lent only to a run"),
                 name,
                 children,
+                now,
             )
         });
         self.watch(outcome).map(drop)

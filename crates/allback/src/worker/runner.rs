@@ -134,11 +134,11 @@ impl Runner {
             }
             End::Erred(error) => {
                 let run = burst.interrupt(worker, now);
-                worker.fail(run, error);
+                worker.fail(run, error, now);
             }
             End::Hindered => {
                 let run = burst.interrupt(worker, now);
-                worker.give_up(run);
+                worker.give_up(run, now);
             }
         }
         effects.clear();

@@ -26,6 +26,7 @@ pub(super) enum Spot<'a> {
     Table(TableId),
     InTransit(BankId),
     Pledge,
+    HeldBack,
 }
 
 impl Bank {
@@ -167,6 +168,7 @@ impl Bank {
             all(&mut parcel.shares(), Spot::InTransit(job.home()), unknown);
         }
 
+        self.epochs.shares().for_each(|share| visit(share.credit(), Spot::HeldBack, unknown));
         self.ledger.pledges().for_each(|share| visit(share.credit(), Spot::Pledge, unknown));
         for sum @ (account, issuer, _) in self.ledger.unsent() {
             visit(sum, Spot::InTransit(issuer.bank(account)), unknown);

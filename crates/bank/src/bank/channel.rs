@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use allback_credit::{Credit, Return, Share};
 use allback_protocol::limits::MAX_BATCH_BYTES;
+use allback_protocol::loan::Claim;
 use allback_protocol::message::{Lane, PerLane, Prefix};
 use allback_protocol::task::Place;
 use allback_protocol::{AccountId, BankId, codec};
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use super::directory::Directory;
+use super::epochs::EpochNews;
 use super::errand::Errand;
 use super::parcel::Parcel;
 use super::removal::Notice;
@@ -26,6 +28,8 @@ pub(super) const BATCH_BYTES: usize = 512 << 10;
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Item {
     Task(Place, Task),
+    /// A task that a worker of the receiver has borrowed, and asked to keep.
+    Claimed(Claim, Task),
     Parcel(Box<Parcel>),
     Return(Return),
     /// The job or scope is ending early: drop its tasks.
@@ -33,18 +37,24 @@ pub(super) enum Item {
     /// The cancelled job or scope is over.
     Forget(AccountId),
     Errand(Errand),
+    Epochs(EpochNews),
+    /// From a retiring bank: a share that it was holding back.
+    HeldBack(Share),
     Notice(Box<Notice>),
 }
 
 impl Item {
     pub fn credit_held(&self) -> Vec<Credit> {
         match self {
-            Item::Task(_, task) => task.shares().map(Share::credit).collect(),
+            Item::Task(_, task) | Item::Claimed(_, task) => {
+                task.shares().map(Share::credit).collect()
+            }
             Item::Parcel(parcel) => parcel.shares().map(Share::credit).collect(),
             Item::Errand(errand) => errand.shares().into_iter().map(Share::credit).collect(),
             Item::Return(sum) => vec![sum.credit()],
             Item::Notice(notice) => notice.credit_held(),
-            Item::Cancel(_) | Item::Forget(_) => Vec::new(),
+            Item::HeldBack(share) => vec![share.credit()],
+            Item::Cancel(_) | Item::Forget(_) | Item::Epochs(_) => Vec::new(),
         }
     }
 

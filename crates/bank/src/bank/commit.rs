@@ -4,6 +4,7 @@ use allback_catalog::Change;
 use allback_credit::{Ledger, Pool};
 use allback_protocol::commit::{Commit, Part, Report};
 use allback_protocol::limits::{Limit, MAX_FLUSHES};
+use allback_protocol::loan::Claim;
 use allback_protocol::shelf::MAX_JOBS;
 use allback_protocol::task::{Place, Spawn};
 use allback_protocol::{AccountId, TaskId, WorkerId, codec};
@@ -58,10 +59,12 @@ impl Bank {
         lenders: Vec<(AccountId, Lender)>,
     ) {
         let now = self.events.now();
-        let Bank { identities, pool, ledger, totals, backlog, arrears, cancelled, .. } = self;
+        let Bank { identities, pool, ledger, totals, backlog, arrears, cancelled, epochs, .. } =
+            self;
         let identity = identities.committing(worker);
         (identity.commits, identity.delivered_at_roll_call) = (identity.commits + 1, None);
         (identity.appetite, identity.absence) = (commit.appetite, None);
+        identity.cleared = identity.cleared.max(commit.cleared);
         if let Some(mut shelf) = commit.shelf.take() {
             shelf.stocks.truncate(MAX_JOBS);
             identity.shelf = (identity.commits, shelf);
@@ -102,6 +105,9 @@ impl Bank {
         }
         let accept = |spawn: &Spawn| (spawn.place, Task::accept(spawn, worker, pool, ledger));
         let sent: Vec<_> = commit.sent.iter().map(accept).collect();
+        let accept = |(claim, spawn): &_| (*claim, Task::accept(spawn, worker, pool, ledger));
+        let claimed: Vec<(Claim, _)> = commit.claimed.iter().map(accept).collect();
+        epochs.hold_back(commit.held_back.iter().map(|&table| pool.withdraw(ledger, table)));
         parcels
             .extend(commit.reports.into_iter().map(|report| Parcel::accept(report, pool, ledger)));
         for table in commit.kept {
@@ -135,6 +141,7 @@ impl Bank {
             }
             self.place(place, task);
         }
+        claimed.into_iter().for_each(|(claim, task)| self.pass_claimed(claim, task));
         let mut opening = Opening::default();
         self.place_children(sent, &mut opening);
         opening.end(&mut self.ledger);

@@ -36,6 +36,11 @@ impl Directory {
         self.routes.iter().map(|route| route.info.id)
     }
 
+    /// Each bank, and whether keyed tasks are sent there.
+    pub fn openness(&self) -> impl ExactSizeIterator<Item = (BankId, bool)> + Clone {
+        self.routes.iter().map(|route| (route.info.id, route.open))
+    }
+
     pub fn infos(&self) -> Vec<BankInfo> {
         self.routes.iter().map(|route| route.info.clone()).collect()
     }

@@ -12,6 +12,8 @@ pub(crate) enum Purpose {
     References(TableId),
     Blanks(BankId),
     Fill(TableId),
+    /// A share of a table that the worker has borrowed.
+    Borrowed(TableId),
 }
 
 /// Work at a table's home for a worker of another bank, and the answer with the shares that it gave.
@@ -21,6 +23,11 @@ pub(super) enum Errand {
     Out {
         worker: WorkerId,
         table: Share,
+    },
+    /// It carries no share. The cover of the worker's loan keeps the table open.
+    Issue {
+        worker: WorkerId,
+        table: TableId,
     },
     Open {
         worker: WorkerId,
@@ -43,7 +50,7 @@ impl Errand {
     pub fn shares(&self) -> Vec<&Share> {
         match self {
             Errand::Out { table, .. } => vec![table],
-            Errand::Open { .. } => Vec::new(),
+            Errand::Issue { .. } | Errand::Open { .. } => Vec::new(),
             Errand::Fill { contents, .. } => contents.shares().collect(),
             Errand::Back { references, .. } => references.iter().map(|(share, _)| share).collect(),
         }

@@ -12,10 +12,11 @@ impl Bank {
     pub(crate) fn has_unsealed(&self, lane: Lane) -> bool {
         self.channels.has_unsealed(lane)
             || self.channels.has_parked(&self.directory)
+            || lane == Lane::Credit && self.epochs.is_behind(self.identities.cleared())
             || lane == Lane::Credit && (self.ledger.has_returns() || !self.parcels.is_empty())
     }
 
-    /// A bank that is new must also hear what is being cancelled.
+    /// A bank that is new must also hear what is being cancelled, and the epoch.
     pub(super) fn learn(&mut self, info: BankInfo) {
         let bank = info.id;
         let is_new = self.directory.get(bank).is_none();
@@ -26,6 +27,9 @@ impl Bank {
             let is_home = |job: &&AccountId| self.directory.heir(job.home()) == self.id;
             for &job in self.cancelled.iter().filter(is_home) {
                 self.channels.with(bank).push(Lane::Credit, &Item::Cancel(job));
+            }
+            if let Some(news) = self.epochs.news(&self.directory) {
+                self.channels.with(bank).push(Lane::Credit, &Item::Epochs(news));
             }
         }
     }
@@ -65,6 +69,9 @@ impl Bank {
     pub(super) fn handle_item(&mut self, from: BankId, lane: Lane, item: Item) {
         match item {
             Item::Task(place, task) => self.place_here(place, task),
+            Item::Claimed(claim, task) => self.pass_claimed(claim, task),
+            Item::Epochs(news) => self.epochs.handle_news(from, news),
+            Item::HeldBack(share) => self.epochs.hold_back_for_another([share]),
             Item::Parcel(parcel) => self.send_home(*parcel),
             Item::Return(credit) if self.ledger.expects(&credit) => self.ledger.accept(credit),
             Item::Cancel(account) => self.handle_cancel(account),

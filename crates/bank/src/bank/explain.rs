@@ -80,6 +80,7 @@ impl Bank {
             Spot::InTransit(to) => {
                 (HolderKind::InTransit, format!("bank {} to bank {to}", self.id))
             }
+            Spot::HeldBack => (HolderKind::HeldBack, format!("bank {}", self.id)),
             Spot::Pledge => (HolderKind::Pledge, format!("bank {}", self.id)),
         }
     }

@@ -1,5 +1,7 @@
 //! How an identity begins and ends, and what becomes of the tasks that it did not finish.
 
+use std::collections::BTreeSet;
+
 use allback_protocol::WorkerId;
 use allback_protocol::message::Profile;
 use allback_protocol::status::{EventKind, Fence};
@@ -29,7 +31,7 @@ impl Bank {
             host: profile.host.clone(),
             pid: profile.pid,
         });
-        self.identities.add(worker, profile);
+        self.identities.add(worker, profile, self.epochs.current());
         self.matching.note_change();
     }
 
@@ -83,11 +85,20 @@ impl Bank {
     fn retire(&mut self, worker: WorkerId) {
         let Some(mut identity) = self.identities.remove(worker) else { return };
         self.matching.note_change();
+        // It may have lent any of its tables, and their borrowers may have lent them on.
+        let (has_lent, mut held_back) = (identity.profile.inbox.is_some(), BTreeSet::new());
         for id in identity.task_ids() {
-            let task = identity.take_back(id, &mut self.arrears).expect("it was just listed");
+            let mut task = identity.take_back(id, &mut self.arrears).expect("it was just listed");
+            let tables = task.tables_mut().filter(|it| has_lent && held_back.insert(it.account()));
+            self.epochs.hold_back(tables.map(|share| self.ledger.split(share)));
             self.requeue(task);
         }
-        self.arrears.give_back(identity.handles.into_values().map(|(share, _)| share));
+        let kept = identity.handles.into_values().map(|(share, _)| share);
+        if has_lent {
+            self.epochs.hold_back(kept)
+        } else {
+            self.arrears.give_back(kept)
+        }
         let fetched = identity.errands.into_values().flatten().flatten();
         fetched.for_each(|(share, _)| self.ledger.give_back(share));
     }
@@ -103,8 +114,8 @@ impl Bank {
 #[test]
 fn a_stale_hello_does_not_excuse_the_next() {
     let mut bank = Bank::new(allback_protocol::BankId::FIRST);
-    let (host, disk, types) = Default::default();
-    bank.join(Profile { nonce: 1, host, pid: 1, slots: 1, disk, types });
+    let (host, disk, inbox, types) = Default::default();
+    bank.join(Profile { nonce: 1, host, pid: 1, slots: 1, disk, inbox, types });
     let worker = bank.identities.with_nonce(1).unwrap();
     bank.identities.doubt();
     bank.check_returning(worker, 0);

@@ -5,7 +5,9 @@ use std::collections::btree_map::Entry;
 
 use allback_credit::{Ledger, Share};
 use allback_protocol::commit::{Appetite, Reply};
+use allback_protocol::fleet::Member;
 use allback_protocol::kind::TaskTypes;
+use allback_protocol::loan::Epoch;
 use allback_protocol::message::Profile;
 use allback_protocol::shelf::Shelf;
 use allback_protocol::{AccountId, TableId, TaskId, WorkerId};
@@ -53,6 +55,10 @@ pub(crate) struct Identity {
     /// How many tasks it has logged for itself.
     pub(super) logged: u64,
     pub tasks: TaskMap,
+    /// The serial numbers under which it has claimed some of those.
+    pub claims: BTreeMap<TaskId, u64>,
+    /// The last epoch that it has cleared.
+    pub(super) cleared: Epoch,
     pub(super) footprints: Footprints,
     /// How many of `tasks` are here for their key.
     pub(super) keyed: u32,
@@ -89,7 +95,22 @@ impl Identities {
         (self.joined, self.live.len())
     }
 
-    pub(super) fn add(&mut self, id: WorkerId, profile: Profile) {
+    /// Who is in each bucket.
+    pub fn members(&self) -> impl ExactSizeIterator<Item = Option<Member>> {
+        self.buckets.iter().map(|bucket| {
+            let (id, identity) = bucket.map(|id| (id, &self.live[&id]))?;
+            let (inbox, takes_tasks) = (identity.profile.inbox.clone(), identity.appetite.want > 0);
+            Some(Member { id, inbox, takes_tasks })
+        })
+    }
+
+    /// The epochs that those who can borrow have cleared.
+    pub fn cleared(&self) -> impl Iterator<Item = Epoch> {
+        self.live.values().filter(|it| it.profile.inbox.is_some()).map(|identity| identity.cleared)
+    }
+
+    /// A newcomer takes no loans from before the `epoch` in which it joins.
+    pub(super) fn add(&mut self, id: WorkerId, profile: Profile, epoch: Epoch) {
         self.joined += 1;
         if profile.slots > 0 {
             match self.buckets.iter_mut().find(|bucket| bucket.is_none()) {
@@ -109,6 +130,8 @@ impl Identities {
             delivered_at_roll_call: None,
             logged: 0,
             tasks: TaskMap::default(),
+            claims: BTreeMap::new(),
+            cleared: epoch,
             footprints: Footprints::default(),
             keyed: 0,
             handles: BTreeMap::new(),
@@ -182,6 +205,12 @@ impl Identity {
         self.delivered += 1;
     }
 
+    /// The same for a task that it has borrowed, and may have run already.
+    pub(super) fn deliver_claimed(&mut self, task: Task, serial: u64) {
+        self.claims.insert(TaskId::delivered(self.delivered), serial);
+        self.deliver(task, false);
+    }
+
     pub(super) fn log(&mut self, task: Task) {
         self.footprints.add(task.footprint());
         self.tasks.insert(TaskId::local(self.logged), task);
@@ -190,6 +219,7 @@ impl Identity {
 
     pub(super) fn remove(&mut self, id: TaskId) -> Option<Task> {
         let task = self.tasks.remove(&id)?;
+        self.claims.remove(&id);
         self.footprints.remove(task.footprint());
         self.keyed -= u32::from(task.keyed);
         Some(task)

@@ -27,7 +27,8 @@ impl Story {
         let (bank, worker) =
             (Bank::new(BankId::FIRST), WorkerId { bank: BankId::FIRST, serial: 0 });
         let types = [(KIND, "task")].into_iter().collect();
-        let profile = Profile { nonce: 1, host: "".into(), pid: 1, slots: 8, disk: None, types };
+        let profile =
+            Profile { nonce: 1, host: "".into(), pid: 1, slots: 8, disk: None, inbox: None, types };
         let mut story = Story { bank, worker };
         story.apply(Command::Found { nonce: 1, rules });
         story.apply(Command::Join(profile));

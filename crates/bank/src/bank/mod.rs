@@ -12,6 +12,7 @@ mod commit;
 mod contents;
 mod crash;
 pub(crate) mod directory;
+pub(crate) mod epochs;
 mod errand;
 mod events;
 mod exchange;
@@ -50,9 +51,10 @@ use serde::{Deserialize, Serialize};
 use self::arrears::Arrears;
 use self::brood::Brood;
 use self::cancel::Unswept;
-use self::channel::Channels;
+use self::channel::{Channels, Item};
 use self::contents::Contents;
 use self::directory::Directory;
+use self::epochs::Epochs;
 use self::events::Events;
 use self::identities::Identities;
 use self::jobs::Jobs;
@@ -104,6 +106,8 @@ pub struct Bank {
     /// Of those tables that hold more than bytes.
     contents: BTreeMap<TableId, Contents>,
     pub(crate) pins: BTreeMap<String, Pin>,
+
+    pub(crate) epochs: Epochs,
 
     pub(crate) directory: Directory,
     pub(crate) channels: Channels,
@@ -157,6 +161,7 @@ impl Bank {
             catalog: Catalog::default(),
             contents: BTreeMap::new(),
             pins: BTreeMap::new(),
+            epochs: Epochs::default(),
             directory: Directory::default(),
             channels: Channels::default(),
             removals: Removals::default(),
@@ -217,6 +222,7 @@ impl Bank {
             }
         }
         self.advance_removals();
+        self.advance_epochs();
         self.rematch();
         self.place_displaced();
         self.place_backlog();
@@ -229,6 +235,12 @@ impl Bank {
             self.seal(lane);
         }
         effects
+    }
+
+    fn advance_epochs(&mut self) {
+        let (free, news) = self.epochs.advance(self.id, self.identities.cleared(), &self.directory);
+        self.arrears.give_back(free.into_iter());
+        news.into_iter().for_each(|news| self.broadcast(&Item::Epochs(news)));
     }
 
     fn change_catalog(&mut self, change: Change) -> Effect {

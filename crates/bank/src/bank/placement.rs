@@ -1,6 +1,8 @@
 //! Decides who runs a task. No promise depends on any choice made here.
 
 use allback_protocol::commit::Appetite;
+use allback_protocol::fleet::{self, mix};
+use allback_protocol::loan::Claim;
 use allback_protocol::message::Lane;
 use allback_protocol::shelf::Pass;
 use allback_protocol::task::{Kind, Place};
@@ -54,6 +56,29 @@ impl Bank {
         match identity.filter(|identity| identity.can_run(&task)) {
             Some(identity) => identity.deliver(task, !matches!(place, Place::With(_))),
             None => self.enqueue(place, task),
+        }
+    }
+
+    /// Sends a task on to the worker that has borrowed it. If that would take long, it runs anew.
+    pub(super) fn pass_claimed(&mut self, claim: Claim, mut task: Task) {
+        let Claim { borrower, serial } = claim;
+        let is_wanted = !self.is_cancelled(&task.label());
+        let is_open = self.directory.get(borrower.bank).is_some_and(|route| route.open);
+        let identity = self.identities.live.get_mut(&borrower);
+        match identity.filter(|identity| identity.absence.is_none() && identity.can_run(&task)) {
+            Some(identity) if is_wanted => {
+                task.since = self.events.now();
+                identity.deliver_claimed(task, serial);
+            }
+            _ if is_wanted && is_open => {
+                self.channels.with(borrower.bank).push(Lane::Work, &Item::Claimed(claim, task))
+            }
+            _ => {
+                let tables = task.tables_mut().map(|share| self.ledger.split(share));
+                // It may be the heir of the bank that the task was sent to.
+                self.epochs.hold_back_for_another(tables);
+                self.place_here(Place::Anywhere, task);
+            }
         }
     }
 
@@ -157,17 +182,13 @@ impl Bank {
 
     /// The other bank that a key maps to, if tasks can go there.
     fn bank_for(&self, key: u64, away: bool) -> Option<BankId> {
-        let routes = self.directory.routes();
-        let first = bucket(mix(key), routes.len());
-        let alone = away && self.identities.buckets.len() < 2;
-        let tried = routes.iter().cycle().skip(first).take(if alone { routes.len() } else { 1 });
-        tried.into_iter().find(|route| route.open).map(|route| route.info.id)
+        fleet::bank_for(key, self.directory.openness(), away && self.identities.buckets.len() < 2)
     }
 
     fn worker_for(&self, key: u64, avoid: Option<WorkerId>, task: &Task) -> Option<WorkerId> {
-        let key = mix(mix(key));
-        let (worker, identity) =
-            self.workers_from(bucket(key, self.identities.buckets.len()), avoid, task).next()?;
+        let (worker, identity) = self
+            .workers_from(fleet::bucket_for(key, self.identities.buckets.len()), avoid, task)
+            .next()?;
         if !is_backed_up(identity) {
             return Some(worker);
         }
@@ -240,23 +261,4 @@ fn is_backed_up(identity: &Identity) -> bool {
 /// Whether it has so many keyed tasks that more are better off anywhere.
 fn is_swamped(identity: &Identity) -> bool {
     identity.keyed >= identity.appetite.want.saturating_mul(2).max(32)
-}
-
-/// Spreads similar keys far apart (the finaliser of SplitMix64).
-fn mix(key: u64) -> u64 {
-    let key = key.wrapping_add(0x9e37_79b9_7f4a_7c15);
-    let key = (key ^ key >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    let key = (key ^ key >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
-    key ^ key >> 31
-}
-
-/// Lamping and Veach's jump hash: when a bucket is added, only the keys that it takes over move.
-fn bucket(mut key: u64, buckets: usize) -> usize {
-    let (mut bucket, mut next) = (0, 0);
-    while next < buckets as u64 {
-        bucket = next;
-        key = key.wrapping_mul(2_862_933_555_777_941_757).wrapping_add(1);
-        next = ((bucket + 1) << 31) / ((key >> 33) + 1);
-    }
-    bucket as usize
 }

@@ -47,6 +47,7 @@ impl Bank {
             Request::OpenBlanks { home, count } => Ok(self.keep_blanks(worker, home, count)),
             Request::Fill { table, references } => self.fill(worker, table, references),
             Request::KeepReferences(table) => self.keep_references(worker, table),
+            Request::KeepBorrowed(table) => self.keep_borrowed(worker, table),
             Request::NameType(kind, name) => {
                 self.name_type(worker, kind, &name);
                 Ok(Reply::Ok)

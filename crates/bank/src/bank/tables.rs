@@ -117,6 +117,33 @@ impl Bank {
         Ok(self.hand_out_all(worker, references))
     }
 
+    /// Gives the worker a share of a table that it has borrowed, or sends to its home for one.
+    pub(super) fn keep_borrowed(
+        &mut self,
+        worker: WorkerId,
+        table: TableId,
+    ) -> Result<Reply, Refusal> {
+        let (identity, purpose) = (self.identities.committing(worker), Purpose::Borrowed(table));
+        let mut issued = if table.home() == self.id {
+            self.issue(table)
+        } else if identity.errands.contains_key(&purpose) {
+            let Some(issued) = identity.collect(purpose) else { return Ok(Reply::Later) };
+            issued
+        } else {
+            let errand = Errand::Issue { worker, table };
+            return Ok(self.send_errand(worker, purpose, table.home(), errand));
+        };
+        let (share, extent) = issued.pop().ok_or(Refusal::NoSuchTable)?;
+        Ok(Reply::Table(self.hand_out(worker, share), extent))
+    }
+
+    /// One more share of a table whose books are here, if it is open.
+    fn issue(&mut self, table: TableId) -> References {
+        let is_table = self.catalog.contains(table) || self.catalog.is_orphan(table);
+        let share = is_table.then(|| self.ledger.issue(table)).flatten();
+        share.map(|share| (share, Extent::default())).into_iter().collect()
+    }
+
     pub(super) fn run_errand(&mut self, errand: Errand) {
         match errand {
             Errand::Out { worker, table: share } => {
@@ -124,6 +151,10 @@ impl Bank {
                 let references = self.split_references(table);
                 self.answer_errand(worker, Purpose::References(table), references);
                 self.ledger.give_back(share);
+            }
+            Errand::Issue { worker, table } => {
+                let issued = self.issue(table);
+                self.answer_errand(worker, Purpose::Borrowed(table), issued);
             }
             Errand::Open { worker, home, count } => {
                 let blanks = self.open_blanks(count);

@@ -152,15 +152,21 @@ impl Task {
         Label { job: self.job(), scope: self.scope(), kind, depth, priority }
     }
 
-    pub fn delivery(&self, to: WorkerId) -> Delivery<'_> {
+    pub fn delivery(&self, to: WorkerId, claim: Option<u64>) -> Delivery<'_> {
         Delivery {
             label: self.label(),
             keyed: self.keyed,
             moved: self.born != to,
             is_suspect: self.is_suspect(),
+            claim,
             tables: self.tables[self.is_scoped.into()..].iter().map(Share::account).collect(),
             payload: &self.payload,
         }
+    }
+
+    /// Its shares of tables.
+    pub fn tables_mut(&mut self) -> impl Iterator<Item = &mut Share> {
+        self.tables[self.is_scoped.into()..].iter_mut()
     }
 
     pub fn shares(&self) -> impl Iterator<Item = &Share> {

@@ -38,7 +38,8 @@ pub(super) fn vet(
 
 pub(super) fn spawns<'a>(commit: &'a Commit) -> impl Iterator<Item = &'a Spawn<'a>> {
     let staged = commit.staged.iter().flat_map(|part| &part.children);
-    commit.logged.iter().chain(&commit.sent).chain(staged)
+    let claimed = commit.claimed.iter().map(|(_, spawn)| spawn);
+    commit.logged.iter().chain(&commit.sent).chain(claimed).chain(staged)
 }
 
 fn want_shares(commit: &Commit, pool: &mut Pool) -> Result<(), Breach> {
@@ -62,7 +63,7 @@ fn want_shares(commit: &Commit, pool: &mut Pool) -> Result<(), Breach> {
             tables.iter().for_each(|&table| pool.want(table));
         }
     }
-    commit.kept.iter().for_each(|&table| pool.want(table));
+    commit.kept.iter().chain(&commit.held_back).for_each(|&table| pool.want(table));
     Ok(())
 }
 

@@ -11,6 +11,7 @@ use allback_protocol::pace::Pace;
 use allback_protocol::tables::{FromCatalog, Usage};
 use allback_protocol::{AccountId, TaskId, WorkerId};
 
+use super::buckets::Follower;
 use super::links::Links;
 use crate::bank::identities::Identity;
 
@@ -44,6 +45,8 @@ pub(super) struct Line {
     pub cancelled: Vec<AccountId>,
     pub cancelled_at: Time,
     pub errands_back: u64,
+    /// What it has been told of the other workers, once it has asked, and when it may be told more.
+    pub follower: Option<(Follower, Time)>,
 }
 
 impl Attendance {
@@ -64,11 +67,12 @@ impl Line {
         links: &mut Links,
         position: u64,
         pace_us: u32,
+        idle_percent: u8,
         identity: &Identity,
     ) {
         self.receipts = identity.commits;
         let (seq, replies) = (identity.commits, identity.replies.clone());
-        links.send(self.link, &FromBank::Receipt { seq, position, pace_us, replies });
+        links.send(self.link, &FromBank::Receipt { seq, position, pace_us, idle_percent, replies });
     }
 
     pub fn send_deliveries(&mut self, links: &mut Links, worker: WorkerId, identity: &Identity) {
@@ -76,11 +80,12 @@ impl Line {
             let (first, mut tasks, mut bytes) = (self.deliveries, Vec::new(), 0);
             while self.deliveries < identity.sendable() && bytes < FRAME_BYTES {
                 // A worker cannot have finished what it never received, unless it lied.
-                let Some(task) = identity.tasks.get(&TaskId::delivered(self.deliveries)) else {
+                let id = TaskId::delivered(self.deliveries);
+                let Some(task) = identity.tasks.get(&id) else {
                     return links.refuse(self.link, "a finished task that was never delivered");
                 };
                 bytes += 16 + task.payload.len() + 8 * task.tables.len();
-                tasks.push(task.delivery(worker));
+                tasks.push(task.delivery(worker, identity.claims.get(&id).copied()));
                 self.deliveries += 1;
             }
             self.unread_bytes += links.send(self.link, &FromBank::Deliveries { first, tasks });
@@ -122,6 +127,7 @@ fn a_long_list_of_cancelled_scopes_is_sent_in_parts_until_each_was_told() {
         Default::default();
     let link = LinkId::Accepted(0);
     let mut line = Line {
+        follower: None,
         link,
         proposed,
         receipts,

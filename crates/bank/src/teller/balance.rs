@@ -29,6 +29,7 @@ struct Survey {
     load: Load,
     /// How many tasks those below their target lack.
     lack: u64,
+    idle_percent: u8,
     /// By how many tasks each of the others is above.
     excess: Vec<(WorkerId, u64)>,
 }
@@ -50,6 +51,7 @@ impl Lead {
         }
         let mut survey = self.survey(desk, now);
         self.keep_wanted(&desk.bank, &mut survey.excess, now);
+        self.balance.idle_percent = survey.idle_percent;
         let owed = self.owe_other_banks(desk, survey.load, now);
         let told = self.tell_load(survey.load, now);
         let short = (survey.lack + owed).saturating_sub(desk.bank.surplus.len() as u64);
@@ -87,6 +89,8 @@ impl Lead {
         Survey {
             load: Load { width: clamp(width), tasks: clamp(tasks), spare: spare as i32 },
             lack,
+            idle_percent: (100 * fleet_width.saturating_sub(fleet_tasks) / fleet_width.max(1))
+                as u8,
             excess,
         }
     }

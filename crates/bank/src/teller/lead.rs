@@ -9,6 +9,7 @@ use allback_protocol::tables::Disk;
 use allback_protocol::{BankId, WorkerId};
 
 use super::attendance::Attendance;
+use super::buckets::Buckets;
 use super::peer::Peer;
 use super::planner::Planner;
 use super::proposals::Proposals;
@@ -26,6 +27,7 @@ pub(super) struct Lead {
     /// The last roll call, until the other banks have vouched for what this one took from its disks.
     pub doubted_roll_call: Option<u64>,
     pub balance: Balance,
+    pub buckets: Buckets,
     pub readers: Readers,
     /// Only the first bank's is told anything.
     pub planner: Planner,
@@ -44,6 +46,8 @@ pub(super) struct Balance {
     /// Whether anything changed since the last look.
     pub is_stale: bool,
     pub pace: Pace,
+    /// How many of every hundred slots in the cluster had no task at the last look.
+    pub idle_percent: u8,
 }
 
 impl Balance {

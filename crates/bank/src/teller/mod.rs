@@ -6,6 +6,7 @@
 mod admission;
 mod attendance;
 mod balance;
+mod buckets;
 mod doubt;
 mod lead;
 mod links;

@@ -30,6 +30,8 @@ pub(super) struct Peer {
     /// What it was last told of our load, and when.
     pub told_load: Option<(Load, Time)>,
     pub has_roster: bool,
+    /// The version of this bank's buckets that it has been sent.
+    pub told_buckets: u64,
     /// The task types that it was last told our workers know, and those that it says its own do.
     pub told_types: Option<TaskTypes>,
     pub types: Option<TaskTypes>,
@@ -66,6 +68,7 @@ impl Peer {
             load: Load::default(),
             told_load: None,
             has_roster: false,
+            told_buckets: 0,
             told_types: None,
             types: None,
             told_directory: None,

@@ -66,6 +66,7 @@ impl Lead {
             ToBank::Hosts(hosts) => self.planner.hear(from, hosts, now),
             ToBank::LeadOn(host) => desk.successors.choose(&host, now),
             ToBank::Membership(membership) => self.handle_membership(desk, membership),
+            ToBank::Buckets(changes) => self.buckets.handle_changes(changes),
             ToBank::Roster(roster) => self.handle_roster(from, roster),
             ToBank::FromWorker(worker, message) => {
                 self.pass_to_catalog(desk, worker, desk.bank.id, message, now)
@@ -91,6 +92,7 @@ impl Lead {
             FromBank::Welcome { cluster, .. } => {
                 (peer.outgoing, peer.told_load, peer.told_directory) = (None, None, None);
                 (peer.has_roster, peer.told_types) = (false, None);
+                peer.told_buckets = 0;
                 if bank.cluster.is_none() {
                     self.proposals.push(&Command::Enroll(cluster));
                 }
@@ -159,6 +161,9 @@ impl Lead {
             if peer.told_directory.replace(bank.directory.version) != Some(bank.directory.version) {
                 peer.dialer.send(&ToBank::Membership(bank.directory.membership().clone()), now);
                 peer.dialer.send(&ToBank::Directory(bank.directory.infos()), now);
+            }
+            if let Some(changes) = self.buckets.changes(bank.id, &mut peer.told_buckets) {
+                peer.dialer.send(&ToBank::Buckets(changes), now);
             }
             if let (false, Some(roster)) = (peer.has_roster, self.rosters.get(&bank.id)) {
                 peer.dialer.send(&ToBank::Roster(roster.clone()), now);

@@ -28,6 +28,7 @@ impl Lead {
             peers: BTreeMap::new(),
             doubted_roll_call: (roll_call != bank.vouched_roll_call).then_some(roll_call),
             balance: Balance::default(),
+            buckets: Default::default(),
             readers: Readers::default(),
             planner: Planner::default(),
             stalls: Default::default(),
@@ -107,6 +108,7 @@ impl Lead {
             self.limit_frontier(desk);
             self.update_roster(desk);
             self.part_twins(desk, now);
+            self.update_followers(desk, now);
             self.resolve_doubt(desk, now);
             self.tend_peers(desk, now);
             spread::tend(&mut self.planner, &mut self.peers, desk, now);

@@ -10,6 +10,7 @@ use allback_protocol::pace::Pace;
 
 use super::Desk;
 use super::attendance::Line;
+use super::buckets::Follower;
 use super::lead::Lead;
 use crate::command::Command;
 
@@ -19,6 +20,8 @@ const MAX_PACE_US: u32 = 100_000;
 /// Deliveries that no receipt carries are paced too, since each costs a packet and wakes a worker.
 /// This many may follow each other at once after a quiet spell.
 const DELIVERY_BURST: u32 = 4;
+/// A worker is told of changes among the others at most this often.
+const NEWS_INTERVAL: Duration = Duration::from_millis(140);
 /// A worker that has missed two pings is probably gone, and tasks sent there would wait for its fence.
 pub(super) const ABSENCE: Duration = Duration::from_millis(900);
 /// Once those fenced in one tick held this many tasks, the others wait for the next tick. Taking a
@@ -44,6 +47,7 @@ impl Lead {
             cancelled: Vec::new(),
             cancelled_at: Time::ZERO,
             errands_back: 0,
+            follower: None,
         };
         let attendance = self.workers.entry(worker).or_default();
         attendance.silent_for = Duration::ZERO;
@@ -88,6 +92,7 @@ impl Lead {
                 line.unread_bytes = line.unread_bytes.saturating_sub(bytes as usize);
                 line.send_deliveries(&mut desk.links, worker, identity);
             }
+            ToBank::Follow(versions) => line.follower = Some((Follower::new(versions), now)),
             ToBank::Usage(usage) => attendance.usage = usage,
             ToBank::ForCatalog { home, message } => {
                 self.pass_to_catalog(desk, worker, home, message, now)
@@ -116,6 +121,19 @@ impl Lead {
                     false => tracing::warn!(%worker, "fencing a worker whose lease ran out"),
                 }
                 self.proposals.push(&Command::Fence(worker));
+            }
+        }
+    }
+
+    /// Tells workers which of the others have come or gone, and of a new epoch.
+    pub fn update_followers(&mut self, desk: &mut Desk, now: Time) {
+        self.buckets.update_own(&desk.bank);
+        for line in self.workers.values_mut().filter_map(|attendance| attendance.line.as_mut()) {
+            if let Some((follower, due_at)) = line.follower.as_mut().filter(|(_, at)| *at <= now)
+                && let Some(news) = self.buckets.news_for(follower, &desk.bank)
+            {
+                desk.links.send(line.link, &FromBank::Fleet(news));
+                *due_at = now + NEWS_INTERVAL;
             }
         }
     }
@@ -154,7 +172,13 @@ impl Lead {
                     let more_at = line.send_cancelled(links, &bank.cancelled, now);
                     self.deliveries_due = self.deliveries_due.min(more_at);
                     if has_receipt {
-                        line.send_receipt(links, bank.position, pace_us, identity);
+                        line.send_receipt(
+                            links,
+                            bank.position,
+                            pace_us,
+                            self.balance.idle_percent,
+                            identity,
+                        );
                         attendance.shedding.0 = 0;
                     }
                     // After the receipt, which may be the one that puts the request off.

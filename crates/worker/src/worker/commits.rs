@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use allback_protocol::commit::{Appetite, Commit};
+use allback_protocol::codec;
+use allback_protocol::commit::{Appetite, Commit, Request};
 use allback_protocol::link::Time;
 use allback_protocol::shelf::Shelf;
 
@@ -21,7 +22,7 @@ const MAX_WAITING: usize = 16 << 10;
 impl Worker {
     /// When the next commit is due.
     pub fn commit_at(&self) -> Time {
-        let Tasks { changes, staging, queue, .. } = &self.tasks;
+        let Tasks { changes, staging, queue, tables, .. } = &self.tasks;
         // The bank can send work, or announce the verdict, only if it knows that we ran dry.
         let ran_dry = || {
             let is_heeded = self.tasks.running == 0 || self.was_fed && self.free_slots() > 0;
@@ -29,14 +30,20 @@ impl Worker {
         };
         // And it can ask for work only if it knows that we have some.
         let has_spare = || !changes.born.is_empty() && !self.told.had_spare && self.spare() > 0;
+        let can_cut = tables.can_cut();
         let urgency = if self.stage == Stage::Ended {
             return Time::MAX;
-        } else if !staging.is_empty() || !self.requests.is_empty() || self.stage == Stage::Leaving {
+        } else if !self.requests.is_empty()
+            || tables.wants_any()
+            || self.stage == Stage::Leaving
+            || can_cut && !staging.is_empty()
+        {
             Urgency::Caller
-        } else if changes.is_awaited() || ran_dry() || has_spare() {
+        } else if can_cut && (changes.is_awaited() || ran_dry() || has_spare()) {
             Urgency::Tasks
-        } else if !changes.is_empty()
-            || self.can_drop
+        } else if can_cut && (!changes.is_empty() || self.can_drop)
+            || !self.saved.is_empty()
+            || self.cleared > self.told.cleared
             || self.was_welcomed
             || self.appetite_changed()
         {
@@ -53,8 +60,15 @@ impl Worker {
             appetite: self.appetite(),
             shelf: self.shelf(now),
             leaving: self.stage == Stage::Leaving,
+            cleared: self.cleared,
+            saved: std::mem::take(&mut self.saved),
             ..Commit::default()
         };
+        self.awaited.saved = commit.saved.iter().map(|copies| copies.table).collect();
+        for handle in self.tasks.tables.take_wanted() {
+            let (ticket, request) = (self.ticket(), Request::KeepBorrowed(handle.table()));
+            self.requests.push_back((ticket, request, [handle].into_iter().collect()));
+        }
         while room > 0
             && let Some((ticket, request, tables)) = self.requests.pop_front()
         {
@@ -63,8 +77,13 @@ impl Worker {
             self.awaited.requests.push((ticket, request, tables));
         }
         self.tasks.spill(MAX_WAITING.max(4 * commit.appetite.want as usize));
-        self.told = Told { appetite: commit.appetite, had_spare: self.spare() > 0 };
-        let (commit, flushes) = self.tasks.cut(commit);
+        self.told =
+            Told { appetite: commit.appetite, had_spare: self.spare() > 0, cleared: self.cleared };
+        // A commit that says nothing of tasks leaves the bank with the last cut, which is still sound.
+        let (commit, flushes) = match self.tasks.tables.can_cut() {
+            true => self.tasks.cut(commit),
+            false => (codec::encode(&commit), Vec::new()),
+        };
         (self.awaited.flushes, self.can_drop) = (flushes, false);
         (self.was_fed, self.was_welcomed) = (false, false);
         self.uplink.commit(commit, now);

@@ -2,15 +2,16 @@
 
 use std::time::Duration;
 
-use allback_protocol::commit::Reply;
+use allback_protocol::commit::{Reply, Request};
 use allback_protocol::link::{Address, LinkCommand, LinkEvent, Time};
 use allback_protocol::message::{FromBank, ToBank};
 use allback_protocol::tables::{ToCatalog, Usage};
 use allback_protocol::task::Delivery;
 use allback_protocol::{AccountId, BankId, TaskId};
 
-use super::{Awaited, Event, Outcome, Stage, Worker};
+use super::{Asked, Awaited, Event, Outcome, Stage, Worker};
 use crate::tasks::{Tasks, is_in};
+use crate::{Handle, Ticket};
 
 /// How often to look whether the last handle to a kept table has gone.
 const SWEEP: Duration = Duration::from_millis(100);
@@ -29,6 +30,9 @@ impl Worker {
                 if self.uplink.handle_welcome(cluster, position, worker, now) {
                     self.events.push_back(Event::Joined(cluster, worker));
                 }
+                if self.has_inbox {
+                    self.uplink.dialer.send(&ToBank::Follow(self.fleet.versions()), now);
+                }
             }
             Some(FromBank::Deliveries { first, tasks }) if first == self.uplink.deliveries => {
                 if let LinkEvent::Frame(_, frame) = event {
@@ -36,11 +40,16 @@ impl Worker {
                 }
                 self.handle_deliveries(tasks);
             }
-            Some(FromBank::Receipt { seq, position, pace_us, replies }) => {
-                let is_awaited = self.uplink.handle_receipt(seq, position, pace_us);
+            Some(FromBank::Receipt { seq, position, pace_us, idle_percent, replies }) => {
+                let is_awaited = self.uplink.handle_receipt(seq, position, pace_us, now);
                 if is_awaited {
+                    self.idle_percent = idle_percent;
                     self.handle_replies(replies);
                 }
+            }
+            Some(FromBank::Fleet(news)) => {
+                self.borrower.handle_epoch(news.epoch);
+                self.fleet.handle_news(news);
             }
             Some(FromBank::Shed(tasks)) => {
                 // Moving the only tiny task would cost far more than running it.
@@ -80,7 +89,13 @@ impl Worker {
         if self.stage == Stage::Draining {
             self.tasks.shed(usize::MAX, true);
             self.tasks.shed_suspects();
-            if self.tasks.held.len() == self.tasks.abandoned as usize {
+        }
+        self.tend_loans(now);
+        let is_backed = |(.., tables): &mut Asked| tables.iter().all(Handle::is_backed);
+        self.requests.extend(self.unbacked.extract_if(.., is_backed));
+        if self.stage == Stage::Draining {
+            let Tasks { held, abandoned, branches, tables, .. } = &self.tasks;
+            if held.len() == *abandoned as usize && branches.len() == 0 && tables.can_cut() {
                 self.stage = Stage::Leaving;
             }
         }
@@ -94,7 +109,9 @@ impl Worker {
         let stall_at = self.has_brisk_thread().then(|| self.timing.stall_at());
         let sweep_at = (self.tasks.tables.keeps_any() || self.stage == Stage::Draining)
             .then_some(self.sweep_at);
-        let deadlines = [stall_at, sweep_at, Some(self.commit_at())].into_iter().flatten();
+        let deadlines = [stall_at, sweep_at, Some(self.commit_at()), Some(self.loans_due_at())]
+            .into_iter()
+            .flatten();
         deadlines.fold(self.uplink.dialer.poll_timeout(), Time::min)
     }
 
@@ -117,7 +134,9 @@ impl Worker {
     pub fn remembered(&self) -> usize {
         let Tasks { held, queue, tables, staging, changes, .. } = &self.tasks;
         let tasks = held.len() + queue.len() + staging.len() + changes.bytes;
-        tasks + tables.remembered() + self.cancelled.len()
+        let loans =
+            self.lender.remembered() + self.borrower.remembered() + self.tasks.branches.len();
+        tasks + loans + tables.remembered() + self.cancelled.len()
     }
 
     /// Where the bank's replicas are, as far as is known.
@@ -144,6 +163,17 @@ impl Worker {
         for task in tasks {
             let id = TaskId::delivered(self.uplink.deliveries);
             self.uplink.deliveries += 1;
+            if let Some(branch) = self.tasks.claimant(&task) {
+                self.tasks.confirm(branch, id);
+                continue;
+            }
+            if let Some(serial) = task.claim {
+                // The branch that ran it is lost, but what that lent to others may be running still.
+                let lost = self.tasks.branches.claimed_as(serial);
+                let flushes = self.tasks.drop_branches(lost.into_iter().collect());
+                self.refuse_flushes(flushes);
+                self.tasks.changes.hold_back(task.tables.iter().copied());
+            }
             self.was_fed |= !task.keyed;
             if is_in(&task.label, &self.cancelled) {
                 self.tasks.changes.given_up.push(id);
@@ -154,9 +184,15 @@ impl Worker {
     }
 
     fn handle_replies(&mut self, replies: Vec<Reply>) {
-        let Awaited { flushes, requests } = std::mem::take(&mut self.awaited);
+        let Awaited { flushes, requests, saved } = std::mem::take(&mut self.awaited);
+        saved.into_iter().for_each(|table| self.tasks.tables.set_recorded(table, true));
         self.events.extend(flushes.into_iter().map(|ticket| Event::Answered(ticket, Outcome::Ok)));
         for (asked, reply) in requests.into_iter().zip(replies) {
+            // Only a table that was written off can be refused. Using it then gets this worker fenced.
+            if let (Request::KeepBorrowed(table), false) = (&asked.1, reply == Reply::Later) {
+                self.tasks.tables.keep(*table);
+                continue;
+            }
             let outcome = match reply {
                 Reply::Ok => Outcome::Ok,
                 Reply::Job(job) => Outcome::Job(job),
@@ -181,6 +217,11 @@ impl Worker {
         let is_news = accounts.iter().any(|account| self.cancelled.binary_search(account).is_err());
         self.cancelled = accounts;
         let flushes = if is_news { self.tasks.drop_cancelled(&self.cancelled) } else { Vec::new() };
+        self.refuse_flushes(flushes);
+    }
+
+    /// Tells runs that will not count that their flushes will not either.
+    pub(super) fn refuse_flushes(&mut self, flushes: Vec<Ticket>) {
         self.events
             .extend(flushes.into_iter().map(|ticket| Event::Answered(ticket, Outcome::Cancelled)));
     }

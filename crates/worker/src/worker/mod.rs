@@ -2,6 +2,7 @@
 
 mod commits;
 mod driver;
+mod loans;
 mod runs;
 mod waiting;
 
@@ -10,16 +11,21 @@ use std::collections::VecDeque;
 use allback_protocol::commit::{Appetite, Refusal, Request};
 use allback_protocol::dialer::Dialer;
 use allback_protocol::link::{Address, Time};
+use allback_protocol::loan::Epoch;
 use allback_protocol::message::Profile;
 use allback_protocol::nesting::Extent;
+use allback_protocol::pace::Pace;
 use allback_protocol::tables::{Copies, FromCatalog};
 use allback_protocol::task::Kind;
-use allback_protocol::{AccountId, BankId, ClusterId, JobId, WorkerId};
+use allback_protocol::{AccountId, BankId, ClusterId, JobId, TableId, WorkerId};
 
 use self::waiting::Absent;
 pub use self::waiting::Leave;
 use crate::appetite::Timing;
-use crate::tasks::Tasks;
+use crate::borrower::Borrower;
+use crate::fleet::Fleet;
+use crate::lender::Lender;
+use crate::tasks::{Tasks, first_serial};
 use crate::ticket::Ticket;
 use crate::uplink::Uplink;
 use crate::{Handle, Handles, Origin};
@@ -29,6 +35,16 @@ pub struct Worker {
     uplink: Uplink,
     tasks: Tasks,
     timing: Timing,
+    fleet: Fleet,
+    lender: Lender,
+    borrower: Borrower,
+    /// Whether it takes part in loans at all.
+    has_inbox: bool,
+    loan_pace: Pace,
+    /// The last epoch that it has cleared.
+    cleared: Epoch,
+    /// How many of every hundred slots in the cluster had no task, as of the last receipt.
+    idle_percent: u8,
     /// How many running tasks have stepped off their threads.
     aside: u32,
     absent: Absent,
@@ -38,6 +54,10 @@ pub struct Worker {
     requests: VecDeque<Asked>,
     /// Requests that the bank cannot answer until another bank has.
     put_off: Vec<Asked>,
+    /// Requests that name a borrowed table, of which the bank has no share yet.
+    unbacked: Vec<Asked>,
+    /// The copies of new tables, for the next commit to record.
+    saved: Vec<Copies>,
     awaited: Awaited,
     tickets: u64,
     /// Sends each task that is given up somewhere else.
@@ -119,11 +139,13 @@ type Asked = (Ticket, Request, Handles);
 struct Awaited {
     flushes: Vec<Ticket>,
     requests: Vec<Asked>,
+    saved: Vec<TableId>,
 }
 
 struct Told {
     appetite: Appetite,
     had_spare: bool,
+    cleared: Epoch,
 }
 
 impl Worker {
@@ -134,6 +156,13 @@ impl Worker {
         Worker {
             tasks: Tasks::new(profile.nonce, profile.types.clone()),
             away_key: profile.nonce,
+            fleet: Fleet::new(profile.nonce),
+            lender: Lender::new(first_serial(profile.nonce)),
+            borrower: Borrower::default(),
+            has_inbox: profile.inbox.is_some(),
+            loan_pace: Pace::default(),
+            cleared: 0,
+            idle_percent: 100,
             uplink: Uplink::new(Dialer::new(&replicas, 0), bank, cluster, profile),
             timing: Timing::new(slots, cores),
             aside: 0,
@@ -143,9 +172,15 @@ impl Worker {
             cancelled: Vec::new(),
             requests: VecDeque::new(),
             put_off: Vec::new(),
+            unbacked: Vec::new(),
+            saved: Vec::new(),
             awaited: Awaited::default(),
             tickets: 0,
-            told: Told { appetite: Appetite { width: slots, want: slots }, had_spare: false },
+            told: Told {
+                appetite: Appetite { width: slots, want: slots },
+                had_spare: false,
+                cleared: 0,
+            },
             shelf_at: Time::ZERO,
             sweep_at: Time::ZERO,
             can_drop: false,
@@ -164,15 +199,21 @@ impl Worker {
     /// Asks something of the bank. `tables` are those that the request names.
     pub fn request(&mut self, request: Request, tables: Handles) -> Ticket {
         let ticket = self.ticket();
-        self.requests.push_back((ticket, request, tables));
+        if tables.iter().all(Handle::is_backed) {
+            self.requests.push_back((ticket, request, tables));
+        } else {
+            tables.iter().for_each(|table| self.tasks.tables.want(table));
+            self.unbacked.push((ticket, request, tables));
+        }
         ticket
     }
 
     /// Has the next commit record the copies of a new table whose home is this worker's bank.
     ///
-    /// Nobody need wait for that: a reference leaves a worker only in a commit.
+    /// Nobody need wait for that: until then, a reference to it leaves the worker only in a commit.
     pub fn record(&mut self, copies: Copies) {
-        self.tasks.changes.saved.push(copies);
+        self.tasks.tables.set_recorded(copies.table, false);
+        self.saved.push(copies);
     }
 
     /// Starts no more tasks, gives up those that wait, and leaves once the running ones have ended.

@@ -7,7 +7,7 @@ use allback_protocol::link::Time;
 use allback_protocol::task::Place;
 
 use super::{Event, Outcome, Stage, Worker};
-use crate::tasks::{Staging, State, Then, error_bytes};
+use crate::tasks::{Outlets, Staging, State, Then};
 use crate::ticket::Ticket;
 use crate::{Call, Effects, Run};
 
@@ -48,7 +48,7 @@ impl Worker {
     /// Starts the next task, if one can start.
     pub fn start(&mut self, now: Time) -> Option<Run> {
         (self.startable(now) > 0).then(|| self.timing.last_start = now)?;
-        self.tasks.start(now)
+        self.tasks.start(2 * self.width() as usize, now)
     }
 
     /// What `run` is to run.
@@ -59,6 +59,12 @@ impl Worker {
     /// Whether `run` runs alone, because its task may have crashed a worker before.
     pub fn is_suspect(&self, run: &Run) -> bool {
         self.tasks.quarantine.is_running(run.0)
+    }
+
+    /// Whether no bank knows of `run`'s task or of any ancestor that it has here. Such a run may turn
+    /// out to be in vain, if a worker that its line came through has failed.
+    pub fn is_speculative(&self, run: &Run) -> bool {
+        self.tasks.held[run.0].branch.is_some() || self.is_abandoned(run)
     }
 
     /// Whether a thread may run the children of its task by itself, and report them as one run.
@@ -78,9 +84,15 @@ impl Worker {
                 effects.took.map_or(lasted, |took| took.min(lasted)),
                 effects.tally.finished,
             );
-            self.tasks.finish_or_stage(at, effects);
+            let outlets = if effects.children.is_empty() {
+                Outlets::NONE
+            } else {
+                self.outlets(self.tasks.held[at].call.label.job, now)
+            };
+            self.tasks.finish_or_stage(at, effects, outlets, now);
         }
         effects.clear();
+        self.settle_loans(now);
     }
 
     /// Like [`Worker::finish`], but one more child, `next`, is running in the same slot already.
@@ -89,32 +101,34 @@ impl Worker {
             effects.clear();
             return run;
         }
-        if let Some((at, since)) = self.tasks.stop(run, Some(now)) {
-            let lasted = now.saturating_sub(since);
-            self.timing.record(lasted, lasted, effects.tally.finished);
-            self.tasks.finish(at, effects);
-        }
-        effects.clear();
+        let (at, since) = self.tasks.stop(run, Some(now)).expect("it is not abandoned");
+        let lasted = now.saturating_sub(since);
+        self.timing.record(lasted, lasted, effects.tally.finished);
         self.timing.last_start = now;
-        self.tasks.adopt(next, now)
+        let run = self.tasks.hand_over(at, effects, next, now);
+        effects.clear();
+        self.settle_loans(now);
+        run
     }
 
     /// The task erred. It will run again, but this counts toward failing its job.
-    pub fn fail(&mut self, run: Run, mut error: String) {
+    pub fn fail(&mut self, run: Run, mut error: String, now: Time) {
         if let Some((at, _)) = self.tasks.stop(run, None) {
             limits::shorten(&mut error);
-            self.tasks.changes.bytes += error_bytes(&error);
-            self.tasks.changes.erred.push((at, error));
+            self.tasks.claim(at, now);
+            self.tasks.changes_in(self.tasks.held[at].branch).add_error(at, error);
         }
+        self.settle_loans(now);
     }
 
     /// The task could not run through no fault of its own. It will run again, on another worker if
     /// there is one: this one is idle and hungry, and may well be what was wrong.
-    pub fn give_up(&mut self, run: Run) {
+    pub fn give_up(&mut self, run: Run, now: Time) {
         if let Some((at, _)) = self.tasks.stop(run, None) {
             self.away_key = self.away_key.wrapping_add(1);
             self.tasks.pass_to(at, Place::Away(self.away_key));
         }
+        self.settle_loans(now);
     }
 
     /// Whether the task's job or scope is ending early, so that nothing it does will count.
@@ -125,18 +139,15 @@ impl Worker {
     /// Has the bank accept `children` now, unless an earlier run of the task flushed this `name`.
     ///
     /// The run must wait for the answer.
-    pub fn flush(&mut self, run: &Run, name: u64, children: Vec<Call>) -> Ticket {
+    pub fn flush(&mut self, run: &Run, name: u64, children: Vec<Call>, now: Time) -> Ticket {
         let ticket = self.ticket();
         if self.is_abandoned(run) {
             self.events.push_back(Event::Answered(ticket, Outcome::Cancelled));
         } else {
             let (children, then) = (children.into(), Then::Flush(name, ticket));
-            self.tasks.staging.push_back(Staging {
-                parent: run.0,
-                children,
-                emitted: VecDeque::new(),
-                then,
-            });
+            self.tasks.claim(run.0, now);
+            self.tasks.stage(Staging { parent: run.0, children, emitted: VecDeque::new(), then });
+            self.settle_loans(now);
         }
         ticket
     }

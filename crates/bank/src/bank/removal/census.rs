@@ -118,8 +118,8 @@ impl Bank {
     }
 
     /// At an account's home: makes sure that nothing takes its closing for a success, and only then
-    /// takes the lost credit off the books. A table needs no more than that, since nobody is left who
-    /// could use the references that were lost.
+    /// takes the lost credit off the books. A table is held back first: the lost shares may have
+    /// covered loans to workers that are live.
     pub(super) fn bear(&mut self, loss: Loss, banks: &[BankId]) {
         let account = loss.account();
         let banks = banks.iter().map(BankId::to_string).collect::<Vec<_>>().join(" or ");
@@ -128,7 +128,9 @@ impl Bank {
             self.end_early(account, Verdict::Failed { reason });
         } else if self.scopes.contains(account) {
             self.fail_scope(account, reason);
-        } else if !self.catalog.contains(account) && !self.catalog.is_orphan(account) {
+        } else if self.catalog.contains(account) || self.catalog.is_orphan(account) {
+            self.epochs.hold_back_for_another(self.ledger.issue(account));
+        } else {
             self.events.push(EventKind::CleanupFailed { error: reason });
         }
         if let Err(surplus) = self.ledger.write_off(loss) {

@@ -202,7 +202,7 @@ impl Bank {
         for (lane, item) in self.channels.take_parked(&self.directory) {
             match item {
                 // The heir has had its own.
-                Item::Cancel(_) | Item::Forget(_) => {}
+                Item::Cancel(_) | Item::Forget(_) | Item::Epochs(_) => {}
                 item if self.id == BankId::FIRST => self.handle_item(self.id, lane, item),
                 item => self.channels.with(BankId::FIRST).push(lane, &item),
             }

@@ -144,6 +144,9 @@ impl Bank {
     }
 
     fn bequeath(&mut self) {
+        for share in self.epochs.bequeath() {
+            self.channels.with(BankId::FIRST).push(Lane::Credit, &Item::HeldBack(share));
+        }
         self.seal(Lane::Credit);
         self.forward_parked();
         // An empty catalog knows of no table that has closed, so it has no copy deleted.

@@ -1,0 +1,95 @@
+//! Which worker a key maps to, and how to reach it. Banks and workers must agree on both.
+
+use serde::{Deserialize, Serialize};
+
+use crate::link::Address;
+use crate::loan::Epoch;
+use crate::{BankId, WorkerId};
+
+/// Where a worker takes [datagrams](crate::loan::Datagram).
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inbox {
+    /// Its UDP port.
+    pub address: Address,
+    /// What datagrams for it are encrypted with. It is drawn anew for each identity, and travels
+    /// only on authenticated links.
+    pub secret: [u8; 16],
+}
+
+/// A live worker.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// Its identity.
+    pub id: WorkerId,
+    /// Where to lend it tasks, if it can borrow.
+    pub inbox: Option<Inbox>,
+    /// False while it drains, or is silent.
+    pub takes_tasks: bool,
+}
+
+/// What has changed among one bank's workers since some earlier version.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BucketChanges {
+    /// Whose workers they are.
+    pub bank: BankId,
+    /// That bank's log position when they last changed, so it rises even from leader to leader.
+    pub version: u64,
+    /// How many buckets there are now. A worker has the same one for as long as it lives.
+    pub buckets: u32,
+    /// Each bucket that has changed, with the version in which it did.
+    pub changed: Vec<(u32, u64, Option<Member>)>,
+}
+
+/// What a bank tells a worker of the rest of the cluster.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FleetNews {
+    /// Every bank in order, and whether keyed tasks go there. Never so for the worker's own.
+    pub banks: Vec<(BankId, bool)>,
+    /// What the worker has not heard of their workers.
+    pub changes: Vec<BucketChanges>,
+    /// The bank's epoch.
+    pub epoch: Epoch,
+}
+
+/// The other bank that a key maps to, if tasks can go there. `banks` is as in [`FleetNews`].
+///
+/// A task that `must_leave` its own bank, for want of a second worker there, tries every other.
+pub fn bank_for(
+    key: u64,
+    banks: impl ExactSizeIterator<Item = (BankId, bool)> + Clone,
+    must_leave: bool,
+) -> Option<BankId> {
+    let (first, tries) = (jump(mix(key), banks.len()), if must_leave { banks.len() } else { 1 });
+    banks.cycle().skip(first).take(tries).find(|&(_, is_open)| is_open).map(|(bank, _)| bank)
+}
+
+/// The bucket that a key maps to within a bank. If that takes no tasks, the next that does has the key.
+pub fn bucket_for(key: u64, buckets: usize) -> usize {
+    jump(mix(mix(key)), buckets)
+}
+
+/// Spreads similar keys far apart (the finaliser of SplitMix64).
+pub fn mix(key: u64) -> u64 {
+    let key = key.wrapping_add(0x9e37_79b9_7f4a_7c15);
+    let key = (key ^ key >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let key = (key ^ key >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    key ^ key >> 31
+}
+
+/// Lamping and Veach's jump hash: when a bucket is added, only the keys that it takes over move.
+fn jump(mut key: u64, buckets: usize) -> usize {
+    let (mut bucket, mut next) = (0, 0);
+    while next < buckets as u64 {
+        bucket = next;
+        key = key.wrapping_mul(2_862_933_555_777_941_757).wrapping_add(1);
+        next = ((bucket + 1) << 31) / ((key >> 33) + 1);
+    }
+    bucket as usize
+}
+
+impl std::fmt::Debug for Inbox {
+    /// Leaves the secret out of logs.
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&self.address)
+    }
+}

@@ -1,0 +1,107 @@
+//! Loans: how a task gets to another worker without waiting for any bank.
+//!
+//! A worker **lends** a task in one datagram, and keeps it in its own books, where its bank's shares
+//! cover it. That worker is the loan's **owner**. The borrower runs the task and its descendants, and
+//! may lend those on in the owner's name. When none is left, or the loan's term is over, it sends the
+//! owner a [`Return`], and the owner treats all of it as the work of one of its own tasks.
+//!
+//! A task that is still alive at the borrower by then is **claimed**: the owner's next commit passes it
+//! to the borrower through the banks. The borrower runs on meanwhile, and when the delivery comes, what
+//! it has done since becomes its own. So only the frontier is logged, and never the path to it.
+//!
+//! Datagrams may be lost, late or repeated. `journal/loans.md` has the reasons for all this.
+
+use serde::{Deserialize, Serialize};
+
+use crate::WorkerId;
+use crate::commit::Report;
+use crate::task::Spawn;
+
+/// The most that one datagram carries.
+pub const MAX_DATAGRAM_BYTES: usize = 60_000;
+
+/// Dates work that no bank knows of yet.
+///
+/// When such work is lost track of, some of it may still be running, with references to tables. So the
+/// bank holds those tables back and begins a new epoch. Each worker **clears** an epoch once it has no
+/// such work from before it, and will accept none. When all have, the tables can go.
+pub type Epoch = u32;
+
+/// Names a loan. A lender's serial numbers rise.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LoanId {
+    /// Who made it.
+    pub lender: WorkerId,
+    /// Tells it from that worker's other loans.
+    pub serial: u64,
+}
+
+/// Names a task that a borrower has asked to keep.
+///
+/// Two runs of one parent may have different children, so it is this that identifies the task when
+/// it is delivered, and never its content.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    /// Who has the task.
+    pub borrower: WorkerId,
+    /// Tells it from that worker's other claims.
+    pub serial: u64,
+}
+
+/// What one worker says to another.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Datagram<'a> {
+    /// Run this. An owner sends it again to ask for a return that is overdue.
+    Loan(#[serde(borrow)] Loan<'a>),
+    /// What became of a loan.
+    Return(#[serde(borrow)] Return<'a>),
+    /// The sender has more tasks than it can start, so that more are better off elsewhere.
+    Busy {
+        /// The sender.
+        worker: WorkerId,
+        /// How long that will probably last.
+        wait_us: u32,
+    },
+    /// Asks for a `Pong`, to learn whether datagrams get through at all.
+    Ping(WorkerId),
+    /// They do.
+    Pong,
+}
+
+/// A task for another worker to run.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Loan<'a> {
+    /// Its name.
+    pub id: LoanId,
+    /// Who gets the return.
+    pub owner: WorkerId,
+    /// The epoch in which the task's line left the books of a bank.
+    pub epoch: Epoch,
+    /// How soon the return is due.
+    pub term_us: u32,
+    /// For how much longer the task's line may run ahead of the log.
+    pub lead_us: u32,
+    /// Whether the task is sent to this borrower for its key.
+    pub keyed: bool,
+    /// The task.
+    #[serde(borrow)]
+    pub task: Spawn<'a>,
+}
+
+/// All that became of a lent task. A loan has only one, and it names only that task's tables.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Return<'a> {
+    /// Which loan it ends.
+    pub loan: LoanId,
+    /// What the tasks that finished have counted and emitted.
+    pub reports: Vec<Report>,
+    /// Tasks for a bank to place.
+    #[serde(borrow)]
+    pub sent: Vec<Spawn<'a>>,
+    /// Tasks that the borrower keeps.
+    #[serde(borrow)]
+    pub claimed: Vec<(Claim, Spawn<'a>)>,
+    /// Tasks that it has lent on, and to whom.
+    #[serde(borrow)]
+    pub lent: Vec<(LoanId, WorkerId, Spawn<'a>)>,
+}

@@ -1,0 +1,155 @@
+//! The loans that this worker takes: each at most once, and each with exactly one return.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use allback_protocol::link::Time;
+use allback_protocol::loan::{Claim, Datagram, Epoch, Loan, LoanId, Return};
+use allback_protocol::task::Spawn;
+use allback_protocol::{WorkerId, codec};
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+
+use crate::branch::{Branch, Cover, Ended};
+use crate::call::{Call, Payload};
+use crate::changes::Sent;
+use crate::fleet::Fleet;
+use crate::tasks::Tasks;
+
+/// A loan and its return are remembered for as long as its owner may ask again.
+const MEMORY: Duration = Duration::from_secs(2);
+/// Loans of an old epoch are refused this long after a new one begins. By then every line that is
+/// sound has caught up with the log, and taken on the new epoch.
+const EPOCH_GRACE: Duration = Duration::from_millis(1500);
+
+#[derive(Default)]
+pub(crate) struct Borrower {
+    /// The loans that came lately, each with its owner and return once it has been sent.
+    recent: FxHashMap<LoanId, Option<(WorkerId, Bytes)>>,
+    /// The same in the order of their coming.
+    arrivals: VecDeque<(Time, LoanId)>,
+    /// Known once the bank has said. Until then no loan is taken.
+    epochs: Option<Epochs>,
+}
+
+struct Epochs {
+    current: Epoch,
+    /// The oldest epoch whose loans are taken.
+    floor: Epoch,
+    /// When the floor rises, and to what.
+    rise: Option<(Time, Epoch)>,
+}
+
+impl Borrower {
+    pub fn epoch(&self) -> Option<Epoch> {
+        self.epochs.as_ref().map(|epochs| epochs.current)
+    }
+
+    pub fn handle_epoch(&mut self, epoch: Epoch) {
+        let epochs = self.epochs.get_or_insert(Epochs { current: epoch, floor: epoch, rise: None });
+        epochs.current = epochs.current.max(epoch);
+    }
+
+    /// The epoch that it has cleared: it relies on no cover from before it, and never will.
+    pub fn cleared(&self, tasks: &Tasks) -> Epoch {
+        let floor = self.epochs.as_ref().map_or(0, |epochs| epochs.floor);
+        tasks.branches.oldest_epoch().map_or(floor, |oldest| oldest.min(floor))
+    }
+
+    /// Begins a branch for a loan, and says where its task is held. Unless `is_wanted`, the task
+    /// goes straight back for a bank to place.
+    pub fn handle_loan(
+        &mut self,
+        tasks: &mut Tasks,
+        fleet: &mut Fleet,
+        loan: Loan,
+        is_wanted: bool,
+        now: Time,
+    ) -> Option<usize> {
+        let Loan { id, owner, epoch, term_us, lead_us, keyed, task } = loan;
+        if let Some(returned) = self.recent.get(&id) {
+            returned.iter().for_each(|(owner, back)| fleet.send(*owner, back.clone()));
+            return None;
+        }
+        let epochs = self.epochs.as_ref().filter(|_| fleet.is_new(id) && fleet.knows(owner))?;
+        self.arrivals.push_back((now, id));
+        if !is_wanted || epoch < epochs.floor {
+            let (reports, claimed, lent) = Default::default();
+            self.send_back(
+                fleet,
+                owner,
+                Return { loan: id, reports, sent: vec![task], claimed, lent },
+            );
+            return None;
+        }
+        self.recent.insert(id, None);
+        let Spawn { label, place, tables, payload } = task;
+        let borrowed = tasks.tables.borrow(&tables);
+        let call =
+            Call { label, place, tables: borrowed.clone(), payload: Payload::from_slice(payload) };
+        // If this worker is lost, its bank holds tables back only until the end of its own epoch.
+        let mut branch =
+            Branch::new(Cover::Loan { id, owner }, label, borrowed, epoch.min(epochs.current));
+        let after = |us: u32| now + Duration::from_micros(us.into()).min(MEMORY / 2);
+        (branch.ends_at, branch.halts_at) = (after(term_us), after(lead_us));
+        Some(tasks.borrow(branch, call, keyed))
+    }
+
+    /// Lets go of the branches that have ended, and returns those that were on loan.
+    pub fn return_ended(&mut self, tasks: &mut Tasks, fleet: &mut Fleet, me: WorkerId) {
+        let tables = &mut tasks.tables;
+        let free =
+            tasks.branches.ended.extract_if(.., |it| tables.give_back(&mut it.branch.borrowed));
+        for Ended { branch, claimed } in free {
+            let (Cover::Loan { id, owner }, Some(claimed)) = (branch.cover, claimed) else {
+                continue;
+            };
+            let claim = |serial: &u64| Claim { borrower: me, serial: *serial };
+            let back = Return {
+                loan: id,
+                reports: branch.changes.reports.into_values().collect(),
+                sent: branch.changes.sent.iter().map(Sent::spawn).collect(),
+                claimed: claimed
+                    .iter()
+                    .map(|(serial, task)| (claim(serial), task.spawn()))
+                    .collect(),
+                lent: branch.lent.iter().map(|(id, to, task)| (*id, *to, task.spawn())).collect(),
+            };
+            // A return that waited long for shares is past its owner's patience anyway.
+            if self.recent.contains_key(&id) {
+                self.send_back(fleet, owner, back);
+            }
+        }
+    }
+
+    pub fn handle_timeout(&mut self, fleet: &mut Fleet, now: Time) {
+        while let Some((_, loan)) = self.arrivals.pop_front_if(|(at, _)| *at + MEMORY <= now) {
+            self.recent.remove(&loan);
+            fleet.forget(loan);
+        }
+        if self.arrivals.is_empty() && self.arrivals.capacity() > 0 {
+            (self.recent, self.arrivals) = Default::default();
+        }
+        let Some(epochs) = &mut self.epochs else { return };
+        if let Some((_, floor)) = epochs.rise.take_if(|(at, _)| *at <= now) {
+            epochs.floor = floor;
+        }
+        if epochs.floor < epochs.current {
+            epochs.rise.get_or_insert((now + EPOCH_GRACE, epochs.current));
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        self.epochs.as_ref().and_then(|epochs| epochs.rise).map_or(Time::MAX, |(at, _)| at)
+    }
+
+    pub fn remembered(&self) -> usize {
+        self.recent.len()
+    }
+
+    fn send_back(&mut self, fleet: &mut Fleet, owner: WorkerId, back: Return) {
+        let (loan, back) = (back.loan, codec::encode(&Datagram::Return(back)));
+        fleet.send(owner, back.clone());
+        self.recent.insert(loan, Some((owner, back)));
+    }
+}

@@ -1,0 +1,209 @@
+//! Branches: work on this worker that its bank does not know of, and that may never count.
+//!
+//! A branch begins with one task that came in a loan, and holds that task's descendants for as long as
+//! they stay here. It keeps its own [`Changes`], so that it can be returned to the loan's owner, merged
+//! into this worker's books, or dropped, each as a whole.
+
+use std::time::Duration;
+
+use allback_protocol::WorkerId;
+use allback_protocol::link::Time;
+use allback_protocol::loan::{Epoch, LoanId};
+use allback_protocol::task::Label;
+use rustc_hash::FxHashMap;
+use slab::Slab;
+
+use crate::call::Handles;
+use crate::changes::{Changes, Sent};
+use crate::tasks::Staging;
+use crate::{Handle, handles};
+
+/// A claim that is not confirmed in this time probably never will be. If it is, its task runs again.
+const CLAIM_PATIENCE: Duration = Duration::from_secs(4);
+
+/// Names a branch for as long as it lasts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct BranchNo(u32);
+
+pub(crate) struct Branch {
+    pub cover: Cover,
+    /// That of its first task. All of its tasks have the same job and scope.
+    pub label: Label,
+    pub epoch: Epoch,
+    /// From then on it starts and lends no tasks: it is too far ahead of the log.
+    pub halts_at: Time,
+    /// When a loan is returned, or a claim given up.
+    pub ends_at: Time,
+    /// Where its first task is, while that is alive.
+    pub first: Option<usize>,
+    /// How many of its tasks are alive.
+    pub live: u32,
+    /// The tables of its first task, which somebody else's shares keep.
+    pub borrowed: Handles,
+    /// Any other tables that its changes name. A branch on loan has none.
+    pub others: Vec<Handle>,
+    pub changes: Changes,
+    /// Effects that are too large for it, and flushes. They wait until it is confirmed.
+    pub staging: Vec<Staging>,
+    /// What a branch on loan has lent on.
+    pub lent: Vec<(LoanId, WorkerId, Sent)>,
+}
+
+/// Whose shares keep a branch's job and tables.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Cover {
+    /// Those of a task in the books of `owner`, which waits for the return.
+    Loan { id: LoanId, owner: WorkerId },
+    /// Those of the first task itself, which is on its way here under a claim with this serial number.
+    Claim(u64),
+}
+
+/// A branch that has ended without becoming this worker's own.
+///
+/// Its cover may go as soon as it is returned, or its epoch cleared. So both wait until every borrowed
+/// handle is gone, or has a share.
+pub(crate) struct Ended {
+    pub branch: Branch,
+    /// For a branch that is to be returned: the tasks that it claims, by serial number.
+    pub claimed: Option<Vec<(u64, Sent)>>,
+}
+
+pub(crate) struct Branches {
+    open: Slab<Branch>,
+    by_claim: FxHashMap<u64, BranchNo>,
+    /// The serial number of the last claim.
+    claims: u64,
+    /// No open branch ends before this.
+    first_end: Time,
+    pub ended: Vec<Ended>,
+}
+
+impl Branch {
+    pub fn new(cover: Cover, label: Label, borrowed: Handles, epoch: Epoch) -> Branch {
+        let (halts_at, ends_at, first, live, others, changes, staging, lent) = Default::default();
+        Branch {
+            cover,
+            label,
+            epoch,
+            halts_at,
+            ends_at,
+            first,
+            live,
+            borrowed,
+            others,
+            changes,
+            staging,
+            lent,
+        }
+    }
+
+    pub fn is_on_loan(&self) -> bool {
+        matches!(self.cover, Cover::Loan { .. })
+    }
+
+    pub fn has_borrowed(&self, handle: &Handle) -> bool {
+        self.borrowed.iter().any(|borrowed| borrowed.table() == handle.table())
+    }
+
+    /// Keeps the tables that one of its changes names.
+    pub fn name(&mut self, tables: &[Handle]) {
+        for handle in tables {
+            let is_last_named = self.others.last().is_some_and(|it| it.table() == handle.table());
+            if !self.has_borrowed(handle) && !is_last_named {
+                self.others.push(handle.clone());
+            }
+        }
+    }
+
+    /// A branch of its own for one of its live tasks, which has this `label` and these `tables`.
+    pub fn split_off(&self, claim: u64, label: Label, tables: &Handles, now: Time) -> Branch {
+        handles::borrow_again(tables);
+        let branch = Branch::new(Cover::Claim(claim), label, tables.clone(), self.epoch);
+        Branch { halts_at: self.halts_at, ends_at: now + CLAIM_PATIENCE, ..branch }
+    }
+}
+
+impl Branches {
+    /// Claims are numbered on from `serial`.
+    pub fn new(serial: u64) -> Branches {
+        let (open, by_claim, ended) = Default::default();
+        Branches { open, by_claim, claims: serial, first_end: Time::MAX, ended }
+    }
+
+    pub fn next_claim(&mut self) -> u64 {
+        self.claims += 1;
+        self.claims
+    }
+
+    pub fn insert(&mut self, branch: Branch) -> BranchNo {
+        let no = BranchNo(self.open.vacant_key() as u32);
+        if let Cover::Claim(serial) = branch.cover {
+            self.by_claim.insert(serial, no);
+        }
+        self.first_end = self.first_end.min(branch.ends_at);
+        self.open.insert(branch);
+        no
+    }
+
+    pub fn remove(&mut self, no: BranchNo) -> Branch {
+        let branch = self.open.remove(no.0 as usize);
+        if let Cover::Claim(serial) = branch.cover {
+            self.by_claim.remove(&serial);
+        }
+        if self.open.is_empty() {
+            self.first_end = Time::MAX;
+        }
+        branch
+    }
+
+    pub fn get(&self, no: BranchNo) -> Option<&Branch> {
+        self.open.get(no.0 as usize)
+    }
+
+    pub fn claimed_as(&self, serial: u64) -> Option<BranchNo> {
+        self.by_claim.get(&serial).copied()
+    }
+
+    pub fn select(&self, which: impl Fn(&Branch) -> bool) -> Vec<BranchNo> {
+        let chosen = self.open.iter().filter(|(_, branch)| which(branch));
+        chosen.map(|(no, _)| BranchNo(no as u32)).collect()
+    }
+
+    /// The branches whose time is up. The caller must end them.
+    pub fn take_due(&mut self, now: Time) -> Vec<BranchNo> {
+        if now < self.first_end {
+            return Vec::new();
+        }
+        let ends = self.open.iter().map(|(_, branch)| branch.ends_at);
+        self.first_end = ends.filter(|&end| end > now).min().unwrap_or(Time::MAX);
+        self.select(|branch| branch.ends_at <= now)
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        self.first_end
+    }
+
+    /// The oldest epoch whose covers this worker still relies on.
+    pub fn oldest_epoch(&self) -> Option<Epoch> {
+        let ended = self.ended.iter().map(|ended| &ended.branch);
+        self.open.iter().map(|(_, branch)| branch).chain(ended).map(|branch| branch.epoch).min()
+    }
+
+    pub fn len(&self) -> usize {
+        self.open.len() + self.ended.len()
+    }
+}
+
+impl std::ops::Index<BranchNo> for Branches {
+    type Output = Branch;
+
+    fn index(&self, no: BranchNo) -> &Branch {
+        &self.open[no.0 as usize]
+    }
+}
+
+impl std::ops::IndexMut<BranchNo> for Branches {
+    fn index_mut(&mut self, no: BranchNo) -> &mut Branch {
+        &mut self.open[no.0 as usize]
+    }
+}

@@ -1,0 +1,165 @@
+//! What has happened to some tasks, and has yet to be told to a bank or to a loan's owner.
+
+use std::collections::BTreeMap;
+
+use allback_protocol::commit::Report;
+use allback_protocol::loan::Claim;
+use allback_protocol::task::{Counters, Place, Spawn, TableIds, Tally};
+use allback_protocol::{AccountId, JobId, TableId, TaskId};
+
+use crate::call::{self, Call, Handles, Payload};
+
+/// While the next commit is this large, no task starts and all effects are staged.
+const FULL_BYTES: usize = 4 << 20;
+/// The same while it has so many new tasks. Its bank serves nobody while it takes them in.
+const FULL_SPAWNS: usize = 24 << 10;
+
+/// What the next commit will say, or what a branch will add to it.
+#[derive(Default)]
+pub(crate) struct Changes {
+    pub finished: Vec<TaskId>,
+    /// Where in `held` tasks were born. Many have ended since, and others may have their places.
+    pub born: Vec<usize>,
+    pub sent: Vec<Sent>,
+    pub claimed: Vec<(Claim, Sent)>,
+    pub reports: BTreeMap<AccountId, Report>,
+    pub erred: Vec<(usize, String)>,
+    pub given_up: Vec<TaskId>,
+    pub passed: Vec<(TaskId, Place)>,
+    pub held_back: Vec<TableId>,
+    /// Roughly the size of all that must not be left for a later commit, and of the errors.
+    pub bytes: usize,
+    /// How many of those that were born are alive, and how many were sent or claimed.
+    pub spawns: usize,
+}
+
+/// A task that has left, with its tables' ids in place of handles. The shares of whatever it came
+/// from cover them, until the same commit that sends it.
+pub(crate) struct Sent {
+    call: Call,
+    tables: TableIds,
+}
+
+impl Changes {
+    /// Counts a new task of so many bytes, in `held[at]`.
+    pub fn bear(&mut self, at: usize, bytes: usize) {
+        (self.bytes, self.spawns) = (self.bytes + bytes, self.spawns + 1);
+        self.born.push(at);
+    }
+
+    /// A task that was born has gone before anyone heard of it.
+    pub fn unbear(&mut self, call: &Call) {
+        (self.bytes, self.spawns) = (self.bytes - call.bytes(), self.spawns - 1);
+    }
+
+    pub fn send(&mut self, task: Sent) {
+        self.spawns += 1;
+        self.bytes += task.bytes();
+        self.sent.push(task);
+    }
+
+    pub fn pass_claimed(&mut self, claim: Claim, task: Sent) {
+        self.spawns += 1;
+        self.bytes += size_of::<Claim>() + task.bytes();
+        self.claimed.push((claim, task));
+    }
+
+    /// Has the bank keep these tables until no stray run can refer to them.
+    pub fn hold_back(&mut self, tables: impl IntoIterator<Item = TableId>) {
+        for table in tables {
+            self.bytes += 10;
+            self.held_back.push(table);
+        }
+    }
+
+    pub fn report(&mut self, account: AccountId) -> &mut Report {
+        self.reports.entry(account).or_insert_with(|| {
+            self.bytes += 64;
+            Report::empty(account)
+        })
+    }
+
+    #[inline]
+    pub fn count(&mut self, job: JobId, tally: Tally, counters: &Counters) {
+        let report = self.report(job);
+        report.tally.merge(tally);
+        let counted = report.counters.bytes();
+        report.counters.merge(counters);
+        let growth = report.counters.bytes() - counted;
+        self.bytes += growth;
+    }
+
+    pub fn add_report(&mut self, Report { account, tally, counters, outputs, cancels }: Report) {
+        self.count(account, tally, &counters);
+        let sizes = outputs.iter().map(|it| call::encoded_bytes(&it.payload, it.tables.len()));
+        self.bytes += sizes.sum::<usize>();
+        let report = self.report(account);
+        report.outputs.extend(outputs);
+        report.cancels |= cancels;
+    }
+
+    /// Takes over what a branch has done. Its live tasks are the caller's to move.
+    pub fn absorb(&mut self, branch: Changes) {
+        let Changes { sent, claimed, reports, erred, held_back, .. } = branch;
+        sent.into_iter().for_each(|task| self.send(task));
+        claimed.into_iter().for_each(|(claim, task)| self.pass_claimed(claim, task));
+        reports.into_values().for_each(|report| self.add_report(report));
+        erred.into_iter().for_each(|(at, error)| self.add_error(at, error));
+        self.hold_back(held_back);
+    }
+
+    pub fn add_error(&mut self, at: usize, error: String) {
+        self.bytes += error_bytes(&error);
+        self.erred.push((at, error));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.finished.is_empty()
+            && self.born.is_empty()
+            && self.reports.is_empty()
+            && self.held_back.is_empty()
+            && !self.is_awaited()
+    }
+
+    /// Whether some task cannot run, or cannot count, until this is committed.
+    pub fn is_awaited(&self) -> bool {
+        let leaving = self.sent.len() + self.claimed.len() + self.given_up.len();
+        leaving + self.erred.len() + self.passed.len() > 0
+            || self.bytes >= FULL_BYTES / 4
+            || self.spawns >= FULL_SPAWNS / 2
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.bytes >= FULL_BYTES || self.spawns >= FULL_SPAWNS
+    }
+}
+
+impl Sent {
+    pub fn spawn(&self) -> Spawn<'_> {
+        Spawn { tables: self.tables.clone(), ..self.call.spawn() }
+    }
+
+    pub fn bytes(&self) -> usize {
+        call::encoded_bytes(&self.call.payload, self.tables.len())
+    }
+}
+
+impl From<Call> for Sent {
+    fn from(mut call: Call) -> Sent {
+        let tables = call::ids(&call.tables);
+        call.tables.clear();
+        Sent { call, tables }
+    }
+}
+
+impl From<Spawn<'_>> for Sent {
+    fn from(Spawn { label, place, tables, payload }: Spawn) -> Sent {
+        let payload = Payload::from_slice(payload);
+        Sent { call: Call { label, place, tables: Handles::new(), payload }, tables }
+    }
+}
+
+/// What a commit takes to say that a task has erred.
+pub(crate) fn error_bytes(error: &str) -> usize {
+    16 + error.len()
+}

@@ -1,0 +1,217 @@
+//! The other workers, as far as this one has heard: whom a key maps to, and who is worth lending to.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use allback_protocol::fleet::{self, BucketChanges, FleetNews, Inbox, Member};
+use allback_protocol::link::Time;
+use allback_protocol::loan::{Datagram, LoanId};
+use allback_protocol::{BankId, WorkerId, codec};
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+
+/// A worker that stays busy is still tried this often, to learn whether it is.
+const MAX_BUSY: Duration = Duration::from_secs(2);
+/// A worker that did not answer is lent nothing for this long, and each further time for twice as long.
+const SHUN: Duration = Duration::from_secs(2);
+const MAX_SHUN: Duration = Duration::from_secs(600);
+/// The same for pings, while none is answered.
+const PING: Duration = Duration::from_millis(20);
+const MAX_PING: Duration = Duration::from_secs(2);
+/// How many workers are drawn in search of one that is not known to be busy.
+const DRAWS: usize = 4;
+
+pub(crate) struct Fleet {
+    banks: Vec<(BankId, bool)>,
+    buckets: BTreeMap<BankId, Buckets>,
+    peers: FxHashMap<WorkerId, Peer>,
+    /// Every worker, to draw from.
+    all: Vec<WorkerId>,
+    draws: u64,
+    /// While no datagram is known to get through: when to ping next, and how long to wait after that.
+    doubt: Option<(Time, Duration)>,
+    outbox: Vec<(Arc<Inbox>, Bytes)>,
+}
+
+#[derive(Default)]
+struct Buckets {
+    version: u64,
+    workers: Vec<Option<WorkerId>>,
+}
+
+#[derive(Default)]
+struct Peer {
+    inbox: Option<Arc<Inbox>>,
+    takes_tasks: bool,
+    busy: Backoff,
+    /// How many tasks it was lent since it last said that it was busy.
+    lent_since_busy: u32,
+    shunned: Backoff,
+    /// Its loans up to this serial number are no longer remembered, so a repeat could not be told.
+    forgotten: u64,
+}
+
+#[derive(Default)]
+struct Backoff {
+    until: Time,
+    span: Duration,
+}
+
+/// Whether to lend to a worker now.
+#[derive(PartialEq)]
+pub(crate) enum Prospect {
+    Ready,
+    Busy,
+    /// Only a bank can get a task there.
+    Unreachable,
+}
+
+impl Fleet {
+    pub fn new(seed: u64) -> Fleet {
+        let (banks, buckets, peers, all, outbox) = Default::default();
+        Fleet { banks, buckets, peers, all, draws: seed, doubt: Some((Time::ZERO, PING)), outbox }
+    }
+
+    /// How far it has heard of each bank's workers.
+    pub fn versions(&self) -> Vec<(BankId, u64)> {
+        self.buckets.iter().map(|(&bank, buckets)| (bank, buckets.version)).collect()
+    }
+
+    pub fn handle_news(&mut self, FleetNews { banks, changes, .. }: FleetNews) {
+        changes.into_iter().for_each(|changes| self.change_buckets(changes));
+        self.buckets.retain(|bank, _| banks.iter().any(|(member, _)| member == bank));
+        self.banks = banks;
+        self.all = self.buckets.values().flat_map(|it| &it.workers).flatten().copied().collect();
+        if self.peers.len() > self.all.len() {
+            let mut old = std::mem::take(&mut self.peers);
+            self.peers = self.all.iter().filter_map(|id| old.remove_entry(id)).collect();
+        }
+    }
+
+    /// Versions only rise, so a worker that has gone never comes back as if it were new. If it did,
+    /// its old loans could be taken a second time.
+    fn change_buckets(&mut self, BucketChanges { bank, version, buckets, changed }: BucketChanges) {
+        let known = self.buckets.entry(bank).or_default();
+        if version <= known.version {
+            return;
+        }
+        known.version = version;
+        known.workers.resize(buckets.min(1 << 20) as usize, None);
+        for (bucket, _, member) in changed {
+            let Some(worker) = known.workers.get_mut(bucket as usize) else { continue };
+            *worker = member.as_ref().map(|member| member.id);
+            if let Some(Member { id, inbox, takes_tasks }) = member {
+                let peer = self.peers.entry(id).or_default();
+                (peer.inbox, peer.takes_tasks) = (inbox.map(Arc::new), takes_tasks);
+            }
+        }
+    }
+
+    /// The worker that the banks would give a task with this key, if it is spawned on `me`.
+    pub fn worker_for(&self, key: u64, me: WorkerId, is_away: bool) -> Option<WorkerId> {
+        let workers = |bank| self.buckets.get(&bank).map(|buckets| &buckets.workers);
+        let must_leave = is_away && workers(me.bank)?.len() < 2;
+        let bank = fleet::bank_for(key, self.banks.iter().copied(), must_leave);
+        let workers = workers(bank.unwrap_or(me.bank))?;
+        let (before, after) = workers.split_at(fleet::bucket_for(key, workers.len()));
+        let mut in_turn = after.iter().chain(before).flatten().copied();
+        in_turn.find(|&worker| self.takes_tasks(worker) && !(is_away && worker == me))
+    }
+
+    /// Any worker that is ready for a loan, but for these.
+    pub fn draw_ready(&mut self, but: [WorkerId; 2], now: Time) -> Option<WorkerId> {
+        (0..DRAWS).find_map(|_| {
+            let worker = self.draw()?;
+            (!but.contains(&worker) && self.prospect(worker, now) == Prospect::Ready)
+                .then_some(worker)
+        })
+    }
+
+    pub fn prospect(&self, worker: WorkerId, now: Time) -> Prospect {
+        match self.peers.get(&worker).filter(|peer| peer.takes_tasks && peer.inbox.is_some()) {
+            Some(peer) if now < peer.shunned.until => Prospect::Unreachable,
+            Some(peer) if now < peer.busy.until => Prospect::Busy,
+            Some(_) => Prospect::Ready,
+            None => Prospect::Unreachable,
+        }
+    }
+
+    pub fn takes_tasks(&self, worker: WorkerId) -> bool {
+        self.peers.get(&worker).is_some_and(|peer| peer.takes_tasks)
+    }
+
+    pub fn knows(&self, worker: WorkerId) -> bool {
+        self.peers.contains_key(&worker)
+    }
+
+    /// Whether datagrams are known to get through. Behind a firewall, each loan would cost a timeout.
+    pub fn is_in_reach(&self) -> bool {
+        self.doubt.is_none()
+    }
+
+    pub fn note_loan(&mut self, worker: WorkerId) {
+        self.peers.entry(worker).and_modify(|peer| peer.lent_since_busy += 1);
+    }
+
+    /// A worker that is busy again at the very next loan is left alone for twice as long. The
+    /// hottest key's worker would otherwise do nothing but say so to thousands of lenders.
+    pub fn handle_busy(&mut self, worker: WorkerId, wait: Duration, now: Time) {
+        let Some(peer) = self.peers.get_mut(&worker).filter(|it| it.busy.until <= now) else {
+            return;
+        };
+        let is_still = std::mem::take(&mut peer.lent_since_busy) <= 1;
+        let span = if is_still { wait.max(2 * peer.busy.span) } else { wait }.min(MAX_BUSY);
+        peer.busy = Backoff { until: now + span, span };
+    }
+
+    /// A loan to `worker` was never returned. The fault may be its own, or this worker's.
+    pub fn handle_silence(&mut self, worker: WorkerId, now: Time) {
+        let peer = self.peers.get_mut(&worker);
+        if let Some(peer) = peer.filter(|peer| peer.takes_tasks && peer.shunned.until <= now) {
+            let span = (2 * peer.shunned.span).clamp(SHUN, MAX_SHUN);
+            peer.shunned = Backoff { until: now + span, span };
+            self.doubt.get_or_insert((now, PING));
+        }
+    }
+
+    pub fn handle_pong(&mut self) {
+        self.doubt = None;
+    }
+
+    /// Whether a loan that is not remembered can be known never to have come before.
+    pub fn is_new(&self, loan: LoanId) -> bool {
+        self.peers.get(&loan.lender).is_some_and(|lender| loan.serial > lender.forgotten)
+    }
+
+    pub fn forget(&mut self, LoanId { lender, serial }: LoanId) {
+        self.peers.entry(lender).and_modify(|peer| peer.forgotten = peer.forgotten.max(serial));
+    }
+
+    pub fn handle_timeout(&mut self, me: WorkerId, now: Time) {
+        let Some((_, span)) = self.doubt.filter(|_| self.poll_timeout() <= now) else { return };
+        self.doubt = Some((now + span, (2 * span).min(MAX_PING)));
+        if let Some(worker) = (0..DRAWS).find_map(|_| self.draw().filter(|&worker| worker != me)) {
+            self.send(worker, codec::encode(&Datagram::Ping(me)));
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        self.doubt.filter(|_| self.all.len() > 1).map_or(Time::MAX, |(ping_at, _)| ping_at)
+    }
+
+    /// Sends an encoded datagram, if the worker is still there.
+    pub fn send(&mut self, to: WorkerId, datagram: Bytes) {
+        let inbox = self.peers.get(&to).and_then(|peer| peer.inbox.clone());
+        self.outbox.extend(inbox.map(|inbox| (inbox, datagram)));
+    }
+
+    pub fn take_datagrams(&mut self) -> Vec<(Arc<Inbox>, Bytes)> {
+        std::mem::take(&mut self.outbox)
+    }
+
+    fn draw(&mut self) -> Option<WorkerId> {
+        self.draws = self.draws.wrapping_add(1);
+        self.all.get(fleet::mix(self.draws) as usize % self.all.len().max(1)).copied()
+    }
+}

@@ -1,0 +1,209 @@
+//! The loans that this worker makes, and those that it owns and waits for.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use allback_protocol::link::Time;
+use allback_protocol::loan::{Datagram, Epoch, Loan, LoanId, Return};
+use allback_protocol::{WorkerId, codec};
+use bytes::Bytes;
+
+use crate::branch::Cover;
+use crate::call::Call;
+use crate::fleet::Fleet;
+use crate::tasks::{State, Tasks};
+
+/// No line of descent runs further ahead of the log than this. It bounds the work that a loss wastes.
+const MAX_LEAD: Duration = Duration::from_secs(1);
+/// A larger task goes through the banks. Its return may have to carry it, and more.
+const MAX_TASK_BYTES: usize = 16 << 10;
+/// A return that is this late is asked for, and again each time that as long has passed.
+const REMIND: Duration = Duration::from_millis(50);
+/// After this long the task runs again. It is less than a lease, so a borrower costs no more than that.
+const GIVE_UP: Duration = Duration::from_secs(1);
+
+pub(crate) struct Lender {
+    /// The serial number of its last loan.
+    serial: u64,
+    /// The loans whose returns come here.
+    owned: BTreeMap<LoanId, Owned>,
+    /// Returns that came before the return that tells of their loan, and when they came.
+    early: BTreeMap<LoanId, (Time, Bytes)>,
+    /// No reminder is due before this.
+    first_reminder: Time,
+}
+
+#[derive(Clone, Copy)]
+struct Owned {
+    /// Where the task is held.
+    at: usize,
+    borrower: WorkerId,
+    epoch: Epoch,
+    due_at: Time,
+    remind_at: Time,
+}
+
+/// What a loan from this worker's own books would say now.
+#[derive(Clone, Copy)]
+pub(crate) struct Terms {
+    pub lender: WorkerId,
+    pub epoch: Epoch,
+    pub term: Duration,
+    /// What a trip is taken to last. Workers share no clock, so each hop deducts this.
+    pub trip: Duration,
+}
+
+impl Lender {
+    /// Loans are numbered on from `serial`.
+    pub fn new(serial: u64) -> Lender {
+        Lender { serial, owned: BTreeMap::new(), early: BTreeMap::new(), first_reminder: Time::MAX }
+    }
+
+    /// Whether the task in `held[at]` can be lent. Each of its tables must be one that a loss of this
+    /// loan would hold back, and that a borrower could fetch even if this worker died now.
+    pub fn can_lend(tasks: &Tasks, at: usize, now: Time) -> bool {
+        let (call, branch) = (&tasks.held[at].call, tasks.branch_of(at));
+        let is_borrowed = |handle| branch.is_some_and(|branch| branch.has_borrowed(handle));
+        call.bytes() <= MAX_TASK_BYTES
+            && branch.is_none_or(|branch| now < branch.halts_at)
+            && call.tables.iter().all(|handle| is_borrowed(handle) || handle.is_lendable())
+    }
+
+    /// Lends a task that no bank knows of yet. One that a bank knows may have flushed or erred, and
+    /// a copy of it would not remember that.
+    pub fn lend(
+        &mut self,
+        tasks: &mut Tasks,
+        fleet: &mut Fleet,
+        (at, borrower, keyed): (usize, WorkerId, bool),
+        terms: Terms,
+        now: Time,
+    ) {
+        debug_assert!(tasks.held[at].id.is_none());
+        let left = |until: Time| until.saturating_sub(now + terms.trip);
+        let (owner, epoch, term, lead) = match tasks.branch_of(at) {
+            None => (terms.lender, terms.epoch, terms.term, MAX_LEAD),
+            Some(branch) => {
+                let (owner, term) = match branch.cover {
+                    Cover::Loan { owner, .. } => (owner, left(branch.ends_at)),
+                    Cover::Claim(_) => (terms.lender, terms.term.min(left(branch.halts_at))),
+                };
+                (owner, branch.epoch, term, left(branch.halts_at))
+            }
+        };
+        self.serial += 1;
+        let (id, task) =
+            (LoanId { lender: terms.lender, serial: self.serial }, &tasks.held[at].call);
+        let (term_us, lead_us) = (term.as_micros() as u32, lead.as_micros() as u32);
+        let loan = Loan { id, owner, epoch, term_us, lead_us, keyed, task: task.spawn() };
+        fleet.send(borrower, codec::encode(&Datagram::Loan(loan)));
+        fleet.note_loan(borrower);
+        if tasks.note_lent(at, id, borrower) {
+            self.own(id, at, borrower, epoch, now + term);
+        }
+    }
+
+    /// Takes a return, and then those that were waiting for it. `datagram` is its encoded form.
+    pub fn handle_return(&mut self, tasks: &mut Tasks, back: Return, datagram: &Bytes, now: Time) {
+        if !self.owned.contains_key(&back.loan) {
+            self.early.insert(back.loan, (now, datagram.clone()));
+            return;
+        }
+        let mut waiting = self.settle(tasks, back, now);
+        while let Some(datagram) = waiting.pop() {
+            if let Ok(Datagram::Return(back)) = codec::decode(&datagram) {
+                waiting.extend(self.settle(tasks, back, now));
+            }
+        }
+    }
+
+    /// Gives the returns that can be taken next. One that is not taken will be asked for again.
+    fn settle(&mut self, tasks: &mut Tasks, back: Return, now: Time) -> Vec<Bytes> {
+        let loan = back.loan;
+        let owned = self.owned.get(&loan).copied().filter(|owned| is_out(tasks, loan, owned));
+        let Some(Owned { at, epoch, due_at, .. }) = owned else { return Vec::new() };
+        if tasks.changes.is_full() || !stays_within(&back, &tasks.held[at].call) {
+            return Vec::new();
+        }
+        self.owned.remove(&loan);
+        let mut next = Vec::new();
+        for (loan, borrower, at) in tasks.take_return(at, back) {
+            self.own(loan, at, borrower, epoch, due_at.max(now));
+            next.extend(self.early.remove(&loan).map(|(_, datagram)| datagram));
+        }
+        if self.owned.is_empty() {
+            self.first_reminder = Time::MAX;
+        }
+        next
+    }
+
+    /// Asks for the returns that are late, and takes back the tasks of those that will not come.
+    pub fn handle_timeout(
+        &mut self,
+        tasks: &mut Tasks,
+        fleet: &mut Fleet,
+        me: WorkerId,
+        now: Time,
+    ) {
+        self.early.retain(|_, (came_at, _)| now < *came_at + 2 * GIVE_UP);
+        if now < self.first_reminder {
+            return;
+        }
+        self.owned.retain(|&id, owned| {
+            let Owned { at, borrower, epoch, due_at, remind_at } = *owned;
+            if !is_out(tasks, id, owned) {
+                return false;
+            }
+            if now < remind_at {
+                return true;
+            }
+            // A worker that was paused itself must ask at least once before it blames another.
+            if remind_at >= due_at + GIVE_UP || !fleet.takes_tasks(borrower) {
+                fleet.handle_silence(borrower, now);
+                tasks.take_back(at);
+                return false;
+            }
+            let (task, lead_us) = (tasks.held[at].call.spawn(), REMIND.as_micros() as u32);
+            let again = Loan { id, owner: me, epoch, term_us: 0, lead_us, keyed: false, task };
+            fleet.send(borrower, codec::encode(&Datagram::Loan(again)));
+            owned.remind_at = now + REMIND;
+            true
+        });
+        let reminders = self.owned.values().map(|owned| owned.remind_at);
+        // Looking at every loan for each single one would cost more than a late reminder does.
+        self.first_reminder = reminders.min().unwrap_or(Time::MAX).max(now + REMIND / 2);
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        self.first_reminder
+    }
+
+    pub fn remembered(&self) -> usize {
+        self.owned.len() + self.early.len()
+    }
+
+    fn own(&mut self, loan: LoanId, at: usize, borrower: WorkerId, epoch: Epoch, due_at: Time) {
+        let remind_at = due_at + REMIND;
+        self.owned.insert(loan, Owned { at, borrower, epoch, due_at, remind_at });
+        self.first_reminder = self.first_reminder.min(remind_at);
+    }
+}
+
+/// Whether the task is still waiting for this return. It may have been cancelled, or its branch dropped.
+fn is_out(tasks: &Tasks, loan: LoanId, owned: &Owned) -> bool {
+    tasks.held.get(owned.at).is_some_and(|task| task.state == State::Lent(loan))
+}
+
+/// Whether the shares of `task` cover all that its return names. Otherwise the bank would fence the owner.
+fn stays_within(back: &Return, task: &Call) -> bool {
+    let is_carried = |table: &_| task.tables.iter().any(|handle| handle.table() == *table);
+    let claimed = back.claimed.iter().map(|(_, task)| task);
+    let mut tasks = back.sent.iter().chain(claimed).chain(back.lent.iter().map(|(.., task)| task));
+    let (job, scope) = (task.label.job, task.label.scope);
+    tasks.all(|it| {
+        (it.label.job, it.label.scope) == (job, scope) && it.tables.iter().all(is_carried)
+    }) && back.reports.iter().all(|report| {
+        (report.account == job || Some(report.account) == scope)
+            && report.outputs.iter().flat_map(|output| &output.tables).all(is_carried)
+    })
+}

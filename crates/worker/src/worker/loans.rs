@@ -1,0 +1,177 @@
+//! Which tasks are lent, and to whom. No promise depends on any choice made here.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use allback_protocol::fleet::Inbox;
+use allback_protocol::link::Time;
+use allback_protocol::loan::{Datagram, Loan};
+use allback_protocol::task::Place;
+use allback_protocol::{JobId, WorkerId, codec};
+use bytes::Bytes;
+
+use super::{Stage, Worker};
+use crate::fleet::Prospect;
+use crate::lender::{Lender, Terms};
+use crate::tasks::{Outlets, is_in};
+
+/// What one loan uses up of the pace. Beyond that rate, the banks' batches are far cheaper.
+const LOAN_INTERVAL: Duration = Duration::from_micros(50);
+const SAVINGS: Duration = Duration::from_millis(10);
+/// While at least this part of the cluster's slots is idle, a task is better off anywhere than in a queue.
+const IDLE_PERCENT: u8 = 15;
+/// A wait that is shorter than so many trips is not worth a loan.
+const TRIPS_WORTH_WAITING: u32 = 4;
+/// A worker that has so many branches takes no more loans.
+const MAX_BRANCHES: usize = 4096;
+
+impl Worker {
+    /// Takes a datagram from another worker.
+    pub fn handle_datagram(&mut self, datagram: &Bytes, now: Time) {
+        let Some(me) = self.uplink.id.filter(|_| self.stage != Stage::Ended) else { return };
+        match codec::decode(datagram) {
+            Ok(Datagram::Loan(loan)) => self.handle_loan(loan, me, now),
+            Ok(Datagram::Return(back)) => {
+                self.lender.handle_return(&mut self.tasks, back, datagram, now)
+            }
+            Ok(Datagram::Busy { worker, wait_us }) => {
+                self.fleet.handle_busy(worker, Duration::from_micros(wait_us.into()), now)
+            }
+            Ok(Datagram::Ping(worker)) => self.fleet.send(worker, codec::encode(&Datagram::Pong)),
+            Ok(Datagram::Pong) => self.fleet.handle_pong(),
+            Err(_) => {}
+        }
+        self.settle_loans(now);
+    }
+
+    /// What to send to other workers. Any call that takes the time may have added to it.
+    pub fn take_datagrams(&mut self) -> Vec<(Arc<Inbox>, Bytes)> {
+        self.fleet.take_datagrams()
+    }
+
+    /// Where the children of a task of `job` may go.
+    ///
+    /// A loan saves time only for a task that somebody is waiting for. If every slot in the cluster
+    /// is busy and more of the job waits here, nobody is.
+    pub(super) fn outlets(&self, job: JobId, now: Time) -> Outlets {
+        let most = if self.idle_percent > 0 { 4 * self.timing.slots() as usize } else { 0 };
+        let lends = self.may_lend(now) && self.tasks.queue.count(job, None, most + 1) <= most;
+        let overflows = lends && self.idle_percent >= IDLE_PERCENT;
+        let room = (self.free_slots() + self.short_queue()).saturating_sub(self.tasks.queue.len());
+        Outlets { lends, room: if overflows { room } else { usize::MAX } }
+    }
+
+    /// Lends what waits to be placed, and returns the loans that have ended.
+    pub(super) fn settle_loans(&mut self, now: Time) {
+        let Some(me) = self.uplink.id else { return };
+        while let Some(at) = self.tasks.placing.pop() {
+            self.place(at, me, now);
+        }
+        if self.tasks.branches.len() > 0 {
+            let flushes = self.tasks.end_branches(now);
+            self.refuse_flushes(flushes);
+            self.borrower.return_ended(&mut self.tasks, &mut self.fleet, me);
+        }
+    }
+
+    /// Does what has fallen due for loans.
+    pub(super) fn tend_loans(&mut self, now: Time) {
+        let Some(me) = self.uplink.id else { return };
+        self.fleet.handle_timeout(me, now);
+        self.lender.handle_timeout(&mut self.tasks, &mut self.fleet, me, now);
+        self.borrower.handle_timeout(&mut self.fleet, now);
+        self.settle_loans(now);
+        if self.borrower.epoch().is_some_and(|epoch| self.cleared < epoch) {
+            self.cleared = self.borrower.cleared(&self.tasks);
+        }
+    }
+
+    pub(super) fn loans_due_at(&self) -> Time {
+        let Worker { fleet, lender, borrower, tasks, .. } = self;
+        let ends = tasks.branches.poll_timeout().min(lender.poll_timeout());
+        ends.min(fleet.poll_timeout()).min(borrower.poll_timeout())
+    }
+
+    fn place(&mut self, at: usize, me: WorkerId, now: Time) {
+        let place = self.tasks.held[at].call.place;
+        let (Place::Key(key) | Place::Away(key)) = place else {
+            return self.lend_or_keep(at, me, now);
+        };
+        let is_away = matches!(place, Place::Away(_));
+        let worker = self.fleet.worker_for(key, me, is_away);
+        match worker.map(|worker| (worker, self.fleet.prospect(worker, now))) {
+            Some((worker, _)) if worker == me && !self.is_swamped() => self.tasks.enqueue(at, true),
+            Some((worker, Prospect::Ready)) if worker != me && self.lend(at, worker, true, now) => {
+            }
+            Some((_, Prospect::Busy)) if self.idle_percent >= IDLE_PERCENT => {
+                if !is_away && self.free_slots() > self.tasks.queue.len() {
+                    self.tasks.enqueue(at, false);
+                } else if !self.lend_to_anyone(at, me, now) {
+                    self.tasks.pass_to(at, place);
+                }
+            }
+            _ => self.tasks.pass_to(at, place),
+        }
+    }
+
+    fn handle_loan(&mut self, loan: Loan, me: WorkerId, now: Time) {
+        let (lender, keyed, label) = (loan.id.lender, loan.keyed, loan.task.label);
+        let is_wanted = self.width() > 0
+            && self.can_run(label.kind)
+            && self.uplink.has_lease(now)
+            && !is_in(&label, &self.cancelled)
+            && self.tasks.branches.len() < MAX_BRANCHES;
+        let Worker { borrower, tasks, fleet, .. } = self;
+        let Some(at) = borrower.handle_loan(tasks, fleet, loan, is_wanted, now) else { return };
+        if self.is_swamped() {
+            let wait = self.timing.wait(self.spare(), now);
+            let wait_us = wait.as_micros().try_into().unwrap_or(u32::MAX);
+            self.fleet.send(lender, codec::encode(&Datagram::Busy { worker: me, wait_us }));
+            // Only once, or a task could go from one busy worker to the next for ever.
+            if keyed && self.idle_percent >= IDLE_PERCENT && self.lend_to_anyone(at, lender, now) {
+                return;
+            }
+        }
+        self.tasks.enqueue(at, keyed);
+    }
+
+    fn lend_or_keep(&mut self, at: usize, me: WorkerId, now: Time) {
+        if !self.lend_to_anyone(at, me, now) {
+            self.tasks.enqueue(at, false);
+        }
+    }
+
+    fn lend_to_anyone(&mut self, at: usize, but: WorkerId, now: Time) -> bool {
+        let worker = self.uplink.id.and_then(|me| self.fleet.draw_ready([me, but], now));
+        worker.is_some_and(|worker| self.lend(at, worker, false, now))
+    }
+
+    /// Says whether it did.
+    fn lend(&mut self, at: usize, borrower: WorkerId, keyed: bool, now: Time) -> bool {
+        let (Some(lender), Some(epoch)) = (self.uplink.id, self.borrower.epoch()) else {
+            return false;
+        };
+        let is_lent = self.may_lend(now) && Lender::can_lend(&self.tasks, at, now);
+        if is_lent {
+            let terms = Terms { lender, epoch, term: self.uplink.term(), trip: self.uplink.trip() };
+            self.lender.lend(&mut self.tasks, &mut self.fleet, (at, borrower, keyed), terms, now);
+            self.loan_pace.spend(LOAN_INTERVAL, SAVINGS, now);
+        }
+        is_lent
+    }
+
+    fn may_lend(&self, now: Time) -> bool {
+        self.stage == Stage::Working && self.fleet.is_in_reach() && self.loan_pace.ready_at() <= now
+    }
+
+    /// How many tasks can wait here without waiting long: for half a task's time, or a few trips.
+    fn short_queue(&self) -> usize {
+        let trips = self.timing.starts_within(TRIPS_WORTH_WAITING * self.uplink.trip());
+        trips.max(self.width() as usize / 2)
+    }
+
+    /// Whether even a task that is here for its key should rather go elsewhere.
+    fn is_swamped(&self) -> bool {
+        self.tasks.queue.len() > self.free_slots() + 2 * self.short_queue()
+    }
+}
