@@ -172,7 +172,7 @@ impl Style {
 
     fn spawn(&self, rng: &mut Rng, child: TaskNo, padding: usize) -> Step {
         let key = rng.u64(..16);
-        let keyed = pick(rng, &[Place::Key(key), Place::Away(key)]);
+        let keyed = pick(rng, &[Place::Key(key), Place::Away(key), Place::Reader(key)]);
         let place = if one_in(rng, self.keyed_rarity) { keyed } else { Place::Anywhere };
         let priority = one_in(rng, 20).into();
         Step::Spawn { child, place, priority, tables: rng.usize(..3), padding }

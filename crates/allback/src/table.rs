@@ -77,6 +77,12 @@ thread_local! {
     static PASSAGE: Cell<Passage> = const { Cell::new(Passage::Closed) };
     /// The handles of the payload that this thread is encoding or decoding.
     static BESIDE: RefCell<Handles> = const { RefCell::new(Handles::new_const()) };
+    /// The size of the largest table that this thread has encoded since it was last asked.
+    static LARGEST: Cell<u64> = const { Cell::new(0) };
+}
+
+pub(crate) fn take_largest_encoded() -> u64 {
+    LARGEST.take()
 }
 
 /// Lets references be encoded and decoded during `work`.
@@ -124,6 +130,7 @@ impl Serialize for TableRef {
             return Err(ser::Error::custom(UNCOUNTED));
         }
         PASSAGE.set(Passage::Used);
+        LARGEST.set(LARGEST.get().max(self.len));
         let table_index = BESIDE.with_borrow_mut(|tables| {
             tables.push(self.handle.clone());
             tables.len() - 1

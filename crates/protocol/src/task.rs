@@ -47,7 +47,17 @@ pub enum Place {
     /// On the worker that it was [passed](crate::shelf::Pass) to.
     #[doc(hidden)]
     With(WorkerId),
+    /// What `Key` becomes for a task that may map a large table. Only the key's worker can tell what
+    /// moving it would cost, so it goes there however much waits.
+    #[doc(hidden)]
+    Reader(u64),
+    /// A reader, on a worker that shares the cache of the one that had it.
+    #[doc(hidden)]
+    Beside(WorkerId),
 }
+
+/// Fetching a table of this size takes longer than a keyed task is otherwise made to wait.
+pub const LARGE_TABLE_BYTES: u64 = 3_000_000;
 
 /// How many of the children after a continuation are in its scope, or in one nested in it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,6 +84,8 @@ pub struct Delivery<'a> {
     pub label: Label,
     /// Whether it came here for its key.
     pub keyed: bool,
+    /// Whether it is here as a [reader](Place::Reader).
+    pub is_reader: bool,
     /// Whether its parent ran on another worker.
     pub moved: bool,
     /// Whether it may have [crashed](crate::crash) a worker, and so must run alone.

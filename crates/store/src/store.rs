@@ -73,7 +73,7 @@ impl Store {
         if ours != cluster {
             return Err(StoreError::OtherCluster { ours, theirs: cluster });
         }
-        self.node.cache.join(cluster);
+        self.node.cache.join(cluster, identity);
         let node = self.node.clone();
         self.thread.runtime.spawn(async move {
             // Frees that were meant for an earlier identity are lost.
@@ -219,6 +219,11 @@ impl Store {
     /// A timer, for callers that wait for the store on a thread without one.
     pub async fn sleep(&self, time: std::time::Duration) {
         self.thread.run(async move { tokio::time::sleep(time).await }).await;
+    }
+
+    /// The other workers that share this node's cache, as of a few seconds ago.
+    pub fn neighbours(&self) -> Vec<WorkerId> {
+        self.node.cache.neighbours()
     }
 
     /// How much this node holds now.

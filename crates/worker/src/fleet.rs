@@ -137,6 +137,11 @@ impl Fleet {
         }
     }
 
+    /// How many workers it knows of, this one included.
+    pub fn len(&self) -> usize {
+        self.all.len()
+    }
+
     pub fn takes_tasks(&self, worker: WorkerId) -> bool {
         self.peers.get(&worker).is_some_and(|peer| peer.takes_tasks)
     }

@@ -14,6 +14,7 @@ use slab::Slab;
 use crate::branch::{BranchNo, Branches};
 use crate::call::{self, Call, Effects, Emitted, Payload};
 use crate::changes::Changes;
+use crate::habits::{Habits, Use};
 use crate::handles::{Handle, Tables};
 use crate::quarantine::Quarantine;
 use crate::speculation::CLAIM_BYTES;
@@ -25,6 +26,9 @@ const STAGE_BYTES: usize = 512 << 10;
 /// No task of a job starts while so many of its finished ones are being staged, or their effects
 /// would pile up. Other jobs go on: staging those may take minutes.
 const FULL_STAGING: usize = 16;
+
+/// So many times more tasks may wait here if they are tied, since the bank would scatter them.
+const TIED_FACTOR: usize = 8;
 
 /// A task that has a slot, and is running or paused. Dropping it finishes nothing: only [`Worker::finish`] does.
 ///
@@ -40,6 +44,7 @@ pub(crate) struct Tasks {
     pub types: TaskTypes,
     pub quarantine: Quarantine,
     pub turns: Turns,
+    pub habits: Habits,
     pub tables: Tables,
     /// How many slots are taken, and how many of those by abandoned tasks.
     pub running: u32,
@@ -77,6 +82,8 @@ pub(crate) struct Held {
     pub branch: Option<BranchNo>,
     pub keyed: bool,
     pub moved: bool,
+    /// Whether it came as a [reader](Place::Reader).
+    pub is_reader: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -120,6 +127,7 @@ impl Tasks {
             types,
             quarantine: Quarantine::default(),
             turns: Turns::default(),
+            habits: Habits::default(),
             tables: Tables::new(nonce),
             running: 0,
             abandoned: 0,
@@ -133,7 +141,7 @@ impl Tasks {
     }
 
     pub fn deliver(&mut self, id: TaskId, delivery: Delivery) {
-        let Delivery { label, keyed, moved, is_suspect, tables, payload, .. } = delivery;
+        let Delivery { label, keyed, is_reader, moved, is_suspect, tables, payload, .. } = delivery;
         let tables = tables.into_iter().map(|table| self.tables.handle(table)).collect();
         let call =
             Call { label, place: Place::Anywhere, tables, payload: Payload::from_slice(payload) };
@@ -144,6 +152,7 @@ impl Tasks {
             state: State::Waiting,
             branch: None,
             keyed,
+            is_reader,
             moved,
         });
         if is_suspect { self.quarantine.admit(at) } else { self.queue.push(&label, at) }
@@ -325,14 +334,24 @@ impl Tasks {
     }
 
     /// Gives up at most `tasks` waiting tasks. Those here for their key go only if `swamped`.
-    pub fn shed(&mut self, tasks: usize, swamped: bool) {
+    ///
+    /// It stops at one that is [tied](Tasks::is_tied), and gives its label.
+    pub fn shed(&mut self, tasks: usize, swamped: bool) -> Option<Label> {
         for _ in 0..tasks {
-            let Some(at) = self.queue.pop_last() else { return };
-            if self.held[at].keyed && !swamped {
-                return self.queue.push(&self.held[at].call.label, at);
+            let at = self.queue.pop_last()?;
+            let (label, is_tied) = (self.held[at].call.label, self.is_tied(at));
+            if is_tied || self.held[at].keyed && !swamped {
+                self.queue.push(&label, at);
+                return is_tied.then_some(label);
             }
             self.give_up(at);
         }
+        None
+    }
+
+    /// Whether a task probably maps a large table that this machine has, and others have not.
+    pub fn is_tied(&self, at: usize) -> bool {
+        self.held[at].is_reader && self.habits.of(&self.held[at].call.label, 1) != Use::PassOn
     }
 
     /// Gives up the tasks that wait to run alone.
@@ -354,6 +373,9 @@ impl Tasks {
             let mut largest = sizes.peek_mut().expect("tasks wait");
             largest.0 -= 1;
             let at = self.queue.pop_worst_of(largest.1).expect("it was counted");
+            if self.is_tied(at) && self.queue.len() < TIED_FACTOR * most {
+                return self.queue.push(&self.held[at].call.label, at);
+            }
             self.give_up(at);
         }
     }
@@ -363,6 +385,9 @@ impl Tasks {
         let tasks = tasks as usize;
         for _ in 0..tasks.min(self.queue.count(job, above, 2 * tasks) / 2) {
             let at = self.queue.pop_last_of(job).expect("it was just counted");
+            if self.is_tied(at) {
+                return self.queue.push(&self.held[at].call.label, at);
+            }
             self.pass_to(at, Place::With(to));
         }
     }
@@ -451,8 +476,15 @@ impl Tasks {
     pub fn bear(&mut self, call: Call, state: State, branch: Option<BranchNo>) -> usize {
         self.name(&call.tables, branch);
         let bytes = call.bytes();
-        let at =
-            self.held.insert(Held { call, id: None, state, branch, keyed: false, moved: false });
+        let at = self.held.insert(Held {
+            call,
+            id: None,
+            state,
+            branch,
+            keyed: false,
+            is_reader: false,
+            moved: false,
+        });
         branch.inspect(|&no| self.branches[no].live += 1);
         self.changes_in(branch).bear(at, bytes);
         at
@@ -504,7 +536,16 @@ fn a_worker_spills_the_worst_tasks_of_its_largest_job() {
         let label = Label { job, scope, kind, depth, priority };
         tasks.deliver(
             TaskId::delivered(n),
-            Delivery { label, keyed, moved, is_suspect, claim, tables, payload: &[] },
+            Delivery {
+                label,
+                keyed,
+                is_reader: false,
+                moved,
+                is_suspect,
+                claim,
+                tables,
+                payload: &[],
+            },
         );
     }
     tasks.spill(3);
@@ -522,7 +563,16 @@ fn a_job_that_outruns_the_commits_waits_and_others_do_not() {
         let label = Label { job, scope, kind: allback_protocol::task::Kind(0), depth, priority };
         tasks.deliver(
             TaskId::delivered(n),
-            Delivery { label, keyed, moved, is_suspect, claim, tables, payload: &[] },
+            Delivery {
+                label,
+                keyed,
+                is_reader: false,
+                moved,
+                is_suspect,
+                claim,
+                tables,
+                payload: &[],
+            },
         );
     };
     (0..100).for_each(|n| deliver(&mut tasks, n, greedy));

@@ -36,7 +36,7 @@ impl Chores {
             return;
         }
         self.looked_at += since;
-        let usage = node.store.usage();
+        let (usage, neighbours) = (node.store.usage(), node.store.neighbours());
         let has_lease = identity.with(|state, now| {
             // Now and then even without a change, for the sake of a new leader.
             let is_stale =
@@ -44,6 +44,7 @@ impl Chores {
             if self.usage.replace(usage) != Some(usage) || is_stale {
                 state.worker.send_usage(usage, now);
             }
+            state.worker.set_neighbours(neighbours);
             state.worker.has_lease(now)
         });
         if has_lease {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use allback_protocol::limits::{Limit, MAX_CHILDREN_BYTES, MAX_TABLE_BYTES};
-use allback_protocol::task::{Counter, Kind, Label, Place};
+use allback_protocol::task::{Counter, Kind, LARGE_TABLE_BYTES, Label, Place};
 use allback_protocol::{BankId, JobId, WorkerId};
 use allback_store::{Reader, StoreError, TableBytes, TableWriter};
 use allback_worker::{Call, Effects, Emitted};
@@ -21,6 +21,7 @@ use super::spending::Spending;
 use super::stack::{FULL_BYTES, Stack};
 use crate::error::check_name;
 use crate::node::{Identity, NewTable};
+use crate::table::take_largest_encoded;
 use crate::{Error, Refusal, TableRef, Task, TaskError, payload};
 
 /// What a running task can do.
@@ -61,6 +62,9 @@ impl Context {
     pub fn spawn_at<T: Task>(&mut self, place: Place, task: &T) -> Result<(), Error> {
         let (depth, priority) = (self.label.depth.saturating_add(1), task.priority());
         let Spawned { kind, is_known } = self.kinds.of(task, &self.identity)?;
+        if let Place::Key(_) = place {
+            take_largest_encoded();
+        }
         if let Err(error) =
             self.youngest.push(task, kind, depth, |tables| self.identity.check(tables))
         {
@@ -73,6 +77,12 @@ impl Context {
         }
         let stays = is_known && place == Place::Anywhere && priority == self.label.priority;
         if !stays || self.youngest.bytes() > FULL_BYTES {
+            let place = match place {
+                Place::Key(key) if take_largest_encoded() >= LARGE_TABLE_BYTES => {
+                    Place::Reader(key)
+                }
+                place => place,
+            };
             let child = self.children().last_mut().expect("it was just pushed");
             (child.place, child.label.priority) = (place, priority);
         }

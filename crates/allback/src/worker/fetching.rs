@@ -27,7 +27,11 @@ impl Context {
     pub fn map(&mut self, table: &TableRef) -> Result<Mapped, Error> {
         match self.identity.try_map(&mut self.reader, table) {
             Some(mapped) => Ok(mapped),
-            None => self.fetch(|node, reader, is_wanted| node.map(reader, table, is_wanted)),
+            None => {
+                let wanted = Some((table.id(), table.len()));
+                self.identity.with(|state, _| state.worker.note_mapped(&self.label, wanted));
+                self.fetch(|node, reader, is_wanted| node.map(reader, table, is_wanted))
+            }
         }
     }
 

@@ -123,7 +123,10 @@ impl Runner {
         let (mut burst, label, effects) = (self.burst.lock(), cx.label, &mut cx.effects);
         effects.took = Some(took);
         match end {
-            End::Finished => return burst.finish(effects, worker, now),
+            End::Finished => {
+                worker.note_mapped(&label, cx.reader.largest());
+                return burst.finish(effects, worker, now);
+            }
             End::Paused(pause) => {
                 let run = burst.interrupt(worker, now);
                 drop(burst);

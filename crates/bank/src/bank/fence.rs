@@ -107,7 +107,11 @@ impl Bank {
         let mut parcel = Parcel::empty(self.ledger.split(&mut task.job));
         parcel.tally.requeued = 1;
         self.send_home(parcel);
-        self.place_here(Place::Anywhere, task);
+        match task.tables.last().filter(|_| task.is_reader && !task.is_suspect()) {
+            // Readers of one table stay together, or every worker would fetch it.
+            Some(table) => self.place(Place::Reader(table.account().serial()), task),
+            None => self.place_here(Place::Anywhere, task),
+        }
     }
 }
 

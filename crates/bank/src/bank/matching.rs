@@ -132,7 +132,7 @@ impl Bank {
         let banks =
             banks_knowing(&self.directory, kind).filter(|_| !self.matching.known.contains(kind));
         let choice = match place {
-            Place::Key(key) => key,
+            Place::Key(key) | Place::Reader(key) => key,
             _ => self.position,
         };
         match banks.clone().nth(choice as usize % banks.count().max(1)) {

@@ -25,9 +25,9 @@ impl Bank {
     pub(super) fn place(&mut self, place: Place, task: Task) {
         let bank = match place {
             Place::Anywhere | Place::After(_) => None,
-            Place::Key(key) => self.bank_for(key, false),
+            Place::Key(key) | Place::Reader(key) => self.bank_for(key, false),
             Place::Away(key) => self.bank_for(key, true),
-            Place::With(worker) => {
+            Place::With(worker) | Place::Beside(worker) => {
                 self.directory.get(worker.bank).filter(|route| route.open).map(|_| worker.bank)
             }
         };
@@ -43,6 +43,7 @@ impl Bank {
             return self.drop_task(task);
         }
         task.since = self.events.now();
+        task.is_reader = matches!(place, Place::Reader(_) | Place::Beside(_));
         let worker = match place {
             Place::Anywhere if task.is_suspect() => {
                 emptiest(&self.identities, &task).map(|(worker, _)| worker)
@@ -50,7 +51,8 @@ impl Bank {
             Place::Anywhere | Place::After(_) => None,
             Place::Key(key) => self.worker_for(key, None, &task),
             Place::Away(key) => self.worker_for(key, Some(task.born), &task),
-            Place::With(worker) => Some(worker),
+            Place::Reader(key) => self.home_of(key, None, &task).map(|(worker, _)| worker),
+            Place::With(worker) | Place::Beside(worker) => Some(worker),
         };
         let identity = worker.and_then(|worker| self.identities.live.get_mut(&worker));
         match identity.filter(|identity| identity.can_run(&task)) {
@@ -185,10 +187,18 @@ impl Bank {
         fleet::bank_for(key, self.directory.openness(), away && self.identities.buckets.len() < 2)
     }
 
+    /// The worker that a key maps to.
+    fn home_of(
+        &self,
+        key: u64,
+        avoid: Option<WorkerId>,
+        task: &Task,
+    ) -> Option<(WorkerId, &Identity)> {
+        self.workers_from(fleet::bucket_for(key, self.identities.buckets.len()), avoid, task).next()
+    }
+
     fn worker_for(&self, key: u64, avoid: Option<WorkerId>, task: &Task) -> Option<WorkerId> {
-        let (worker, identity) = self
-            .workers_from(fleet::bucket_for(key, self.identities.buckets.len()), avoid, task)
-            .next()?;
+        let (worker, identity) = self.home_of(key, avoid, task)?;
         if !is_backed_up(identity) {
             return Some(worker);
         }

@@ -31,6 +31,8 @@ pub(crate) struct Task {
     pub born: WorkerId,
     /// Whether it is with its present worker for its key.
     pub keyed: bool,
+    /// Whether it was last placed as a [reader](Place::Reader).
+    pub is_reader: bool,
     /// Whether it must not run where its parent did, as long as there is another worker.
     pub away: bool,
     /// When it came to this bank's queue or worker.
@@ -69,6 +71,7 @@ impl Task {
             priority,
             born,
             keyed: false,
+            is_reader: false,
             away: matches!(spawn.place, Place::Away(_)),
             since: Stamp::default(),
             payload: spawn.payload.into(),
@@ -93,6 +96,7 @@ impl Task {
             priority: 0,
             born,
             keyed: false,
+            is_reader: false,
             away: false,
             since: Stamp::default(),
             payload: payload.into(),
@@ -156,6 +160,7 @@ impl Task {
         Delivery {
             label: self.label(),
             keyed: self.keyed,
+            is_reader: self.is_reader && self.keyed,
             moved: self.born != to,
             is_suspect: self.is_suspect(),
             claim,

@@ -9,7 +9,9 @@ use std::time::Duration;
 use allback::{Client, Context, TableRef, Task, TaskError};
 use serde::{Deserialize, Serialize};
 
-use crate::harness::{Process, Turn, Up, done, eventually, failure, signal, total, within};
+use crate::harness::{
+    ALLBACK, Process, Turn, Up, done, eventually, failure, signal, total, within,
+};
 use crate::tasks::{Gate, pattern};
 
 const MB: usize = 1_000_000;
@@ -266,4 +268,31 @@ fn a_mapped_file_that_is_cut_short_costs_only_a_rerun() {
         assert_eq!(gate.arrived().len(), 1 + usize::from(is_fatal));
         assert_eq!(log().contains("the file was cut short"), is_fatal);
     }
+}
+
+/// Runs `library` on twelve workers of one slot that each have a cache of their own.
+fn library_on_twelve_machines(size: &str) -> impl Fn(&str) -> f64 + use<> {
+    let turn = Turn::take();
+    let worker = format!("ALLBACK_CACHE_NAME=$ALLBACK_DOMAIN exec {ALLBACK} worker");
+    let up = Up::with_program(&turn, "--banks 1 --workers 12 --slots 1", &["sh", "-c", &worker]);
+    let report = up.run(&format!("bench library {size} --json")).json();
+    move |figure| report[figure].as_f64().unwrap()
+}
+
+#[test]
+fn keyed_readers_stay_with_their_table_while_that_is_quicker_than_a_fetch() {
+    let figure =
+        library_on_twelve_machines("--tables 2 --table-bytes 100MB --tasks 200 --task-ms 2");
+    assert!(figure("bytes_fetched") <= 2.0 * figure("bytes_needed"), "{}", figure("bytes_fetched"));
+}
+
+#[test]
+fn a_key_that_is_hot_with_real_work_spreads() {
+    let figure =
+        library_on_twelve_machines("--tables 1 --table-bytes 10MB --tasks 1200 --task-ms 50");
+    assert!(
+        figure("read_seconds") < 20.0,
+        "{} s, where one worker takes 60",
+        figure("read_seconds")
+    );
 }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use allback_protocol::TableId;
+use allback_protocol::{TableId, WorkerId};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +39,7 @@ pub(super) struct Machine {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Member {
     pub badge: Badge,
+    pub worker: Option<WorkerId>,
     pub written_at: Uptime,
     /// The small copies that it does not share.
     pub small_bytes: u64,
@@ -285,6 +286,7 @@ mod tests {
         };
         Member {
             badge: Badge { pid, ..Badge::default() },
+            worker: None,
             written_at: NOW,
             small_bytes: 0,
             putting_bytes: 0,

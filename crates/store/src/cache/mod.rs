@@ -29,7 +29,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use allback_protocol::tables::{Digest, Usage};
-use allback_protocol::{ClusterId, TableId};
+use allback_protocol::{ClusterId, TableId, WorkerId};
 use lru::LruCache;
 use parking_lot::Mutex;
 use rustc_hash::{FxBuildHasher, FxHashSet};
@@ -67,6 +67,7 @@ pub(crate) struct Cache {
 
 /// What only this node knows.
 struct Own {
+    worker: Option<WorkerId>,
     small: Copies,
     shared: Copies,
     /// The rooms of all its shared copies, even those that are yet to be made or have been retired.
@@ -93,6 +94,7 @@ enum Stage {
 struct Seen {
     at: Uptime,
     members: u64,
+    neighbours: Vec<WorkerId>,
     /// This node's part of the shared copies in each tier.
     shares: [u64; 2],
     /// All that the machine has cached in memory, but for this node's small copies.
@@ -149,7 +151,15 @@ impl Cache {
         let disk = overflow.capacity().min(options.cache_disk_budget.unwrap_or(u64::MAX));
         let copies = || LruCache::unbounded_with_hasher(FxBuildHasher);
         let (rooms, waiters, disk_trouble, seen) = Default::default();
-        let own = Own { small: copies(), shared: copies(), rooms, waiters, disk_trouble, seen };
+        let own = Own {
+            worker: None,
+            small: copies(),
+            shared: copies(),
+            rooms,
+            waiters,
+            disk_trouble,
+            seen,
+        };
         Ok(Cache {
             budget: Budget { memory: options.memory_budget, disk },
             overflow,
@@ -164,7 +174,8 @@ impl Cache {
     }
 
     /// Begins to share with the machine's other workers of `cluster`.
-    pub fn join(&self, cluster: ClusterId) {
+    pub fn join(&self, cluster: ClusterId, worker: WorkerId) {
+        self.own.lock().worker = Some(worker);
         let join = |name| Index::join(&format!("{cluster}{name}"));
         self.index.get_or_init(|| self.name.as_ref().map(join).unwrap_or_default());
         self.changed.notify_one();
@@ -394,6 +405,10 @@ impl Cache {
         if fits { Ok(()) } else { Err(self.over_budget(bytes)) }
     }
 
+    pub fn neighbours(&self) -> Vec<WorkerId> {
+        self.own.lock().seen.neighbours.clone()
+    }
+
     /// Fills in its part of a node's usage.
     pub fn usage(&self) -> Usage {
         let Seen { members, shares: [memory, disk], peak_bytes, .. } = self.own.lock().seen;
@@ -533,6 +548,7 @@ impl Cache {
         };
         Member {
             badge: self.index().badge(),
+            worker: own.worker,
             written_at: uptime(),
             small_bytes: self.small_bytes.load(Relaxed),
             putting_bytes: self.putting_bytes.load(Relaxed),
@@ -552,6 +568,12 @@ impl Cache {
         *seen = Seen {
             at: uptime(),
             members: machine.members.len() as u64,
+            neighbours: machine
+                .members
+                .iter()
+                .filter(|it| it.badge != badge)
+                .filter_map(|it| it.worker)
+                .collect(),
             shares: [Tier::Memory, Tier::Disk].map(|tier| machine.share(badge, tier)),
             other_bytes: machine.used(Tier::Memory)
                 + machine.small_bytes().saturating_sub(small_bytes),

@@ -7,6 +7,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
+use allback_protocol::TableId;
 use rustc_hash::FxHashMap;
 
 use super::copy::Cached;
@@ -26,6 +27,7 @@ pub struct Reader {
     /// When it first mapped something. When room is short, the oldest reader goes first.
     since: Option<Uptime>,
     holds: Vec<Weak<Hold>>,
+    largest: Option<(TableId, u64)>,
     /// Made when it first maps a copy on disk, since no other can be damaged.
     saw_damage: Option<Arc<AtomicBool>>,
 }
@@ -58,6 +60,11 @@ impl Reader {
         self.since.is_some()
     }
 
+    /// The largest table that it has mapped, and its size.
+    pub fn largest(&self) -> Option<(TableId, u64)> {
+        self.largest
+    }
+
     /// Whether anything that it has mapped is still mapped.
     pub fn holds_any(&self) -> bool {
         self.holds.iter().any(|hold| hold.strong_count() > 0)
@@ -77,12 +84,15 @@ impl Reader {
     pub fn clear(&mut self) {
         if self.since.take().is_some() {
             self.holds.clear();
-            self.saw_damage = None;
+            (self.largest, self.saw_damage) = (None, None);
         }
     }
 
     pub(crate) fn hold(&mut self, copy: Arc<Cached>) -> Mapped {
         let saw_damage = copy.is_on_disk().then(|| self.saw_damage.get_or_insert_default().clone());
+        if self.largest.is_none_or(|(_, len)| len < copy.len()) {
+            self.largest = Some((copy.piece.table, copy.len()));
+        }
         let hold = Arc::new(Hold { copy, saw_damage });
         if self.holds.len() == self.holds.capacity() {
             self.holds.retain(|hold| hold.strong_count() > 0);

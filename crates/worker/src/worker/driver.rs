@@ -56,7 +56,11 @@ impl Worker {
                 let spare = self
                     .spare()
                     .saturating_sub((self.timing.is_tiny() && !self.timing.tasks_wait()).into());
-                self.tasks.shed(spare.min(tasks as usize), self.timing.wait(spare, now) > SWAMPED);
+                let is_swamped = self.timing.wait(spare, now) > SWAMPED;
+                let tasks = spare.min(tasks as usize);
+                if let Some(readers) = self.tasks.shed(tasks, is_swamped) {
+                    self.deal_readers(readers, now);
+                }
             }
             Some(FromBank::ShedSuspects) if self.tasks.running > 0 => self.tasks.shed_suspects(),
             Some(FromBank::Cancelled(accounts)) => self.handle_cancelled(accounts),
@@ -87,7 +91,7 @@ impl Worker {
             (self.can_drop, self.sweep_at) = (self.tasks.tables.can_drop(), now + SWEEP);
         }
         if self.stage == Stage::Draining {
-            self.tasks.shed(usize::MAX, true);
+            self.shed_all();
             self.tasks.shed_suspects();
         }
         self.tend_loans(now);

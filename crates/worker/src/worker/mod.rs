@@ -3,6 +3,7 @@
 mod commits;
 mod driver;
 mod loans;
+mod readers;
 mod runs;
 mod waiting;
 
@@ -25,6 +26,7 @@ use crate::appetite::Timing;
 use crate::borrower::Borrower;
 use crate::fleet::Fleet;
 use crate::lender::Lender;
+use crate::spread::Spread;
 use crate::tasks::{Tasks, first_serial};
 use crate::ticket::Ticket;
 use crate::uplink::Uplink;
@@ -48,6 +50,7 @@ pub struct Worker {
     /// How many running tasks have stepped off their threads.
     aside: u32,
     absent: Absent,
+    spread: Spread,
     stage: Stage,
     is_moving: bool,
     cancelled: Vec<AccountId>,
@@ -163,6 +166,7 @@ impl Worker {
             loan_pace: Pace::default(),
             cleared: 0,
             idle_percent: 100,
+            spread: Spread::new(profile.nonce.rotate_left(32)),
             uplink: Uplink::new(Dialer::new(&replicas, 0), bank, cluster, profile),
             timing: Timing::new(slots, cores),
             aside: 0,

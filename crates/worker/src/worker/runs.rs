@@ -84,6 +84,11 @@ impl Worker {
                 effects.took.map_or(lasted, |took| took.min(lasted)),
                 effects.tally.finished,
             );
+            if self.tasks.held[at].is_reader {
+                let each = lasted.div_f64(effects.tally.finished.max(1) as f64);
+                self.tasks.habits.time(&self.tasks.held[at].call.label, each);
+            }
+            self.untie(&mut effects.children);
             let outlets = if effects.children.is_empty() {
                 Outlets::NONE
             } else {
