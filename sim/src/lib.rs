@@ -43,7 +43,7 @@ pub use program::{Mission, Step, TaskNo};
 pub use report::Report;
 pub use seeds::{Failure, run_seeds};
 pub use shape::Shape;
-pub use storm::{besiege, garble, simulate};
+pub use storm::{besiege, dwindle, garble, simulate};
 pub use world::World;
 
 /// So many milliseconds.

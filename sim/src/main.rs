@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::process::ExitCode;
 use std::time::Instant;
 
-use allback_sim::{Failure, besiege, garble, run_seeds, simulate};
+use allback_sim::{Failure, besiege, dwindle, garble, run_seeds, simulate};
 use clap::Parser;
 
 /// Runs allback's banks and workers under simulated faults, and checks every promise
@@ -25,6 +25,9 @@ struct Flags {
     /// Add a job that draws its sizes up to and past their limits
     #[arg(long, conflicts_with = "garble")]
     hostile: bool,
+    /// Have more banks, and retire or write off some in every run
+    #[arg(long, conflicts_with_all = ["garble", "hostile"])]
+    removals: bool,
     /// How many seeds run at once [default: one for each core]
     #[arg(long)]
     threads: Option<usize>,
@@ -38,6 +41,7 @@ fn main() -> ExitCode {
     let run = match flags {
         Flags { garble: true, .. } => garble,
         Flags { hostile: true, .. } => besiege,
+        Flags { removals: true, .. } => dwindle,
         _ => simulate,
     };
     if let Some(seed) = flags.seed {

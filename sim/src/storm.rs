@@ -14,7 +14,7 @@ use crate::{Fault, Machine, Mission, Report, Shape, World, hostile, ms, one_in, 
 /// If a promise is broken.
 pub fn simulate(seed: u64, trace: bool) -> Report {
     let mut storm = Storm::draw(seed, trace, |_| {});
-    storm.plan_removals(Rng::with_seed(!seed).fork());
+    storm.plan_removals(seed, 4);
     storm.rage();
     storm.world.settle()
 }
@@ -46,6 +46,24 @@ pub fn besiege(seed: u64, trace: bool) -> Report {
         world.submit(Mission { at: span.mul_f64(rng.f64()), ..Mission::new(root) });
         storm.rage();
     }
+    storm.world.settle()
+}
+
+/// Like [`simulate`], but with more banks, and some are always retired or written off.
+///
+/// # Panics
+/// If a promise is broken.
+pub fn dwindle(seed: u64, trace: bool) -> Report {
+    let mut storm = Storm::draw(seed, trace, |shape| {
+        let (banks, were_all_there) = (3 + shape.seed as usize % 2, shape.first_banks > 1);
+        shape.banks.resize(banks, 1);
+        shape.first_banks = if were_all_there { banks } else { banks - 1 };
+        shape.workers.extend((0..banks as u16).map(Some));
+        shape.first_workers = usize::MAX;
+    });
+    storm.kinds.retain(|&kind| kind != Kind::LoseBank);
+    storm.plan_removals(seed, 1);
+    storm.rage();
     storm.world.settle()
 }
 
@@ -138,10 +156,12 @@ impl Storm {
         }
     }
 
-    /// It has its own `rng`, so that the other seeds run as if there were no removals.
-    fn plan_removals(&mut self, mut rng: Rng) {
+    /// Plans some in one run of `rarity`.
+    fn plan_removals(&mut self, seed: u64, rarity: u32) {
+        // Of its own, so that the other seeds run as if there were no removals.
+        let mut rng = Rng::with_seed(!seed).fork();
         // A write-off gives up a witness, so it promises nothing if a bank is rolled back as well.
-        if self.kinds.contains(&Kind::LoseBank) || !one_in(&mut rng, 4) {
+        if self.kinds.contains(&Kind::LoseBank) || !one_in(&mut rng, rarity) {
             return;
         }
         let mut at = self.span.mul_f64(0.8 * rng.f64());

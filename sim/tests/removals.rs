@@ -1,0 +1,114 @@
+//! Banks are retired and written off: at random, and in stories of what seeds cannot judge.
+
+use allback_protocol::membership::Removal;
+use allback_protocol::task::Place;
+use allback_sim::{Fault, Mission, Shape, Step, World, dwindle, ms, run_seeds};
+
+#[test]
+fn every_promise_holds_while_banks_are_removed() {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from).min(16);
+    let (report, failures) = run_seeds(0..150 * cores as u64, cores, 5, dwindle);
+    assert!(failures.is_empty(), "replay with `allback-sim --removals --seed N`: {failures:#?}");
+    let rare = [report.retired, report.written_off, report.lost_jobs, report.lost_reads];
+    assert!(rare.iter().all(|&times| times > report.seeds / 20), "{report:#?}");
+}
+
+#[test]
+fn only_the_job_that_has_work_at_a_lost_bank_fails() {
+    assert_eq!(done_and_lost(u32::MAX), (1, 1));
+}
+
+/// Its pledge is gone, and nobody can tell whether the notes that are left are all that it issued.
+#[test]
+fn a_job_that_holds_notes_of_a_lost_bank_fails_too() {
+    assert_eq!(done_and_lost(1), (0, 2));
+}
+
+fn done_and_lost(note_units: u32) -> (u64, u64) {
+    let mut world = start(2, Shape { note_units, ..Shape::default() });
+    // This job has been at the bank, and is back. The next is still there.
+    let back = world.task([Step::Work(ms(4000))]);
+    let visit = world.task([Step::spawn_at(Place::Away(0), back)]);
+    let spared = world.task([Step::spawn_at(Place::Away(0), visit)]);
+    let stay = world.task([Step::Work(ms(4000))]);
+    let doomed = world.task([Step::spawn_at(Place::Away(0), stay)]);
+    world.submit(Mission::new(spared));
+    world.run_until(|world| world.report().runs == 3);
+    world.submit(Mission::new(doomed));
+    world.run_until(|world| world.report().runs == 5);
+    world.run(ms(500));
+
+    world.inject(Fault::Destroy(1));
+    world.inject(Fault::WriteOff(1));
+    let report = world.settle();
+    (report.done, report.lost_jobs)
+}
+
+#[test]
+fn a_write_off_ends_the_doubt_of_banks_that_restarted_without_the_lost_one() {
+    let mut world = one_worker_at_each_of(3);
+    world.inject(Fault::Destroy(2));
+    for replica in world.replicas(0).chain(world.replicas(1)) {
+        world.inject(Fault::Kill(replica));
+        world.inject(Fault::Start(replica));
+    }
+    world.run(ms(10_000));
+    assert!(!world.trades(0) && !world.trades(1));
+
+    world.inject(Fault::WriteOff(2));
+    world.run_until(|world| world.removal(2) == Some(Removal::WrittenOff));
+    assert!(world.trades(0) && world.trades(1));
+    world.settle();
+}
+
+#[test]
+fn a_count_starts_over_when_a_second_bank_turns_out_to_be_lost() {
+    let mut world = one_worker_at_each_of(3);
+    world.inject(Fault::Destroy(1));
+    world.inject(Fault::Destroy(2));
+    world.inject(Fault::WriteOff(1));
+    world.run(ms(10_000));
+    assert_eq!(world.removal(1), Some(Removal::Recounting));
+    world.inject(Fault::WriteOff(2));
+    assert_eq!(world.settle().written_off, 2);
+}
+
+#[test]
+fn a_bank_is_lost_at_any_moment_of_its_hand_over() {
+    for delay in 0..60 {
+        let mut world = one_worker_at_each_of(2);
+        // The bank is home to a table that contains another, and to a scope.
+        let member = world.task([Step::Work(ms(1500)), Step::References, Step::Map]);
+        let then = world.task([Step::Map]);
+        let opener = world.task([
+            Step::Put,
+            Step::PutWith,
+            Step::scope(then, 1),
+            Step::spawn_at(Place::Away(0), member),
+        ]);
+        let root = world.task([Step::spawn_at(Place::Away(0), opener)]);
+        world.submit(Mission::new(root));
+        world.run_until(|world| world.report().runs == 3);
+
+        world.inject(Fault::Retire(1));
+        world.run_until(|world| world.removal(1) == Some(Removal::HandingOver));
+        world.run(ms(2 * delay));
+        world.inject(Fault::Destroy(1));
+        world.inject(Fault::WriteOff(1));
+        let report = world.settle();
+        assert!(report.retired == 0 || report.done == 1, "a retirement lost something");
+    }
+}
+
+/// So a task that must run away from its parent goes to another bank.
+fn one_worker_at_each_of(banks: u16) -> World {
+    start(banks, Shape::default())
+}
+
+fn start(banks: u16, shape: Shape) -> World {
+    let workers = (0..banks).map(Some).collect();
+    let (banks, keepers) = (vec![3; banks.into()], banks.into());
+    let mut world = World::new(Shape { banks, workers, keepers, ..shape });
+    world.run(ms(2000));
+    world
+}
