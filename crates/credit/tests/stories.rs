@@ -1,6 +1,6 @@
 //! Particular schedules, and the misuse that must not pass in silence.
 
-use allback_credit::{BankId, Issuer, Ledger, Pool, Return};
+use allback_credit::{BankId, Issuer, Ledger, Pool, Recount, Return, Share};
 
 #[test]
 fn a_chain_of_a_million_keeps_one_book_at_each_bank() {
@@ -24,6 +24,44 @@ fn a_chain_of_a_million_keeps_one_book_at_each_bank() {
         deliver_returns(&mut ledgers, bank);
     }
     assert_eq!(closed, [account]);
+}
+
+#[test]
+fn the_notes_of_a_lost_bank_keep_their_account_open() {
+    let [mut home, mut lost] = [0, 1].map(|bank| Ledger::new(BankId(bank), 1));
+    let mut gone = home.open();
+    let (account, note) = (gone.account(), lost.split(&mut gone));
+    assert_eq!(note.issuer(), Issuer::Bank(BankId(1)));
+
+    write_off_bank_1(&mut home, [&note]);
+    assert_eq!(home.settle(), []);
+    home.give_back(note);
+    assert_eq!(home.settle(), [account]);
+}
+
+#[test]
+fn a_bank_that_is_lost_while_it_hands_over_leaves_each_account_moved_or_not() {
+    let [mut heir, mut lost] = [0, 1].map(|bank| Ledger::new(BankId(bank), 8));
+    let (mut moved, mut stayed) = (lost.open(), lost.open());
+    let _gone = [lost.split(&mut moved), lost.split(&mut stayed)];
+    heir.adopt(lost.bequeath().swap_remove(0));
+
+    write_off_bank_1(&mut heir, [&moved, &stayed]);
+    assert_eq!(heir.settle(), []);
+    for share in [moved, stayed] {
+        let account = share.account();
+        heir.give_back(share);
+        assert_eq!(heir.settle(), [account]);
+    }
+}
+
+fn write_off_bank_1<const N: usize>(heir: &mut Ledger, left: [&Share; N]) {
+    let mut recount = Recount::default();
+    heir.credit_out().for_each(|credit| recount.count_out(credit));
+    left.iter().for_each(|share| recount.count_held(share.credit()));
+    let losses = recount.conclude(heir, &[BankId(1)]).unwrap();
+    heir.inherit(BankId(1));
+    losses.into_iter().for_each(|loss| heir.write_off(loss).unwrap());
 }
 
 #[test]
