@@ -28,7 +28,7 @@ fn done_and_lost(note_units: u32) -> (u64, u64) {
     let mut world = start(2, Shape { note_units, ..Shape::default() });
     // This job has been at the bank, and is back. The next is still there.
     let back = world.task([Step::Work(ms(4000))]);
-    let visit = world.task([Step::spawn_at(Place::Away(0), back)]);
+    let visit = world.task([Step::Work(ms(500)), Step::spawn_at(Place::Away(0), back)]);
     let spared = world.task([Step::spawn_at(Place::Away(0), visit)]);
     let stay = world.task([Step::Work(ms(4000))]);
     let doomed = world.task([Step::spawn_at(Place::Away(0), stay)]);
@@ -98,6 +98,22 @@ fn a_bank_is_lost_at_any_moment_of_its_hand_over() {
         let report = world.settle();
         assert!(report.retired == 0 || report.done == 1, "a retirement lost something");
     }
+}
+
+/// No share of the table is left, so the count cannot find it. Yet a live worker refers to it.
+#[test]
+fn a_borrowed_table_outlasts_the_bank_that_had_all_of_its_credit() {
+    let mut world = one_worker_at_each_of(2);
+    let borrower = world.task([Step::Work(ms(500)), Step::Map]);
+    let lender =
+        world.task([Step::Put, Step::Work(ms(300)), Step::spawn_at(Place::Away(0), borrower)]);
+    let root = world.task([Step::spawn_at(Place::Away(0), lender)]);
+    world.submit(Mission::new(root));
+    world.run_until(|world| world.report().runs == 3);
+    world.inject(Fault::Destroy(1));
+    world.inject(Fault::WriteOff(1));
+    let report = world.settle();
+    assert_eq!((report.lost_jobs, report.lost_reads), (1, 1));
 }
 
 /// So a task that must run away from its parent goes to another bank.

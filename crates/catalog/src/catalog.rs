@@ -24,6 +24,8 @@ pub struct Catalog {
     inherited: BTreeSet<BankId>,
     /// Open accounts whose records were lost with their home.
     orphans: BTreeSet<TableId>,
+    /// Lost homes of which any table may be an orphan, since those are not all known yet.
+    unsettled: BTreeSet<BankId>,
     written_off: WrittenOff,
 }
 
@@ -127,12 +129,20 @@ impl Catalog {
 
     /// Notes that every open table of `bank` has been adopted, so that its others have closed.
     pub fn inherit(&mut self, bank: BankId) {
+        self.unsettled.remove(&bank);
         self.inherited.insert(bank);
+    }
+
+    /// Until `bank` is [inherited](Catalog::inherit), takes each of its tables that has no record for
+    /// an orphan.
+    pub fn presume_orphans(&mut self, bank: BankId) {
+        self.unsettled.insert(bank);
     }
 
     /// Whether `table` is open, but its record and contents were lost with its home.
     pub fn is_orphan(&self, table: TableId) -> bool {
         self.orphans.contains(&table)
+            || self.unsettled.contains(&table.home()) && !self.contains(table)
     }
 
     /// Takes all that operators have written off so far.

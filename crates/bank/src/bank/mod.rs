@@ -286,6 +286,7 @@ impl Bank {
             self.queue_continuation(account);
         } else {
             self.announce_verdict(account);
+            self.close_for_removal(account);
         }
         self.forget(account);
         None

@@ -7,6 +7,8 @@
 mod census;
 mod retirement;
 
+use std::collections::BTreeMap;
+
 use allback_credit::{Credit, Loss, Recount};
 use allback_protocol::commit::{Refusal, Reply};
 use allback_protocol::membership::{Membership, Order, Removal};
@@ -28,6 +30,8 @@ const MAX_WRITTEN_OFF: usize = 100_000;
 pub(super) struct Removals {
     retirement: Retirement,
     census: Option<Census>,
+    /// At the first bank: the accounts that stand for what was borrowed from lost banks.
+    borrowed: BTreeMap<AccountId, BankId>,
     /// Obeyed at the end of the entry, when no credit is in anyone's hands. Empty between entries.
     #[serde(skip)]
     orders: Vec<Order>,
@@ -186,7 +190,6 @@ impl Bank {
         }
         if stage.is_complete() && self.id == BankId::FIRST {
             self.ledger.inherit(bank);
-            self.catalog.inherit(bank);
             // Errands to that bank now end here, and so do the answers for workers of this one.
             self.channels.park(self.id);
             // The bank may have closed a cancelled scope, and not told everyone.
@@ -194,6 +197,23 @@ impl Bank {
             self.cancelled.retain(|id| !is_over(id) || self.catalog.is_orphan(*id));
             let scopes = self.cancelled.iter().copied().filter(|id| id.home() == bank).collect();
             self.broadcast(&Notice::Cancelled { home: bank, scopes }.into());
+            if stage.is_loss() { self.await_borrowers(bank) } else { self.catalog.inherit(bank) }
+        }
+    }
+
+    /// A live worker may have borrowed a table of the lost bank of which no share is left, so that no
+    /// count finds it. An account that is held back stands for all of those.
+    fn await_borrowers(&mut self, lost: BankId) {
+        let share = self.ledger.open();
+        self.removals.borrowed.insert(share.account(), lost);
+        self.epochs.hold_back_for_another([share]);
+        self.catalog.presume_orphans(lost);
+    }
+
+    /// If the account stood for a lost bank's borrowed tables, lets their copies be deleted.
+    pub(super) fn close_for_removal(&mut self, account: AccountId) {
+        if let Some(lost) = self.removals.borrowed.remove(&account) {
+            self.catalog.inherit(lost);
         }
     }
 
