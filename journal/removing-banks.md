@@ -1,0 +1,81 @@
+# Removing a bank
+
+**The problem.** A bank could be added, but never removed. With one lost, a job that had work there could not even be cancelled, since
+a verdict waits for all its credit. And once the other banks restarted, they waited for the lost one to vouch for them, so new jobs hung too.
+
+A bank is tied to the others in four ways. It holds shares of their accounts. They hold shares of its accounts, and a pinned table may stay for
+years. They hold notes that it issued. And items are on their way in both directions.
+
+## Who keeps its accounts
+
+| option | |
+|---|---|
+| Wait until its accounts have closed | Simple, but one pinned table would keep a retiring bank for ever, and it is no answer for a lost one. |
+| Give each table a new id | References are inside users' payloads, and in file names on every disk. |
+| Spread them over the other banks | Every bank then needs a map from accounts to homes, and heirs of heirs. |
+| **The first bank is the heir** | One rule: what is addressed to a removed bank goes to bank 0. That cannot be removed, so there are no chains. It costs the first bank memory for tables that outlive their home. |
+
+None but the last was built.
+
+## Retiring: park, do not forward
+
+Our first design had the retiring bank hand over, and then forward whatever still came. But a return that goes straight to the heir may overtake
+the books that it is for, and a forwarded `Cancel` may come after its `Forget`. So the others send a last word in each lane and *park* the rest.
+The bank hands over books that nothing can change any more, and what was parked is released when the first bank says so.
+That holds up its accounts for a few round trips. Parking is also what a write-off needs, so both use the same code.
+
+## Writing off: what is missing?
+
+| option | |
+|---|---|
+| Fail every running job, and never free a table that was open | Safe and simple. But it fails the innocent, and leaks for good. |
+| Have each bank keep a running balance with each other bank, by account | A write-off would be instant. But every item between banks would pay for it, and the balances must be forgotten somehow when accounts close. |
+| Stop all banks, and count | Needs a way to stop and start them that itself survives faults. |
+| **Count at a consistent cut, while they run** | Costs nothing until a bank is lost. The count is the audit that the simulator has always made. |
+
+The cut is Chandy and Lamport's, with a marker in each lane. Nothing has to pause, because missing credit keeps its account open by itself, and stays
+the same amount until it is written off. For each book, *out* minus *held* is then what the lost bank had. A job fails if that is not zero.
+
+- **What was sent to the lost bank and not acknowledged is dropped,** not sent elsewhere. It may have run. If so its credit came back and nothing is missing,
+  and if not, the count says so.
+- **The lost bank's notes need a new pledge.** We first wanted to take it out of the missing credit. But a live bank's pledge may itself be such a note,
+  and the two would wait for each other for ever. So the account's home adds one unit, as it does for its own issues.
+- **A scope can lose something that its job does not:** a result on its way holds a share of the scope only. So each loss goes to the account's home,
+  which fails the job first and gives the credit back afterwards.
+- **The decision travels beside the channels.** A bank that waits for a vouch takes no batches, and that is just the bank that needs to hear.
+- **A job that holds the lost bank's notes fails, though it may have lost nothing.** Only the issuer knew how many there were. In a deep search that is
+  nearly every job that ever ran there.
+- **Tables whose home is lost are called lost,** though their bytes may be on live disks. The record of which disks, the checksum and the references inside are gone,
+  and nobody could say when to stop waiting for a disk that might have a copy. Salvaging the bytes is possible, and not built.
+
+## What went wrong
+
+The simulator found the first four within minutes, and reading the fifth.
+
+- The pace of batches was kept as a sum over channels, which went down when one was dropped.
+- A retiring bank took one step for each log entry. With nothing to hand over, no entry came for the last step.
+- The workers of a bank that was written off while it ran waited for their lease, and 3 s more, before they asked where to go. That broke P5.
+- An errand from a worker of the first bank to a retired bank ended at the first bank, whose answer went into a channel to itself.
+- [A table that was only borrowed was freed](bugs/borrowed-from-a-lost-bank.md).
+
+## Measurements
+
+On 8 cores of a busy 32-core machine, in a build with debug assertions, before tasks were lent. The times are rough.
+
+`bench search` with 400,000 tasks of 10 ms, on 3 banks and 9 workers. In every second run, bank 1 was retired after 3 s. All answers were right.
+
+| | | | |
+|---|---|---|---|
+| the job, without a retirement | 8.2 s | 8.8 s | 8.4 s |
+| the job, with one | 8.7 s | 8.2 s | 8.5 s |
+| `allback retire` | 0.87 s | 0.82 s | 0.67 s |
+
+A write-off, with the slowest request to the first bank meanwhile. The command's first 2 s go on making sure that the bank does not answer.
+
+| tasks waiting at the first bank | `allback write-off bank` | slowest request |
+|---|---|---|
+| none | 2.0 s | 0.04 s |
+| 1 million | 2.2 s | 0.24 s |
+| 10 million, twice | 3.0 s, 3.9 s | 1.0 s, 1.9 s |
+
+So the count is the one log entry that can hold up a leader for longer than 200 ms.
