@@ -38,6 +38,12 @@ pub enum Need {
     LostDisks(Vec<Address>),
     /// The bank had to trust its disks, and trades nothing until these banks have vouched for it.
     Witnesses(Vec<BankId>),
+    /// What leads at the bank's addresses turns this cluster's callers away, for this reason.
+    RightCluster(String),
+    /// Workers were told to join this bank, which the cluster does not have.
+    Bank(BankId),
+    /// Tasks wait, and the cluster has no worker at all.
+    AnyWorker,
     /// No worker can run these tasks.
     Worker(Unmatched),
     /// Readers wait for a table, and no live worker has any of the disks that it is on.
@@ -87,6 +93,9 @@ impl Wait {
             Need::RightFolder(_) => "right_folder",
             Need::LostDisks(_) => "lost_disks",
             Need::Witnesses(_) => "witnesses",
+            Need::RightCluster(_) => "right_cluster",
+            Need::Bank(_) => "bank",
+            Need::AnyWorker => "any_worker",
             Need::Worker(_) => "worker",
             Need::Copy(..) => "copy",
             Need::OwnFolder { .. } => "own_folder",
@@ -102,6 +111,9 @@ impl Wait {
             Need::AnyReplica(addresses) => {
                 format!("no replica of bank {bank} answers at {}", list(addresses))
             }
+            Need::RightCluster(reason) => format!("bank {bank} turns callers away: {reason}"),
+            Need::Bank(wish) => format!("a worker waits to join bank {wish}, which does not exist"),
+            Need::AnyWorker => format!("tasks wait at bank {bank}, and the cluster has no worker"),
             Need::Worker(tasks) => tasks.to_string(),
             Need::Copy(table, disks) if disks.is_empty() => {
                 format!("readers wait for table {table}, of which no sound copy is known")
@@ -166,7 +178,9 @@ impl Wait {
         let bank = self.bank;
         let start = format!("`allback bank --bank {bank} --dir DIR`");
         match &self.need {
-            Need::AnyReplica(_) => format!("start its replicas with {start}"),
+            Need::AnyReplica(_) => {
+                format!("start its replicas with {start}, or read in their logs why they stopped")
+            }
             Need::Data => format!(
                 "start its other replicas with {start} or, if the bank is new, run \
                  `allback bank create --bank {bank} --dir DIR --peers ADDRS`"
@@ -178,6 +192,15 @@ impl Wait {
             ),
             Need::RightFolder(_) => format!("run {start} there, on this bank's or an empty folder"),
             Need::LostDisks(_) => format!("bring back one of their disks, and run {start} on it"),
+            Need::RightCluster(_) => format!(
+                "run {start} on this cluster's folders or, if the other banks were restored, \
+                 first `allback restore BACKUP --dir DIR --name NAME`"
+            ),
+            Need::Bank(wish) => format!(
+                "start the worker without --bank, or add the bank with \
+                 `allback bank create --bank {wish} --dir DIR --peers ADDRS`"
+            ),
+            Need::AnyWorker => format!("start one with {WORKER}"),
             Need::Worker(_) => "start a worker that matches, or run `allback cancel JOB`".into(),
             Need::Copy(table, disks) if disks.is_empty() => {
                 format!("bring back a disk that had it, or run `allback write-off tables {table}`")

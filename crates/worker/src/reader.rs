@@ -26,8 +26,8 @@ pub struct Reader<T> {
     asked: u64,
     unanswered: BTreeMap<u64, (Query, T)>,
     turned_away: Option<String>,
-    /// When it was first turned away since its last welcome.
-    rejected_since: Option<Time>,
+    /// When and why it was first turned away since its last welcome.
+    rejection: Option<(Time, String)>,
     estrangement: Option<String>,
     /// When any replica was last heard.
     heard_at: Time,
@@ -47,7 +47,7 @@ impl<T> Reader<T> {
             asked: 0,
             unanswered,
             turned_away: None,
-            rejected_since: None,
+            rejection: None,
             estrangement: None,
             heard_at: Time::ZERO,
             needs: BTreeMap::new(),
@@ -84,7 +84,7 @@ impl<T> Reader<T> {
         match self.dialer.handle_link(event, now)? {
             FromBank::Leaderless(need) => _ = self.needs.insert(link, need),
             FromBank::Welcome { cluster, position, .. } => {
-                self.rejected_since = None;
+                self.rejection = None;
                 if position < self.position {
                     self.estrangement = Some(format!("bank {} has been rolled back", self.bank));
                 }
@@ -100,7 +100,7 @@ impl<T> Reader<T> {
                 return Some((self.unanswered.remove(&id)?.1, answer));
             }
             FromBank::TurnedAway(reason) => {
-                if now >= *self.rejected_since.get_or_insert(now) + REJECTION {
+                if now >= self.rejection.get_or_insert((now, reason.clone())).0 + REJECTION {
                     self.estrangement = Some(reason.clone());
                 }
                 self.turned_away = Some(reason);
@@ -138,7 +138,9 @@ impl<T> Reader<T> {
 
     /// Why the bank has no leader, if an operator must see to that.
     pub fn wait(&self, now: Time) -> Option<Wait> {
-        let need = if now >= self.heard_at + SILENCE {
+        let need = if let (Some((_, reason)), None) = (&self.rejection, self.dialer.leader()) {
+            Need::RightCluster(reason.clone())
+        } else if now >= self.heard_at + SILENCE {
             Need::AnyReplica(self.dialer.addresses())
         } else {
             self.needs.values().max().filter(|_| self.dialer.leader().is_none())?.clone()

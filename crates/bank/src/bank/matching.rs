@@ -73,6 +73,11 @@ impl Matching {
         all.next().is_some_and(|first| all.any(|other| other != first))
     }
 
+    /// Whether any bank is known to have a worker.
+    pub fn has_workers(&self) -> bool {
+        self.common.is_some()
+    }
+
     pub(super) fn is_common(&self, kind: Kind) -> bool {
         self.common.as_ref().is_none_or(|common| common.contains(kind))
     }

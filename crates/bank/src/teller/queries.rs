@@ -26,6 +26,7 @@ const REFERRAL_MEMORY: Duration = Duration::from_secs(30);
 impl Lead {
     pub fn answer_queries(&mut self, desk: &mut Desk, now: Time) {
         let mut waiting = std::mem::take(&mut self.readers.waiting);
+        self.readers.wishes.clear();
         if waiting.len() > MAX_WAITING {
             let mut queries = BTreeMap::<_, usize>::new();
             waiting.iter().for_each(|&(link, ..)| *queries.entry(link).or_default() += 1);
@@ -46,7 +47,12 @@ impl Lead {
                 self.readers.inquiries.push_back(Inquiry { link, id, account });
                 return false;
             }
-            let Some(answer) = self.answer(desk, query, now) else { return true };
+            let Some(answer) = self.answer(desk, query, now) else {
+                if let &Query::Referral { wish: Some(bank), .. } = query {
+                    self.readers.wishes.insert(bank);
+                }
+                return true;
+            };
             let bytes = desk.links.send(link, &FromBank::Answer { id, answer });
             *self.readers.answered_bytes.entry(link).or_default() += bytes;
             false

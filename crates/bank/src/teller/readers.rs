@@ -14,6 +14,8 @@ pub(super) struct Readers {
     /// How much each reader has been sent since the last tick.
     pub answered_bytes: BTreeMap<LinkId, usize>,
     pub inquiries: VecDeque<Inquiry>,
+    /// The banks that those queries wish to be referred to, and that do not exist.
+    pub wishes: BTreeSet<BankId>,
     /// The workers that were sent to each bank and are not on its roster yet, oldest first.
     pub referrals: BTreeMap<BankId, VecDeque<(Time, Option<DiskId>)>>,
 }

@@ -11,6 +11,11 @@ pub(super) fn of(lead: &Lead, desk: &Desk) -> Vec<Wait> {
     if !witnesses.is_empty() {
         waits.push(Wait::of_bank(desk.bank.id, Need::Witnesses(witnesses)));
     }
+    let wishes = lead.readers.wishes.iter();
+    waits.extend(wishes.map(|&wish| Wait::of_bank(desk.bank.id, Need::Bank(wish))));
+    if !desk.bank.surplus.is_empty() && !desk.bank.matching.has_workers() {
+        waits.push(Wait::of_bank(desk.bank.id, Need::AnyWorker));
+    }
     waits.extend(desk.bank.unmatched());
     waits.extend(lead.librarian.shortage().map(|need| Wait::of_bank(desk.bank.id, need)));
     for table in lead.librarian.missed() {

@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use super::explain::suspect_json;
 use super::job;
 use crate::exit::Exit;
-use crate::output::{Output, note, table};
+use crate::output::{Output, table};
 
 #[derive(clap::Args)]
 pub struct StatusArgs {
@@ -38,12 +38,12 @@ pub fn status(args: StatusArgs, out: Output) -> Result<Exit> {
     let client = Client::connect(args.client)?;
     if let Some(name) = args.job {
         let job = job::find(&client, &name)?.status()?;
-        job::show(&job, out)?;
-        if job.verdict.is_none() {
-            let waits = client.status()?.waits;
-            let waits = waits.iter().filter(|wait| wait.may_hold_up(job.id));
-            waits.map(wait_text).for_each(note);
-        }
+        let mut waits = if job.verdict.is_none() { client.status()?.waits } else { Vec::new() };
+        waits.retain(|wait| wait.may_hold_up(job.id));
+        let mut json = job::to_json(&job);
+        json["waits"] = waits_json(&waits);
+        let parts = [job::to_text(&job)].into_iter().chain(waits.iter().map(wait_text));
+        out.print(json, parts.collect::<Vec<_>>().join("\n\n"))?;
         return Ok(Exit::Success);
     }
     let (cluster, jobs) = (client.status()?, client.jobs()?);

@@ -87,7 +87,11 @@ pub fn find(client: &Client, name: &str) -> Result<Job> {
 }
 
 /// Prints a job's status.
-pub fn show(job: &JobStatus, out: Output) -> Result<()> {
+fn show(job: &JobStatus, out: Output) -> Result<()> {
+    out.print(to_json(job), to_text(job))
+}
+
+pub fn to_text(job: &JobStatus) -> String {
     let tally = &job.tally;
     let counts = [
         ("tasks", tally.finished),
@@ -101,7 +105,7 @@ pub fn show(job: &JobStatus, out: Output) -> Result<()> {
     let counters =
         job.counters.iter().map(|(name, n)| [format!("  counter {name}"), n.to_string()]);
     let rows = output::table(counts.into_iter().chain(counters));
-    out.print(to_json(job), format_args!("job {}: {}\n{rows}", job.name, state(job)))
+    format!("job {}: {}\n{rows}", job.name, state(job))
 }
 
 pub fn state(job: &JobStatus) -> String {

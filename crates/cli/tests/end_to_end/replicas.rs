@@ -17,9 +17,10 @@ fn a_bank_without_a_leader_says_what_it_waits_for_even_if_it_is_the_first() {
     let turn = Turn::take();
     let mut site = Site::start(&turn, 2);
     let ((page, _monitor), client) = (site.monitor(), connect(&site.join()));
-    let job = client.submit_json("stuck", "unknown", "0").unwrap();
     let browser = Browser::open(&turn, &page);
     browser.expect("#health", "Every bank is healthy");
+    let job = client.submit_json("stuck", "unknown", "0").unwrap();
+    site.expect_wait("status stuck", "any_worker");
 
     (0..3).for_each(|seat| site.stop(1, seat));
     site.expect_wait("status", "any_replica");
@@ -37,9 +38,29 @@ fn a_bank_without_a_leader_says_what_it_waits_for_even_if_it_is_the_first() {
 
     (1..3).for_each(|seat| site.run(0, seat));
     (1..3).for_each(|seat| site.run(1, seat));
+    job.cancel().unwrap();
     eventually("nothing waits", || client.explain(job.id()).unwrap().waits.is_empty());
     browser.expect("#health", "Every bank is healthy");
     eventually("the page has no wait", || browser.eval("all('#waits p').length") == 0);
+}
+
+#[test]
+fn a_missing_bank_and_one_of_another_cluster_are_shown_as_waits() {
+    let turn = Turn::take();
+    let mut site = Site::start(&turn, 2);
+    let mut worker = site.command("worker --bank 7 --dir");
+    let _worker = Process::start(worker.arg(turn.path("worker")));
+    site.expect_wait("status", "bank");
+
+    site.back_up();
+    for seat in 0..3 {
+        fs::remove_dir_all(site.dir(1, seat)).unwrap();
+        let mut restore = allback("restore --name alone --dir");
+        restore.args([site.dir(1, seat), turn.path(&format!("backup/bank-1-{seat}"))]);
+        assert_eq!(run(&mut restore).code, Some(0));
+    }
+    site.run_all();
+    assert_eq!(site.expect_wait("status", "right_cluster")["bank"], 1);
 }
 
 #[test]
