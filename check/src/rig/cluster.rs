@@ -209,6 +209,7 @@ impl Cluster {
 
     /// Kills these nodes at the same moment.
     pub fn kill(&mut self, nodes: &[usize]) -> Result<()> {
+        nodes.iter().for_each(|&i| self.nodes[i].find_mark());
         nodes.iter().try_for_each(|&i| self.nodes[i].signal(rustix::process::Signal::KILL))?;
         nodes.iter().try_for_each(|&i| self.nodes[i].kill())
     }

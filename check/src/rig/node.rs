@@ -96,15 +96,19 @@ impl Node {
     /// Kills it, and leaves it stopped.
     pub fn kill(&mut self) -> Result<()> {
         if let State::Running(mut child) = std::mem::replace(&mut self.state, State::Stopped) {
-            let open = fs::read_dir(format!("/proc/{}/fd", child.id())).into_iter().flatten();
-            let mut open = open.flatten().filter_map(|fd| fs::read_link(fd.path()).ok());
-            let mark =
-                open.find(|path| path.to_string_lossy().starts_with("/dev/shm/allback-marks-"));
-            self.mark = mark.or(self.mark.take());
             child.kill()?;
             child.wait()?;
         }
         Ok(())
+    }
+
+    /// Notes where its mark is, which shows only while it runs.
+    pub fn find_mark(&mut self) {
+        let open = self.pid().and_then(|pid| fs::read_dir(format!("/proc/{pid}/fd")).ok());
+        let mut open =
+            open.into_iter().flatten().filter_map(|fd| fs::read_link(fd.ok()?.path()).ok());
+        let mark = open.find(|path| path.to_string_lossy().starts_with("/dev/shm/allback-marks-"));
+        self.mark = mark.or(self.mark.take());
     }
 
     /// Takes away what its machine's memory held for it, as a loss of power does.
