@@ -17,7 +17,8 @@ pub struct Ledger {
     note_units: u32,
     /// How many accounts have been opened here.
     opened: u64,
-    books: FxHashMap<BookId, Book>,
+    /// A hash map of millions would keep the bank from serving each time that it doubles.
+    books: BTreeMap<BookId, Book>,
     /// Credit given back here since the last [`Ledger::take_returns`], added up.
     returns: FxHashMap<BookId, u128>,
     /// Books whose credit was all back at some moment since the last [`Ledger::settle`].
@@ -257,7 +258,7 @@ impl Ledger {
     /// Gives up every book, in order, for another bank to [adopt](Ledger::adopt). Settle first.
     pub fn bequeath(&mut self) -> Vec<Books> {
         let mut accounts = BTreeMap::<_, Vec<_>>::new();
-        for ((account, issuer), book) in self.books.drain().collect::<BTreeMap<_, _>>() {
+        for ((account, issuer), book) in mem::take(&mut self.books) {
             accounts.entry(account).or_default().push((issuer, book));
         }
         accounts.into_iter().map(|(account, books)| Books { account, books }).collect()

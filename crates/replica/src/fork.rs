@@ -1,7 +1,7 @@
 //! Reads the books in a child process, which sees them as they were when it was forked.
 //!
-//! Encoding or searching gigabytes takes seconds, in which a leader would serve nobody. A fork
-//! takes about 10 ms for each gigabyte, whatever is in it (journal/stalls.md).
+//! Encoding or searching gigabytes takes seconds, in which a leader would serve nobody. A fork only
+//! copies page tables, whatever is in the pages (journal/stalls.md).
 
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
@@ -41,6 +41,25 @@ pub fn fork(
             unsafe { libc::_exit(has_failed.into()) }
         }
         child => Ok(tokio::task::spawn_blocking(move || collect(child, &file))),
+    }
+}
+
+/// Asks for huge pages in the large parts of the heap, which makes a fork several times faster.
+///
+/// It is only advice, and covers only what the allocator has mapped so far.
+pub fn prefer_huge_pages() {
+    const LARGE_BYTES: usize = 16 << 20;
+    let maps = std::fs::read_to_string("/proc/self/maps").unwrap_or_default();
+    let private_and_nameless = maps.lines().filter_map(|line| {
+        let [range, "rw-p", _, _, "0"] = line.split_whitespace().collect::<Vec<_>>()[..] else {
+            return None;
+        };
+        let (start, end) = range.split_once('-')?;
+        Some(usize::from_str_radix(start, 16).ok()?..usize::from_str_radix(end, 16).ok()?)
+    });
+    for range in private_and_nameless.filter(|range| range.len() >= LARGE_BYTES) {
+        // SAFETY: this advice changes no contents, even if the range has been unmapped since.
+        unsafe { libc::madvise(range.start as *mut _, range.len(), libc::MADV_HUGEPAGE) };
     }
 }
 

@@ -6,23 +6,28 @@ use std::time::Duration;
 use allback_bank::{Inquiry, Teller};
 use allback_consensus::Ticket;
 use allback_protocol::codec;
+use allback_protocol::link::Time;
 use bytes::Bytes;
 use tokio::task::JoinSet;
 
 use crate::Request;
-use crate::fork::fork;
+use crate::fork::{fork, prefer_huge_pages};
 
 /// Books up to this size are encoded in a few milliseconds, which is less than a fork costs in
 /// page faults afterwards.
 const SMALL_BYTES: usize = 4 << 20;
 /// After a snapshot has failed, as it does when memory is short, the next waits this long.
 const RETRY: Duration = Duration::from_secs(1);
+/// Books this large get huge pages. Smaller ones fork quickly anyway, and would only waste memory.
+const LARGE_BYTES: usize = 128 << 20;
+const ADVISE_EVERY: Duration = Duration::from_millis(100);
 
 /// The children at work: at most one for a snapshot, and one for an explanation.
 #[derive(Default)]
 pub(crate) struct Surveys {
     children: JoinSet<Survey>,
     is_explaining: bool,
+    advise_at: Time,
 }
 
 /// What a child was for, and what it wrote.
@@ -54,6 +59,16 @@ impl Surveys {
             Survey::Snapshot(ticket, written)
         });
         None
+    }
+
+    /// Keeps the next fork short as the books grow.
+    pub fn prepare(&mut self, teller: &Teller, now: Time) {
+        if now >= self.advise_at {
+            self.advise_at = now + ADVISE_EVERY;
+            if teller.bank().bytes() > LARGE_BYTES {
+                prefer_huge_pages();
+            }
+        }
     }
 
     /// Starts on the next explanation that the teller has put aside.

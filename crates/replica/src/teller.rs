@@ -68,6 +68,7 @@ pub(crate) async fn serve(options: Options) -> Result<(), Error> {
         while let Some(command) = teller.poll_link() {
             hub.execute(command);
         }
+        surveys.prepare(&teller, now);
         surveys.explain(&mut teller);
         if turn >= warn_at
             && let Some(refusal) = hub.take_refusal()

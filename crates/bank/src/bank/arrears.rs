@@ -138,3 +138,44 @@ impl Bank {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use allback_protocol::{BankId, WorkerId};
+
+    use super::super::contents::Contents;
+    use super::*;
+
+    const TABLES: usize = 200_000;
+
+    /// Applies entries until the bank has caught up, and checks that none of them frees many tables.
+    fn expect_all_freed_in_parts(mut bank: Bank) {
+        let mut freed = Vec::new();
+        while bank.is_behind() {
+            freed.push(bank.apply(&[]).len());
+        }
+        assert_eq!(freed.iter().sum::<usize>(), TABLES);
+        assert!(freed.iter().all(|&tables| tables <= 10_000), "{freed:?}");
+        assert!(bank.remembered().iter().all(|&(_, count)| count == 0));
+    }
+
+    #[test]
+    fn very_many_tables_are_freed_a_part_at_a_time() {
+        let mut bank = Bank::new(BankId::FIRST);
+        let shares: Vec<_> = (0..TABLES).map(|_| bank.open_table(None)).collect();
+        bank.arrears.give_back(shares.into_iter());
+        expect_all_freed_in_parts(bank);
+    }
+
+    #[test]
+    fn so_is_a_very_long_chain() {
+        let mut bank = Bank::new(BankId::FIRST);
+        let born = WorkerId { bank: BankId::FIRST, serial: 0 };
+        let head = (1..TABLES).fold(bank.open_table(None), |inner, _| {
+            let (references, since) = (vec![(inner, Default::default())], Default::default());
+            bank.open_table(Some(Contents { references, cleanup: None, born, since }))
+        });
+        bank.arrears.give_back([head].into_iter());
+        expect_all_freed_in_parts(bank);
+    }
+}

@@ -12,7 +12,15 @@ use super::footprints::{Footprint, Footprints};
 use super::parcel::{Ending, Failure, Parcel};
 use super::surplus::Surplus;
 
+/// About what a table takes in the catalog and the ledger.
+const TABLE_BYTES: usize = 256;
+
 impl Bank {
+    /// Roughly the memory that the books take.
+    pub fn bytes(&self) -> usize {
+        self.frontier_bytes() + self.jobs.bytes + self.catalog.len() * TABLE_BYTES
+    }
+
     /// What the tasks here count against the limit, those of jobs that are ending included.
     pub(crate) fn frontier_bytes(&self) -> usize {
         let counted = self.counted_footprints().map(Footprints::total);

@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::json;
 
 use crate::exit::Exit;
+use crate::interrupt::with_client;
 use crate::output::{Output, note};
 
 /// How often a removal that takes long says what may be holding it up.
@@ -49,17 +50,21 @@ pub enum WriteOff {
 }
 
 pub fn retire(RetireArgs { bank, client }: RetireArgs, out: Output) -> Result<Exit> {
-    let (client, bank) = (Client::connect(client)?, BankId(bank));
-    client.retire_bank(bank)?;
-    let stage = follow(&client, bank)?;
-    ensure!(stage == Removal::Retired, "bank {bank} {stage}, so it cannot be retired");
-    report(bank, stage, out)
+    let bank = BankId(bank);
+    with_client(client, move |client| {
+        client.retire_bank(bank)?;
+        let stage = follow(client, bank)?;
+        ensure!(stage == Removal::Retired, "bank {bank} {stage}, so it cannot be retired");
+        report(bank, stage, out)
+    })
 }
 
 pub fn write_off(what: WriteOff, out: Output) -> Result<Exit> {
     let mut lost = WrittenOff::default();
     let client = match what {
-        WriteOff::Bank { bank, client } => return write_off_bank(BankId(bank), client, out),
+        WriteOff::Bank { bank, client } => {
+            return with_client(client, move |client| write_off_bank(BankId(bank), client, out));
+        }
         WriteOff::Disks { disks, client } => {
             lost.disks.extend(disks);
             client
@@ -71,20 +76,24 @@ pub fn write_off(what: WriteOff, out: Output) -> Result<Exit> {
     };
     let disks = lost.disks.iter().map(DiskId::to_string);
     let names: Vec<_> = disks.chain(lost.tables.iter().map(TableId::to_string)).collect();
-    Client::connect(client)?.write_off(lost)?;
-    out.print(json!({ "written_off": names }), format_args!("Wrote off {}.", names.join(", ")))?;
-    Ok(Exit::Success)
+    with_client(client, move |client| {
+        client.write_off(lost)?;
+        out.print(
+            json!({ "written_off": names }),
+            format_args!("Wrote off {}.", names.join(", ")),
+        )?;
+        Ok(Exit::Success)
+    })
 }
 
-fn write_off_bank(bank: BankId, client: ClientOptions, out: Output) -> Result<Exit> {
-    let client = Client::connect(client)?;
+fn write_off_bank(bank: BankId, client: &Client, out: Output) -> Result<Exit> {
     // A mistyped number must not cost a healthy bank its work.
     ensure!(
         bank == BankId::FIRST || client.status()?.banks.iter().all(|live| live.id != bank),
         "bank {bank} answers, so it is not lost: run `allback retire {bank}`, or stop it first"
     );
     client.write_off_bank(bank)?;
-    report(bank, follow(&client, bank)?, out)
+    report(bank, follow(client, bank)?, out)
 }
 
 /// Waits until the removal is complete, and meanwhile says how far it is and what it may wait for.

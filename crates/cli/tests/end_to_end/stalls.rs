@@ -143,6 +143,24 @@ fn millions_of_small_results() {
 }
 
 #[test]
+#[ignore = "at scale 5 it needs 10 GB of memory and of disk"]
+fn results_and_frontier_both_at_their_limits() {
+    let watched = Watched::new(CLUSTER);
+    for n in 0..scaled(2).min(10) {
+        let results = Growth::Results(2000, 100_000);
+        done(&watched.client.submit(&format!("results-{n}"), &results).unwrap());
+    }
+    let job = watched.client.submit("endless", &Growth::Endless("x".repeat(100_000))).unwrap();
+    // Each explanation forks.
+    while job.status().unwrap().verdict.is_none() {
+        watched.client.explain(job.id()).unwrap();
+    }
+    assert!(failure(&job).contains("over the limit of 2048 MiB"));
+    watched.note("it has failed");
+    watched.expect_no_stall();
+}
+
+#[test]
 fn a_replica_that_lost_its_folder_is_sent_large_books() {
     let (watched, tasks) = (Watched::new("--banks 1 --workers 2 --slots 2"), scaled(2_000_000));
     let job = watched.client.submit("wide", &many(tasks / 5000, Growth::Waiters(5000, 1))).unwrap();
