@@ -22,6 +22,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [Removing a bank](removing-banks.md): an heir for its accounts, and a count that finds what was lost.
 - [Getting `scatter` over a million tasks a second](bank-speed.md): the allocator, and how far ahead workers are fed.
 - [A fan-out of ten million](fan-out.md): tasks that wait for long stay encoded.
+- [Stalls](stalls.md): snapshots in a forked child, work spread over entries, and a limit on the frontier.
 
 ## Tasks and tables
 
@@ -61,6 +62,8 @@ Each says what happened, what found it, and what fixed it.
 - [A chain of tables across banks was freed a round trip at a time](bugs/chain-freed-a-round-trip-at-a-time.md).
 - [Callers could not find a leader that had been a spare](bugs/followers-kept-the-leader-secret.md).
 - [A monitor halted a cluster that was restored from a backup](bugs/monitor-halted-a-restored-cluster.md).
+- [Two workers with copies of one data folder fenced each other for ever](bugs/twins.md).
+- [Every `submit --wait` ended as a fence](bugs/clients-never-said-goodbye.md).
 - [A full log disk failed a job](bugs/full-log-failed-the-job.md).
 - [One good task waited in a bank's surplus while every worker ran poor ones](bugs/good-task-starved-in-the-surplus.md).
 - [A table was lost before its repair began](bugs/lost-before-repair-began.md).
