@@ -44,7 +44,7 @@ pub fn fork(
     }
 }
 
-/// Asks for huge pages in the large parts of the heap, which makes a fork several times faster.
+/// Asks for huge pages in the large parts of the heap, which leaves a fork fewer pages to copy.
 ///
 /// It is only advice, and covers only what the allocator has mapped so far.
 pub fn prefer_huge_pages() {
