@@ -18,6 +18,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [A replica that only lost its process](resuming.md): a mark in shared memory, and a disk that is declared gone.
 - [Restoring a backup](restoring.md): why a restored cluster is another cluster.
 - [Spreading the leaders](spreading-leaders.md) over the banks' machines.
+- [Limits](limits.md): where each is enforced, and every message that a job could make too large.
 - [The replica's log](replica-log.md): our own segments, against the libraries.
 - [Removing a bank](removing-banks.md): an heir for its accounts, and a count that finds what was lost.
 - [Getting `scatter` over a million tasks a second](bank-speed.md): the allocator, and how far ahead workers are fed.
@@ -73,6 +74,8 @@ Each says what happened, what found it, and what fixed it.
 - [A bank that was rolled back could return the same credit twice](bugs/second-history.md).
 - [It could still close a job by way of a third bank](bugs/third-bank.md).
 - [It could count a task as finished that nobody had run](bugs/renumbered-deliveries.md).
+- [A new job did not start while another kept the workers busy](bugs/new-job-never-started.md).
+- [A commit or a batch that was too large was sent again for ever](bugs/refused-in-silence.md).
 - [A second job never started on a busy cluster](bugs/second-job-starved.md).
 - [A leader crashed if it was deposed just as it would send a snapshot](bugs/snapshot-from-a-deposed-leader.md).
 - [A split vote left a bank without a leader for over a second](bugs/split-vote.md).

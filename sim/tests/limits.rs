@@ -1,7 +1,7 @@
 //! Jobs that once stopped others, and a sample of drawn ones.
 
 use allback_protocol::task::Place;
-use allback_sim::{Mission, Shape, Step, World, besiege, ms, run_seeds};
+use allback_sim::{Fault, Mission, Shape, Step, World, besiege, ms, run_seeds};
 
 /// Its only workers are at the second bank, so all that they report must cross to the first.
 fn world() -> World {
@@ -33,7 +33,7 @@ fn the_errors_of_12_000_children_are_split_over_commits() {
 }
 
 #[test]
-fn the_counters_of_many_jobs_are_split_over_commits() {
+fn many_jobs_with_the_most_counters_finish_behind_a_slow_disk() {
     let mut world = World::new(Shape {
         slots: 80,
         workers: vec![None],
@@ -43,15 +43,18 @@ fn the_counters_of_many_jobs_are_split_over_commits() {
         ..Shape::default()
     });
     for _ in 0..80 {
-        let task = world.task([Step::Work(ms(500)), Step::Count { first: 0, end: 1022 }]);
+        let task = world.task([Step::Work(ms(3000)), Step::Count { first: 0, end: 1022 }]);
         world.submit(Mission::new(task));
     }
+    world.run_until(|world| world.report().runs == 80);
+    world.replicas(0).for_each(|replica| world.inject(Fault::SlowDisk(replica, ms(400))));
+    world.run_until(|world| world.report().tasks == 80);
     let report = world.settle();
     assert_eq!((report.done, report.fences), (80, 0));
 }
 
 #[test]
-fn results_full_of_references_are_split_over_batches() {
+fn results_that_are_split_over_batches_keep_their_references() {
     let mut world = world();
     let mut emit = || world.task([Step::Clone(40_000), Step::Emit { tables: 40_000, padding: 0 }]);
     let children: Vec<_> = (0..20).map(|_| Step::spawn_at(Place::Anywhere, emit())).collect();
@@ -67,8 +70,10 @@ fn no_drawn_job_breaks_a_promise_or_delays_an_honest_one() {
 }
 
 /// Whether a short job is done within 3 s, while another keeps the only slot busy for ten.
-fn is_a_new_job_served(shape: Shape, is_chain: bool) -> bool {
-    let mut world = World::new(Shape { slots: 1, keepers: 1, copies: 1, ..shape });
+fn is_a_new_job_served(is_chain: bool) -> bool {
+    let (banks, workers) = (vec![1, 1], vec![Some(1)]);
+    let mut world =
+        World::new(Shape { banks, workers, slots: 1, keepers: 1, copies: 1, ..Shape::default() });
     let (work, mut steps) = (Step::Work(ms(100)), Vec::new());
     for _ in 0..100 {
         let inner = if is_chain { std::mem::take(&mut steps) } else { Vec::new() };
@@ -85,11 +90,10 @@ fn is_a_new_job_served(shape: Shape, is_chain: bool) -> bool {
 
 #[test]
 fn a_new_job_starts_on_a_busy_cluster_whose_first_bank_has_no_workers() {
-    let shape = Shape { banks: vec![1, 1], workers: vec![Some(1)], ..Shape::default() };
-    assert!(is_a_new_job_served(shape, false));
+    assert!(is_a_new_job_served(false));
 }
 
 #[test]
 fn a_new_job_starts_though_a_chain_fills_the_only_slot() {
-    assert!(is_a_new_job_served(Shape { workers: vec![None], ..Shape::default() }, true));
+    assert!(is_a_new_job_served(true));
 }

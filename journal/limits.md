@@ -1,0 +1,62 @@
+# Limits: where each is enforced
+
+**The problem.** Three ordinary jobs stopped a whole cluster. One with 45,000 counters made a batch that the first bank refused by
+closing the link, so the channel stayed blocked through any restart. One whose 12,000 children erred at length made a commit that was
+refused in the same way. And one emitted 4 GB, since the 2 GiB limit only kept new jobs out. They had one cause: sizes were checked by
+the receiver, which could do nothing but drop the message, while the sender had no choice but to send it again.
+
+**The rule.** A limit is enforced by whoever can still say no to a person: the call, or the job's home. Everything between those two only
+splits. [`protocol::limits`](../crates/protocol/src/limits.rs) has the numbers and [docs/limits.md](../docs/limits.md) the promises.
+
+## What an audit of every message found
+
+| message | how a job could make it too large | now |
+|---|---|---|
+| commit | errors, counters, reports of many scopes, millions of finished or returned tasks, dropped tables | Errors, returned tasks and dropped tables wait for the next commit. The rest counts toward the 4 MiB at which tasks stop starting. |
+| batch | counters; a parcel of results, in which a reference grows by a share; a task's flush names | Limits on counters and flushes. Parcels are split. |
+| receipt | 1,000 requests for 100,000 references each | Beyond a page, requests are put off and asked again. |
+| page of jobs | 1,000 jobs with 270 KB of counters each | Pages are cut by bytes. |
+| answers to one reader | 200 threads that read results fill its link, which is closed; it then asks for all of them again | 16 MiB for each tick. |
+| list of cancelled scopes | millions, sent whole at each change | Sent a part at a time, round and round. |
+| an outbox | results for a home that is down, which cannot fail the job | Past the job's limit they are dropped, and a flag tells home. |
+| status | It listed 1,000 pins and did not say so. | It counts them too. |
+| events, explanations, rosters, lists of tables | They could not. | |
+
+Only the first two rows were seen to fail on a cluster. The others were found by reading.
+
+## Choices
+
+**Too many counters.** `add` returns nothing, and a job can go over the limit though no task does. We could have panicked in `add` and
+checked again at every merge. Instead a set of counters holds one name more than the limit and ignores the rest. It stays small all the
+way, and home finds it one too large. The first 16 names are still in a list, for tiny tasks, and the others in a map.
+
+**Whom a full cluster fails.** Failing whichever job emits next lets one job fail another. So past 2 GiB only jobs with over 64 KiB fail,
+and that is bounded by a limit on running jobs. One job gets an eighth of the whole, so that it cannot fill the cluster alone. The price
+is that a job with 1 GiB of results, which used to work, must now emit tables. For the same reason a task is blamed for its worker's
+million kept tables only if it got half of them.
+
+**A first try that was wrong.** A worker stopped starting tasks while 64 finished ones were being staged. Parts are staged in turns, so
+64 large ones all end late, and one job held up every other on that worker. Now only that job waits.
+
+## Cost
+
+On a quiet machine, 16 cores, six runs of each in turn:
+
+| | before | after |
+|---|---|---|
+| `uts`, million tasks a second | 91.5 (80.0 to 94.6) | 89.7 (78.5 to 96.8) |
+| `uts`, workers' CPU for a task, ns | 139 (136 to 143) | 135 (133 to 142) |
+| `scatter`, million tasks a second | 0.99 (0.94 to 1.03) | 0.99 (0.92 to 1.03) |
+
+Neither differs by more than it varies.
+
+## What the hostile job found
+
+No limit was wrong in it, but the honest job beside it [sometimes never started](bugs/new-job-never-started.md). Trying 100,000
+references also showed that a bank searched a task's tables once for each table that it passed on. It now looks once for all.
+
+## Left open
+
+- The tables that a worker must keep when a job is cancelled cannot be split over commits. Over a million of them at once would fence
+  that worker, with an event that says why.
+- Limits of the whole cluster are shared: eight full jobs that nobody deletes, or 10,000 that run, have `submit` refused for all.
