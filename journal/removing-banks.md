@@ -60,9 +60,9 @@ The simulator found the first four within minutes, and reading the fifth.
 
 ## Measurements
 
-On 8 cores of a busy 32-core machine, in a build with debug assertions, before tasks were lent. The times are rough.
+On 8 cores of a busy 32-core machine, in a build with debug assertions. The times are rough.
 
-`bench search` with 400,000 tasks of 10 ms, on 3 banks and 9 workers. In every second run, bank 1 was retired after 3 s. All answers were right.
+`bench search` with 400,000 tasks of 10 ms, on 3 banks and 9 workers. In every second run, bank 1 was retired after 3 s. All answers were right. Tasks were not lent yet.
 
 | | | | |
 |---|---|---|---|
@@ -72,10 +72,17 @@ On 8 cores of a busy 32-core machine, in a build with debug assertions, before t
 
 A write-off, with the slowest request to the first bank meanwhile. The command's first 2 s go on making sure that the bank does not answer.
 
-| tasks waiting at the first bank | `allback write-off bank` | slowest request |
-|---|---|---|
-| none | 2.0 s | 0.04 s |
-| 1 million | 2.2 s | 0.24 s |
-| 10 million, twice | 3.0 s, 3.9 s | 1.0 s, 1.9 s |
+| tasks waiting at the first bank | count | `allback write-off bank` | slowest request |
+|---|---|---|---|
+| none | in one entry | 2.0 s | 0.04 s |
+| 1 million | in one entry | 2.2 s | 0.24 s |
+| 10 million, twice | in one entry | 3.0 s, 3.9 s | 1.0 s, 1.9 s |
+| 1 million | packs in parts | 2.4 s | 0.23 s |
+| 10 million, three times | packs in parts | 3.8 s, 4.8 s, 5.3 s | 0.16 s, 0.29 s, 0.33 s |
 
-So the count is the one log entry that can hold up a leader for longer than 200 ms.
+A count in one entry held the leader up for too long. Tasks that wait are packed, and a pack never changes. So the cut now only takes a
+second reference to each pack's bytes, and later entries read them. The last two rows were taken later, with loans, on a still busier machine.
+A request there is a whole command, which starts, joins and commits.
+
+Tables and handles are still counted in one entry, the first bank writes off all losses in one, and a retiring bank, which has no workers by then,
+hands over all its accounts in one. We did not measure these with millions of tables, and expect them to take longer than 200 ms then.

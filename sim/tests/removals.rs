@@ -100,6 +100,44 @@ fn a_bank_is_lost_at_any_moment_of_its_hand_over() {
     }
 }
 
+#[test]
+fn tasks_that_wait_in_packs_are_counted_too() {
+    let mut world = one_worker_at_each_of(2);
+    world.inject(Fault::Destroy(1));
+    world.run(ms(1000));
+    let children: Vec<_> =
+        (0..40_000).map(|_| Step::spawn(world.task([Step::Work(ms(1))]))).collect();
+    let root = world.task(children);
+    world.submit(Mission::new(root));
+    world.run_until(|world| world.report().runs > 100);
+    world.inject(Fault::WriteOff(1));
+    assert_eq!(world.settle().done, 1);
+}
+
+/// The task's share of its job is home, so only the scope misses anything.
+#[test]
+fn a_job_fails_if_a_result_was_lost_on_its_way_to_a_scope() {
+    // With some of these keys, the scope is at bank 2 and its member at bank 1.
+    for key in 0..16 {
+        let mut world = start(3, Shape { note_units: u32::MAX, ..Shape::default() });
+        let member = world.task([Step::Work(ms(500)), Step::Emit { tables: 0, padding: 0 }]);
+        let then = world.task([]);
+        let member = Step::spawn_at(Place::Away(key), member);
+        let opener = world.task([Step::Work(ms(300)), Step::scope(then, 1), member]);
+        let root = world.task([Step::spawn_at(Place::Away(!key), opener)]);
+        world.submit(Mission::new(root));
+        world.run_until(|world| world.report().runs == 3);
+        world.run(ms(200));
+        for from in world.replicas(1) {
+            world.replicas(2).for_each(|to| world.inject(Fault::Cut(from, to)));
+        }
+        world.run(ms(1000));
+        world.inject(Fault::Destroy(1));
+        world.inject(Fault::WriteOff(1));
+        world.settle();
+    }
+}
+
 /// No share of the table is left, so the count cannot find it. Yet a live worker refers to it.
 #[test]
 fn a_borrowed_table_outlasts_the_bank_that_had_all_of_its_credit() {

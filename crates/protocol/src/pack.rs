@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::marker::PhantomData;
 
+use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -12,9 +13,19 @@ use crate::codec;
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Pack<T> {
     len: usize,
-    #[serde(with = "serde_bytes")]
-    bytes: Box<[u8]>,
+    bytes: Bytes,
     of: PhantomData<T>,
+}
+
+/// What a pack held when this was taken. It shares the pack's bytes, and can only be looked at.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct View<T>(Pack<T>);
+
+impl<T: Serialize + DeserializeOwned> View<T> {
+    /// Shows `visit` each value.
+    pub fn visit(&self, visit: impl FnMut(&T)) {
+        self.0.visit(visit);
+    }
 }
 
 impl<T> Pack<T> {
@@ -26,6 +37,11 @@ impl<T> Pack<T> {
     /// Whether it holds none.
     pub fn is_empty(&self) -> bool {
         self.len == 0
+    }
+
+    /// Keeps its values in sight, whatever becomes of them.
+    pub fn view(&self) -> View<T> {
+        View(Pack { len: self.len, bytes: self.bytes.clone(), of: PhantomData })
     }
 }
 
@@ -40,7 +56,7 @@ impl<T: Serialize + DeserializeOwned> Pack<T> {
                 break;
             }
         }
-        Pack { len, bytes: bytes.into(), of: PhantomData }
+        Pack { len, bytes: bytes.into_boxed_slice().into(), of: PhantomData }
     }
 
     /// Gives the values back.
@@ -94,6 +110,14 @@ impl<T> Pile<T> {
 
     pub fn is_empty(&self) -> bool {
         self.len() == 0
+    }
+
+    pub fn loose(&self) -> impl Iterator<Item = &T> {
+        self.loose.iter()
+    }
+
+    pub fn packs(&self) -> &[Pack<T>] {
+        &self.packs
     }
 
     /// Lets go of nearly all the memory of a pile that is empty.

@@ -156,6 +156,16 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
         self.jobs.values().flat_map(Levels::values).for_each(|level| level.visit(&mut visit));
     }
 
+    /// The tasks that are not packed.
+    pub fn loose(&self) -> impl Iterator<Item = &T> {
+        self.jobs.values().flat_map(Levels::values).flat_map(Pile::loose)
+    }
+
+    /// The others, which are slow to read.
+    pub fn packs(&self) -> impl Iterator<Item = &Pack<T>> {
+        self.jobs.values().flat_map(Levels::values).flat_map(Pile::packs)
+    }
+
     /// How many tasks wait.
     pub fn len(&self) -> usize {
         self.len

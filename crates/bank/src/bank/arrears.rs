@@ -83,11 +83,19 @@ impl Arrears {
         self.chores.len() + self.closing.len() + self.closing_tables.len()
     }
 
+    pub fn broods(&self) -> impl Iterator<Item = &Brood> {
+        self.chores.iter().flatten().filter_map(|chore| match chore {
+            Chore::Discard(brood) => Some(brood),
+            _ => None,
+        })
+    }
+
+    /// Shows `visit` the shares that are not in its [broods](Arrears::broods).
     pub fn visit_shares(&self, mut visit: impl FnMut(&Share)) {
         for chore in self.chores.iter().flatten() {
             match chore {
                 Chore::Send(parcel) | Chore::Undo(parcel) => parcel.shares().for_each(&mut visit),
-                Chore::Discard(brood) => brood.tasks.visit(|it| it.shares().for_each(&mut visit)),
+                Chore::Discard(_) => {}
                 Chore::GiveBack(shares) => shares.iter().for_each(&mut visit),
             }
         }
@@ -107,6 +115,7 @@ impl Bank {
         !self.backlog.is_empty()
             || self.arrears.len() > 0
             || self.matching.has_displaced()
+            || self.removals.is_counting()
             || !self.unswept.is_empty()
     }
 

@@ -4,6 +4,7 @@ use std::iter::once;
 
 use allback_credit::{Credit, Share};
 use allback_protocol::message::Lane;
+use allback_protocol::pack::Pack;
 use allback_protocol::status::Event;
 use allback_protocol::{BankId, ScopeId, TableId, WorkerId};
 
@@ -12,6 +13,7 @@ use super::channel::Item;
 use super::events::Stamp;
 use super::identities::Staged;
 use super::parcel::Parcel;
+use super::task::Task;
 
 /// Where in a bank a piece of credit is.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -96,7 +98,13 @@ impl Bank {
         received: impl Fn(BankId, Lane) -> u64,
         mut visit: impl FnMut(Credit, Spot<'a>, Stamp),
     ) {
-        self.visit_own_credit(&mut visit);
+        self.visit_unpacked_credit(&mut visit);
+        for (pack, spot) in self.packs() {
+            pack.visit(|task| {
+                let since = if spot == Spot::Queued { task.since } else { Stamp::default() };
+                task.shares().for_each(|share| visit(share.credit(), spot, since));
+            });
+        }
         for (bank, item) in self.in_transit(received) {
             let credit = item.credit_held().into_iter();
             credit.for_each(|sum| visit(sum, Spot::InTransit(bank), Stamp::default()));
@@ -117,8 +125,22 @@ impl Bank {
         sent.chain(self.channels.parked())
     }
 
-    /// The same as [`Bank::visit_credit`], without what is in channels. A census rests on this.
-    pub(super) fn visit_own_credit<'a>(&'a self, mut visit: impl FnMut(Credit, Spot<'a>, Stamp)) {
+    /// Every pack of tasks here, with where it is.
+    pub(super) fn packs(&self) -> impl Iterator<Item = (&Pack<Task>, Spot<'_>)> {
+        let staged = self.identities.live.iter().flat_map(|(&id, identity)| {
+            let broods = identity.staged.values().flat_map(|staged| &staged.children);
+            broods.map(move |brood| (&brood.tasks, Spot::Staged(id)))
+        });
+        let queued = self.matching.queues().chain([&self.surplus]).flat_map(|it| it.packs());
+        let broods = self.backlog.iter().chain(self.arrears.broods()).map(|brood| &brood.tasks);
+        staged.chain(queued.chain(broods).map(|pack| (pack, Spot::Queued)))
+    }
+
+    /// The same as [`Bank::visit_credit`], without packs and channels. A census rests on this.
+    pub(super) fn visit_unpacked_credit<'a>(
+        &'a self,
+        mut visit: impl FnMut(Credit, Spot<'a>, Stamp),
+    ) {
         let unknown = Stamp::default();
         let mut all = |shares: &mut dyn Iterator<Item = &Share>, spot, since| {
             shares.for_each(|share| visit(share.credit(), spot, since));
@@ -128,10 +150,7 @@ impl Bank {
                 .tasks
                 .values()
                 .for_each(|task| all(&mut task.shares(), Spot::Task(id), task.since));
-            for Staged { children, parcels } in identity.staged.values() {
-                for brood in children {
-                    brood.tasks.visit(|task| all(&mut task.shares(), Spot::Staged(id), unknown));
-                }
+            for Staged { parcels, .. } in identity.staged.values() {
                 all(&mut parcels.iter().flat_map(Parcel::shares), Spot::Staged(id), unknown);
             }
             for (share, since) in identity.handles.values() {
@@ -141,10 +160,7 @@ impl Bank {
             all(&mut fetched.map(|(share, _)| share), Spot::Handle(id), unknown);
         }
         for tasks in self.matching.queues().chain([&self.surplus]) {
-            tasks.visit(|task| all(&mut task.shares(), Spot::Queued, task.since));
-        }
-        for brood in &self.backlog {
-            brood.tasks.visit(|task| all(&mut task.shares(), Spot::Queued, task.since));
+            tasks.loose().for_each(|task| all(&mut task.shares(), Spot::Queued, task.since));
         }
         self.arrears.visit_shares(|share| all(&mut once(share), Spot::Queued, unknown));
         all(&mut self.opening.shares(), Spot::Queued, unknown);

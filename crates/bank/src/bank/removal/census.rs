@@ -13,11 +13,13 @@ use allback_credit::{Loss, Recount, Surplus};
 use allback_protocol::BankId;
 use allback_protocol::membership::Removal;
 use allback_protocol::message::Lane;
+use allback_protocol::pack::View;
 use allback_protocol::status::{EventKind, Verdict};
 use serde::{Deserialize, Serialize};
 
 use super::Notice;
 use crate::bank::channel::Item;
+use crate::bank::task::Task;
 use crate::{Bank, Halt};
 
 /// How many books one notice counts, so that it fits in a batch.
@@ -29,6 +31,8 @@ pub(super) struct Census {
     number: usize,
     /// This bank's own count, until it is complete.
     own: Recount,
+    /// The packed tasks that it had at the cut. They may be millions, so they are read a few at a time.
+    unread: Vec<View<Task>>,
     /// The lanes whose items were on their way at the cut, and are still to be counted.
     awaited: BTreeSet<(BankId, Lane)>,
     /// At the first bank: the sum of the counts so far, and whose are complete.
@@ -36,11 +40,17 @@ pub(super) struct Census {
     reported: BTreeSet<BankId>,
 }
 
+impl Census {
+    pub fn has_unread(&self) -> bool {
+        !self.unread.is_empty()
+    }
+}
+
 impl Bank {
     pub(super) fn begin_census(&mut self) {
         let mut own = Recount::default();
         self.ledger.credit_out().for_each(|credit| own.count_out(credit));
-        self.visit_own_credit(|credit, _, _| own.count_held(credit));
+        self.visit_unpacked_credit(|credit, _, _| own.count_held(credit));
         self.channels.parked().for_each(|(_, item)| count(&mut own, &item));
 
         let membership = self.directory.membership();
@@ -49,9 +59,26 @@ impl Bank {
             self.channels.push_in_both_lanes(bank, &counted);
         }
         let (awaited, (total, reported)) = (self.incoming_lanes().collect(), Default::default());
-        self.removals.census = Some(Census { number, own, awaited, total, reported });
+        let unread = self.packs().map(|(pack, _)| pack.view()).collect();
+        self.removals.census = Some(Census { number, own, unread, awaited, total, reported });
         self.report_if_complete();
         self.identities.abandon_errands();
+    }
+
+    pub(super) fn count_packs(&mut self) {
+        let mut allowance = self.allowance();
+        let Some(census) = self.removals.census.as_mut().filter(|it| it.has_unread()) else {
+            return;
+        };
+        while !allowance.is_spent()
+            && let Some(pack) = census.unread.pop()
+        {
+            pack.visit(|task| {
+                allowance.spend(1, task.payload.len());
+                task.shares().for_each(|share| census.own.count_held(share.credit()));
+            });
+        }
+        self.report_if_complete();
     }
 
     /// Counts an item that has just arrived, if its sender had not counted it.
@@ -70,7 +97,8 @@ impl Bank {
     }
 
     fn report_if_complete(&mut self) {
-        let Some(census) = self.removals.census.as_mut().filter(|it| it.awaited.is_empty()) else {
+        let is_complete = |it: &&mut Census| it.awaited.is_empty() && !it.has_unread();
+        let Some(census) = self.removals.census.as_mut().filter(is_complete) else {
             return;
         };
         let (number, parts) =

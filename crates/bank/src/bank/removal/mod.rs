@@ -58,6 +58,13 @@ pub(super) enum Notice {
     Cancelled { home: BankId, scopes: Vec<AccountId> },
 }
 
+impl Removals {
+    /// Whether a census has tasks left to read.
+    pub fn is_counting(&self) -> bool {
+        self.census.as_ref().is_some_and(Census::has_unread)
+    }
+}
+
 impl Notice {
     pub fn credit_held(&self) -> Vec<Credit> {
         match self {
@@ -110,6 +117,7 @@ impl Bank {
         for order in std::mem::take(&mut self.removals.orders) {
             self.obey(order);
         }
+        self.count_packs();
         self.conclude_census();
         self.direct_retirements();
         self.forward_parked();
