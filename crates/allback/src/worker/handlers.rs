@@ -24,7 +24,7 @@ pub(super) struct Handlers {
     shapes: Vec<(&'static str, String)>,
 }
 
-struct Handler {
+pub(super) struct Handler {
     name: &'static str,
     run: Box<Run>,
 }
@@ -87,16 +87,23 @@ impl Handlers {
     }
 
     /// Runs a task. An error names it, and says what went wrong.
+    ///
+    /// A task is mostly of the same type as the `last` one, which saves looking that up.
     #[inline(always)] // Part of every tiny task.
-    pub fn run(
-        &self,
+    pub fn run<'a>(
+        &'a self,
         kind: Kind,
+        last: &mut Option<(Kind, &'a Handler)>,
         payload: &[u8],
         tables: &mut Handles,
         cx: &mut Context,
     ) -> Result<(), String> {
-        let Some(Handler { name, run }) = self.by_kind.get(&kind) else {
-            return self.run_continuation(kind, payload, tables, cx);
+        let Handler { name, run } = match *last {
+            Some((same, handler)) if same == kind => handler,
+            _ => match self.by_kind.get(&kind) {
+                Some(handler) => last.insert((kind, handler)).1,
+                None => return self.run_continuation(kind, payload, tables, cx),
+            },
         };
         cx.name = name;
         blame(cx, |cx| run(payload, tables, cx))
@@ -119,7 +126,8 @@ impl Handlers {
             codec::decode(payload).map_err(|error| error.to_string())?;
         let of_results = tables.drain(continuation.task.tables.min(tables.len())..);
         cx.gathered = Some(Gathered::new(&continuation, of_results));
-        let result = self.run(kind.without_results(), continuation.task.payload, tables, cx);
+        let result =
+            self.run(kind.without_results(), &mut None, continuation.task.payload, tables, cx);
         cx.gathered = None;
         result
     }

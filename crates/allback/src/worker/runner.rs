@@ -98,9 +98,9 @@ impl Runner {
         mut tables: Handles,
         cx: &mut Context,
     ) -> Result<(), String> {
-        let (handlers, burst) = (&*self.handlers, &*self.burst);
+        let (handlers, burst, mut last) = (&*self.handlers, &*self.burst, None);
         loop {
-            handlers.run(cx.label.kind, payload, &mut tables, cx)?;
+            handlers.run(cx.label.kind, &mut last, payload, &mut tables, cx)?;
             if !tables.is_empty() {
                 tables.clear();
             }

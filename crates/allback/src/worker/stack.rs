@@ -21,10 +21,8 @@ pub(super) struct Stack {
 pub(super) struct Packed {
     pub kind: Kind,
     pub depth: u32,
-    /// Where its payload is.
-    start: u32,
-    end: u32,
-    /// How many of the tables are its own.
+    /// How many of the payloads' bytes, and of the tables, are its own. They are in the children's order.
+    bytes: u32,
     tables: u32,
 }
 
@@ -49,7 +47,7 @@ impl Stack {
     #[inline]
     pub fn top(&self) -> Option<(Packed, &[u8], &[Handle])> {
         let top = *self.children.last()?;
-        let payload = &self.payloads[top.start as usize..top.end as usize];
+        let payload = &self.payloads[self.payloads.len() - top.bytes as usize..];
         Some((top, payload, &self.tables[self.tables.len() - top.tables as usize..]))
     }
 
@@ -73,8 +71,8 @@ impl Stack {
             }
             self.tables.extend(handles.drain(..));
         }
-        let end = self.payloads.len() as u32;
-        self.children.push(Packed { kind, depth, start: start as u32, end, tables });
+        let bytes = (self.payloads.len() - start) as u32;
+        self.children.push(Packed { kind, depth, bytes, tables });
         Ok(())
     }
 
@@ -82,7 +80,7 @@ impl Stack {
     #[inline]
     pub fn pop(&mut self) {
         let Some(top) = self.children.pop() else { return };
-        self.payloads.truncate(top.start as usize);
+        self.payloads.truncate(self.payloads.len() - top.bytes as usize);
         if top.tables > 0 {
             self.tables.truncate(self.tables.len() - top.tables as usize);
         }
@@ -91,11 +89,7 @@ impl Stack {
     /// Moves all of `later` onto this.
     #[inline]
     pub fn append(&mut self, later: &mut Stack) {
-        let base = self.payloads.len() as u32;
-        let moved =
-            |child: &Packed| Packed { start: base + child.start, end: base + child.end, ..*child };
-        self.children.extend(later.children.iter().map(moved));
-        later.children.clear();
+        self.children.append(&mut later.children);
         self.payloads.append(&mut later.payloads);
         if !later.tables.is_empty() {
             self.tables.append(&mut later.tables);
@@ -106,14 +100,14 @@ impl Stack {
     ///
     /// The payloads are only read, and stay until [`Stack::clear`]: one may be in use.
     pub fn unpack(&mut self, ancestor: Label, calls: &mut Vec<Call>) {
-        let mut handles = self.tables.drain(..);
-        calls.extend(self.children.drain(..).map(|Packed { kind, depth, start, end, tables }| {
-            Call {
-                label: Label { kind, depth, ..ancestor },
-                place: Place::Anywhere,
-                tables: handles.by_ref().take(tables as usize).collect(),
-                payload: Payload::from_slice(&self.payloads[start as usize..end as usize]),
-            }
+        let (mut handles, mut payloads) = (self.tables.drain(..), &self.payloads[..]);
+        calls.extend(self.children.drain(..).map(|Packed { kind, depth, bytes, tables }| Call {
+            label: Label { kind, depth, ..ancestor },
+            place: Place::Anywhere,
+            tables: handles.by_ref().take(tables as usize).collect(),
+            payload: Payload::from_slice(
+                payloads.split_off(..bytes as usize).expect("it was pushed"),
+            ),
         }));
     }
 
