@@ -6,7 +6,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use allback::status::EventKind;
-use allback::{Client, Context, Task, TaskError, Worker};
+use allback::{Client, Context, Place, Task, TaskError, Worker};
 use serde::{Deserialize, Serialize};
 
 use crate::harness::*;
@@ -28,6 +28,8 @@ enum Poison {
         depth: u32,
         random: u64,
     },
+    /// Ends a chain whose every step is on another worker, and may only be on loan there.
+    Afar(u32),
     /// Aborts until it has left this many files in the folder.
     Times(usize, PathBuf),
     /// Finishes, and leaves a thread behind that aborts.
@@ -57,6 +59,8 @@ impl Task for Poison {
             Poison::Buried { depth, .. } => {
                 cx.spawn(&Poison::Buried { depth: depth - 1, random: fastrand::u64(..) })?
             }
+            Poison::Afar(0) => std::process::abort(),
+            Poison::Afar(hops) => cx.spawn_at(Place::Away(hops.into()), &Poison::Afar(hops - 1))?,
             Poison::Times(times, folder) if fs::read_dir(&folder)?.count() < times => {
                 fs::write(folder.join(std::process::id().to_string()), "")?;
                 std::process::abort();
@@ -120,6 +124,16 @@ fn each_way_of_crashing_fails_its_job_by_name_after_three_crashes() {
         assert_eq!(done(&bystander).counters["tasks"], 255);
         assert_eq!(crashes(&client), 3 * n, "{poison:?}");
     }
+}
+
+#[test]
+fn a_task_that_crashes_workers_which_it_was_lent_to_fails_its_job_too() {
+    let turn = Turn::take();
+    let (_up, client) = cluster(&turn, "--banks 2 --workers 6 --slots 4");
+    done(&client.submit("warm-up", &Do::tree(7, 5)).unwrap());
+    let reason = failure(&client.submit("afar", &Poison::Afar(20)).unwrap());
+    assert!(reason.contains("task `poison` at depth 20"), "{reason}");
+    assert!(crashes(&client) <= 4, "{} crashes", crashes(&client));
 }
 
 #[test]
