@@ -85,7 +85,18 @@ fn descend(cx: &Context) -> usize {
 fn worker_program() {
     // SAFETY: prctl touches no memory. Core dumps would be slow, and fill the disk.
     unsafe { libc::prctl(libc::PR_SET_DUMPABLE, 0) };
+    // A thread of the program itself, which aborts when a test asks.
+    thread::spawn(|| {
+        while fs::remove_file(abort_request(std::process::id())).is_err() {
+            thread::sleep(Duration::from_millis(20));
+        }
+        std::process::abort()
+    });
     tasks::work(Worker::new().task::<Poison>().task::<Do>());
+}
+
+fn abort_request(pid: u32) -> PathBuf {
+    PathBuf::from(format!("{}/abort-{pid}", env!("CARGO_TARGET_TMPDIR")))
 }
 
 fn cluster(turn: &Turn, flags: &str) -> (Up, Client) {
@@ -151,7 +162,7 @@ fn two_crashes_are_forgiven_and_a_suspect_does_not_wait_for_a_long_task_while_a_
 }
 
 #[test]
-fn an_innocent_task_is_not_blamed_for_signals_from_outside_or_for_threads_left_by_others() {
+fn an_innocent_task_is_not_blamed_for_signals_from_outside_or_for_threads_not_its_own() {
     let turn = Turn::take();
     let (up, client) = cluster(&turn, "--banks 1 --workers 1 --slots 2");
     let gate = Gate::new(&turn, "gate");
@@ -174,9 +185,14 @@ fn an_innocent_task_is_not_blamed_for_signals_from_outside_or_for_threads_left_b
     done(&client.submit("bomb", &Poison::TimeBomb).unwrap());
     eventually("the thread aborts", || is_gone(pid));
     [libc::SIGKILL, libc::SIGSEGV, libc::SIGKILL, libc::SIGABRT].into_iter().for_each(kill);
+    for _ in 0..3 {
+        let pid = at_the_gate();
+        fs::write(abort_request(pid), "").unwrap();
+        eventually("the program's own thread aborts", || is_gone(pid));
+    }
     at_the_gate();
     gate.open();
     done(&innocent);
-    assert_eq!(crashes(&client), 1);
+    assert_eq!(crashes(&client), 4);
     assert!(up.run("events").stdout.contains("its process crashed: an abort"));
 }

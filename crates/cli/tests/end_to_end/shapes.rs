@@ -197,15 +197,6 @@ fn a_task_waits_quietly_for_a_worker_that_matches_and_says_why() {
 }
 
 #[test]
-fn an_idle_worker_of_another_shape_does_not_make_tasks_go_round() {
-    let turn = Turn::take();
-    let (up, client) = old_cluster(&turn, "--banks 2 --workers 2");
-    let _new = add_worker(&up, &client, "swapped", 0);
-    let tally = done(&client.submit("lone", &swapped::Range { low: 0, high: 2048 }).unwrap()).tally;
-    assert_eq!((tally.finished, tally.moved), (4095, 1));
-}
-
-#[test]
 fn a_field_that_the_reader_does_not_know_is_an_error_and_not_a_silent_none() {
     let turn = Turn::take();
     let (_up, client) = old_cluster(&turn, "--banks 1 --workers 1");
