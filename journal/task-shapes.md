@@ -22,12 +22,23 @@ With 32 bits, an upgrade of a program with 100 types has 100 × 100 chances in 2
 million, for a wrong answer. With 64 it costs 3 more bytes for each logged task. 16 of the bits depend on the name alone, so that
 a bank can name a waiting task after the last worker of its shape has gone. That leaves 2⁻⁴⁷ for two shapes of one name.
 
+## What it costs a tiny task
+
+A kind used to be a constant. Now each thread remembers that of the type it spawned last. We guessed that this was free, and a first
+comparison on 32 cores was too noisy to disagree. On three cores, `uts --tree T1L` showed a loss of 5%. Two changes won it back, and were
+measured only together: a packed child keeps its payload's length and not its two ends, and a burst remembers its last handler.
+
+| Millions of tasks a second, in turns on an idle machine | before | after | runs of each |
+|---|---|---|---|
+| As first written | 26.6 (26.1 to 27.0) | 25.3 (24.6 to 25.5) | 7 |
+| With the two changes | 26.6 (26.2 to 27.2) | 26.9 (26.6 to 27.3) | 5 |
+
 ## Where an unmatched task waits
 
 A worker that hands such a task back is simplest, but it is idle and hungry, so it would be sent the task again at once. Instead the
 surplus holds only kinds that all of a bank's workers know, and the rest wait by kind. A cluster of like workers pays one look-up
 for each placed task. Two more loops had to be cut: an idle worker or bank of another version made busy workers shed tasks
-that only they could take back, and shelves, which do not say of what types their tasks are, did the same. Mixing by shelves
+that only they could take back, and shelves, which do not say of what types their tasks are, did the same. The first took a simulated job from 65 log entries to 273. Mixing by shelves
 is simply off while workers differ.
 
 A type that no worker knows used to fail its job. It now waits as well, since a bank cannot tell a misspelling from an upgrade
