@@ -18,9 +18,9 @@ pub(crate) fn raise(error: Error) -> PyErr {
     match error {
         Error::Fenced => Fenced::new_err(text),
         Error::Cancelled => Cancelled::new_err(text),
-        Error::Table(StoreError::TablesFull { .. } | StoreError::NoSpool(_)) => {
-            TablesFull::new_err(text)
-        }
+        Error::Table(
+            StoreError::TablesFull { .. } | StoreError::NoCache { .. } | StoreError::NoSpool(_),
+        ) => TablesFull::new_err(text),
         Error::Refused(Refusal::NoSuchJob | Refusal::NoSuchTable) => NotFound::new_err(text),
         Error::Refused(_) => Refused::new_err(text),
         Error::Table(StoreError::Stalled { .. })

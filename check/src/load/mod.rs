@@ -46,7 +46,11 @@ fn is_expected(error: &allback::Error) -> bool {
         error,
         Error::Fenced
             | Error::Cancelled
-            | Error::Table(StoreError::TablesFull { .. } | StoreError::Stalled { .. })
+            | Error::Table(
+                StoreError::TablesFull { .. }
+                    | StoreError::NoCache { .. }
+                    | StoreError::Stalled { .. }
+            )
             | Error::Refused(Refusal::OverLimit(allback::Limit::AllJobs))
     )
 }

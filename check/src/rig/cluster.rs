@@ -249,7 +249,10 @@ impl Cluster {
         for bank in 0..banks {
             let (first, peers) = (self.nodes.len(), seats(self.nodes.len()));
             for i in 0..replicas + spares {
-                let place = format!("--dir DIR --listen ADDRESS --domain NAME --bank {bank}");
+                // Some share a cache and some do not, or no table would have to cross a cut.
+                let cache = format!("--cache-name m{}", (usize::from(bank) * workers + i) / 2);
+                let place =
+                    format!("--dir DIR --listen ADDRESS --domain NAME --bank {bank} {cache}");
                 let peers = if i < replicas { String::new() } else { format!("--peers {peers}") };
                 let line = format!("allback bank {place} {join} {peers}");
                 self.add(format!("bank-{bank}-{i}"), Role::Replica, bank, &line)?;

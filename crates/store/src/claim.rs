@@ -69,7 +69,10 @@ pub(crate) async fn get(node: Arc<Node>, wanted: Wanted) -> Result<Arc<Cached>, 
         if let Some(began) = in_hand.since {
             in_line.get_or_insert_with(|| node.cache.line_up(began));
         }
-        if shortage.is_behind && in_line.is_some() {
+        if shortage.is_hopeless {
+            node.cache.check_sure_fit(in_hand.bytes + wanted.len())?;
+            return Err(StoreError::NoCache { table, reason: shortage.reason });
+        } else if shortage.is_behind && in_line.is_some() {
             return Err(StoreError::TablesFull { table, reason: shortage.reason });
         } else if shortage.is_filling && in_line.is_some() {
             *since = Instant::now();

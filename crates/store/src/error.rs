@@ -52,6 +52,15 @@ pub enum StoreError {
         /// Where it would put that.
         folder: PathBuf,
     },
+    /// The table does not fit in this machine's memory now, and its disk is full or failing. Another
+    /// machine may do better.
+    #[error("no room for table {table} on this machine: {reason}")]
+    NoCache {
+        /// The table that was to be read.
+        table: TableId,
+        /// What is wrong with the disk.
+        reason: String,
+    },
     /// A partial read asked for bytes that the table does not have.
     #[error("bytes {}..{} are not within table {table}, which has {len}", range.start, range.end)]
     OutOfRange {

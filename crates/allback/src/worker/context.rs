@@ -359,12 +359,12 @@ impl Context {
     /// Remembers a failure that must not count toward failing the job.
     #[inline]
     pub(super) fn watch<T>(&mut self, result: Result<T, Error>) -> Result<T, Error> {
-        use StoreError::{NoSpool, Stalled, TablesFull};
+        use StoreError::{NoCache, NoSpool, Stalled, TablesFull};
         match result {
             Err(
                 Error::Fenced
                 | Error::Cancelled
-                | Error::Table(TablesFull { .. } | Stalled { .. } | NoSpool(_)),
+                | Error::Table(TablesFull { .. } | Stalled { .. } | NoCache { .. } | NoSpool(_)),
             ) => self.was_hindered = true,
             Err(Error::Refused(Refusal::OverLimit(Limit::KeptTables))) => {
                 self.was_hindered |= !self.spending.has_hoarded()

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use super::files::{self, Backing, OnDisk};
+use super::files::{self, Aside, Backing, OnDisk};
 use super::machine::{Piece, Room};
 use crate::blocking::blocking;
 use crate::manifest::{CHUNK_BYTES, Manifest};
@@ -38,7 +38,7 @@ pub(crate) struct Filler {
     copy: Arc<Cached>,
     progress: watch::Sender<Progress>,
     /// For a copy on disk.
-    writer: Option<Arc<File>>,
+    writer: Option<Arc<Aside<File>>>,
 }
 
 /// Why a copy will never be whole.
@@ -175,7 +175,7 @@ impl Filler {
         let (sender, progress) = watch::channel(Progress::default());
         let (manifest, whole) = Default::default();
         let copy = Arc::new(Cached { piece, backing, manifest, progress, whole, charge });
-        Filler { copy, progress: sender, writer: writer.map(Arc::new) }
+        Filler { copy, progress: sender, writer: writer.map(|file| Arc::new(Aside::new(file))) }
     }
 
     pub fn copy(&self) -> &Arc<Cached> {
@@ -219,7 +219,8 @@ impl Filler {
 
     /// Lets readers have it.
     pub async fn finish(&mut self) -> io::Result<()> {
-        if self.writer.take().is_some() {
+        if let Some(writer) = self.writer.take() {
+            drop(writer);
             let (copy, first, (manifest, digest)) =
                 (self.copy.clone(), self.first_chunk(), self.contents());
             // It is read once more, from the disk itself if it is larger than memory.

@@ -10,7 +10,7 @@
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind};
-use std::mem::ManuallyDrop;
+use std::ops::Deref;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
@@ -31,8 +31,12 @@ pub(super) enum Backing {
     Disk(OnDisk),
 }
 
-/// Letting go of a file can take as long as its disk likes, so a thread of its own does that.
-pub(super) struct OnDisk(ManuallyDrop<(Explained, MmapRaw, File)>);
+pub(super) struct OnDisk(Aside<(Explained, MmapRaw, File)>);
+
+/// Is dropped on a thread of its own, since letting go of a file takes as long as its disk likes.
+pub(super) struct Aside<T: Send + 'static> {
+    value: Option<T>,
+}
 
 /// The folder for copies that do not fit in memory.
 #[derive(Clone)]
@@ -107,7 +111,7 @@ impl Backing {
 impl OnDisk {
     fn map(file: File) -> io::Result<OnDisk> {
         let memory = MmapOptions::new().map_raw_read_only(&file)?;
-        Ok(OnDisk(ManuallyDrop::new((Explained::new(&memory), memory, file))))
+        Ok(OnDisk(Aside::new((Explained::new(&memory), memory, file))))
     }
 
     fn file(&self) -> &File {
@@ -123,13 +127,13 @@ impl OnDisk {
 
     /// Guards a file whose writer has been closed, and checks that it holds what was written.
     pub fn guard(&self, manifest: &Manifest, first: usize, digest: Digest) -> io::Result<()> {
-        // A child process that is being started may have the writer open for a moment.
+        // The writer takes a moment to close, above all while a child process is being started.
         let is_held_up = || {
             let is_held_up = os::take_lease(self.file()).is_err();
-            std::thread::sleep(Duration::from_millis(if is_held_up { 10 } else { 0 }));
+            std::thread::sleep(Duration::from_millis(if is_held_up { 2 } else { 0 }));
             is_held_up
         };
-        if (0..100).all(|_| is_held_up()) {
+        if (0..1000).all(|_| is_held_up()) {
             return Err(damaged());
         }
         stamp(self.file(), digest)?;
@@ -150,11 +154,24 @@ impl OnDisk {
     }
 }
 
-impl Drop for OnDisk {
+impl<T: Send> Aside<T> {
+    pub fn new(value: T) -> Self {
+        Aside { value: Some(value) }
+    }
+}
+
+impl<T: Send> Deref for Aside<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        self.value.as_ref().expect("it is taken only when this is dropped")
+    }
+}
+
+impl<T: Send> Drop for Aside<T> {
     fn drop(&mut self) {
-        // SAFETY: it is not used again.
-        let parts = unsafe { ManuallyDrop::take(&mut self.0) };
-        let _ = std::thread::Builder::new().name("table-close".into()).spawn(|| drop(parts));
+        let value = self.value.take();
+        let _ = std::thread::Builder::new().name("table-close".into()).spawn(|| drop(value));
     }
 }
 

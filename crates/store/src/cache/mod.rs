@@ -53,6 +53,8 @@ use crate::{Options, Role, StoreError};
 pub(crate) struct Cache {
     budget: Budget,
     overflow: Overflow,
+    /// Each call that is making a file there has a clone.
+    making: Arc<()>,
     as_files: bool,
     /// What tells this cache from others of the same cluster. A client shares with nobody.
     name: Option<String>,
@@ -74,9 +76,17 @@ struct Own {
     rooms: Vec<(Weak<Room>, Stage)>,
     /// When each reader began that holds a table and waits for room for another.
     waiters: Vec<Weak<Uptime>>,
-    /// What was last wrong with the disk, and until when it is left alone.
-    disk_trouble: Option<(String, Uptime)>,
+    disk_trouble: Option<Trouble>,
     seen: Seen,
+}
+
+/// What was last wrong with the disk.
+#[derive(Clone)]
+struct Trouble {
+    reason: String,
+    is_full: bool,
+    /// Until when the disk is left alone.
+    until: Uptime,
 }
 
 /// Each with when it was last used.
@@ -120,6 +130,8 @@ pub(crate) struct Shortage {
     pub is_behind: bool,
     /// Whether somebody is fetching, who will soon either use its tables or give them up.
     pub is_filling: bool,
+    /// Whether the disk is at fault, so that waiting for other readers would not help.
+    pub is_hopeless: bool,
 }
 
 /// A reader's place in the line for room.
@@ -163,6 +175,7 @@ impl Cache {
         Ok(Cache {
             budget: Budget { memory: options.memory_budget, disk },
             overflow,
+            making: Arc::default(),
             as_files: options.as_files,
             name: (role == Role::Disk).then(|| options.cache_name.clone().unwrap_or_default()),
             index: OnceLock::new(),
@@ -300,7 +313,10 @@ impl Cache {
             return Claim::Wait(copy);
         }
         let (now, trouble) = (uptime(), self.own.lock().disk_trouble.clone());
-        let trouble = trouble.filter(|(_, until)| now < *until).map(|(reason, _)| reason);
+        // Each further call to a disk that hangs would take one more thread for good.
+        let still_hangs =
+            |trouble: &Trouble| !trouble.is_full && Arc::strong_count(&self.making) > 1;
+        let trouble = trouble.filter(|trouble| now < trouble.until || still_hangs(trouble));
         let decision = self.update(|machine| {
             if let Some((_, number)) = machine.filler(piece, now) {
                 return Err(Claim::Follow(number));
@@ -324,11 +340,12 @@ impl Cache {
                     Err(Claim::passing("other workers are making room".into()))
                 }
                 Some(Placement::Nowhere) | None => {
-                    let full = "tables in use fill this machine's cache";
-                    let reason =
-                        trouble.map_or(full.into(), |trouble| format!("{full}; {trouble}"));
+                    let is_at_fault = |it: &Trouble| !it.is_full || machine.used(Tier::Disk) == 0;
+                    let is_hopeless = !is_behind && trouble.as_ref().is_some_and(is_at_fault);
+                    let full = "tables in use fill this machine's cache".into();
+                    let reason = trouble.map_or(full, |trouble| trouble.reason);
                     let is_filling = machine.is_filling(now);
-                    Err(Claim::NoRoom(Shortage { reason, is_behind, is_filling }))
+                    Err(Claim::NoRoom(Shortage { reason, is_behind, is_filling, is_hopeless }))
                 }
             }
         });
@@ -371,8 +388,9 @@ impl Cache {
     /// Leaves the disk alone for a while after `error`, and says what was wrong.
     pub fn blame_disk(&self, error: &io::Error) -> String {
         let reason = format!("cannot cache tables in {}: {error}", self.overflow.0.display());
-        let rest = if error.kind() == ErrorKind::StorageFull { 4 * TICK } else { DISK_PATIENCE };
-        self.own.lock().disk_trouble = Some((reason.clone(), uptime() + rest));
+        let is_full = error.kind() == ErrorKind::StorageFull;
+        let until = uptime() + if is_full { 4 * TICK } else { DISK_PATIENCE };
+        self.own.lock().disk_trouble = Some(Trouble { reason: reason.clone(), is_full, until });
         reason
     }
 
@@ -457,9 +475,11 @@ impl Cache {
     /// Makes the file for a room that has been reserved.
     async fn furnish(&self, room: Arc<Room>) -> Claim {
         let (Room { piece, len, tier, .. }, overflow) = (*room, self.overflow.clone());
+        let making = self.making.clone();
+        let create = move || overflow.create(len).inspect(|_| drop(making));
         let made = match tier {
             Tier::Memory => Backing::sealed(piece.table, len).map(|backing| (backing, None)),
-            Tier::Disk => on_disk(DISK_PATIENCE, move || overflow.create(len))
+            Tier::Disk => on_disk(DISK_PATIENCE, create)
                 .await
                 .map(|(backing, writer)| (backing, Some(writer))),
         };
@@ -586,7 +606,7 @@ impl Cache {
 impl Claim {
     /// A lack of room that should be over in a moment.
     fn passing(reason: String) -> Claim {
-        Claim::NoRoom(Shortage { reason, is_behind: false, is_filling: false })
+        Claim::NoRoom(Shortage { reason, is_behind: false, is_filling: false, is_hopeless: false })
     }
 }
 

@@ -206,15 +206,14 @@ async fn a_cache_folder_that_has_gone_is_reported_and_tried_again() {
     let node = cluster.start(options).await;
     fs::remove_dir(&folder).unwrap();
     let error = tables[0].map(&node.store).await.unwrap_err();
-    assert!(matches!(error, StoreError::TablesFull { .. }), "{error}");
+    assert!(matches!(error, StoreError::NoCache { .. }), "{error}");
     assert!(error.to_string().contains(folder.to_str().unwrap()), "{error}");
     fs::create_dir(&folder).unwrap();
-    for _ in 0..3 {
-        if tables[0].map(&node.store).await.is_ok() {
-            return;
-        }
+    let began = Instant::now();
+    while tables[0].map(&node.store).await.is_err() {
+        assert!(began.elapsed() < Duration::from_secs(6), "the folder is not used again");
+        tokio::time::sleep(Duration::from_millis(100)).await;
     }
-    panic!("the folder is not used again");
 }
 
 #[tokio::test]
