@@ -46,7 +46,7 @@ workers() {
     local kill_at=${1:-}
     while :; do
         allback worker --join "$(peers 0)" --count "${WORKERS:-40}" --slots "${SLOTS:-8}" --dir "$dir" \
-            --listen 0.0.0.0:8000 --advertise "$host" --domain "$host" --connect-timeout 120s &
+            --listen 0.0.0.0:8000 --advertise "$host" --domain "${DOMAIN:-$host}" --connect-timeout 120s &
         [ -n "$kill_at" ] || break
         sleep $((kill_at - $(date +%s)))
         # shellcheck disable=SC2046

@@ -25,6 +25,8 @@ pub struct Librarian {
     repairs: Repairs,
     missed: Missed,
     shortage: Shortage,
+    /// What the last whole sweep counted.
+    short_of_copies: u64,
     /// Who may hold bytes of each open table that its record does not show, and since when.
     /// They are told of the free at once, where others find out at their next audit.
     holders: BTreeMap<TableId, BTreeMap<WorkerId, Time>>,
@@ -54,6 +56,7 @@ struct Sweep {
     reached: Option<TableId>,
     /// What each live disk should have.
     expected: BTreeMap<WorkerId, Vec<TableId>>,
+    short_of_copies: u64,
 }
 
 /// Until the other banks have sent a new leader their rosters, all their disks look absent.
@@ -77,6 +80,7 @@ impl Librarian {
             repairs: Repairs::new(bank, copies),
             missed: Missed::default(),
             shortage: Shortage::default(),
+            short_of_copies: 0,
             holders: BTreeMap::new(),
             trees: BTreeMap::new(),
             savers: BTreeMap::new(),
@@ -205,6 +209,11 @@ impl Librarian {
     /// What puts have long been lacking, if anything.
     pub fn shortage(&self) -> Option<Need> {
         self.shortage.need()
+    }
+
+    /// How many saved tables had too few copies on live workers, a few seconds ago.
+    pub fn short_of_copies(&self) -> u64 {
+        self.short_of_copies
     }
 
     /// How much it keeps about tables. Once they are all freed, this comes down to zero.
@@ -361,6 +370,7 @@ impl Librarian {
         if records.next().is_none() {
             let next = Sweep { starts: now + SWEEP_PAUSE, ..Sweep::default() };
             let finished = std::mem::replace(&mut self.sweep, next);
+            self.short_of_copies = finished.short_of_copies;
             self.send_lists(finished.expected, FromCatalog::Expect);
             let absences = self.repairs.end_sweep();
             if absences != catalog.absences {
@@ -380,7 +390,9 @@ impl Librarian {
                 None => absent.push(disk),
             }
         }
-        if absent.len() > self.copies && record.disks.len() - absent.len() >= self.copies {
+        let is_short = record.disks.len() - absent.len() < self.copies;
+        self.sweep.short_of_copies += u64::from(is_short && record.digest.is_some());
+        if absent.len() > self.copies && !is_short {
             self.actions.push_back(Action::Propose(Change::Lost(absent[0], vec![table])));
         }
     }

@@ -216,6 +216,18 @@ fn a_last_copy_gets_no_grace() {
 }
 
 #[test]
+fn tables_that_are_short_of_copies_are_counted() {
+    let mut bank = Bank::with_a_table();
+    bank.catalog.open(table(1));
+    bank.roster(1..10, |n| n);
+    bank.wait(Time::from_secs(5));
+    assert_eq!(bank.librarian.short_of_copies(), 1);
+    bank.report_copy(table(0), 5);
+    bank.wait(Time::from_secs(5));
+    assert_eq!(bank.librarian.short_of_copies(), 0);
+}
+
+#[test]
 #[ignore = "a measurement"]
 fn what_a_large_catalog_costs_its_leader() {
     let mut bank = Bank::new();

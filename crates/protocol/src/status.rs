@@ -104,6 +104,8 @@ pub struct BankStatus {
     pub tables_live: u64,
     /// The size of those tables, each counted once.
     pub table_bytes: u64,
+    /// Those of them that had too few copies on live workers, a few seconds ago.
+    pub tables_short: u64,
     /// The names of its first 1,000 pins, in order.
     pub pins: Vec<String>,
     /// How many pins it has.

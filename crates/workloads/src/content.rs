@@ -86,7 +86,7 @@ impl Content {
             && self.word(words.len()).starts_with(rest)
     }
 
-    fn bytes(self) -> Vec<u8> {
+    pub fn bytes(self) -> Vec<u8> {
         let words = (0..self.len.div_ceil(8) as usize).map(|n| self.word(n));
         let mut bytes = words.collect::<Vec<_>>().into_flattened();
         bytes.truncate(self.len as usize);

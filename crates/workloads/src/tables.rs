@@ -2,12 +2,12 @@
 
 use std::time::{Duration, Instant};
 
-use allback::{Client, Context, Place, TableId, TableRef, Task, TaskError};
+use allback::{Client, Context, JobStatus, Place, TableId, TableRef, Task, TaskError};
 use bytesize::ByteSize;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::answer::{Answer, CHECKSUM, count_task, counter, mix};
+use crate::answer::{Answer, CHECKSUM, TABLES_CREATED, count_task, counter, mix};
 use crate::content::{ByteRange, Content};
 use crate::{Bench, BenchError};
 
@@ -40,11 +40,13 @@ impl Tables {
         if len > 0 {
             // Keys cannot name a node, but this many miss one less than once in a hundred runs.
             let crowd = (workers as f64 * ((workers as f64).ln() + 5.0)) as u64;
-            let (seconds, _) = read_hot(bench, len, 1)?;
-            bench.figure("one_copy_seconds", seconds);
-            let (seconds, nodes) = read_hot(bench, len, crowd)?;
-            bench.figure("hot_seconds", seconds);
-            bench.figure("hot_nodes", nodes);
+            let seconds = |job: &JobStatus, name| counter(job, name) as f64 / 1e6;
+            let job = read_hot(bench, len, 1)?;
+            bench.figure("save_seconds", seconds(&job, PUT_US));
+            bench.figure("one_copy_seconds", seconds(&job, SLOWEST_MAP_US));
+            let job = read_hot(bench, len, crowd)?;
+            bench.figure("hot_seconds", seconds(&job, SLOWEST_MAP_US));
+            bench.figure("hot_nodes", counter(&job, HOT_NODES));
         }
         Ok(())
     }
@@ -152,7 +154,11 @@ impl Task for Publish {
 
     fn run(self, cx: &mut Context) -> Result<(), TaskError> {
         count_task(cx);
-        let read = ReadHot { content: self.content, table: self.content.put(cx)? };
+        let bytes = self.content.bytes();
+        let began = Instant::now();
+        let read = ReadHot { content: self.content, table: cx.put(bytes)? };
+        cx.max(PUT_US, began.elapsed().as_micros() as u64);
+        cx.add(TABLES_CREATED, 1);
         for n in 0..self.readers {
             // A lone reader is there to fetch, which it would not do on this node.
             let place = if self.readers == 1 { Place::Away } else { Place::Key };
@@ -186,6 +192,7 @@ impl Task for ReadHot {
 /// How many nodes read each table of the stream, one after the other.
 const READERS: u64 = 2;
 
+const PUT_US: &str = "put_us";
 const SLOWEST_MAP_US: &str = "slowest_map_us";
 const HOT_NODES: &str = "hot_nodes";
 
@@ -214,11 +221,9 @@ fn workers_and_budget(client: &Client) -> Result<(u64, u64), BenchError> {
     }
 }
 
-/// Returns how long the slowest node waited for the bytes, and how many nodes read them.
-fn read_hot(bench: &mut Bench, len: u64, readers: u64) -> Result<(f64, u64), BenchError> {
+fn read_hot(bench: &mut Bench, len: u64, readers: u64) -> Result<JobStatus, BenchError> {
     let content = Content { seed: mix(!bench.seed(), readers), len };
     let expected =
         Answer { tasks: 1 + readers, max_depth: 1, tables_created: 1, ..Answer::default() };
-    let job = bench.run_job(&Publish { content, readers }, expected)?.status()?;
-    Ok((counter(&job, SLOWEST_MAP_US) as f64 / 1e6, counter(&job, HOT_NODES)))
+    Ok(bench.run_job(&Publish { content, readers }, expected)?.status()?)
 }

@@ -181,6 +181,7 @@ impl Lead {
             frontier_limit_bytes: u64::from(desk.config.settings.frontier_mb) << 20,
             tasks_held: workers.iter().map(|worker| worker.tasks).sum(),
             workers,
+            tables_short: self.librarian.short_of_copies(),
             tables_live: bank.catalog.len() as u64,
             table_bytes: bank.catalog.bytes(),
             pins: bank.pins.keys().take(PAGE_ITEMS).cloned().collect(),

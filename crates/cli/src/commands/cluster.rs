@@ -101,6 +101,9 @@ fn banks_table(cluster: &ClusterStatus) -> String {
     let header =
         ["BANK", "LEADER", "VOTING", "WORKERS", "HELD", "SURPLUS", "TABLES", "BYTES", "FENCED"];
     let mut text = table([header.map(Into::into)].into_iter().chain(cluster.banks.iter().map(row)));
+    if let short @ 1.. = cluster.banks.iter().map(|bank| bank.tables_short).sum() {
+        text += &format!("\nTables that are short of copies: {}.", count(short));
+    }
     text.extend(cluster.unreachable.iter().map(|bank| format!("\nBank {bank} does not answer.")));
     text
 }
