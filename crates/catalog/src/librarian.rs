@@ -108,7 +108,7 @@ impl Librarian {
             {
                 self.answer(from, table, Answer::Lost);
             }
-            ToCatalog::Place { table, covered, avoid, .. } => {
+            ToCatalog::Place { table, covered, avoid } => {
                 match self.look_up(from, table, catalog) {
                     Some(record)
                         if record.digest.is_some() && record.disks.len() >= self.copies =>

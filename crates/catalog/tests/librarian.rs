@@ -106,7 +106,7 @@ fn copies_go_to_other_banks_only_for_want_of_domains() {
     bank.roster(1000..1050, |n| n % 3);
     bank.catalog.open(table(0));
     for from in 0..50 {
-        let place = ToCatalog::Place { table: table(0), len: 1, covered: vec![], avoid: vec![] };
+        let place = ToCatalog::Place { table: table(0), covered: vec![], avoid: vec![] };
         let [Action::Send(_, FromCatalog::Answer(_, Answer::Placement { disks, .. }))] =
             &bank.tell(from, place)[..]
         else {

@@ -83,8 +83,6 @@ pub enum ToCatalog {
     Place {
         /// The table being put.
         table: TableId,
-        /// Its size.
-        len: u64,
         /// The failure domains that have a copy, or soon will.
         covered: Vec<String>,
         /// Disks that have just failed, refused or lagged.

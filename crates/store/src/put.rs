@@ -173,8 +173,8 @@ impl Put {
         let lagging = self.running.iter().filter_map(|it| Some((it.disk.id, it.lag?)));
         let suspects = self.suspects.iter().map(|&disk| (disk, Trouble::Slow));
         let (covered, avoid) = (self.covered(), failed.chain(lagging).chain(suspects).collect());
-        let (table, len) = (self.table, self.bytes.len());
-        let question = ToCatalog::Place { table, len, covered: covered.clone(), avoid };
+        let table = self.table;
+        let question = ToCatalog::Place { table, covered: covered.clone(), avoid };
         let (disks, copies) = (self.node.homes)
             .ask(table, question, |answer| match answer {
                 Answer::Placement { disks, copies } => Some((disks, copies)),

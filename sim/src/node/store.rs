@@ -26,12 +26,8 @@ impl Identity {
     pub(super) async fn save(&self, table: TableId) -> Result<(), Lost> {
         let (mut saved, mut covered, mut avoid) = (Vec::new(), Vec::new(), Vec::new());
         loop {
-            let question = ToCatalog::Place {
-                table,
-                len: DIGEST.len,
-                covered: covered.clone(),
-                avoid: avoid.clone(),
-            };
+            let question =
+                ToCatalog::Place { table, covered: covered.clone(), avoid: avoid.clone() };
             let (mut disks, copies) = match self.ask_catalog(table, question).await? {
                 Answer::Placement { disks, copies } => (disks, copies),
                 Answer::Recorded => return Ok(()),
