@@ -19,7 +19,7 @@ effect exactly once all the same. What it does to `cx.kept` or to the outside wo
 from ._client import Client, Job, JobStatus, Outcome
 from ._context import Context
 from ._local import LocalCluster
-from ._native import TableRef
+from ._native import PendingTable, TableRef
 from ._tables import TableWriter
 from ._task import Task, task
 from .errors import (
@@ -48,6 +48,7 @@ __all__ = [
     "LocalCluster",
     "NotFound",
     "Outcome",
+    "PendingTable",
     "Refused",
     "TableRef",
     "TableWriter",

@@ -4,12 +4,15 @@ from __future__ import annotations
 
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from . import _native
 from ._tables import Tables
 from ._task import Call, Child, P, Task
 from .errors import AllbackError
+
+if TYPE_CHECKING:
+    from ._tables import TableData
 
 
 class Context(Tables):
@@ -64,6 +67,14 @@ class Context(Tables):
         if self._members is not None:
             raise AllbackError("a scope is flushed whole: flush after it, not inside it")
         self._native.flush(name)
+
+    def start_put(self, data: TableData) -> _native.PendingTable:
+        """Begins a `put`, and lets this task go on while the bytes are saved."""
+        return self._native.start_put(self._given(data))
+
+    def finish_put(self, pending: _native.PendingTable) -> _native.TableRef:
+        """Waits until a pending table is saved."""
+        return self._native.finish_put(pending)
 
     def emit(self, result: object) -> None:
         """Adds a result to this task's scope, or else to the job, which keeps any tables in it."""

@@ -5,7 +5,7 @@ from __future__ import annotations
 import io
 import os
 from collections.abc import Iterable
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, TypeAlias
 
 from . import _native
 from ._native import TableRef
@@ -13,6 +13,8 @@ from ._task import P, Task
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
+
+    TableData: TypeAlias = "ReadableBuffer | os.PathLike[str] | TableWriter"
 
 
 # A writer takes a buffer in pieces of this size, so that it never copies much.
@@ -48,23 +50,13 @@ class Tables:
 
     _native: _native.Client | _native.Context
 
-    def put(
-        self,
-        data: ReadableBuffer | os.PathLike[str] | TableWriter,
-        references: Iterable[TableRef] = (),
-    ) -> TableRef:
+    def put(self, data: TableData, references: Iterable[TableRef] = ()) -> TableRef:
         """Makes a table of some bytes, or of an array's. It returns once they are saved.
 
         They need not fit in memory: `data` may be a file's `pathlib.Path`, or a `writer`.
         The table keeps those in `references` for as long as it lasts.
         """
-        if type(data) is bytes or isinstance(data, os.PathLike):
-            return self._native.put(data, list(references))
-        if not isinstance(data, TableWriter):
-            # It could change while it is being saved.
-            buffer, data = data, self.writer()
-            data.write(buffer)
-        return self._native.put(data._native, list(references))
+        return self._native.put(self._given(data), list(references))
 
     def writer(self) -> TableWriter:
         """Starts on the bytes of a table that is made a piece at a time."""
@@ -91,3 +83,13 @@ class Tables:
     def read(self, table: TableRef, start: int, stop: int) -> bytes:
         """A table's bytes from `start` up to `stop`. It fetches only the chunks that they are in."""
         return self._native.read(table, start, stop)
+
+    def _given(self, data: TableData) -> bytes | os.PathLike[str] | _native.Writer:
+        if type(data) is bytes or isinstance(data, os.PathLike):
+            return data
+        if isinstance(data, TableWriter):
+            return data._native
+        # A buffer could change while it is being saved.
+        writer = self.writer()
+        writer.write(data)
+        return writer._native

@@ -12,7 +12,7 @@ use pyo3::types::{PyBytes, PyDict, PyMemoryView};
 
 use crate::error::{AllbackError, raise};
 use crate::output::Output;
-use crate::table::{self, Given, TableRef, Writer};
+use crate::table::{self, Given, PendingTable, TableRef, Writer};
 use crate::task::{Call, Child};
 
 #[pyclass(frozen, module = "allback._native")]
@@ -113,6 +113,16 @@ impl Context {
             |cx| if inner.is_empty() { cx.put(bytes) } else { cx.put_with(bytes, &inner) },
         )
         .map(TableRef)
+    }
+
+    fn start_put(&self, py: Python, given: Given) -> PyResult<PendingTable> {
+        let bytes = given.into_bytes(py)?;
+        self.wait(py, |cx| cx.start_put(bytes)).map(PendingTable::new)
+    }
+
+    fn finish_put(&self, py: Python, pending: &PendingTable) -> PyResult<TableRef> {
+        let pending = pending.take()?;
+        self.wait(py, |cx| cx.finish_put(pending)).map(TableRef)
     }
 
     fn writer(&self, py: Python) -> PyResult<Writer> {

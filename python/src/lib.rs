@@ -13,7 +13,7 @@ mod worker;
 mod _native {
     #[pymodule_export]
     use crate::{
-        client::Client, client::close_clients, context::Context, table::TableRef, table::Writer,
-        worker::report_exit, worker::work,
+        client::Client, client::close_clients, context::Context, table::PendingTable,
+        table::TableRef, table::Writer, worker::report_exit, worker::work,
     };
 }

@@ -93,6 +93,20 @@ impl Writer {
     }
 }
 
+/// A table that is being saved. Dropping it gives the table up.
+#[pyclass(frozen, module = "allback")]
+pub(crate) struct PendingTable(Mutex<Option<allback::PendingTable>>);
+
+impl PendingTable {
+    pub fn new(pending: allback::PendingTable) -> PendingTable {
+        PendingTable(Mutex::new(Some(pending)))
+    }
+
+    pub fn take(&self) -> PyResult<allback::PendingTable> {
+        self.0.lock().take().ok_or_else(was_put)
+    }
+}
+
 /// What `put` takes.
 #[derive(FromPyObject)]
 pub(crate) enum Given {
@@ -115,7 +129,7 @@ impl Given {
 }
 
 fn was_put() -> PyErr {
-    PyValueError::new_err("this writer's table has been put")
+    PyValueError::new_err("this table has been put")
 }
 
 /// A read-only view of the node's one copy. It stays mapped until the last view of it is gone.

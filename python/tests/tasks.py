@@ -245,3 +245,9 @@ def nest_scopes(cx, scopes):
     with ExitStack() as stack:
         for _ in range(scopes):
             stack.enter_context(cx.scope(echo))
+
+
+def put_side_by_side(cx):
+    pending = [cx.start_put(bytes([n]) * 2_000_000) for n in range(3)]
+    del pending[1]
+    return [bytes(cx.map(cx.finish_put(table))[-1:]) for table in pending]

@@ -61,6 +61,11 @@ def test_numpy_views_a_table_in_place(cluster):
     assert view.sum() == 1e6
 
 
+def test_a_task_puts_tables_side_by_side(cluster):
+    assert cluster.run(call, tasks.put_side_by_side).results == [[b"\0", b"\2"]]
+    expect_no_tables(cluster)
+
+
 def test_files_and_writers_become_tables(cluster, tmp_path):
     numbers = np.arange(1_500_000)
     (tmp_path / "numbers").write_bytes(numbers.tobytes())

@@ -253,7 +253,7 @@ fn two_workers_with_copies_of_one_folder_are_one_place_for_a_table() {
     }
     bank.catalog.open(table(0));
     let (covered, avoid) = Default::default();
-    let actions = bank.tell(0, ToCatalog::Place { table: table(0), len: 1, covered, avoid });
+    let actions = bank.tell(0, ToCatalog::Place { table: table(0), covered, avoid });
     let placed = actions.iter().find_map(|action| match action {
         Action::Send(_, FromCatalog::Answer(_, Answer::Placement { disks, .. })) => {
             Some(disks.len())

@@ -42,7 +42,7 @@ pub use folder::restore_folder;
 pub use given::TableBytes;
 pub use home::SendHome;
 pub use options::{Options, Role};
-pub use store::Store;
+pub use store::{Saving, Store};
 #[doc(hidden)]
 pub use wire::decode_for_fuzzing;
 pub use writer::TableWriter;

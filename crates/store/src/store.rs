@@ -1,6 +1,7 @@
 //! The store as its node sees it, and the thread behind it.
 
 use std::ops::Range;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
@@ -41,6 +42,9 @@ pub struct Store {
     orders: mpsc::UnboundedSender<FromCatalog>,
     thread: Arc<Thread>,
 }
+
+/// Copies that are being saved. Dropping this stops that.
+pub type Saving = Pin<Box<dyn Future<Output = Result<Copies, StoreError>> + Send>>;
 
 impl Store {
     /// Locks the data folder and starts to listen, if `role` and `options` call for a disk.
@@ -124,19 +128,22 @@ impl Store {
         table: TableId,
         bytes: impl Into<TableBytes>,
     ) -> Result<(), StoreError> {
-        let copies = self.save_unrecorded(table, bytes).await?;
-        self.thread.run(put::record(self.node.clone(), copies)).await
-    }
-
-    /// Like [`Store::save`], but the caller must tell home of the copies.
-    pub async fn save_unrecorded(
-        &self,
-        table: TableId,
-        bytes: impl Into<TableBytes>,
-    ) -> Result<Copies, StoreError> {
         let bytes = bytes.into();
         self.check(&bytes)?;
-        self.thread.run(put::save(self.node.clone(), table, bytes)).await
+        self.record(self.start_save(table, bytes).await?).await
+    }
+
+    /// The first half of [`Store::save`], for bytes that have passed [`Store::check`]. It begins at
+    /// once, and home must then be told of the copies.
+    pub fn start_save(&self, table: TableId, bytes: TableBytes) -> Saving {
+        let save = put::save(self.node.clone(), table, bytes);
+        let save = AbortOnDropHandle::new(self.thread.runtime.spawn(save));
+        Box::pin(async { joined(save.await).await })
+    }
+
+    /// The second half of [`Store::save`].
+    pub async fn record(&self, copies: Copies) -> Result<(), StoreError> {
+        self.thread.run(put::record(self.node.clone(), copies)).await
     }
 
     /// Maps a saved table of `len` bytes that the caller holds a share of.

@@ -1,11 +1,14 @@
 //! `library`: many short tasks that each look up a few bytes in one of some large tables.
 
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use allback::{Context, Place, TableRef, Task, TaskError};
 use serde::{Deserialize, Serialize};
 
-use crate::answer::{Answer, CHECKSUM, TABLES_READ, count_task, counter, mix, numbered_checksum};
+use crate::answer::{
+    Answer, CHECKSUM, TABLES_CREATED, TABLES_READ, count_task, counter, mix, numbered_checksum,
+};
 use crate::content::{ByteRange, Content};
 use crate::{Bench, BenchError};
 
@@ -30,6 +33,9 @@ pub struct Library {
     /// Read only the bytes that are looked up, instead of mapping the table
     #[arg(long)]
     pub ranges: bool,
+    /// How many tables may still be on their way while the next is made
+    #[arg(long, default_value_t = 0)]
+    pub pending_puts: usize,
 }
 
 impl Library {
@@ -79,8 +85,15 @@ impl Task for Start {
     fn run(self, cx: &mut Context) -> Result<(), TaskError> {
         count_task(cx);
         let (size, sleep, began) = (self.size, self.sleep, Instant::now());
-        let tables = (0..size.tables).map(|number| self.content(number).put(cx));
-        let tables = tables.collect::<Result<Vec<_>, _>>()?;
+        let (mut tables, mut pending) = (Vec::new(), VecDeque::new());
+        for number in 0..size.tables {
+            pending.push_back(cx.start_put(self.content(number).bytes())?);
+            let allowed = if number + 1 < size.tables { size.pending_puts } else { 0 };
+            for table in pending.drain(..pending.len().saturating_sub(allowed)) {
+                tables.push(cx.finish_put(table)?);
+            }
+        }
+        cx.add(TABLES_CREATED, size.tables);
         cx.max(PUT_US, began.elapsed().as_micros() as u64);
 
         let popularity = Zipf::new(size.tables);

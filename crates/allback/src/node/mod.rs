@@ -20,7 +20,7 @@ use tokio::sync::mpsc;
 use self::chores::Chores;
 pub(crate) use self::identity::{Crew, Demand, Identity};
 pub(crate) use self::queries::Queries;
-pub(crate) use self::tables::NewTable;
+pub(crate) use self::tables::{NewTable, Putting};
 use crate::{Error, TableOptions};
 
 pub(crate) struct Node {

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use allback_protocol::commit::{Cleanup, Contents, Request};
 use allback_protocol::nesting::{Extent, required_home};
-use allback_store::{Mapped, Reader, StoreError, TableBytes, TableWriter};
+use allback_store::{Counted, Mapped, Reader, Saving, StoreError, TableBytes, TableWriter};
 use allback_worker::{Handle, Handles, Outcome};
 use bytes::Bytes;
 
@@ -22,6 +22,20 @@ pub(crate) struct NewTable {
 
 /// After this long without room for its table, a task is better off on another machine.
 const WAIT_FOR_ROOM: Duration = Duration::from_secs(10);
+
+/// A table whose account is open, and whose bytes are on their way.
+pub(crate) struct Putting {
+    saving: Saving,
+    table: TableRef,
+    bytes: TableBytes,
+    _counted: Option<Counted>,
+}
+
+impl Putting {
+    pub fn table_len(&self) -> u64 {
+        self.table.len
+    }
+}
 
 impl NewTable {
     pub fn plain() -> NewTable {
@@ -49,26 +63,43 @@ impl Identity {
         self.store.writer()
     }
 
-    /// Opens a table's account, then saves its bytes. In that order, a crash leaves no orphan.
     pub fn put(
         self: &Arc<Self>,
         bytes: TableBytes,
         new: NewTable,
         is_wanted: &dyn Fn() -> bool,
     ) -> Result<TableRef, Error> {
+        self.finish_put(self.start_put(bytes, new)?, is_wanted)
+    }
+
+    /// Opens a table's account, then saves its bytes. In that order, a crash leaves no orphan.
+    pub fn start_put(self: &Arc<Self>, bytes: TableBytes, new: NewTable) -> Result<Putting, Error> {
         self.store.check(&bytes)?;
-        let len = bytes.len();
-        let _counted = bytes.in_memory().map(|_| self.store.count_put(len));
-        let extent = Extent::of(len, &new.contents.references);
+        let _counted = bytes.in_memory().map(|_| self.store.count_put(bytes.len()));
+        let extent = Extent::of(bytes.len(), &new.contents.references);
         let table = TableRef::new(self.open(new)?, extent);
-        let id = table.id();
+        Ok(Putting {
+            saving: self.store.start_save(table.id(), bytes.clone()),
+            table,
+            bytes,
+            _counted,
+        })
+    }
+
+    pub fn finish_put(
+        self: &Arc<Self>,
+        Putting { saving, table, bytes, _counted }: Putting,
+        is_wanted: &dyn Fn() -> bool,
+    ) -> Result<TableRef, Error> {
+        self.check(std::slice::from_ref(&table.handle))?;
+        let (id, mut first) = (table.id(), Some(saving));
+        let again = || self.store.start_save(id, bytes.clone());
+        let copies = self.with_room(is_wanted, || first.take().unwrap_or_else(again))?;
         if self.crew.is_some() && id.home() == self.id().bank {
             // Nothing that a task does counts before its commit, so the record can travel in that.
-            let copies =
-                self.with_room(is_wanted, || self.store.save_unrecorded(id, bytes.clone()))?;
             self.with(|state, _| state.worker.record(copies));
         } else {
-            self.with_room(is_wanted, || self.store.save(id, bytes.clone()))?;
+            self.with_room(is_wanted, || self.store.record(copies.clone()))?;
         }
         Ok(table)
     }
@@ -182,7 +213,7 @@ impl Identity {
     fn with_room<T, F>(
         self: &Arc<Self>,
         is_wanted: &dyn Fn() -> bool,
-        attempt: impl Fn() -> F,
+        mut attempt: impl FnMut() -> F,
     ) -> Result<T, Error>
     where
         F: Future<Output = Result<T, StoreError>>,

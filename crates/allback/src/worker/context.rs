@@ -1,4 +1,4 @@
-//! The API of a running task. `scope`, `pause` and `fetching` add to it.
+//! The API of a running task. `scope`, `pause`, `fetching` and `putting` add to it.
 
 use std::any::{Any, TypeId};
 use std::pin::Pin;
@@ -116,7 +116,8 @@ impl Context {
     }
 
     /// Makes a table. It returns once the bytes are on disks in several failure domains, and waits
-    /// for as long as there are too few or they are full.
+    /// for as long as there are too few or they are full. If it is over 1 MiB, another task may run in
+    /// this one's slot meanwhile.
     ///
     /// If this worker cannot reach them, it gives [`StoreError::Stalled`]. A task that passes that
     /// on runs again on another worker, without blame.
@@ -345,9 +346,8 @@ impl Context {
     }
 
     fn put_table(&mut self, bytes: TableBytes, new: NewTable) -> Result<TableRef, Error> {
-        let table = self.identity.put(bytes, new, &|| !self.is_cancelled());
-        self.spending.get_tables(1);
-        self.watch(table)
+        let pending = self.start_table(bytes, new)?;
+        self.finish_put(pending)
     }
 
     #[inline]

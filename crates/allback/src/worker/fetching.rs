@@ -30,7 +30,7 @@ impl Context {
             None => {
                 let wanted = Some((table.id(), table.len()));
                 self.identity.with(|state, _| state.worker.note_mapped(&self.label, wanted));
-                self.fetch(|node, reader, is_wanted| node.map(reader, table, is_wanted))
+                self.out_of_slot(|node, reader, is_wanted| node.map(reader, table, is_wanted))
             }
         }
     }
@@ -42,16 +42,15 @@ impl Context {
     pub fn read(&mut self, table: &TableRef, range: Range<u64>) -> Result<Bytes, Error> {
         match self.identity.try_read(table, range.clone()) {
             Some(bytes) => Ok(bytes),
-            None => {
-                self.fetch(|node, reader, is_wanted| node.read(reader, table, range, is_wanted))
-            }
+            None => self
+                .out_of_slot(|node, reader, is_wanted| node.read(reader, table, range, is_wanted)),
         }
     }
 
-    /// Does `fetch` out of this task's slot, and then waits for a slot again.
-    fn fetch<T>(
+    /// Does `transfer` out of this task's slot, and then waits for a slot again.
+    pub(super) fn out_of_slot<T>(
         &mut self,
-        fetch: impl FnOnce(&Arc<Identity>, &mut Reader, &dyn Fn() -> bool) -> Result<T, Error>,
+        transfer: impl FnOnce(&Arc<Identity>, &mut Reader, &dyn Fn() -> bool) -> Result<T, Error>,
     ) -> Result<T, Error> {
         let mut leave = self.identity.with(|state, now| {
             // The rest of a burst must not wait with this task.
@@ -59,7 +58,7 @@ impl Context {
             state.worker.leave_slot(self.max_waiting, now)
         });
         let mut reader = std::mem::take(&mut self.reader);
-        let mut result = fetch(&self.identity, &mut reader, &|| !self.is_cancelled());
+        let mut result = transfer(&self.identity, &mut reader, &|| !self.is_cancelled());
         self.reader = reader;
         while let Some(refused) = leave.and_then(|leave| {
             self.identity.with(|state, now| {

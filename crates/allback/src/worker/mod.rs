@@ -14,6 +14,7 @@ mod handlers;
 mod idlers;
 mod kinds;
 mod pause;
+mod putting;
 mod runner;
 mod scope;
 mod spending;
@@ -37,6 +38,7 @@ pub use self::crash::report_exit;
 use self::crew::ThreadCrew;
 pub use self::dynamic::DynamicTask;
 use self::handlers::Handlers;
+pub use self::putting::PendingTable;
 use crate::node::{Identity, Node, Post, Queries};
 use crate::{Error, Task, TaskError, WorkerFlags, WorkerOptions};
 

@@ -146,7 +146,9 @@ fn a_task_can_map_more_than_the_memory_budget() {
 fn keyed_readers_fetch_each_table_once_for_the_machine() {
     let turn = Turn::take();
     let up = Up::new(&turn, "--banks 1 --workers 12 --slots 2");
-    let report = up.run("bench library --tables 4 --table-bytes 8MB --tasks 20000 --json").json();
+    let report = up
+        .run("bench library --tables 4 --table-bytes 8MB --tasks 20000 --pending-puts 2 --json")
+        .json();
     assert!(report["bytes_fetched"].as_u64() <= report["bytes_needed"].as_u64(), "{report}");
 }
 

@@ -1,0 +1,60 @@
+//! Waiting for a put in a task, and going on while it is saved.
+
+use std::fmt;
+
+use allback_store::TableBytes;
+
+use super::context::Context;
+use crate::node::{NewTable, Putting};
+use crate::{Error, TableRef};
+
+/// A table that is being saved, and so has no reference yet. Dropping it gives the table up.
+#[must_use = "the table is given up unless this is passed to `finish_put`"]
+pub struct PendingTable(Putting);
+
+/// A task keeps its slot during a smaller put, which takes less time than most tasks.
+const LEAVE_SLOT_ABOVE: u64 = 1 << 20;
+
+impl Context {
+    /// Begins a [`put`](Context::put), and lets this task go on while the bytes are saved.
+    ///
+    /// Several tables then go to different machines at once, while the next is being made. The bytes
+    /// of each are held until it is finished, so keep only a few pending.
+    ///
+    /// ```no_run
+    /// # fn solve(_: u32) -> Vec<u8> { Vec::new() }
+    /// # fn halves(cx: &mut allback::Context) -> Result<(), allback::Error> {
+    /// let left = cx.start_put(solve(0))?;
+    /// let right = cx.start_put(solve(1))?;
+    /// let halves = [cx.finish_put(left)?, cx.finish_put(right)?];
+    /// # Ok(()) }
+    /// ```
+    pub fn start_put(&mut self, bytes: impl Into<TableBytes>) -> Result<PendingTable, Error> {
+        self.start_table(bytes.into(), NewTable::plain())
+    }
+
+    /// Waits until a pending table is saved. It fails as [`Context::put`] does.
+    pub fn finish_put(&mut self, PendingTable(put): PendingTable) -> Result<TableRef, Error> {
+        if put.table_len() > LEAVE_SLOT_ABOVE {
+            return self.out_of_slot(|node, _, is_wanted| node.finish_put(put, is_wanted));
+        }
+        let table = self.identity.finish_put(put, &|| !self.is_cancelled());
+        self.watch(table)
+    }
+
+    pub(super) fn start_table(
+        &mut self,
+        bytes: TableBytes,
+        new: NewTable,
+    ) -> Result<PendingTable, Error> {
+        let put = self.identity.start_put(bytes, new);
+        self.spending.get_tables(1);
+        self.watch(put).map(PendingTable)
+    }
+}
+
+impl fmt::Debug for PendingTable {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "PendingTable({} bytes)", self.0.table_len())
+    }
+}
