@@ -7,6 +7,7 @@ from contextlib import AbstractContextManager, contextmanager
 from typing import TYPE_CHECKING, Any
 
 from . import _native
+from ._native import PendingTable, TableRef
 from ._tables import Tables
 from ._task import Call, Child, P, Task
 from .errors import AllbackError
@@ -68,11 +69,11 @@ class Context(Tables):
             raise AllbackError("a scope is flushed whole: flush after it, not inside it")
         self._native.flush(name)
 
-    def start_put(self, data: TableData) -> _native.PendingTable:
+    def start_put(self, data: TableData) -> PendingTable:
         """Begins a `put`, and lets this task go on while the bytes are saved."""
         return self._native.start_put(self._given(data))
 
-    def finish_put(self, pending: _native.PendingTable) -> _native.TableRef:
+    def finish_put(self, pending: PendingTable) -> TableRef:
         """Waits until a pending table is saved."""
         return self._native.finish_put(pending)
 

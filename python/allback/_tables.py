@@ -8,7 +8,7 @@ from collections.abc import Iterable
 from typing import TYPE_CHECKING, TypeAlias
 
 from . import _native
-from ._native import TableRef
+from ._native import TableRef, Writer
 from ._task import P, Task
 
 if TYPE_CHECKING:
@@ -27,7 +27,7 @@ class TableWriter(io.RawIOBase):
     It holds a few megabytes. The rest waits on this node's disk.
     """
 
-    def __init__(self, native: _native.Writer) -> None:
+    def __init__(self, native: Writer) -> None:
         self._native = native
 
     def writable(self) -> bool:
@@ -84,7 +84,7 @@ class Tables:
         """A table's bytes from `start` up to `stop`. It fetches only the chunks that they are in."""
         return self._native.read(table, start, stop)
 
-    def _given(self, data: TableData) -> bytes | os.PathLike[str] | _native.Writer:
+    def _given(self, data: TableData) -> bytes | os.PathLike[str] | Writer:
         if type(data) is bytes or isinstance(data, os.PathLike):
             return data
         if isinstance(data, TableWriter):
