@@ -152,8 +152,10 @@ fn a_restored_cluster_has_what_was_backed_up_and_shuts_out_all_that_outlived_it(
     let workers = [0, 1, 2].map(|n| site.worker(n));
     let client = connect(&site.join());
     client.pin("library", &client.put("old lemmas").unwrap()).unwrap();
-    let bench = Process::start(&mut site.command("bench chain --depth 3000"));
-    eventually("the job is under way", || total(&client, |bank| bank.totals.tasks_logged) > 100);
+    let bench = Process::start(&mut site.command("bench chain --depth 10000"));
+    eventually("the job is under way", || {
+        client.jobs().unwrap().iter().any(|job| job.tally.finished > 0)
+    });
     drop((bench, workers));
     let name = client.jobs().unwrap().remove(0).name;
     site.back_up();
