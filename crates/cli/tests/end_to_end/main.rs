@@ -20,6 +20,7 @@ mod provers;
 mod reading;
 mod removals;
 mod replicas;
+mod saving;
 mod scheduling;
 mod scopes;
 mod shapes;
