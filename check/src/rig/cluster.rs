@@ -249,10 +249,7 @@ impl Cluster {
         for bank in 0..banks {
             let (first, peers) = (self.nodes.len(), seats(self.nodes.len()));
             for i in 0..replicas + spares {
-                // Some share a cache and some do not, or no table would have to cross a cut.
-                let cache = format!("--cache-name m{}", (usize::from(bank) * workers + i) / 2);
-                let place =
-                    format!("--dir DIR --listen ADDRESS --domain NAME --bank {bank} {cache}");
+                let place = format!("--dir DIR --listen ADDRESS --domain NAME --bank {bank}");
                 let peers = if i < replicas { String::new() } else { format!("--peers {peers}") };
                 let line = format!("allback bank {place} {join} {peers}");
                 self.add(format!("bank-{bank}-{i}"), Role::Replica, bank, &line)?;
@@ -271,7 +268,9 @@ impl Cluster {
         }
         let (patient, mut census) = (format!("{join} --connect-timeout 10m"), BTreeSet::new());
         for (bank, i) in (0..banks).flat_map(|bank| (0..workers).map(move |i| (bank, i))) {
-            let place = format!("--dir DIR --listen ADDRESS --domain NAME --bank {bank}");
+            // Some share a cache and some do not, or no table would have to cross a cut.
+            let cache = format!("--cache-name m{}", (usize::from(bank) * workers + i) / 2);
+            let place = format!("--dir DIR --listen ADDRESS --domain NAME --bank {bank} {cache}");
             let flags =
                 format!("{place} --slots {slots} --cores 2 --memory-budget 400MiB {patient}");
             let line = match load {
