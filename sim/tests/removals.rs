@@ -138,6 +138,21 @@ fn a_job_fails_if_a_result_was_lost_on_its_way_to_a_scope() {
     }
 }
 
+#[test]
+fn the_copies_of_a_lost_banks_table_stay_while_a_task_refers_to_it() {
+    let mut world = start(2, Shape { note_units: u32::MAX, ..Shape::default() });
+    // It outlasts two audits of the disks.
+    let holder = world.task([Step::Work(ms(20_000))]);
+    let maker = world.task([Step::Put, Step::spawn_at(Place::Away(0), holder)]);
+    let root = world.task([Step::spawn_at(Place::Away(0), maker)]);
+    world.submit(Mission::new(root));
+    world.run_until(|world| world.report().runs == 3);
+    world.run(ms(1000));
+    world.inject(Fault::Destroy(1));
+    world.inject(Fault::WriteOff(1));
+    assert_eq!(world.settle().done, 1, "the job never reads the table");
+}
+
 /// No share of the table is left, so the count cannot find it. Yet a live worker refers to it.
 #[test]
 fn a_borrowed_table_outlasts_the_bank_that_had_all_of_its_credit() {

@@ -9,8 +9,8 @@ use crate::api::expect_tree;
 use crate::harness::*;
 use crate::tasks::{Do, Gate, pattern};
 
-/// With one worker at each bank, a task that must run away from the first runs at another bank.
-const ONE_WORKER_EACH: &str = "--banks 3 --workers 3 --slots 8";
+/// With one worker at each bank, a task that must run away from the first runs at the other.
+const ONE_WORKER_EACH: &str = "--banks 2 --workers 2 --slots 8";
 
 #[test]
 fn a_bank_is_retired_while_jobs_run_and_nothing_is_lost() {
@@ -22,7 +22,7 @@ fn a_bank_is_retired_while_jobs_run_and_nothing_is_lost() {
     let waiting = client.submit("waiting", &away(Do::Wait(gate.clone()))).unwrap();
     let pid = gate.first_arrival();
     assert_eq!(bank_of(&up, pid), bank);
-    let tree = client.submit("tree", &Do::tree(11, 20)).unwrap();
+    let tree = client.submit("tree", &Do::tree(11, 30)).unwrap();
     eventually("the job is under way", || tree.status().unwrap().tally.finished > 200);
 
     // The order stands though its command is killed, and the first bank's leader with it.
@@ -40,7 +40,7 @@ fn a_bank_is_retired_while_jobs_run_and_nothing_is_lost() {
     expect_tree(&tree, 11);
     assert_eq!(done(&waiting).tally.requeued, 0);
     assert_eq!(gate.arrived(), [pid], "the running task was left to finish");
-    assert_eq!(total(&client, |bank| bank.workers.len() as u64), 3, "its worker has moved");
+    assert_eq!(total(&client, |bank| bank.workers.len() as u64), 2, "its worker has moved");
 
     // Its table outlives it, and a restart of the whole cluster too.
     drop((table, client, maker, tree, waiting));
@@ -85,7 +85,7 @@ fn a_lost_bank_is_written_off_and_only_what_depended_on_it_fails() {
 
     assert_eq!(up.run(&format!("write-off bank {bank} --json")).json()["stage"], "written_off");
     assert!(failure(&doomed).contains(&format!("lost with bank {bank}, which was written off")));
-    eventually("its worker has moved", || total(&client, |bank| bank.workers.len() as u64) == 3);
+    eventually("its worker has moved", || total(&client, |bank| bank.workers.len() as u64) == 2);
     expect_tree(&client.submit("new", &Do::tree(6, 0)).unwrap(), 6);
     assert!(client.status().unwrap().waits.is_empty());
 
@@ -98,7 +98,7 @@ fn a_lost_bank_is_written_off_and_only_what_depended_on_it_fails() {
     lost.iter().for_each(|&pid| signal(pid, libc::SIGCONT));
     eventually("its replicas have stopped", || replicas(&up, bank).is_empty());
     there.open();
-    assert_eq!(up.table_files(), 6, "no table is freed under a live reference");
+    assert_eq!(up.table_files(), 4, "no table is freed under a live reference");
     here.open();
     assert_eq!(done(&spared).counters["bytes"], 2000);
     drop(orphan);
