@@ -8,8 +8,8 @@ use allback_protocol::limits::MAX_TABLE_BYTES;
 use allback_protocol::{ClusterId, TableId};
 use bytesize::ByteSize;
 
-/// Why a store could not do as asked. Only [`StoreError::TablesFull`], [`StoreError::Stalled`] and
-/// [`StoreError::NoSpool`] are worth retrying.
+/// Why a store could not do as asked. Only [`StoreError::TablesFull`], [`StoreError::Stalled`],
+/// [`StoreError::NoCache`] and [`StoreError::NoSpool`] are worth retrying.
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
     /// There is no room now. Drop what you have mapped, wait, and try again.
