@@ -60,14 +60,12 @@ impl Context {
         let mut reader = std::mem::take(&mut self.reader);
         let mut result = transfer(&self.identity, &mut reader, &|| !self.is_cancelled());
         self.reader = reader;
-        while let Some(refused) = leave.and_then(|leave| {
-            self.identity.with(|state, now| {
-                let burst = self.burst.lock();
-                let run = burst.run.as_ref().expect("a context is lent only to a run");
-                state.worker.return_to_slot(leave, run, now).err()
-            })
+        while let Err(refused) = self.identity.with(|state, now| {
+            let burst = self.burst.lock();
+            let run = burst.run.as_ref().expect("a context is lent only to a run");
+            state.worker.return_to_slot(leave, run, now)
         }) {
-            leave = Some(refused);
+            leave = refused;
             if let Err(fenced) = self.identity.wait_for_slot(CANCEL_INTERVAL) {
                 result = Err(fenced);
                 break;

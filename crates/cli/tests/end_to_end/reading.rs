@@ -273,9 +273,9 @@ fn a_mapped_file_that_is_cut_short_costs_only_a_rerun() {
 }
 
 /// Runs `library` on twelve workers of one slot that each have a cache of their own.
-fn library_on_twelve_machines(size: &str) -> impl Fn(&str) -> f64 + use<> {
+fn library_on_twelve_machines(flags: &str, size: &str) -> impl Fn(&str) -> f64 + use<> {
     let turn = Turn::take();
-    let worker = format!("ALLBACK_CACHE_NAME=$ALLBACK_DOMAIN exec {ALLBACK} worker");
+    let worker = format!("ALLBACK_CACHE_NAME=$ALLBACK_DOMAIN exec {ALLBACK} worker {flags}");
     let up = Up::with_program(&turn, "--banks 1 --workers 12 --slots 1", &["sh", "-c", &worker]);
     let report = up.run(&format!("bench library {size} --json")).json();
     move |figure| report[figure].as_f64().unwrap()
@@ -284,17 +284,24 @@ fn library_on_twelve_machines(size: &str) -> impl Fn(&str) -> f64 + use<> {
 #[test]
 fn keyed_readers_stay_with_their_table_while_that_is_quicker_than_a_fetch() {
     let figure =
-        library_on_twelve_machines("--tables 2 --table-bytes 100MB --tasks 200 --task-ms 2");
+        library_on_twelve_machines("", "--tables 2 --table-bytes 100MB --tasks 200 --task-ms 2");
     assert!(figure("bytes_fetched") <= 2.0 * figure("bytes_needed"), "{}", figure("bytes_fetched"));
 }
 
 #[test]
 fn a_key_that_is_hot_with_real_work_spreads() {
     let figure =
-        library_on_twelve_machines("--tables 1 --table-bytes 10MB --tasks 1200 --task-ms 50");
+        library_on_twelve_machines("", "--tables 1 --table-bytes 10MB --tasks 1200 --task-ms 50");
     assert!(
         figure("read_seconds") < 20.0,
         "{} s, where one worker takes 60",
         figure("read_seconds")
     );
+}
+
+#[test]
+fn readers_that_wait_for_bytes_in_their_slots_are_not_taken_for_slow() {
+    let size = "--tables 2 --table-bytes 100MB --tasks 200 --task-ms 2";
+    let figure = library_on_twelve_machines("--waiting-tasks 0", size);
+    assert!(figure("bytes_fetched") <= 2.0 * figure("bytes_needed"), "{}", figure("bytes_fetched"));
 }

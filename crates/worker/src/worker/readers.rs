@@ -46,7 +46,7 @@ impl Worker {
             _ => (None, UNKNOWN_FETCH),
         };
         // Until one has ended, they take at least this long. Waiting for bytes is not being swamped.
-        let so_far = (self.absent.waiting() == 0 && self.tasks.running > 0)
+        let so_far = (!self.absent.is_fetching() && self.tasks.running > 0)
             .then(|| now.saturating_sub(self.timing.last_start));
         let Some(run) = self.tasks.habits.run(&label).or(so_far) else { return };
         let tasks = self.tasks.queue.count(label.job, None, self.spare()).min(self.spare());
