@@ -38,6 +38,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [What a tiny task costs](tiny-tasks.md), and how `uts` reached half of rayon.
 - [Why a worker's memory rose](flat-memory.md): no leak, but threads that never ended.
 - [Where table bytes live](table-storage.md): a checked copy in memory, not a mapped file.
+- [Saving and repairing tables](saving-tables.md): spares for slow copies, repair without a rate, and erasure coding against three copies.
 - [One table, read everywhere at once](hot-tables.md): the readers form a tree.
 
 ## People and other languages
@@ -67,6 +68,7 @@ Each says what happened, what found it, and what fixed it.
 - [Every `submit --wait` ended as a fence](bugs/clients-never-said-goodbye.md).
 - [A full log disk failed a job](bugs/full-log-failed-the-job.md).
 - [One good task waited in a bank's surplus while every worker ran poor ones](bugs/good-task-starved-in-the-surplus.md).
+- [One hung disk blocked every put that met it](bugs/hung-disk-blocked-puts.md).
 - [A table was lost before its repair began](bugs/lost-before-repair-began.md).
 - [Each new leader restarted the grace before a repair](bugs/grace-restarted-by-each-leader.md).
 - [Running out of threads failed a job](bugs/no-thread-failed-the-job.md).
