@@ -59,8 +59,8 @@ pub enum Datagram<'a> {
     Busy {
         /// The sender.
         worker: WorkerId,
-        /// How long that will probably last.
-        wait_us: u32,
+        /// How long the receiver should lend it nothing.
+        hold_us: u32,
     },
     /// Asks for a `Pong`, to learn whether datagrams get through at all.
     Ping(WorkerId),

@@ -120,6 +120,11 @@ impl Timing {
         (want - width).saturating_sub(1) as usize
     }
 
+    /// The usual time from one start to the next, while tasks wait.
+    pub fn gap(&self) -> Duration {
+        Duration::from_secs_f64(self.run_s.unwrap_or(0.0) / f64::from(self.width(0).max(1)))
+    }
+
     /// How long the last of `waiting` tasks will probably wait.
     pub fn wait(&self, waiting: usize, now: Time) -> Duration {
         let expected_s =

@@ -24,12 +24,30 @@ const EPOCH_GRACE: Duration = Duration::from_millis(1500);
 
 #[derive(Default)]
 pub(crate) struct Borrower {
-    /// The loans that came lately, each with its owner and return once it has been sent.
-    recent: FxHashMap<LoanId, Option<(WorkerId, Bytes)>>,
+    /// The loans that came lately.
+    recent: FxHashMap<LoanId, Fate>,
     /// The same in the order of their coming.
     arrivals: VecDeque<(Time, LoanId)>,
     /// Known once the bank has said. Until then no loan is taken.
     epochs: Option<Epochs>,
+}
+
+enum Fate {
+    Running,
+    /// With its owner, and the return.
+    Returned(WorkerId, Bytes),
+    /// To this worker, and so never to another: two must not both take it.
+    Forwarded(WorkerId),
+}
+
+/// What to do with a loan that is new.
+#[derive(Clone, Copy)]
+pub(crate) enum Decision {
+    Take,
+    /// The task goes straight back, for a bank to place.
+    Refuse,
+    /// Another worker is to take it, under the same name. That costs this one a single datagram.
+    Forward(WorkerId),
 }
 
 struct Epochs {
@@ -56,24 +74,33 @@ impl Borrower {
         tasks.branches.oldest_epoch().map_or(floor, |oldest| oldest.min(floor))
     }
 
-    /// Begins a branch for a loan, and says where its task is held. Unless `is_wanted`, the task
-    /// goes straight back for a bank to place.
+    /// Begins a branch for a loan, and says where its task is held, if it is new and to be taken.
     pub fn handle_loan(
         &mut self,
         tasks: &mut Tasks,
         fleet: &mut Fleet,
         loan: Loan,
-        is_wanted: bool,
+        decision: Decision,
         now: Time,
     ) -> Option<usize> {
-        let Loan { id, owner, epoch, term_us, lead_us, keyed, task } = loan;
-        if let Some(returned) = self.recent.get(&id) {
-            returned.iter().for_each(|(owner, back)| fleet.send(*owner, back.clone()));
+        let Loan { id, owner, epoch, .. } = loan;
+        if let Some(fate) = self.recent.get(&id) {
+            match fate {
+                Fate::Running => {}
+                Fate::Returned(owner, back) => fleet.send(*owner, back.clone()),
+                Fate::Forwarded(to) => forward(fleet, *to, loan),
+            }
             return None;
         }
         let epochs = self.epochs.as_ref().filter(|_| fleet.is_new(id) && fleet.knows(owner))?;
         self.arrivals.push_back((now, id));
-        if !is_wanted || epoch < epochs.floor {
+        if let Decision::Forward(to) = decision {
+            self.recent.insert(id, Fate::Forwarded(to));
+            forward(fleet, to, loan);
+            return None;
+        }
+        let Loan { term_us, lead_us, keyed, task, .. } = loan;
+        if matches!(decision, Decision::Refuse) || epoch < epochs.floor {
             let (reports, claimed, lent) = Default::default();
             self.send_back(
                 fleet,
@@ -82,7 +109,7 @@ impl Borrower {
             );
             return None;
         }
-        self.recent.insert(id, None);
+        self.recent.insert(id, Fate::Running);
         let Spawn { label, place, tables, payload } = task;
         let borrowed = tasks.tables.borrow(&tables);
         let call =
@@ -150,6 +177,10 @@ impl Borrower {
     fn send_back(&mut self, fleet: &mut Fleet, owner: WorkerId, back: Return) {
         let (loan, back) = (back.loan, codec::encode(&Datagram::Return(back)));
         fleet.send(owner, back.clone());
-        self.recent.insert(loan, Some((owner, back)));
+        self.recent.insert(loan, Fate::Returned(owner, back));
     }
+}
+
+fn forward(fleet: &mut Fleet, to: WorkerId, loan: Loan) {
+    fleet.send(to, codec::encode(&Datagram::Loan(Loan { keyed: false, ..loan })));
 }

@@ -11,8 +11,6 @@ use allback_protocol::{BankId, WorkerId, codec};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
-/// A worker that stays busy is still tried this often, to learn whether it is.
-const MAX_BUSY: Duration = Duration::from_secs(2);
 /// A worker that did not answer is lent nothing for this long, and each further time for twice as long.
 const SHUN: Duration = Duration::from_secs(2);
 const MAX_SHUN: Duration = Duration::from_secs(600);
@@ -44,9 +42,7 @@ struct Buckets {
 struct Peer {
     inbox: Option<Arc<Inbox>>,
     takes_tasks: bool,
-    busy: Backoff,
-    /// How many tasks it was lent since it last said that it was busy.
-    lent_since_busy: u32,
+    busy_until: Time,
     shunned: Backoff,
     /// Its loans up to this serial number are no longer remembered, so a repeat could not be told.
     forgotten: u64,
@@ -131,7 +127,7 @@ impl Fleet {
     pub fn prospect(&self, worker: WorkerId, now: Time) -> Prospect {
         match self.peers.get(&worker).filter(|peer| peer.takes_tasks && peer.inbox.is_some()) {
             Some(peer) if now < peer.shunned.until => Prospect::Unreachable,
-            Some(peer) if now < peer.busy.until => Prospect::Busy,
+            Some(peer) if now < peer.busy_until => Prospect::Busy,
             Some(_) => Prospect::Ready,
             None => Prospect::Unreachable,
         }
@@ -155,19 +151,8 @@ impl Fleet {
         self.doubt.is_none()
     }
 
-    pub fn note_loan(&mut self, worker: WorkerId) {
-        self.peers.entry(worker).and_modify(|peer| peer.lent_since_busy += 1);
-    }
-
-    /// A worker that is busy again at the very next loan is left alone for twice as long. The
-    /// hottest key's worker would otherwise do nothing but say so to thousands of lenders.
-    pub fn handle_busy(&mut self, worker: WorkerId, wait: Duration, now: Time) {
-        let Some(peer) = self.peers.get_mut(&worker).filter(|it| it.busy.until <= now) else {
-            return;
-        };
-        let is_still = std::mem::take(&mut peer.lent_since_busy) <= 1;
-        let span = if is_still { wait.max(2 * peer.busy.span) } else { wait }.min(MAX_BUSY);
-        peer.busy = Backoff { until: now + span, span };
+    pub fn handle_busy(&mut self, worker: WorkerId, until: Time) {
+        self.peers.entry(worker).and_modify(|peer| peer.busy_until = until);
     }
 
     /// A loan to `worker` was never returned. The fault may be its own, or this worker's.

@@ -17,7 +17,7 @@ use crate::tasks::{State, Tasks};
 const MAX_LEAD: Duration = Duration::from_secs(1);
 /// A larger task goes through the banks. Its return may have to carry it, and more.
 const MAX_TASK_BYTES: usize = 16 << 10;
-/// A return that is this late is asked for, and again each time that as long has passed.
+/// A return that is this late is asked for, and again each time that it has become twice as late.
 const REMIND: Duration = Duration::from_millis(50);
 /// After this long the task runs again. It is less than a lease, so a borrower costs no more than that.
 const GIVE_UP: Duration = Duration::from_secs(1);
@@ -97,7 +97,6 @@ impl Lender {
         let (term_us, lead_us) = (term.as_micros() as u32, lead.as_micros() as u32);
         let loan = Loan { id, owner, epoch, term_us, lead_us, keyed, task: task.spawn() };
         fleet.send(borrower, codec::encode(&Datagram::Loan(loan)));
-        fleet.note_loan(borrower);
         if tasks.note_lent(at, id, borrower) {
             self.own(id, at, borrower, epoch, now + term);
         }
@@ -166,7 +165,7 @@ impl Lender {
             let (task, lead_us) = (tasks.held[at].call.spawn(), REMIND.as_micros() as u32);
             let again = Loan { id, owner: me, epoch, term_us: 0, lead_us, keyed: false, task };
             fleet.send(borrower, codec::encode(&Datagram::Loan(again)));
-            owned.remind_at = now + REMIND;
+            owned.remind_at = (now + (remind_at - due_at)).min(due_at + GIVE_UP).max(now + REMIND);
             true
         });
         let reminders = self.owned.values().map(|owned| owned.remind_at);

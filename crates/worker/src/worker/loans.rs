@@ -11,6 +11,7 @@ use allback_protocol::{JobId, WorkerId, codec};
 use bytes::Bytes;
 
 use super::{Stage, Worker};
+use crate::borrower::Decision;
 use crate::fleet::Prospect;
 use crate::lender::{Lender, Terms};
 use crate::tasks::{Outlets, is_in};
@@ -22,6 +23,8 @@ const SAVINGS: Duration = Duration::from_millis(10);
 const IDLE_PERCENT: u8 = 15;
 /// A wait that is shorter than so many trips is not worth a loan.
 const TRIPS_WORTH_WAITING: u32 = 4;
+/// A worker that is busy is tried again by each lender at least this often.
+const MAX_HOLD: Duration = Duration::from_secs(10);
 /// A worker that has so many branches takes no more loans.
 const MAX_BRANCHES: usize = 4096;
 
@@ -34,8 +37,8 @@ impl Worker {
             Ok(Datagram::Return(back)) => {
                 self.lender.handle_return(&mut self.tasks, back, datagram, now)
             }
-            Ok(Datagram::Busy { worker, wait_us }) => {
-                self.fleet.handle_busy(worker, Duration::from_micros(wait_us.into()), now)
+            Ok(Datagram::Busy { worker, hold_us }) => {
+                self.fleet.handle_busy(worker, now + Duration::from_micros(hold_us.into()))
             }
             Ok(Datagram::Ping(worker)) => self.fleet.send(worker, codec::encode(&Datagram::Pong)),
             Ok(Datagram::Pong) => self.fleet.handle_pong(),
@@ -103,7 +106,10 @@ impl Worker {
             Some((worker, _)) if worker == me && !self.is_swamped() => self.tasks.enqueue(at, true),
             Some((worker, Prospect::Ready)) if worker != me && self.lend(at, worker, true, now) => {
             }
-            Some((_, Prospect::Busy)) if self.idle_percent >= IDLE_PERCENT => {
+            Some((worker, prospect))
+                if (worker == me || prospect == Prospect::Busy)
+                    && self.idle_percent >= IDLE_PERCENT =>
+            {
                 if !is_away && self.free_slots() > self.tasks.queue.len() {
                     self.tasks.enqueue(at, false);
                 } else if !self.lend_to_anyone(at, me, now) {
@@ -121,18 +127,28 @@ impl Worker {
             && self.uplink.has_lease(now)
             && !is_in(&label, &self.cancelled)
             && self.tasks.branches.len() < MAX_BRANCHES;
-        let Worker { borrower, tasks, fleet, .. } = self;
-        let Some(at) = borrower.handle_loan(tasks, fleet, loan, is_wanted, now) else { return };
-        if self.is_swamped() {
-            let wait = self.timing.wait(self.spare(), now);
-            let wait_us = wait.as_micros().try_into().unwrap_or(u32::MAX);
-            self.fleet.send(lender, codec::encode(&Datagram::Busy { worker: me, wait_us }));
-            // Only once, or a task could go from one busy worker to the next for ever.
-            if keyed && self.idle_percent >= IDLE_PERCENT && self.lend_to_anyone(at, lender, now) {
-                return;
-            }
+        let mut decision = if is_wanted { Decision::Take } else { Decision::Refuse };
+        if is_wanted && keyed && self.is_swamped() {
+            self.send_busy(lender, me, now);
+            let other = self.fleet.draw_ready([me, lender], now);
+            decision = other
+                .filter(|_| self.idle_percent >= IDLE_PERCENT)
+                .map_or(decision, Decision::Forward);
         }
-        self.tasks.enqueue(at, keyed);
+        let Worker { borrower, tasks, fleet, .. } = self;
+        if let Some(at) = borrower.handle_loan(tasks, fleet, loan, decision, now) {
+            tasks.enqueue(at, keyed);
+        }
+    }
+
+    /// Holds a lender to its fair part of what this worker can run. A hot key's worker would
+    /// otherwise do nothing but read thousands of lenders' datagrams. A worker that is busy only by
+    /// chance loses little, since the same lender seldom has another task for it in that time.
+    fn send_busy(&mut self, lender: WorkerId, me: WorkerId, now: Time) {
+        let part = 2 * self.timing.gap() * self.fleet.len() as u32;
+        let hold_us =
+            part.max(self.timing.wait(self.spare(), now)).min(MAX_HOLD).as_micros() as u32;
+        self.fleet.send(lender, codec::encode(&Datagram::Busy { worker: me, hold_us }));
     }
 
     fn lend_or_keep(&mut self, at: usize, me: WorkerId, now: Time) {
