@@ -40,6 +40,8 @@ pub enum Flaw {
     RerunHoldsNothingBack,
     /// A worker that has cleared an epoch still takes loans from it.
     TakesOldLoans,
+    /// An owner whose own task has not been delivered yet renews a claim.
+    RenewsUnconfirmed,
     /// A claim is confirmed by any delivery of a task at the same place in the chain.
     ClaimsByPosition,
 }
@@ -89,6 +91,7 @@ struct Branch {
 enum Message {
     Loan { loan: LoanNo, owner: WorkerNo, to: WorkerNo, epoch: u8, task: Task },
     Return { loan: LoanNo, owner: WorkerNo, runs: Vec<Run>, tip: Tip },
+    Renewal { loan: LoanNo, epoch: u8 },
 }
 
 /// The one task that the bank has logged.
@@ -211,7 +214,17 @@ impl LoanModel {
                     branch.worker == owner && awaits && !matches!(branch.cover, Cover::Loan(..))
                 })?;
                 branch.runs.extend(runs);
+                let may_renew = branch.cover == Cover::Own || self.has(Flaw::RenewsUnconfirmed);
+                if let (Tip::Claimed(_, _, loan), true) = (tip, may_renew) {
+                    let epoch = if state.is_live(owner) { state.epoch } else { branch.epoch };
+                    state.network.insert(Message::Renewal { loan, epoch });
+                }
                 Some(Branch { tip, ..branch })
+            }
+            Message::Renewal { loan, epoch } => {
+                let branch =
+                    state.take(|it| matches!(it.cover, Cover::Claim(claim, _) if claim == loan))?;
+                Some(Branch { epoch: branch.epoch.max(epoch), ..branch })
             }
         }
     }

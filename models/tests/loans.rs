@@ -25,6 +25,7 @@ fn every_flaw_is_caught() {
         (Flaw::WriteOffHoldsNothingBack, NO_EARLY_FREE),
         (Flaw::RerunHoldsNothingBack, NO_EARLY_FREE),
         (Flaw::TakesOldLoans, NO_EARLY_FREE),
+        (Flaw::RenewsUnconfirmed, NO_EARLY_FREE),
         (Flaw::ClaimsByPosition, ONE_LINE_COUNTS),
     ] {
         let checker = LoanModel { flaw: Some(flaw), workers: 2, faults: 2, ..SMALL }.checker();

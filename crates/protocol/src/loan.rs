@@ -55,6 +55,14 @@ pub enum Datagram<'a> {
     Loan(#[serde(borrow)] Loan<'a>),
     /// What became of a loan.
     Return(#[serde(borrow)] Return<'a>),
+    /// The owner's own shares cover these claims of the receiver's, so their lines are not far ahead
+    /// of the log after all. Without this word, a line that never rests would never learn that.
+    Renewal {
+        /// The serial numbers of the claims.
+        claims: Vec<u64>,
+        /// The owner's epoch.
+        epoch: Epoch,
+    },
     /// The sender has more tasks than it can start, so that more are better off elsewhere.
     Busy {
         /// The sender.

@@ -14,7 +14,9 @@ use crate::fleet::Fleet;
 use crate::tasks::{State, Tasks};
 
 /// No line of descent runs further ahead of the log than this. It bounds the work that a loss wastes.
-const MAX_LEAD: Duration = Duration::from_secs(1);
+pub(crate) const MAX_LEAD: Duration = Duration::from_secs(1);
+/// Claims are renewed once their line has used up this much of it. Most lines end sooner.
+const RENEW_AFTER: Duration = Duration::from_millis(300);
 /// A larger task goes through the banks. Its return may have to carry it, and more.
 const MAX_TASK_BYTES: usize = 16 << 10;
 /// A return that is this late is asked for, and again each time that it has become twice as late.
@@ -31,6 +33,8 @@ pub(crate) struct Lender {
     early: BTreeMap<LoanId, (Time, Bytes)>,
     /// No reminder is due before this.
     first_reminder: Time,
+    /// The claims to renew, by borrower.
+    renewals: Vec<(WorkerId, Vec<u64>)>,
 }
 
 #[derive(Clone, Copy)]
@@ -39,6 +43,8 @@ struct Owned {
     at: usize,
     borrower: WorkerId,
     epoch: Epoch,
+    /// When the task's line will be too far ahead of the log.
+    halts_at: Time,
     due_at: Time,
     remind_at: Time,
 }
@@ -56,7 +62,8 @@ pub(crate) struct Terms {
 impl Lender {
     /// Loans are numbered on from `serial`.
     pub fn new(serial: u64) -> Lender {
-        Lender { serial, owned: BTreeMap::new(), early: BTreeMap::new(), first_reminder: Time::MAX }
+        let (owned, early, renewals) = Default::default();
+        Lender { serial, owned, early, first_reminder: Time::MAX, renewals }
     }
 
     /// Whether the task in `held[at]` can be lent. Each of its tables must be one that a loss of this
@@ -98,7 +105,8 @@ impl Lender {
         let loan = Loan { id, owner, epoch, term_us, lead_us, keyed, task: task.spawn() };
         fleet.send(borrower, codec::encode(&Datagram::Loan(loan)));
         if tasks.note_lent(at, id, borrower) {
-            self.own(id, at, borrower, epoch, now + term);
+            let (halts_at, due_at) = (now + lead, now + term);
+            self.own(id, Owned { at, borrower, epoch, halts_at, due_at, remind_at: due_at });
         }
     }
 
@@ -120,20 +128,33 @@ impl Lender {
     fn settle(&mut self, tasks: &mut Tasks, back: Return, now: Time) -> Vec<Bytes> {
         let loan = back.loan;
         let owned = self.owned.get(&loan).copied().filter(|owned| is_out(tasks, loan, owned));
-        let Some(Owned { at, epoch, due_at, .. }) = owned else { return Vec::new() };
+        let Some(owned @ Owned { at, halts_at, due_at, .. }) = owned else { return Vec::new() };
         if tasks.changes.is_full() || !stays_within(&back, &tasks.held[at].call) {
             return Vec::new();
         }
         self.owned.remove(&loan);
+        let claims = back.claimed.iter().filter(|(_, task)| tasks.covers(at, &task.tables));
+        if halts_at < now + MAX_LEAD - RENEW_AFTER
+            && let Some((claim, _)) = claims.clone().next()
+        {
+            self.renewals.push((claim.borrower, claims.map(|(claim, _)| claim.serial).collect()));
+        }
         let mut next = Vec::new();
         for (loan, borrower, at) in tasks.take_return(at, back) {
-            self.own(loan, at, borrower, epoch, due_at.max(now));
+            self.own(loan, Owned { at, borrower, due_at: due_at.max(now), ..owned });
             next.extend(self.early.remove(&loan).map(|(_, datagram)| datagram));
         }
         if self.owned.is_empty() {
             self.first_reminder = Time::MAX;
         }
         next
+    }
+
+    /// Renews the claims of the returns that it has just taken.
+    pub fn renew(&mut self, fleet: &mut Fleet, epoch: Epoch) {
+        for (borrower, claims) in self.renewals.drain(..) {
+            fleet.send(borrower, codec::encode(&Datagram::Renewal { claims, epoch }));
+        }
     }
 
     /// Asks for the returns that are late, and takes back the tasks of those that will not come.
@@ -149,7 +170,7 @@ impl Lender {
             return;
         }
         self.owned.retain(|&id, owned| {
-            let Owned { at, borrower, epoch, due_at, remind_at } = *owned;
+            let Owned { at, borrower, epoch, due_at, remind_at, .. } = *owned;
             if !is_out(tasks, id, owned) {
                 return false;
             }
@@ -181,9 +202,9 @@ impl Lender {
         self.owned.len() + self.early.len()
     }
 
-    fn own(&mut self, loan: LoanId, at: usize, borrower: WorkerId, epoch: Epoch, due_at: Time) {
-        let remind_at = due_at + REMIND;
-        self.owned.insert(loan, Owned { at, borrower, epoch, due_at, remind_at });
+    fn own(&mut self, loan: LoanId, owned: Owned) {
+        let remind_at = owned.due_at + REMIND;
+        self.owned.insert(loan, Owned { remind_at, ..owned });
         self.first_reminder = self.first_reminder.min(remind_at);
     }
 }

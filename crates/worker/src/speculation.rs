@@ -3,7 +3,7 @@
 use allback_protocol::link::Time;
 use allback_protocol::loan::{LoanId, Return};
 use allback_protocol::task::{Delivery, Spawn, Tally};
-use allback_protocol::{TaskId, WorkerId};
+use allback_protocol::{TableId, TaskId, WorkerId};
 
 use crate::branch::{Branch, BranchNo, Cover, Ended};
 use crate::call::{self, Call, Effects, Payload};
@@ -179,6 +179,14 @@ impl Tasks {
         changes.hold_back(tables);
         changes.report(job).tally.merge(Tally { requeued: 1, ..Tally::default() });
         self.pass_to(at, place);
+    }
+
+    /// Whether this worker's own bank has shares of the job of `held[at]`, and of `tables` among its tables.
+    pub fn covers(&self, at: usize, tables: &[TableId]) -> bool {
+        let Held { call, branch, .. } = &self.held[at];
+        let is_backed =
+            |table: &TableId| call.tables.iter().any(|it| it.table() == *table && it.is_backed());
+        branch.is_none() && tables.iter().all(is_backed)
     }
 
     /// The loan that `held[at]` is in, or the claim, if the bank does not cover it.

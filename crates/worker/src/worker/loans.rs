@@ -35,7 +35,11 @@ impl Worker {
         match codec::decode(datagram) {
             Ok(Datagram::Loan(loan)) => self.handle_loan(loan, me, now),
             Ok(Datagram::Return(back)) => {
-                self.lender.handle_return(&mut self.tasks, back, datagram, now)
+                self.lender.handle_return(&mut self.tasks, back, datagram, now);
+                self.lender.renew(&mut self.fleet, self.borrower.epoch().unwrap_or_default());
+            }
+            Ok(Datagram::Renewal { claims, epoch }) => {
+                self.borrower.handle_renewal(&mut self.tasks, claims, epoch, now)
             }
             Ok(Datagram::Busy { worker, hold_us }) => {
                 self.fleet.handle_busy(worker, now + Duration::from_micros(hold_us.into()))
