@@ -89,6 +89,8 @@ pub struct Loan<'a> {
     pub term_us: u32,
     /// For how much longer the task's line may run ahead of the log.
     pub lead_us: u32,
+    /// How many loans the borrower may make in the owner's name. The `n`th has an `n`th of this.
+    pub breadth: u8,
     /// Whether the task is sent to this borrower for its key.
     pub keyed: bool,
     /// The task.

@@ -100,7 +100,7 @@ impl Borrower {
             forward(fleet, to, loan);
             return None;
         }
-        let Loan { term_us, lead_us, keyed, task, .. } = loan;
+        let Loan { term_us, lead_us, breadth, keyed, task, .. } = loan;
         if matches!(decision, Decision::Refuse) || epoch < epochs.floor {
             let (reports, claimed, lent) = Default::default();
             self.send_back(
@@ -116,8 +116,12 @@ impl Borrower {
         let call =
             Call { label, place, tables: borrowed.clone(), payload: Payload::from_slice(payload) };
         // If this worker is lost, its bank holds tables back only until the end of its own epoch.
-        let mut branch =
-            Branch::new(Cover::Loan { id, owner }, label, borrowed, epoch.min(epochs.current));
+        let mut branch = Branch::new(
+            Cover::Loan { id, owner, breadth },
+            label,
+            borrowed,
+            epoch.min(epochs.current),
+        );
         let after = |us: u32| now + Duration::from_micros(us.into()).min(MEMORY / 2);
         (branch.ends_at, branch.halts_at) = (after(term_us), after(lead_us));
         Some(tasks.borrow(branch, call, keyed))
@@ -140,7 +144,7 @@ impl Borrower {
         let free =
             tasks.branches.ended.extract_if(.., |it| tables.give_back(&mut it.branch.borrowed));
         for Ended { branch, claimed } in free {
-            let (Cover::Loan { id, owner }, Some(claimed)) = (branch.cover, claimed) else {
+            let (Cover::Loan { id, owner, .. }, Some(claimed)) = (branch.cover, claimed) else {
                 continue;
             };
             let claim = |serial: &u64| Claim { borrower: me, serial: *serial };

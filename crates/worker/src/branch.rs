@@ -53,7 +53,7 @@ pub(crate) struct Branch {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Cover {
     /// Those of a task in the books of `owner`, which waits for the return.
-    Loan { id: LoanId, owner: WorkerId },
+    Loan { id: LoanId, owner: WorkerId, breadth: u8 },
     /// Those of the first task itself, which is on its way here under a claim with this serial number.
     Claim(u64),
 }

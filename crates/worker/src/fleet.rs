@@ -21,6 +21,8 @@ const MAX_PING: Duration = Duration::from_secs(2);
 const DRAWS: usize = 4;
 
 pub(crate) struct Fleet {
+    own_bank: BankId,
+    /// Each bank, and whether tasks go there.
     banks: Vec<(BankId, bool)>,
     buckets: BTreeMap<BankId, Buckets>,
     peers: FxHashMap<WorkerId, Peer>,
@@ -64,9 +66,18 @@ pub(crate) enum Prospect {
 }
 
 impl Fleet {
-    pub fn new(seed: u64) -> Fleet {
+    pub fn new(own_bank: BankId, seed: u64) -> Fleet {
         let (banks, buckets, peers, all, outbox) = Default::default();
-        Fleet { banks, buckets, peers, all, draws: seed, doubt: Some((Time::ZERO, PING)), outbox }
+        Fleet {
+            own_bank,
+            banks,
+            buckets,
+            peers,
+            all,
+            draws: seed,
+            doubt: Some((Time::ZERO, PING)),
+            outbox,
+        }
     }
 
     /// How far it has heard of each bank's workers.
@@ -125,7 +136,8 @@ impl Fleet {
     }
 
     pub fn prospect(&self, worker: WorkerId, now: Time) -> Prospect {
-        match self.peers.get(&worker).filter(|peer| peer.takes_tasks && peer.inbox.is_some()) {
+        let peer = self.peers.get(&worker).filter(|_| self.trades_with(worker.bank));
+        match peer.filter(|peer| peer.takes_tasks && peer.inbox.is_some()) {
             Some(peer) if now < peer.shunned.until => Prospect::Unreachable,
             Some(peer) if now < peer.busy_until => Prospect::Busy,
             Some(_) => Prospect::Ready,
@@ -136,6 +148,17 @@ impl Fleet {
     /// How many workers it knows of, this one included.
     pub fn len(&self) -> usize {
         self.all.len()
+    }
+
+    /// Whether tasks may go to and from that bank's workers. A bank that may have been rolled back
+    /// exchanges none with other banks, and so neither do its workers.
+    pub fn trades_with(&self, bank: BankId) -> bool {
+        bank == self.own_bank || self.banks.contains(&(bank, true))
+    }
+
+    /// There is a new leader, which has yet to say with whom it trades.
+    pub fn close_routes(&mut self) {
+        self.banks.iter_mut().for_each(|(_, is_open)| *is_open = false);
     }
 
     pub fn takes_tasks(&self, worker: WorkerId) -> bool {

@@ -8,7 +8,7 @@ use allback_protocol::loan::{Datagram, Epoch, Loan, LoanId, Return};
 use allback_protocol::{WorkerId, codec};
 use bytes::Bytes;
 
-use crate::branch::Cover;
+use crate::branch::{Branch, Cover};
 use crate::call::Call;
 use crate::fleet::Fleet;
 use crate::tasks::{State, Tasks};
@@ -17,6 +17,9 @@ use crate::tasks::{State, Tasks};
 pub(crate) const MAX_LEAD: Duration = Duration::from_secs(1);
 /// Claims are renewed once their line has used up this much of it. Most lines end sooner.
 const RENEW_AFTER: Duration = Duration::from_millis(300);
+/// Every return of a loan's descendants goes to one owner. A chain may pass this on undiminished, but a
+/// tree that spreads uses it up and finds new owners, or thousands of returns would swamp one worker.
+const BREADTH: u8 = 4;
 /// A larger task goes through the banks. Its return may have to carry it, and more.
 const MAX_TASK_BYTES: usize = 16 << 10;
 /// A return that is this late is asked for, and again each time that it has become twice as late.
@@ -87,6 +90,14 @@ impl Lender {
         now: Time,
     ) {
         debug_assert!(tasks.held[at].id.is_none());
+        let breadth_left = |branch: &Branch| match branch.cover {
+            Cover::Loan { breadth, .. } => (usize::from(breadth) / (branch.lent.len() + 1)) as u8,
+            Cover::Claim(_) => BREADTH,
+        };
+        if tasks.branch_of(at).map(breadth_left) == Some(0) {
+            tasks.claim(at, now);
+        }
+        let breadth = tasks.branch_of(at).map_or(BREADTH, breadth_left);
         let left = |until: Time| until.saturating_sub(now + terms.trip);
         let (owner, epoch, term, lead) = match tasks.branch_of(at) {
             None => (terms.lender, terms.epoch, terms.term, MAX_LEAD),
@@ -102,7 +113,7 @@ impl Lender {
         let (id, task) =
             (LoanId { lender: terms.lender, serial: self.serial }, &tasks.held[at].call);
         let (term_us, lead_us) = (term.as_micros() as u32, lead.as_micros() as u32);
-        let loan = Loan { id, owner, epoch, term_us, lead_us, keyed, task: task.spawn() };
+        let loan = Loan { id, owner, epoch, term_us, lead_us, breadth, keyed, task: task.spawn() };
         fleet.send(borrower, codec::encode(&Datagram::Loan(loan)));
         if tasks.note_lent(at, id, borrower) {
             let (halts_at, due_at) = (now + lead, now + term);
@@ -184,7 +195,8 @@ impl Lender {
                 return false;
             }
             let (task, lead_us) = (tasks.held[at].call.spawn(), REMIND.as_micros() as u32);
-            let again = Loan { id, owner: me, epoch, term_us: 0, lead_us, keyed: false, task };
+            let again =
+                Loan { id, owner: me, epoch, term_us: 0, lead_us, breadth: 0, keyed: false, task };
             fleet.send(borrower, codec::encode(&Datagram::Loan(again)));
             owned.remind_at = (now + (remind_at - due_at)).min(due_at + GIVE_UP).max(now + REMIND);
             true

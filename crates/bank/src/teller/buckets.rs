@@ -75,11 +75,17 @@ impl Buckets {
         Some(BucketChanges { bank, version: *version, buckets: buckets.len() as u32, changed })
     }
 
-    /// What a worker has yet to hear, if anything.
-    pub fn news_for(&self, follower: &mut Follower, bank: &Bank) -> Option<FleetNews> {
+    /// What a worker has yet to hear, if anything. Unless the bank `trades`, no route is open.
+    pub fn news_for(
+        &self,
+        follower: &mut Follower,
+        bank: &Bank,
+        trades: bool,
+    ) -> Option<FleetNews> {
         let changes = |id| self.changes(id, follower.versions.entry(id).or_default());
         let changes: Vec<_> = bank.directory.ids().filter_map(changes).collect();
-        let (banks, epoch) = (bank.directory.openness(), bank.epochs.current());
+        let banks = bank.directory.openness().map(|(id, is_open)| (id, is_open && trades));
+        let epoch = bank.epochs.current();
         let is_told =
             follower.epoch == Some(epoch) && banks.clone().eq(follower.banks.iter().copied());
         if is_told && changes.is_empty() {

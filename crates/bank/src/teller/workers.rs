@@ -128,9 +128,10 @@ impl Lead {
     /// Tells workers which of the others have come or gone, and of a new epoch.
     pub fn update_followers(&mut self, desk: &mut Desk, now: Time) {
         self.buckets.update_own(&desk.bank);
+        let trades = !self.doubts();
         for line in self.workers.values_mut().filter_map(|attendance| attendance.line.as_mut()) {
             if let Some((follower, due_at)) = line.follower.as_mut().filter(|(_, at)| *at <= now)
-                && let Some(news) = self.buckets.news_for(follower, &desk.bank)
+                && let Some(news) = self.buckets.news_for(follower, &desk.bank, trades)
             {
                 desk.links.send(line.link, &FromBank::Fleet(news));
                 *due_at = now + NEWS_INTERVAL;

@@ -31,6 +31,7 @@ impl Worker {
                     self.events.push_back(Event::Joined(cluster, worker));
                 }
                 if self.has_inbox {
+                    self.fleet.close_routes();
                     self.uplink.dialer.send(&ToBank::Follow(self.fleet.versions()), now);
                 }
             }

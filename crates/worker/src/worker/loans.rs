@@ -128,6 +128,7 @@ impl Worker {
         let (lender, keyed, label) = (loan.id.lender, loan.keyed, loan.task.label);
         let is_wanted = self.width() > 0
             && self.can_run(label.kind)
+            && self.fleet.trades_with(lender.bank)
             && self.uplink.has_lease(now)
             && !is_in(&label, &self.cancelled)
             && self.tasks.branches.len() < MAX_BRANCHES;

@@ -159,7 +159,7 @@ impl Worker {
         Worker {
             tasks: Tasks::new(profile.nonce, profile.types.clone()),
             away_key: profile.nonce,
-            fleet: Fleet::new(profile.nonce),
+            fleet: Fleet::new(bank, profile.nonce),
             lender: Lender::new(first_serial(profile.nonce)),
             borrower: Borrower::default(),
             has_inbox: profile.inbox.is_some(),
