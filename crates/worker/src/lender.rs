@@ -19,7 +19,7 @@ pub(crate) const MAX_LEAD: Duration = Duration::from_secs(1);
 const RENEW_AFTER: Duration = Duration::from_millis(300);
 /// Every return of a loan's descendants goes to one owner. A chain may pass this on undiminished, but a
 /// tree that spreads uses it up and finds new owners, or thousands of returns would swamp one worker.
-const BREADTH: u8 = 4;
+const BREADTH: u8 = 8;
 /// A larger task goes through the banks. Its return may have to carry it, and more.
 const MAX_TASK_BYTES: usize = 16 << 10;
 /// A return that is this late is asked for, and again each time that it has become twice as late.

@@ -15,7 +15,7 @@ use super::lead::Lead;
 use crate::command::Command;
 
 /// What one commit costs the bank. Its workers are told to pace themselves so that they share it.
-const COMMIT_INTERVAL_US: u32 = 100;
+const COMMIT_INTERVAL_US: u32 = 250;
 const MAX_PACE_US: u32 = 100_000;
 /// Deliveries that no receipt carries are paced too, since each costs a packet and wakes a worker.
 /// This many may follow each other at once after a quiet spell.
