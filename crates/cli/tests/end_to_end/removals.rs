@@ -15,13 +15,12 @@ const ONE_WORKER_EACH: &str = "--banks 2 --workers 2 --slots 8";
 #[test]
 fn a_bank_is_retired_while_jobs_run_and_nothing_is_lost() {
     let turn = Turn::take();
-    let (up, gate) = (Up::with_test_tasks(&turn, ONE_WORKER_EACH), Gate::new(&turn, "gate"));
+    let up = Up::with_test_tasks(&turn, ONE_WORKER_EACH);
     let client = up.client();
     let (maker, table) = put_at_another_bank(&client);
     let bank = table.id().home().0;
-    let waiting = client.submit("waiting", &away(Do::Wait(gate.clone()))).unwrap();
+    let (waiting, gate) = hold_at(&turn, &up, &client, bank, "waiting", &Do::Count);
     let pid = gate.first_arrival();
-    assert_eq!(bank_of(&up, pid), bank);
     let tree = client.submit("tree", &Do::tree(11, 30)).unwrap();
     eventually("the job is under way", || tree.status().unwrap().tally.finished > 200);
 
@@ -60,13 +59,11 @@ fn a_bank_is_retired_while_jobs_run_and_nothing_is_lost() {
 fn a_lost_bank_is_written_off_and_only_what_depended_on_it_fails() {
     let turn = Turn::take();
     let up = Up::with_test_tasks(&turn, ONE_WORKER_EACH);
-    let (client, here, there) = (up.client(), Gate::new(&turn, "here"), Gate::new(&turn, "there"));
+    let client = up.client();
     let (maker, orphan) = put_at_another_bank(&client);
     let (bank, shared) = (orphan.id().home().0, client.put(pattern(2000)).unwrap());
-    let read_after = |gate: &Gate| Do::All(vec![Do::Wait(gate.clone()), Do::Read(shared.clone())]);
-    let spared = client.submit("spared", &read_after(&here)).unwrap();
-    let doomed = client.submit("doomed", &away(read_after(&there))).unwrap();
-    assert_eq!([&here, &there].map(|gate| bank_of(&up, gate.first_arrival())), [0, bank]);
+    let (spared, here) = hold_at(&turn, &up, &client, 0, "spared", &Do::Read(shared.clone()));
+    let (doomed, there) = hold_at(&turn, &up, &client, bank, "doomed", &Do::Read(shared.clone()));
     let is_held_there = || client.status().unwrap().banks[usize::from(bank)].tasks_held == 1;
     eventually("the bank holds the task", is_held_there);
     up.run(&format!("write-off bank {bank}")).assert_error("answers, so it is not lost");
@@ -154,6 +151,23 @@ fn put_at_another_bank(client: &Client) -> (Job, TableRef) {
         table.insert(maker.results().next().unwrap().unwrap()).id().home().0 != 0
     });
     (client.job("maker").unwrap(), table.unwrap())
+}
+
+/// A job whose task waits at a gate on a worker of `bank`, and `then` goes on.
+fn hold_at(turn: &Turn, up: &Up, client: &Client, bank: u16, name: &str, then: &Do) -> (Job, Gate) {
+    // A job may start at either bank, so try with and without a step away.
+    for attempt in 0..20 {
+        let gate = Gate::new(turn, &format!("{name}-{attempt}"));
+        let task = Do::All(vec![Do::Wait(gate.clone()), then.clone()]);
+        let job = client.submit(name, &if attempt % 2 == 0 { task } else { away(task) }).unwrap();
+        if bank_of(up, gate.first_arrival()) == bank {
+            return (job, gate);
+        }
+        gate.open();
+        done(&job);
+        job.delete().unwrap();
+    }
+    panic!("no task ran at bank {bank}");
 }
 
 fn bank_of(up: &Up, pid: u32) -> u16 {
