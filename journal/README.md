@@ -31,7 +31,8 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [Task shapes](task-shapes.md): why no worker can misread a task, and where one waits that none can run.
 - [A task that crashes its process](poison-tasks.md): the dying worker names it in a last commit.
 - [The critical path](critical-path.md): the main job is bound by its chains.
-- [Recognising chains](chains.md), and what it gains to let them skip the batches.
+- [Recognising chains](chains.md), which helped only our own benchmark.
+- [Loans](loans.md): tasks go straight from worker to worker, and the log follows in strides.
 - [Pacing commits](pacing.md), and how large a bank should be.
 - [Stealing against pushing](stealing-and-locality.md), and running tasks where their tables are.
 - [A fair share, and priorities](fair-share.md), on a cluster where no worker is ever idle.

@@ -1,5 +1,7 @@
 # Recognising chains
 
+All of this has been replaced by [loans](loans.md), which need no guess at what is a chain.
+
 ## The problem, and how we knew
 
 The main job was [bound by its four chains](critical-path.md): 28 ms a level, of which the task is 10. We timed every step of a chain
@@ -16,7 +18,7 @@ costs the chain a wait, and only one task in ten thousand is in a hurry.
 | Nobody waits: no pacing | Gains 9% at 1,000 workers, for half as many commits again ([pacing](pacing.md)). |
 | **A line that is always the last child, or always the first** | A loop spawns its next step from the same line each time. It costs a byte a task. |
 
-So each task has a [streak](../crates/protocol/src/streak.rs). With 24 it is a chain's step: its commit, its batch to the other bank and its
+So each task has a *streak*. With 24 it is a chain's step: its commit, its batch to the other bank and its
 delivery all go at once. This is a guess from the order of spawning, and **it does nothing for a chain whose next step is any of the
 children**. `search --shuffle` is that case, and we report it beside the other.
 

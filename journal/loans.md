@@ -44,7 +44,7 @@ would run with no cover at all, and no safety promise may rest on a clock.
 ## The model
 
 [`models/src/loans.rs`](../models/src/loans.rs) was written before the code: a chain whose runs toss coins, messages that are never removed from the network, and timeouts and
-fences at any moment. It has 211,520 states with three workers and one fault, and 388,891 with two and two. It catches five planted flaws. It treats all banks as one, and has no kept
+fences at any moment. It has 221,182 states with three workers and one fault, and 422,154 with two and two. It catches six planted flaws. It treats all banks as one, and has no kept
 handles; the simulator covers both, with coins in every task, and with datagrams that are lost, repeated and up to 9 s late. Our first size, three tasks and two faults on three
 workers, did not finish in six minutes.
 
@@ -53,3 +53,30 @@ workers, did not finish in six minutes.
 4,000 workers are 16 million pairs, and each pair meets about once in half a minute. A connection, or a QUIC handshake, would cost more than the hop that it saves. One link between each two
 machines needs a process that relays, and two more wake-ups. So each identity draws a secret, banks pass it on, and a datagram is sealed with it. Nothing is acknowledged: the return is the
 acknowledgement, and an owner that misses one sends the loan again.
+
+## What real machines showed
+
+The first version was right, and fast on one machine. On 20 four-core VMs with 800 workers it was slower than what it replaced. Each figure below is one run of
+`search --shuffle --blocking` with 8,000 tasks of 10 ms to a level.
+
+1. **The hottest key's worker melted.** One keyed task in 20 has the same key. Its worker answered "busy", and each lender backed off by doubling. But 800
+   lenders that each try now and then are still a flood: it spent its time on datagrams, its returns came late, and about 4,700 loans were taken back. Now it *forwards* a loan
+   that it has no room for, and holds each lender off for that lender's fair part of its time, 2 × workers × the gap between its starts.
+2. **Chains stopped every second.** A line may be only a second ahead of the log, and a chain that is always on loan never got back into any worker's own books, where its lead begins anew.
+   Our first guess was to allow 4 s. That was worse, at 49 ms a level, because every new epoch then refused those old lines. So an owner now renews the claims below it once
+   its own task is logged. The model had to learn that too.
+3. **Owners were swamped.** A bush reaches hundreds of workers within a term, and all returned to one owner: 5,000 to 10,000 returns a second. So a loan has a *breadth*, which its
+   borrower's loans share out. With a breadth of 4 a level took 26.7 ms, and 100 loans were taken back. With 1, where every fork finds a new owner, it took 41.7 ms. We ship 8.
+4. **Preferring a borrower on the same machine gained nothing,** at 90% of the loans. It is not in.
+
+After that the workers' machines were the limit, at 70 to 95% CPU, most of it the kernel's waking of threads and tunnelling of packets. There loans gain nothing: 26.7 to 28.7 ms
+a level, against 27.3 with loans off. With half the workers and half the work, a level took **18.9 ms with loans and 31.4 without**.
+
+The black-box check found one fault that the simulator had not: a bank that doubts its own books exchanges no tasks with others, but its workers still lent them. The fleet now carries that doubt.
+
+## The start of a job
+
+A quarter of `search` hangs from its root, in bushes about 40 deep. While those fill every slot, the chains stand nearly still: on 4,000 workers they were at depth 67 after 15 s, and then
+made 35 levels a second. We found no rule for this, and believe that there is none that does not guess. A chain's step and a bush's root are siblings of the same type and depth, and
+differ only in their futures. Deepest first serves the bush as soon as it has a child. Oldest first, even in one slot of eight, grows the frontier with the work done, and the chain then waits in that.
+The old streaks "solved" it by knowing our benchmark. A program that knows its long line can give it a priority.
