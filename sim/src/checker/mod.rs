@@ -102,6 +102,10 @@ impl Checker {
         self.trust == Trust::Everything
     }
 
+    pub fn are_frames_forged(&self) -> bool {
+        self.trust == Trust::Nothing
+    }
+
     pub fn trust_only(&mut self, trust: Trust) {
         self.trust = self.trust.min(trust);
         self.report.beyond_model = 1;

@@ -67,7 +67,12 @@ impl Identity {
     }
 
     async fn run(&self, slot: usize, call: Call, effects: &mut Effects) -> Result<(), Stop> {
-        assert!(self.types.contains(call.label.kind), "a task came to a worker of another shape");
+        if !self.types.contains(call.label.kind) {
+            // Only a forged frame can bring one. A real worker then hands it back.
+            let is_forged = self.shared.checker().are_frames_forged();
+            assert!(is_forged, "a task came to a worker of another shape");
+            return Err(Stop::Hindered);
+        }
         if call.label.kind == CLEANUP {
             self.clean_up(call).await;
             return Ok(());
