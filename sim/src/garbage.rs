@@ -6,16 +6,18 @@ use std::collections::BTreeMap;
 
 use allback_bank::{Role, Settings, Teller, TellerConfig};
 use allback_protocol::commit::{Commit, Request};
+use allback_protocol::fleet::{BucketChanges, FleetNews, Inbox, Member};
 use allback_protocol::link::{LinkCommand, LinkEvent, LinkId, Time};
+use allback_protocol::loan::{Datagram, Loan, LoanId, Return};
 use allback_protocol::message::{Caller, FromBank, Hello, Profile, ToBank};
 use allback_protocol::status::ReplicaStatus;
-use allback_protocol::task::{Kind, Place};
+use allback_protocol::task::{Delivery, Kind, Place, Spawn};
 use allback_protocol::{BankId, ClusterId, TableId, WorkerId, codec};
 use allback_worker::{Call, Effects, Worker, WorkerConfig};
 use bytes::Bytes;
 use fastrand::Rng;
 
-use crate::{ms, pick};
+use crate::{Report, ms, pick};
 
 /// A script of frames that mostly decode, with small numbers that tend to name something real.
 pub fn draw_script(seed: u64) -> Vec<u8> {
@@ -87,54 +89,146 @@ pub fn pester_teller(script: &[u8]) -> u64 {
     desk.teller.bank().position()
 }
 
-/// Plays a bank to a worker whose slots are busy meanwhile. Says how many tasks started.
+/// Plays a bank and two other workers to a worker whose slots are busy meanwhile. Says how many tasks
+/// started, and how many loans it made and took.
 ///
 /// # Panics
 /// If the worker does.
-pub fn pester_worker(script: &[u8]) -> u64 {
+pub fn pester_worker(script: &[u8]) -> Report {
     let (bank, replicas) = (BankId::FIRST, vec![String::new()]);
-    let config = WorkerConfig { bank, replicas, cluster: None, profile: profile(0), cores: 1 };
+    let profile = Profile { inbox: Some(inbox()), ..profile(0) };
+    let config = WorkerConfig { bank, replicas, cluster: None, profile, cores: 1 };
     let (mut worker, mut now, mut link) = (Worker::new(config), Time::ZERO, LinkId::Dialed(0));
-    let (mut runs, mut started, mut delivered) = (Vec::new(), 0, 0);
+    let (mut runs, mut delivered, mut peers) = (Vec::new(), 0, Peers::default());
+    let mut report = Report { seeds: 1, ..Report::default() };
     for (action, frame) in codec::decode_each::<(u8, &[u8])>(script).flatten() {
         worker.handle_timeout(now);
         while let Some(command) = worker.poll_link() {
             if let LinkCommand::Dial(dialed, _) = command {
-                let (cluster, id) = (ClusterId(0), Some(WorkerId { bank, serial: 0 }));
-                let welcome = FromBank::Welcome { cluster, position: 0, worker: id };
-                worker.handle_link(&LinkEvent::Frame(dialed, codec::encode(&welcome)), now);
+                let (cluster, id) = (ClusterId(0), Some(peer(0)));
+                for news in [FromBank::Welcome { cluster, position: 0, worker: id }, Peers::news()]
+                {
+                    worker.handle_link(&LinkEvent::Frame(dialed, codec::encode(&news)), now);
+                }
                 link = dialed;
             }
         }
+        for (_, datagram) in worker.take_datagrams() {
+            report.count_datagram(&datagram);
+            peers.hear(datagram).inspect(|answer| worker.handle_datagram(answer, now));
+        }
         while worker.poll_event().is_some() {}
-        match (action % 16, runs.pop_if(|_| action % 16 < 4)) {
+        match (action % 20, runs.pop_if(|_| action % 20 < 4)) {
             (0, Some(run)) => worker.fail(run, String::new(), now),
             (1, Some(run)) => worker.give_up(run, now),
             (_, Some(run)) => {
-                let place = if action < 128 { Place::Anywhere } else { Place::Key(0) };
+                let place = if action < 128 { Place::Anywhere } else { Place::Key(action.into()) };
                 let children = vec![Call { place, ..worker.call(&run).clone() }; 2];
                 worker.finish(run, &mut Effects { children, ..Effects::default() }, now);
             }
             (4, _) => now += ms(action.into()),
             (5 | 6, _) => {
-                let run = worker.start(now);
-                started += u64::from(run.is_some());
-                runs.extend(run);
+                if let Some(run) = worker.start(now) {
+                    report.runs += 1;
+                    report.speculative_runs += u64::from(worker.is_speculative(&run));
+                    runs.push(run);
+                }
             }
             (7, _) => _ = worker.request(Request::OpenTable, Default::default()),
-            (9 | 10, _) => {
-                let tasks: Vec<_> = codec::decode_each(frame).take(2).flatten().collect();
+            (9..13, _) => {
+                let returned = peers.returns.pop_if(|_| action % 20 == 12).unwrap_or_default();
+                let mut tasks = claimed_in(&returned);
+                tasks.extend(codec::decode_each::<Delivery>(frame).take(2).flatten());
                 let first = delivered;
                 delivered += tasks.len() as u64;
                 let frame = codec::encode(&FromBank::Deliveries { first, tasks });
                 worker.handle_link(&LinkEvent::Frame(link, frame), now);
             }
+            (15, _) => worker.handle_datagram(&Bytes::copy_from_slice(frame), now),
+            (13 | 16, _) => worker.handle_datagram(&peers.lend(frame).unwrap_or_default(), now),
+            (14, _) => worker.handle_datagram(&peers.give_back(frame).unwrap_or_default(), now),
             // These would end the identity or the link, and with it all that there is to test.
-            _ if action != 8 && matches!(codec::decode(frame), Ok(FromBank::Fenced) | Err(_)) => {}
+            _ if action != 8
+                && matches!(
+                    codec::decode(frame),
+                    Ok(FromBank::Fenced | FromBank::Move) | Err(_)
+                ) => {}
             _ => worker.handle_link(&LinkEvent::Frame(link, Bytes::copy_from_slice(frame)), now),
         }
     }
-    started
+    report
+}
+
+/// The other workers. They put real names on garbage, which would otherwise be dropped at first sight.
+#[derive(Default)]
+struct Peers {
+    /// The serial number of their last loan.
+    serial: u64,
+    /// The loans and returns that they were sent.
+    loans: Vec<Bytes>,
+    returns: Vec<Bytes>,
+}
+
+impl Peers {
+    fn news() -> FromBank<'static> {
+        let member = |n| Member { id: peer(n), inbox: Some(inbox()), takes_tasks: true };
+        let changed = (0..3).map(|n| (n, 1, Some(member(n)))).collect();
+        let changes = vec![BucketChanges { bank: BankId::FIRST, version: 1, buckets: 3, changed }];
+        FromBank::Fleet(FleetNews { banks: vec![(BankId::FIRST, false)], changes, epoch: 0 })
+    }
+
+    /// Gives the answer, if there is one at once.
+    fn hear(&mut self, datagram: Bytes) -> Option<Bytes> {
+        match codec::decode(&datagram).expect("a worker's own datagrams decode") {
+            Datagram::Ping(_) => return Some(codec::encode(&Datagram::Pong)),
+            Datagram::Loan(_) => self.loans.push(datagram),
+            Datagram::Return(_) => self.returns.push(datagram),
+            _ => {}
+        }
+        None
+    }
+
+    /// A new loan of whatever `frame` holds.
+    fn lend(&mut self, frame: &[u8]) -> Option<Bytes> {
+        self.serial += 1;
+        let id = LoanId { lender: peer(1), serial: self.serial };
+        let mut loan: Loan = codec::decode(frame).ok()?;
+        loan.task.label.kind = Kind(0);
+        let (term_us, lead_us) = (loan.term_us.wrapping_add(100_000), !loan.lead_us);
+        Some(codec::encode(&Datagram::Loan(Loan { id, owner: peer(2), term_us, lead_us, ..loan })))
+    }
+
+    /// Returns the last loan with whatever `frame` holds.
+    fn give_back(&mut self, frame: &[u8]) -> Option<Bytes> {
+        let mut back: Return = codec::decode(frame).ok()?;
+        let loan = self.loans.pop()?;
+        let Ok(Datagram::Loan(Loan { id, task, .. })) = codec::decode(&loan) else { return None };
+        back.loan = id;
+        let claimed = back.claimed.iter_mut().map(|(_, task)| task);
+        let lent = back.lent.iter_mut().map(|(.., task)| task);
+        back.sent.iter_mut().chain(claimed).chain(lent).for_each(|it| it.label = task.label);
+        Some(codec::encode(&Datagram::Return(back)))
+    }
+}
+
+/// The deliveries that would confirm the claims in a return.
+fn claimed_in(datagram: &[u8]) -> Vec<Delivery<'_>> {
+    let Ok(Datagram::Return(back)) = codec::decode(datagram) else { return Vec::new() };
+    let (keyed, is_reader, moved, is_suspect) = Default::default();
+    let deliveries =
+        back.claimed.into_iter().map(|(claim, Spawn { label, tables, payload, .. })| {
+            let claim = Some(claim.serial);
+            Delivery { label, keyed, is_reader, moved, is_suspect, claim, tables, payload }
+        });
+    deliveries.collect()
+}
+
+fn peer(serial: u32) -> WorkerId {
+    WorkerId { bank: BankId::FIRST, serial }
+}
+
+fn inbox() -> Inbox {
+    Inbox { address: String::new(), secret: [0; 16] }
 }
 
 /// A teller whose proposals are applied at once, and its callers.

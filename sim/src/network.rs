@@ -29,7 +29,7 @@ pub(crate) enum Port {
 
 pub(crate) struct Network {
     pub hosts: Vec<Host>,
-    /// One in so many frames to or from workers and readers is damaged.
+    /// One in so many frames and datagrams to or from workers and readers is damaged.
     pub garble_rarity: Option<u32>,
     /// One in so many datagrams is lost, and as many are repeated or come seconds late.
     pub datagram_trouble: Option<u32>,
@@ -117,7 +117,9 @@ impl Network {
             LinkCommand::Send(id, frame) => {
                 assert!(frame.len() <= MAX_FRAME_BYTES, "a frame is too large for any link");
                 if let Some(&end) = self.hosts[machine].ends.get(&(port, id)) {
-                    let frame = self.garble(end, frame);
+                    let is_callers =
+                        matches!(self.ends[end & !1].port, Port::Worker | Port::Reader);
+                    let frame = if is_callers { self.garble(frame) } else { frame };
                     self.send(end, Some(frame), now);
                 }
             }
@@ -131,7 +133,7 @@ impl Network {
 
     pub fn send_datagram(&mut self, from: Machine, to: &Inbox, datagram: Bytes, now: Time) {
         assert!(datagram.len() <= MAX_DATAGRAM_BYTES, "a datagram is too large to send");
-        let trouble = self.datagram_trouble;
+        let (datagram, trouble) = (self.garble(datagram), self.datagram_trouble);
         let mut is_troubled = || trouble.is_some_and(|rarity| crate::one_in(&mut self.rng, rarity));
         let (is_lost, is_repeated, is_late) = (is_troubled(), is_troubled(), is_troubled());
         for is_repeat in
@@ -281,10 +283,9 @@ impl Network {
         }
     }
 
-    fn garble(&mut self, end: usize, frame: Bytes) -> Bytes {
-        let is_callers = matches!(self.ends[end & !1].port, Port::Worker | Port::Reader);
+    fn garble(&mut self, frame: Bytes) -> Bytes {
         let rng = &mut self.rng;
-        if !self.garble_rarity.is_some_and(|rarity| is_callers && crate::one_in(rng, rarity)) {
+        if !self.garble_rarity.is_some_and(|rarity| crate::one_in(rng, rarity)) {
             return frame;
         }
         let mut frame = frame.to_vec();

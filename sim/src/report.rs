@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use allback_protocol::codec;
+use allback_protocol::loan::Datagram;
+
 /// Declares [`Report`] and how two of them add up, so that the two cannot drift apart.
 macro_rules! report {
     (sums { $($(#[$doc:meta])* $sum:ident,)* } worst { $($(#[$wdoc:meta])* $worst:ident,)* }) => {
@@ -62,6 +65,10 @@ report! {
         runs,
         /// Datagrams that workers sent each other.
         datagrams,
+        /// Those of them that lent a task, or asked for its return.
+        loans,
+        /// Those that returned one.
+        returns,
         /// Runs that began while no bank knew of their line on that worker.
         speculative_runs,
         /// Those of them that were still going on after their job was done.
@@ -98,5 +105,16 @@ report! {
         worst_verdict,
         /// The longest that the last table and copy took to go, by the clock of P5.
         worst_free,
+    }
+}
+
+impl Report {
+    pub(crate) fn count_datagram(&mut self, datagram: &[u8]) {
+        self.datagrams += 1;
+        match codec::decode(datagram) {
+            Ok(Datagram::Loan(_)) => self.loans += 1,
+            Ok(Datagram::Return(_)) => self.returns += 1,
+            _ => {}
+        }
     }
 }

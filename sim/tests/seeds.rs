@@ -36,13 +36,12 @@ fn no_frame_from_a_worker_reader_or_stranger_crashes_a_teller() {
 }
 
 #[test]
-fn no_frame_crashes_a_worker() {
-    let report = run(1000, |seed, _| Report {
-        seeds: 1,
-        runs: garbage::pester_worker(&garbage::draw_script(seed)),
-        ..Report::default()
-    });
-    assert!(report.runs > report.seeds, "few frames delivered a task: {report:#?}");
+fn no_frame_or_datagram_crashes_a_worker() {
+    let report = run(1000, |seed, _| garbage::pester_worker(&garbage::draw_script(seed)));
+    let Report { runs, speculative_runs, loans, returns, .. } = report;
+    assert!(runs - speculative_runs > report.seeds, "few frames delivered a task: {report:#?}");
+    let rare = [speculative_runs, loans, returns];
+    assert!(rare.iter().all(|&times| times > report.seeds / 2), "few loans: {report:#?}");
 }
 
 fn run(per_core: u64, test: fn(u64, bool) -> Report) -> Report {
