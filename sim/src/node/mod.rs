@@ -162,11 +162,11 @@ impl Node {
             {
                 return None;
             }
-            // A process that has crashed is restarted at once, and so is as good as a fenced one.
-            let has_died = identity.state().crashed_at.is_some_and(|at| now >= at + CRASH_PATIENCE);
-            if is_fenced || has_died {
+            let crashed_at = identity.state().crashed_at;
+            if is_fenced || crashed_at.is_some_and(|at| now >= at + CRASH_PATIENCE) {
                 network.hang_up(machine, Port::Worker, now);
-                if identity.state().worker.is_moving() {
+                // A process that has crashed is restarted at once, and begins with a referral.
+                if crashed_at.is_some() || identity.state().worker.is_moving() {
                     (self.identity, self.threads) = (None, Vec::new());
                     self.ask_for_referral(network);
                     return Some(now);
