@@ -3,6 +3,7 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
+use allback::TableBytes;
 use allback_net::{Security, Service};
 
 use crate::api::expect_tree;
@@ -33,8 +34,16 @@ fn bad_tasks() {
     assert!(oversized.contains("payload"), "{oversized}");
     done(&client.submit("large child", &Do::SpawnPayload(1_000_000)).unwrap());
 
-    let over_budget = fails("over budget", &Do::Put { len: 11_000_000 });
+    // A table may be larger than the cache. It is mapping it whole that cannot be done.
+    let maker = client.submit("large table", &Do::Put { len: 11_000_000 }).unwrap();
+    done(&maker);
+    let over_budget = fails("over budget", &Do::Read(maker.results().next().unwrap().unwrap()));
     assert!(over_budget.contains("budget"), "{over_budget}");
+    maker.delete().unwrap();
+    let sparse = turn.path("sparse");
+    std::fs::File::create(&sparse).unwrap().set_len((128 << 30) + 1).unwrap();
+    let too_large = client.put(TableBytes::file(sparse).unwrap()).unwrap_err();
+    assert!(too_large.to_string().contains("over the limit of"), "{too_large}");
 
     let table = client.put(pattern(10)).unwrap();
     assert!(serde_json::to_string(&table).is_err());
