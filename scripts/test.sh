@@ -28,6 +28,9 @@ fi
 
 step cargo fmt --all --check
 step cargo clippy --locked --workspace --all-targets -- -D warnings
+# The fuzz targets are a workspace of their own, which would otherwise rot unseen.
+step cp Cargo.lock fuzz/
+step cargo check --manifest-path fuzz/Cargo.toml --target-dir "${CARGO_TARGET_DIR:-target}"
 step cargo test --locked --workspace
 step sim/planted/run --check
 step check/quick.sh

@@ -25,7 +25,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
             match action {
                 Action::Propose(change) => {
                     catalog.apply(change.clone());
-                    librarian.handle_applied(&change, &catalog, now);
+                    librarian.handle_applied(&change, &catalog);
                 }
                 Action::Send(_, FromCatalog::Free(tables)) => {
                     assert!(tables.iter().all(|&table| table == TableId::new(home, 1)));
