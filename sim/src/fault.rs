@@ -42,6 +42,10 @@ pub enum Fault {
     Reconnect,
     /// One of the machine's links breaks, and loses some of what was on its way.
     BreakLink(Machine),
+    /// From now on, a copy is kept of each datagram that is sent to the machine, even across a cut.
+    Tap(Machine),
+    /// The copies are sent to it again, by a way that no cut bars.
+    Replay(Machine),
     /// What the machine sends is late by up to this much.
     Lag(Machine, Duration),
     /// A replica's writes take up to this long.
@@ -142,6 +146,12 @@ impl World {
             }
             Fault::Reconnect => self.network.hosts.iter_mut().for_each(|host| host.cut_from = 0),
             Fault::BreakLink(machine) => self.network.break_link(machine, now),
+            Fault::Tap(machine) => self.network.hosts[machine].tapped = Some(Vec::new()),
+            Fault::Replay(machine) => {
+                let host = &mut self.network.hosts[machine];
+                host.datagrams.extend(host.tapped.iter().flatten().cloned());
+                self.wake(machine);
+            }
             Fault::Lag(machine, lag) => self.network.hosts[machine].lag = lag,
             Fault::SlowDisk(machine, time) => self.with_folder(machine, |f| f.sync_time = time),
             Fault::Backup(machine) => {

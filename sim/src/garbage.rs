@@ -114,7 +114,7 @@ pub fn pester_worker(script: &[u8]) -> Report {
             }
         }
         for (_, datagram) in worker.take_datagrams() {
-            report.count_datagram(&datagram);
+            report.count_datagram(Some(peer(0)), &datagram);
             peers.hear(datagram).inspect(|answer| worker.handle_datagram(answer, now));
         }
         while worker.poll_event().is_some() {}

@@ -49,6 +49,8 @@ pub(crate) struct Host {
     pub inbox: VecDeque<(Port, LinkEvent)>,
     /// The same for datagrams, each with the secret that it was sealed with.
     pub datagrams: Vec<([u8; 16], Bytes)>,
+    /// Copies of the datagrams that were sent to it, if they are kept.
+    pub tapped: Option<Vec<([u8; 16], Bytes)>>,
     /// A bit for each machine that hears nothing from this one.
     pub cut_from: u64,
     /// The most by which what it sends is late.
@@ -164,6 +166,7 @@ impl Network {
         if self.frame_due_at() > now {
             let (_, (from, Inbox { address, secret }, datagram)) = self.datagrams.pop_first()?;
             let to = address.parse().ok().filter(|&to: &Machine| to < self.hosts.len())?;
+            self.hosts[to].tapped.iter_mut().for_each(|it| it.push((secret, datagram.clone())));
             let arrives = self.hosts[to].is_listening && self.hosts[from].cut_from >> to & 1 == 0;
             arrives.then(|| self.hosts[to].datagrams.push((secret, datagram)))?;
             return Some(to);

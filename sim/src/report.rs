@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use allback_protocol::codec;
 use allback_protocol::loan::Datagram;
+use allback_protocol::{WorkerId, codec};
 
 /// Declares [`Report`] and how two of them add up, so that the two cannot drift apart.
 macro_rules! report {
@@ -67,8 +67,12 @@ report! {
         datagrams,
         /// Those of them that lent a task, or asked for its return.
         loans,
-        /// Those that returned one.
+        /// Those of them that passed another worker's loan on.
+        forwards,
+        /// Datagrams that returned a loan.
         returns,
+        /// Datagrams that renewed claims.
+        renewals,
         /// Runs that began while no bank knew of their line on that worker.
         speculative_runs,
         /// Those of them that were still going on after their job was done.
@@ -109,10 +113,15 @@ report! {
 }
 
 impl Report {
-    pub(crate) fn count_datagram(&mut self, datagram: &[u8]) {
+    pub(crate) fn count_datagram(&mut self, sender: Option<WorkerId>, datagram: &[u8]) {
         self.datagrams += 1;
         match codec::decode(datagram) {
-            Ok(Datagram::Loan(_)) => self.loans += 1,
+            Ok(Datagram::Loan(loan)) => {
+                self.loans += 1;
+                self.forwards +=
+                    u64::from(![Some(loan.id.lender), Some(loan.owner)].contains(&sender));
+            }
+            Ok(Datagram::Renewal { .. }) => self.renewals += 1,
             Ok(Datagram::Return(_)) => self.returns += 1,
             _ => {}
         }

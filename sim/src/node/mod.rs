@@ -182,7 +182,7 @@ impl Node {
                 network.execute(machine, Port::Worker, command, now);
             }
             for (to, datagram) in state.worker.take_datagrams() {
-                self.shared.checker().report.count_datagram(&datagram);
+                self.shared.checker().report.count_datagram(state.id, &datagram);
                 network.send_datagram(machine, &to, datagram, now);
             }
             state.queries.drain(..).for_each(|(asker, query)| self.reader.ask(query, asker, now));
