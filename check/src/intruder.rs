@@ -59,6 +59,9 @@ fn attack(options: &Options, address: &str) -> Result<()> {
         dial(address)?.write_all(&bytes).ok();
     }
 
+    let datagrams = std::net::UdpSocket::bind("0.0.0.0:0")?;
+    (0..600).for_each(|round| _ = datagrams.send_to(&garbage(round), address));
+
     let (ours, foreign) = (&*options.credentials, &*options.foreign);
     for (how, identity) in [("a foreign certificate", Some(foreign)), ("no certificate", None)] {
         tried(how, is_let_in(secure(address, &greeting, ours, identity)?));

@@ -49,7 +49,13 @@ enum Command {
 #[allow(clippy::large_enum_variant, reason = "there is only ever one")]
 enum Part {
     /// Runs tasks
-    Worker(allback::WorkerOptions),
+    Worker {
+        #[command(flatten)]
+        options: allback::WorkerOptions,
+        /// Which edition it has of the task type that has several
+        #[arg(long)]
+        edition: Option<usize>,
+    },
     /// Runs tasks as a prover, for `allback worker -- ...`
     Prover,
     /// Becomes a program that keeps no record, such as `allback worker`, once its start is noted
@@ -123,7 +129,7 @@ impl Part {
         record::start(record)?;
         let time = |seconds: f64| (seconds * record::SECOND as f64) as record::Time;
         match self {
-            Part::Worker(options) => load::worker::run(options),
+            Part::Worker { options, edition } => load::worker::run(options, edition),
             Part::Prover => load::prover::run(),
             Part::Exec { program, arguments } => {
                 Err(std::process::Command::new(program).args(arguments).exec().into())

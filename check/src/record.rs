@@ -68,6 +68,16 @@ pub enum Entry {
     Straggles {
         run: RunNumber,
     },
+    /// `is_cancelled` was false for a run when it asked at `until`.
+    Unaware {
+        run: RunNumber,
+        until: Time,
+    },
+    /// A worker's shelf still has a reference that it got under this identity.
+    Kept {
+        worker: String,
+        table: String,
+    },
     /// A run is about to cancel its scope.
     Cancels {
         run: RunNumber,
@@ -195,6 +205,11 @@ pub enum Entry {
         since: Time,
         wrong: Option<String>,
     },
+    /// A job whose client knows the right end has ended, perhaps otherwise.
+    Tried {
+        what: String,
+        wrong: Option<String>,
+    },
     /// The cluster denies something that it had confirmed.
     Missing {
         what: String,
@@ -237,6 +252,11 @@ pub enum Entry {
         conduct: Conduct,
         from: Time,
         to: Time,
+    },
+    /// The write-off of a bank that was lost at `from` has returned.
+    WrittenOff {
+        bank: u16,
+        from: Time,
     },
     /// A machine that had vanished is about to be heard again.
     Back {
@@ -288,6 +308,23 @@ pub enum Shape {
     Abandoned,
     /// Its one task, in Python, holds the interpreter's lock for longer than a lease.
     Hog,
+    /// Hundreds of quick tasks. As in the next three, each run divides the rest of the job anew.
+    Coins,
+    /// Each task at once sends the next to another worker, with the references that it got.
+    Hops,
+    /// Each task reads the small table of the one before, and sends a new one to another worker.
+    Relay,
+    /// A few hops. If a fault strikes during the last, that holds its tables for long.
+    Lingering,
+    /// Its first task puts a table of many chunks, and the others read parts of it.
+    Library,
+}
+
+impl Shape {
+    /// Whether two runs of a task do different things.
+    pub fn is_fickle(self) -> bool {
+        matches!(self, Shape::Coins | Shape::Hops | Shape::Relay | Shape::Lingering)
+    }
 }
 
 /// How a run ended.
@@ -393,7 +430,7 @@ pub fn start(options: &Options) -> Result<()> {
     let path = options.record.join(format!("{}.{}.jsonl", options.node, boot + since_boot()));
     let file = File::options().append(true).create_new(true).open(&path);
     let file = file.with_context(|| format!("cannot create {}", path.display()))?;
-    RECORDER.get_or_init(|| Recorder { file, boot });
+    RECORDER.get_or_init(|| Recorder { file, boot, node: options.node.clone() });
     let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
     write(Entry::Started { node: options.node.clone(), host, pid: std::process::id() });
     Ok(())
@@ -413,6 +450,23 @@ pub fn write(entry: Entry) {
 pub fn now() -> Time {
     recorder().boot + since_boot()
 }
+
+/// The name by which faults know this process.
+pub fn node() -> &'static str {
+    &recorder().node
+}
+
+/// Lets the tasks on this machine know that a fault has just struck.
+pub fn strike() -> Result<()> {
+    Ok(File::options().create(true).append(true).open(STRIKES)?.write_all(b"!")?)
+}
+
+/// How often [`strike`] has been called.
+pub fn strikes() -> u64 {
+    fs::metadata(STRIKES).map_or(0, |file| file.len())
+}
+
+const STRIKES: &str = "/run/allback-check-strikes";
 
 /// Reads the records in a folder and below, and can follow them as they grow.
 pub struct Reader {
@@ -487,6 +541,7 @@ struct Tail {
 struct Recorder {
     file: File,
     boot: Time,
+    node: String,
 }
 
 static RECORDER: OnceLock<Recorder> = OnceLock::new();

@@ -21,9 +21,20 @@ pub struct History<'a> {
     /// When the last client finished, if all did.
     pub clients_finished: Option<Time>,
     pub end: Time,
+    pub write_off: Option<WriteOff>,
+    /// When each worker's last run that counted ended.
+    live_until: HashMap<&'a str, Time>,
     skew: Time,
     carried_on: bool,
     blind_bank: Option<u16>,
+}
+
+/// A bank that was lost at `from`, and whose write-off had returned by `to`.
+#[derive(Clone, Copy)]
+pub struct WriteOff {
+    pub bank: u16,
+    pub from: Time,
+    pub to: Time,
 }
 
 /// One life of one process.
@@ -97,11 +108,17 @@ impl<'a> History<'a> {
             counted: HashSet::new(),
             clients_finished: None,
             end: lines.last().map_or(0, |line| line.at),
+            write_off: None,
+            live_until: HashMap::new(),
             skew,
             carried_on: false,
             blind_bank: None,
         };
         lines.iter().for_each(|line| history.add(line));
+        for run in history.counted.iter().filter_map(|run| history.runs.get(run)) {
+            let until = history.live_until.entry(run.worker).or_default();
+            *until = run.until.max(*until);
+        }
         history.clients_finished = history.find_clients_finished();
         history.carried_on = history.find_carried_on();
         history
@@ -110,6 +127,22 @@ impl<'a> History<'a> {
     /// Whether `first` came before `second` by more than the clocks can differ.
     pub fn surely_before(&self, first: Time, second: Time) -> bool {
         first + self.skew < second
+    }
+
+    /// A run that counted proves that its worker was live until its end. Provers name no worker.
+    pub fn was_live(&self, worker: &str, at: Time) -> bool {
+        !worker.is_empty() && self.live_until.get(worker).is_some_and(|&until| until >= at)
+    }
+
+    /// When a table was lost with its home, if it was.
+    pub fn lost_at(&self, table: &str) -> Option<Time> {
+        self.write_off.filter(|lost| bank_of(table) == Some(lost.bank)).map(|lost| lost.from)
+    }
+
+    /// Whether a message says that a table is lost, and is right.
+    pub fn names_a_lost_table(&self, message: &str, at: Time) -> bool {
+        let is_lost = |word| self.lost_at(word).is_some_and(|since| since < at);
+        message.contains("lost") && message.split_whitespace().any(is_lost)
     }
 
     pub fn is_within_model(&self) -> bool {
@@ -174,6 +207,9 @@ impl<'a> History<'a> {
                 let job = self.job(*job);
                 job.readings.push((at, results));
                 job.result_tables.extend(tables.iter().map(String::as_str));
+            }
+            &Entry::WrittenOff { bank, from } => {
+                self.write_off = Some(WriteOff { bank, from, to: at });
             }
             Entry::Deleting { job } => _ = self.job(*job).deleting.get_or_insert(at),
             Entry::Deleted { job } => self.job(*job).deleted = Some(at),

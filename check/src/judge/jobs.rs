@@ -42,6 +42,9 @@ impl Case<'_> {
                 self.broken(Promise::P6, at, "is cancelled, but nobody cancelled it".into());
             }
             Verdict::Cancelled => {}
+            Verdict::Failed { reason } if self.is_written_off(reason, at) => {
+                self.report.jobs_written_off += 1;
+            }
             Verdict::Failed { reason } => {
                 let mut errors: HashMap<u32, u32> = HashMap::new();
                 for run in self.runs.iter().filter(|run| run.end == Some(End::Erred)) {
@@ -56,6 +59,15 @@ impl Case<'_> {
                 }
             }
         }
+    }
+
+    /// A job that was submitted after a write-off can only lose tables by it.
+    fn is_written_off(&self, reason: &str, at: Time) -> bool {
+        let lost_work = self.history.write_off.is_some_and(|lost| {
+            let words = format!("lost with bank {}, which was written off", lost.bank);
+            self.job.since < lost.to && lost.from < at && reason.contains(&words)
+        });
+        lost_work || self.history.names_a_lost_table(reason, at)
     }
 
     fn every_task_is_finished(&mut self, done: Time) {

@@ -11,6 +11,7 @@ mod nesting;
 pub mod report;
 mod restarts;
 mod scopes;
+mod strays;
 mod tables;
 #[cfg(test)]
 mod tests;
@@ -38,6 +39,7 @@ pub fn judge(lines: &[Line], skew: Time) -> Report {
     jobs::judge(&history, &mut report);
     scopes::judge(&history, &mut report);
     tables::judge(&history, &mut report);
+    strays::judge(&history, &mut report);
     copies::judge(&history, &mut report);
     nesting::judge(&history, &mut report);
     fences::judge(&history, &mut report);
@@ -61,6 +63,17 @@ pub fn judge(lines: &[Line], skew: Time) -> Report {
 fn judge_line(line: &Line, history: &History, report: &mut Report) {
     let tolerated = history.timeline.tolerates(line.at);
     let (promise, what) = match &line.entry {
+        Entry::Unreadable { why, .. } | Entry::Surprise { what: why }
+            if history.names_a_lost_table(why, line.at) =>
+        {
+            return;
+        }
+        Entry::Exited { node, .. } if history.timeline.was_sabotaged(node, line.at) => return,
+        Entry::Tried { what, wrong } => {
+            report.trials += 1;
+            let Some(wrong) = wrong else { return };
+            (Promise::P6, format!("job {what} ended with {wrong}"))
+        }
         Entry::Unreadable { table, why } if tolerated || why == "wrong bytes" => {
             (Promise::P3, format!("table {table} was held, but gave: {why}"))
         }

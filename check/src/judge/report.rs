@@ -41,6 +41,12 @@ pub struct Report {
     pub clean_ups_given_up: u64,
     /// Tables whose saved copies the census could count.
     pub copies_counted: u64,
+    /// Runs that never counted though their workers were live, and those that outlasted a verdict.
+    pub strays: u64,
+    pub late_strays: u64,
+    /// Jobs of several editions, or that crash their workers.
+    pub trials: u64,
+    pub jobs_written_off: u64,
     pub fences: u64,
     pub wrongly_fenced: Vec<(Time, String)>,
     pub worst_done: Worst,
@@ -161,6 +167,8 @@ fn totals(reports: &[&Report]) -> String {
          Load: {} tasks, {} tables and {} short jobs, of which {} were struck in their last moments.\n\
          Continuations: {}, of which {} followed a cancel.\n\
          Tables over 64 deep: {}. With their copies counted: {}. Clean-ups given up: {}.\n\
+         Strays on live workers: {}, of which {} outlasted their job's verdict.\n\
+         Jobs of several editions or that crash: {}. Jobs that a write-off failed: {}.\n\
          The most memory left in a worker: {} MiB.\n",
         faults.join(", "),
         sum(|report| report.intrusions),
@@ -173,6 +181,10 @@ fn totals(reports: &[&Report]) -> String {
         sum(|report| report.deep_tables),
         sum(|report| report.copies_counted),
         sum(|report| report.clean_ups_given_up),
+        sum(|report| report.strays),
+        sum(|report| report.late_strays),
+        sum(|report| report.trials),
+        sum(|report| report.jobs_written_off),
         reports.iter().map(|report| report.memory_left >> 20).max().unwrap_or(0),
     )
 }

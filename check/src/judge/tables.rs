@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use allback::Verdict;
 
 use super::FREED_WITHIN;
-use super::history::History;
+use super::history::{History, WriteOff};
 use super::report::{Promise, Report, seconds};
 use crate::load::LARGE_TABLE_BYTES;
 use crate::record::{Entry, Event, Time};
@@ -55,20 +55,12 @@ fn lives<'a>(history: &'a History) -> HashMap<&'a str, Life> {
     let mut held = |table, surely, at_most| lives.entry(table).or_default().held(surely, at_most);
     let mut handles: HashMap<(usize, &str), u32> = HashMap::new();
     let mut pins: HashMap<&str, bool> = HashMap::new();
-    // A run that counted proves that its worker was live until its end.
-    let mut live_until: HashMap<&str, Time> = HashMap::new();
-    for run in history.counted.iter().filter_map(|run| history.runs.get(run)) {
-        let until = live_until.entry(run.worker).or_default();
-        *until = run.until.max(*until);
-    }
     for line in history.lines {
         match &line.entry {
             Entry::Holds { run: Some(number), table } => {
                 let Some(run) = history.runs.get(number) else { continue };
                 // On a live worker, even a run that errs or is abandoned keeps its tables.
-                let was_live = run.bank().is_some()
-                    && run.end.is_some()
-                    && live_until.get(run.worker).is_some_and(|&until| until >= run.until);
+                let was_live = run.end.is_some() && history.was_live(run.worker, run.until);
                 let surely = was_live || history.counted.contains(number);
                 held(table, if surely { run.until } else { 0 }, run.until);
                 // A cancel or a failure drops tasks that never ran, and so never showed their tables.
@@ -84,6 +76,9 @@ fn lives<'a>(history: &'a History) -> HashMap<&'a str, Life> {
             Entry::Released { table } => {
                 handles.entry((line.process, table)).and_modify(|count| *count -= 1);
                 held(table, 0, line.at);
+            }
+            Entry::Kept { worker, table } if history.was_live(worker, line.at) => {
+                held(table, line.at, line.at)
             }
             Entry::Used { table, since } => held(table, *since, line.at),
             Entry::Pinning { table, .. } => _ = pins.insert(table, false),
@@ -119,6 +114,8 @@ fn lives<'a>(history: &'a History) -> HashMap<&'a str, Life> {
         for line in history.lines.iter().rev() {
             if let Entry::Contains { outer, inner } = &line.entry {
                 let Life { needed, ended } = *lives.entry(outer).or_default();
+                // A table that is lost with its home no longer keeps others.
+                let needed = history.lost_at(outer).map_or(needed, |lost| needed.min(lost));
                 let inner = lives.entry(inner).or_default();
                 changed |= inner.needed < needed || inner.ended < ended;
                 inner.held(needed, ended);
@@ -145,10 +142,17 @@ fn objects_go(history: &History, report: &mut Report, lives: &HashMap<&str, Life
                 report.broken(Promise::P3, at, format!("{what} was cleaned up early"));
             }
             (Some(&at), _) => freed_in_time(history, report, &what, life.ended, at),
+            (None, _) if may_be_left_behind(history, table, life) => {}
             (None, Some(finished)) => is_left(history, report, &what, finished, history.end),
             (None, None) => {}
         }
     }
+}
+
+/// A lost bank takes along the clean-ups of its own tables, and those that waited there.
+fn may_be_left_behind(history: &History, table: &str, life: &Life) -> bool {
+    let waited = |lost: WriteOff| life.needed < lost.to && lost.from < life.ended + FREED_WITHIN;
+    history.lost_at(table).is_some() || history.write_off.is_some_and(waited)
 }
 
 /// Every file that the census saw goes in time: copies, and the drafts of half-finished puts.

@@ -6,6 +6,7 @@ use allback::Verdict;
 
 use super::judge;
 use super::report::Promise::{self, *};
+use crate::load::crash;
 use crate::load::hostile::Attack;
 use crate::record::{
     Bank, Conduct, Counted, End, Entry, Event, Fault, Line, Members, Shape, Status, planned_failure,
@@ -327,6 +328,75 @@ fn a_drained_worker_is_fenced_or_cuts_a_task_short() {
     assert_eq!(drained().broken(), []);
     assert_eq!(drained().and(400, fenced).broken(), [Service]);
     assert_eq!(drained().and(150, began).broken(), [Service]);
+}
+
+#[test]
+fn a_free_under_a_kept_reference_unless_its_worker_may_be_fenced() {
+    let early_free = |worker: &str| {
+        Record::sound()
+            .and(130, event(3, Event::TableFreed { table: "0.2".into() }))
+            .and(140, Entry::Kept { worker: worker.into(), table: "0.2".into() })
+    };
+    assert_eq!(early_free(SECOND_WORKER).broken(), [P3]);
+    assert_eq!(early_free("w1.9").broken(), []);
+}
+
+#[test]
+fn a_child_of_a_lost_run_counts() {
+    let record = Record::sound().changed(|entry| {
+        if let Entry::Results { results, .. } = entry {
+            results[1].parent = Some(11);
+        }
+    });
+    assert_eq!(record.broken(), [P2]);
+}
+
+#[test]
+fn a_stray_is_not_told() {
+    let unaware = |until: u64| {
+        let began = |run, job| Entry::Began { run, job, index: 1, worker: SECOND_WORKER.into() };
+        let results = vec![Counted { index: 1, run: 40, parent: None }];
+        Record::sound()
+            .and(150, began(30, 1))
+            .and(9_000, Entry::Unaware { run: 30, until: until * 1000 })
+            .and(9_100, began(40, 2))
+            .and(9_200, Entry::Results { job: 2, results, tables: vec![] })
+    };
+    assert_eq!(unaware(5_400).broken(), []);
+    assert_eq!(unaware(5_600).broken(), [Service]);
+}
+
+#[test]
+fn only_a_write_off_fails_a_job_or_loses_a_table() {
+    let written_off = |record: Record, bank| record.and(850, Entry::WrittenOff { bank, from: 0 });
+    let why = "table 2.7 is lost".to_owned();
+    let lost =
+        || Record::sound().and(900, Entry::Unreadable { table: "2.7".into(), why: why.clone() });
+    assert_eq!(lost().broken(), [P3]);
+    assert_eq!(written_off(lost(), 1).broken(), [P3]);
+    assert_eq!(written_off(lost(), 2).broken(), []);
+
+    let failed = |since| {
+        let reason = "some of its work was lost with bank 2, which was written off".into();
+        let verdict =
+            Event::Verdict { name: "check-2".into(), verdict: Verdict::Failed { reason } };
+        Record::sound().and(since, submitting(2)).and(900, event(3, verdict))
+    };
+    assert_eq!(failed(800).broken(), [P6]);
+    assert_eq!(written_off(failed(800), 2).broken(), []);
+    assert_eq!(written_off(failed(860), 2).broken(), [P6]);
+}
+
+#[test]
+fn a_worker_ends_by_itself_unless_a_task_meant_to_crash_it() {
+    let exited = Entry::Exited { node: "n".into(), how: "signal: 6".into(), excused: false };
+    let crashed = |node: &str| {
+        let (kind, nodes) = (crash::FAULT.into(), vec![node.into()]);
+        let fault = Fault { kind, nodes, from: 800_000, to: 800_000, beyond: false };
+        Record::sound().and(800, Entry::Fault(fault)).and(900, exited.clone())
+    };
+    assert_eq!(crashed("n").broken(), []);
+    assert_eq!(crashed("m").broken(), [Service]);
 }
 
 #[test]

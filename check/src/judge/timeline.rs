@@ -1,6 +1,7 @@
 //! When the cluster was under faults, and when it was healed.
 
-use crate::record::{Fault, Time};
+use crate::load::crash;
+use crate::record::{Fault, SECOND, Time};
 
 /// The faults of a record, by their start.
 pub struct Timeline {
@@ -41,6 +42,14 @@ impl Timeline {
     pub fn has_vanished(&self, node: &str, at: Time) -> bool {
         let latest = self.faults.iter().rfind(|fault| fault.from < at);
         latest.is_some_and(|fault| fault.kind == "Vanish" && fault.nodes.iter().any(|n| n == node))
+    }
+
+    /// Whether a task has just crashed this node on purpose. Its report may take 3 s.
+    pub fn was_sabotaged(&self, node: &str, at: Time) -> bool {
+        let mut crashes = self.faults.iter().filter(|fault| fault.kind == crash::FAULT);
+        crashes.any(|crash| {
+            crash.nodes == [node] && (crash.from..crash.from + 5 * SECOND).contains(&at)
+        })
     }
 
     /// Whether a fault was on this node at some point between two times.

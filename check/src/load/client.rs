@@ -17,7 +17,7 @@ use super::object::Unruly;
 use super::table::{Held, Table, everyday_len};
 use super::task::{Outcome, Step};
 use super::tree::Branch;
-use super::{is_expected, job_name, job_number, prover, timed, tower};
+use super::{crash, editions, is_expected, job_name, job_number, prover, timed, tower};
 use crate::record::{self, Entry, JobNumber, Reader, Shape, Status};
 
 /// What a client does.
@@ -55,6 +55,14 @@ pub enum Mix {
     Nesting,
     /// Jobs that draw their sizes up to and past the limits, beside short ones
     Hostile,
+    /// Tasks that are not deterministic and hop fast with references, and strays that linger
+    Loans,
+    /// Jobs of a type that the workers have in several editions, beside hops
+    Editions,
+    /// Tasks that crash their workers, beside innocent ones
+    Crashes,
+    /// Tables that are streamed and read in parts, for workers with little memory
+    Library,
     /// Jobs for workers that run `record prover`
     Provers,
 }
@@ -115,7 +123,12 @@ enum Work {
     Bundles,
     Audits,
     Attacks,
+    Editions,
+    Crashes,
 }
+
+/// Runs a job with this name and number, and says what was wrong with its end.
+type Trial = fn(&Client, &str, u64) -> Result<Option<String>, Error>;
 
 /// Something to read again and then let go. "Maybe" is what the cluster never confirmed.
 enum Chore {
@@ -163,6 +176,15 @@ impl Mix {
                 lanes
             }
             Mix::Hostile => [jobs(&[Short; 3]), vec![Work::Pins, Work::Attacks]].concat(),
+            Mix::Loans => {
+                let mut lanes = jobs(&[Coins, Hops, Hops, Relay, Short]);
+                lanes.extend(jobs(&[Lingering; 6]));
+                lanes.extend([Work::CancelledJobs(Hops), Work::Pins]);
+                lanes
+            }
+            Mix::Editions => [jobs(&[Short, Hops]), vec![Work::Pins, Work::Editions]].concat(),
+            Mix::Crashes => [jobs(&[Short, Bushy, Hops]), vec![Work::Pins, Work::Crashes]].concat(),
+            Mix::Library => jobs(&[Library, Library, Short]),
             Mix::Provers => {
                 let mut lanes = jobs(&[Short, Short, Short, Bushy, Pruned, Slow, Doomed]);
                 lanes.extend([Work::CancelledJobs(Pruned), Work::Pins]);
@@ -181,6 +203,7 @@ impl Lane {
         while !load.until.exists() {
             let (chore, rest_ms) = match self.work {
                 Work::Jobs(Shape::Short) => (load.submit(Shape::Short, false), 40),
+                Work::Jobs(shape) if shape.is_fickle() => (load.submit(shape, false), 60),
                 Work::Jobs(shape) => (load.submit(shape, false), 600),
                 Work::CancelledJobs(shape) => (load.submit(shape, true), 600),
                 Work::Pins => (load.put(&mut Rng::new()).map(|held| load.pin(&held)), 400),
@@ -189,6 +212,8 @@ impl Lane {
                     load.attack();
                     (None, 100)
                 }
+                Work::Editions => (load.trial("editions", editions::trial), 100),
+                Work::Crashes => (load.trial("crashes", crash::trial), 12_000),
                 Work::Audits => {
                     load.audit();
                     (None, 1_000)
@@ -216,7 +241,7 @@ impl Lane {
     }
 
     fn makes_large_tables(&self) -> bool {
-        matches!(self.work, Work::Jobs(Shape::Large))
+        matches!(self.work, Work::Jobs(Shape::Large | Shape::Library))
     }
 }
 
@@ -234,11 +259,15 @@ impl Load {
             Shape::Tower => rng.u32(70..150),
             Shape::Abandoned => rng.u32(1..=4),
             Shape::Hog => 1,
+            Shape::Coins | Shape::Hops => rng.u32(50..300),
+            Shape::Relay => rng.u32(4..24),
+            Shape::Library => rng.u32(10..60),
+            Shape::Lingering => rng.u32(2..8),
         };
         let with_table = match shape {
             _ if self.mix == Mix::Provers => false,
-            Shape::Chain | Shape::Abandoned => true,
-            Shape::Tower => false,
+            Shape::Chain | Shape::Abandoned | Shape::Hops | Shape::Lingering => true,
+            Shape::Tower | Shape::Library => false,
             _ => rng.u8(..8) == 0,
         };
         let held = if with_table { self.put(&mut rng) } else { None };
@@ -337,6 +366,15 @@ impl Load {
         if let Some((what, wrong)) = ended {
             record::write(Entry::Attacked { kind: number % Attack::KINDS, what, since, wrong });
         }
+    }
+
+    /// Runs the next job of a kind that says itself whether it ended rightly.
+    fn trial(&self, what: &str, run: Trial) -> Option<Chore> {
+        let number = self.next_attack.fetch_add(1, Ordering::Relaxed);
+        let name = format!("{what}-{number}");
+        let wrong = allowed(what, run(&self.client, &name, number))?;
+        record::write(Entry::Tried { what: name, wrong });
+        None
     }
 
     /// Lists the jobs, and asks for what must be refused.

@@ -1,10 +1,10 @@
 //! Jobs that draw one size up to and past its limit. The numbers are those of `docs/limits.md`.
 
-use std::time::Duration;
-
 use allback::{Client, Context, Error, JobStatus, Place, TableRef, Task, TaskError, Verdict};
 use fastrand::Rng;
 use serde::{Deserialize, Serialize};
+
+use super::PATIENCE;
 
 const MIB: usize = 1 << 20;
 const MOST_COUNTERS: usize = 1024;
@@ -14,8 +14,6 @@ const JOB_BYTES: usize = 256 * MIB;
 const CHILDREN_BYTES: usize = 1024 * MIB;
 /// What CBOR adds to a text of 64 KiB or more.
 const TEXT_HEADER: usize = 5;
-/// Nothing is promised of how soon a hostile job ends, but it must not hang.
-const PATIENCE: Duration = Duration::from_secs(120);
 
 /// A hostile task.
 #[derive(Serialize, Deserialize, Clone, Debug)]

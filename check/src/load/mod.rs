@@ -4,7 +4,11 @@
 //! the judge knows the right answer from `n` alone.
 
 pub mod client;
+pub mod crash;
+pub mod editions;
 pub mod hostile;
+mod library;
+mod loans;
 mod object;
 pub mod prover;
 mod shelf;
@@ -18,6 +22,9 @@ use crate::record::{self, Entry, JobNumber, SECOND};
 
 /// The size of a [`Large`](record::Shape::Large) job's table.
 pub const LARGE_TABLE_BYTES: usize = 96 << 20;
+
+/// How long a client waits for a job of which nothing says how soon it ends. It must not hang.
+const PATIENCE: std::time::Duration = std::time::Duration::from_secs(120);
 
 /// The name under which a job is submitted.
 pub fn job_name(job: JobNumber) -> String {
@@ -46,6 +53,7 @@ fn is_expected(error: &allback::Error) -> bool {
         error,
         Error::Fenced
             | Error::Cancelled
+            | Error::CacheDamaged
             | Error::Table(
                 StoreError::TablesFull { .. }
                     | StoreError::NoCache { .. }

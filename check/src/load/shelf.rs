@@ -7,19 +7,33 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 use super::table::{Held, Table};
+use crate::record::{self, Entry};
 
 /// References that a worker keeps between tasks and hands to those of later jobs.
 #[derive(Default)]
-pub struct Shelf(Mutex<VecDeque<(Instant, Held)>>);
+pub struct Shelf(Mutex<VecDeque<Item>>);
+
+struct Item {
+    held: Held,
+    worker: String,
+    until: Instant,
+}
+
+impl Drop for Item {
+    fn drop(&mut self) {
+        record::write(Entry::Kept { worker: self.worker.clone(), table: self.held.table().id() });
+    }
+}
 
 /// Longer than a lease, and far longer than most jobs.
-const SHELF_LIFE: Duration = Duration::from_secs(4);
+pub const SHELF_LIFE: Duration = Duration::from_secs(4);
 
 static SHELVES: Mutex<Vec<Weak<Shelf>>> = Mutex::new(Vec::new());
 
 impl Shelf {
-    pub fn keep(self: &Arc<Self>, table: &Table) {
-        self.0.lock().push_back((Instant::now(), Held::new(table.clone())));
+    pub fn keep(self: &Arc<Self>, table: &Table, worker: String, life: Duration) {
+        let (held, until) = (Held::new(table.clone()), Instant::now() + life);
+        self.0.lock().push_back(Item { held, worker, until });
         let (mut shelves, this) = (SHELVES.lock(), Arc::downgrade(self));
         if !shelves.iter().any(|shelf| shelf.ptr_eq(&this)) {
             shelves.push(this);
@@ -27,7 +41,7 @@ impl Shelf {
     }
 
     pub fn oldest(&self) -> Option<Table> {
-        self.0.lock().front().map(|(_, held)| held.table().clone())
+        self.0.lock().front().map(|item| item.held.table().clone())
     }
 }
 
@@ -36,7 +50,7 @@ pub fn clear_shelves() {
     loop {
         std::thread::sleep(Duration::from_millis(100));
         for shelf in SHELVES.lock().iter().filter_map(Weak::upgrade) {
-            shelf.0.lock().retain(|(since, _)| since.elapsed() < SHELF_LIFE);
+            shelf.0.lock().retain(|item| Instant::now() < item.until);
         }
     }
 }

@@ -8,10 +8,10 @@ use fastrand::Rng;
 use serde::{Deserialize, Serialize};
 
 use super::object::CleanUp;
-use super::shelf::Shelf;
+use super::shelf::{SHELF_LIFE, Shelf};
 use super::table::{Table, everyday_len};
 use super::tree::{Branch, Duty, Spawn};
-use super::{LARGE_TABLE_BYTES, is_expected, timed, tower};
+use super::{LARGE_TABLE_BYTES, is_expected, library, loans, timed, tower};
 use crate::record::{self, Counted, End, Entry, RunNumber, Shape};
 
 /// One task of a job.
@@ -53,6 +53,7 @@ impl Task for Step {
         let length = run.step.branch.length(&mut run.rng);
         match run.step.branch.shape {
             Shape::Abandoned => run.sit_on_tables(cx, length),
+            Shape::Lingering if run.step.branch.is_last() => run.linger(cx, length),
             Shape::Waiting => run.wait_twice(cx, length / 2),
             Shape::Pruned | Shape::Ranked if run.rng.bool() => run.wait_twice(cx, length / 2),
             _ => {
@@ -69,6 +70,9 @@ impl Task for Step {
 
 /// Longer than P5 allows, so it shows if a verdict or a continuation waits for a dropped task.
 const STRAGGLER_IS_DEAF_FOR: Duration = Duration::from_secs(7);
+
+/// Longer than the epoch after a lost loan lasts, so only its holder's own share keeps a table.
+const OUTLASTS_AN_EPOCH: Duration = Duration::from_secs(9);
 
 /// One run of a step. Its end is recorded when it is dropped, as the runtime may do while it waits.
 struct Run {
@@ -95,7 +99,7 @@ impl Run {
         for table in &step.tables {
             record::write(Entry::Holds { run: Some(run), table: table.id() });
         }
-        let mut rng = branch.rng();
+        let mut rng = if branch.shape.is_fickle() { Rng::with_seed(run) } else { branch.rng() };
         let plain = match branch.shape {
             Shape::Tiny => !branch.is_last() && rng.u8(..50) > 0,
             // A `put` may wait for seconds, and these tasks have few slots to share.
@@ -109,6 +113,13 @@ impl Run {
     fn first_half(&mut self, cx: &mut Context) -> Result<(), Error> {
         if self.step.branch.shape == Shape::Tower {
             self.raise_tower(cx)?;
+        } else if self.step.branch.shape.is_fickle() {
+            self.pass_tables_on(cx)?;
+        } else if self.step.branch.shape == Shape::Library {
+            match self.step.tables.last() {
+                Some(table) => library::read(cx, table, &mut self.rng.fork())?,
+                None => library::put(cx, &mut self.rng.fork()).map(|table| self.hold(table))?,
+            }
         } else if !self.plain {
             let mut rng = self.rng.fork();
             self.use_tables(cx, &mut rng)?;
@@ -123,6 +134,55 @@ impl Run {
             return Ok(());
         }
         tower::descend(&top, self.step.branch.index, |at| Ok((cx.map(at)?, cx.references(at)?)))
+    }
+
+    /// Reads, puts and keeps small tables. Few runs keep any one, so none hides another's loss.
+    fn pass_tables_on(&mut self, cx: &mut Context) -> Result<(), Error> {
+        let (shelf, branch, rng) = (cx.kept::<Shelf>(), self.step.branch, &mut self.rng.fork());
+        let is_relay = branch.shape == Shape::Relay;
+        let mut inner = None;
+        if let Some(table) = self.step.tables.last()
+            && (is_relay || branch.is_last() || rng.u8(..16) == 0)
+        {
+            inner = loans::open(cx, table)?;
+        }
+        let often = if branch.shape == Shape::Lingering { 8 } else { 40 };
+        let new = match rng.u8(..often) {
+            0 => shelf.oldest(),
+            1 => Some(loans::put_small(cx, None, rng)?),
+            2 if !is_relay => Some(loans::put_small(cx, self.step.tables.last(), rng)?),
+            // A relay mostly hands on the reference that it took out, and now and then nests deeper.
+            _ if is_relay => {
+                let inner = inner.as_ref().filter(|_| rng.u8(..8) > 0);
+                Some(loans::put_small(cx, inner.or(self.step.tables.last()), rng)?)
+            }
+            _ => None,
+        };
+        inner.into_iter().chain(new).for_each(|table| self.hold(table));
+        if let Some(table) = self.step.tables.last().filter(|_| rng.u8(..often) == 0) {
+            shelf.keep(table, cx.worker().to_string(), OUTLASTS_AN_EPOCH);
+        }
+        Ok(())
+    }
+
+    /// A fault may make this run a stray. Its rerun then ends at once, and leaves it the last holder.
+    fn linger(self, cx: &mut Context, length: Duration) -> Result<(), TaskError> {
+        let (strikes, since) = (record::strikes(), Instant::now());
+        sleep(length);
+        if record::strikes() == strikes {
+            return self.finish(cx);
+        }
+        let mut until = 0;
+        while since.elapsed() < OUTLASTS_AN_EPOCH {
+            let now = record::now();
+            until = if cx.is_cancelled() { until } else { now };
+            sleep(Duration::from_millis(50));
+        }
+        record::write(Entry::Unaware { run: self.number, until });
+        match self.step.tables.iter().try_for_each(|table| loans::open(cx, table).map(drop)) {
+            Ok(()) => self.finish(cx),
+            Err(error) => self.end(Err(error)),
+        }
     }
 
     /// Whether it is cancelled or fenced meanwhile, what it has mapped must stay valid.
@@ -218,10 +278,11 @@ impl Run {
     }
 
     fn spawn_children(&mut self, cx: &mut Context) -> Result<(), Error> {
+        use Shape::{Chain, Hops, Lingering, Relay, Tower};
         let Run { step, rng, plain, .. } = self;
         let mut branches = step.branch.children(self.number, rng);
         let place = |_| match rng.u8(..4) {
-            _ if matches!(step.branch.shape, Shape::Chain | Shape::Tower) => {
+            _ if matches!(step.branch.shape, Chain | Tower | Hops | Relay | Lingering) => {
                 Place::Away(rng.u64(..))
             }
             _ if *plain => Place::Anywhere,
@@ -277,22 +338,14 @@ impl Run {
         };
         if let Some(table) = new {
             if !large && rng.u8(..4) == 0 {
-                shelf.keep(&table);
+                shelf.keep(&table, cx.worker().to_string(), SHELF_LIFE);
             }
             self.hold(table);
         }
         // The last task always reads, since by then the fewest references are left.
         if large || branch.is_last() || rng.u8(..8) == 0 {
             for table in &self.step.tables {
-                table.verify(|reference| cx.map(reference))?;
-                let Some(seed) = table.inner else { continue };
-                let [reference] = &cx.references(&table.reference)?[..] else {
-                    let why = "other references than it was put with".into();
-                    record::write(Entry::Unreadable { table: table.id(), why });
-                    continue;
-                };
-                let inner = Table { reference: reference.clone(), seed, inner: None };
-                inner.verify(|reference| cx.map(reference))?;
+                loans::open(cx, table)?;
             }
         }
         Ok(())

@@ -43,6 +43,11 @@ impl Branch {
         Rng::with_seed(self.job.rotate_left(20) ^ u64::from(self.index))
     }
 
+    /// Whether a fickle task flushes a leaf. All its runs must agree on that, as the first flush wins.
+    fn flushes_a_leaf(&self) -> bool {
+        self.shape.is_fickle() && self.rng().u8(..40) == 0
+    }
+
     pub fn is_last(&self) -> bool {
         self.index + 1 == self.size
     }
@@ -53,6 +58,9 @@ impl Branch {
             let left = self.index + self.span - index;
             let span = match (self.shape, children.len()) {
                 (Shape::Chain | Shape::Layered, 0) => 1,
+                (_, 0) if self.flushes_a_leaf() => 1,
+                (Shape::Hops, 0) if rng.u8(..4) == 0 => 1,
+                (Shape::Hops | Shape::Relay | Shape::Lingering, _) => left,
                 (Shape::Layered, _) => (left - 1).max(1),
                 (Shape::Tower, _) => left,
                 (Shape::Chain, _) | (_, 3) => left,
@@ -77,7 +85,15 @@ impl Branch {
                 }
                 Spawn::LastGathers
             }
-            (0, [first, ..]) if !plain => {
+            // A flush outlasts its own run, but never the line that the task descends from.
+            (_, [first, ..]) if self.flushes_a_leaf() => {
+                first.parent = self.parent;
+                Spawn::FlushFirst
+            }
+            _ if self.shape.is_fickle() && (self.shape != Shape::Coins || rng.bool()) => {
+                Spawn::Plainly
+            }
+            (0, [first, ..]) if !plain && !self.shape.is_fickle() => {
                 first.parent = None;
                 Spawn::FlushFirst
             }
@@ -118,7 +134,10 @@ impl Branch {
             Shape::Layered if self.duty == Duty::Cancel => rng.u64(..500),
             Shape::Short if self.is_last() => rng.u64(2..10),
             Shape::Short | Shape::Chain | Shape::Tower | Shape::Layered => rng.u64(..2),
-            Shape::Tiny => 0,
+            Shape::Tiny | Shape::Hops | Shape::Relay => 0,
+            Shape::Lingering if self.is_last() => rng.u64(50..200),
+            Shape::Lingering => 0,
+            Shape::Coins => rng.u64(..3),
             _ => rng.u64(..15),
         })
     }

@@ -3,13 +3,15 @@
 use allback::{Worker, WorkerOptions};
 use anyhow::Result;
 
+use super::crash::Saboteur;
+use super::editions;
 use super::hostile::Greed;
 use super::object::{CleanUp, Unruly};
 use super::shelf::clear_shelves;
 use super::task::Step;
 
 /// Works until SIGTERM.
-pub fn run(options: WorkerOptions) -> Result<()> {
+pub fn run(options: WorkerOptions, edition: Option<usize>) -> Result<()> {
     // Left to itself, glibc keeps the buffers that tasks verify tables with, which looks like a leak.
     #[cfg(target_env = "gnu")]
     // SAFETY: this only sets a parameter of the allocator, before there are other threads.
@@ -17,10 +19,11 @@ pub fn run(options: WorkerOptions) -> Result<()> {
         libc::mallopt(libc::M_MMAP_THRESHOLD, 128 << 10);
     }
     std::thread::spawn(clear_shelves);
-    Ok(Worker::new()
+    let worker = Worker::new()
         .task::<Step>()
         .task::<CleanUp>()
         .task::<Unruly>()
         .task::<Greed>()
-        .run(options)?)
+        .task::<Saboteur>();
+    Ok(edition.into_iter().fold(worker, editions::teach).run(options)?)
 }

@@ -5,7 +5,7 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Child, Command};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -17,6 +17,7 @@ use super::{network, system};
 use crate::judge::FREED_WITHIN;
 use crate::load::LARGE_TABLE_BYTES;
 use crate::load::client::Mix;
+use crate::load::editions::EDITIONS;
 use crate::record::{self, Bank, End, Entry, JobNumber, Reader, SECOND, Shape, Time, files_below};
 
 /// What a cluster is made of.
@@ -81,6 +82,10 @@ struct Seen {
     verdicts: u64,
     /// When and where the last task of some job last ended.
     last_task: (Time, String),
+    /// For each job that may linger, its last task and the process that ran its first.
+    lingering: HashMap<JobNumber, (u32, Option<usize>)>,
+    /// When such a last task last began, and on which other node the first had run.
+    last_owner: (Time, String),
     finished: HashSet<usize>,
     /// Outside objects that were made, and those that were cleaned up.
     objects: (HashSet<u64>, HashSet<u64>),
@@ -135,6 +140,14 @@ impl Cluster {
         self.poll(SECOND, Duration::from_micros(200), |c| c.seen.last_task.0 > now)?;
         let worker = self.seen.last_task.1.trim_end_matches(PROVER);
         Ok(self.nodes.iter().position(|node| node.name == worker))
+    }
+
+    /// Waits until a task that may linger has just begun, and names the worker that began its job.
+    pub fn aim_at_owner(&mut self) -> Result<Option<usize>> {
+        self.follow()?;
+        let now = record::now();
+        self.poll(3 * SECOND, Duration::from_micros(200), |c| c.seen.last_owner.0 > now)?;
+        Ok(self.nodes.iter().position(|node| node.name == self.seen.last_owner.1))
     }
 
     /// Injects nothing until the jobs that a fault may have hit have their verdicts, so that the
@@ -218,6 +231,40 @@ impl Cluster {
         nodes.iter().try_for_each(|&i| self.nodes[i].start())
     }
 
+    /// Starts an operator's command, on the machine that the intruder uses.
+    pub fn order(&self, arguments: &str) -> Result<Child> {
+        let log = fs::File::options().create(true).append(true).open("logs/operator.log")?;
+        let first = self.of_bank(0, Role::Replica).into_iter().map(address);
+        let mut command = Command::new("nsenter");
+        command.arg(format!("--net={}", network::namespace(self.nodes.len())));
+        command.arg(self.bin.join("allback")).args(arguments.split(' '));
+        command.env("ALLBACK_JOIN", Vec::from_iter(first).join(","));
+        command.env("ALLBACK_CREDENTIALS", "credentials");
+        Ok(command.stdout(log.try_clone()?).stderr(log).spawn()?)
+    }
+
+    /// Waits for a command, which must succeed within a minute.
+    pub fn await_order(&mut self, mut order: Child) -> Result<()> {
+        for _ in 0..3_000 {
+            self.sleep(SECOND / 50)?;
+            if let Some(status) = order.try_wait()? {
+                ensure!(status.success(), "the operator's command failed: {status}");
+                return Ok(());
+            }
+        }
+        anyhow::bail!("the operator's command hangs")
+    }
+
+    /// Does without the last bank from now on. Faults take its workers for the first bank's.
+    pub fn shrink(&mut self) -> Result<()> {
+        self.banks -= 1;
+        let replicas = self.of_bank(self.banks, Role::Replica);
+        self.kill(&replicas)?;
+        replicas.into_iter().for_each(|i| self.nodes[i].role = Role::Removed);
+        self.nodes.iter_mut().filter(|node| node.bank == self.banks).for_each(|node| node.bank = 0);
+        Ok(())
+    }
+
     /// Runs the intruder against every port, while the load goes on.
     pub fn intrude(&mut self) -> Result<()> {
         fs::remove_dir_all("foreign").ok();
@@ -268,16 +315,24 @@ impl Cluster {
         }
         let (patient, mut census) = (format!("{join} --connect-timeout 10m"), BTreeSet::new());
         for (bank, i) in (0..banks).flat_map(|bank| (0..workers).map(move |i| (bank, i))) {
+            let place = format!("--dir DIR --listen ADDRESS --domain NAME --bank {bank}");
             // Some share a cache and some do not, or no table would have to cross a cut.
-            let cache = format!("--cache-name m{}", (usize::from(bank) * workers + i) / 2);
-            let place = format!("--dir DIR --listen ADDRESS --domain NAME --bank {bank} {cache}");
-            let flags =
-                format!("{place} --slots {slots} --cores 2 --memory-budget 400MiB {patient}");
+            let number = usize::from(bank) * workers + i;
+            let cache = format!("--cache-name m{} --memory-budget", number / 2);
+            let cache = match load {
+                Load::Rust(Mix::Library) => format!("{cache} 8MiB --cache-dir DIR-cache"),
+                _ => format!("{cache} 400MiB"),
+            };
+            let flags = format!("{place} --slots {slots} --cores 2 {cache} {patient}");
             let line = match load {
                 Load::Rust(Mix::Provers) => format!(
                     "allback-check record {node} exec BIN/allback worker {flags} \
                      -- BIN/allback-check record {node}{PROVER} prover"
                 ),
+                Load::Rust(Mix::Editions) => {
+                    let edition = number % EDITIONS;
+                    format!("allback-check record {node} worker {flags} --edition {edition}")
+                }
                 Load::Rust(_) => format!("allback-check record {node} worker {flags}"),
                 Load::Python { .. } => format!("allback worker --python load.py {flags}"),
             };
@@ -405,11 +460,21 @@ impl Seen {
                 self.nodes.insert(process, node);
             }
             Entry::Banks { banks } => self.banks = (at, banks),
-            Entry::Submitting { job, shape, .. } if shape != Shape::Slow => {
+            Entry::Submitting { job, shape, size, .. } if shape != Shape::Slow => {
+                if shape == Shape::Lingering {
+                    self.lingering.insert(job, (size - 1, None));
+                }
                 self.open_jobs.insert(job, process);
             }
             Entry::Submitted { job } => _ = self.confirmed.insert(job),
             Entry::Began { job, index, .. } => {
+                match self.lingering.get_mut(&job) {
+                    Some((_, first)) if index == 0 => *first = Some(process),
+                    Some(&mut (last, Some(first))) if index == last && first != process => {
+                        self.last_owner = (at, self.nodes[&first].clone());
+                    }
+                    _ => {}
+                }
                 self.reach
                     .entry(job)
                     .and_modify(|reach| *reach = index.max(*reach))

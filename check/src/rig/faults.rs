@@ -5,10 +5,11 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result};
 use rustix::process::Signal;
 
-use super::cluster::Cluster;
+use super::cluster::{Cluster, address};
 use super::disk::Disk;
-use super::network;
 use super::node::Role;
+use super::weather::Weather;
+use super::{cache, network};
 use crate::record::{self, Conduct, Entry, SECOND, Time};
 
 /// Milliseconds.
@@ -43,6 +44,20 @@ pub enum Fault {
     Flap(Who, Ms),
     /// This percentage of all packets is lost.
     Lossy(u8, Ms),
+    /// The workers' datagrams have this weather, and a second into it the other fault strikes.
+    Datagrams(Weather, &'static Fault),
+    /// A follower stays dead, and the other replicas' processes are restarted in turn.
+    Limp,
+    /// A power loss of a bank. Its leader's disk is declared gone, and a spare takes the seat.
+    DiskGone,
+    /// Their disks hang until the jobs in flight have their verdicts, and for at least so long.
+    DeadDisk(Who, Ms),
+    /// Noise is written into the workers' cached copies and their indexes.
+    SpoilCache(Ms),
+    /// The last bank is retired, which is no excuse for a delay. Meanwhile it has the other fault.
+    Retire(&'static Fault),
+    /// The last bank's replicas die for good, and so long after that it is written off.
+    WriteOff(Ms),
     /// They restart from a disk that has come to harm.
     Disk(Who, Harm),
     /// Their files are damaged while they run.
@@ -81,6 +96,8 @@ pub enum Fault {
 pub enum Who {
     /// The worker that has just finished a job's last task.
     Worker,
+    /// The worker that has just lent a task which may linger, by way of others perhaps.
+    Owner,
     /// The bank's workers `from..to`. Lost disks are aimed so, to keep within what P7 allows.
     Workers(usize, usize),
     AllWorkers,
@@ -95,6 +112,7 @@ pub enum Who {
     /// The replicas of this bank.
     BankNumber(u16),
     OtherBanks,
+    AllBanks,
     Client,
     /// The leader's and a worker's machine, and this many more of a follower and a worker.
     Machines(usize),
@@ -179,6 +197,21 @@ impl Strike<'_> {
             Fault::Disk(who, harm) | Fault::Blackout(who, harm) => {
                 self.find(who).and_then(|them| self.harm(&them, harm))
             }
+            Fault::Datagrams(weather, fault) => self.hit(Who::AllWorkers, |c, _| {
+                weather.during(c.rng.fork(), || c.sleep(SECOND).and_then(|()| fault.inject(c)))
+            }),
+            Fault::Limp => self.limp(),
+            Fault::DiskGone => self.disk_gone(),
+            Fault::DeadDisk(who, ms) => self.hit(who, |c, them| {
+                let hung = disks(c, them, Disk::freeze).and_then(|()| c.sleep(time(ms)));
+                let coped = hung.and_then(|()| c.await_verdicts());
+                disks(c, them, Disk::thaw)?;
+                expect(coped?, "jobs were stuck for 20 s while one disk hung");
+                Ok(())
+            }),
+            Fault::SpoilCache(ms) => self.hit(Who::AllWorkers, |c, them| spoil_cache(c, them, ms)),
+            Fault::Retire(fault) => self.retire(*fault),
+            Fault::WriteOff(ms) => self.write_off(ms),
             Fault::Beyond(who, harm) => self.beyond(who, harm),
             Fault::OneWitness(ms) => self.one_witness(ms),
             Fault::LateSeat(ms) => {
@@ -233,6 +266,60 @@ impl Strike<'_> {
             record::write(Entry::Surprise { what: "no spare took the seat within 30 s".into() });
         }
         self.cluster.restart(&them)
+    }
+
+    fn limp(&mut self) -> Result<()> {
+        let seats = self.find(Who::Bank)?;
+        let (others, dead) = seats.split_at(seats.len() - 1);
+        self.record(dead, |c| switch_off(c, dead))?;
+        for them in [&others[1..], &others[..1], others] {
+            self.record(them, |c| c.kill(them).and_then(|()| c.restart(them)))?;
+            expect(self.cluster.await_verdicts()?, "a bank stopped when a process restarted");
+        }
+        self.cluster.restart(dead)
+    }
+
+    fn disk_gone(&mut self) -> Result<()> {
+        let (bank, seats) = (self.bank, self.find(Who::Bank)?);
+        let (gone, others) = seats.split_at(1);
+        self.record(&seats, |c| {
+            switch_off(c, &seats)?;
+            c.restart(others)?;
+            demand(c, bank, Conduct::Waits, 3_000)?;
+            let peers = Vec::from_iter(others.iter().copied().map(address)).join(",");
+            let gone = address(gone[0]);
+            let order = c.order(&format!("bank disk-gone {gone} --bank {bank} --peers {peers}"))?;
+            c.await_order(order)
+        })?;
+        expect(self.cluster.await_verdicts()?, "a bank did not go on without a disk that is gone");
+        expect(self.cluster.await_whole()?, "no spare took the seat of a disk that is gone");
+        self.cluster.restart(gone)
+    }
+
+    fn retire(&mut self, fault: Fault) -> Result<()> {
+        let (bank, c) = (self.cluster.banks - 1, &mut *self.cluster);
+        let replicas = c.of_bank(bank, Role::Replica);
+        allow_exit(c, &replicas, true);
+        let order = c.order(&format!("retire {bank}"))?;
+        // The rig does not follow the record meanwhile, so it still knows that bank's seats.
+        std::thread::sleep(std::time::Duration::from_millis(c.rng.u64(20..300)));
+        Strike { cluster: c, fault, bank, aimed: self.aimed }.run()?;
+        c.await_order(order)?;
+        c.shrink()
+    }
+
+    fn write_off(&mut self, ms: Ms) -> Result<()> {
+        let bank = self.cluster.banks - 1;
+        let them = [Role::Replica, Role::Worker].map(|role| self.cluster.of_bank(bank, role));
+        self.record(&them.concat(), |c| {
+            let from = record::now();
+            c.shrink()?;
+            c.sleep(time(ms))?;
+            let order = c.order(&format!("write-off bank {bank}"))?;
+            c.await_order(order)?;
+            record::write(Entry::WrittenOff { bank, from });
+            Ok(())
+        })
     }
 
     fn harm(&mut self, them: &[usize], harm: Harm) -> Result<()> {
@@ -333,6 +420,7 @@ impl Strike<'_> {
         let replicas = c.all(Role::Replica);
         Ok(match who {
             Who::Worker => vec![self.aimed.unwrap_or(workers[0])],
+            Who::Owner => vec![c.aim_at_owner()?.unwrap_or(workers[0])],
             Who::Workers(from, to) => workers[from..to].to_vec(),
             Who::AllWorkers => c.all(Role::Worker),
             Who::OtherWorkers => {
@@ -345,6 +433,7 @@ impl Strike<'_> {
             Who::Bank => seats,
             Who::BankNumber(bank) => c.of_bank(bank, Role::Replica),
             Who::OtherBanks => replicas.into_iter().filter(|&i| c.nodes[i].bank != bank).collect(),
+            Who::AllBanks => replicas,
             Who::Client => Vec::from_iter(c.rng.choice(c.all(Role::Client))),
             Who::Machines(more) => [&seats[..=more], &workers[..=more]].concat(),
             Who::BankAndWorkers => [seats, workers].concat(),
@@ -415,6 +504,23 @@ fn storm(cluster: &mut Cluster, nodes: &[usize], ms: Ms) -> Result<()> {
     }
     down.into_iter().try_for_each(|node| revive(cluster, node))?;
     network::heal()
+}
+
+fn spoil_cache(cluster: &mut Cluster, them: &[usize], ms: Ms) -> Result<()> {
+    let (end, mut rng) = (record::now() + time(ms), cluster.rng.fork());
+    cache::spoil_indexes(&mut rng);
+    while record::now() < end {
+        let pids = them.iter().filter_map(|&i| cluster.nodes[i].pid());
+        pids.for_each(|pid| cache::spoil_copies(pid, &mut rng));
+        cluster.sleep(SECOND / 20)?;
+    }
+    Ok(())
+}
+
+fn expect(holds: bool, otherwise: &str) {
+    if !holds {
+        record::write(Entry::Surprise { what: otherwise.into() });
+    }
 }
 
 fn drain(cluster: &mut Cluster, them: &[usize]) -> Result<()> {

@@ -3,6 +3,7 @@
 //! Each scenario runs in mount, network and process namespaces of its own. Nothing that it makes
 //! can touch the machine or outlive it.
 
+mod cache;
 mod cluster;
 mod disk;
 mod faults;
@@ -10,6 +11,7 @@ mod network;
 mod node;
 pub mod scenarios;
 pub mod suite;
+mod weather;
 
 use std::io::Write;
 use std::process::{Command, Stdio};

@@ -39,7 +39,20 @@ pub fn create(nodes: usize) -> Result<()> {
         }
         system(&format!("nsenter --net={} ip -batch -", namespace(i)), &inside)?;
     }
-    nft("add table bridge rig\nadd chain bridge rig cuts { type filter hook forward priority 0; }")
+    let chain =
+        |name| format!("add chain bridge rig {name} {{ type filter hook forward priority 0; }}");
+    nft(&format!("add table bridge rig\n{}\n{}", chain("cuts"), chain("weather")))
+}
+
+/// The bridge's port that leads to the address with this last byte.
+pub fn port_of_host(last_byte: u8) -> String {
+    format!("v{}", last_byte.wrapping_sub(1))
+}
+
+/// Starts or stops dropping every datagram. [`heal`] leaves this alone.
+pub fn drop_datagrams(on: bool) -> Result<()> {
+    let rule = "add rule bridge rig weather ip protocol udp drop";
+    nft(if on { rule } else { "flush chain bridge rig weather" })
 }
 
 /// Silently drops what each of `from` sends to each of `to`, for every pair of lists.
@@ -52,7 +65,8 @@ pub fn cut(ways: &[(&[usize], &[usize])]) -> Result<()> {
             set(to)
         )
     };
-    nft(&ways.iter().map(rule).collect::<String>())
+    nft(&ways.iter().map(rule).collect::<String>())?;
+    crate::record::strike()
 }
 
 /// Drops this share of all packets, at random.

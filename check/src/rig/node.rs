@@ -18,6 +18,8 @@ pub enum Role {
     Client,
     /// The watcher or the census, which no fault hits.
     Witness,
+    /// A replica of a bank that was retired or written off.
+    Removed,
 }
 
 pub struct Node {
@@ -90,7 +92,7 @@ impl Node {
         if let State::Running(child) = &self.state {
             kill_process(Pid::from_child(child), signal)?;
         }
-        Ok(())
+        if signal == Signal::CONT { Ok(()) } else { record::strike() }
     }
 
     /// Kills it, and leaves it stopped.

@@ -8,6 +8,7 @@ use super::cluster::{Cluster, Layout, Load};
 use super::faults::Fault::{self, *};
 use super::faults::Harm::*;
 use super::faults::Who::*;
+use super::weather::Weather;
 use crate::load::client::Mix;
 use crate::record::{self, Entry, SECOND};
 
@@ -37,6 +38,7 @@ pub const QUICK: &[Scenario] = &[
         ClockJump(Everything, YEAR), Disk(Machines(0), Old), Disk(Machines(0), Empty), Disk(Machines(0), Damaged),
         FullDisk(Machines(0), 2_000), StaleMajority,
     ]),
+    scenario("quick-loans", LOANS, 1, &[Datagrams(LOSSY, &Crash(Owner)), Split(Worker, AllBanks, 4_000)]),
     scenario("quick-nesting", NESTING, 1, &[RestartApart(2_000), LateSeat(2_000)]),
     scenario("quick-five", Layout { load: Load::Rust(Mix::Heavy), ..FIVE }, 1, &[Disk(Machines(1), Empty), Kill(TwoReplicas), Beyond(Bank, Old)]),
 ];
@@ -47,6 +49,47 @@ pub const FULL: &[Scenario] = &[
     scenario("long-cuts", USUAL, 1, &[Cut(Machines(0), 65_000), Split(Bank, OtherBanks, 65_000)]),
     scenario("long-one-way", USUAL, 1, &[Deaf(BankAndWorkers, 65_000), Mute(Machines(0), 65_000)]),
     scenario("long-flap-and-pause", USUAL, 1, &[Flap(Machines(0), 65_000), Pause(Machines(0), 65_000)]),
+    scenario("loans-processes", LOANS, 1, &[
+        Crash(Owner), Pause(Worker, 1_500), Kill(Owner), Pause(Owner, 4_000), Crash(Machines(0)), Drain(Owner),
+        Crash(Worker), Pause(Leader, 2_000), Crash(Workers(0, 3)), PowerLoss(Owner), PowerLoss(Everything),
+    ]),
+    // A worker that has lost its bank still lends and borrows, and one that has lost its peers is live.
+    scenario("loans-cuts", LOANS, 1, &[
+        Split(Owner, AllBanks, 5_000), Split(Workers(0, 1), OtherWorkers, 3_000), Mute(Worker, 1_500), Deaf(Owner, 4_000),
+        Split(Workers(0, 2), AllBanks, 4_000), Split(Bank, OtherBanks, 4_000), Vanish(Owner), Cut(BankAndWorkers, 4_000),
+    ]),
+    scenario("loans-datagrams", LOANS, 1, &[
+        Datagrams(LOSSY, &Calm(3_000)), Datagrams(LATE, &Calm(3_000)), Datagrams(SILENT, &Calm(3_000)),
+        Datagrams(LOSSY, &Crash(Owner)), Datagrams(LATE, &Crash(Worker)), Datagrams(LATE, &Split(Worker, AllBanks, 4_000)),
+        Datagrams(VERY_LATE, &Pause(Worker, 1_500)), Datagrams(LOSSY, &Crash(Leader)),
+    ]),
+    scenario("loans-storms", Layout { banks: 3, workers: 3, ..LOANS }, 2, &[
+        Storm(8_000), Datagrams(LOSSY, &Storm(8_000)), Flap(Worker, 5_000),
+    ]),
+    scenario("loans-disks", LOANS, 1, &[
+        Disk(Machines(0), Old), PowerLoss(AllWorkers), Disk(Owner, Empty), RestartApart(4_000),
+        FullDisk(Worker, 3_000), DeadDisk(Worker, 3_000),
+    ]),
+    scenario("loans-provers", PROVERS, 1, WEATHER),
+    scenario("loans-python", PYTHON, 1, WEATHER),
+    scenario("editions", mix(Mix::Editions), 1, &[
+        Calm(5_000), Crash(Worker), Crash(Leader), Pause(Worker, 4_000), Datagrams(LOSSY, &Calm(2_000)), Crash(AllWorkers),
+        Calm(5_000),
+    ]),
+    scenario("crashing-tasks", mix(Mix::Crashes), 2, &[Calm(12_000), Crash(Leader), Calm(12_000), Crash(Worker)]),
+    scenario("library", mix(Mix::Library), 1, &[
+        SpoilCache(5_000), Crash(Worker), Pause(Worker, 4_000), Rot(Workers(0, 1)), SpoilCache(5_000), Cut(Worker, 4_000),
+        FullDisk(Worker, 3_000), DeadDisk(Worker, 3_000), PowerLoss(Everything),
+    ]),
+    scenario("retire", FOUR_BANKS, 1, &[Retire(&Calm(0)), Retire(&Crash(Leader)), Crash(Worker), PowerLoss(Everything)]),
+    scenario("retire-nesting", NESTING, 1, &[Retire(&Split(Bank, OtherBanks, 2_000)), Retire(&Crash(Worker)), Crash(Leader)]),
+    scenario("write-off", FOUR_BANKS, 1, &[WriteOff(4_000), Calm(5_000), Crash(Worker), PowerLoss(Everything)]),
+    scenario("write-off-everything", THREE_BANKS, 1, &[WriteOff(1_000), Calm(5_000), Crash(Leader)]),
+    scenario("limping", USUAL, 3, &[Limp]),
+    scenario("disks-gone", Layout { spares: 1, ..USUAL }, 2, &[DiskGone]),
+    scenario("disks-in-a-row", ONE_BANK, 2, &[
+        Disk(Workers(0, 1), Empty), Calm(4_000), Disk(Workers(1, 2), Empty), Calm(4_000), Disk(Workers(2, 3), Empty), Calm(4_000),
+    ]),
     scenario("nesting-processes", NESTING, 2, PROCESSES),
     scenario("nesting-network", NESTING, 1, NETWORK),
     scenario("three-banks", THREE_BANKS, 3, RESTARTS),
@@ -179,6 +222,16 @@ const RESTARTS: &[Fault] = &[
     Crash(OtherBanks), StaleMajority, Blackout(Leader, Old),
 ];
 
+#[rustfmt::skip]
+const WEATHER: &[Fault] = &[
+    Datagrams(LOSSY, &Crash(Worker)), Datagrams(LATE, &Split(Worker, AllBanks, 4_000)), Datagrams(VERY_LATE, &Calm(2_000)),
+];
+const LOSSY: Weather = Weather { lost_percent: 10, late_ms: 2 };
+const SILENT: Weather = Weather { lost_percent: 100, late_ms: 0 };
+const LATE: Weather = Weather { lost_percent: 0, late_ms: 100 };
+/// Later than an owner waits for a return.
+const VERY_LATE: Weather = Weather { lost_percent: 2, late_ms: 1_500 };
+
 /// Workers hear their bank, but not each other.
 const STALLS: &[Fault] =
     &[Split(Workers(0, 1), OtherWorkers, 12_000), Split(Workers(0, 2), Workers(2, 4), 12_000)];
@@ -203,7 +256,13 @@ const PROVERS: Layout = Layout { slots: 16, load: Load::Rust(Mix::Provers), ..US
 const PYTHON: Layout = Layout { slots: 32, load: Load::Python { hogs: false }, ..USUAL };
 const THREE_BANKS: Layout = Layout { banks: 3, workers: 3, ..USUAL };
 const NESTING: Layout = Layout { load: Load::Rust(Mix::Nesting), ..THREE_BANKS };
+const LOANS: Layout = mix(Mix::Loans);
+const FOUR_BANKS: Layout = Layout { banks: 4, workers: 2, ..LOANS };
 const YEAR: i64 = 365 * 24 * 3_600;
+
+const fn mix(mix: Mix) -> Layout {
+    Layout { load: Load::Rust(mix), ..USUAL }
+}
 
 const fn scenario(
     name: &'static str,
