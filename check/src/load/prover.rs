@@ -79,20 +79,29 @@ fn serve(worker: u32) -> Result<std::convert::Infallible> {
         Run { branch, number, tables, rng: branch.rng() }.work()?;
 
         let errs = branch.errs();
-        let end = if errs { End::Erred } else { End::Completed };
+        // A prover that is killed is not charged, so that must never help to fail its job.
+        let killed = errs && fastrand::u8(..4) == 0;
+        let end = match (errs, killed) {
+            (false, _) => End::Completed,
+            (true, false) => End::Erred,
+            (true, true) => End::Stopped,
+        };
         record::write(Entry::Ended { run: number, end, last: branch.is_last() });
-        if errs { err()? } else { say("done".into())? }
+        match end {
+            End::Completed => say("done".into())?,
+            End::Erred => err()?,
+            End::Stopped => kill_process(getpid(), Signal::KILL)?,
+        }
     }
 }
 
 /// Fails the task in one of the ways that are charged to it.
 fn err() -> Result<()> {
     eprintln!("a planned failure");
-    match fastrand::u8(..4) {
+    match fastrand::u8(..3) {
         0 => say("error : a planned error".into()),
         1 => say("a planned breach of the protocol".into()),
-        2 => std::process::exit(7),
-        _ => Ok(kill_process(getpid(), Signal::KILL)?),
+        _ => std::process::exit(7),
     }
 }
 
