@@ -1,10 +1,8 @@
 //! What `docs/banks.md` demands of a bank that cannot trust its disks.
 
-use std::collections::HashMap;
-
-use super::history::{History, Job, Run};
+use super::history::History;
 use super::report::{Promise, Report};
-use crate::record::{Conduct, Counted, Entry, RunNumber, Time};
+use crate::record::{Conduct, Entry, Time};
 
 pub fn judge(history: &History, report: &mut Report) {
     for line in history.lines {
@@ -20,8 +18,6 @@ pub fn judge(history: &History, report: &mut Report) {
         }
     }
 }
-
-type ByRun<'a> = HashMap<RunNumber, &'a Counted>;
 
 struct Span<'a> {
     history: &'a History<'a>,
@@ -43,42 +39,16 @@ impl Span<'_> {
         Some(format!("confirmed job {number} before it had heard from every seat"))
     }
 
-    /// A task that a bank delivered on one side of the border, though its credit was on the other.
-    ///
-    /// A loan may cross, since no bank has a part in it. But its credit stays with its owner.
+    /// A task that was spawned on one side of the bank's border, and began on the other.
     fn trade(&self) -> Option<String> {
-        self.history.jobs.iter().find_map(|(number, job)| {
-            let (_, results) = job.readings.first()?;
-            let by_run = HashMap::from_iter(results.iter().map(|result| (result.run, result)));
-            let traded =
-                results.iter().find(|task| self.was_traded(job, &by_run, task) == Some(true));
-            Some(format!("traded task {} of job {number} while in doubt", traded?.index))
-        })
-    }
-
-    fn was_traded(&self, job: &Job, by_run: &ByRun, task: &Counted) -> Option<bool> {
         let runs = &self.history.runs;
-        // A job's first task, a flushed child, and a scope's first members and continuation.
-        let is_never_lent = |task: &Counted| {
-            task.parent.is_none_or(|parent| {
-                let opens = |run: &Run| job.gatherings.iter().any(|g| g.scope.0 == run.index + 1);
-                runs.get(&parent).is_some_and(opens)
-            })
-        };
-        let run = runs.get(&task.run).filter(|run| self.covers(run.began, run.began))?;
-        if !is_never_lent(task) {
-            return None;
-        }
-        let parent = |task: &&Counted| by_run.get(&task.parent?).copied();
-        let mut line = std::iter::successors(parent(&task), parent);
-        let (bank, since) = match line.find(|task| is_never_lent(task)) {
-            Some(ancestor) => {
-                runs.get(&ancestor.run).and_then(|run| Some((run.bank()?, run.began)))?
-            }
-            None => (0, job.since),
-        };
-        let crossed = (bank == self.bank) != (run.bank()? == self.bank);
-        Some(crossed && self.covers(since, run.began))
+        let readings = self.history.jobs.values().filter_map(|job| job.readings.first());
+        readings.flat_map(|(_, results)| *results).find_map(|result| {
+            let (parent, child) = (runs.get(&result.parent?)?, runs.get(&result.run)?);
+            let crossed = (parent.bank()? == self.bank) != (child.bank()? == self.bank);
+            (crossed && self.covers(parent.began, child.began))
+                .then(|| format!("traded task {} of job {} while in doubt", child.index, child.job))
+        })
     }
 
     fn no_halt(&self, replicas: &[String]) -> Option<String> {

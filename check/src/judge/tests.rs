@@ -252,20 +252,7 @@ fn two_jobs_get_one_id() {
 
 #[test]
 fn a_bank_in_doubt_trades() {
-    // The second task is a continuation, and so was not lent.
-    let scope = Members(1, 1);
-    let gathered = Entry::Gathered { run: 20, scope, cancelled: false, results: vec![] };
-    let lent = |bank, from| Record::sound().and(900, demand(bank, Conduct::KeepsApart, from));
-    let apart = |bank, from| lent(bank, from).and(250, gathered.clone());
-    let flushed = |bank, from| {
-        lent(bank, from).changed(|entry| {
-            if let Entry::Results { results, .. } = entry {
-                results[1].parent = None;
-            }
-        })
-    };
-    assert_eq!(lent(1, 5).broken(), []);
-    assert_eq!(flushed(1, 5).broken(), [P7]);
+    let apart = |bank, from| Record::sound().and(900, demand(bank, Conduct::KeepsApart, from));
     assert_eq!(apart(0, 50).broken(), [P7]);
     assert_eq!(apart(1, 50).broken(), [P7]);
     assert_eq!(apart(1, 150).broken(), []);
