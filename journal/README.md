@@ -33,6 +33,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [The critical path](critical-path.md): the main job is bound by its chains.
 - [Recognising chains](chains.md), which helped only our own benchmark.
 - [Loans](loans.md): tasks go straight from worker to worker, and the log follows in strides.
+- [Small tables that need no disk](drafts.md): they travel with their tasks, and are saved only if a commit names them.
 - [Pacing commits](pacing.md), and how large a bank should be.
 - [Stealing against pushing](stealing-and-locality.md), and running tasks where their tables are.
 - [A fair share, and priorities](fair-share.md), on a cluster where no worker is ever idle.

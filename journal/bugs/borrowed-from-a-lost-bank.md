@@ -8,3 +8,6 @@ told the live borrower that it was freed, which breaks P3.
 
 **The fix.** At a write-off the first bank opens one more account, and holds its share back until every worker has cleared the loans of
 that time. Until it closes, every table of the lost bank is called lost, and none freed.
+
+**That was not enough.** A borrower that kept its reference asked for a share, was refused, and cleared the epoch all the same. The simulator
+found that in 4 of 3,000 seeds once it had relays. The first bank now opens the account anew for such a borrower.

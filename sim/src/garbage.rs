@@ -134,7 +134,7 @@ pub fn pester_worker(script: &[u8]) -> Report {
                     runs.push(run);
                 }
             }
-            (7, _) => _ = worker.request(Request::OpenTable, Default::default()),
+            (7, _) => _ = worker.request(Request::OpenTable, Default::default(), now),
             (9..13, _) => {
                 let returned = peers.returns.pop_if(|_| action % 20 == 12).unwrap_or_default();
                 let mut tasks = claimed_in(&returned);

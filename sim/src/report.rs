@@ -77,6 +77,12 @@ report! {
         speculative_runs,
         /// Those of them that were still going on after their job was done.
         stray_runs,
+        /// Tables that were put without waiting.
+        drafts,
+        /// Saves of those that were begun.
+        saved_drafts,
+        /// Lists of references that were followed without shares.
+        followed,
         /// Flushes begun.
         flushes,
         /// Bursts that the driver harvested.

@@ -46,6 +46,13 @@ pub(crate) fn draw(world: &mut World, rng: &mut Rng, span: Duration, is_heavy: b
             rounds: 1 + u32::from(one_in(rng, 8)),
         });
     }
+    // A relay is over in moments, so it takes several for one to meet a fault.
+    for _ in 0..pick(&mut crashes, &[0, 0, 2, 6]) {
+        let root = Style::draw(&mut crashes, span).relay(world, &mut crashes);
+        let cancels_after = one_in(&mut crashes, 7).then(|| ms(crashes.u64(..100)));
+        let at = span.mul_f64(crashes.f64());
+        world.submit(Mission { at, cancels_after, ..Mission::new(root) });
+    }
 }
 
 /// How the tasks of one job behave. Each `*_rarity` is "one in so many".
@@ -143,6 +150,29 @@ impl Style {
             steps.insert(rng.usize(1..=steps.len()), error);
         }
         world.task(steps)
+    }
+
+    /// A line of tasks on one worker after another. Each takes references out of the last one's table,
+    /// and puts some in a new one. Now and then one also starts a tree, keeps a table or takes long.
+    fn relay(&self, world: &mut World, rng: &mut Rng) -> TaskNo {
+        let mut child = self.tree(world, rng, 1);
+        for _ in 0..rng.usize(2..30) {
+            let mut steps = vec![Step::Work(Duration::from_micros(rng.u64(..1000))), Step::Map];
+            steps.extend((!one_in(rng, 4)).then_some(Step::References));
+            let (keep, work) = (Step::Keep(ms(pick(rng, &[5, 1500, 8000]))), Step::Work(self.work));
+            let others = [Step::Put, Step::Map, Step::References, Step::Borrow, keep, keep, work];
+            steps.extend((0..rng.usize(..3)).map(|_| pick(rng, &others)));
+            steps.push(Step::PutWith);
+            if one_in(rng, 6) {
+                let side = self.tree(world, rng, 2);
+                steps.push(self.spawn(rng, side, 0));
+            }
+            steps.extend(one_in(rng, 20).then_some(Step::Emit { tables: 1, padding: 0 }));
+            let place = Place::Away(rng.u64(..16));
+            steps.push(Step::Spawn { child, place, priority: 0, tables: 1, padding: 0 });
+            child = world.task(steps);
+        }
+        child
     }
 
     /// A parent of `child` whose effects must be staged over several commits.

@@ -104,6 +104,7 @@ impl Librarian {
             | ToCatalog::Saved(Copies { table, .. })
             | ToCatalog::Locate(table)
             | ToCatalog::Find(table)
+            | ToCatalog::References(table)
                 if catalog.is_orphan(table) =>
             {
                 self.answer(from, table, Answer::Lost);
@@ -136,6 +137,8 @@ impl Librarian {
                     self.locate(from, table, record, passes_on, now);
                 }
             }
+            // The teller answers this itself if it can, since only the bank has the list.
+            ToCatalog::References(table) => _ = self.look_up(from, table, catalog),
             ToCatalog::Audit { saved, cached } => self.audit(from, saved, cached, catalog, now),
             ToCatalog::RepairFailed(table, to) => self.repairs.fail(table, to),
             ToCatalog::Lost(disk, mut tables) => {

@@ -108,6 +108,11 @@ impl Ledger {
         Some(Share { account, issuer, units })
     }
 
+    /// Opens anew an account that was lost with its home, and of which no credit is left anywhere.
+    pub fn revive(&mut self, account: AccountId) {
+        self.books.entry((account, Issuer::Account)).or_insert(Book { units_out: 0, pledge: None });
+    }
+
     /// Makes two shares of one. It never fails and never waits for another bank.
     pub fn split(&mut self, share: &mut Share) -> Share {
         self.split_among(share, 2)

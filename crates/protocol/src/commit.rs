@@ -49,6 +49,8 @@ pub struct Commit<'a> {
     pub held_back: Vec<TableId>,
     /// The last epoch that the worker has cleared.
     pub cleared: Epoch,
+    /// How many of its handles are to blanks that it has not used yet.
+    pub blanks: u32,
     /// Copies of this bank's new tables. Nobody else can learn of those before this is applied.
     pub saved: Vec<Copies>,
     /// Each gets a [`Reply`] in the receipt.

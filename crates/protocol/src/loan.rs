@@ -11,14 +11,19 @@
 //!
 //! Datagrams may be lost, late or repeated. `journal/loans.md` has the reasons for all this.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::WorkerId;
 use crate::commit::Report;
+use crate::nesting::Listing;
 use crate::task::Spawn;
+use crate::{TableId, WorkerId};
 
 /// The most that one datagram carries.
 pub const MAX_DATAGRAM_BYTES: usize = 60_000;
+
+/// The most that the drafts in one datagram add up to. A task with more goes through the banks.
+pub const MAX_SENT_DRAFTS_BYTES: usize = 17 << 10;
 
 /// Dates work that no bank knows of yet.
 ///
@@ -96,13 +101,37 @@ pub struct Loan<'a> {
     /// The task.
     #[serde(borrow)]
     pub task: Spawn<'a>,
+    /// Those of its tables, and of the tables in those, that are not saved yet.
+    pub drafts: Vec<SentDraft>,
 }
 
-/// All that became of a lent task. A loan has only one, and it names only that task's tables.
+/// A small table that is not saved yet. In a list, it comes after those that it contains.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SentDraft {
+    /// Its account, which its putter's bank keeps open.
+    pub table: TableId,
+    /// Its bytes.
+    pub bytes: Bytes,
+    /// The tables that it contains.
+    pub references: Listing,
+}
+
+impl SentDraft {
+    /// The most that one with so many bytes and references takes up in a datagram.
+    pub fn size(bytes: usize, references: usize) -> usize {
+        16 + bytes + 25 * references
+    }
+}
+
+/// All that became of a lent task. A loan has only one.
+///
+/// Each table that it names is one that the task could reach, or one that the borrower's bank holds back.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Return<'a> {
     /// Which loan it ends.
     pub loan: LoanId,
+    /// Until the owner has cleared this epoch, it may rely on what the borrower's bank holds back.
+    pub epoch: Epoch,
     /// What the tasks that finished have counted and emitted.
     pub reports: Vec<Report>,
     /// Tasks for a bank to place.
@@ -114,4 +143,27 @@ pub struct Return<'a> {
     /// Tasks that it has lent on, and to whom.
     #[serde(borrow)]
     pub lent: Vec<(LoanId, WorkerId, Spawn<'a>)>,
+    /// The drafts that it names, and that did not come with the loan.
+    pub drafts: Vec<SentDraft>,
+}
+
+impl<'a> Return<'a> {
+    /// Gives a task back that has not run, for a bank to place.
+    pub fn refusing(loan: LoanId, epoch: Epoch, task: Spawn<'a>) -> Return<'a> {
+        let (reports, claimed, lent, drafts) = Default::default();
+        Return { loan, epoch, reports, sent: vec![task], claimed, lent, drafts }
+    }
+
+    /// The tasks that are to take the place of the lent one.
+    pub fn tasks(&self) -> impl Iterator<Item = &Spawn<'a>> {
+        let claimed = self.claimed.iter().map(|(_, task)| task);
+        self.sent.iter().chain(claimed).chain(self.lent.iter().map(|(.., task)| task))
+    }
+
+    /// The tables of those tasks and of the results, some of them more than once.
+    pub fn tables(&self) -> impl Iterator<Item = TableId> {
+        let outputs = self.reports.iter().flat_map(|report| &report.outputs);
+        let lists = self.tasks().map(|task| &task.tables).chain(outputs.map(|it| &it.tables));
+        lists.flatten().copied()
+    }
 }

@@ -20,6 +20,9 @@ pub struct Extent {
     pub nesting: u32,
 }
 
+/// The references in a table, in order.
+pub type Listing = Vec<(TableId, Extent)>;
+
 impl Extent {
     /// Of a table with `len` bytes that contains `references`.
     pub fn of(len: u64, references: &[(TableId, Extent)]) -> Extent {

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::TableId;
 use crate::link::Address;
+use crate::nesting::Listing;
 
 /// Names a worker's data folder. Unlike the worker's identity, it outlives fences and restarts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -92,6 +93,8 @@ pub enum ToCatalog {
     Saved(Copies),
     /// Asks where to fetch a table from. Answered by [`Answer::Sources`].
     Locate(TableId),
+    /// Asks what a table contains, which must be something. Answered by [`Answer::References`].
+    References(TableId),
     /// The same, from a node that will not pass the table on, and so joins no tree of readers.
     Find(TableId),
     /// Lists what the sender holds of this home's tables. Answered by [`FromCatalog::Free`], if any
@@ -135,6 +138,8 @@ pub enum Answer {
     },
     /// The copies are in the bank's replicated state, so the put may return.
     Recorded,
+    /// What the table contains, unless that is more than [`MAX_LISTED_REFERENCES`].
+    References(Option<Listing>),
     /// Where to fetch from.
     Sources {
         /// What the bytes must match.
@@ -156,6 +161,9 @@ pub struct Copies {
     /// Where they are.
     pub disks: Vec<DiskId>,
 }
+
+/// A reader gets the shares of a longer list all at once, through its bank's log.
+pub const MAX_LISTED_REFERENCES: usize = 1000;
 
 impl fmt::Display for DiskId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -79,6 +79,18 @@ impl TableBytes {
         if let Place::Memory(bytes) = &self.0 { Some(bytes) } else { None }
     }
 
+    /// A copy of the bytes of a table of one chunk, if they can be had without a wait for the store.
+    ///
+    /// Even bytes in memory are copied, since they may be a small part of a large buffer.
+    pub fn at_hand(&self) -> Option<Bytes> {
+        match &self.0 {
+            _ if self.len() > CHUNK_BYTES as u64 => None,
+            Place::Memory(bytes) => Some(Bytes::copy_from_slice(bytes)),
+            Place::File(..) => self.read(0).ok(),
+            Place::Spool(_) | Place::Spilled(_) => None,
+        }
+    }
+
     /// Whose fault it is that these bytes cannot be read: the user's, or this node's.
     pub(crate) fn blame(&self, cause: &io::Error) -> StoreError {
         match self.0 {

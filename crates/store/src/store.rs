@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use allback_net::{Listener, Security};
 use allback_protocol::limits::MAX_TABLE_BYTES;
-use allback_protocol::tables::{Copies, Disk, FromCatalog, Usage};
+use allback_protocol::nesting::Listing;
+use allback_protocol::tables::{Answer, Copies, Disk, FromCatalog, ToCatalog, Usage};
 use allback_protocol::{ClusterId, TableId, WorkerId};
 use bytes::Bytes;
 use tokio::runtime::{Builder, Handle};
@@ -181,10 +182,19 @@ impl Store {
         Some(reader.hold(self.node.cache.get_whole(Piece::whole(table))?))
     }
 
-    /// Caches a table of at most 256 KiB whose bytes are known to be right, if there is room.
-    /// It never waits, and makes no file unless [`Options::as_files`] says so.
-    pub fn insert(&self, table: TableId, bytes: &[u8]) -> Option<Mapped> {
-        Some(Reader::default().hold(self.node.cache.insert(table, bytes)?))
+    /// Maps the `bytes` of a table that is not saved yet. It never waits, and makes no file unless
+    /// [`Options::as_files`] says so.
+    pub fn map_unsaved(&self, reader: &mut Reader, table: TableId, bytes: &[u8]) -> Option<Mapped> {
+        Some(reader.hold(self.node.cache.copy_unsaved(table, bytes).ok()?))
+    }
+
+    /// Asks the home of a saved table what it contains. It is not told of a very long list.
+    pub async fn references(&self, table: TableId) -> Result<Option<Listing>, StoreError> {
+        let node = self.node.clone();
+        let pick = |answer| if let Answer::References(list) = answer { Some(list) } else { None };
+        self.thread
+            .run(async move { node.homes.ask(table, ToCatalog::References(table), pick).await })
+            .await
     }
 
     /// Copies `range` out of a saved table of `len` bytes, and fetches only the chunks that it touches.

@@ -71,8 +71,13 @@ impl Borrower {
 
     /// The epoch that it has cleared: it relies on no cover from before it, and never will.
     pub fn cleared(&self, tasks: &Tasks) -> Epoch {
-        let floor = self.epochs.as_ref().map_or(0, |epochs| epochs.floor);
-        tasks.branches.oldest_epoch().map_or(floor, |oldest| oldest.min(floor))
+        let relied_on = [tasks.branches.oldest_epoch(), tasks.tables.oldest_epoch()];
+        relied_on.into_iter().flatten().fold(self.floor(), Epoch::min)
+    }
+
+    /// The oldest epoch from which it still takes borrowed tables.
+    pub fn floor(&self) -> Epoch {
+        self.epochs.as_ref().map_or(0, |epochs| epochs.floor)
     }
 
     /// Begins a branch for a loan, and says where its task is held, if it is new and to be taken.
@@ -100,18 +105,14 @@ impl Borrower {
             forward(fleet, to, loan);
             return None;
         }
-        let Loan { term_us, lead_us, breadth, keyed, task, .. } = loan;
+        let Loan { term_us, lead_us, breadth, keyed, task, drafts, .. } = loan;
         if matches!(decision, Decision::Refuse) || epoch < epochs.floor {
-            let (reports, claimed, lent) = Default::default();
-            self.send_back(
-                fleet,
-                owner,
-                Return { loan: id, reports, sent: vec![task], claimed, lent },
-            );
+            self.send_back(fleet, owner, Return::refusing(id, epoch, task));
             return None;
         }
         self.recent.insert(id, Fate::Running);
         let Spawn { label, place, tables, payload } = task;
+        let reached = tasks.tables.unpack(drafts, &tables, now);
         let borrowed = tasks.tables.borrow(&tables);
         let call =
             Call { label, place, tables: borrowed.clone(), payload: Payload::from_slice(payload) };
@@ -122,6 +123,7 @@ impl Borrower {
             borrowed,
             epoch.min(epochs.current),
         );
+        branch.reached = reached;
         let after = |us: u32| now + Duration::from_micros(us.into()).min(MEMORY / 2);
         (branch.ends_at, branch.halts_at) = (after(term_us), after(lead_us));
         Some(tasks.borrow(branch, call, keyed))
@@ -133,23 +135,29 @@ impl Borrower {
         for serial in claims {
             let Some(no) = tasks.branches.claimed_as(serial) else { continue };
             let branch = &mut tasks.branches[no];
-            branch.epoch = branch.epoch.max(epoch.min(epochs.current));
-            branch.halts_at = now + MAX_LEAD;
+            if !branch.has_returned_tables {
+                branch.epoch = branch.epoch.max(epoch.min(epochs.current));
+                branch.halts_at = now + MAX_LEAD;
+            }
         }
     }
 
     /// Lets go of the branches that have ended, and returns those that were on loan.
     pub fn return_ended(&mut self, tasks: &mut Tasks, fleet: &mut Fleet, me: WorkerId) {
         let tables = &mut tasks.tables;
-        let free =
-            tasks.branches.ended.extract_if(.., |it| tables.give_back(&mut it.branch.borrowed));
-        for Ended { branch, claimed } in free {
+        if !tasks.branches.ended.is_empty() {
+            tables.drafts.forget_unused();
+        }
+        let free = tasks.branches.ended.extract_if(.., |it| it.branch.give_back(tables));
+        for Ended { branch, claimed, drafts } in free {
             let (Cover::Loan { id, owner, .. }, Some(claimed)) = (branch.cover, claimed) else {
                 continue;
             };
             let claim = |serial: &u64| Claim { borrower: me, serial: *serial };
             let back = Return {
                 loan: id,
+                epoch: branch.epoch,
+                drafts,
                 reports: branch.changes.reports.into_values().collect(),
                 sent: branch.changes.sent.iter().map(Sent::spawn).collect(),
                 claimed: claimed

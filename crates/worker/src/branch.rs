@@ -8,13 +8,14 @@ use std::time::Duration;
 
 use allback_protocol::WorkerId;
 use allback_protocol::link::Time;
-use allback_protocol::loan::{Epoch, LoanId};
+use allback_protocol::loan::{Epoch, LoanId, SentDraft};
 use allback_protocol::task::Label;
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use crate::call::Handles;
 use crate::changes::{Changes, Sent};
+use crate::handles::Tables;
 use crate::tasks::Staging;
 use crate::{Handle, handles};
 
@@ -40,8 +41,14 @@ pub(crate) struct Branch {
     pub live: u32,
     /// The tables of its first task, which somebody else's shares keep.
     pub borrowed: Handles,
-    /// Any other tables that its changes name. A branch on loan has none.
-    pub others: Vec<Handle>,
+    /// Other tables that the same shares keep: those inside the first task's, and those of returns.
+    pub reached: Handles,
+    /// Whether some of those came with returns. Only its epoch keeps them, so that cannot be renewed.
+    pub has_returned_tables: bool,
+    /// The tables that its changes name.
+    pub named: Vec<Handle>,
+    /// At most what the drafts that its return must carry add up to.
+    pub drafts_bytes: usize,
     pub changes: Changes,
     /// Effects that are too large for it, and flushes. They wait until it is confirmed.
     pub staging: Vec<Staging>,
@@ -66,6 +73,7 @@ pub(crate) struct Ended {
     pub branch: Branch,
     /// For a branch that is to be returned: the tasks that it claims, by serial number.
     pub claimed: Option<Vec<(u64, Sent)>>,
+    pub drafts: Vec<SentDraft>,
 }
 
 pub(crate) struct Branches {
@@ -80,7 +88,8 @@ pub(crate) struct Branches {
 
 impl Branch {
     pub fn new(cover: Cover, label: Label, borrowed: Handles, epoch: Epoch) -> Branch {
-        let (halts_at, ends_at, first, live, others, changes, staging, lent) = Default::default();
+        let (halts_at, ends_at, first, live, changes, staging, lent) = Default::default();
+        let (reached, has_returned_tables, named, drafts_bytes) = Default::default();
         Branch {
             cover,
             label,
@@ -90,7 +99,10 @@ impl Branch {
             first,
             live,
             borrowed,
-            others,
+            reached,
+            has_returned_tables,
+            named,
+            drafts_bytes,
             changes,
             staging,
             lent,
@@ -102,17 +114,23 @@ impl Branch {
     }
 
     pub fn has_borrowed(&self, handle: &Handle) -> bool {
-        self.borrowed.iter().any(|borrowed| borrowed.table() == handle.table())
+        self.borrowed.iter().chain(&self.reached).any(|borrowed| borrowed.table() == handle.table())
     }
 
     /// Keeps the tables that one of its changes names.
     pub fn name(&mut self, tables: &[Handle]) {
         for handle in tables {
-            let is_last_named = self.others.last().is_some_and(|it| it.table() == handle.table());
-            if !self.has_borrowed(handle) && !is_last_named {
-                self.others.push(handle.clone());
+            // Siblings mostly have the same few tables.
+            if self.named.iter().rev().take(4).all(|it| it.table() != handle.table()) {
+                self.named.push(handle.clone());
             }
         }
+    }
+
+    /// Lets go of its cover, as far as it can. Says whether it needs it no more.
+    pub fn give_back(&mut self, tables: &mut Tables) -> bool {
+        self.borrowed.append(&mut self.reached);
+        tables.give_back(&mut self.borrowed)
     }
 
     /// A branch of its own for one of its live tasks, which has this `label` and these `tables`.

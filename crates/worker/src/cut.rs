@@ -8,6 +8,7 @@ use std::mem;
 
 use allback_protocol::commit::{Commit, Part};
 use allback_protocol::limits::MAX_COMMIT_BYTES;
+use allback_protocol::link::Time;
 use allback_protocol::{TaskId, codec};
 use bytes::Bytes;
 
@@ -23,6 +24,15 @@ const ERRORS_BYTES: usize = 1 << 20;
 /// One commit gives up no more tasks than this, and passes no more.
 const MAX_RETURNED: usize = 32 << 10;
 
+/// A commit, encoded.
+pub(crate) struct Cut {
+    pub encoded: Bytes,
+    /// The flushes that its receipt will acknowledge.
+    pub flushes: Vec<Ticket>,
+    /// Whether it names tables that are not saved or backed yet.
+    pub must_wait: bool,
+}
+
 /// As much of one task's effects as this commit stages.
 struct Taken {
     parent: usize,
@@ -31,8 +41,8 @@ struct Taken {
 }
 
 impl Tasks {
-    /// Fills in `commit` and encodes it. Also names the flushes that its receipt will acknowledge.
-    pub fn cut(&mut self, commit: Commit<'static>) -> (Bytes, Vec<Ticket>) {
+    /// Makes a cut. Unless that must wait, it takes what `commit` says besides.
+    pub fn cut(&mut self, commit: &mut Commit<'static>, now: Time) -> Cut {
         let later = self.changes.split_off_excess();
         let Changes {
             finished,
@@ -51,6 +61,8 @@ impl Tasks {
         let erred: Vec<_> = erred.into_iter().map(|(at, error)| (at, self.id(at), error)).collect();
         erred.iter().for_each(|&(at, ..)| self.tables.uncarry(&self.held[at].call.tables));
         let (mut parts, ends) = self.take_parts();
+        let must_wait = self.tables.settle_for_cut(now);
+        let commit = if must_wait { Commit::default() } else { mem::take(commit) };
         let (kept, dropped) = self.tables.cut();
         let crash = self.quarantine.testify(&self.held);
 
@@ -93,7 +105,7 @@ impl Tasks {
                 self.finish(parent, &mut rest, Outlets::NONE);
             }
         }
-        (encoded.into(), tickets)
+        Cut { encoded: encoded.into(), flushes: tickets, must_wait }
     }
 
     /// Numbers the task in `held[at]`, if it is alive and the bank does not know of it yet.
@@ -105,6 +117,7 @@ impl Tasks {
         task.id = Some(TaskId::local(self.logged));
         self.logged += 1;
         self.tables.carry(&task.call.tables);
+        self.tables.need(&task.call.tables);
         true
     }
 

@@ -7,16 +7,22 @@
 //! A table that came with a loan is kept by another worker's shares, for as long as the loan lasts.
 //! Its handles are not **backed**: this worker's bank has no share of it. One is fetched from the
 //! table's home if a handle outlives the loan, or if a commit is to name the table.
+//!
+//! The same goes for a table that was reached through another, or that came with a return. Outside a
+//! branch such a handle is **loose**: what keeps its table may go with the next cut, so that cut waits.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 
 use allback_protocol::TableId;
+use allback_protocol::link::Time;
+use allback_protocol::loan::{Epoch, SentDraft};
 use rustc_hash::FxHashMap;
 
 use crate::Handles;
+use crate::drafts::Drafts;
 
 /// One commit drops no more tables than this. The next sweep finds the rest.
 const MAX_DROPPED: usize = 32 << 10;
@@ -32,13 +38,19 @@ struct Reach {
     nonce: u64,
     /// How many logged tasks carry the table.
     carriers: AtomicU32,
-    /// How many branches have borrowed it.
+    /// How many lists of borrowed tables have it: those of branches, and those of loose handles.
     borrowers: AtomicU32,
     /// Once backed, a table stays so until its last handle is gone.
     is_backed: AtomicBool,
     is_asked_for: AtomicBool,
     /// Whether it is new, and its home does not know yet where its bytes are.
     is_unrecorded: AtomicBool,
+    /// Whether it is loose, and inside a table that this worker's own shares keep.
+    is_inside_own: AtomicBool,
+    /// Whether it is among those that the next cut must wait for.
+    is_needed: AtomicBool,
+    /// The serial number of its draft, or else zero.
+    draft: AtomicU64,
 }
 
 impl Handle {
@@ -49,8 +61,19 @@ impl Handle {
 
     fn new(table: TableId, nonce: u64) -> Handle {
         let (carriers, borrowers, is_backed, is_asked_for, is_unrecorded) = Default::default();
-        let reach =
-            Reach { table, nonce, carriers, borrowers, is_backed, is_asked_for, is_unrecorded };
+        let (is_inside_own, is_needed, draft) = Default::default();
+        let reach = Reach {
+            table,
+            nonce,
+            carriers,
+            borrowers,
+            is_backed,
+            is_asked_for,
+            is_unrecorded,
+            is_inside_own,
+            is_needed,
+            draft,
+        };
         Handle(Arc::new(reach))
     }
 
@@ -69,9 +92,40 @@ impl Handle {
         self.0.is_backed.load(Relaxed)
     }
 
+    /// Whether the table may be a [draft](crate::Worker::draft_bytes). If not, it is saved.
+    #[inline]
+    pub fn may_be_draft(&self) -> bool {
+        self.draft().is_some()
+    }
+
+    /// Whether a commit can name it.
+    #[inline]
+    pub(crate) fn is_settled(&self) -> bool {
+        self.is_backed() && !self.may_be_draft()
+    }
+
     /// Whether this worker's own shares can cover a loan of it, and a borrower can find its bytes.
     pub(crate) fn is_lendable(&self) -> bool {
         self.is_backed() && !self.0.is_unrecorded.load(Relaxed)
+    }
+
+    /// Whether a share that this worker's bank holds for it keeps the table, at least until the next cut.
+    pub(crate) fn is_inside_own(&self) -> bool {
+        self.0.is_inside_own.load(Relaxed)
+    }
+
+    #[inline]
+    pub(crate) fn draft(&self) -> Option<u64> {
+        Some(self.0.draft.load(Relaxed)).filter(|&serial| serial > 0)
+    }
+
+    pub(crate) fn set_draft(&self, serial: Option<u64>) {
+        self.0.draft.store(serial.unwrap_or(0), Relaxed);
+    }
+
+    /// How many clones there are, besides those that [`Tables`] and the lists of borrowed tables have.
+    pub(crate) fn users(&self) -> usize {
+        Arc::strong_count(&self.0) - 1 - self.0.borrowers.load(Relaxed) as usize
     }
 
     /// Whether [`Tables`] has the only clone, in which case nobody else can make another.
@@ -90,8 +144,20 @@ pub(crate) struct Tables {
     uncarried: Vec<TableId>,
     /// Borrowed tables of which the bank has yet to be asked for a share.
     wanted: Vec<Handle>,
-    /// Borrowed tables that the next cut names. It must wait until they are backed.
+    /// Borrowed tables and drafts that the next cut names.
     needed: Vec<Handle>,
+    loose: Loose,
+    /// The same two for the cut that has been made, and waits.
+    awaited: (Vec<Handle>, Loose),
+    pub drafts: Drafts,
+}
+
+/// Borrowed tables outside any branch.
+#[derive(Default)]
+struct Loose {
+    borrowed: Handles,
+    /// The oldest epoch in which another bank held any of them back. This worker must not clear it.
+    epoch: Option<Epoch>,
 }
 
 impl Tables {
@@ -103,6 +169,9 @@ impl Tables {
             uncarried: Vec::new(),
             wanted: Vec::new(),
             needed: Vec::new(),
+            loose: Loose::default(),
+            awaited: Default::default(),
+            drafts: Drafts::default(),
         }
     }
 
@@ -110,9 +179,6 @@ impl Tables {
     pub fn handle(&mut self, table: TableId) -> Handle {
         let handle = self.reach(table);
         handle.0.is_backed.store(true, Relaxed);
-        if !self.needed.is_empty() {
-            self.needed.retain(|handle| !handle.is_backed());
-        }
         handle
     }
 
@@ -127,8 +193,51 @@ impl Tables {
         handles
     }
 
+    /// Takes the drafts in a datagram, and borrows the tables that they and `tables` reach.
+    ///
+    /// This comes before any other use of what the datagram names. A table that is in use here without
+    /// a draft is known to be saved, and would be taken for that.
+    pub fn unpack(&mut self, drafts: Vec<SentDraft>, tables: &[TableId], now: Time) -> Handles {
+        let mut reached = Handles::new();
+        for SentDraft { table, bytes, references } in drafts {
+            let handle = self.reach(table);
+            if !handle.may_be_draft() && handle.users() == 1 {
+                let inner = references.into_iter().map(|(id, extent)| (self.reach(id), extent));
+                let inner = inner.collect();
+                self.drafts.insert(handle.clone(), bytes, inner, now);
+            }
+            reached.push(handle);
+        }
+        reached.extend(tables.iter().map(|&table| self.reach(table)));
+        let reached = self.drafts.closure(&reached);
+        borrow_again(&reached);
+        reached
+    }
+
+    /// Takes over borrowed tables that the shares of the last cut keep, or that a bank holds back
+    /// until `epoch` is cleared.
+    pub fn loosen(&mut self, borrowed: Handles, epoch: Option<Epoch>) {
+        if !borrowed.is_empty() {
+            self.loose.borrowed.extend(borrowed);
+            self.loose.epoch = self.loose.epoch.into_iter().chain(epoch).min();
+        }
+    }
+
+    /// Loose handles to the tables that are inside one which this worker's own shares keep.
+    pub fn borrow_inside_own(&mut self, tables: &[TableId]) -> Handles {
+        let handles = self.borrow(tables);
+        handles.iter().for_each(|handle| handle.0.is_inside_own.store(true, Relaxed));
+        self.loosen(handles.clone(), None);
+        handles
+    }
+
+    /// The oldest epoch on which loose handles rely.
+    pub fn oldest_epoch(&self) -> Option<Epoch> {
+        self.loose.epoch.into_iter().chain(self.awaited.1.epoch).min()
+    }
+
     /// Takes out of `borrowed` each table that can do without that cover, and asks for shares of the
-    /// rest. Says whether none is left.
+    /// rest. Says whether none is left. Unused drafts must have been forgotten, or they count as users.
     pub fn give_back(&mut self, borrowed: &mut Handles) -> bool {
         for handle in std::mem::take(borrowed) {
             let others = handle.0.borrowers.load(Relaxed) - 1;
@@ -156,11 +265,23 @@ impl Tables {
     /// The next cut will name these tables.
     #[inline]
     pub fn need(&mut self, handles: &[Handle]) {
-        for handle in handles.iter().filter(|handle| !handle.is_backed()) {
+        for handle in handles.iter().filter(|handle| !handle.is_settled()) {
             std::hint::cold_path();
-            self.want(handle);
-            self.needed.push(handle.clone());
+            if !handle.0.is_needed.swap(true, Relaxed) {
+                self.needed.push(handle.clone());
+            }
         }
+    }
+
+    /// Has the table saved and backed, as far as it is not.
+    pub fn settle(&mut self, handle: &Handle, now: Time) {
+        self.want(handle);
+        self.drafts.save(handle, now);
+    }
+
+    /// Home has recorded the copies of a draft, or has taken its references.
+    pub fn handle_part_saved(&mut self, table: TableId) {
+        self.handles.get(&table).inspect(|handle| self.drafts.handle_part_saved(handle));
     }
 
     pub fn wants_any(&self) -> bool {
@@ -171,9 +292,25 @@ impl Tables {
         std::mem::take(&mut self.wanted)
     }
 
-    /// Whether the bank has a share of every table that the next cut names.
-    pub fn can_cut(&self) -> bool {
-        self.needed.is_empty()
+    /// Whether there is anything that a cut would have to wait for, or to let go of.
+    pub fn has_unsettled(&self) -> bool {
+        !self.needed.is_empty() || !self.loose.borrowed.is_empty()
+    }
+
+    /// How many tables the last cut still waits for.
+    pub fn count_awaited(&mut self) -> usize {
+        let (mut needed, mut loose) = std::mem::take(&mut self.awaited);
+        needed.retain(|handle| !handle.is_settled());
+        if self.give_back(&mut loose.borrowed) {
+            loose.epoch = None;
+        }
+        let count = needed.len() + loose.borrowed.len();
+        self.awaited = (needed, loose);
+        count
+    }
+
+    pub fn is_kept(&self, table: TableId) -> bool {
+        self.kept.contains(&table)
     }
 
     pub fn set_recorded(&mut self, table: TableId, is_recorded: bool) {
@@ -207,12 +344,26 @@ impl Tables {
     }
 
     pub fn keeps_any(&self) -> bool {
-        !self.kept.is_empty()
+        !self.kept.is_empty() || self.drafts.len() > 0
     }
 
     /// Whether a commit would drop a table.
     pub fn can_drop(&self) -> bool {
         self.kept.iter().any(|table| self.handles[table].is_last())
+    }
+
+    /// Begins to settle what a cut names, and what it would leave without a cover. Says whether the cut
+    /// must wait for any of that. The last cut must have been sent.
+    pub fn settle_for_cut(&mut self, now: Time) -> bool {
+        self.drafts.forget_unused();
+        let (needed, loose) = (std::mem::take(&mut self.needed), std::mem::take(&mut self.loose));
+        for handle in &needed {
+            handle.0.is_needed.store(false, Relaxed);
+            self.settle(handle, now);
+        }
+        loose.borrowed.iter().for_each(|handle| handle.0.is_inside_own.store(false, Relaxed));
+        self.awaited = (needed, loose);
+        self.count_awaited() > 0
     }
 
     /// The tables that a commit must keep, and those that it can drop.

@@ -4,10 +4,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use allback_protocol::link::Time;
-use allback_protocol::loan::{Datagram, Epoch, Loan, LoanId, Return};
+use allback_protocol::loan::{
+    Datagram, Epoch, Loan, LoanId, MAX_SENT_DRAFTS_BYTES, Return, SentDraft,
+};
 use allback_protocol::{WorkerId, codec};
 use bytes::Bytes;
 
+use crate::Handle;
 use crate::branch::{Branch, Cover};
 use crate::call::Call;
 use crate::fleet::Fleet;
@@ -26,6 +29,8 @@ const MAX_TASK_BYTES: usize = 16 << 10;
 const REMIND: Duration = Duration::from_millis(50);
 /// After this long the task runs again. It is less than a lease, so a borrower costs no more than that.
 const GIVE_UP: Duration = Duration::from_secs(1);
+/// A line that carries drafts takes so many times as long to pass through the banks, since that saves them.
+const DRAFT_TERMS: u32 = 4;
 
 pub(crate) struct Lender {
     /// The serial number of its last loan.
@@ -73,10 +78,17 @@ impl Lender {
     /// loan would hold back, and that a borrower could fetch even if this worker died now.
     pub fn can_lend(tasks: &Tasks, at: usize, now: Time) -> bool {
         let (call, branch) = (&tasks.held[at].call, tasks.branch_of(at));
-        let is_borrowed = |handle| branch.is_some_and(|branch| branch.has_borrowed(handle));
+        let is_covered = |handle: &Handle| {
+            handle.is_lendable()
+                || branch.map_or(handle.is_inside_own(), |it| it.has_borrowed(handle))
+        };
+        let (drafts, has_drafts) =
+            (&tasks.tables.drafts, call.tables.iter().any(Handle::may_be_draft));
+        let reached = if has_drafts { &drafts.closure(&call.tables) } else { &call.tables };
         call.bytes() <= MAX_TASK_BYTES
             && branch.is_none_or(|branch| now < branch.halts_at)
-            && call.tables.iter().all(|handle| is_borrowed(handle) || handle.is_lendable())
+            && drafts.size_of(reached) <= MAX_SENT_DRAFTS_BYTES
+            && reached.iter().all(is_covered)
     }
 
     /// Lends a task that no bank knows of yet. One that a bank knows may have flushed or erred, and
@@ -86,7 +98,7 @@ impl Lender {
         tasks: &mut Tasks,
         fleet: &mut Fleet,
         (at, borrower, keyed): (usize, WorkerId, bool),
-        terms: Terms,
+        mut terms: Terms,
         now: Time,
     ) {
         debug_assert!(tasks.held[at].id.is_none());
@@ -98,6 +110,10 @@ impl Lender {
             tasks.claim(at, now);
         }
         let breadth = tasks.branch_of(at).map_or(BREADTH, breadth_left);
+        let drafts = drafts_of(tasks, at);
+        if !drafts.is_empty() {
+            terms.term = (DRAFT_TERMS * terms.term).min(MAX_LEAD / 4);
+        }
         let left = |until: Time| until.saturating_sub(now + terms.trip);
         let (owner, epoch, term, lead) = match tasks.branch_of(at) {
             None => (terms.lender, terms.epoch, terms.term, MAX_LEAD),
@@ -113,7 +129,8 @@ impl Lender {
         let (id, task) =
             (LoanId { lender: terms.lender, serial: self.serial }, &tasks.held[at].call);
         let (term_us, lead_us) = (term.as_micros() as u32, lead.as_micros() as u32);
-        let loan = Loan { id, owner, epoch, term_us, lead_us, breadth, keyed, task: task.spawn() };
+        let loan =
+            Loan { id, owner, epoch, term_us, lead_us, breadth, keyed, task: task.spawn(), drafts };
         fleet.send(borrower, codec::encode(&Datagram::Loan(loan)));
         if tasks.note_lent(at, id, borrower) {
             let (halts_at, due_at) = (now + lead, now + term);
@@ -122,25 +139,33 @@ impl Lender {
     }
 
     /// Takes a return, and then those that were waiting for it. `datagram` is its encoded form.
-    pub fn handle_return(&mut self, tasks: &mut Tasks, back: Return, datagram: &Bytes, now: Time) {
+    /// This worker may have cleared the epochs before `floor`.
+    pub fn handle_return(
+        &mut self,
+        tasks: &mut Tasks,
+        back: Return,
+        datagram: &Bytes,
+        floor: Epoch,
+        now: Time,
+    ) {
         if !self.owned.contains_key(&back.loan) {
             self.early.insert(back.loan, (now, datagram.clone()));
             return;
         }
-        let mut waiting = self.settle(tasks, back, now);
+        let mut waiting = self.settle(tasks, back, floor, now);
         while let Some(datagram) = waiting.pop() {
             if let Ok(Datagram::Return(back)) = codec::decode(&datagram) {
-                waiting.extend(self.settle(tasks, back, now));
+                waiting.extend(self.settle(tasks, back, floor, now));
             }
         }
     }
 
     /// Gives the returns that can be taken next. One that is not taken will be asked for again.
-    fn settle(&mut self, tasks: &mut Tasks, back: Return, now: Time) -> Vec<Bytes> {
+    fn settle(&mut self, tasks: &mut Tasks, back: Return, floor: Epoch, now: Time) -> Vec<Bytes> {
         let loan = back.loan;
         let owned = self.owned.get(&loan).copied().filter(|owned| is_out(tasks, loan, owned));
         let Some(owned @ Owned { at, halts_at, due_at, .. }) = owned else { return Vec::new() };
-        if tasks.changes.is_full() || !stays_within(&back, &tasks.held[at].call) {
+        if tasks.changes.is_full() || !stays_within(&back, &tasks.held[at].call, floor) {
             return Vec::new();
         }
         self.owned.remove(&loan);
@@ -150,9 +175,9 @@ impl Lender {
         {
             self.renewals.push((claim.borrower, claims.map(|(claim, _)| claim.serial).collect()));
         }
-        let mut next = Vec::new();
-        for (loan, borrower, at) in tasks.take_return(at, back) {
-            self.own(loan, Owned { at, borrower, due_at: due_at.max(now), ..owned });
+        let (mut next, epoch) = (Vec::new(), owned.epoch.min(back.epoch));
+        for (loan, borrower, at) in tasks.take_return(at, back, now) {
+            self.own(loan, Owned { at, borrower, epoch, due_at: due_at.max(now), ..owned });
             next.extend(self.early.remove(&loan).map(|(_, datagram)| datagram));
         }
         if self.owned.is_empty() {
@@ -195,8 +220,17 @@ impl Lender {
                 return false;
             }
             let (task, lead_us) = (tasks.held[at].call.spawn(), REMIND.as_micros() as u32);
-            let again =
-                Loan { id, owner: me, epoch, term_us: 0, lead_us, breadth: 0, keyed: false, task };
+            let again = Loan {
+                id,
+                owner: me,
+                epoch,
+                term_us: 0,
+                lead_us,
+                breadth: 0,
+                keyed: false,
+                task,
+                drafts: drafts_of(tasks, at),
+            };
             fleet.send(borrower, codec::encode(&Datagram::Loan(again)));
             owned.remind_at = (now + (remind_at - due_at)).min(due_at + GIVE_UP).max(now + REMIND);
             true
@@ -226,16 +260,32 @@ fn is_out(tasks: &Tasks, loan: LoanId, owned: &Owned) -> bool {
     tasks.held.get(owned.at).is_some_and(|task| task.state == State::Lent(loan))
 }
 
-/// Whether the shares of `task` cover all that its return names. Otherwise the bank would fence the owner.
-fn stays_within(back: &Return, task: &Call) -> bool {
-    let is_carried = |table: &_| task.tables.iter().any(|handle| handle.table() == *table);
-    let claimed = back.claimed.iter().map(|(_, task)| task);
-    let mut tasks = back.sent.iter().chain(claimed).chain(back.lent.iter().map(|(.., task)| task));
+/// The drafts that must travel with the task in `held[at]`.
+fn drafts_of(tasks: &Tasks, at: usize) -> Vec<SentDraft> {
+    let (drafts, tables) = (&tasks.tables.drafts, &tasks.held[at].call.tables);
+    drafts.pack(&drafts.closure(tables.iter().filter(|table| table.may_be_draft())))
+}
+
+/// Whether something still keeps all that the return of `task` names. The shares of the task do for its
+/// own accounts, but other tables are safe only until this worker has cleared the return's epoch.
+fn stays_within(back: &Return, task: &Call, floor: Epoch) -> bool {
+    let is_carried = |table| task.tables.iter().any(|handle| handle.table() == table);
     let (job, scope) = (task.label.job, task.label.scope);
-    tasks.all(|it| {
-        (it.label.job, it.label.scope) == (job, scope) && it.tables.iter().all(is_carried)
-    }) && back.reports.iter().all(|report| {
-        (report.account == job || Some(report.account) == scope)
-            && report.outputs.iter().flat_map(|output| &output.tables).all(is_carried)
-    })
+    back.tasks().all(|it| (it.label.job, it.label.scope) == (job, scope))
+        && back.reports.iter().all(|it| it.account == job || Some(it.account) == scope)
+        && (back.epoch >= floor || back.tables().all(is_carried))
+}
+
+#[test]
+fn a_return_with_other_tables_is_refused_once_its_epoch_is_cleared() {
+    use allback_protocol::task::{Kind, Label, Place, Spawn};
+    use allback_protocol::{AccountId, BankId};
+
+    let [job, table] = [0, 1].map(|serial| AccountId::new(BankId::FIRST, serial));
+    let label = Label { job, scope: None, kind: Kind(0), depth: 0, priority: 0 };
+    let (tables, payload) = Default::default();
+    let task = Call { label, place: Place::Anywhere, tables, payload };
+    let loan = LoanId { lender: WorkerId { bank: BankId::FIRST, serial: 0 }, serial: 0 };
+    let back = Return::refusing(loan, 3, Spawn { tables: vec![table].into(), ..task.spawn() });
+    assert!(stays_within(&back, &task, 3) && !stays_within(&back, &task, 4));
 }

@@ -7,14 +7,17 @@
 //! A client is a worker without slots. A [`Reader`] only asks questions, and needs no identity.
 
 mod appetite;
+mod blanks;
 mod borrower;
 mod branch;
 mod call;
 mod changes;
 mod cut;
+mod drafts;
 mod fleet;
 mod habits;
 mod handles;
+mod held_cut;
 mod lender;
 mod quarantine;
 mod reader;
@@ -27,6 +30,7 @@ mod uplink;
 mod worker;
 
 pub use call::{Call, Effects, Emitted, Handles, Payload};
+pub use drafts::{MAX_DRAFT_BYTES, References};
 pub use handles::Handle;
 pub use quarantine::Origin;
 pub use reader::Reader;

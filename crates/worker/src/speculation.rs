@@ -1,15 +1,17 @@
 //! How tasks enter and leave [branches](crate::branch).
 
 use allback_protocol::link::Time;
-use allback_protocol::loan::{LoanId, Return};
+use allback_protocol::loan::{LoanId, MAX_SENT_DRAFTS_BYTES, Return};
 use allback_protocol::task::{Delivery, Spawn, Tally};
 use allback_protocol::{TableId, TaskId, WorkerId};
+use rustc_hash::FxHashMap;
 
 use crate::branch::{Branch, BranchNo, Cover, Ended};
 use crate::call::{self, Call, Effects, Payload};
 use crate::changes::Sent;
 use crate::tasks::{Held, State, Tasks, Then};
 use crate::ticket::Ticket;
+use crate::{Handle, Handles};
 
 /// A branch on loan is returned before its changes are larger than this. They must fit in a datagram.
 const LOAN_BYTES: usize = 24 << 10;
@@ -26,17 +28,36 @@ impl Tasks {
         at
     }
 
-    /// Ends the loan of the task in `held[at]` if its owner could not take these `effects`: it has
-    /// shares only of the loan's own tables, and room for one datagram.
+    /// Ends the loan of the task in `held[at]` if its owner could not take these `effects`. They must
+    /// fit in one datagram, and name only tables that the loan or this worker's own shares keep.
     pub fn make_room_for(&mut self, at: usize, effects: &Effects, next: Option<&Call>, now: Time) {
-        let Some(branch) = self.branch_of(at).filter(|branch| branch.is_on_loan()) else { return };
+        let Some(no) = self.held[at].branch.filter(|&no| self.branches[no].is_on_loan()) else {
+            return;
+        };
         let children = || effects.children.iter().chain(next);
         let of_results = effects.emitted.iter().flat_map(|result| &result.tables);
-        let mut tables = children().flat_map(|child| &child.tables).chain(of_results);
+        let own = self.not_borrowed(no, children().flat_map(|it| &it.tables).chain(of_results));
         let bytes = effects.bytes() + effects.counters.bytes() + next.map_or(0, Call::bytes);
-        if branch.changes.bytes + bytes > LOAN_BYTES || !tables.all(|it| branch.has_borrowed(it)) {
-            self.claim(at, now);
+        let branch = &mut self.branches[no];
+        branch.drafts_bytes += self.tables.drafts.size_of(&own);
+        if branch.changes.bytes + bytes > LOAN_BYTES
+            || branch.drafts_bytes > MAX_SENT_DRAFTS_BYTES
+            || !own.iter().all(Handle::is_lendable)
+        {
+            self.end_loan(no, now);
         }
+    }
+
+    /// Handles to the `inner` tables of `outer`, if what keeps that will last as long as they need it.
+    pub fn follow(&mut self, at: usize, outer: &Handle, inner: &[TableId]) -> Option<Handles> {
+        let Some(no) = self.held[at].branch else {
+            let is_own = outer.is_backed() || outer.is_inside_own();
+            return is_own.then(|| self.tables.borrow_inside_own(inner));
+        };
+        let branch = &mut self.branches[no];
+        let handles = branch.has_borrowed(outer).then(|| self.tables.borrow(inner))?;
+        branch.reached.extend(handles.iter().cloned());
+        Some(handles)
     }
 
     /// Ends the loan that `held[at]` is in, if any, because that task needs its own bank.
@@ -49,16 +70,23 @@ impl Tasks {
     /// Readies a branch for its return. Each task that is still alive goes on in a branch of its own.
     fn end_loan(&mut self, no: BranchNo, now: Time) {
         let (live, mut claimed) = (self.live_in(no), Vec::new());
-        let branch = self.branches.remove(no);
+        live.iter().for_each(|&at| self.branches[no].name(&self.held[at].call.tables));
+        // The owner gets these without shares, and passes them on to lines that this worker will never
+        // hear of. They all end with the epoch.
+        let own = self.not_borrowed(no, &self.branches[no].named);
+        self.changes.hold_back(own.iter().map(Handle::table));
+        let (drafts, mut branch) = (self.tables.drafts.pack(&own), self.branches.remove(no));
+        branch.named.clear();
         for at in live {
             let (claim, call) = (self.branches.next_claim(), &self.held[at].call);
             claimed.push((claim, Sent::from(call.spawn())));
             let mut own = branch.split_off(claim, call.label, &call.tables, now);
             (own.first, own.live) = (Some(at), 1);
             own.changes.bear(at, call.bytes());
+            own.reached = self.tables.unpack(Vec::new(), &call::ids(&call.tables), now);
             self.held[at].branch = Some(self.branches.insert(own));
         }
-        self.branches.ended.push(Ended { branch, claimed: Some(claimed) });
+        self.branches.ended.push(Ended { branch, claimed: Some(claimed), drafts });
     }
 
     /// Ends the loans that have no task left or whose term is over, and gives up on old claims.
@@ -93,7 +121,7 @@ impl Tasks {
         let carried: Vec<_> =
             branch.borrowed.iter().map(|it| self.tables.handle(it.table())).collect();
         self.tables.carry(&carried);
-        self.tables.need(&branch.others);
+        self.tables.need(&branch.named);
         for at in live {
             let task = &mut self.held[at];
             task.branch = None;
@@ -114,7 +142,8 @@ impl Tasks {
             let has_finished = !branch.changes.reports.is_empty();
             self.changes.report(branch.label.job).tally.logged += u64::from(has_finished);
         }
-        let Branch { changes, staging, mut borrowed, .. } = branch;
+        let Branch { changes, staging, mut borrowed, reached, epoch, .. } = branch;
+        self.tables.loosen(reached, Some(epoch));
         self.changes.absorb(changes);
         staging.into_iter().for_each(|staging| self.stage(staging));
         let are_backed = self.tables.give_back(&mut borrowed);
@@ -126,19 +155,23 @@ impl Tasks {
         let (mut flushes, mut has_queued) = (Vec::new(), false);
         for no in branches {
             for at in self.live_in(no) {
+                if let State::Lent(_) = self.held[at].state {
+                    self.branches[no].name(&self.held[at].call.tables);
+                }
                 has_queued |= self.held[at].state == State::Waiting;
                 self.held[at].branch = None;
                 self.abandon(at);
             }
-            let mut branch = self.branches.remove(no);
             // What it lent may be running still. Its cover's loss will see to the borrowed tables.
-            let own = branch.others.drain(..).filter(|handle| handle.is_backed());
-            self.changes.hold_back(own.map(|handle| handle.table()));
+            let own = self.not_borrowed(no, &self.branches[no].named);
+            self.changes.hold_back(own.iter().filter(|it| it.is_backed()).map(Handle::table));
+            let mut branch = self.branches.remove(no);
+            branch.named.clear();
             flushes.extend(branch.staging.drain(..).filter_map(|staging| match staging.then {
                 Then::Flush(_, ticket) => Some(ticket),
                 Then::Finish(_) => None,
             }));
-            self.branches.ended.push(Ended { branch, claimed: None });
+            self.branches.ended.push(Ended { branch, claimed: None, drafts: Vec::new() });
         }
         if has_queued {
             std::mem::take(&mut self.queue).visit(|&at| {
@@ -152,9 +185,35 @@ impl Tasks {
 
     /// Takes the return of the lent task in `held[at]`, as if that task had done all of it here.
     /// Gives the loans that are out in its place.
-    pub fn take_return(&mut self, at: usize, back: Return) -> Vec<(LoanId, WorkerId, usize)> {
-        let Return { reports, sent, claimed, lent, .. } = back;
+    pub fn take_return(
+        &mut self,
+        at: usize,
+        mut back: Return,
+        now: Time,
+    ) -> Vec<(LoanId, WorkerId, usize)> {
         let Held { call, id, branch, .. } = self.retire(at);
+        let is_new = |table: &TableId| call.tables.iter().all(|it| it.table() != *table);
+        let new: Vec<_> = back.tables().filter(is_new).collect();
+        let reached = self.tables.unpack(std::mem::take(&mut back.drafts), &new, now);
+        let mut handles = FxHashMap::default();
+        handles.extend(call.tables.iter().chain(&reached).map(|it| (it.table(), it.clone())));
+        match branch {
+            _ if reached.is_empty() => {}
+            Some(no) => {
+                // They may be inside a table of the lent task that this worker put, and would now drop.
+                let own = self.not_borrowed(no, &call.tables);
+                let branch = &mut self.branches[no];
+                branch.name(&own);
+                (branch.epoch, branch.has_returned_tables) = (branch.epoch.min(back.epoch), true);
+                branch.reached.extend(reached);
+            }
+            None => self.tables.loosen(reached, Some(back.epoch)),
+        }
+        // A task that is lent on keeps its handles. Most end before any cut, and their drafts with them.
+        let lent = std::mem::take(&mut back.lent);
+        back.tables().for_each(|table| self.name(std::slice::from_ref(&handles[&table]), branch));
+
+        let Return { reports, sent, claimed, .. } = back;
         let changes = self.changes_in(branch);
         if id.is_some() && !reports.is_empty() {
             changes.report(call.label.job).tally.logged += 1;
@@ -162,9 +221,8 @@ impl Tasks {
         reports.into_iter().for_each(|report| changes.add_report(report));
         sent.into_iter().for_each(|task| changes.send(task.into()));
         claimed.into_iter().for_each(|(claim, task)| changes.pass_claimed(claim, task.into()));
-        let handle = |table| call.tables.iter().find(|it| it.table() == table).cloned();
         let hold = |(loan, borrower, Spawn { label, place, tables, payload })| {
-            let tables = tables.into_iter().filter_map(handle).collect();
+            let tables = tables.iter().map(|table| handles[table].clone()).collect();
             let call = Call { label, place, tables, payload: Payload::from_slice(payload) };
             (loan, borrower, self.bear(call, State::Lent(loan), branch))
         };
@@ -184,9 +242,9 @@ impl Tasks {
     /// Whether this worker's own bank has shares of the job of `held[at]`, and of `tables` among its tables.
     pub fn covers(&self, at: usize, tables: &[TableId]) -> bool {
         let Held { call, branch, .. } = &self.held[at];
-        let is_backed =
-            |table: &TableId| call.tables.iter().any(|it| it.table() == *table && it.is_backed());
-        branch.is_none() && tables.iter().all(is_backed)
+        let is_settled =
+            |table: &TableId| call.tables.iter().any(|it| it.table() == *table && it.is_settled());
+        branch.is_none() && tables.iter().all(is_settled)
     }
 
     /// The loan that `held[at]` is in, or the claim, if the bank does not cover it.
@@ -201,10 +259,24 @@ impl Tasks {
             self.held[at].state = State::Lent(loan);
             return true;
         };
-        let task = Sent::from(self.remove(at).call);
+        let call = self.remove(at).call;
+        self.branches[no].name(&call.tables);
+        let task = Sent::from(call);
         self.branches[no].changes.bytes += size_of::<LoanId>() + task.bytes();
         self.branches[no].lent.push((loan, borrower, task));
         false
+    }
+
+    /// Those of `tables`, and of the tables in their drafts, that the cover of a branch does not keep.
+    fn not_borrowed<'a>(
+        &'a self,
+        no: BranchNo,
+        tables: impl IntoIterator<Item = &'a Handle>,
+    ) -> Handles {
+        let is_own = |handle: &Handle| !self.branches[no].has_borrowed(handle);
+        let mut own = self.tables.drafts.closure(tables.into_iter().filter(|it| is_own(it)));
+        own.retain(|handle| is_own(handle));
+        own
     }
 
     fn live_in(&self, no: BranchNo) -> Vec<usize> {
@@ -215,5 +287,71 @@ impl Tasks {
         live.sort_unstable();
         live.dedup();
         live
+    }
+}
+
+/// Races that seeds meet too seldom.
+#[cfg(test)]
+mod tests {
+    use allback_protocol::kind::TaskTypes;
+    use allback_protocol::task::{Kind, Label, Place};
+    use allback_protocol::{BankId, JobId};
+
+    use super::*;
+
+    const NOW: Time = Time::ZERO;
+    const PEER: WorkerId = WorkerId { bank: BankId::FIRST, serial: 1 };
+    const LOAN: LoanId = LoanId { lender: PEER, serial: 1 };
+    const OUTER: TableId = TableId::new(BankId::FIRST, 1);
+    const INNER: TableId = TableId::new(BankId::FIRST, 2);
+
+    fn call(tables: impl IntoIterator<Item = Handle>) -> Call {
+        let job = JobId::new(BankId::FIRST, 0);
+        let label = Label { job, scope: None, kind: Kind(0), depth: 0, priority: 0 };
+        let tables = tables.into_iter().collect();
+        Call { label, place: Place::Anywhere, tables, payload: Payload::new() }
+    }
+
+    fn claimed_branch(tasks: &mut Tasks) -> BranchNo {
+        tasks.branches.insert(Branch::new(Cover::Claim(1), call([]).label, Handles::new(), 3))
+    }
+
+    /// Lends a task with a table of this worker's, and takes a return that names another table.
+    fn get_inner_back(tasks: &mut Tasks, branch: Option<BranchNo>) {
+        let (lent, child) = (call([tasks.tables.keep(OUTER)]), call([]));
+        let at = tasks.bear(lent, State::Lent(LOAN), branch);
+        let child = Spawn { tables: [INNER].into_iter().collect(), ..child.spawn() };
+        tasks.take_return(at, Return::refusing(LOAN, 3, child), NOW);
+    }
+
+    #[test]
+    fn an_owner_clears_no_epoch_until_it_has_a_share_of_what_was_returned() {
+        let mut tasks = Tasks::new(0, TaskTypes::default());
+        get_inner_back(&mut tasks, None);
+        assert_eq!(tasks.tables.oldest_epoch(), Some(3));
+        assert!(tasks.cut(&mut Default::default(), NOW).must_wait);
+        assert_eq!(tasks.tables.oldest_epoch(), Some(3));
+        tasks.tables.keep(INNER);
+        assert_eq!((tasks.tables.count_awaited(), tasks.tables.oldest_epoch()), (0, None));
+    }
+
+    #[test]
+    fn a_claimed_branch_keeps_its_own_table_while_it_relies_on_what_is_inside() {
+        let mut tasks = Tasks::new(0, TaskTypes::default());
+        let branch = claimed_branch(&mut tasks);
+        get_inner_back(&mut tasks, Some(branch));
+        assert!(!tasks.tables.can_drop());
+    }
+
+    #[test]
+    fn a_branch_that_is_dropped_holds_back_the_drafts_that_it_has_lent() {
+        let mut tasks = Tasks::new(0, TaskTypes::default());
+        let branch = claimed_branch(&mut tasks);
+        let [outer, inner] = [OUTER, INNER].map(|table| tasks.tables.keep(table));
+        let references = vec![(inner, Default::default())];
+        tasks.tables.drafts.insert(outer.clone(), Default::default(), references, NOW);
+        tasks.bear(call([outer]), State::Lent(LOAN), Some(branch));
+        tasks.drop_branches(vec![branch]);
+        assert_eq!(tasks.changes.held_back, [OUTER, INNER]);
     }
 }

@@ -160,7 +160,7 @@ impl Tasks {
 
     /// How many waiting tasks may start, up to `most`. Those wait whose job outruns the commits.
     pub fn startable(&self, most: usize) -> usize {
-        if self.changes.is_full() || !self.tables.can_cut() {
+        if self.changes.is_full() {
             return 0;
         }
         if self.staging.len() < FULL_STAGING {
@@ -299,8 +299,7 @@ impl Tasks {
                     if let Place::After(Members(more)) = place {
                         members = members.max(more);
                     }
-                    self.name(&child.tables, branch);
-                    self.changes_in(branch).send(child.into());
+                    self.send(child, branch);
                 }
             }
         }
@@ -329,7 +328,7 @@ impl Tasks {
         let Held { call, id, branch, .. } = self.remove(at);
         match id {
             Some(id) => self.changes.given_up.push(id),
-            None => self.changes_in(branch).send(call.into()),
+            None => self.send(call, branch),
         }
     }
 
@@ -397,7 +396,7 @@ impl Tasks {
         let Held { call, id, branch, .. } = self.remove(at);
         match id {
             Some(id) => self.changes.passed.push((id, place)),
-            None => self.changes_in(branch).send(Call { place, ..call }.into()),
+            None => self.send(Call { place, ..call }, branch),
         }
     }
 
@@ -425,6 +424,7 @@ impl Tasks {
                 continue;
             }
             if let State::Lent(_) = task.state {
+                self.tables.need(&task.call.tables);
                 self.changes.hold_back(call::ids(&task.call.tables));
             }
             match task.id.take() {
@@ -474,7 +474,6 @@ impl Tasks {
 
     /// Holds a new task, in a branch or else in the worker's own books.
     pub fn bear(&mut self, call: Call, state: State, branch: Option<BranchNo>) -> usize {
-        self.name(&call.tables, branch);
         let bytes = call.bytes();
         let at = self.held.insert(Held {
             call,
@@ -498,9 +497,14 @@ impl Tasks {
         }
     }
 
-    /// Makes sure that the bank has shares of these tables by the time that a commit names them.
+    fn send(&mut self, call: Call, branch: Option<BranchNo>) {
+        self.name(&call.tables, branch);
+        self.changes_in(branch).send(call.into());
+    }
+
+    /// Changes are about to name these tables by their ids alone. This keeps them until they are settled.
     #[inline]
-    fn name(&mut self, tables: &[Handle], branch: Option<BranchNo>) {
+    pub fn name(&mut self, tables: &[Handle], branch: Option<BranchNo>) {
         match branch {
             Some(no) => self.branches[no].name(tables),
             None => self.tables.need(tables),

@@ -219,6 +219,12 @@ impl Checker {
         for holder in self.holds.remove(&table).into_iter().flatten().filter_map(|h| h.upgrade()) {
             assert!(!self.is_live(*holder), "P3: table {table} was freed while {holder:?} held it");
         }
+        for outer in self.drafts_around(table) {
+            for holder in self.holds.get(&outer).into_iter().flatten().filter_map(Weak::upgrade) {
+                let why = format_args!("P3: table {table} was freed while {holder:?} held {outer}");
+                assert!(!self.is_live(*holder), "{why}");
+            }
+        }
     }
 
     fn is_live(&self, holder: Option<WorkerId>) -> bool {

@@ -44,6 +44,11 @@ impl Checker {
     /// A user was told that `table` is lost.
     pub fn told_of_loss(&mut self, table: TableId) {
         self.report.lost_reads += 1;
+        self.called_lost(table);
+    }
+
+    /// Home has said that `table` is lost, perhaps only to a save in the background.
+    pub fn called_lost(&self, table: TableId) {
         let is_fair = self.is_lost(table.home()) || self.removals.damaged.contains(&table);
         self.demand(is_fair, format_args!("P7: table {table} was called lost without cause"));
     }

@@ -1,5 +1,7 @@
 //! The promises of scopes, and of tables that hold references or a clean-up task.
 
+use std::collections::BTreeSet;
+
 use allback_protocol::scope::Continuation;
 use allback_protocol::{BankId, JobId, TableId, codec};
 use rustc_hash::FxHashMap;
@@ -12,6 +14,11 @@ use crate::program::ResultName;
 pub(super) struct Contents {
     /// What each open table contains. The holds last until it is freed.
     references: FxHashMap<TableId, Vec<(TableId, Hold)>>,
+    /// The same for tables that were put as drafts. Their homes may never hear what they contain, so
+    /// they keep it only for as long as somebody holds them.
+    drafted: FxHashMap<TableId, Vec<TableId>>,
+    /// The drafts that each table was put in.
+    drafted_in: FxHashMap<TableId, Vec<TableId>>,
     objects: Vec<Object>,
 }
 
@@ -68,11 +75,38 @@ impl Checker {
         }
     }
 
+    /// A task has put `table`, which contains `references`, without waiting.
+    pub fn drafted(&mut self, table: TableId, references: &[TableId]) {
+        self.contents.drafted.insert(table, references.into());
+        for &inner in references {
+            self.contents.drafted_in.entry(inner).or_default().push(table);
+        }
+    }
+
+    pub fn is_nested(&self, table: TableId) -> bool {
+        !self.put_in(table).is_empty()
+    }
+
+    fn put_in(&self, table: TableId) -> Vec<TableId> {
+        let opened = self.contents.references.get(&table).into_iter().flatten();
+        let drafted = self.contents.drafted.get(&table).into_iter().flatten();
+        opened.map(|(inner, _)| inner).chain(drafted).copied().collect()
+    }
+
+    /// The tables that were put as drafts and lead to `table`, unless their contents were lost.
+    pub(super) fn drafts_around(&self, table: TableId) -> BTreeSet<TableId> {
+        let (mut around, mut next) = (BTreeSet::new(), vec![table]);
+        while let Some(inner) = next.pop() {
+            let outer = self.contents.drafted_in.get(&inner).into_iter().flatten().copied();
+            next.extend(outer.filter(|&outer| !self.is_lost(outer.home()) && around.insert(outer)));
+        }
+        around
+    }
+
     pub fn took_references(&mut self, table: TableId, got: &[TableId]) {
         self.report.references += got.len() as u64;
-        let put =
-            self.contents.references.get(&table).into_iter().flatten().map(|(inner, _)| inner);
-        let is_same = put.eq(got) || self.freed.contains(&table) || self.is_lost(table.home());
+        let is_same =
+            self.put_in(table) == got || self.freed.contains(&table) || self.is_lost(table.home());
         self.demand(is_same, format_args!("P3: table {table} never contained {got:?}"));
     }
 

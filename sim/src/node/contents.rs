@@ -2,12 +2,13 @@
 
 use allback_protocol::commit::{Cleanup, Contents, Refusal, Request};
 use allback_protocol::nesting::Extent;
+use allback_protocol::tables::{Answer, ToCatalog};
 use allback_protocol::task::Kind;
 use allback_protocol::{BankId, TableId, codec};
 use allback_worker::{Call, Outcome};
 
 use super::store::Lost;
-use super::{Identity, Table};
+use super::{Identity, State, Table};
 use crate::ms;
 
 /// The payload of a task of this kind is the number of an object.
@@ -15,6 +16,10 @@ pub(super) const CLEANUP: Kind = Kind::of("cleanup");
 
 impl Identity {
     pub(super) async fn put_with(&self, inner: &[Table]) -> Option<Table> {
+        if let Some(draft) = self.draft(inner) {
+            self.shared.checker().drafted(draft.handle.table(), &ids(inner));
+            return Some(draft);
+        }
         let references =
             inner.iter().map(|table| (table.handle.table(), Extent::default())).collect();
         // No simulated chain is deep enough to need a home beside its last link, so toss a coin.
@@ -45,6 +50,29 @@ impl Identity {
         self.shared.checker().stands_for(table.handle.table(), object);
         self.save(table.handle.table()).await.ok()?;
         Some(table)
+    }
+
+    /// Takes a task's references out of `outer`, with no request if it can.
+    pub(super) async fn follow(&self, slot: usize, outer: Table) -> Result<Vec<Table>, Lost> {
+        let id = outer.handle.table();
+        let mut inner = self.state().worker.draft_references(&outer.handle);
+        // A real reference says whether its table contains anything.
+        if inner.is_none() && self.shared.checker().is_nested(id) {
+            let listing = loop {
+                if let Answer::References(listing) =
+                    self.ask_catalog(id, ToCatalog::References(id)).await?
+                {
+                    break listing;
+                }
+            };
+            let State { worker, bursts, .. } = &mut *self.state();
+            inner = listing.and_then(|it| worker.follow(bursts[slot].run(), &outer.handle, it));
+            self.shared.checker().report.followed += u64::from(inner.is_some());
+        }
+        let Some(inner) = inner else { return self.references(outer).await };
+        let inner: Vec<_> = inner.into_iter().map(|(handle, _)| self.hold(handle)).collect();
+        self.shared.checker().took_references(id, &ids(&inner));
+        Ok(inner)
     }
 
     pub(super) async fn references(&self, outer: Table) -> Result<Vec<Table>, Lost> {

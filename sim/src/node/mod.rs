@@ -82,6 +82,8 @@ struct State {
     bursts: Vec<Burst>,
     /// The handles that tasks have left behind, and until when.
     kept: Vec<(Time, Table)>,
+    /// The drafts whose saving the books have asked for, until each has a thread.
+    saves: Vec<TableId>,
     outcomes: BTreeMap<Ticket, Outcome>,
     queries: Vec<(u64, Query)>,
     answers: BTreeMap<u64, Answer>,
@@ -256,11 +258,14 @@ impl Node {
         let (address, secret) = (address(self.machine), self.shared.rng().u128(..).to_le_bytes());
         config.profile.inbox = (slots > 0).then_some(Inbox { address, secret });
         let types = Rc::new(config.profile.types.clone());
+        let mut worker = Worker::new(config);
+        worker.set_wary(self.identity.as_ref().is_some_and(|last| last.state().worker.is_wary()));
         let state = State {
-            worker: Worker::new(config),
+            worker,
             id: None,
             bursts: (0..slots).map(|_| Burst::default()).collect(),
             kept: Vec::new(),
+            saves: Vec::new(),
             outcomes: BTreeMap::new(),
             queries: Vec::new(),
             answers: BTreeMap::new(),
@@ -296,6 +301,9 @@ impl Node {
         }
         let mut context = Context::from_waker(Waker::noop());
         loop {
+            for table in std::mem::take(&mut identity.state().saves) {
+                self.threads.push(Box::pin(identity.clone().save_draft(table)));
+            }
             identity.state().wake_at = Time::MAX;
             self.threads.retain_mut(|thread| thread.as_mut().poll(&mut context).is_pending());
             let mut state = identity.state();
@@ -328,6 +336,7 @@ impl Identity {
             match event {
                 Event::Joined(_, id) => state.id = Some(id),
                 Event::Answered(ticket, outcome) => _ = state.outcomes.insert(ticket, outcome),
+                Event::Save(table, _) => state.saves.push(table),
                 Event::Catalog(message) => self.obey_catalog(state, message),
                 Event::TurnedAway(reason) => {
                     let why = format_args!("m{} was turned away: {reason}", self.machine);
@@ -382,7 +391,7 @@ impl Identity {
     }
 
     async fn request(&self, request: Request, tables: &[Table]) -> Outcome {
-        let ticket = self.state().worker.request(request, handles(tables));
+        let ticket = self.state().worker.request(request, handles(tables), self.now());
         self.outcome(ticket).await
     }
 

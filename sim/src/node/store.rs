@@ -4,33 +4,79 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use allback_protocol::TableId;
 use allback_protocol::commit::Request;
+use allback_protocol::nesting::{Extent, ROAMING_LEVELS};
 use allback_protocol::tables::{self, Answer, Copies, Digest, FromCatalog, ToCatalog};
+use bytes::Bytes;
 
 use super::{Identity, State, Table};
 use crate::disk::Disk;
 use crate::ms;
 
 const DIGEST: Digest = Digest { len: 1 << 20, checksum: [0; 32] };
+static ZEROS: [u8; 1 << 20] = [0; _];
 
 /// A table was written off.
 pub(super) struct Lost;
 
 impl Identity {
     pub(super) async fn put(&self) -> Option<Table> {
+        if let Some(draft) = self.draft(&[]) {
+            return Some(draft);
+        }
         let opened = self.request_table(Request::OpenTable).await;
         self.shared.checker().demand(opened.is_some(), format_args!("a table was not opened"));
         self.save(opened.as_ref()?.handle.table()).await.ok()?;
         opened
     }
 
+    /// Puts a task's table without waiting, unless it is too large for that or the books refuse.
+    pub(super) fn draft(&self, inner: &[Table]) -> Option<Table> {
+        // Some travel with their tasks, some do only alone, some never do, and some are no drafts at all.
+        let len =
+            self.shared.rng().choice([0, 0, 0, 0, 100, 100, 4000, 10_000, 100_000, 1 << 20])?;
+        // No simulated chain is deep enough to need a home beside its last link, so toss a coin.
+        let extent =
+            Extent { len: 0, nesting: self.shared.rng().choice([0, 0, 0, 0, 0, ROAMING_LEVELS])? };
+        let references = inner.iter().map(|table| (table.handle.clone(), extent)).collect();
+        let is_task = !self.state().bursts.is_empty();
+        let bytes = is_task.then(|| Bytes::from_static(&ZEROS[..len]))?;
+        let handle = self.state().worker.draft(bytes, references, self.now())?;
+        self.shared.checker().report.drafts += 1;
+        Some(self.hold(handle))
+    }
+
+    pub(super) async fn save_draft(self, table: TableId) {
+        self.shared.checker().report.saved_drafts += 1;
+        // The stand-in's copies take no time, and a race needs some.
+        let time = ms(self.shared.rng().u64(..20));
+        self.sleep(time).await;
+        if let Ok(copies) = self.save_copies(table).await {
+            let _ = self.record(copies).await;
+        }
+        self.state().worker.handle_saved(table, self.now());
+        self.state().wants_driver = true;
+    }
+
     pub(super) async fn save(&self, table: TableId) -> Result<(), Lost> {
+        let copies = self.save_copies(table).await?;
+        let is_task = !self.state().bursts.is_empty();
+        if is_task && self.state().id.is_some_and(|id| id.bank == table.home()) {
+            self.state().worker.record(copies);
+        } else {
+            self.record(copies).await?;
+        }
+        self.state().worker.set_wary(false);
+        Ok(())
+    }
+
+    async fn save_copies(&self, table: TableId) -> Result<Copies, Lost> {
         let (mut saved, mut covered, mut avoid) = (Vec::new(), Vec::new(), Vec::new());
         loop {
             let question =
                 ToCatalog::Place { table, covered: covered.clone(), avoid: avoid.clone() };
             let (mut disks, copies) = match self.ask_catalog(table, question).await? {
                 Answer::Placement { disks, copies } => (disks, copies),
-                Answer::Recorded => return Ok(()),
+                Answer::Recorded => break,
                 _ => continue,
             };
             disks.retain(|disk| !covered.contains(&disk.domain));
@@ -49,12 +95,11 @@ impl Identity {
                 self.sleep(ms(200)).await;
             }
         }
-        let copies = Copies { table, digest: DIGEST, disks: saved };
-        let is_task = !self.state().bursts.is_empty();
-        if is_task && self.state().id.is_some_and(|id| id.bank == table.home()) {
-            self.state().worker.record(copies);
-            return Ok(());
-        }
+        Ok(Copies { table, digest: DIGEST, disks: saved })
+    }
+
+    async fn record(&self, copies: Copies) -> Result<(), Lost> {
+        let table = copies.table;
         let saved = ToCatalog::Saved(copies);
         while self.ask_catalog(table, saved.clone()).await? != Answer::Recorded {}
         Ok(())
@@ -62,6 +107,9 @@ impl Identity {
 
     /// Waits until a copy can be read, which is for ever if all were deleted, or lost and not written off.
     pub(super) async fn map(&self, table: &Table) -> Result<(), Lost> {
+        if self.state().worker.draft_bytes(&table.handle).is_some() {
+            return Ok(());
+        }
         let table = table.handle.table();
         let has_it = |disk| self.with_disk(&disk, |tables| tables.contains(&table)) == Some(true);
         loop {
@@ -126,7 +174,11 @@ impl Identity {
     }
 
     /// Asks until something is said of `table`, which may answer another question.
-    async fn ask_catalog(&self, table: TableId, question: ToCatalog) -> Result<Answer, Lost> {
+    pub(super) async fn ask_catalog(
+        &self,
+        table: TableId,
+        question: ToCatalog,
+    ) -> Result<Answer, Lost> {
         let mut patience = ms(250);
         loop {
             self.state().worker.send_to_catalog(table.home(), question.clone(), self.now());
@@ -135,6 +187,12 @@ impl Identity {
                 Some(state.catalog_answers.remove(at).1)
             };
             match self.within(patience, about_it).await {
+                Some(Answer::Lost)
+                    if matches!(question, ToCatalog::Place { .. } | ToCatalog::Saved(_)) =>
+                {
+                    self.shared.checker().called_lost(table);
+                    return Err(Lost);
+                }
                 Some(Answer::Lost) => return Err(self.lost(table)),
                 Some(answer) => return Ok(answer),
                 None => patience = ms(750).min(2 * patience),

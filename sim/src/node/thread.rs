@@ -113,7 +113,7 @@ impl Identity {
                 }
                 Step::References => {
                     if let Some(outer) = tables.pop() {
-                        tables.extend(self.references(outer).await.map_err(met_loss)?);
+                        tables.extend(self.follow(slot, outer).await.map_err(met_loss)?);
                     }
                 }
                 Step::PutObject => {
@@ -229,6 +229,10 @@ impl Identity {
 }
 
 impl Burst {
+    pub fn run(&self) -> &Run {
+        self.run.as_ref().expect("its thread has a task")
+    }
+
     /// Puts the finished tasks in the books, and says whether there were any.
     pub fn harvest(&mut self, worker: &mut Worker, now: Time) -> bool {
         let Some(current) = self.current.take() else { return false };

@@ -13,9 +13,12 @@ use allback_store::Store;
 use allback_worker::{Handle, Handles, Outcome, Ticket, Worker, WorkerConfig};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::sync::{Notify, oneshot, watch};
+use tokio::sync::{Notify, Semaphore, oneshot, watch};
 
 use crate::Error;
+
+/// Each save has a connection to every disk that gets a copy.
+const MAX_SAVES: usize = 32;
 
 pub(crate) struct Identity {
     state: Mutex<State>,
@@ -26,6 +29,8 @@ pub(crate) struct Identity {
     pub(super) store: Store,
     datagrams: Option<Arc<Datagrams>>,
     pub(super) crew: Option<Box<dyn Crew>>,
+    /// One for each draft that may be on its way to the disks at once.
+    pub(super) saves: Semaphore,
     stir: Notify,
     /// Wakes a task that has its bytes and waits for a slot.
     slot_is_free: Notify,
@@ -84,6 +89,7 @@ impl Identity {
             store,
             datagrams,
             crew,
+            saves: Semaphore::new(MAX_SAVES),
             stir: Notify::new(),
             slot_is_free: Notify::new(),
             ended: watch::Sender::new(false),
@@ -225,7 +231,7 @@ impl Identity {
 
     pub fn request(self: &Arc<Self>, request: Request, tables: Handles) -> Result<Outcome, Error> {
         self.check(&tables)?;
-        self.ask(|worker, _| worker.request(request, tables))
+        self.ask(|worker, now| worker.request(request, tables, now))
     }
 
     /// Refuses handles for which the bank holds no share in this identity's name.

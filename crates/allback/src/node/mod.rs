@@ -16,6 +16,7 @@ use allback_protocol::{BankId, ClusterId};
 use allback_store::{Role, Store};
 use allback_worker::{Event, WorkerConfig};
 use tokio::sync::mpsc;
+use tokio::task::JoinSet;
 
 use self::chores::Chores;
 pub(crate) use self::identity::{Crew, Demand, Identity};
@@ -32,6 +33,8 @@ pub(crate) struct Node {
     /// The nonce of its first identity. The later ones count on from it.
     first_nonce: u64,
     identities: u64,
+    /// Whether its last identity was [wary](allback_worker::Worker::is_wary).
+    is_wary: bool,
 }
 
 /// Where a node belongs.
@@ -63,7 +66,15 @@ impl Node {
         let store = Store::start(options, security.clone(), role, send).await?;
         let first_nonce =
             getrandom::u64().map_err(|error| std::io::Error::other(error.to_string()))? >> 1;
-        Ok(Node { store, security, datagrams, to_catalogs, first_nonce, identities: 0 })
+        Ok(Node {
+            store,
+            security,
+            datagrams,
+            to_catalogs,
+            first_nonce,
+            identities: 0,
+            is_wary: false,
+        })
     }
 
     /// A new identity, which joins once it is driven. A client's has no crew.
@@ -101,7 +112,8 @@ impl Node {
     pub async fn drive(&mut self, identity: &Arc<Identity>, post: &mut Post) -> Result<(), Error> {
         let mut hub = Hub::new(Service::Bank, self.security.clone());
         let (mut arrived, mut happened) = (Vec::new(), Vec::new());
-        let mut chores = Chores::new();
+        let (mut chores, mut saves) = (Chores::new(), JoinSet::new());
+        identity.with(|state, _| state.worker.set_wary(self.is_wary));
         let mut alarm = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
         loop {
             let wake_at = identity.step(|state, now| {
@@ -119,10 +131,15 @@ impl Node {
                         identity.joined(worker);
                     }
                     Event::Answered(ticket, outcome) => identity.answer(ticket, outcome),
+                    Event::Save(table, bytes) => {
+                        while saves.try_join_next().is_some() {}
+                        saves.spawn(identity.clone().save_draft(table, bytes));
+                    }
                     Event::Catalog(message) => self.store.handle(message),
                     Event::TurnedAway(reason) => tracing::warn!("turned away: {reason}"),
                     Event::Fenced => {
                         post.replicas = identity.with(|state, _| state.worker.replicas());
+                        self.is_wary = identity.with(|state, _| state.worker.is_wary());
                         return Ok(());
                     }
                 }

@@ -4,10 +4,11 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use allback_protocol::TableId;
 use allback_protocol::commit::{Cleanup, Contents, Request};
-use allback_protocol::nesting::{Extent, required_home};
+use allback_protocol::nesting::{Extent, Listing, required_home};
 use allback_store::{Counted, Mapped, Reader, Saving, StoreError, TableBytes, TableWriter};
-use allback_worker::{Handle, Handles, Outcome};
+use allback_worker::{Handle, Handles, MAX_DRAFT_BYTES, Outcome, References, Worker};
 use bytes::Bytes;
 
 use super::Identity;
@@ -22,6 +23,8 @@ pub(crate) struct NewTable {
 
 /// After this long without room for its table, a task is better off on another machine.
 const WAIT_FOR_ROOM: Duration = Duration::from_secs(10);
+/// How long a draft whose save has failed waits for the next try.
+const SAVE_RETRY: Duration = Duration::from_millis(250);
 
 /// A table whose account is open, and whose bytes are on their way.
 pub(crate) struct Putting {
@@ -63,6 +66,30 @@ impl Identity {
         self.store.writer()
     }
 
+    /// Makes a task's table without waiting, if it is small and not too much else is unsaved.
+    pub fn draft(self: &Arc<Self>, bytes: &TableBytes, new: &NewTable) -> Option<TableRef> {
+        let is_small = bytes.len() <= MAX_DRAFT_BYTES as u64 && new.contents.cleanup.is_none();
+        let bytes = is_small.then(|| bytes.at_hand()).flatten()?;
+        self.check(&new.tables).ok().filter(|()| !self.has_ended())?;
+        let extent = Extent::of(bytes.len() as u64, &new.contents.references);
+        let extents = new.contents.references.iter().map(|&(_, extent)| extent);
+        let references = new.tables.iter().cloned().zip(extents).collect();
+        let handle = self.with(|state, now| state.worker.draft(bytes, references, now))?;
+        Some(TableRef::new(handle, extent))
+    }
+
+    /// Saves a draft, however long that takes.
+    pub(super) async fn save_draft(self: Arc<Self>, table: TableId, bytes: Bytes) {
+        let _turn = self.saves.acquire().await;
+        while let Err(error) = self.store.save(table, bytes.clone()).await
+            && !matches!(error, StoreError::Lost(_))
+        {
+            tracing::warn!("{error}; waiting");
+            tokio::time::sleep(SAVE_RETRY).await;
+        }
+        self.with(|state, now| state.worker.handle_saved(table, now));
+    }
+
     pub fn put(
         self: &Arc<Self>,
         bytes: TableBytes,
@@ -101,6 +128,7 @@ impl Identity {
         } else {
             self.with_room(is_wanted, || self.store.record(copies.clone()))?;
         }
+        self.with(|state, _| state.worker.set_wary(false));
         Ok(table)
     }
 
@@ -126,27 +154,57 @@ impl Identity {
         Ok(blank)
     }
 
+    /// A task's references in `table`, without a wait for any log. If `follow` can make no handles for
+    /// what home lists, or the list is long, it asks the bank as a client does.
+    pub fn follow_references(
+        self: &Arc<Self>,
+        table: &TableRef,
+        is_wanted: &dyn Fn() -> bool,
+        follow: impl FnOnce(&mut Worker, Listing) -> Option<References>,
+    ) -> Result<Vec<TableRef>, Error> {
+        self.check(std::slice::from_ref(&table.handle))?;
+        if table.nesting == 0 {
+            return Ok(Vec::new());
+        }
+        let mut inner = self.with(|state, _| state.worker.draft_references(&table.handle));
+        if inner.is_none() {
+            let ask = async || self.store.references(table.id()).await;
+            let listing = self.fetch(false, is_wanted, ask)?;
+            inner = listing.and_then(|list| self.with(|state, _| follow(&mut state.worker, list)));
+        }
+        inner.map_or_else(|| self.references(table), |inner| Ok(table_refs(inner)))
+    }
+
     pub fn references(self: &Arc<Self>, table: &TableRef) -> Result<Vec<TableRef>, Error> {
         let outer = [table.handle.clone()].into_iter().collect();
         match self.request(Request::KeepReferences(table.id()), outer)? {
-            Outcome::Tables(inner) => {
-                let reference = |(handle, extent)| TableRef::new(handle, extent);
-                Ok(inner.into_iter().map(reference).collect())
-            }
+            Outcome::Tables(inner) => Ok(table_refs(inner)),
             _ => Err(Error::Protocol),
         }
     }
 
     /// Maps a table, if that needs no wait.
-    pub fn try_map(&self, reader: &mut Reader, table: &TableRef) -> Option<Mapped> {
+    pub fn try_map(self: &Arc<Self>, reader: &mut Reader, table: &TableRef) -> Option<Mapped> {
         self.check(std::slice::from_ref(&table.handle)).ok()?;
-        self.store.try_map_for(reader, table.id())
+        match self.draft_bytes(table) {
+            Some(bytes) => self.store.map_unsaved(reader, table.id(), &bytes),
+            None => self.store.try_map_for(reader, table.id()),
+        }
     }
 
     /// Copies part of a table, if that needs no wait.
-    pub fn try_read(&self, table: &TableRef, range: Range<u64>) -> Option<Bytes> {
+    pub fn try_read(self: &Arc<Self>, table: &TableRef, range: Range<u64>) -> Option<Bytes> {
         self.check(std::slice::from_ref(&table.handle)).ok()?;
-        self.store.try_read(table.id(), table.len, range)
+        match self.draft_bytes(table) {
+            Some(bytes) => {
+                Some(bytes.slice_ref(bytes.get(range.start as usize..range.end as usize)?))
+            }
+            None => self.store.try_read(table.id(), table.len, range),
+        }
+    }
+
+    fn draft_bytes(self: &Arc<Self>, TableRef { handle, .. }: &TableRef) -> Option<Bytes> {
+        handle.may_be_draft().then(|| self.with(|state, _| state.worker.draft_bytes(handle)))?
     }
 
     /// Maps a table. While it waits, it looks now and then whether that `is_wanted` any more.
@@ -244,4 +302,8 @@ impl Identity {
             result => Some(result.map_err(Error::from)),
         }
     }
+}
+
+fn table_refs(references: References) -> Vec<TableRef> {
+    references.into_iter().map(|(handle, extent)| TableRef::new(handle, extent)).collect()
 }

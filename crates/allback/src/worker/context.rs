@@ -115,9 +115,12 @@ impl Context {
         self.watch(outcome).map(drop)
     }
 
-    /// Makes a table. It returns once the bytes are on disks in several failure domains, and waits
-    /// for as long as there are too few or they are full. If it is over 1 MiB, another task may run in
-    /// this one's slot meanwhile.
+    /// Makes a table. For up to 256 KiB it mostly returns at once, and the table is saved before
+    /// anything that refers to it counts.
+    ///
+    /// Otherwise it returns once the bytes are on disks in several failure domains, and waits for as
+    /// long as there are too few or they are full. If it is over 1 MiB, another task may run in this
+    /// one's slot meanwhile.
     ///
     /// If this worker cannot reach them, it gives [`StoreError::Stalled`]. A task that passes that
     /// on runs again on another worker, without blame.
@@ -166,9 +169,12 @@ impl Context {
 
     /// The references that a table was [put with](Context::put_with), in order.
     ///
-    /// It fetches no bytes, but waits for the bank that is the table's home.
+    /// It fetches no bytes and waits for no log, but may have to ask the table's home.
     pub fn references(&mut self, table: &TableRef) -> Result<Vec<TableRef>, Error> {
-        let references = self.identity.references(table);
+        let is_wanted = || !self.is_cancelled();
+        let references = self.identity.follow_references(table, &is_wanted, |worker, inner| {
+            worker.follow(self.burst.lock().run.as_ref()?, &table.handle, inner)
+        });
         self.spending.get_tables(references.as_ref().map_or(0, Vec::len));
         self.watch(references)
     }
@@ -346,6 +352,10 @@ impl Context {
     }
 
     fn put_table(&mut self, bytes: TableBytes, new: NewTable) -> Result<TableRef, Error> {
+        if let Some(table) = self.identity.draft(&bytes, &new) {
+            self.spending.get_tables(1);
+            return Ok(table);
+        }
         let pending = self.start_table(bytes, new)?;
         self.finish_put(pending)
     }

@@ -54,11 +54,11 @@ impl Kinds {
         let (name, kind) = shape::type_of(task)?;
         crate::error::check_name(name)?;
         Ok(*self.by_kind.entry(kind).or_insert_with(|| {
-            identity.with(|state, _| {
+            identity.with(|state, now| {
                 let is_known = state.worker.can_run(kind);
                 if !is_known {
                     // Perhaps no worker knows it, and then `status` could not name it.
-                    state.worker.request(Request::NameType(kind, name.into()), Handles::new());
+                    state.worker.request(Request::NameType(kind, name.into()), Handles::new(), now);
                 }
                 Spawned { kind, is_known }
             })

@@ -60,13 +60,15 @@ impl Bank {
     /// How much it keeps for jobs, tables and tasks. Once those are gone, all of this is zero.
     pub fn remembered(&self) -> Vec<(&'static str, usize)> {
         let identities = || self.identities.live.values();
+        // An idle worker keeps a few blanks, all of its own bank.
+        let blanks: usize = identities().map(|identity| identity.blanks as usize).sum();
         vec![
             ("jobs", self.jobs.by_id.len() + self.jobs.by_name.len()),
             ("bytes of jobs", self.jobs.bytes),
             ("tables", self.catalog.len()),
             ("bytes of tables", self.catalog.bytes() as usize),
-            ("shares", self.credit_held(|_, _| 0).len()),
-            ("open books", self.ledger.credit_out().count()),
+            ("shares", self.credit_held(|_, _| 0).len().abs_diff(blanks)),
+            ("open books", self.ledger.credit_out().count().abs_diff(blanks)),
             ("staged tasks", identities().map(|identity| identity.staged.len()).sum()),
             ("keyed tasks", identities().map(|identity| identity.keyed as usize).sum()),
             ("cancelled jobs and scopes", self.cancelled.len()),

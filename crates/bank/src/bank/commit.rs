@@ -69,6 +69,7 @@ impl Bank {
             shelf.stocks.truncate(MAX_JOBS);
             identity.shelf = (identity.commits, shelf);
         }
+        identity.blanks = commit.blanks;
         totals.commits += 1;
         totals.tasks_logged += spawns(&commit).count() as u64;
 

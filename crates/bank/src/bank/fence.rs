@@ -53,7 +53,7 @@ impl Bank {
             *fences = fences.saturating_add(1);
         }
         let suspect = identity.tasks.values().filter_map(Task::suspect).max();
-        let (tasks, handles) = (identity.tasks.len() as u64, identity.handles.len() as u64);
+        let (tasks, handles) = (identity.tasks.len() as u64, identity.kept());
         let (host, unix_ms) = (identity.profile.host.clone(), self.events.unix_ms);
         // A client that is killed cannot say goodbye. No work is lost, so nobody should be alarmed.
         if !identity.profile.is_client() {

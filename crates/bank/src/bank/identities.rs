@@ -63,6 +63,8 @@ pub(crate) struct Identity {
     /// How many of `tasks` are here for their key.
     pub(super) keyed: u32,
     pub handles: BTreeMap<TableId, (Share, Stamp)>,
+    /// How many of those are to blanks that it has not used yet.
+    pub(super) blanks: u32,
     /// What it has asked other banks for, with the shares once they have come.
     pub(super) errands: BTreeMap<Purpose, Option<References>>,
     /// How many of its errands have come back.
@@ -135,6 +137,7 @@ impl Identities {
             footprints: Footprints::default(),
             keyed: 0,
             handles: BTreeMap::new(),
+            blanks: 0,
             errands: BTreeMap::new(),
             errands_back: 0,
             staged: BTreeMap::new(),
@@ -183,6 +186,11 @@ impl Identity {
 
     pub(super) fn can_run(&self, task: &Task) -> bool {
         self.profile.types.contains(task.kind)
+    }
+
+    /// To how many tables it keeps a handle.
+    pub fn kept(&self) -> u64 {
+        (self.handles.len() as u64).saturating_sub(self.blanks.into())
     }
 
     /// How many children its unfinished tasks have staged.

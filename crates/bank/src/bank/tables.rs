@@ -7,6 +7,7 @@ use allback_protocol::membership::Removal;
 use allback_protocol::message::Lane;
 use allback_protocol::nesting::Extent;
 use allback_protocol::status::EventKind;
+use allback_protocol::tables::{Answer, MAX_LISTED_REFERENCES};
 use allback_protocol::task::Place;
 use allback_protocol::{BankId, TableId, WorkerId};
 
@@ -139,9 +140,22 @@ impl Bank {
 
     /// One more share of a table whose books are here, if it is open.
     fn issue(&mut self, table: TableId) -> References {
+        if self.catalog.is_orphan(table) {
+            // The count found no share of it. Without one, the borrower would clear its epoch and
+            // then see the table freed under its handle.
+            self.ledger.revive(table);
+            self.catalog.adopt(table, None);
+        }
         let is_table = self.catalog.contains(table) || self.catalog.is_orphan(table);
         let share = is_table.then(|| self.ledger.issue(table)).flatten();
         share.map(|share| (share, Extent::default())).into_iter().collect()
+    }
+
+    /// What `table` contains, if that is kept here. It never changes, so even a deposed leader may tell.
+    pub(crate) fn list_references(&self, table: TableId) -> Option<Answer> {
+        let references = &self.contents.get(&table)?.references;
+        let list = || references.iter().map(|(share, extent)| (share.account(), *extent)).collect();
+        Some(Answer::References((references.len() <= MAX_LISTED_REFERENCES).then(list)))
     }
 
     pub(super) fn run_errand(&mut self, errand: Errand) {

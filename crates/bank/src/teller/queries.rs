@@ -162,7 +162,7 @@ impl Lead {
             pid: identity.profile.pid,
             slots: identity.profile.slots,
             tasks: identity.held().into(),
-            handles: identity.handles.len() as u64,
+            handles: identity.kept(),
             usage: self.workers.get(&id).map(|attendance| attendance.usage).unwrap_or_default(),
         });
         let workers: Vec<_> = workers.collect();

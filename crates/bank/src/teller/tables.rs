@@ -43,7 +43,11 @@ impl Lead {
         now: Time,
     ) {
         let home = desk.bank.directory.heir(home);
-        if home == desk.bank.id {
+        if let ToCatalog::References(table) = message
+            && let Some(answer) = desk.bank.list_references(table)
+        {
+            self.pass_to_worker(desk, from, FromCatalog::Answer(table, answer), now);
+        } else if home == desk.bank.id {
             self.librarian.handle_message(from, message, &desk.bank.catalog, now);
             self.serve_librarian(desk, now);
         } else if let Some(peer) = self.peers.get_mut(&home) {

@@ -9,6 +9,7 @@ mod commands;
 mod contents;
 mod crashes;
 mod docs;
+mod drafts;
 mod explain;
 mod full_log;
 mod goodbyes;

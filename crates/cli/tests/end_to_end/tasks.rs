@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::contents::Link;
+use crate::drafts::Small;
 use crate::harness::{Turn, eventually, signal};
 use crate::limits::Greed;
 use crate::reading::Reader;
@@ -25,6 +26,7 @@ fn worker_program() {
         Worker::new()
             .task::<Do>()
             .task::<Goal>()
+            .task::<Small>()
             .task::<Greed>()
             .task::<Growth>()
             .task::<Link>()

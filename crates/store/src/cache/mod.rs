@@ -229,17 +229,21 @@ impl Cache {
         removed
     }
 
-    /// Keeps a small table whose bytes are known to be right, if there is room. It never waits.
-    pub fn insert(&self, table: TableId, bytes: &[u8]) -> Option<Arc<Cached>> {
-        match self.claim_small(Piece::whole(table), bytes.len() as u64)? {
-            Claim::Fill(mut filler) => {
-                filler.set_manifest(&Manifest::of(bytes).into());
-                filler.append_in_memory(bytes);
-                filler.publish();
-                Some(filler.copy().clone())
-            }
-            _ => self.get_whole(Piece::whole(table)),
-        }
+    /// A copy of a small table that is not saved yet. It counts against the budget, but is not kept:
+    /// its home may never hear of it, and so could not say when it is freed.
+    pub fn copy_unsaved(&self, table: TableId, bytes: &[u8]) -> io::Result<Arc<Cached>> {
+        let mut filler = self.fill_small(Piece::whole(table), bytes.len() as u64)?;
+        filler.set_manifest(&Manifest::of(bytes).into());
+        filler.append_in_memory(bytes);
+        filler.publish();
+        Ok(filler.copy().clone())
+    }
+
+    fn fill_small(&self, piece: Piece, len: u64) -> io::Result<Filler> {
+        let backing =
+            if self.as_files { Backing::sealed(piece.table, len) } else { Backing::private(len) };
+        let charge = Charge::Small(Counted::new(&self.small_bytes, len));
+        Ok(Filler::new(piece, backing?, None, charge))
     }
 
     /// Finds or makes a copy that is not shared, if it is small and this node has room for it.
@@ -253,10 +257,7 @@ impl Cache {
             let (&idle, _) = own.small.iter().rev().find(|(_, (copy, _))| is_idle(copy))?;
             own.small.pop(&idle);
         }
-        let backing =
-            if self.as_files { Backing::sealed(piece.table, len) } else { Backing::private(len) };
-        let charge = Charge::Small(Counted::new(&self.small_bytes, len));
-        let filler = Filler::new(piece, backing.ok()?, None, charge);
+        let filler = self.fill_small(piece, len).ok()?;
         own.small.put(piece, (filler.copy().clone(), uptime()));
         own.seen.raise_peak(self.small_bytes.load(Relaxed));
         Some(Claim::Fill(filler))

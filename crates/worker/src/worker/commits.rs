@@ -6,9 +6,12 @@ use allback_protocol::codec;
 use allback_protocol::commit::{Appetite, Commit, Request};
 use allback_protocol::link::Time;
 use allback_protocol::shelf::Shelf;
+use bytes::Bytes;
 
 use super::{Stage, Told, Worker};
+use crate::held_cut::HeldCut;
 use crate::tasks::Tasks;
+use crate::ticket::Ticket;
 use crate::uplink::Urgency;
 
 /// How often a commit says what waits here. A shelf should last for two or three such intervals.
@@ -30,18 +33,20 @@ impl Worker {
         };
         // And it can ask for work only if it knows that we have some.
         let has_spare = || !changes.born.is_empty() && !self.told.had_spare && self.spare() > 0;
-        let can_cut = tables.can_cut();
+        let can_cut = self.held_cut.is_none();
         let urgency = if self.stage == Stage::Ended {
             return Time::MAX;
         } else if !self.requests.is_empty()
             || tables.wants_any()
             || self.stage == Stage::Leaving
+            || self.held_cut.as_ref().is_some_and(HeldCut::is_ready)
             || can_cut && !staging.is_empty()
         {
             Urgency::Caller
         } else if can_cut && (changes.is_awaited() || ran_dry() || has_spare()) {
             Urgency::Tasks
-        } else if can_cut && (!changes.is_empty() || self.can_drop)
+        } else if can_cut && (!changes.is_empty() || self.can_drop || tables.has_unsettled())
+            || self.blanks.len() != self.told.blanks
             || !self.saved.is_empty()
             || self.cleared > self.told.cleared
             || self.was_welcomed
@@ -55,38 +60,74 @@ impl Worker {
     }
 
     pub(super) fn commit(&mut self, now: Time) {
-        let mut room = REQUESTS_BYTES;
         let mut commit = Commit {
             appetite: self.appetite(),
             shelf: self.shelf(now),
             leaving: self.stage == Stage::Leaving,
             cleared: self.cleared,
+            blanks: self.blanks.len(),
             saved: std::mem::take(&mut self.saved),
             ..Commit::default()
         };
         self.awaited.saved = commit.saved.iter().map(|copies| copies.table).collect();
-        for handle in self.tasks.tables.take_wanted() {
-            let (ticket, request) = (self.ticket(), Request::KeepBorrowed(handle.table()));
-            self.requests.push_back((ticket, request, [handle].into_iter().collect()));
+        let mut room = REQUESTS_BYTES;
+        self.add_requests(&mut commit, &mut room);
+        self.tasks.spill(MAX_WAITING.max(4 * commit.appetite.want as usize));
+        let Commit { appetite, cleared, blanks, .. } = commit;
+        self.told = Told { appetite, had_spare: self.spare() > 0, blanks, cleared };
+        let (commit, flushes) = self.add_cut(commit, room, now);
+        self.awaited.flushes = flushes;
+        (self.was_fed, self.was_welcomed) = (false, false);
+        self.uplink.commit(commit, now);
+    }
+
+    /// Notes how far the cut that waits has come. If it is stuck, the worker leaves without it, and
+    /// the tasks that it would have finished run again without blame.
+    pub(super) fn tend_held_cut(&mut self, now: Time) {
+        let Some(cut) = &mut self.held_cut else { return };
+        cut.note_progress(self.tasks.tables.count_awaited(), self.uplink.has_lease(now), now);
+        if cut.is_stuck(now) {
+            self.is_wary = true;
+            self.leave();
         }
-        while room > 0
+    }
+
+    /// Encodes `commit` with a cut, if one can go. Also names the flushes that its receipt will acknowledge.
+    fn add_cut(
+        &mut self,
+        mut commit: Commit<'static>,
+        mut room: usize,
+        now: Time,
+    ) -> (Bytes, Vec<Ticket>) {
+        if let Some(cut) = self.held_cut.take_if(|cut| cut.is_ready()) {
+            return cut.release(commit, |table| self.tasks.tables.is_kept(table));
+        }
+        if self.held_cut.is_none() {
+            let cut = self.tasks.cut(&mut commit, now);
+            self.can_drop = false;
+            if !cut.must_wait {
+                return (cut.encoded, cut.flushes);
+            }
+            self.held_cut = Some(HeldCut::new(cut.encoded, cut.flushes, now));
+            self.tend_tables(now);
+            self.add_requests(&mut commit, &mut room);
+        }
+        // A commit that says nothing of tasks leaves the bank with the last cut, which is still sound.
+        (codec::encode(&commit), Vec::new())
+    }
+
+    fn add_requests(&mut self, commit: &mut Commit, room: &mut usize) {
+        for handle in self.tasks.tables.take_wanted() {
+            let request = Request::KeepBorrowed(handle.table());
+            self.requests.push_back((Ticket::OWN, request, [handle].into_iter().collect()));
+        }
+        while *room > 0
             && let Some((ticket, request, tables)) = self.requests.pop_front()
         {
-            room = room.saturating_sub(1024 + request.payload_bytes() + 20 * tables.len());
+            *room = room.saturating_sub(1024 + request.payload_bytes() + 20 * tables.len());
             commit.requests.push(request.clone());
             self.awaited.requests.push((ticket, request, tables));
         }
-        self.tasks.spill(MAX_WAITING.max(4 * commit.appetite.want as usize));
-        self.told =
-            Told { appetite: commit.appetite, had_spare: self.spare() > 0, cleared: self.cleared };
-        // A commit that says nothing of tasks leaves the bank with the last cut, which is still sound.
-        let (commit, flushes) = match self.tasks.tables.can_cut() {
-            true => self.tasks.cut(commit),
-            false => (codec::encode(&commit), Vec::new()),
-        };
-        (self.awaited.flushes, self.can_drop) = (flushes, false);
-        (self.was_fed, self.was_welcomed) = (false, false);
-        self.uplink.commit(commit, now);
     }
 
     fn appetite(&self) -> Appetite {

@@ -2,16 +2,16 @@
 
 use std::time::Duration;
 
-use allback_protocol::commit::{Reply, Request};
+use allback_protocol::commit::Reply;
 use allback_protocol::link::{Address, LinkCommand, LinkEvent, Time};
 use allback_protocol::message::{FromBank, ToBank};
 use allback_protocol::tables::{ToCatalog, Usage};
 use allback_protocol::task::Delivery;
 use allback_protocol::{AccountId, BankId, TaskId};
 
-use super::{Asked, Awaited, Event, Outcome, Stage, Worker};
+use super::{Awaited, Event, Outcome, Stage, Worker};
+use crate::Ticket;
 use crate::tasks::{Tasks, is_in};
-use crate::{Handle, Ticket};
 
 /// How often to look whether the last handle to a kept table has gone.
 const SWEEP: Duration = Duration::from_millis(100);
@@ -29,6 +29,9 @@ impl Worker {
                 self.was_welcomed = true;
                 if self.uplink.handle_welcome(cluster, position, worker, now) {
                     self.events.push_back(Event::Joined(cluster, worker));
+                    if self.timing.slots() > 0 {
+                        self.order_blanks(worker.bank, now);
+                    }
                 }
                 if self.has_inbox {
                     self.fleet.close_routes();
@@ -89,18 +92,19 @@ impl Worker {
         self.uplink.handle_timeout(now);
         self.timing.handle_timeout(self.tasks.running, self.on_threads(), now);
         if now >= self.sweep_at {
-            (self.can_drop, self.sweep_at) = (self.tasks.tables.can_drop(), now + SWEEP);
+            self.sweep_tables(now);
+            self.sweep_at = now + SWEEP;
         }
         if self.stage == Stage::Draining {
             self.shed_all();
             self.tasks.shed_suspects();
         }
         self.tend_loans(now);
-        let is_backed = |(.., tables): &mut Asked| tables.iter().all(Handle::is_backed);
-        self.requests.extend(self.unbacked.extract_if(.., is_backed));
+        self.tend_tables(now);
         if self.stage == Stage::Draining {
             let Tasks { held, abandoned, branches, tables, .. } = &self.tasks;
-            if held.len() == *abandoned as usize && branches.len() == 0 && tables.can_cut() {
+            let is_settled = !tables.has_unsettled() && self.held_cut.is_none();
+            if held.len() == *abandoned as usize && branches.len() == 0 && is_settled {
                 self.stage = Stage::Leaving;
             }
         }
@@ -112,11 +116,13 @@ impl Worker {
     /// When [`Worker::handle_timeout`] should next be called. What runs do can bring this forward.
     pub fn poll_timeout(&self) -> Time {
         let stall_at = self.has_brisk_thread().then(|| self.timing.stall_at());
-        let sweep_at = (self.tasks.tables.keeps_any() || self.stage == Stage::Draining)
-            .then_some(self.sweep_at);
-        let deadlines = [stall_at, sweep_at, Some(self.commit_at()), Some(self.loans_due_at())]
-            .into_iter()
-            .flatten();
+        let sweep_at =
+            (self.needs_sweeps() || self.stage == Stage::Draining).then_some(self.sweep_at);
+        let save_at = self.tasks.tables.drafts.has_saves_to_begin().then_some(Time::ZERO);
+        let deadlines =
+            [stall_at, save_at, sweep_at, Some(self.commit_at()), Some(self.loans_due_at())]
+                .into_iter()
+                .flatten();
         deadlines.fold(self.uplink.dialer.poll_timeout(), Time::min)
     }
 
@@ -193,9 +199,8 @@ impl Worker {
         saved.into_iter().for_each(|table| self.tasks.tables.set_recorded(table, true));
         self.events.extend(flushes.into_iter().map(|ticket| Event::Answered(ticket, Outcome::Ok)));
         for (asked, reply) in requests.into_iter().zip(replies) {
-            // Only a table that was written off can be refused. Using it then gets this worker fenced.
-            if let (Request::KeepBorrowed(table), false) = (&asked.1, reply == Reply::Later) {
-                self.tasks.tables.keep(*table);
+            if asked.0 == Ticket::OWN && reply != Reply::Later {
+                self.handle_own_reply(asked.1, reply);
                 continue;
             }
             let outcome = match reply {

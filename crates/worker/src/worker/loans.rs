@@ -35,7 +35,8 @@ impl Worker {
         match codec::decode(datagram) {
             Ok(Datagram::Loan(loan)) => self.handle_loan(loan, me, now),
             Ok(Datagram::Return(back)) => {
-                self.lender.handle_return(&mut self.tasks, back, datagram, now);
+                let floor = self.borrower.floor();
+                self.lender.handle_return(&mut self.tasks, back, datagram, floor, now);
                 self.lender.renew(&mut self.fleet, self.borrower.epoch().unwrap_or_default());
             }
             Ok(Datagram::Renewal { claims, epoch }) => {

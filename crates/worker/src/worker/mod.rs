@@ -5,6 +5,7 @@ mod driver;
 mod loans;
 mod readers;
 mod runs;
+mod tables;
 mod waiting;
 
 use std::collections::VecDeque;
@@ -19,12 +20,15 @@ use allback_protocol::pace::Pace;
 use allback_protocol::tables::{Copies, FromCatalog};
 use allback_protocol::task::Kind;
 use allback_protocol::{AccountId, BankId, ClusterId, JobId, TableId, WorkerId};
+use bytes::Bytes;
 
 use self::waiting::Absent;
 pub use self::waiting::Leave;
 use crate::appetite::Timing;
+use crate::blanks::Blanks;
 use crate::borrower::Borrower;
 use crate::fleet::Fleet;
+use crate::held_cut::HeldCut;
 use crate::lender::Lender;
 use crate::spread::Spread;
 use crate::tasks::{Tasks, first_serial};
@@ -57,8 +61,12 @@ pub struct Worker {
     requests: VecDeque<Asked>,
     /// Requests that the bank cannot answer until another bank has.
     put_off: Vec<Asked>,
-    /// Requests that name a borrowed table, of which the bank has no share yet.
-    unbacked: Vec<Asked>,
+    /// Requests that name a table which is not saved yet, or of which the bank has no share yet.
+    unsettled: Vec<Asked>,
+    held_cut: Option<HeldCut>,
+    blanks: Blanks,
+    is_wary: bool,
+    saves_are_quick: bool,
     /// The copies of new tables, for the next commit to record.
     saved: Vec<Copies>,
     awaited: Awaited,
@@ -99,6 +107,8 @@ pub enum Event {
     Joined(ClusterId, WorkerId),
     /// The bank has replicated a flush or a request.
     Answered(Ticket, Outcome),
+    /// Save the bytes of this table, for as long as that takes, and then call [`Worker::handle_saved`].
+    Save(TableId, Bytes),
     /// A message for the table store.
     Catalog(FromCatalog),
     /// The identity has ended. Its tasks will run elsewhere, and its handles are worthless.
@@ -148,6 +158,7 @@ struct Awaited {
 struct Told {
     appetite: Appetite,
     had_spare: bool,
+    blanks: u32,
     cleared: Epoch,
 }
 
@@ -176,13 +187,18 @@ impl Worker {
             cancelled: Vec::new(),
             requests: VecDeque::new(),
             put_off: Vec::new(),
-            unbacked: Vec::new(),
+            unsettled: Vec::new(),
+            held_cut: None,
+            blanks: Blanks::default(),
+            is_wary: false,
+            saves_are_quick: true,
             saved: Vec::new(),
             awaited: Awaited::default(),
             tickets: 0,
             told: Told {
                 appetite: Appetite { width: slots, want: slots },
                 had_spare: false,
+                blanks: 0,
                 cleared: 0,
             },
             shelf_at: Time::ZERO,
@@ -201,14 +217,10 @@ impl Worker {
     }
 
     /// Asks something of the bank. `tables` are those that the request names.
-    pub fn request(&mut self, request: Request, tables: Handles) -> Ticket {
+    pub fn request(&mut self, request: Request, tables: Handles, now: Time) -> Ticket {
         let ticket = self.ticket();
-        if tables.iter().all(Handle::is_backed) {
-            self.requests.push_back((ticket, request, tables));
-        } else {
-            tables.iter().for_each(|table| self.tasks.tables.want(table));
-            self.unbacked.push((ticket, request, tables));
-        }
+        tables.iter().for_each(|table| self.tasks.tables.drafts.save(table, now));
+        self.ask(ticket, request, tables);
         ticket
     }
 
@@ -245,6 +257,15 @@ impl Worker {
     pub fn crash(&mut self, cause: &str, origin: Origin) {
         self.tasks.quarantine.record_crash(cause, origin);
         self.leave();
+    }
+
+    fn ask(&mut self, ticket: Ticket, request: Request, tables: Handles) {
+        if tables.iter().all(Handle::is_settled) {
+            self.requests.push_back((ticket, request, tables));
+        } else {
+            tables.iter().for_each(|table| self.tasks.tables.want(table));
+            self.unsettled.push((ticket, request, tables));
+        }
     }
 
     fn free_slots(&self) -> usize {

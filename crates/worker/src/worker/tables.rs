@@ -1,0 +1,122 @@
+//! What a task can do with tables without waiting for a log or a disk: put a small one, read it, and
+//! follow references.
+
+use allback_protocol::commit::{Reply, Request};
+use allback_protocol::link::Time;
+use allback_protocol::nesting::{Listing, required_home};
+use allback_protocol::{BankId, TableId};
+use bytes::Bytes;
+
+use super::{Event, Worker};
+use crate::ticket::Ticket;
+use crate::{Handle, References, Run};
+
+impl Worker {
+    /// Makes a table at once, as a draft. If it cannot, the caller must open and save one itself.
+    pub fn draft(&mut self, bytes: Bytes, references: References, now: Time) -> Option<Handle> {
+        let listing: Listing =
+            references.iter().map(|(it, extent)| (it.table(), *extent)).collect();
+        let home = required_home(&listing).unwrap_or(self.uplink.id?.bank);
+        let is_wise = !self.is_wary && self.saves_are_quick;
+        if !is_wise || !self.tasks.tables.drafts.admit(bytes.len(), references.len(), now) {
+            return None;
+        }
+        let blank = self.blanks.take(home);
+        self.order_blanks(home, now);
+        let handle = self.tasks.tables.keep(blank?);
+        self.tasks.tables.drafts.insert(handle.clone(), bytes, references, now);
+        Some(handle)
+    }
+
+    /// The bytes of `table`, if it is a draft. If not, they are saved.
+    pub fn draft_bytes(&self, table: &Handle) -> Option<Bytes> {
+        Some(self.tasks.tables.drafts.get(table)?.bytes.clone())
+    }
+
+    /// The references in `table`, if it is a draft. If not, its home has them.
+    pub fn draft_references(&self, table: &Handle) -> Option<References> {
+        Some(self.tasks.tables.drafts.get(table)?.references.clone())
+    }
+
+    /// Gives `run` handles to the tables that home has listed in `outer`, with no shares of their own
+    /// yet: what keeps `outer` keeps them. If it cannot, the caller must ask the bank for shares.
+    pub fn follow(&mut self, run: &Run, outer: &Handle, inner: Listing) -> Option<References> {
+        let (ids, extents): (Vec<_>, Vec<_>) = inner.into_iter().unzip();
+        let handles = self.tasks.follow(run.0, outer, &ids)?;
+        Some(handles.into_iter().zip(extents).collect())
+    }
+
+    /// Answers [`Event::Save`]: the copies are on their disks, and home has recorded that. Or home
+    /// was written off, and the table is lost like its others.
+    pub fn handle_saved(&mut self, table: TableId, now: Time) {
+        self.tasks.tables.handle_part_saved(table);
+        self.tend_tables(now);
+    }
+
+    /// Whether it makes no drafts, because this node once had to leave for one that it could not save.
+    pub fn is_wary(&self) -> bool {
+        self.is_wary
+    }
+
+    /// The next identity of a wary worker must be wary too, until one of its puts has succeeded.
+    pub fn set_wary(&mut self, is_wary: bool) {
+        self.is_wary = is_wary;
+    }
+
+    /// Begins the saves that are due, and lets go on what waited for saves or shares.
+    pub(super) fn tend_tables(&mut self, now: Time) {
+        while let Some(draft) = self.tasks.tables.drafts.next_to_save() {
+            let (table, references) = (draft.handle.table(), draft.listing());
+            self.events.push_back(Event::Save(table, draft.bytes.clone()));
+            if draft.is_nested() {
+                let inner = draft.references.iter().map(|(inner, _)| inner.clone()).collect();
+                self.ask(Ticket::OWN, Request::Fill { table, references }, inner);
+            }
+        }
+        // The tables in a draft are saved beside it, so its own request needs only their shares.
+        let can_go = |(ticket, _, tables): &mut super::Asked| match *ticket {
+            Ticket::OWN => tables.iter().all(Handle::is_backed),
+            _ => tables.iter().all(Handle::is_settled),
+        };
+        self.requests.extend(self.unsettled.extract_if(.., can_go));
+        self.tend_held_cut(now);
+    }
+
+    /// What is worth doing only now and then.
+    pub(super) fn sweep_tables(&mut self, now: Time) {
+        self.saves_are_quick = self.tasks.tables.drafts.review(now);
+        if let Some(me) = self.uplink.id {
+            // With no handle left, the next commit drops them.
+            let excess = self.blanks.take_excess(me.bank, now);
+            excess.into_iter().for_each(|table| drop(self.tasks.tables.keep(table)));
+        }
+        self.can_drop = self.tasks.tables.can_drop();
+    }
+
+    pub(super) fn needs_sweeps(&self) -> bool {
+        self.tasks.tables.keeps_any()
+            || !self.saves_are_quick
+            || self.held_cut.is_some()
+            || self.uplink.id.is_some_and(|me| self.blanks.has_excess(me.bank))
+    }
+
+    pub(super) fn order_blanks(&mut self, home: BankId, now: Time) {
+        if let Some(count) = self.blanks.order(home, now) {
+            self.ask(Ticket::OWN, Request::OpenBlanks { home, count }, Default::default());
+        }
+    }
+
+    /// Takes the reply to a request that the books made for themselves.
+    pub(super) fn handle_own_reply(&mut self, request: Request, reply: Reply) {
+        match (request, reply) {
+            // Only a table that was written off can be refused. Using it then gets this worker fenced.
+            (Request::KeepBorrowed(table), _) => drop(self.tasks.tables.keep(table)),
+            (Request::OpenBlanks { home, .. }, Reply::Tables(blanks)) => {
+                self.blanks.add(home, blanks.into_iter().map(|(table, _)| table))
+            }
+            (Request::OpenBlanks { home, .. }, _) => self.blanks.add(home, []),
+            (Request::Fill { table, .. }, Reply::Ok) => self.tasks.tables.handle_part_saved(table),
+            _ => {}
+        }
+    }
+}
