@@ -45,6 +45,10 @@ Loans without drafts (68dfb8e) and with them, in turns, three runs each, with 8 
 
 A table that does not fit in a datagram gains nothing on a hop: its put returns at once, but the child waits for the save.
 
+Against the commit before, four runs each in turns, `scatter` ran at 889 to 929 thousand/s (878 to 1,002 before) and `uts` T1L at 93 to 104 million/s (94 to 103).
+**In `latency` the median time from the last task to the verdict rose from 1.8 to 2.3 ms to 4.3 to 4.9 ms.** Its jobs are shorter than a save, which we take to
+have moved from before the last task to after it: from submit to verdict they became quicker, at 1,095 to 1,594 tasks/s against 779 to 964.
+
 ## What it costs
 
 - A table that a borrower put and passed on is freed after 2 to 3 s, and not in milliseconds. While such a job runs, epochs follow each other without a pause.
