@@ -35,8 +35,8 @@ pub enum Link {
         links: u32,
         last: Option<TableRef>,
     },
-    /// Reads each table of a chain on another worker, and counts `links`.
-    Walk(TableRef),
+    /// Reads each table of a chain on another worker, and counts `links`. It passes each gate at its depth.
+    Walk(TableRef, Vec<(u32, Gate)>),
     /// Makes a file in the folder, passes the gate, and emits a table that contains the file.
     Write(PathBuf, Gate),
     Remove(PathBuf, Gate),
@@ -78,9 +78,10 @@ impl Task for Link {
                 let last = Some(cx.put_with("a link", &inner)?);
                 cx.spawn_at(elsewhere, &Link::Thicken { links: links - 1, last })?;
             }
-            Link::Walk(table) => {
+            Link::Walk(table, gates) => {
+                gates.iter().filter(|(depth, _)| *depth == cx.depth()).for_each(|it| it.1.pass());
                 for inner in cx.references(&table)? {
-                    cx.spawn_at(elsewhere, &Link::Walk(inner))?;
+                    cx.spawn_at(elsewhere, &Link::Walk(inner, gates.clone()))?;
                 }
                 cx.add("links", 1);
                 Do::Read(table).run(cx)?;
@@ -202,13 +203,17 @@ fn a_chain_is_freed_behind_its_reader_while_workers_and_leaders_are_killed() {
     assert!(done(&grow).counters["hops"] > 100);
 
     let outermost = grow.results::<TableRef>().next().unwrap().unwrap();
-    let walk = client.submit("walk", &Link::Walk(outermost)).unwrap();
+    // After a fence the rest of the chain is held back for seconds, in which the reader could finish.
+    let gates = [150, 350, 599].map(|depth| (depth, Gate::new(&turn, &format!("gate-{depth}"))));
+    let walk = client.submit("walk", &Link::Walk(outermost, gates.to_vec())).unwrap();
     grow.delete().unwrap();
     for (bank, live) in [(0, 500), (1, 300)] {
         eventually("the links that were read are freed", || live_tables(&client) < live);
         assert_eq!(walk.status().unwrap().verdict, None);
+        gates[bank].1.open();
         up.kill_worker_and_leader(&client, bank + 1, bank);
     }
+    gates[2].1.open();
     assert_eq!(done(&walk).counters["links"], 600);
     up.expect_no_tables(&client);
 }
