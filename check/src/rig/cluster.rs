@@ -233,11 +233,16 @@ impl Cluster {
 
     /// Starts an operator's command, on the machine that the intruder uses.
     pub fn order(&self, arguments: &str) -> Result<Child> {
+        self.run_aside("allback", arguments)
+    }
+
+    /// Starts a program on that machine.
+    pub fn run_aside(&self, program: &str, arguments: &str) -> Result<Child> {
         let log = fs::File::options().create(true).append(true).open("logs/operator.log")?;
         let first = self.of_bank(0, Role::Replica).into_iter().map(address);
         let mut command = Command::new("nsenter");
         command.arg(format!("--net={}", network::namespace(self.nodes.len())));
-        command.arg(self.bin.join("allback")).args(arguments.split(' '));
+        command.arg(self.bin.join(program)).args(arguments.split(' '));
         command.env("ALLBACK_JOIN", Vec::from_iter(first).join(","));
         command.env("ALLBACK_CREDENTIALS", "credentials");
         Ok(command.stdout(log.try_clone()?).stderr(log).spawn()?)
@@ -390,7 +395,7 @@ impl Cluster {
         Ok(&self.nodes[i])
     }
 
-    fn allback(&self, arguments: &[&str]) -> Result<()> {
+    pub fn allback(&self, arguments: &[&str]) -> Result<()> {
         let output = Command::new(self.bin.join("allback")).args(arguments).output()?;
         ensure!(
             output.status.success(),

@@ -68,8 +68,13 @@ impl Disk {
     }
 
     pub fn back_up(&self) -> Result<()> {
-        fs::remove_dir_all(format!("{}.backup", self.root)).ok();
+        fs::remove_dir_all(self.backup()).ok();
         system(&format!("cp -a {0}/data {0}.backup", self.root), "")
+    }
+
+    /// Where [`Disk::back_up`] has put its copy of the data folder.
+    pub fn backup(&self) -> String {
+        format!("{}.backup", self.root)
     }
 
     pub fn restore(&self) -> Result<()> {

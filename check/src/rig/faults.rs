@@ -1,6 +1,7 @@
 //! The faults, and whom they hit.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 
 use anyhow::{Context, Result};
 use rustix::process::Signal;
@@ -10,7 +11,7 @@ use super::disk::Disk;
 use super::node::Role;
 use super::weather::Weather;
 use super::{cache, network};
-use crate::record::{self, Conduct, Entry, SECOND, Time};
+use crate::record::{self, Conduct, Entry, Reader, SECOND, Time};
 
 /// Milliseconds.
 type Ms = u64;
@@ -58,6 +59,10 @@ pub enum Fault {
     Retire(&'static Fault),
     /// The last bank's replicas die for good, and so long after that it is written off.
     WriteOff(Ms),
+    /// A second worker runs for so long on a copy of this one's data folder. That is no excuse.
+    Twin(Who, Ms),
+    /// Everything is killed, backed up, and restored from that backup as a new cluster.
+    Restore,
     /// They restart from a disk that has come to harm.
     Disk(Who, Harm),
     /// Their files are damaged while they run.
@@ -200,6 +205,13 @@ impl Strike<'_> {
             Fault::Datagrams(weather, fault) => self.hit(Who::AllWorkers, |c, _| {
                 weather.during(c.rng.fork(), || c.sleep(SECOND).and_then(|()| fault.inject(c)))
             }),
+            Fault::Twin(who, ms) => self.twin(who, ms),
+            Fault::Restore => {
+                let watcher = self.cluster.nodes.iter().position(|node| node.name == "watcher");
+                self.hit(Who::Everything, |c, them| {
+                    restore(c, &[them, watcher.as_slice()].concat())
+                })
+            }
             Fault::Limp => self.limp(),
             Fault::DiskGone => self.disk_gone(),
             Fault::DeadDisk(who, ms) => self.hit(who, |c, them| {
@@ -266,6 +278,24 @@ impl Strike<'_> {
             record::write(Entry::Surprise { what: "no spare took the seat within 30 s".into() });
         }
         self.cluster.restart(&them)
+    }
+
+    fn twin(&mut self, who: Who, ms: Ms) -> Result<()> {
+        let (them, from) = (self.find(who)?, record::now());
+        back_up(self.cluster, &them)?;
+        self.write("Pause".into(), &them, from, false);
+        let c = &mut *self.cluster;
+        let (dir, listen) = (c.nodes[them[0]].disk()?.backup(), address(c.nodes.len()));
+        let place = format!("--dir {dir} --listen {listen} --domain twin --bank {}", self.bank);
+        let line = format!("record --record record --node twin worker {place} --cache-name twin");
+        let mut twin = c.run_aside("allback-check", &line)?;
+        c.sleep(time(ms))?;
+        expect(twin.try_wait()?.is_none(), "a worker on a copied folder gave up");
+        twin.kill().and_then(|()| twin.wait())?;
+        let lines = Reader::new(Path::new("record")).of_node("twin").read()?;
+        let worked = lines.iter().any(|line| matches!(line.entry, Entry::Began { .. }));
+        expect(!worked, "a worker on a copied folder ran a task");
+        Ok(())
     }
 
     fn limp(&mut self) -> Result<()> {
@@ -504,6 +534,18 @@ fn storm(cluster: &mut Cluster, nodes: &[usize], ms: Ms) -> Result<()> {
     }
     down.into_iter().try_for_each(|node| revive(cluster, node))?;
     network::heal()
+}
+
+fn restore(cluster: &mut Cluster, them: &[usize]) -> Result<()> {
+    cluster.kill(them)?;
+    let name = format!("restored-{}", record::now());
+    disks(cluster, them, |disk| {
+        disk.back_up()?;
+        disk.empty()?;
+        let dir = disk.dir().display().to_string();
+        cluster.allback(&["restore", &disk.backup(), "--dir", &dir, "--name", &name])
+    })?;
+    cluster.restart(them)
 }
 
 fn spoil_cache(cluster: &mut Cluster, them: &[usize], ms: Ms) -> Result<()> {

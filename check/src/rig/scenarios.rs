@@ -58,6 +58,8 @@ pub const FULL: &[Scenario] = &[
         Split(Owner, AllBanks, 5_000), Split(Workers(0, 1), OtherWorkers, 3_000), Mute(Worker, 1_500), Deaf(Owner, 4_000),
         Split(Workers(0, 2), AllBanks, 4_000), Split(Bank, OtherBanks, 4_000), Vanish(Owner), Cut(BankAndWorkers, 4_000),
     ]),
+    // The owner lives on and takes its tasks back, while their strays hold its tables.
+    scenario("loans-lost", LOANS, 4, &[Split(Owner, AllWorkers, 2_000), Datagrams(LATE, &Crash(Worker)), Pause(Worker, 1_500)]),
     scenario("loans-datagrams", LOANS, 1, &[
         Datagrams(LOSSY, &Calm(3_000)), Datagrams(LATE, &Calm(3_000)), Datagrams(SILENT, &Calm(3_000)),
         Datagrams(LOSSY, &Crash(Owner)), Datagrams(LATE, &Crash(Worker)), Datagrams(LATE, &Split(Worker, AllBanks, 4_000)),
@@ -85,6 +87,8 @@ pub const FULL: &[Scenario] = &[
     scenario("retire-nesting", NESTING, 1, &[Retire(&Split(Bank, OtherBanks, 2_000)), Retire(&Crash(Worker)), Crash(Leader)]),
     scenario("write-off", FOUR_BANKS, 1, &[WriteOff(4_000), Calm(5_000), Crash(Worker), PowerLoss(Everything)]),
     scenario("write-off-everything", THREE_BANKS, 1, &[WriteOff(1_000), Calm(5_000), Crash(Leader)]),
+    scenario("twins", USUAL, 4, &[Twin(Worker, 6_000)]),
+    scenario("restores", USUAL, 2, &[Restore, PowerLoss(Everything)]),
     scenario("limping", USUAL, 3, &[Limp]),
     scenario("disks-gone", Layout { spares: 1, ..USUAL }, 2, &[DiskGone]),
     scenario("disks-in-a-row", ONE_BANK, 2, &[

@@ -1,7 +1,7 @@
 //! Bad weather for the workers' datagrams, while every connection works.
 //!
 //! Not every kernel can delay packets. So the bridge drops all datagrams, and a thread that has
-//! overheard them delivers them by hand: late, twice, damaged or never.
+//! overheard them delivers them by hand: late, twice, damaged or never. Cuts do not stop it.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
