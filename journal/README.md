@@ -41,6 +41,8 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [Why a worker's memory rose](flat-memory.md): no leak, but threads that never ended.
 - [Where table bytes live](table-storage.md): a checked copy in memory, not a mapped file.
 - [Saving and repairing tables](saving-tables.md): spares for slow copies, repair without a rate, and erasure coding against three copies.
+- [One cache for each machine](machine-cache.md): sealed files in memory, then unnamed ones on disk.
+- [Keeping readers where their table is](readers.md), and spreading them once that pays for a fetch.
 - [One table, read everywhere at once](hot-tables.md): the readers form a tree.
 
 ## People and other languages
@@ -80,6 +82,7 @@ Each says what happened, what found it, and what fixed it.
 - [It could count a task as finished that nobody had run](bugs/renumbered-deliveries.md).
 - [A new job did not start while another kept the workers busy](bugs/new-job-never-started.md).
 - [A commit or a batch that was too large was sent again for ever](bugs/refused-in-silence.md).
+- [Tasks that each fitted in memory never finished](bugs/readers-livelocked.md).
 - [A second job never started on a busy cluster](bugs/second-job-starved.md).
 - [A leader crashed if it was deposed just as it would send a snapshot](bugs/snapshot-from-a-deposed-leader.md).
 - [A split vote left a bank without a leader for over a second](bugs/split-vote.md).

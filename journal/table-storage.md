@@ -2,6 +2,8 @@
 
 ## Readers get a copy in memory, not a mapped file
 
+(The copy is now [shared by a machine](machine-cache.md), and may be on disk.)
+
 The design suggested mapping the saved file. That is free, but the promise is "never a wrong answer". A
 file that is damaged after it was checked shows its damage through the mapping, and one that is cut short
 kills the process with `SIGBUS`. Cached copies in files would also cost a disk write for each fetch, and
