@@ -1,6 +1,6 @@
 //! What has happened to some tasks, and has yet to be told to a bank or to a loan's owner.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use allback_protocol::commit::Report;
 use allback_protocol::loan::Claim;
@@ -25,6 +25,9 @@ pub(crate) struct Changes {
     pub reports: BTreeMap<AccountId, Report>,
     pub erred: Vec<(usize, String)>,
     pub given_up: Vec<TaskId>,
+    /// Cancelled tasks that carry tables. A commit that gives one up must list those of its tables
+    /// that are still in use, so each takes only some of them.
+    pub cancelled: VecDeque<(TaskId, Handles)>,
     pub passed: Vec<(TaskId, Place)>,
     pub held_back: Vec<TableId>,
     /// Roughly the size of all that must not be left for a later commit, and of the errors.
@@ -124,7 +127,7 @@ impl Changes {
     /// Whether some task cannot run, or cannot count, until this is committed.
     pub fn is_awaited(&self) -> bool {
         let leaving = self.sent.len() + self.claimed.len() + self.given_up.len();
-        leaving + self.erred.len() + self.passed.len() > 0
+        leaving + self.erred.len() + self.passed.len() + self.cancelled.len() > 0
             || self.bytes >= FULL_BYTES / 4
             || self.spawns >= FULL_SPAWNS / 2
     }

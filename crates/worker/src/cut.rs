@@ -12,7 +12,7 @@ use allback_protocol::link::Time;
 use allback_protocol::{TaskId, codec};
 use bytes::Bytes;
 
-use crate::call::{Call, Emitted};
+use crate::call::{Call, Emitted, Handles};
 use crate::changes::{Changes, Sent, error_bytes};
 use crate::tasks::{Outlets, State, Tasks, Then, ending_bytes};
 use crate::ticket::Ticket;
@@ -21,6 +21,8 @@ use crate::ticket::Ticket;
 const PARTS_BYTES: usize = 1 << 20;
 /// The same for errors.
 const ERRORS_BYTES: usize = 1 << 20;
+/// The same for the tables of cancelled tasks.
+const CANCELLED_BYTES: usize = 1 << 20;
 /// One commit gives up no more tasks than this, and passes no more.
 const MAX_RETURNED: usize = 32 << 10;
 
@@ -43,7 +45,8 @@ struct Taken {
 impl Tasks {
     /// Makes a cut. Unless that must wait, it takes what `commit` says besides.
     pub fn cut(&mut self, commit: &mut Commit<'static>, now: Time) -> Cut {
-        let later = self.changes.split_off_excess();
+        self.give_up_cancelled();
+        let later = self.changes.split_off_excess(|at| ending_bytes(&self.held[at].call));
         let Changes {
             finished,
             born,
@@ -108,6 +111,14 @@ impl Tasks {
         Cut { encoded: encoded.into(), flushes: tickets, must_wait }
     }
 
+    fn give_up_cancelled(&mut self) {
+        let (mut room, bytes) = (CANCELLED_BYTES, |(_, tables): &(_, Handles)| 10 * tables.len());
+        for (id, tables) in take_while_room(&mut self.changes.cancelled, &mut room, bytes) {
+            self.tables.uncarry(&tables);
+            self.changes.given_up.push(id);
+        }
+    }
+
     /// Numbers the task in `held[at]`, if it is alive and the bank does not know of it yet.
     fn log(&mut self, at: usize) -> bool {
         let unlogged = self.held.get_mut(at).filter(|task| {
@@ -155,9 +166,11 @@ impl Tasks {
 impl Changes {
     /// Takes out what does not fit in one commit and can wait for the next. A task that is handed
     /// back later merely stays this worker's for longer, so the cut is still consistent.
-    fn split_off_excess(&mut self) -> Changes {
+    fn split_off_excess(&mut self, ending_bytes: impl Fn(usize) -> usize) -> Changes {
         let mut room = ERRORS_BYTES;
-        let fits = |(_, error): &&(_, String)| take_room(&mut room, error_bytes(error));
+        let fits = |(at, error): &&(_, String)| {
+            take_room(&mut room, error_bytes(error) + ending_bytes(*at))
+        };
         let errors = self.erred.iter().take_while(fits).count();
         let erred = self.erred.split_off(errors);
         let bytes = erred.iter().map(|(_, error)| error_bytes(error)).sum();
@@ -165,6 +178,7 @@ impl Changes {
         Changes {
             erred,
             bytes,
+            cancelled: mem::take(&mut self.cancelled),
             given_up: self.given_up.split_off(self.given_up.len().min(MAX_RETURNED)),
             passed: self.passed.split_off(self.passed.len().min(MAX_RETURNED)),
             ..Changes::default()
@@ -180,4 +194,32 @@ fn take_room(room: &mut usize, bytes: usize) -> bool {
 fn take_while_room<T>(items: &mut VecDeque<T>, room: &mut usize, bytes: fn(&T) -> usize) -> Vec<T> {
     let count = items.iter().take_while(|item| take_room(room, bytes(item))).count();
     items.drain(..count).collect()
+}
+
+#[test]
+fn cancelled_tasks_whose_millions_of_tables_are_still_in_use_are_given_up_in_parts() {
+    use allback_protocol::task::{Delivery, Kind, Label};
+    use allback_protocol::{BankId, JobId, TableId};
+
+    let (mut tasks, job) = (Tasks::new(0, Default::default()), JobId::new(BankId::FIRST, 0));
+    for n in 0..30 {
+        let (scope, depth, priority, keyed, is_reader, moved, is_suspect, claim) =
+            Default::default();
+        let label = Label { job, scope, kind: Kind(0), depth, priority };
+        let tables = (0..100_000).map(|k| TableId::new(BankId::FIRST, 1 + n * 100_000 + k));
+        let (tables, payload) = (tables.collect(), &[]);
+        let task = Delivery { label, keyed, is_reader, moved, is_suspect, claim, tables, payload };
+        tasks.deliver(TaskId::delivered(n), task);
+    }
+    let _in_use: Vec<_> = tasks.held.iter().map(|(_, task)| task.call.tables.clone()).collect();
+    tasks.drop_cancelled(&[job]);
+    let (mut given_up, mut kept) = (0, 0);
+    while !tasks.changes.is_empty() {
+        let Cut { encoded, .. } = tasks.cut(&mut Commit::default(), Time::ZERO);
+        assert!(encoded.len() < MAX_COMMIT_BYTES / 4, "{} bytes", encoded.len());
+        let commit: Commit = codec::decode(&encoded).unwrap();
+        (given_up, kept) = (given_up + commit.given_up.len(), kept + commit.kept.len());
+        assert_eq!(kept, 100_000 * given_up, "each table is kept as its task goes");
+    }
+    assert_eq!(given_up, 30);
 }

@@ -428,10 +428,8 @@ impl Tasks {
                 self.changes.hold_back(call::ids(&task.call.tables));
             }
             match task.id.take() {
-                Some(id) => {
-                    self.tables.uncarry(&task.call.tables);
-                    self.changes.given_up.push(id);
-                }
+                Some(id) if task.call.tables.is_empty() => self.changes.given_up.push(id),
+                Some(id) => self.changes.cancelled.push_back((id, task.call.tables.clone())),
                 None => self.changes.unbear(&task.call),
             }
             self.abandon(at);

@@ -1,0 +1,10 @@
+# Cancelling a job with millions of tables fenced its worker
+
+**What happened.** A commit that gives up a task must list those of its tables that are still in use. A cancel gave up all of a job's
+tasks at once, and running ones still use theirs. With a few million tables the commit was over its limit, so the worker was fenced, and
+other jobs' tasks with it. Tasks that erred together could do the same.
+
+**Found by** reading what goes into a commit.
+
+**The fix.** A cancelled task that carries tables waits in line, and each commit takes about 100,000 tables' worth. An erring task's tables count
+toward its commit's room too. The test is in `crates/worker/src/cut.rs`.
