@@ -84,5 +84,31 @@ A count in one entry held the leader up for too long. Tasks that wait are packed
 second reference to each pack's bytes, and later entries read them. The last two rows were taken later, with loans, on a still busier machine.
 A request there is a whole command, which starts, joins and commits.
 
-Tables and handles are still counted in one entry, the first bank writes off all losses in one, and a retiring bank, which has no workers by then,
-hands over all its accounts in one. We did not measure these with millions of tables, and expect them to take longer than 200 ms then.
+## Large books
+
+At first a retiring bank sent all its accounts in one entry, each bank added up its tables in one, and the first bank wrote off all losses in one.
+Now each of these has an entry's allowance, as has what was parked.
+
+- **Accounts leave a few at a time.** The retiring bank is cut off by then, so no credit moves in those that are left. It sets its catalog aside
+  first, or the tables that had gone would look freed.
+- **Losses are borne before the first bank inherits, not after.** A loss must come before the return of the pledge that was made with it. Until
+  the inheritance no such return is taken, so the parts may take as long as they like. Each leaves its accounts in balance, so a census that
+  starts over finds only the rest.
+- **The cut only copies the figures into two lists.** Adding them up in a tree was most of its cost.
+
+The longest entry, in time on a core, from `bank/src/bank/removal/stories.rs` in the dev profile. The 32-core VM had a load average of 80 to 210.
+The removed bank is home to the tables and scopes, and holds as many tables of the first bank, where the tasks wait.
+
+| tables, scopes, tasks | retiring | a write-off: the cut | any other entry |
+|---|---|---|---|
+| 100,000, 30,000, 300,000 | 20 ms | 31 ms | 41 ms |
+| 300,000, 90,000, 900,000 | 20 ms | 71 ms | 36 ms |
+| 1 million, 300,000, 3 million | 19 ms | 267 to 314 ms (4 runs) | 41 to 48 ms |
+
+**So the cut still grows with the books.** We guessed that fresh memory was most of it, and halved the size of a figure. It made no
+difference, and came out again. A cut must see every share at one moment, since shares move between places. A forked child could count
+instead, as for `explain`. Its result would have to go through the log, and a new leader would have to count again at another moment and correct
+for all that had crossed the channels since. That is not built.
+
+One more entry has no bound. If a bank is written off while another is handing over, and accounts of that one lost credit, all that was parked at
+the first bank is passed on at once, so that no return overtakes those losses.

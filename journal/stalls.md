@@ -64,7 +64,7 @@ drops the job's tasks without waiting for an answer: home may be down.
 | `explain` | In a child, above 100,000 items. The client waits for as long as the bank answers other questions. |
 | The ledger's hash map doubling: 197 ms at 1.8 million accounts, 395 at 3.7 (busy) | A B-tree. |
 | Receiving a snapshot | Its buffer is reserved once. Restoring it still stops that replica, which is a follower that is behind. |
-| **Retiring a bank; the census after a write-off** | **Still one entry, and not measured.** |
+| Retiring a bank; the census after a write-off | [A part at a time](removing-banks.md#large-books), **except for the census's cut.** |
 
 `scatter` ran at 1,070 to 1,102 thousand tasks a second with the B-tree, the smaller entries and huge pages, and at 986 to 1,058 without (idle, three runs each, in turns).
 

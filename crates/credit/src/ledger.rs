@@ -260,13 +260,14 @@ impl Ledger {
         self.returns.iter().map(|(&(account, issuer), &sum)| (account, issuer, sum))
     }
 
-    /// Gives up every book, in order, for another bank to [adopt](Ledger::adopt). Settle first.
-    pub fn bequeath(&mut self) -> Vec<Books> {
-        let mut accounts = BTreeMap::<_, Vec<_>>::new();
-        for ((account, issuer), book) in mem::take(&mut self.books) {
-            accounts.entry(account).or_default().push((issuer, book));
-        }
-        accounts.into_iter().map(|(account, books)| Books { account, books }).collect()
+    /// Gives up one account's books, for another bank to [adopt](Ledger::adopt). Settle first.
+    pub fn bequeath(&mut self) -> Option<Books> {
+        let &(account, _) = self.books.keys().next()?;
+        let books = std::iter::from_fn(|| {
+            let entry = self.books.first_entry().filter(|entry| entry.key().0 == account)?;
+            Some((entry.key().1, entry.remove()))
+        });
+        Some(Books { account, books: books.collect() })
     }
 
     /// Takes another bank's books. They take no returns until that bank is [inherited](Ledger::inherit).

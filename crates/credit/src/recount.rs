@@ -1,6 +1,7 @@
 //! Finds what went with a lost bank, by comparing the credit that is out with the credit that is left.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 
 use serde::{Deserialize, Serialize};
 
@@ -31,23 +32,40 @@ pub struct Surplus(pub AccountId);
 impl Recount {
     /// Counts credit that a book says is out.
     pub fn count_out(&mut self, (account, issuer, units): Credit) {
-        *self.0.entry((account, issuer)).or_default() += units as i128;
+        self.add((account, issuer), units as i128);
     }
 
     /// Counts credit that somebody holds.
     pub fn count_held(&mut self, (account, issuer, units): Credit) {
-        *self.0.entry((account, issuer)).or_default() -= units as i128;
+        self.add((account, issuer), -(units as i128));
     }
 
     /// Adds what was counted elsewhere.
     pub fn merge(&mut self, other: Recount) {
-        other.0.into_iter().for_each(|(book, units)| *self.0.entry(book).or_default() += units);
+        other.0.into_iter().for_each(|(book, units)| self.add(book, units));
     }
 
-    /// Leaves out what balances, and cuts the rest into parts of at most `books` entries.
-    pub fn into_parts(self, books: usize) -> Vec<Recount> {
-        let uneven: Vec<_> = self.0.into_iter().filter(|(_, units)| *units != 0).collect();
-        uneven.chunks(books).map(|part| Recount(part.iter().copied().collect())).collect()
+    /// Whether every book balances.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Takes out about so many of the books that do not balance: all of an account's, or none.
+    pub fn take_part(&mut self, books: usize) -> Recount {
+        let mut accounts = self.0.keys().map(|&(account, _)| account).skip(books.saturating_sub(1));
+        let end = accounts.next().and_then(|last| accounts.find(|&next| next != last));
+        let rest = end.map(|end| self.0.split_off(&(end, Issuer::Account))).unwrap_or_default();
+        Recount(std::mem::replace(&mut self.0, rest))
+    }
+
+    /// A book that balances is not kept.
+    fn add(&mut self, book: (AccountId, Issuer), units: i128) {
+        match self.0.entry(book) {
+            Entry::Occupied(sum) if *sum.get() == -units => _ = sum.remove(),
+            Entry::Occupied(mut sum) => *sum.get_mut() += units,
+            Entry::Vacant(sum) if units != 0 => _ = sum.insert(units),
+            Entry::Vacant(_) => {}
+        }
     }
 
     /// Once everything is counted: gives `heir` books for the credit that the `lost` banks had
@@ -57,7 +75,7 @@ impl Recount {
     /// the account would close while the notes are still held. So the heir takes a new pledge.
     pub fn conclude(self, heir: &mut Ledger, lost: &[BankId]) -> Result<Vec<Loss>, Surplus> {
         let mut losses = BTreeMap::new();
-        for ((account, issuer), units) in self.0.into_iter().filter(|(_, units)| *units != 0) {
+        for ((account, issuer), units) in self.0 {
             let none = Loss { account, credit: Vec::new(), pledged: 0 };
             let loss = losses.entry(account).or_insert(none);
             if units > 0 {

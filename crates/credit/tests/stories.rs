@@ -44,7 +44,7 @@ fn a_bank_that_is_lost_while_it_hands_over_leaves_each_account_moved_or_not() {
     let [mut heir, mut lost] = [0, 1].map(|bank| Ledger::new(BankId(bank), 8));
     let (mut moved, mut stayed) = (lost.open(), lost.open());
     let _gone = [lost.split(&mut moved), lost.split(&mut stayed)];
-    heir.adopt(lost.bequeath().swap_remove(0));
+    heir.adopt(lost.bequeath().unwrap());
 
     write_off_bank_1(&mut heir, [&moved, &stayed]);
     assert_eq!(heir.settle(), []);

@@ -112,10 +112,15 @@ impl Arrears {
 impl Bank {
     /// Whether earlier entries have left work, so that it needs another though nobody asks.
     pub(crate) fn is_behind(&self) -> bool {
+        self.has_arrears() || self.can_advance_removals()
+    }
+
+    /// Whether credit is still to move here, though nothing new comes.
+    pub(super) fn has_arrears(&self) -> bool {
         !self.backlog.is_empty()
             || self.arrears.len() > 0
             || self.matching.has_displaced()
-            || self.removals.is_counting()
+            || self.channels.has_parked(&self.directory)
             || !self.unswept.is_empty()
     }
 

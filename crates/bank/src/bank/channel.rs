@@ -129,11 +129,15 @@ impl Channels {
             .any(|(&bank, it)| directory.heir(bank) == BankId::FIRST && !it.is_empty())
     }
 
-    /// Takes what is parked for banks that have an heir by now.
-    pub(super) fn take_parked(&mut self, directory: &Directory) -> Vec<(Lane, Item)> {
+    /// Takes the oldest batch in each lane of what is parked for banks that have an heir by now.
+    pub(super) fn take_parked(&mut self, directory: &Directory) -> Vec<(Lane, ByteBuf)> {
         let due =
             self.parked.iter_mut().filter(|(bank, _)| directory.heir(**bank) == BankId::FIRST);
-        due.flat_map(|(_, channel)| std::mem::take(channel).items().collect::<Vec<_>>()).collect()
+        let outboxes = due.flat_map(|(_, channel)| {
+            channel.results.clear();
+            channel.outboxes.iter_mut().zip(Lane::ALL)
+        });
+        outboxes.filter_map(|(outbox, lane)| Some((lane, outbox.take_oldest()?))).collect()
     }
 
     /// Whether all that was sent is known to have arrived.
@@ -248,6 +252,13 @@ impl Outbox {
             let batch = std::mem::take(&mut self.unsealed);
             debug_assert!(batch.len() <= MAX_BATCH_BYTES, "a batch of {} bytes", batch.len());
             self.batches.push_back((extend(sealed, &batch), batch));
+        }
+    }
+
+    fn take_oldest(&mut self) -> Option<ByteBuf> {
+        match self.batches.pop_front() {
+            Some((_, batch)) => Some(batch),
+            None => Some(std::mem::take(&mut self.unsealed)).filter(|batch| !batch.is_empty()),
         }
     }
 

@@ -30,6 +30,11 @@ pub(super) struct Cleanup {
 }
 
 impl Contents {
+    /// Its size, besides its shares.
+    pub fn bytes(&self) -> usize {
+        self.cleanup.as_ref().map_or(0, |cleanup| cleanup.payload.len())
+    }
+
     pub fn shares(&self) -> impl Iterator<Item = &Share> {
         let cleanup = self.cleanup.iter().flat_map(|cleanup| &cleanup.tables);
         self.references.iter().map(|(share, _)| share).chain(cleanup)

@@ -110,8 +110,13 @@ impl Epochs {
         self.held_back.values().flatten()
     }
 
-    /// Gives up every share, for the heir of a retiring bank to hold back instead.
-    pub(super) fn bequeath(&mut self) -> impl Iterator<Item = Share> + use<> {
-        std::mem::take(&mut self.held_back).into_values().flatten()
+    /// Gives up a share, for the heir of a retiring bank to hold back instead.
+    pub(super) fn bequeath(&mut self) -> Option<Share> {
+        let mut epoch = self.held_back.first_entry()?;
+        let share = epoch.get_mut().pop();
+        if epoch.get().is_empty() {
+            epoch.remove();
+        }
+        share
     }
 }

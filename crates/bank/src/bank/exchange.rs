@@ -11,7 +11,6 @@ impl Bank {
     /// Whether sealing the lane would make a batch.
     pub(crate) fn has_unsealed(&self, lane: Lane) -> bool {
         self.channels.has_unsealed(lane)
-            || self.channels.has_parked(&self.directory)
             || lane == Lane::Credit && self.epochs.is_behind(self.identities.cleared())
             || lane == Lane::Credit && (self.ledger.has_returns() || !self.parcels.is_empty())
     }

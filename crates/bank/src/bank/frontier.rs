@@ -42,7 +42,7 @@ impl Bank {
 
     /// Fails a job, and drops its tasks here without waiting for its home, which may be down.
     pub(super) fn overflow(&mut self, job: JobId, limit_mb: u32) {
-        if self.cancelled.contains(&job) {
+        if self.cancelled.contains(&job) || self.removals.is_bequeathing() {
             return;
         }
         // The failure holds a share, so the dropped tasks cannot make the job look done.

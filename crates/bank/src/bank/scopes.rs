@@ -61,7 +61,7 @@ impl Opening {
     }
 
     /// Moves the next child into the innermost scope.
-    fn enclose(&mut self, task: &mut Task, ledger: &mut Ledger) {
+    pub fn enclose(&mut self, task: &mut Task, ledger: &mut Ledger) {
         let Some((scope, members)) = self.0.last_mut() else { return };
         let left = task.enter_scope(ledger.split_among(scope, members.saturating_add(1)));
         left.into_iter().for_each(|share| ledger.give_back(share));
@@ -73,6 +73,11 @@ impl Opening {
 }
 
 impl Scope {
+    /// The size of its continuation and its results.
+    pub fn bytes(&self) -> usize {
+        self.bytes + self.continuation.as_ref().map_or(0, |task| task.payload.len())
+    }
+
     pub fn shares(&self) -> impl Iterator<Item = &Share> {
         self.continuation.iter().flat_map(Task::shares).chain(&self.tables)
     }

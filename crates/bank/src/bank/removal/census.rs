@@ -6,10 +6,13 @@
 //!
 //! Missing credit keeps its account open meanwhile, so nothing has to pause. If a second bank is
 //! lost, the census starts over.
+//!
+//! Only the cut must be made in one entry, so that merely jots down what it finds. Adding up,
+//! reporting and writing off are done a part at a time.
 
 use std::collections::BTreeSet;
 
-use allback_credit::{Loss, Recount, Surplus};
+use allback_credit::{Credit, Loss, Recount, Surplus};
 use allback_protocol::BankId;
 use allback_protocol::membership::Removal;
 use allback_protocol::message::Lane;
@@ -18,67 +21,96 @@ use allback_protocol::status::{EventKind, Verdict};
 use serde::{Deserialize, Serialize};
 
 use super::Notice;
+use crate::bank::arrears::Allowance;
 use crate::bank::channel::Item;
 use crate::bank::task::Task;
 use crate::{Bank, Halt};
 
-/// How many books one notice counts, so that it fits in a batch.
-const BOOKS_PER_NOTICE: usize = 10_000;
+/// Reporting a book or writing it off takes about as long as dropping this many tasks.
+const BOOK_UNITS: usize = 4;
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Census {
     /// Tells it from those that a later loss has overtaken.
     number: usize,
     /// This bank's own count, until it is complete.
     own: Recount,
-    /// The packed tasks that it had at the cut. They may be millions, so they are read a few at a time.
+    /// What it had at the cut, and has not added to that yet: credit out, credit held, packed tasks.
+    /// Replicas may differ in the order of the credit, which changes neither the sum nor the time.
+    out: Vec<Credit>,
+    held: Vec<Credit>,
     unread: Vec<View<Task>>,
     /// The lanes whose items were on their way at the cut, and are still to be counted.
     awaited: BTreeSet<(BankId, Lane)>,
+    has_reported: bool,
     /// At the first bank: the sum of the counts so far, and whose are complete.
     total: Recount,
     reported: BTreeSet<BankId>,
 }
 
 impl Census {
-    pub fn has_unread(&self) -> bool {
-        !self.unread.is_empty()
+    fn has_unread(&self) -> bool {
+        !(self.out.is_empty() && self.held.is_empty() && self.unread.is_empty())
+    }
+
+    fn can_report(&self) -> bool {
+        self.awaited.is_empty() && !self.has_unread() && !self.has_reported
+    }
+
+    fn read(&mut self, mut allowance: Allowance) {
+        while !allowance.is_spent() {
+            if let Some(credit) = self.out.pop() {
+                self.own.count_out(credit);
+            } else if let Some(credit) = self.held.pop() {
+                self.own.count_held(credit);
+            } else if let Some(pack) = self.unread.pop() {
+                pack.visit(|task| {
+                    allowance.spend(task.shares().count(), task.payload.len());
+                    task.shares().for_each(|share| self.own.count_held(share.credit()));
+                });
+            } else {
+                return;
+            }
+            allowance.spend(1, 0);
+        }
     }
 }
 
 impl Bank {
     pub(super) fn begin_census(&mut self) {
-        let mut own = Recount::default();
-        self.ledger.credit_out().for_each(|credit| own.count_out(credit));
-        self.visit_unpacked_credit(|credit, _, _| own.count_held(credit));
-        self.channels.parked().for_each(|(_, item)| count(&mut own, &item));
+        let mut census = Census { out: self.ledger.credit_out().collect(), ..Census::default() };
+        self.visit_unpacked_credit(|credit, _, _| census.held.push(credit));
+        self.channels.parked().for_each(|(_, item)| count(&mut census.own, &item));
 
         let membership = self.directory.membership();
         let (number, counted) = (membership.losses(), Notice::Counted(membership.clone()).into());
         for bank in self.directory.ids().filter(|&bank| bank != self.id) {
             self.channels.push_in_both_lanes(bank, &counted);
         }
-        let (awaited, (total, reported)) = (self.incoming_lanes().collect(), Default::default());
+        let awaited = self.incoming_lanes().collect();
         let unread = self.packs().map(|(pack, _)| pack.view()).collect();
-        self.removals.census = Some(Census { number, own, unread, awaited, total, reported });
-        self.report_if_complete();
+        self.removals.census = Some(Census { number, unread, awaited, ..census });
         self.identities.abandon_errands();
     }
 
-    pub(super) fn count_packs(&mut self) {
-        let mut allowance = self.allowance();
-        let Some(census) = self.removals.census.as_mut().filter(|it| it.has_unread()) else {
-            return;
-        };
-        while !allowance.is_spent()
-            && let Some(pack) = census.unread.pop()
-        {
-            pack.visit(|task| {
-                allowance.spend(1, task.payload.len());
-                task.shares().for_each(|share| census.own.count_held(share.credit()));
-            });
+    pub(super) fn can_advance_census(&self) -> bool {
+        let is_busy = |it: &Census| it.has_unread() || it.can_report() || self.has_all_counts(it);
+        self.removals.census.as_ref().is_some_and(is_busy)
+    }
+
+    /// Adds up some of this bank's own count and, once that is complete, reports a part of it.
+    pub(super) fn count_own(&mut self) {
+        let (allowance, books) = (self.allowance(), self.books_per_entry());
+        let Some(census) = &mut self.removals.census else { return };
+        census.read(allowance);
+        if census.can_report() {
+            let (number, part) = (census.number, census.own.take_part(books));
+            census.has_reported = census.own.is_empty();
+            let end = census.has_reported.then_some(None);
+            for part in [Some(part)].into_iter().chain(end) {
+                self.tell_first_bank(Notice::Count { number, part });
+            }
         }
-        self.report_if_complete();
     }
 
     /// Counts an item that has just arrived, if its sender had not counted it.
@@ -91,20 +123,8 @@ impl Bank {
     }
 
     pub(super) fn handle_counted(&mut self, from: BankId, lane: Lane, number: usize) {
-        if self.census(number).is_some_and(|census| census.awaited.remove(&(from, lane))) {
-            self.report_if_complete();
-        }
-    }
-
-    fn report_if_complete(&mut self) {
-        let is_complete = |it: &&mut Census| it.awaited.is_empty() && !it.has_unread();
-        let Some(census) = self.removals.census.as_mut().filter(is_complete) else {
-            return;
-        };
-        let (number, parts) =
-            (census.number, std::mem::take(&mut census.own).into_parts(BOOKS_PER_NOTICE));
-        for part in parts.into_iter().map(Some).chain([None]) {
-            self.tell_first_bank(Notice::Count { number, part });
+        if let Some(census) = self.census(number) {
+            census.awaited.remove(&(from, lane));
         }
     }
 
@@ -116,13 +136,19 @@ impl Bank {
         }
     }
 
-    /// At the first bank: once every member has reported, takes over from the lost banks.
+    /// At the first bank: once every member has reported, writes off a part of what is missing. After
+    /// the last, it takes over from the lost banks. Until then their credit cannot come back.
+    ///
+    /// Each part leaves its accounts in balance, so a census that starts over finds only the rest.
     pub(super) fn conclude_census(&mut self) {
-        let is_complete =
-            |census: &mut Census| self.directory.ids().all(|bank| census.reported.contains(&bank));
-        let Some(Census { total, .. }) = self.removals.census.take_if(is_complete) else { return };
+        if !self.removals.census.as_ref().is_some_and(|census| self.has_all_counts(census)) {
+            return;
+        }
+        let books = self.books_per_entry();
+        let Some(Census { total, .. }) = &mut self.removals.census else { return };
+        let (part, is_last) = (total.take_part(books), total.is_empty());
         let lost: Vec<_> = self.directory.membership().at(Removal::Recounting).collect();
-        let losses = match total.conclude(&mut self.ledger, &lost) {
+        let losses = match part.conclude(&mut self.ledger, &lost) {
             Ok(losses) => losses,
             Err(surplus) => return self.halt_for(surplus),
         };
@@ -132,16 +158,21 @@ impl Bank {
                 self.catalog.adopt(account, None);
             }
         }
-        self.decide(&lost, Removal::WrittenOff);
         for loss in losses {
             match self.directory.heir(loss.account().home()) {
-                BankId::FIRST => self.bear(loss, &lost),
+                home if home == self.id || lost.contains(&home) => self.bear(loss, &lost),
                 // In the lane of returns, so that the return of a new pledge cannot overtake it.
                 home => {
                     let notice = Notice::Loss(loss, lost.clone());
                     self.channels.with(home).push(Lane::Credit, &notice.into());
+                    if self.removal(home) == Some(Removal::HandingOver) {
+                        self.removals.bereaved = Some(home);
+                    }
                 }
             }
+        }
+        if is_last {
+            self.decide(&lost, Removal::WrittenOff);
         }
     }
 
@@ -164,6 +195,14 @@ impl Bank {
         if let Err(surplus) = self.ledger.write_off(loss) {
             self.halt_for(surplus);
         }
+    }
+
+    fn has_all_counts(&self, census: &Census) -> bool {
+        self.directory.ids().all(|bank| census.reported.contains(&bank))
+    }
+
+    fn books_per_entry(&self) -> usize {
+        self.allowance().left().div_ceil(BOOK_UNITS)
     }
 
     fn census(&mut self, number: usize) -> Option<&mut Census> {

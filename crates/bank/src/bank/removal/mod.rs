@@ -6,6 +6,8 @@
 
 mod census;
 mod retirement;
+#[cfg(test)]
+mod stories;
 
 use std::collections::BTreeMap;
 
@@ -14,7 +16,7 @@ use allback_protocol::commit::{Refusal, Reply};
 use allback_protocol::membership::{Membership, Order, Removal};
 use allback_protocol::message::Lane;
 use allback_protocol::status::EventKind;
-use allback_protocol::{AccountId, BankId};
+use allback_protocol::{AccountId, BankId, codec};
 use serde::{Deserialize, Serialize};
 
 use self::census::Census;
@@ -32,6 +34,8 @@ pub(super) struct Removals {
     census: Option<Census>,
     /// At the first bank: the accounts that stand for what was borrowed from lost banks.
     borrowed: BTreeMap<AccountId, BankId>,
+    /// At the first bank: the retiring bank for which losses are parked.
+    bereaved: Option<BankId>,
     /// Obeyed at the end of the entry, when no credit is in anyone's hands. Empty between entries.
     #[serde(skip)]
     orders: Vec<Order>,
@@ -59,9 +63,9 @@ pub(super) enum Notice {
 }
 
 impl Removals {
-    /// Whether a census has tasks left to read.
-    pub fn is_counting(&self) -> bool {
-        self.census.as_ref().is_some_and(Census::has_unread)
+    /// Whether this bank has sent some of its accounts to its heir, and not all.
+    pub fn is_bequeathing(&self) -> bool {
+        self.retirement.is_bequeathing()
     }
 }
 
@@ -112,12 +116,17 @@ impl Bank {
         Ok(Reply::Ok)
     }
 
+    /// Whether a removal needs another entry, and waits for nothing else.
+    pub(super) fn can_advance_removals(&self) -> bool {
+        self.can_advance_census() || self.is_handing_over()
+    }
+
     /// Takes the steps that an entry has made possible, before its accounts are settled.
     pub(super) fn advance_removals(&mut self) {
         for order in std::mem::take(&mut self.removals.orders) {
             self.obey(order);
         }
-        self.count_packs();
+        self.count_own();
         self.conclude_census();
         self.direct_retirements();
         self.forward_parked();
@@ -225,9 +234,24 @@ impl Bank {
         }
     }
 
-    /// Passes on to the heir what was addressed to banks whose removal is complete.
+    /// Passes on to the heir some of what was addressed to banks whose removal is complete.
     fn forward_parked(&mut self) {
-        for (lane, item) in self.channels.take_parked(&self.directory) {
+        self.forward_oldest();
+        // The heir takes returns for that bank's accounts by now, and none may overtake a loss.
+        let has_heir = |bank: &mut BankId| self.directory.heir(*bank) == BankId::FIRST;
+        if self.removals.bereaved.take_if(has_heir).is_some() {
+            while self.channels.has_parked(&self.directory) {
+                self.forward_oldest();
+            }
+        }
+    }
+
+    fn forward_oldest(&mut self) {
+        let batches = self.channels.take_parked(&self.directory);
+        let items = batches.iter().flat_map(|(lane, batch)| {
+            codec::decode_each(batch).flatten().map(move |item| (*lane, item))
+        });
+        for (lane, item) in items {
             match item {
                 // The heir has had its own.
                 Item::Cancel(_) | Item::Forget(_) | Item::Epochs(_) => {}

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use allback_catalog::Record;
+use allback_catalog::{Catalog, Record};
 use allback_credit::{Books, Credit, Share};
 use allback_protocol::BankId;
 use allback_protocol::membership::Removal;
@@ -16,12 +16,13 @@ use serde::{Deserialize, Serialize};
 
 use super::Notice;
 use crate::Bank;
+use crate::bank::arrears::Allowance;
 use crate::bank::channel::Item;
 use crate::bank::contents::Contents;
 use crate::bank::scopes::Scope;
 
-/// How many waiting tasks one entry sends away, so that no entry takes long.
-const TASKS_PER_ENTRY: usize = 32_000;
+/// Sending an account takes about as long as sending this many tasks.
+const BEQUEST_UNITS: usize = 4;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Retirement {
@@ -29,6 +30,9 @@ pub(super) struct Retirement {
     told: Told,
     /// At the retiring bank: the lanes in which nothing more will come.
     ended: BTreeSet<(BankId, Lane)>,
+    /// At the retiring bank, while it sends its accounts: the records of those that are left. Its own
+    /// catalog is empty by then, and so knows of no table that has closed, and has no copy deleted.
+    estate: Option<Catalog>,
     /// At the first bank: who has said `Vacated`, and waits for its turn.
     vacated: BTreeSet<BankId>,
     /// At the first bank: who has said `Finished`.
@@ -55,6 +59,11 @@ pub(in crate::bank) struct Bequest {
 }
 
 impl Retirement {
+    /// Whether some of this bank's books have gone, so that no credit may move in the rest.
+    pub fn is_bequeathing(&self) -> bool {
+        self.estate.is_some()
+    }
+
     pub fn vacated(&mut self, bank: BankId) {
         self.vacated.insert(bank);
     }
@@ -70,9 +79,12 @@ impl Retirement {
 
 impl Bequest {
     pub fn credit_held(&self) -> Vec<Credit> {
+        self.shares().map(Share::credit).collect()
+    }
+
+    fn shares(&self) -> impl Iterator<Item = &Share> {
         let contained = self.contents.iter().flat_map(Contents::shares);
-        let shares = contained.chain(self.scope.iter().flat_map(Scope::shares));
-        shares.chain(self.books.pledges()).map(Share::credit).collect()
+        contained.chain(self.scope.iter().flat_map(Scope::shares)).chain(self.books.pledges())
     }
 
     pub fn credit_out(&self) -> Vec<Credit> {
@@ -111,19 +123,12 @@ impl Bank {
     }
 
     fn take_next_step(&mut self) -> Option<Told> {
-        let Retirement { told, ended, .. } = &self.removals.retirement;
-        let is_cut_off = || self.incoming_lanes().all(|lane| ended.contains(&lane));
-        let is_its_turn =
-            self.removal(self.id) == Some(Removal::HandingOver) && self.removals.census.is_none();
-        match told {
+        match self.removals.retirement.told {
             Told::Nothing if self.identities.live.is_empty() => {
                 self.tell_first_bank(Notice::Vacated);
                 Some(Told::Vacated)
             }
-            Told::Vacated if is_its_turn && is_cut_off() => self.send_tasks_away().then(|| {
-                self.bequeath();
-                Told::Bequests
-            }),
+            Told::Vacated if self.is_handing_over() => self.hand_over().then_some(Told::Bequests),
             Told::Bequests if self.channels.are_empty() => {
                 self.tell_first_bank(Notice::Finished);
                 Some(Told::Finished)
@@ -132,31 +137,56 @@ impl Bank {
         }
     }
 
-    /// Says whether none are left.
-    fn send_tasks_away(&mut self) -> bool {
-        let heir = self.channels.with(BankId::FIRST);
-        let queues = self.matching.queues_mut().map(|(_, tasks)| tasks).chain([&mut self.surplus]);
-        let waiting = queues.flat_map(|tasks| std::iter::from_fn(|| tasks.pop_next()));
-        for task in waiting.take(TASKS_PER_ENTRY) {
-            heir.push(Lane::Work, &Item::Task(Place::Anywhere, task));
-        }
-        self.surplus.len() + self.matching.len() == 0 && !self.is_behind()
+    /// Whether it is this bank's turn, nothing more can come, and something is left to send.
+    pub(super) fn is_handing_over(&self) -> bool {
+        let Retirement { told, ended, .. } = &self.removals.retirement;
+        let is_cut_off = || self.incoming_lanes().all(|lane| ended.contains(&lane));
+        let is_its_turn =
+            self.removal(self.id) == Some(Removal::HandingOver) && self.removals.census.is_none();
+        *told == Told::Vacated && is_its_turn && is_cut_off()
     }
 
-    fn bequeath(&mut self) {
-        for share in self.epochs.bequeath() {
-            self.channels.with(BankId::FIRST).push(Lane::Credit, &Item::HeldBack(share));
+    /// Sends as much as one entry may, and says whether nothing is left.
+    fn hand_over(&mut self) -> bool {
+        let mut allowance = self.allowance();
+        if !self.removals.retirement.is_bequeathing() {
+            self.send_tasks_away(&mut allowance);
+            self.seal(Lane::Credit);
+            if allowance.is_spent() || self.has_arrears() {
+                return false;
+            }
         }
-        self.seal(Lane::Credit);
-        self.forward_parked();
-        // An empty catalog knows of no table that has closed, so it has no copy deleted.
-        let mut catalog = std::mem::take(&mut self.catalog);
-        for books in self.ledger.bequeath() {
+        let estate = self.removals.retirement.estate.take();
+        let mut estate = estate.unwrap_or_else(|| std::mem::take(&mut self.catalog));
+        while !allowance.is_spent() {
+            let Some(books) = self.ledger.bequeath() else { return true };
             let account = books.account();
-            let (record, contents) = (catalog.close(account), self.contents.remove(&account));
-            let scope = self.scopes.remove(account);
-            let bequest = Bequest { books, record, contents, scope };
+            let (record, contents) = (estate.close(account), self.contents.remove(&account));
+            let bequest = Bequest { books, record, contents, scope: self.scopes.remove(account) };
+            let bytes = bequest.scope.as_ref().map_or(0, Scope::bytes)
+                + bequest.contents.as_ref().map_or(0, Contents::bytes);
+            allowance.spend(BEQUEST_UNITS + bequest.shares().count(), bytes);
             self.tell_first_bank(Notice::Bequest(bequest.into()));
+        }
+        self.removals.retirement.estate = Some(estate);
+        false
+    }
+
+    /// The shares that are held back go too.
+    fn send_tasks_away(&mut self, allowance: &mut Allowance) {
+        let heir = self.channels.with(BankId::FIRST);
+        let queues = self.matching.queues_mut().map(|(_, tasks)| tasks).chain([&mut self.surplus]);
+        let mut waiting = queues.flat_map(|tasks| std::iter::from_fn(|| tasks.pop_next()));
+        while !allowance.is_spent() {
+            if let Some(task) = waiting.next() {
+                allowance.spend(1, task.footprint().1);
+                heir.push(Lane::Work, &Item::Task(Place::Anywhere, task));
+            } else if let Some(share) = self.epochs.bequeath() {
+                allowance.spend(1, 0);
+                heir.push(Lane::Credit, &Item::HeldBack(share));
+            } else {
+                return;
+            }
         }
     }
 

@@ -1,0 +1,147 @@
+//! Banks with large books are removed, and no entry deals with all of their accounts.
+//!
+//! `ALLBACK_TEST_SCALE=10`, with `--nocapture`, gives the figures in `journal/removing-banks.md`.
+
+use std::time::Duration;
+
+use allback_credit::Share;
+use allback_protocol::membership::{Order, Removal};
+use allback_protocol::message::{BankInfo, Lane, Profile};
+use allback_protocol::task::{Kind, Members, Place};
+use allback_protocol::{BankId, WorkerId, codec};
+
+use crate::bank::task::Task;
+use crate::command::Command;
+use crate::{Bank, Rules};
+
+const REMOVED: usize = 1;
+/// No entry may open or close more books than this.
+const MAX_BOOKS: usize = 60_000;
+
+/// Three banks, of which the first has a job, and the last a client.
+struct Story {
+    banks: Vec<Bank>,
+    job: Share,
+    is_lost: bool,
+    /// Since the order: the entry in which each bank first heard of it, and its longest other one.
+    longest: [[Duration; 2]; 3],
+}
+
+impl Story {
+    /// The bank to be removed is home to tables and scopes, which the others hold. It holds as many
+    /// tables of the first bank, where tasks wait.
+    fn with_large_books() -> Story {
+        let scale = std::env::var("ALLBACK_TEST_SCALE").map_or(1, |it| it.parse().unwrap());
+        let (tables, scopes, tasks) = (100_000 * scale, 30_000 * scale, 300_000 * scale);
+        let mut banks = Vec::from([0, 1, 2].map(|id| Bank::new(BankId(id))));
+        for bank in &mut banks {
+            bank.found(1, Rules::default());
+            (0..3).for_each(|id| {
+                bank.learn(BankInfo { id: BankId(id), nonce: 1, version: 0, replicas: vec![] })
+            });
+        }
+        let (host, disk, inbox, types) = Default::default();
+        banks[2].join(Profile { nonce: 1, host, pid: 1, slots: 0, disk, inbox, types });
+        let client = banks[2].identities.with_nonce(1).unwrap();
+        let job = banks[0].ledger.open();
+        let mut story = Story { banks, job, is_lost: false, longest: Default::default() };
+
+        let mut inside = Vec::new();
+        for n in 0..tables {
+            let table = story.banks[REMOVED].open_table(None);
+            story.banks[2].hand_out(client, table);
+            inside.push(story.banks[0].open_table(None));
+            if n % (tables / scopes) == 0 {
+                let continuation = story.task(std::mem::take(&mut inside));
+                let (mut opening, place) = (Default::default(), Place::After(Members(1)));
+                story.banks[REMOVED].place_children([(place, continuation)], &mut opening);
+                let mut member = story.task(Vec::new());
+                opening.enclose(&mut member, &mut story.banks[REMOVED].ledger);
+                story.banks[0].place_here(Place::Anywhere, member);
+            }
+        }
+        for _ in 0..tasks {
+            let task = story.task(std::mem::take(&mut inside));
+            story.banks[0].place_here(Place::Anywhere, task);
+        }
+        story
+    }
+
+    fn task(&mut self, tables: Vec<Share>) -> Task {
+        let share = self.banks[0].ledger.split(&mut self.job);
+        Task::first(share, Kind(8), tables, &[], WorkerId { bank: BankId::FIRST, serial: 0 })
+    }
+
+    fn apply(&mut self, at: usize, entry: &[u8]) {
+        let books = |bank: &Bank| bank.ledger.credit_out().size_hint().0;
+        let bank = &mut self.banks[at];
+        let (before, had_heard) = (books(bank), bank.removal(BankId(REMOVED as u16)).is_some());
+        let began = time_on_a_core();
+        bank.apply(entry);
+        let longest = &mut self.longest[at][usize::from(had_heard)];
+        *longest = (time_on_a_core() - began).max(*longest);
+        assert!(books(bank).abs_diff(before) <= MAX_BOOKS, "{before} to {}", books(bank));
+        assert!(at == REMOVED || bank.halt.is_none(), "{:?}", bank.halt);
+    }
+
+    /// Does what the tellers would, until the removal is over and no bank has anything left to do.
+    fn carry_out(&mut self, order: Order, end: Removal) {
+        self.banks[0].take_order(order).unwrap();
+        let is_over = |banks: &[Bank]| {
+            let is_idle = |bank: &Bank| !bank.is_behind() && bank.channels.are_empty();
+            banks[2].removal(BankId(REMOVED as u16)) == Some(end)
+                && is_idle(&banks[0])
+                && is_idle(&banks[2])
+        };
+        while !is_over(&self.banks) {
+            let live = || (0..3).filter(|&at| at != REMOVED || !self.is_lost);
+            let pairs = live().flat_map(|from| live().map(move |to| (from, to)));
+            for (from, to) in pairs.filter(|(from, to)| from != to).collect::<Vec<_>>() {
+                self.exchange(from, to);
+            }
+        }
+        println!("the first entry and the longest other, for each bank: {:.0?}", self.longest);
+    }
+
+    fn exchange(&mut self, from: usize, to: usize) {
+        for lane in Lane::ALL {
+            self.apply(from, &codec::encode(&Command::Seal(lane)));
+            let (sender, receiver) = (&self.banks[from], &self.banks[to]);
+            let Some(channel) = sender.channels.by_bank.get(&receiver.id) else { continue };
+            let seq = receiver.received(sender.id, lane) + 1;
+            if let Some(items) = channel.outboxes[lane as usize].batch(seq) {
+                let entry = codec::encode(&Command::Batch { from: sender.id, lane, seq, items });
+                self.apply(to, &entry);
+            }
+        }
+        let membership = self.banks[0].directory.membership().clone();
+        self.apply(to, &codec::encode(&Command::Membership(membership)));
+        let batches = Lane::ALL.map(|lane| self.banks[to].received(self.banks[from].id, lane));
+        self.apply(from, &codec::encode(&Command::Trim { to: self.banks[to].id, batches }));
+    }
+}
+
+/// Of this thread, to within a tick of the kernel's.
+fn time_on_a_core() -> Duration {
+    let figures = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
+    Duration::from_nanos(figures.split(' ').next().and_then(|it| it.parse().ok()).unwrap_or(0))
+}
+
+#[test]
+fn a_bank_with_large_books_is_retired_a_part_at_a_time() {
+    let mut story = Story::with_large_books();
+    let tables = story.banks.iter().map(|bank| bank.catalog.len()).sum::<usize>();
+    let scopes = story.banks[REMOVED].scopes.open.len();
+    story.carry_out(Order::Retire(BankId(REMOVED as u16)), Removal::Retired);
+    assert_eq!((story.banks[0].catalog.len(), story.banks[0].scopes.open.len()), (tables, scopes));
+}
+
+#[test]
+fn a_bank_with_large_books_is_written_off_a_part_at_a_time() {
+    let mut story = Story::with_large_books();
+    story.is_lost = true;
+    story.carry_out(Order::WriteOffBank(BankId(REMOVED as u16)), Removal::WrittenOff);
+    let handles = &story.banks[2].identities.live.values().next().unwrap().handles;
+    assert!(handles.keys().all(|&table| story.banks[0].catalog.is_orphan(table)));
+    assert!(story.banks[0].catalog.len() < 4, "only the lost bank held those");
+}
