@@ -114,9 +114,15 @@ impl Dialer {
     ) -> Option<FromBank<'a>> {
         let Some(State::Open { heard_at, .. }) = self.state(link) else { return None };
         *heard_at = now;
-        let Ok(message) = codec::decode(frame) else {
-            self.close(link, now + REDIAL);
-            return None;
+        let message = match codec::decode(frame) {
+            Ok(message) => message,
+            Err(malformed) => {
+                let replica = self.replicas.iter().find(|replica| replica.link() == Some(link));
+                let address = replica.map(|replica| &replica.address);
+                tracing::warn!(address, "closing a link to a bank because of a {malformed}");
+                self.close(link, now + REDIAL);
+                return None;
+            }
         };
         let leads = self.leader == Some(link);
         match message {

@@ -40,6 +40,10 @@ pub enum Need {
     Witnesses(Vec<BankId>),
     /// What leads at the bank's addresses turns this cluster's callers away, for this reason.
     RightCluster(String),
+    /// The bank has stopped for good, for this reason.
+    SoundDisks(String),
+    /// A new bank at these addresses is turned away, because another has its number.
+    OwnNumber(Vec<Address>),
     /// Workers were told to join this bank, which the cluster does not have.
     Bank(BankId),
     /// Tasks wait, and the cluster has no worker at all.
@@ -94,6 +98,8 @@ impl Wait {
             Need::LostDisks(_) => "lost_disks",
             Need::Witnesses(_) => "witnesses",
             Need::RightCluster(_) => "right_cluster",
+            Need::SoundDisks(_) => "halted",
+            Need::OwnNumber(_) => "own_number",
             Need::Bank(_) => "bank",
             Need::AnyWorker => "any_worker",
             Need::Worker(_) => "worker",
@@ -112,6 +118,11 @@ impl Wait {
                 format!("no replica of bank {bank} answers at {}", list(addresses))
             }
             Need::RightCluster(reason) => format!("bank {bank} turns callers away: {reason}"),
+            Need::SoundDisks(reason) => format!("bank {bank} has halted: {reason}"),
+            Need::OwnNumber(addresses) => format!(
+                "the new bank at {} cannot join: another bank {bank} was created before",
+                list(addresses)
+            ),
             Need::Bank(wish) => format!("a worker waits to join bank {wish}, which does not exist"),
             Need::AnyWorker => format!("tasks wait at bank {bank}, and the cluster has no worker"),
             Need::Worker(tasks) => tasks.to_string(),
@@ -164,7 +175,9 @@ impl Wait {
     /// What ends the wait, with the command in backquotes. Words in capitals are to be filled in.
     pub fn remedy(&self) -> String {
         let lost = match &self.need {
-            Need::AnyReplica(_) | Need::Data | Need::LostDisks(_) => Some(self.bank),
+            Need::AnyReplica(_) | Need::Data | Need::LostDisks(_) | Need::SoundDisks(_) => {
+                Some(self.bank)
+            }
             Need::Witnesses(banks) => banks.first().copied(),
             _ => None,
         };
@@ -196,6 +209,13 @@ impl Wait {
                 "run {start} on this cluster's folders or, if the other banks were restored, \
                  first `allback restore BACKUP --dir DIR --name NAME`"
             ),
+            Need::SoundDisks(_) => format!(
+                "put its newest disks back and run {start} or, to go back to a backup, restore \
+                 every bank with `allback restore BACKUP --dir DIR --name NAME`"
+            ),
+            Need::OwnNumber(_) => "stop it, and create it on an empty folder under a number that \
+                 was never used, with `allback bank create --bank NUMBER --dir DIR --peers ADDRS`"
+                .into(),
             Need::Bank(wish) => format!(
                 "start the worker without --bank, or add the bank with \
                  `allback bank create --bank {wish} --dir DIR --peers ADDRS`"
@@ -221,6 +241,18 @@ impl Wait {
                 let first = banks.first().unwrap_or(&BankId::FIRST);
                 format!("start the missing replicas with `allback bank --bank {first} --dir DIR`")
             }
+        }
+    }
+}
+
+/// Leaves one of each wait, and no word of the silence of a bank that is known to have halted.
+pub fn tidy(waits: &mut Vec<Wait>) {
+    let has_halted = |wait: &&Wait| matches!(wait.need, Need::SoundDisks(_));
+    let halted: Vec<_> = waits.iter().filter(has_halted).map(|wait| wait.bank).collect();
+    for wait in std::mem::take(waits) {
+        let is_explained = matches!(wait.need, Need::AnyReplica(_)) && halted.contains(&wait.bank);
+        if !is_explained && !waits.contains(&wait) {
+            waits.push(wait);
         }
     }
 }

@@ -38,7 +38,8 @@ pub(crate) async fn serve(node: Arc<Node>, mut listener: Listener) {
 
 async fn answer(node: &Node, connection: &mut Connection) -> Result<(), Failure> {
     let (incoming, outgoing) = connection.split();
-    let Request { to, table, wish } = decode(&recv(incoming, CLIENT_SILENCE).await?)?;
+    let Request { to, table, wish } = decode(&recv(incoming, CLIENT_SILENCE).await?)
+        .inspect_err(|it| tracing::warn!("closing a link for tables because of a {it}"))?;
     let outcome = match wish {
         _ if !node.owns(to.1) || node.name(to.1) != to => Err(Refusal::WrongNode.into()),
         Wish::Get { digest, chunks, has_manifest } => {

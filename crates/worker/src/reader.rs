@@ -33,6 +33,8 @@ pub struct Reader<T> {
     heard_at: Time,
     /// What replicas without a leader last said.
     needs: BTreeMap<LinkId, Need>,
+    /// The last word of a bank that has halted. Its replicas exit, so none can repeat it.
+    halt: Option<Need>,
 }
 
 impl<T> Reader<T> {
@@ -51,6 +53,7 @@ impl<T> Reader<T> {
             estrangement: None,
             heard_at: Time::ZERO,
             needs: BTreeMap::new(),
+            halt: None,
         }
     }
 
@@ -82,9 +85,10 @@ impl<T> Reader<T> {
             self.heard_at = now;
         }
         match self.dialer.handle_link(event, now)? {
+            FromBank::Leaderless(need @ Need::SoundDisks(_)) => self.halt = Some(need),
             FromBank::Leaderless(need) => _ = self.needs.insert(link, need),
             FromBank::Welcome { cluster, position, .. } => {
-                self.rejection = None;
+                (self.rejection, self.halt) = (None, None);
                 if position < self.position {
                     self.estrangement = Some(format!("bank {} has been rolled back", self.bank));
                 }
@@ -140,6 +144,8 @@ impl<T> Reader<T> {
     pub fn wait(&self, now: Time) -> Option<Wait> {
         let need = if let (Some((_, reason)), None) = (&self.rejection, self.dialer.leader()) {
             Need::RightCluster(reason.clone())
+        } else if let Some(halt) = &self.halt {
+            halt.clone()
         } else if now >= self.heard_at + SILENCE {
             Need::AnyReplica(self.dialer.addresses())
         } else {

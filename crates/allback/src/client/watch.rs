@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use allback_protocol::message::{Answer, BankInfo, Query};
 use allback_protocol::status::{ClusterStatus, Event, Explanation, Wait};
+use allback_protocol::wait;
 use allback_protocol::{AccountId, BankId};
 use tokio::task::{AbortHandle, JoinHandle, JoinSet};
 
@@ -31,6 +32,7 @@ impl Client {
                 _ => status.unreachable.push(bank),
             }
         }
+        wait::tidy(&mut status.waits);
         Ok(status)
     }
 
@@ -53,6 +55,7 @@ impl Client {
             }
         }
         whole.waits.extend(self.leaderless());
+        wait::tidy(&mut whole.waits);
         Ok(whole)
     }
 

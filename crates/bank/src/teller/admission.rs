@@ -2,8 +2,8 @@
 
 use allback_protocol::link::{LinkId, Time};
 use allback_protocol::membership::Removal;
-use allback_protocol::message::{Caller, FromBank, Hello, Lane};
-use allback_protocol::wait::Wait;
+use allback_protocol::message::{BankInfo, Caller, FromBank, Hello, Lane};
+use allback_protocol::wait::{Need, Wait};
 use allback_protocol::{BankId, ClusterId, WorkerId};
 
 use super::Desk;
@@ -17,6 +17,8 @@ use crate::command::Command;
 /// Why a caller is not welcomed.
 enum Denial {
     Stranger(String),
+    /// A new bank whose number is taken.
+    Namesake(BankInfo),
     Fenced,
     /// The caller remembers something that this bank acknowledged and no longer knows.
     Amnesia(String),
@@ -75,6 +77,11 @@ impl Lead {
         let standing = match judge(&desk.bank, hello) {
             Ok(standing) => standing,
             Err(Denial::Stranger(reason)) => {
+                return desk.links.dismiss(link, &FromBank::TurnedAway(reason));
+            }
+            Err(Denial::Namesake(info)) => {
+                self.namesakes.note(&info, now);
+                let reason = Wait::of_bank(info.id, Need::OwnNumber(info.replicas)).to_string();
                 return desk.links.dismiss(link, &FromBank::TurnedAway(reason));
             }
             Err(Denial::Fenced) => return desk.links.dismiss(link, &FromBank::Fenced),
@@ -152,10 +159,7 @@ fn judge(bank: &Bank, hello: &Hello) -> Result<Standing, Denial> {
             let listed =
                 bank.directory.get(info.id).is_some_and(|route| route.info.nonce == info.nonce);
             if !listed || info.id == bank.id {
-                return Err(Denial::Stranger(format!(
-                    "another bank {} was created before",
-                    info.id
-                )));
+                return Err(Denial::Namesake(info.clone()));
             }
             for (&theirs, lane) in batches.iter().zip(Lane::ALL) {
                 remembers("batches", theirs, bank.received(info.id, lane))?;

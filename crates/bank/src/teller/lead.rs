@@ -10,6 +10,7 @@ use allback_protocol::{BankId, WorkerId};
 
 use super::attendance::Attendance;
 use super::buckets::Buckets;
+use super::namesakes::Namesakes;
 use super::peer::Peer;
 use super::planner::Planner;
 use super::proposals::Proposals;
@@ -33,6 +34,7 @@ pub(super) struct Lead {
     pub planner: Planner,
     pub stalls: Stalls,
     pub twins: Twins,
+    pub namesakes: Namesakes,
     pub librarian: Librarian,
     /// The disks of every bank's workers, as last heard.
     pub rosters: BTreeMap<BankId, Vec<(WorkerId, Disk)>>,

@@ -12,6 +12,7 @@ mod lead;
 mod links;
 mod matching;
 mod mixing;
+mod namesakes;
 mod peer;
 mod peers;
 mod planner;
@@ -33,6 +34,7 @@ use allback_protocol::BankId;
 use allback_protocol::codec::{self, Malformed};
 use allback_protocol::limits::DEFAULT_FRONTIER_MB;
 use allback_protocol::link::{Address, LinkCommand, LinkEvent, LinkId, Time};
+use allback_protocol::membership::Removal;
 use allback_protocol::message::{Caller, FromBank, ToBank};
 use allback_protocol::status::{Explanation, ReplicaStatus, Stall};
 use allback_protocol::wait::Need;
@@ -165,8 +167,13 @@ impl Teller {
 
     /// Applies the next entry of the log.
     pub fn apply(&mut self, entry: &[u8], now: Time) {
+        let had_halted = self.halted().is_some();
         let effects = self.desk.bank.apply(entry);
-        if self.halted().is_some() {
+        if let Some(Halt(reason)) = &self.desk.bank.halt {
+            let is_out = self.desk.bank.removal(self.desk.bank.id).is_some_and(Removal::is_out);
+            if !had_halted && !is_out {
+                self.desk.links.broadcast(&FromBank::Leaderless(Need::SoundDisks(reason.clone())));
+            }
             self.step_down();
         }
         if let Some(lead) = &mut self.lead {

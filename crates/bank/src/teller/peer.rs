@@ -7,6 +7,7 @@ use allback_protocol::dialer::Dialer;
 use allback_protocol::kind::TaskTypes;
 use allback_protocol::link::{Address, LinkId, Time};
 use allback_protocol::message::{FromBank, Lane, Load, PerLane, Prefix, ToBank};
+use allback_protocol::wait::Need;
 
 use super::links::Links;
 use crate::Bank;
@@ -38,6 +39,8 @@ pub(super) struct Peer {
     pub told_directory: Option<u64>,
     /// The banks that it knows, once it has said.
     pub knows: Option<Vec<BankId>>,
+    /// Its last word, if it has halted. Its replicas exit, so only others can tell an operator.
+    pub halt: Option<Need>,
 }
 
 #[derive(Clone, Copy)]
@@ -73,6 +76,7 @@ impl Peer {
             types: None,
             told_directory: None,
             knows: None,
+            halt: None,
         }
     }
 

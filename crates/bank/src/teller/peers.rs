@@ -4,6 +4,7 @@ use allback_protocol::BankId;
 use allback_protocol::limits::MAX_BATCH_BYTES;
 use allback_protocol::link::{LinkCommand, LinkEvent, LinkId, Time};
 use allback_protocol::message::{Caller, FromBank, Hello, ToBank};
+use allback_protocol::wait::Need;
 
 use super::Desk;
 use super::lead::{Lead, unknown_batches};
@@ -92,7 +93,7 @@ impl Lead {
             FromBank::Welcome { cluster, .. } => {
                 (peer.outgoing, peer.told_load, peer.told_directory) = (None, None, None);
                 (peer.has_roster, peer.told_types) = (false, None);
-                peer.told_buckets = 0;
+                (peer.told_buckets, peer.halt) = (0, None);
                 if bank.cluster.is_none() {
                     self.proposals.push(&Command::Enroll(cluster));
                 }
@@ -110,6 +111,7 @@ impl Lead {
                 }
             }
             FromBank::Membership(membership) => self.handle_membership(desk, membership),
+            FromBank::Leaderless(need @ Need::SoundDisks(_)) => peer.halt = Some(need),
             FromBank::TurnedAway(reason) => {
                 tracing::error!(%reason, "bank {id} turned this bank away")
             }
@@ -134,6 +136,7 @@ impl Lead {
     /// The chores of each tick.
     pub fn tend_peers(&mut self, desk: &mut Desk, now: Time) {
         self.meet_peers(desk);
+        self.namesakes.forget_the_silent(now);
         let (Desk { bank, links, .. }, doubts) = (desk, self.doubts());
         for (&id, peer) in &mut self.peers {
             if let Some(channel) = bank.channels.by_bank.get(&id) {

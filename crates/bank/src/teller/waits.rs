@@ -23,5 +23,8 @@ pub(super) fn of(lead: &Lead, desk: &Desk) -> Vec<Wait> {
         waits.push(Wait::of_bank(desk.bank.id, Need::Copy(table, record.disks.clone())));
     }
     waits.extend(lead.twins.needs().map(|need| Wait::of_bank(desk.bank.id, need)));
+    waits.extend(lead.namesakes.waits());
+    let halts = lead.peers.iter().filter_map(|(&bank, peer)| Some((bank, peer.halt.clone()?)));
+    waits.extend(halts.map(|(bank, need)| Wait::of_bank(bank, need)));
     waits
 }

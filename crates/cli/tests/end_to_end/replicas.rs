@@ -64,6 +64,38 @@ fn a_missing_bank_and_one_of_another_cluster_are_shown_as_waits() {
 }
 
 #[test]
+fn a_new_bank_whose_number_is_taken_and_one_that_has_halted_are_shown_as_waits() {
+    let turn = Turn::take();
+    let mut site = Site::start(&turn, 2);
+    let (address, dir) = (free_address(), turn.path("namesake"));
+    run(allback(&format!("bank create --bank 1 --peers {address} --dir")).arg(&dir));
+    let mut namesake = site.command(&format!("bank --bank 1 --listen {address} --dir"));
+    let namesake = Process::start(namesake.arg(&dir));
+    assert!(site.expect_wait("status", "own_number")["what"].as_str().unwrap().contains(&address));
+    drop(namesake);
+    eventually("nothing waits", || site.ask("status --json").json()["waits"] == json!([]));
+
+    site.back_up();
+    site.run_all();
+    let client = connect(&site.join());
+    let mut worker = site.command("worker --bank 1 --dir");
+    let _witness = Process::start(worker.arg(turn.path("worker")));
+    eventually("the worker has joined", || total(&client, |bank| bank.workers.len() as u64) == 1);
+    for seat in 0..3 {
+        site.stop(1, seat);
+        fs::remove_dir_all(site.dir(1, seat)).unwrap();
+        copy(&turn.path(&format!("backup/bank-1-{seat}")), &site.dir(1, seat));
+    }
+    (0..3).for_each(|seat| site.run(1, seat));
+    let wait = site.expect_wait("status", "halted");
+    assert!(wait["remedy"].as_str().unwrap().contains("`allback write-off bank 1`"), "{wait}");
+    (0..3).for_each(|seat| site.stop(1, seat));
+    assert_eq!(site.ask("status --json").json()["waits"], json!([wait]));
+    assert_eq!(site.ask("write-off bank 1").code, Some(0));
+    assert_eq!(site.ask("status --json").json()["waits"], json!([]));
+}
+
+#[test]
 fn with_one_replica_off_the_others_may_restart_but_not_on_an_old_disk() {
     let turn = Turn::take();
     let mut site = Site::start(&turn, 1);

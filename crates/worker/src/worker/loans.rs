@@ -47,7 +47,7 @@ impl Worker {
             }
             Ok(Datagram::Ping(worker)) => self.fleet.send(worker, codec::encode(&Datagram::Pong)),
             Ok(Datagram::Pong) => self.fleet.handle_pong(),
-            Err(_) => {}
+            Err(malformed) => tracing::warn!("ignoring a {malformed} from another worker"),
         }
         self.settle_loans(now);
     }
