@@ -94,7 +94,8 @@ Now each of these has an entry's allowance, as has what was parked.
 - **Losses are borne before the first bank inherits, not after.** A loss must come before the return of the pledge that was made with it. Until
   the inheritance no such return is taken, so the parts may take as long as they like. Each leaves its accounts in balance, so a census that
   starts over finds only the rest.
-- **The cut only copies the figures into two lists.** Adding them up in a tree was most of its cost.
+- **The cut only copies the figures into two lists.** Adding them up in a tree is left to later entries. We thought that their order
+  could not matter, since the sum is the same. The simulator showed replicas whose books differed half way, so what comes from a hash map is sorted.
 
 The longest entry, in time on a core, from `bank/src/bank/removal/stories.rs` in the dev profile. The 32-core VM had a load average of 80 to 210.
 The removed bank is home to the tables and scopes, and holds as many tables of the first bank, where the tasks wait.

@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Notice;
 use crate::bank::arrears::Allowance;
+use crate::bank::audit::Spot;
 use crate::bank::channel::Item;
 use crate::bank::task::Task;
 use crate::{Bank, Halt};
@@ -36,7 +37,6 @@ pub(super) struct Census {
     /// This bank's own count, until it is complete.
     own: Recount,
     /// What it had at the cut, and has not added to that yet: credit out, credit held, packed tasks.
-    /// Replicas may differ in the order of the credit, which changes neither the sum nor the time.
     out: Vec<Credit>,
     held: Vec<Credit>,
     unread: Vec<View<Task>>,
@@ -79,7 +79,14 @@ impl Census {
 impl Bank {
     pub(super) fn begin_census(&mut self) {
         let mut census = Census { out: self.ledger.credit_out().collect(), ..Census::default() };
-        self.visit_unpacked_credit(|credit, _, _| census.held.push(credit));
+        // These are kept in hash maps, and every replica must add them up in the same order.
+        let mut unordered = Vec::new();
+        self.visit_unpacked_credit(|credit, spot, _| match spot {
+            Spot::Task(_) | Spot::InTransit(_) => unordered.push(credit),
+            _ => census.held.push(credit),
+        });
+        unordered.sort_unstable();
+        census.held.append(&mut unordered);
         self.channels.parked().for_each(|(_, item)| count(&mut census.own, &item));
 
         let membership = self.directory.membership();
