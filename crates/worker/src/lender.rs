@@ -85,10 +85,18 @@ impl Lender {
         let (drafts, has_drafts) =
             (&tasks.tables.drafts, call.tables.iter().any(Handle::may_be_draft));
         let reached = if has_drafts { &drafts.closure(&call.tables) } else { &call.tables };
-        call.bytes() <= MAX_TASK_BYTES
+        tasks.held[at].id.is_none()
+            && call.bytes() <= MAX_TASK_BYTES
             && branch.is_none_or(|branch| now < branch.halts_at)
             && drafts.size_of(reached) <= MAX_SENT_DRAFTS_BYTES
             && reached.iter().all(is_covered)
+    }
+
+    /// Whether its drafts are too large for a loan.
+    pub fn awaits_save(tasks: &Tasks, at: usize) -> bool {
+        let (tables, drafts) = (&tasks.held[at].call.tables, &tasks.tables.drafts);
+        tables.iter().any(Handle::may_be_draft)
+            && drafts.size_of(&drafts.closure(tables)) > MAX_SENT_DRAFTS_BYTES
     }
 
     /// Lends a task that no bank knows of yet. One that a bank knows may have flushed or erred, and

@@ -19,6 +19,7 @@ mod habits;
 mod handles;
 mod held_cut;
 mod lender;
+mod parking;
 mod quarantine;
 mod reader;
 mod speculation;

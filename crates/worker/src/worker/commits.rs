@@ -56,7 +56,12 @@ impl Worker {
         } else {
             return Time::MAX;
         };
-        self.uplink.ready_at(urgency)
+        let is_caller = matches!(urgency, Urgency::Caller);
+        self.uplink.ready_at(urgency).max(if is_caller {
+            Time::ZERO
+        } else {
+            self.parking.cut_at()
+        })
     }
 
     pub(super) fn commit(&mut self, now: Time) {

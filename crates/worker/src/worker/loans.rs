@@ -88,6 +88,7 @@ impl Worker {
         self.fleet.handle_timeout(me, now);
         self.lender.handle_timeout(&mut self.tasks, &mut self.fleet, me, now);
         self.borrower.handle_timeout(&mut self.fleet, now);
+        self.parking.release(&mut self.tasks);
         self.settle_loans(now);
         if self.borrower.epoch().is_some_and(|epoch| self.cleared < epoch) {
             self.cleared = self.borrower.cleared(&self.tasks);
@@ -102,6 +103,9 @@ impl Worker {
 
     fn place(&mut self, at: usize, me: WorkerId, now: Time) {
         let place = self.tasks.held[at].call.place;
+        if Lender::awaits_save(&self.tasks, at) {
+            return self.parking.park(&mut self.tasks, at, now);
+        }
         let (Place::Key(key) | Place::Away(key)) = place else {
             return self.lend_or_keep(at, me, now);
         };

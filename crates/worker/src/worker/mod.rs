@@ -30,6 +30,7 @@ use crate::borrower::Borrower;
 use crate::fleet::Fleet;
 use crate::held_cut::HeldCut;
 use crate::lender::Lender;
+use crate::parking::Parking;
 use crate::spread::Spread;
 use crate::tasks::{Tasks, first_serial};
 use crate::ticket::Ticket;
@@ -64,6 +65,7 @@ pub struct Worker {
     /// Requests that name a table which is not saved yet, or of which the bank has no share yet.
     unsettled: Vec<Asked>,
     held_cut: Option<HeldCut>,
+    parking: Parking,
     blanks: Blanks,
     is_wary: bool,
     saves_are_quick: bool,
@@ -189,6 +191,7 @@ impl Worker {
             put_off: Vec::new(),
             unsettled: Vec::new(),
             held_cut: None,
+            parking: Parking::default(),
             blanks: Blanks::default(),
             is_wary: false,
             saves_are_quick: true,

@@ -51,6 +51,8 @@ impl Worker {
     pub fn handle_saved(&mut self, table: TableId, now: Time) {
         self.tasks.tables.handle_part_saved(table);
         self.tend_tables(now);
+        self.parking.release(&mut self.tasks);
+        self.settle_loans(now);
     }
 
     /// Whether it makes no drafts, because this node once had to leave for one that it could not save.
