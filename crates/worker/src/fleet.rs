@@ -156,7 +156,7 @@ impl Fleet {
         bank == self.own_bank || self.banks.contains(&(bank, true))
     }
 
-    /// There is a new leader, which has yet to say with whom it trades.
+    /// The leader is gone, and the next has yet to say with whom it trades.
     pub fn close_routes(&mut self) {
         self.banks.iter_mut().for_each(|(_, is_open)| *is_open = false);
     }

@@ -23,6 +23,9 @@ impl Worker {
     pub fn handle_link(&mut self, event: &LinkEvent, now: Time) {
         let message = self.uplink.dialer.handle_link(event, now);
         self.uplink.renew_lease();
+        if self.uplink.dialer.leader().is_none() {
+            self.fleet.close_routes();
+        }
         match message.filter(|_| self.stage != Stage::Ended) {
             Some(FromBank::Welcome { cluster, position, worker: Some(worker) }) => {
                 self.cancelled.clear();
