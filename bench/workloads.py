@@ -17,6 +17,8 @@ SEARCH = "search --tasks 5000000 --depth 1000 --task-ms 0.5 --tables 750 --table
 WORKLOADS = {
     "search": SEARCH,
     "search-faults": f"{SEARCH} --tasks 10000000 --kill-workers-every 2s --kill-leaders-every 4s",
+    "search-blocking": "search --blocking --tasks 3000000 --depth 1000 --task-ms 0.5 --tables 450 --slots 64",
+    "search-spin": "search --spin --shuffle --tasks 150000 --depth 1000 --task-ms 1 --slots 2",
     "scatter": "scatter --tasks 10000000",
     "scatter-4-banks": "scatter --tasks 10000000 --banks 4",
     "uts": "uts --tree T1L --rayon",
@@ -24,6 +26,7 @@ WORKLOADS = {
     "chain-short": "chain --depth 5000",
     "chain": "chain --depth 50000",
     "chain-local": "chain --depth 50000 --local",
+    "relay": "relay --depth 3000",
     "latency": "latency --jobs 500",
     "fanout": "fanout --tasks 10000000",
     "tables": "tables",
