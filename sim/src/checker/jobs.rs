@@ -25,6 +25,7 @@ pub(super) struct Job {
     was_cancelled: bool,
     was_deleted: bool,
     verdict: Option<Verdict>,
+    announced_at: Time,
     /// Once it is done: the tasks of cancelled scopes, which it does not wait for.
     optional: FxHashSet<TaskNo>,
 }
@@ -45,7 +46,10 @@ impl Checker {
         self.clock.trace(format_args!("{worker:?} starts task {task} of job {job}"));
         self.report.runs += 1;
         self.report.speculative_runs += u64::from(is_speculative);
-        self.is_running(worker, is_speculative, job, task);
+        // A stray may end at any time, but its line must not go on for ever.
+        let announced_at = self.job(job).announced_at;
+        let is_recent = self.since(announced_at) <= 2 * VERDICT_LIMIT;
+        self.is_running(worker, is_speculative && is_recent, job, task);
     }
 
     pub fn completed(
@@ -99,11 +103,16 @@ impl Checker {
             *verdict == Some(Verdict::Done) && !optional.contains(&task) && self.is_live(worker);
         // Like a fenced worker's run, one on a loan that was lost may go on. Exact counts show that
         // it did not count.
-        self.report.stray_runs += u64::from(is_late && is_speculative);
+        let is_stray = is_speculative && self.may_have_lost_a_loan();
+        self.report.stray_runs += u64::from(is_late && is_stray);
         self.demand(
-            !is_late || is_speculative,
+            !is_late || is_stray,
             format_args!("P1: task {task} ran after job {job} was done"),
         );
+    }
+
+    fn may_have_lost_a_loan(&self) -> bool {
+        self.loses_datagrams || self.report.faults + self.report.crashes > 0
     }
 }
 
@@ -181,7 +190,9 @@ impl Checker {
     pub(super) fn announced(&mut self, id: JobId, name: &str, verdict: Verdict) {
         let root = name.parse().expect("a job is named after its first task");
         let exceeded = self.exceeded(root);
+        let now = self.clock.now();
         let job = self.job(id);
+        job.announced_at = now;
         assert!(job.verdict.replace(verdict.clone()).is_none(), "P6: job {id} has two verdicts");
         match verdict {
             Verdict::Done => {
@@ -200,7 +211,10 @@ impl Checker {
                 self.report.over_limit += 1;
             }
             Verdict::Failed { reason } if reason.contains("lost with bank") => {
-                assert!(self.has_lost_a_bank(), "P6: job {id} failed without cause: {reason}");
+                assert!(
+                    self.may_have_lost_work(root),
+                    "P6: job {id} failed without cause: {reason}"
+                );
                 self.report.lost_jobs += 1;
             }
             Verdict::Failed { reason } if reason.contains("crashed its worker") => {

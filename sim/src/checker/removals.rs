@@ -4,15 +4,18 @@ use std::collections::BTreeMap;
 
 use allback_protocol::membership::Removal;
 use allback_protocol::{BankId, TableId};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Checker;
+use crate::TaskNo;
 
 #[derive(Default)]
 pub(super) struct Removals {
     stages: BTreeMap<BankId, Removal>,
     /// The tables that had a copy on a disk that was written off.
     damaged: FxHashSet<TableId>,
+    /// For each job's first task, how many write-offs were complete before it was first submitted.
+    write_offs_before: FxHashMap<TaskNo, usize>,
 }
 
 impl Checker {
@@ -53,8 +56,25 @@ impl Checker {
         self.demand(is_fair, format_args!("P7: table {table} was called lost without cause"));
     }
 
-    pub(super) fn has_lost_a_bank(&self) -> bool {
-        self.removals.stages.values().any(|stage| stage.is_loss())
+    /// A client is about to submit the job that begins with `root`.
+    pub fn submitting(&mut self, root: TaskNo) {
+        let write_offs = self.write_offs();
+        self.removals.write_offs_before.entry(root).or_insert(write_offs);
+    }
+
+    /// A job cannot have had work at a bank that was written off before it began.
+    pub(super) fn may_have_lost_work(&self, root: TaskNo) -> bool {
+        self.losses() > self.removals.write_offs_before[&root]
+    }
+
+    /// How many banks have been declared lost.
+    pub(super) fn losses(&self) -> usize {
+        self.removals.stages.values().filter(|stage| stage.is_loss()).count()
+    }
+
+    /// For how many of those the count is complete.
+    pub(super) fn write_offs(&self) -> usize {
+        self.removals.stages.values().filter(|&&stage| stage == Removal::WrittenOff).count()
     }
 
     pub(super) fn removal_reached(&mut self, bank: BankId, stage: Removal) {

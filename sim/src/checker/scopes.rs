@@ -27,6 +27,8 @@ struct Object {
     /// Known once the bank has answered.
     table: Option<TableId>,
     is_cleaned: bool,
+    /// How many write-offs were complete before it was put.
+    write_offs_before: usize,
 }
 
 impl Checker {
@@ -112,7 +114,8 @@ impl Checker {
 
     /// Numbers an object that is about to be put.
     pub fn new_object(&mut self) -> usize {
-        self.contents.objects.push(Object::default());
+        let write_offs_before = self.write_offs();
+        self.contents.objects.push(Object { write_offs_before, ..Object::default() });
         self.contents.objects.len() - 1
     }
 
@@ -130,13 +133,11 @@ impl Checker {
     /// Checks, once nothing is left in the cluster, that no object is left outside it.
     pub fn check_objects(&self) {
         let left = self.contents.objects.iter().filter(|object| !object.is_cleaned);
-        let left: Vec<_> = left.filter_map(|object| object.table).collect();
-        // A clean-up may have been at any bank.
-        let is_excused = self.has_lost_a_bank();
-        self.demand(
-            left.is_empty() || is_excused,
-            format_args!("object: {left:?} were never cleaned up"),
-        );
+        // A clean-up may have waited at any bank that was still there when its object was put.
+        let left = left.filter(|object| self.losses() == object.write_offs_before);
+        let left = left.filter_map(|object| object.table);
+        let left: Vec<_> = left.filter(|table| !self.is_lost(table.home())).collect();
+        self.demand(left.is_empty(), format_args!("object: {left:?} were never cleaned up"));
     }
 
     pub(super) fn release_contents(&mut self, table: TableId) {
@@ -149,7 +150,7 @@ impl Checker {
     }
 
     fn check_cleanup(&self, object: usize) {
-        if let Object { table: Some(table), is_cleaned: true } = self.contents.objects[object] {
+        if let Object { table: Some(table), is_cleaned: true, .. } = self.contents.objects[object] {
             let why = format_args!("object: table {table} was cleaned up before it was freed");
             self.demand(self.freed.contains(&table), why);
         }

@@ -125,6 +125,7 @@ impl Identity {
     }
 
     async fn submit(&self, mission: &Mission, tables: &[Table]) -> Option<JobId> {
+        self.shared.checker().submitting(mission.root);
         let request = Request::Submit {
             name: job_name(mission.root),
             type_name: "task".into(),

@@ -21,6 +21,8 @@ const BURST_BYTES: usize = 32 << 10;
 pub(super) struct Burst {
     /// The task that the books think is running.
     run: Option<Run>,
+    /// Whether that began on a loan or under a claim. No other run can become a stray.
+    began_speculative: bool,
     done: Effects,
     /// The descendant that is really running.
     current: Option<Call>,
@@ -60,7 +62,9 @@ impl Identity {
                 || one_in(&mut self.shared.rng(), 3) && !state.worker.is_suspect(&run);
             let is_alone = state.bursts.iter().all(|burst| burst.run.is_none());
             assert!(is_alone || !state.worker.is_suspect(&run), "a suspect does not run alone");
-            state.bursts[slot] = Burst { run: Some(run), is_allowed, ..Burst::default() };
+            let began_speculative = state.worker.is_speculative(&run);
+            state.bursts[slot] =
+                Burst { run: Some(run), began_speculative, is_allowed, ..Burst::default() };
             Some(call)
         })
         .await
@@ -191,7 +195,8 @@ impl Identity {
 
     fn is_speculative(&self, slot: usize) -> bool {
         let state = self.state();
-        state.bursts[slot].run.as_ref().is_some_and(|run| state.worker.is_speculative(run))
+        let Burst { run, began_speculative, .. } = &state.bursts[slot];
+        *began_speculative && run.as_ref().is_some_and(|run| state.worker.is_speculative(run))
     }
 
     fn crash(&self, slot: usize, misleads: bool) {
