@@ -214,3 +214,18 @@ def test_the_fields_of_an_annotated_class_are_part_of_the_shape():
         return allback.Task(function, "goals")._type
 
     assert shape("low", "high") == shape("low", "high") != shape("high", "low")
+
+
+def test_what_one_worker_does_between_tasks():
+    with allback.LocalCluster(1, modules=["tasks"]) as cluster:
+        priorities = [3, -1, 7, 0, 5]
+        results = cluster.run(call, tasks.spawn_by_priority, priorities).results
+        assert [label for _, label in sorted(results)] == sorted(priorities, reverse=True)
+
+        cluster.run(call, tasks.keep, cluster.put(b"kept"))
+        assert cluster.run(call, tasks.take_kept).results == [b"kept"]
+        expect_no_tables(cluster)
+
+        job = cluster.submit("stale", call, tasks.use_an_old_context)
+        status = job.wait()
+        assert (status.requeued, status.counters["stale"]) == (1, 0)

@@ -70,8 +70,8 @@ fn no_drawn_job_breaks_a_promise_or_delays_an_honest_one() {
 }
 
 /// Whether a short job is done within 3 s, while another keeps the only slot busy for ten.
-fn is_a_new_job_served(is_chain: bool) -> bool {
-    let (banks, workers) = (vec![1, 1], vec![Some(1)]);
+fn is_a_new_job_served(banks: u16, is_chain: bool) -> bool {
+    let (banks, workers) = (vec![1; banks.into()], vec![Some(banks - 1)]);
     let mut world =
         World::new(Shape { banks, workers, slots: 1, keepers: 1, copies: 1, ..Shape::default() });
     let (work, mut steps) = (Step::Work(ms(100)), Vec::new());
@@ -90,10 +90,11 @@ fn is_a_new_job_served(is_chain: bool) -> bool {
 
 #[test]
 fn a_new_job_starts_on_a_busy_cluster_whose_first_bank_has_no_workers() {
-    assert!(is_a_new_job_served(false));
+    assert!(is_a_new_job_served(2, false));
 }
 
 #[test]
 fn a_new_job_starts_though_a_chain_fills_the_only_slot() {
-    assert!(is_a_new_job_served(true));
+    assert!(is_a_new_job_served(1, true));
+    assert!(is_a_new_job_served(2, true));
 }

@@ -146,10 +146,11 @@ fn a_task_can_map_more_than_the_memory_budget() {
 fn keyed_readers_fetch_each_table_once_for_the_machine() {
     let turn = Turn::take();
     let up = Up::new(&turn, "--banks 1 --workers 12 --slots 2");
-    let report = up
-        .run("bench library --tables 4 --table-bytes 8MB --tasks 20000 --pending-puts 2 --json")
-        .json();
-    assert!(report["bytes_fetched"].as_u64() <= report["bytes_needed"].as_u64(), "{report}");
+    for puts in [0, 2] {
+        let size = format!("--tables 4 --table-bytes 8MB --tasks 20000 --pending-puts {puts}");
+        let report = up.run(&format!("bench library {size} --json")).json();
+        assert!(report["bytes_fetched"].as_u64() <= report["bytes_needed"].as_u64(), "{report}");
+    }
 }
 
 /// A table whose only copy is on a worker that is paused, and more workers of one slot on its machine.

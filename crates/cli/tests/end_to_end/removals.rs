@@ -9,8 +9,9 @@ use crate::api::expect_tree;
 use crate::harness::*;
 use crate::tasks::{Do, Gate, pattern};
 
-/// With one worker at each bank, a task that must run away from the first runs at the other.
-const ONE_WORKER_EACH: &str = "--banks 2 --workers 2 --slots 8";
+/// With one worker at each bank, a task that must run away runs at another bank. The third bank
+/// is neither the first nor the one that goes, and must take part all the same.
+const ONE_WORKER_EACH: &str = "--banks 3 --workers 3 --slots 8";
 
 #[test]
 fn a_bank_is_retired_while_jobs_run_and_nothing_is_lost() {
@@ -39,7 +40,7 @@ fn a_bank_is_retired_while_jobs_run_and_nothing_is_lost() {
     expect_tree(&tree, 11);
     assert_eq!(done(&waiting).tally.requeued, 0);
     assert_eq!(gate.arrived(), [pid], "the running task was left to finish");
-    assert_eq!(total(&client, |bank| bank.workers.len() as u64), 2, "its worker has moved");
+    assert_eq!(total(&client, |bank| bank.workers.len() as u64), 3, "its worker has moved");
 
     // Its table outlives it, and a restart of the whole cluster too.
     drop((table, client, maker, tree, waiting));
@@ -82,7 +83,7 @@ fn a_lost_bank_is_written_off_and_only_what_depended_on_it_fails() {
 
     assert_eq!(up.run(&format!("write-off bank {bank} --json")).json()["stage"], "written_off");
     assert!(failure(&doomed).contains(&format!("lost with bank {bank}, which was written off")));
-    eventually("its worker has moved", || total(&client, |bank| bank.workers.len() as u64) == 2);
+    eventually("its worker has moved", || total(&client, |bank| bank.workers.len() as u64) == 3);
     expect_tree(&client.submit("new", &Do::tree(6, 0)).unwrap(), 6);
     assert!(client.status().unwrap().waits.is_empty());
 
@@ -95,7 +96,7 @@ fn a_lost_bank_is_written_off_and_only_what_depended_on_it_fails() {
     lost.iter().for_each(|&pid| signal(pid, libc::SIGCONT));
     eventually("its replicas have stopped", || replicas(&up, bank).is_empty());
     there.open();
-    assert_eq!(up.table_files(), 4, "no table is freed under a live reference");
+    assert_eq!(up.table_files(), 6, "no table is freed under a live reference");
     here.open();
     assert_eq!(done(&spared).counters["bytes"], 2000);
     drop(orphan);
@@ -155,11 +156,11 @@ fn put_at_another_bank(client: &Client) -> (Job, TableRef) {
 
 /// A job whose task waits at a gate on a worker of `bank`, and `then` goes on.
 fn hold_at(turn: &Turn, up: &Up, client: &Client, bank: u16, name: &str, then: &Do) -> (Job, Gate) {
-    // A job may start at either bank, so try with and without a step away.
+    // A job may start at any bank, so try with up to two steps away.
     for attempt in 0..20 {
         let gate = Gate::new(turn, &format!("{name}-{attempt}"));
         let task = Do::All(vec![Do::Wait(gate.clone()), then.clone()]);
-        let job = client.submit(name, &if attempt % 2 == 0 { task } else { away(task) }).unwrap();
+        let job = client.submit(name, &(0..attempt % 3).fold(task, |task, _| away(task))).unwrap();
         if bank_of(up, gate.first_arrival()) == bank {
             return (job, gate);
         }

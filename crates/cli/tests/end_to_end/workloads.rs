@@ -60,10 +60,11 @@ fn a_chain_crosses_nodes_and_banks() {
     assert_eq!(report["max_depth"], depth);
     assert!(number(&report, "tasks_moved") >= depth as f64);
     // Every bank takes part, but most hops are never logged.
+    let logged = number(&report, "tasks_logged");
     for bank in report["banks"].as_array().unwrap() {
-        assert!(number(bank, "tasks_logged") > 0.0, "{report}");
+        assert!(number(bank, "tasks_logged") > logged / 10.0, "{report}");
     }
-    assert!(number(&report, "tasks_logged") < depth as f64, "{report}");
+    assert!(logged < depth as f64, "{report}");
 }
 
 #[test]
