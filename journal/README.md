@@ -68,6 +68,7 @@ Each says what happened, what found it, and what fixed it.
 - [A chain of tables across banks was freed a round trip at a time](bugs/chain-freed-a-round-trip-at-a-time.md).
 - [Callers could not find a leader that had been a spare](bugs/followers-kept-the-leader-secret.md).
 - [A monitor halted a cluster that was restored from a backup](bugs/monitor-halted-a-restored-cluster.md).
+- [A worker with one slot started two provers](bugs/one-prover-too-many.md).
 - [Two workers with copies of one data folder fenced each other for ever](bugs/twins.md).
 - [Every `submit --wait` ended as a fence](bugs/clients-never-said-goodbye.md).
 - [Cancelling a job with millions of tables fenced its worker](bugs/cancel-fenced-its-worker.md).

@@ -61,6 +61,7 @@ pub(crate) struct Demand {
     pub now: Instant,
     pub startable: usize,
     pub free_threads: usize,
+    pub out_of_slots: u32,
     pub has_brisk_thread: bool,
 }
 
@@ -108,6 +109,7 @@ impl Identity {
             now: self.instant(now),
             startable: worker.startable(now),
             free_threads: worker.free_threads(),
+            out_of_slots: worker.out_of_slots(),
             has_brisk_thread: worker.has_brisk_thread(),
         };
         if worker.has_slot_to_return_to() {

@@ -43,7 +43,7 @@ impl ThreadCrew {
         keeps_threads: bool,
     ) -> ThreadCrew {
         let (kept, idlers) =
-            (Arc::new(Kept::default()), Arc::new(Idlers::new(slots + max_waiting, keeps_threads)));
+            (Arc::new(Kept::default()), Arc::new(Idlers::new(slots, keeps_threads)));
         ThreadCrew { handlers, kept, idlers, max_waiting, bursts: Mutex::default() }
     }
 

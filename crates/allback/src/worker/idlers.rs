@@ -28,8 +28,9 @@ pub(super) enum Recruit {
 }
 
 struct Waiting {
-    /// How many more threads may be started.
-    unstarted: u32,
+    /// How many threads there are, and how many there may be while no run is out of its slot.
+    threads: u32,
+    slots: u32,
     keeps_threads: bool,
     /// The last to fall asleep is woken first, while its caches are warm.
     asleep: Vec<Thread>,
@@ -42,10 +43,11 @@ struct Waiting {
 }
 
 impl Idlers {
-    /// None yet, of at most `limit` threads.
-    pub fn new(limit: u32, keeps_threads: bool) -> Idlers {
+    /// None yet. There will be at most one for each slot, and for each run that has left its slot.
+    pub fn new(slots: u32, keeps_threads: bool) -> Idlers {
         Idlers(Mutex::new(Waiting {
-            unstarted: limit,
+            threads: 0,
+            slots,
             keeps_threads,
             asleep: Vec::new(),
             waking: 0,
@@ -67,17 +69,20 @@ impl Idlers {
         if let Some(last) = waiting.asleep.len().checked_sub(1) {
             return Some(Recruit::Wake(waiting.wake(last)));
         }
-        if waiting.unstarted == 0 || waiting.waking >= MAX_ON_THEIR_WAY {
+        // The demand may be stale, and a thread too many may mean a prover too many.
+        if waiting.threads >= waiting.slots + demand.out_of_slots
+            || waiting.waking >= MAX_ON_THEIR_WAY
+        {
             return None;
         }
-        (waiting.unstarted, waiting.waking) = (waiting.unstarted - 1, waiting.waking + 1);
+        (waiting.threads, waiting.waking) = (waiting.threads + 1, waiting.waking + 1);
         Some(Recruit::Start)
     }
 
     /// A thread that was to start did not.
     pub fn withdraw(&self) {
         let mut waiting = self.0.lock();
-        (waiting.unstarted, waiting.waking) = (waiting.unstarted + 1, waiting.waking - 1);
+        (waiting.threads, waiting.waking) = (waiting.threads - 1, waiting.waking - 1);
     }
 
     /// Has every thread end, once its task has.
@@ -154,7 +159,7 @@ impl Waiting {
 
     fn retire(&mut self, bed: usize) {
         self.asleep.remove(bed);
-        self.unstarted += 1;
+        self.threads -= 1;
     }
 
     fn wake(&mut self, bed: usize) -> Thread {
@@ -172,10 +177,23 @@ fn threads_start_no_faster_than_they_arrive() {
         now: Instant::now(),
         startable: 1000,
         free_threads: 1000,
+        out_of_slots: 0,
         has_brisk_thread: false,
     };
     let recruits = || std::iter::from_fn(|| idlers.recruit(&demand)).count();
     assert_eq!(recruits(), MAX_ON_THEIR_WAY);
     idlers.arrive();
     assert_eq!(recruits(), 1);
+}
+
+#[test]
+fn a_stale_demand_starts_no_thread_beyond_the_slots() {
+    let (idlers, now) = (Idlers::new(1, true), Instant::now());
+    let demand =
+        Demand { now, startable: 1, free_threads: 1, out_of_slots: 0, has_brisk_thread: false };
+    assert!(idlers.recruit(&demand).is_some());
+    // The thread takes the task before another who saw it waiting gets to recruit.
+    idlers.arrive();
+    assert!(idlers.recruit(&demand).is_none());
+    assert!(idlers.recruit(&Demand { out_of_slots: 1, ..demand }).is_some());
 }

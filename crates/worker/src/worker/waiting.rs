@@ -72,6 +72,11 @@ impl Worker {
         Ok(())
     }
 
+    /// How many runs have left their slots. Each keeps its thread meanwhile.
+    pub fn out_of_slots(&self) -> u32 {
+        self.absent.runs
+    }
+
     /// Whether a run that has its bytes can go on now.
     pub fn has_slot_to_return_to(&self) -> bool {
         self.absent.returning > 0 && self.tasks.running < self.timing.slots() + self.absent.runs
