@@ -80,9 +80,10 @@ impl Store {
         }
         self.node.cache.join(cluster, identity);
         let node = self.node.clone();
+        // Frees that were meant for an earlier identity are lost.
+        self.thread.runtime.spawn(async move { upkeep::audit(&node).await });
+        let node = self.node.clone();
         self.thread.runtime.spawn(async move {
-            // Frees that were meant for an earlier identity are lost.
-            upkeep::audit(&node);
             if let Some(folder) = node.folder.clone()
                 && let Err(error) =
                     folder.drive.clone().write(move || folder.dedicate(cluster)).await

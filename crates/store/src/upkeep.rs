@@ -22,6 +22,8 @@ use crate::wire::{Failure, Refusal};
 
 /// Short enough that a free comes within 30 s even if its message and two audits are lost.
 const AUDIT_PERIOD: Duration = Duration::from_secs(7);
+/// Between the parts of a long audit. If they came at once, its home would serve nobody else meanwhile.
+const AUDIT_PAUSE: Duration = Duration::from_millis(20);
 /// Counting those that have just ended. Each home orders only a few at once.
 const MAX_REPAIRS: usize = 256;
 /// Longer than a round trip to home and a write to its log.
@@ -65,10 +67,13 @@ pub(crate) async fn obey_homes(node: Arc<Node>, mut orders: mpsc::UnboundedRecei
 }
 
 pub(crate) async fn audit_regularly(node: Arc<Node>) {
+    // Workers that started together drift apart.
+    let period = || sleep(AUDIT_PERIOD.mul_f32(0.8 + 0.2 * fastrand::f32()));
+    let mut due = period();
     loop {
-        // Workers that started together drift apart.
-        sleep(AUDIT_PERIOD.mul_f32(0.8 + 0.2 * fastrand::f32())).await;
-        audit(&node);
+        due.await;
+        due = period();
+        audit(&node).await;
         node.peers.tidy();
         node.outlines.tidy();
     }
@@ -76,7 +81,7 @@ pub(crate) async fn audit_regularly(node: Arc<Node>) {
 
 /// Tells each home what this node holds of its tables, which catches missed frees and the remains
 /// of half-finished puts.
-pub(crate) fn audit(node: &Node) {
+pub(crate) async fn audit(node: &Node) {
     let folder = node.folder.as_ref().filter(|folder| !is_given_up(folder));
     let saved = folder.map(|folder| folder.tables()).unwrap_or_default();
     let is_saved: FxHashSet<_> = saved.iter().copied().collect();
@@ -85,8 +90,13 @@ pub(crate) fn audit(node: &Node) {
     for table in cached.chain(saved) {
         homes.entry(table.home()).or_default().push(table);
     }
-    for (home, tables) in homes {
-        for part in tables.chunks(MAX_LISTED) {
+    for (home, mut tables) in homes {
+        // In the order of its catalog, where the home finds them much sooner.
+        tables.sort_unstable();
+        for (n, part) in tables.chunks(MAX_LISTED).enumerate() {
+            if n > 0 {
+                sleep(AUDIT_PAUSE).await;
+            }
             let (saved, cached) = part.iter().partition(|table| is_saved.contains(table));
             (node.homes.send)(home, ToCatalog::Audit { saved, cached });
         }
