@@ -106,6 +106,9 @@ The removed bank is home to the tables and scopes, and holds as many tables of t
 | 300,000, 90,000, 900,000 | 20 ms | 71 ms | 36 ms |
 | 1 million, 300,000, 3 million | 19 ms | 267 to 314 ms (4 runs) | 41 to 48 ms |
 
+With real processes, one run each: a bank with 300,000 tables, 180,000 scopes and 840,000 tasks retired in 2.7 s, and the first bank's longest turn was 78 ms.
+One with 10 million tasks took 9.6 s and 35 ms. Writing off one like the former took 4 s and 41 ms, with 1.6 million tasks at the first bank.
+
 **So the cut still grows with the books.** We guessed that fresh memory was most of it, and halved the size of a figure. It made no
 difference, and came out again. A cut must see every share at one moment, since shares move between places. A forked child could count
 instead, as for `explain`. Its result would have to go through the log, and a new leader would have to count again at another moment and correct
