@@ -66,5 +66,7 @@ have moved from before the last task to after it: from submit to verdict they be
 - **We retried a failed save for ever.** When the table's home had been written off, that kept the draft and all in it for good. The simulator found it.
 - **A claimed branch took what came back in a return for covered.** But it may lie inside a table that the branch itself had put and lent, and that
   the worker then dropped. One seed in 2,000 freed it under a live reference. The branch now keeps such a table until it is confirmed.
+- **A crashing worker left at once, without the cut that waited.** That cut had the evidence, so a child that crashed with its parent's draft was never
+  blamed, and both ran for ever. It showed only as one seed in 20,000 that never ended, since tasks were running all the while. A worker now leaves with its last cut.
 - **The simulator passed 3,000 seeds at once, which proved little:** its trees seldom sent a new table more than one hop. With relays, 4 seeds failed, through
   [a hole in write-offs](bugs/borrowed-from-a-lost-bank.md).

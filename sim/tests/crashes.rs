@@ -45,3 +45,19 @@ fn kills_and_power_losses_add_nothing_to_two_crashes() {
     }
     assert_eq!(world.settle().done, 1);
 }
+
+/// The cut that blames the child must first wait for the child's table to be saved.
+#[test]
+fn a_crasher_is_convicted_though_its_table_is_not_saved_yet() {
+    for seed in 0..8 {
+        let mut world = World::new(Shape { seed, ..Shape::default() });
+        let crasher = world.task([Step::Crash { times: u32::MAX, misleads: false }]);
+        let spawn = Step::spawn_at(allback_protocol::task::Place::Anywhere, crasher);
+        let root = world.task([Step::Work(std::time::Duration::from_millis(50)), Step::Put, spawn]);
+        world.submit(Mission::new(root));
+        world.run_until(|world| world.report().crashes >= 3);
+        world.run(std::time::Duration::from_secs(3));
+        assert_eq!((world.report().crashes, world.report().convicted), (3, 1), "seed {seed}");
+        world.settle();
+    }
+}

@@ -19,13 +19,15 @@ const PATIENCE: Duration = Duration::from_secs(5);
 pub(crate) struct HeldCut {
     encoded: Bytes,
     flushes: Vec<Ticket>,
+    /// Whether the worker was leaving when it was made. Only such a cut has the evidence of a crash.
+    is_last: bool,
     /// How many tables it waits for, and since when that has been so.
     awaited: (usize, Time),
 }
 
 impl HeldCut {
-    pub fn new(encoded: Bytes, flushes: Vec<Ticket>, now: Time) -> HeldCut {
-        HeldCut { encoded, flushes, awaited: (usize::MAX, now) }
+    pub fn new(encoded: Bytes, flushes: Vec<Ticket>, is_last: bool, now: Time) -> HeldCut {
+        HeldCut { encoded, flushes, is_last, awaited: (usize::MAX, now) }
     }
 
     /// Notes how many tables it still waits for. Time without a `lease` is not held against it.
@@ -54,7 +56,8 @@ impl HeldCut {
     ) -> (Bytes, Vec<Ticket>) {
         let mut cut: Commit = codec::decode(&self.encoded).expect("it was encoded here");
         cut.dropped.retain(|&table| !is_kept(table));
-        let Commit { appetite, shelf, leaving, cleared, blanks, saved, requests, .. } = latest;
+        let Commit { appetite, shelf, cleared, blanks, saved, requests, .. } = latest;
+        let leaving = self.is_last;
         let commit = Commit { appetite, shelf, leaving, cleared, blanks, saved, requests, ..cut };
         (codec::encode(&commit), self.flushes)
     }

@@ -38,7 +38,7 @@ impl Worker {
             return Time::MAX;
         } else if !self.requests.is_empty()
             || tables.wants_any()
-            || self.stage == Stage::Leaving
+            || self.stage == Stage::Leaving && (can_cut || self.is_stuck)
             || self.held_cut.as_ref().is_some_and(HeldCut::is_ready)
             || can_cut && !staging.is_empty()
         {
@@ -92,7 +92,7 @@ impl Worker {
         let Some(cut) = &mut self.held_cut else { return };
         cut.note_progress(self.tasks.tables.count_awaited(), self.uplink.has_lease(now), now);
         if cut.is_stuck(now) {
-            self.is_wary = true;
+            (self.is_stuck, self.is_wary) = (true, true);
             self.leave();
         }
     }
@@ -113,10 +113,12 @@ impl Worker {
             if !cut.must_wait {
                 return (cut.encoded, cut.flushes);
             }
-            self.held_cut = Some(HeldCut::new(cut.encoded, cut.flushes, now));
+            self.held_cut = Some(HeldCut::new(cut.encoded, cut.flushes, commit.leaving, now));
             self.tend_tables(now);
             self.add_requests(&mut commit, &mut room);
         }
+        // Leaving before the cut would lose its work, and with it the blame for a crash.
+        commit.leaving &= self.is_stuck;
         // A commit that says nothing of tasks leaves the bank with the last cut, which is still sound.
         (codec::encode(&commit), Vec::new())
     }

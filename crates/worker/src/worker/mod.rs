@@ -66,6 +66,8 @@ pub struct Worker {
     unsettled: Vec<Asked>,
     held_cut: Option<HeldCut>,
     parking: Parking,
+    /// Whether it has given up waiting for that.
+    is_stuck: bool,
     blanks: Blanks,
     is_wary: bool,
     saves_are_quick: bool,
@@ -191,6 +193,7 @@ impl Worker {
             put_off: Vec::new(),
             unsettled: Vec::new(),
             held_cut: None,
+            is_stuck: false,
             parking: Parking::default(),
             blanks: Blanks::default(),
             is_wary: false,
