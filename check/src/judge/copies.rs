@@ -1,4 +1,4 @@
-//! That a table which `put` has confirmed is on three disks.
+//! That a table which is pinned, or in a result, is on three disks.
 
 use std::collections::{HashMap, HashSet};
 
@@ -10,24 +10,32 @@ const COPIES: usize = 3;
 /// A `put` may have begun this long before its pin, and a fault since then may have taken a copy.
 const PUT_TAKES: Time = 5 * SECOND;
 
-/// Only pins are judged, since most other tables are gone before the census has seen them.
+/// Only those are judged, since most other tables are gone before the census has seen them.
 pub fn judge(history: &History, report: &mut Report) {
     let mut disks: HashMap<&str, HashSet<&str>> = HashMap::new();
     let mut counts: HashMap<&str, Vec<Time>> = HashMap::new();
     let (mut pinned, mut pins) = (HashMap::new(), Vec::new());
+    let mut first_held: HashMap<&str, Time> = HashMap::new();
     for line in history.lines {
         match &line.entry {
             Entry::Appeared { node, file } => _ = disks.entry(file).or_default().insert(node),
             Entry::Memory { node, .. } => counts.entry(node).or_default().push(line.at),
+            Entry::Holds { table, .. } => _ = first_held.entry(table).or_insert(line.at),
             Entry::Pinned { table } => _ = pinned.insert(table, line.at),
             Entry::Unpinning { table } => {
-                pins.extend(pinned.remove(table).map(|from| (table.as_str(), from, line.at)));
+                pins.extend(pinned.remove(table).map(|from| (table.as_str(), from, from, line.at)));
             }
             _ => {}
         }
     }
-    for (table, from, to) in pins {
-        let since = from.saturating_sub(PUT_TAKES);
+    // A task's small put saves nothing by itself, but a result must never refer to such a draft.
+    let results = history.jobs.values().flat_map(|job| {
+        job.result_tables.iter().filter_map(|&table| {
+            Some((table, *first_held.get(table)?, job.readings.first()?.0, job.deleting?))
+        })
+    });
+    for (table, put, from, to) in pins.into_iter().chain(results) {
+        let since = put.saturating_sub(PUT_TAKES);
         let calm = history.timeline.longest_healed(since, to) == to - since;
         // The census looks at a worker's files between any two looks at its memory.
         let looked = counts.values().all(|times| {
