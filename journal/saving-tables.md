@@ -63,6 +63,9 @@ it ends, through `cx.kept`, and another task could commit it. Small tables meet 
 seconds. So there are two calls, and no reference between them. That needs the task to be written differently, so it is a feature and no gain
 of the same program. A plain `put` only lends its slot to another task.
 
+`library` with 63 tables of 10 to 200 MB, 7.0 GB in all, put them in 84.6 s one after another, and in 35.0 s with `--pending-puts 3`: one run each on 30 four-core VMs.
+The task may have run on different machines, whose links differed by a factor of two.
+
 ## Repair without a rate
 
 Each bank used to order 100 MB of repairs a second: 45 s of grace and then ten minutes for a tenth of a fleet that holds 200 GB. Any fixed rate is too slow
@@ -72,3 +75,31 @@ machine is back after longer than that.
 
 With 80 workers on 16 VMs running the customer's job, the two machines of one failure domain were killed. Of 73 tables and 19 GB, 33 lacked a copy,
 and none did 20 s later. The job ran at about 1,600 tasks a second meanwhile, of the 1,630 that its 70 slots allowed.
+
+## Erasure coding won on speed, and is not in the runtime
+
+[`lab/erasure`](../lab/erasure/src/main.rs) keeps a table both ways with the same code for the network, the hashes and the disk, and no TLS. The code is
+Reed-Solomon from `reed-solomon-simd`, four shards and two of parity. Both survive any two lost disks. On 20 four-core VMs:
+
+| | three copies | 4 + 2 |
+|---|---|---|
+| bytes on disks; sent by a put | 3; 2 times the table | 1.5; 1.25 times |
+| save 500 MB, from three machines | 5.5, 5.8, 5.5 s | 1.5, 1.6, 1.7 s |
+| read it | 4.8, 3.3, 4.4 s | 1.3, 1.3, 1.3 s |
+| read it with a disk lost | 4.9, 3.5, 4.3 s | 1.6, 1.7, 2.0 s |
+| make anew what that disk had | 5.8, 2.6, 3.0 s | 1.7, 1.8, 2.2 s |
+| tables of 250 MB a second, each saved and read twice, on all machines at once; twice in turns | 5.4, 5.3 | 9.2, 9.2 |
+
+We expected coding to pay for its space with time, and were wrong. Some of its lead is not the code's: this network limits each pair of machines, and
+shards use five or six pairs where copies use one or two. Copies could be read from three disks at once, too. By bytes alone the last row
+would gain 23%, not 70%. The arithmetic itself hardly shows.
+
+Three copies stay all the same, for now:
+
+- Shards need six failure domains to keep the promise that any two can be lost. The guide's fleet has three zones, and a laptop three workers. So copies
+  would be needed anyway, and for small tables too, and there would be two ways to place, read, audit and repair.
+- A lost machine has a shard of twice as many tables, and each must be read whole, so its repair moves twice the bytes.
+- No worker could read a table from its own disk.
+
+None of these outweighs the figures for tables of this size on a large fleet, and we did not have the time to build and test a second path. It is the
+likeliest way to the 14 tables a second that [we miss](../docs/performance-fleet.md#saving-and-repair). The cheaper first step is to read a table from all its copies at once.
