@@ -147,7 +147,10 @@ impl World {
         if self.shared.checker().is_strict() {
             // Even if no work is left, whoever was paused or restarted must have a turn.
             self.run(ms(500));
+            // P5 is content while tasks run, even if they are the same ones again and again.
+            let deadline = self.now() + Duration::from_secs(600);
             while !self.shared.checker().is_winding_up() {
+                assert!(self.now() < deadline, "tasks still run ten minutes after the last fault");
                 self.run(ms(50));
                 self.shared.checker().check_progress();
             }
