@@ -74,6 +74,45 @@ a level, against 27.3 with loans off. With half the workers and half the work, a
 
 The black-box check found one fault that the simulator had not: a bank that doubts its own books exchanges no tasks with others, but its workers still lent them. The fleet now carries that doubt.
 
+## The rivals, and what loans cost
+
+`chain` on 8 workers and 2 banks, three runs in turns on a busy machine ([the patches](../lab/loans)):
+
+| | ms a hop | logged, of 2,001 |
+|---|---|---|
+| no loans | 4.1 to 4.3 | all |
+| start early | 3.3 to 3.4 | all |
+| **loans** | **0.48 to 0.60** | 245 to 310 |
+
+Loans are not free. On 16 quiet cores, in seconds, three runs each:
+
+| `search` of 0.5 ms tasks | loans | at most 4,000 a second from a worker | at most 1,000 | no loans |
+|---|---|---|---|---|
+| bound by depth: 100,000 tasks, 1,000 deep | **0.91 to 1.12** | 0.90 to 1.26 | 1.39 to 1.40 | 1.61 to 1.73 |
+| bound by cores: 2 million, 600 deep | 2.80 to 3.30 | 2.80 to 2.98 | 2.55 to 2.83 | **2.27 to 2.62** |
+| the same with `--blocking`: 1 million | 4.61 to 5.02 | 4.40 to 5.05 | 4.22 to 5.08 | **3.93 to 4.18** |
+
+A worker lends because slots elsewhere are idle. But where there are more slots than the cores can serve, slots are always idle, and a loan only adds datagrams and
+wake-ups. A slower pace gives up the gain before it removes the cost, so we left it. What is missing is for a worker to tell idle slots from idle cores. We also suspected two scans that
+run in every turn, of the early returns and of the branches. Making them rarer showed no gain, and came out again.
+
+## The main job is now bound by its puts
+
+On 4,000 workers we traced where a level of a chain goes. One step in eight puts a table of 10 to 500 KB. In ms a level, one run each:
+
+| | work | in `put` and `map` | keyed hops of over 40 ms | all other hops | whole job of 40 million |
+|---|---|---|---|---|---|
+| before loans | 10 | | | | 65.2 s |
+| loans | 10.0 | 8.2 | 4.7 | 3.0 | **32.1 s** |
+| loans and [drafts](drafts.md), with a `chain` and a `relay` beside it | 10.4 | 3.9 | 12.2 | 4.2 | 37.1 s |
+
+We had expected drafts to remove the 8.2 ms. They only moved it: most of these tables are too large for a datagram, so the child waited for a commit, which only then began the
+save, and then went through the banks. Now such a child [waits for the save](../crates/worker/src/parking.rs), which begins at once, and is then lent.
+
+That still leaves a save of about 65 ms on the path at each put. To remove it, a task would have to be lent with a reference whose bytes are still on their way to the disks, while its
+putter holds back its return. Counted work would be safe. But if the putter died, a stray could leave in `cx.kept` a reference to bytes that exist nowhere, and a later task could commit it.
+That needs an answer, and a model, first.
+
 ## The start of a job
 
 A quarter of `search` hangs from its root, in bushes about 40 deep. While those fill every slot, the chains stand nearly still: on 4,000 workers they were at depth 67 after 15 s, and then
