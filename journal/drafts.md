@@ -70,3 +70,6 @@ have moved from before the last task to after it: from submit to verdict they be
   blamed, and both ran for ever. It showed only as one seed in 20,000 that never ended, since tasks were running all the while. A worker now leaves with its last cut.
 - **The simulator passed 3,000 seeds at once, which proved little:** its trees seldom sent a new table more than one hop. With relays, 4 seeds failed, through
   [a hole in write-offs](bugs/borrowed-from-a-lost-bank.md).
+- **A branch took its own table for a borrowed one,** once that had come back to it inside a returned draft. When a cancel dropped the branch, it did not hold the
+  table back, and it was freed under a stray. One seed in 24,000 found it.
+- **A crashed process that waited for a save kept its lease.** Its 3 s of patience and the lease of 2.5 s together broke P5, in one seed of 24,000. The patience is now 1.5 s.

@@ -15,7 +15,7 @@ fence, which a power loss causes too, so it cannot blame anyone. And the culprit
 These were reasoned, and only the last was built.
 
 Its cost is that it leans on a broken process. Memory may be damaged, but it may have been so at any earlier commit too, and no
-run that ends after the crash is counted. The crashing thread may hold a lock that the driver needs. Then the process dies after 3 s
+run that ends after the crash is counted. The crashing thread may hold a lock that the driver needs. Then the process dies after 1.5 s
 with nobody blamed, and the next crash gets another chance. One such case would have come every time: a deep recursion that calls
 `is_cancelled` at each level overflows inside that call, with the books locked. So the stack is probed before the lock is taken.
 

@@ -163,8 +163,12 @@ impl Tasks {
                 self.abandon(at);
             }
             // What it lent may be running still. Its cover's loss will see to the borrowed tables.
-            let own = self.not_borrowed(no, &self.branches[no].named);
-            self.changes.hold_back(own.iter().filter(|it| it.is_backed()).map(Handle::table));
+            // Not to all that it has reached, though: its own may have come back in a return.
+            let Branch { named, borrowed, .. } = &self.branches[no];
+            let mut own = self.tables.drafts.closure(named);
+            own.retain(|it| it.is_backed() && borrowed.iter().all(|b| b.table() != it.table()));
+            self.changes.hold_back(own.iter().map(Handle::table));
+            drop(own);
             let mut branch = self.branches.remove(no);
             branch.named.clear();
             flushes.extend(branch.staging.drain(..).filter_map(|staging| match staging.then {
@@ -294,6 +298,7 @@ impl Tasks {
 #[cfg(test)]
 mod tests {
     use allback_protocol::kind::TaskTypes;
+    use allback_protocol::loan::SentDraft;
     use allback_protocol::task::{Kind, Label, Place};
     use allback_protocol::{BankId, JobId};
 
@@ -341,6 +346,21 @@ mod tests {
         let branch = claimed_branch(&mut tasks);
         get_inner_back(&mut tasks, Some(branch));
         assert!(!tasks.tables.can_drop());
+    }
+
+    #[test]
+    fn a_branch_that_is_dropped_holds_back_its_own_table_that_came_back_in_a_draft() {
+        let mut tasks = Tasks::new(0, TaskTypes::default());
+        let branch = claimed_branch(&mut tasks);
+        let (lent, child) = (call([tasks.tables.keep(INNER)]), call([]));
+        let at = tasks.bear(lent, State::Lent(LOAN), Some(branch));
+        let child = Spawn { tables: [OUTER].into_iter().collect(), ..child.spawn() };
+        let mut back = Return::refusing(LOAN, 3, child);
+        let references = vec![(INNER, Default::default())];
+        back.drafts.push(SentDraft { table: OUTER, bytes: Default::default(), references });
+        tasks.take_return(at, back, NOW);
+        tasks.drop_branches(vec![branch]);
+        assert_eq!(tasks.changes.held_back, [INNER]);
     }
 
     #[test]

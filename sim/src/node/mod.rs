@@ -33,7 +33,7 @@ use crate::network::{Network, Port, address};
 use crate::program::{OUTDATED, kind_of};
 use crate::shared::Shared;
 
-const CRASH_PATIENCE: Duration = Duration::from_secs(3);
+const CRASH_PATIENCE: Duration = Duration::from_millis(1500);
 
 /// What a machine's process is for.
 #[derive(Clone)]

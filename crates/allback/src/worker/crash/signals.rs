@@ -18,8 +18,9 @@ use libc::{c_int, c_void, siginfo_t};
 use crate::node::Identity;
 use crate::worker::burst::BurstLock;
 
-/// How long a crashed process stays to tell its bank. By then its lease has run out anyway.
-pub(super) const PATIENCE: Duration = Duration::from_secs(3);
+/// How long a crashed process stays to tell its bank.
+/// It keeps its lease meanwhile, so this and a lease together must stay within P5's 5 s.
+pub(super) const PATIENCE: Duration = Duration::from_millis(1500);
 /// A stack overflow nests two handlers, which is too much for the stack that Rust gives them.
 const HANDLER_STACK_BYTES: usize = 128 << 10;
 
