@@ -136,3 +136,33 @@ those of five machines of the first.
 - *The outage of 165 s stays unexplained.* The script did run on that machine, since its worker and its census started, but the replica wrote
   nothing. If one start in 70 hung, 130 would still all come up one time in seven. The new script tells the two causes apart: it starts
   every program unconditionally, and records any that does not listen within 10 s.
+
+## The fourth round
+
+The promises were listed again by someone who had not read the code, and the check was extended to loans, shapes, crashing tasks, the cache, the removal of
+banks, restarts, copied folders and restores. Commit a184a50 passed all 83 scenarios with seed 6101. The figures are in `docs/faults.md`.
+
+**Tasks that are not deterministic need no new rule.** Each run divides its range of task numbers anew, and each result names its parent's run. Two lines that
+both count then show as a number twice, a number missing, or a child of a run that did not count. Only a flush must agree between runs, so it is always one leaf, and
+names the flusher's parent.
+
+**A stray seldom holds the last reference.** Its rerun holds the same tables, and usually for longer. So the rig tells the tasks when a fault has struck. One that is
+running then holds its tables for 9 s, and its rerun, which began later, does not. With victims drawn at random, that caught 5 tasks in 18 faults. The rig now aims at the owner
+of a loan that has just begun. Two planted bugs that free under a stray are each caught by one scenario of two, so this is still a matter of chance.
+
+**Delay without `netem`.** Not every kernel has it. The bridge drops all datagrams, and a thread that overhears them delivers them late, twice, damaged or never.
+
+Old scenarios kept their jobs, faults and seeds. Three rules became stricter for them: a reference in `cx.kept` now keeps its table, a table in a result needs three copies, and a
+prover's SIGKILL no longer counts among the three errors that may fail a job. Two things are newly excused: `CacheDamaged`, as a stopped run, and what a write-off or a task's planned crash
+explains, which no old scenario has.
+
+### What failed on the way
+
+- **Loans crossed the border of a bank in doubt,** which broke the rule that such a bank trades nothing. We first took the rule to be out of date, since a loan moves no credit, and replaced it with one
+  that followed only the tasks that are never lent (a0138fd). But the documents had meanwhile come to promise that nothing is lent there either, so the next commit put the old rule back. It then failed in 4 of 9
+  faults, always in the first 0.26 s, and once more in `loans-disks`. The system was changed (9d04040), and the rule held in the next 18.
+- **P5, on starved cores.** With up to ten scenarios on 8 cores, at load averages of up to 263, `nesting-processes`, `three-banks` and `loans-storms` (seed 5002) had waits of 5.3 to 10.7 s. The rig gave up on
+  towers there and in `quick-nesting` (seed 5003). One was reading its 146 levels at a second each. No limit was changed, and the cause was not shown beyond that.
+- A paused client died of SIGHUP as the shell that had started the check exited, as in the second round. Start it with `setsid`.
+
+A `flush` or `map` often blocks for 4.0 s after a fault. No job waited for it, so we take it for a stray's, but did not confirm that.
