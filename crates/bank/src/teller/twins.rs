@@ -12,9 +12,9 @@ use allback_protocol::message::Profile;
 use allback_protocol::tables::{Disk, DiskId};
 use allback_protocol::wait::Need;
 
-use super::Desk;
 use super::lead::Lead;
 use super::workers::ABSENCE;
+use super::{Desk, TICK};
 use crate::command::Command;
 
 /// A twin that was turned away calls again long before this, unless it has been stopped.
@@ -67,6 +67,8 @@ impl Twins {
                 return Ruling::Admit;
             }
             let (since, looked_at) = self.held.entry(link).or_insert((now, now));
+            // While the leader stands still, the holder's silence is not counted either.
+            *since += now.saturating_sub(*looked_at + 2 * TICK);
             *looked_at = now;
             if now < *since + holder.patience {
                 return Ruling::Hold;
