@@ -83,7 +83,8 @@ impl Checker {
         self.busy_for(job, Duration::ZERO);
     }
 
-    pub fn crashed(&mut self, job: JobId, task: TaskNo) {
+    pub fn crashed(&mut self, worker: Option<WorkerId>, job: JobId, task: TaskNo) {
+        self.crashed.extend(worker.map(|worker| (worker, self.clock.now())));
         self.clock.trace(format_args!("task {task} of job {job} crashes its worker"));
         self.report.crashes += 1;
         *self.job(job).crashes.entry(task).or_default() += 1;

@@ -51,6 +51,8 @@ pub(crate) struct Checker {
     /// The job that each first task was last submitted as.
     submitted: FxHashMap<TaskNo, JobId>,
     retired: FxHashSet<WorkerId>,
+    /// The identities whose process a task has crashed, and when.
+    crashed: FxHashMap<WorkerId, Time>,
     holds: FxHashMap<TableId, Vec<Weak<Option<WorkerId>>>>,
     freed: FxHashSet<TableId>,
     contents: Contents,
@@ -87,6 +89,7 @@ impl Checker {
             jobs: FxHashMap::default(),
             submitted: FxHashMap::default(),
             retired: FxHashSet::default(),
+            crashed: FxHashMap::default(),
             holds: FxHashMap::default(),
             freed: FxHashSet::default(),
             contents: Contents::default(),
@@ -208,8 +211,11 @@ impl Checker {
         if reason.contains("crashed") {
             return assert!(self.report.crashes > 0, "P4: {worker} made up a crash");
         }
-        assert!(self.report.faults > 0, "P4: {worker} was fenced though nothing was wrong");
-        let calm = self.since(Time::ZERO);
+        // A task has crashed its process, which could not tell the bank in time.
+        let crashed_at = self.crashed.get(&worker).filter(|_| reason.contains("restarted"));
+        let was_wrong = self.report.faults > 0 || crashed_at.is_some();
+        assert!(was_wrong, "P4: {worker} was fenced though nothing was wrong");
+        let calm = self.since(crashed_at.copied().unwrap_or(Time::ZERO));
         assert!(calm <= 2 * VERDICT_LIMIT, "P5: {worker} was fenced after {calm:?} of calm");
     }
 

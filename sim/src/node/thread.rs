@@ -179,7 +179,7 @@ impl Identity {
                 Step::Crash { times, misleads }
                     if self.shared.checker().stumbled(job, task) <= times =>
                 {
-                    self.shared.checker().crashed(job, task);
+                    self.shared.checker().crashed(worker, job, task);
                     self.crash(slot, misleads);
                     return std::future::pending().await;
                 }
