@@ -105,9 +105,12 @@ On 4,000 workers we traced where a level of a chain goes. One step in eight puts
 | before loans | 10 | | | | 65.2 s |
 | loans | 10.0 | 8.2 | 4.7 | 3.0 | **32.1 s** |
 | loans and [drafts](drafts.md), with a `chain` and a `relay` beside it | 10.4 | 3.9 | 12.2 | 4.2 | 37.1 s |
+| the same with parking, alone, on other VMs | 10.4 | 6.0 | 7.5 | 4.1 | 35.3 s |
 
 We had expected drafts to remove the 8.2 ms. They only moved it: most of these tables are too large for a datagram, so the child waited for a commit, which only then began the
-save, and then went through the banks. Now such a child [waits for the save](../crates/worker/src/parking.rs), which begins at once, and is then lent.
+save, and then went through the banks. Now such a child [waits for the save](../crates/worker/src/parking.rs), which begins at once, and is then lent. The slow hops shrank, but these are single runs on
+different machines, so **that parking gains is not proven,** and the job is still no faster than without drafts. The last run also took back 15,260 loans without any fault, where the two
+before took back 9 and 43. We do not know why.
 
 That still leaves a save of about 65 ms on the path at each put. To remove it, a task would have to be lent with a reference whose bytes are still on their way to the disks, while its
 putter holds back its return. Counted work would be safe. But if the putter died, a stray could leave in `cx.kept` a reference to bytes that exist nowhere, and a later task could commit it.
