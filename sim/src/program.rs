@@ -4,11 +4,13 @@ use std::iter::successors;
 use std::rc::Rc;
 use std::time::Duration;
 
+use allback_protocol::goal::GoalKey;
 use allback_protocol::link::Time;
 use allback_protocol::task::{Kind, Members, Place};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-/// Names a task of the program. It is the task's payload, and may be spawned by one parent only.
+/// Names a task of the program. It is the task's payload, and may be spawned by one parent only,
+/// unless it is a goal.
 pub type TaskNo = u32;
 
 /// One thing that a task does. It holds a list of tables, at first those that it was given.
@@ -113,6 +115,11 @@ impl Step {
         Step::spawn_at(Place::After(Members(members)), then)
     }
 
+    /// A goal, whose key is its number. Any task may spawn it, and any number of times.
+    pub fn goal(child: TaskNo) -> Step {
+        Step::spawn_at(Place::Once(GoalKey::of(&child.to_le_bytes())), child)
+    }
+
     /// Like [`Step::spawn`], in a certain place.
     pub fn spawn_at(place: Place, child: TaskNo) -> Step {
         Step::Spawn { child, place, priority: 0, tables: 1, padding: 0 }
@@ -154,6 +161,9 @@ impl Program {
         let mut open = Vec::new();
         for (at, (child, place)) in (0..).zip(children(&steps)) {
             open.retain(|&(_, last)| at <= last);
+            if let Place::Once(_) = place {
+                continue;
+            }
             let scope = open.last().map(|&(then, _)| then);
             self.births.insert(child, (parent, scope));
             scope.iter().for_each(|&then| self.members.entry(then).or_default().push(child));
@@ -166,16 +176,23 @@ impl Program {
         parent
     }
 
+    /// The number that the next task will have.
+    pub fn next(&self) -> TaskNo {
+        self.tasks.len() as TaskNo
+    }
+
     pub fn steps(&self, task: TaskNo) -> Option<Rc<[Step]>> {
         self.tasks.get(task as usize).cloned()
     }
 
-    /// `root` and all of its descendants.
+    /// `root` and all of its descendants, each once.
     pub fn tree(&self, root: TaskNo) -> Vec<TaskNo> {
-        let (mut tree, mut visited) = (vec![root], 0);
+        let (mut tree, mut visited, mut goals) = (vec![root], 0, FxHashSet::default());
         while let Some(&task) = tree.get(visited) {
             visited += 1;
-            tree.extend(children(&self.tasks[task as usize]).map(|(child, _)| child));
+            let children = children(&self.tasks[task as usize])
+                .filter(|&(child, place)| !matches!(place, Place::Once(_)) || goals.insert(child));
+            tree.extend(children.map(|(child, _)| child));
         }
         tree
     }

@@ -53,6 +53,12 @@ pub(crate) fn draw(world: &mut World, rng: &mut Rng, span: Duration, is_heavy: b
         let at = span.mul_f64(crashes.f64());
         world.submit(Mission { at, cancels_after, ..Mission::new(root) });
     }
+    for _ in 0..pick(&mut crashes, &[0, 0, 1, 3]) {
+        let root = Style::draw(&mut crashes, span).graph(world, &mut crashes);
+        let cancels_after = one_in(&mut crashes, 7).then(|| ms(crashes.u64(..100)));
+        let (at, rounds) = (span.mul_f64(crashes.f64()), crashes.u32(1..=2));
+        world.submit(Mission { at, cancels_after, rounds, ..Mission::new(root) });
+    }
 }
 
 /// How the tasks of one job behave. Each `*_rarity` is "one in so many".
@@ -103,6 +109,37 @@ impl Style {
             cancel_rarity: pick(rng, &[4, 20, NEVER]),
             contents_rarity: pick(rng, &[2, 6, NEVER, NEVER]),
         }
+    }
+
+    /// Goals that spawn each other, in cycles too: themselves, or by way of a child, a flush or a scope.
+    fn graph(&self, world: &mut World, rng: &mut Rng) -> TaskNo {
+        // A goal's task comes after its helpers, so that its number is known beforehand.
+        const TASKS_PER_GOAL: u32 = 3;
+        let (first, goals) = (world.next_task(), pick(rng, &[2, 10, 60]));
+        let any = |rng: &mut Rng| Step::goal(first + TASKS_PER_GOAL * rng.u32(1..=goals) - 1);
+        for _ in 0..goals {
+            let work = Step::Work(self.work.mul_f64(rng.f64()));
+            let helper = world.task([work, any(rng)]);
+            let cancels = one_in(rng, self.cancel_rarity).then_some(Step::Cancel);
+            // It is alone in its scope, but for a goal, so the cancel leaves no task in doubt.
+            let member = world.task([any(rng)].into_iter().chain(cancels).collect::<Vec<_>>());
+            let mut steps = vec![work];
+            steps.extend(one_in(rng, self.table_rarity).then_some(Step::Put));
+            steps.extend(one_in(rng, self.table_rarity).then_some(Step::Map));
+            steps.extend((0..rng.usize(1..=3)).map(|_| any(rng)));
+            steps.extend(one_in(rng, self.flush_rarity).then_some(Step::Flush));
+            if one_in(rng, self.scope_rarity) {
+                steps.extend([Step::scope(helper, 2), any(rng), self.spawn(rng, member, 0)]);
+            } else if rng.bool() {
+                steps.push(self.spawn(rng, helper, 0));
+            }
+            let emit = Step::Emit { tables: rng.usize(..2), padding: 0 };
+            steps.extend(one_in(rng, self.result_rarity).then_some(emit));
+            let error = pick(rng, &[Step::Err(1), Step::Err(2), Step::GiveUp]);
+            steps.extend(one_in(rng, self.error_rarity).then_some(error));
+            world.task(steps);
+        }
+        world.task([any(rng), any(rng)])
     }
 
     /// A tree of exactly `tasks` tasks.

@@ -107,6 +107,11 @@ impl World {
         self.shared.checker().program.add(steps.into_iter().collect())
     }
 
+    /// The number that the next task will have, by which earlier ones can spawn it as a goal.
+    pub fn next_task(&self) -> TaskNo {
+        self.shared.checker().program.next()
+    }
+
     /// Gives the next client a mission.
     pub fn submit(&mut self, mission: Mission) {
         self.shared.checker().expect_rounds(mission.rounds, mission.at.max(self.now()));

@@ -2,7 +2,7 @@
 
 use allback_catalog::Change;
 use allback_protocol::kind::TaskTypes;
-use allback_protocol::limits::{MAX_JOB_RESULTS_BYTES, MAX_JOBS_BYTES};
+use allback_protocol::limits::{MAX_JOB_RESULTS_BYTES, MAX_JOBS_BYTES, MAX_MARKS};
 use allback_protocol::membership::Membership;
 use allback_protocol::message::{BankInfo, Lane, PerLane, Profile};
 use allback_protocol::shelf::Pass;
@@ -20,6 +20,8 @@ pub struct Rules {
     pub job_results_bytes: usize,
     /// The same for all jobs together.
     pub jobs_bytes: usize,
+    /// The same for the marks of goals.
+    pub marks: u64,
     /// About how many tasks one entry drops, or results it sends home, of those left by earlier ones.
     pub work_per_entry: u32,
 }
@@ -31,6 +33,7 @@ impl Default for Rules {
             max_attempts: 3,
             job_results_bytes: MAX_JOB_RESULTS_BYTES,
             jobs_bytes: MAX_JOBS_BYTES,
+            marks: MAX_MARKS,
             work_per_entry: 32_000,
         }
     }

@@ -8,6 +8,7 @@ pub mod crash;
 pub mod dialer;
 pub mod explain;
 pub mod fleet;
+pub mod goal;
 mod ids;
 pub mod kind;
 pub mod limits;

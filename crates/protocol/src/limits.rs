@@ -39,6 +39,9 @@ pub const MAX_RUNNING_JOBS: usize = 10_000;
 pub const MAX_PINS: usize = 100_000;
 /// A worker or client that keeps references to so many tables can ask for no more.
 pub const MAX_KEPT_TABLES: usize = 1_000_000;
+/// The most goals that one bank may have accepted for the jobs that have no verdict. Each takes about
+/// 18 bytes of every replica's disk.
+pub const MAX_MARKS: u64 = 4_000_000_000;
 /// The most blanks that one request opens.
 pub const MAX_BLANKS: u32 = 256;
 
@@ -87,6 +90,8 @@ pub enum Limit {
     Pins,
     /// See [`MAX_KEPT_TABLES`].
     KeptTables,
+    /// See [`MAX_MARKS`].
+    Goals,
 }
 
 impl Limit {
@@ -129,6 +134,11 @@ impl Limit {
                 Count(MAX_KEPT_TABLES),
                 "tables that one worker or client keeps",
                 "drop references, or put them inside a table",
+            ),
+            Limit::Goals => (
+                Count(MAX_MARKS as usize),
+                "goals of running jobs at one bank",
+                "add banks before the job starts, or run fewer jobs at once",
             ),
         }
     }
@@ -185,7 +195,7 @@ mod tests {
         use Limit::*;
         let page = include_str!("../../../docs/limits.md");
         let of_tasks = [Children, Flushes, OpenScopes, Counters, ScopeResults, JobResults];
-        for limit in of_tasks.into_iter().chain([AllJobs, RunningJobs, Pins, KeptTables]) {
+        for limit in of_tasks.into_iter().chain([AllJobs, RunningJobs, Pins, KeptTables, Goals]) {
             let (amount, what, _) = limit.words();
             assert!(page.contains(&format!("**{amount}** {what}")), "{limit}");
         }

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 pub use crate::counters::{Counter, Counters};
+use crate::goal::GoalKey;
 pub use crate::kind::Kind;
 use crate::{AccountId, JobId, ScopeId, TableId, WorkerId};
 
@@ -54,6 +55,9 @@ pub enum Place {
     /// A reader, on a worker that shares the cache of the one that had it.
     #[doc(hidden)]
     Beside(WorkerId),
+    /// The task is a goal. It goes to the bank that owns its key, and runs only if it is the first.
+    #[doc(hidden)]
+    Once(GoalKey),
 }
 
 /// Fetching a table of this size takes longer than a keyed task is otherwise made to wait.

@@ -139,3 +139,8 @@ pub(crate) fn ids(handles: &[Handle]) -> TableIds {
 pub(crate) fn encoded_bytes(payload: &[u8], tables: usize) -> usize {
     32 + payload.len() + 10 * tables
 }
+
+#[test]
+fn a_call_is_moved_without_memcpy() {
+    assert!(size_of::<Call>() <= 128, "{} bytes", size_of::<Call>());
+}

@@ -140,9 +140,9 @@ impl Identity {
                 Step::Spawn { child, place, priority, tables: count, padding } => {
                     let (kind, depth) = (kind_of(child), label.depth.saturating_add(1));
                     let label = Label { kind, depth, priority, ..label };
-                    // A flushed child counts whichever run of its parent does.
+                    // A flushed child counts whichever run of its parent does, and a goal whichever parent.
                     let is_flushed = flushes_until.is_some_and(|last| at < last);
-                    let payload = if padding > 0 || is_flushed {
+                    let payload = if padding > 0 || is_flushed || matches!(place, Place::Once(_)) {
                         padded(&child, padding)
                     } else {
                         let coin = self.shared.rng().u8(..);

@@ -5,6 +5,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Instant;
 
+use allback_protocol::goal::GoalKey;
 use allback_protocol::limits::{Limit, MAX_CHILDREN_BYTES, MAX_TABLE_BYTES};
 use allback_protocol::task::{Counter, Kind, LARGE_TABLE_BYTES, Label, Place};
 use allback_protocol::{BankId, JobId, WorkerId};
@@ -87,6 +88,34 @@ impl Context {
             (child.place, child.label.priority) = (place, priority);
         }
         Ok(())
+    }
+
+    /// Adds a child as a **goal**: of all the tasks that this job spawns under `key`, exactly one
+    /// counts, whatever fails. The others are dropped, and nobody is told which.
+    ///
+    /// So the key must hold all that the outcome depends on, such as a remaining budget. A goal belongs
+    /// to the job and not to this task's [scope](Context::scope), which neither waits for it nor
+    /// cancels it, nor gets its results.
+    ///
+    /// ```no_run
+    /// # use allback::{Context, Task, TaskError};
+    /// #[derive(serde::Serialize, serde::Deserialize)]
+    /// struct Visit(u64);
+    ///
+    /// impl Task for Visit {
+    ///     const NAME: &'static str = "visit";
+    ///
+    ///     fn run(self, cx: &mut Context) -> Result<(), TaskError> {
+    ///         cx.add("reached", 1);
+    ///         for next in [self.0 * 2 % 1009, self.0 * 3 % 1009] {
+    ///             cx.spawn_once(next.to_le_bytes(), &Visit(next))?;
+    ///         }
+    ///         Ok(())
+    ///     }
+    /// }
+    /// ```
+    pub fn spawn_once<T: Task>(&mut self, key: impl AsRef<[u8]>, task: &T) -> Result<(), Error> {
+        self.spawn_at(Place::Once(GoalKey::of(key.as_ref())), task)
     }
 
     /// Starts the children spawned so far, and waits until the cluster has accepted them.
@@ -258,7 +287,8 @@ impl Context {
     ///
     /// **It is a cache, and no part of what counts exactly once.** A run that fails leaves its changes
     /// here, and the next run sees them. So never skip work because it is marked here as seen: the mark
-    /// may be from a run that did not count, or from this very task's last attempt.
+    /// may be from a run that did not count, or from this very task's last attempt. The safe way
+    /// is [`spawn_once`](Context::spawn_once).
     ///
     /// Table references belong here and not in a `static`: this starts afresh when the worker is
     /// fenced, which is when they become void.

@@ -119,6 +119,7 @@ impl Bank {
     pub(super) fn has_arrears(&self) -> bool {
         !self.backlog.is_empty()
             || self.arrears.len() > 0
+            || self.can_sift_goals()
             || self.matching.has_displaced()
             || self.channels.has_parked(&self.directory)
             || !self.unswept.is_empty()

@@ -75,6 +75,7 @@ impl Bank {
             ("arrears", self.arrears.len() + usize::from(!self.unswept.is_empty())),
             ("bytes of the frontier", self.frontier_bytes()),
             ("scopes", self.scopes.remembered()),
+            ("goals", self.goals.remembered()),
             ("contents of tables", self.contents.len()),
             ("errands", identities().map(|identity| identity.errands.len()).sum()),
             ("items for other banks", self.in_transit(|_, _| 0).count()),
@@ -164,6 +165,7 @@ impl Bank {
         for tasks in self.matching.queues().chain([&self.surplus]) {
             tasks.loose().for_each(|task| all(&mut task.shares(), Spot::Queued, task.since));
         }
+        self.goals.waiting().for_each(|task| all(&mut task.shares(), Spot::Queued, task.since));
         self.arrears.visit_shares(|share| all(&mut once(share), Spot::Queued, unknown));
         all(&mut self.opening.shares(), Spot::Queued, unknown);
         for (&id, scope) in &self.scopes.open {

@@ -6,11 +6,12 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use allback_credit::{Credit, Return, Share};
+use allback_protocol::goal::GoalKey;
 use allback_protocol::limits::MAX_BATCH_BYTES;
 use allback_protocol::loan::Claim;
 use allback_protocol::message::{Lane, PerLane, Prefix};
 use allback_protocol::task::Place;
-use allback_protocol::{AccountId, BankId, codec};
+use allback_protocol::{AccountId, BankId, JobId, codec};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -30,6 +31,12 @@ pub(super) enum Item {
     Task(Place, Task),
     /// A task that a worker of the receiver has borrowed, and asked to keep.
     Claimed(Claim, Task),
+    /// For the owner of its key, or for the first bank, which knows who that is.
+    Goal(GoalKey, Task),
+    /// From the first bank: the banks among which the job's keys are divided.
+    Owners(JobId, Vec<BankId>),
+    /// From the first bank: a job that had goals is over.
+    ForgetGoals(JobId),
     Parcel(Box<Parcel>),
     Return(Return),
     /// The job or scope is ending early: drop its tasks.
@@ -46,7 +53,7 @@ pub(super) enum Item {
 impl Item {
     pub fn credit_held(&self) -> Vec<Credit> {
         match self {
-            Item::Task(_, task) | Item::Claimed(_, task) => {
+            Item::Task(_, task) | Item::Claimed(_, task) | Item::Goal(_, task) => {
                 task.shares().map(Share::credit).collect()
             }
             Item::Parcel(parcel) => parcel.shares().map(Share::credit).collect(),
@@ -54,6 +61,7 @@ impl Item {
             Item::Return(sum) => vec![sum.credit()],
             Item::Notice(notice) => notice.credit_held(),
             Item::HeldBack(share) => vec![share.credit()],
+            Item::Owners(..) | Item::ForgetGoals(_) => Vec::new(),
             Item::Cancel(_) | Item::Forget(_) | Item::Epochs(_) => Vec::new(),
         }
     }
@@ -89,6 +97,8 @@ pub(crate) struct Outbox {
     pub trimmed: Prefix,
     /// Each with the prefix that it ends.
     batches: VecDeque<(Prefix, ByteBuf)>,
+    /// Their size.
+    sealed_bytes: usize,
     unsealed: ByteBuf,
 }
 
@@ -147,6 +157,11 @@ impl Channels {
 
     pub(super) fn trim(&mut self, bank: BankId, batches: PerLane<u64>) {
         self.by_bank.entry(bank).and_modify(|channel| channel.trim(batches));
+    }
+
+    /// The size of the tasks and results that `bank` is not known to have replicated.
+    pub(super) fn untaken_bytes(&self, bank: BankId) -> usize {
+        self.by_bank.get(&bank).map_or(0, |it| it.outboxes[Lane::Work as usize].sealed_bytes)
     }
 
     /// The batches from `bank` that have been applied.
@@ -208,7 +223,8 @@ impl Channel {
         }
         for (outbox, replicated) in self.outboxes.iter_mut().zip(batches) {
             let is_replicated = |(prefix, _): &mut (Prefix, _)| prefix.batches <= replicated;
-            while let Some((prefix, _)) = outbox.batches.pop_front_if(is_replicated) {
+            while let Some((prefix, batch)) = outbox.batches.pop_front_if(is_replicated) {
+                outbox.sealed_bytes -= batch.len();
                 outbox.trimmed = prefix;
             }
         }
@@ -251,13 +267,17 @@ impl Outbox {
             let sealed = self.batches.back().map_or(self.trimmed, |(prefix, _)| *prefix);
             let batch = std::mem::take(&mut self.unsealed);
             debug_assert!(batch.len() <= MAX_BATCH_BYTES, "a batch of {} bytes", batch.len());
+            self.sealed_bytes += batch.len();
             self.batches.push_back((extend(sealed, &batch), batch));
         }
     }
 
     fn take_oldest(&mut self) -> Option<ByteBuf> {
         match self.batches.pop_front() {
-            Some((_, batch)) => Some(batch),
+            Some((_, batch)) => {
+                self.sealed_bytes -= batch.len();
+                Some(batch)
+            }
             None => Some(std::mem::take(&mut self.unsealed)).filter(|batch| !batch.is_empty()),
         }
     }

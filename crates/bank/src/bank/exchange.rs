@@ -15,7 +15,7 @@ impl Bank {
             || lane == Lane::Credit && (self.ledger.has_returns() || !self.parcels.is_empty())
     }
 
-    /// A bank that is new must also hear what is being cancelled, and the epoch.
+    /// A bank that is new must also hear what is being cancelled, who owns goals, and the epoch.
     pub(super) fn learn(&mut self, info: BankInfo) {
         let bank = info.id;
         let is_new = self.directory.get(bank).is_none();
@@ -26,6 +26,9 @@ impl Bank {
             let is_home = |job: &&AccountId| self.directory.heir(job.home()) == self.id;
             for &job in self.cancelled.iter().filter(is_home) {
                 self.channels.with(bank).push(Lane::Credit, &Item::Cancel(job));
+            }
+            for owners in self.goals.news().filter(|_| self.id == BankId::FIRST) {
+                self.channels.with(bank).push(Lane::Credit, &owners);
             }
             if let Some(news) = self.epochs.news(&self.directory) {
                 self.channels.with(bank).push(Lane::Credit, &Item::Epochs(news));
@@ -69,6 +72,9 @@ impl Bank {
         match item {
             Item::Task(place, task) => self.place_here(place, task),
             Item::Claimed(claim, task) => self.pass_claimed(claim, task),
+            Item::Goal(key, task) => self.receive_goal(key, task),
+            Item::Owners(job, owners) => self.goals.learn_owners(job, owners),
+            Item::ForgetGoals(job) => self.forget_goals(job),
             Item::Epochs(news) => self.epochs.handle_news(from, news),
             Item::HeldBack(share) => self.epochs.hold_back_for_another([share]),
             Item::Parcel(parcel) => self.send_home(*parcel),

@@ -60,7 +60,8 @@ impl Bank {
 
     fn counted_footprints(&self) -> impl Iterator<Item = &Footprints> {
         let held = self.identities.live.values().map(|identity| &identity.footprints);
-        held.chain(self.queues().map(Surplus::footprints)).chain([self.scopes.footprints()])
+        held.chain(self.queues().map(Surplus::footprints))
+            .chain([self.scopes.footprints(), self.goals.footprints()])
     }
 
     fn queues(&self) -> impl Iterator<Item = &Surplus> {
@@ -81,6 +82,9 @@ impl Bank {
         let waiting = self.queues_mut().find_map(|tasks| tasks.pop_next_of(job));
         if let Some(task) = waiting {
             return Some(self.abandon(task));
+        }
+        if let Some(share) = self.goals.share_of(job) {
+            return Some(self.ledger.split(share));
         }
         let mut holders = self.identities.live.values_mut();
         let holder = holders.find(|it| it.footprints.iter().any(|(held, _)| held == job));

@@ -20,6 +20,7 @@ mod explain;
 mod fence;
 mod footprints;
 mod frontier;
+mod goals;
 mod homeward;
 pub(crate) mod identities;
 mod jobs;
@@ -56,6 +57,7 @@ use self::contents::Contents;
 use self::directory::Directory;
 use self::epochs::Epochs;
 use self::events::Events;
+use self::goals::Goals;
 use self::identities::Identities;
 use self::jobs::Jobs;
 use self::matching::Matching;
@@ -102,6 +104,7 @@ pub struct Bank {
 
     pub(crate) jobs: Jobs,
     scopes: Scopes,
+    goals: Goals,
     pub(crate) catalog: Catalog,
     /// Of those tables that hold more than bytes.
     contents: BTreeMap<TableId, Contents>,
@@ -158,6 +161,7 @@ impl Bank {
             parcels: BTreeMap::new(),
             jobs: Jobs::default(),
             scopes: Scopes::default(),
+            goals: Goals::default(),
             catalog: Catalog::default(),
             contents: BTreeMap::new(),
             pins: BTreeMap::new(),
@@ -226,6 +230,7 @@ impl Bank {
         self.rematch();
         self.place_displaced();
         self.place_backlog();
+        self.sift_goals();
         self.do_chores();
         self.settle(&mut effects);
         self.retire_self();
@@ -286,6 +291,7 @@ impl Bank {
             self.queue_continuation(account);
         } else {
             self.announce_verdict(account);
+            self.close_goals(account);
             self.close_for_removal(account);
         }
         self.forget(account);

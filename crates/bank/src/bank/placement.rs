@@ -24,6 +24,7 @@ impl Bank {
     /// Sends a new task to the bank that its key maps to.
     pub(super) fn place(&mut self, place: Place, task: Task) {
         let bank = match place {
+            Place::Once(key) => return self.place_goal(key, task),
             Place::Anywhere | Place::After(_) => None,
             Place::Key(key) | Place::Reader(key) => self.bank_for(key, false),
             Place::Away(key) => self.bank_for(key, true),
@@ -48,7 +49,7 @@ impl Bank {
             Place::Anywhere if task.is_suspect() => {
                 emptiest(&self.identities, &task).map(|(worker, _)| worker)
             }
-            Place::Anywhere | Place::After(_) => None,
+            Place::Anywhere | Place::After(_) | Place::Once(_) => None,
             Place::Key(key) => self.worker_for(key, None, &task),
             Place::Away(key) => self.worker_for(key, Some(task.born), &task),
             Place::Reader(key) => self.home_of(key, None, &task).map(|(worker, _)| worker),

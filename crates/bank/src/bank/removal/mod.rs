@@ -118,7 +118,7 @@ impl Bank {
 
     /// Whether a removal needs another entry, and waits for nothing else.
     pub(super) fn can_advance_removals(&self) -> bool {
-        self.can_advance_census() || self.is_handing_over()
+        self.can_advance_census() || self.is_handing_over() || self.next_to_hand_over().is_some()
     }
 
     /// Takes the steps that an entry has made possible, before its accounts are settled.
@@ -138,6 +138,7 @@ impl Bank {
                 self.decide(&[bank], Removal::Draining)
             }
             Order::WriteOffBank(bank) if !self.removal(bank).is_some_and(Removal::is_out) => {
+                self.lose_marks(bank);
                 self.decide(&[bank], Removal::Recounting)
             }
             Order::WriteOffBytes(more) => {
@@ -255,6 +256,7 @@ impl Bank {
             match item {
                 // The heir has had its own.
                 Item::Cancel(_) | Item::Forget(_) | Item::Epochs(_) => {}
+                Item::Owners(..) | Item::ForgetGoals(_) => {}
                 item if self.id == BankId::FIRST => self.handle_item(self.id, lane, item),
                 item => self.channels.with(BankId::FIRST).push(lane, &item),
             }

@@ -104,13 +104,19 @@ impl Bank {
                 self.decide(&[bank], Removal::Retired);
             }
         }
-        while self.directory.admits_banks()
-            && let Some(bank) = self.removals.retirement.vacated.pop_first()
-        {
+        while let Some(bank) = self.next_to_hand_over() {
+            self.removals.retirement.vacated.remove(&bank);
             if self.removal(bank) == Some(Removal::Draining) {
                 self.decide(&[bank], Removal::HandingOver);
             }
         }
+    }
+
+    /// The marks of goals do not move, so a bank that has any stays until their jobs are over.
+    pub(super) fn next_to_hand_over(&self) -> Option<BankId> {
+        let mut vacated = self.removals.retirement.vacated.iter().copied();
+        let next = vacated.find(|&bank| !self.goals.is_owner(bank))?;
+        (self.removals.census.is_none() && self.directory.admits_banks()).then_some(next)
     }
 
     /// Goes on with this bank's own retirement, as far as it can. Its accounts must have been settled.

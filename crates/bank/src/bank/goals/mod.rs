@@ -1,0 +1,197 @@
+//! Goals: tasks that are spawned under a key, of which only one counts in a job.
+//!
+//! A key has one *owner* for as long as its job runs. That bank marks the key and accepts the task in
+//! one step of its log, so no fault can separate the two, and it gives back the shares of every later
+//! task with that key. Marks never move: a bank is not retired while it is an owner, and a job fails
+//! if one of its owners is written off. `journal/goals.md` has the reasons.
+
+mod marks;
+mod waiting;
+
+use std::collections::BTreeMap;
+
+use allback_credit::Share;
+use allback_protocol::goal::GoalKey;
+use allback_protocol::limits::Limit;
+use allback_protocol::message::Lane;
+use allback_protocol::status::Verdict;
+use allback_protocol::task::Place;
+use allback_protocol::{BankId, JobId};
+use serde::{Deserialize, Serialize};
+
+use self::marks::Marks;
+use self::waiting::Waiting;
+use super::Bank;
+use super::channel::Item;
+use super::footprints::Footprints;
+use super::parcel::{Failure, Parcel};
+use super::task::Task;
+
+/// A bank accepts none of a job's goals while it has this much for one of the job's owners that has
+/// not been taken. Otherwise the search would go on around an owner that is down, and fill the
+/// memory of every other bank with goals for it.
+const MAX_UNTAKEN_BYTES: usize = 16 << 20;
+/// A job is modest if so many of its size would be within the limit on marks.
+const MODEST_JOBS: u64 = 4000;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Goals {
+    /// The banks among which each job's keys are divided. The first bank decides, and tells the rest.
+    owners: BTreeMap<JobId, Vec<BankId>>,
+    waiting: Waiting,
+    marks: Marks,
+}
+
+impl Goals {
+    /// Whether some job that has no verdict yet keeps marks at `bank`.
+    pub fn is_owner(&self, bank: BankId) -> bool {
+        self.owners.values().any(|owners| owners.contains(&bank))
+    }
+
+    /// What the first bank must tell one that has just joined.
+    pub fn news(&self) -> impl Iterator<Item = Item> {
+        self.owners.iter().map(|(&job, owners)| Item::Owners(job, owners.clone()))
+    }
+
+    pub fn learn_owners(&mut self, job: JobId, owners: Vec<BankId>) {
+        self.owners.insert(job, owners);
+    }
+
+    pub fn waiting(&self) -> impl Iterator<Item = &Task> {
+        self.waiting.tasks()
+    }
+
+    /// The share of its job that one of the waiting goals holds.
+    pub fn share_of(&mut self, job: JobId) -> Option<&mut Share> {
+        self.waiting.first_of(job).map(|task| &mut task.job)
+    }
+
+    pub fn footprints(&self) -> &Footprints {
+        self.waiting.footprints()
+    }
+
+    pub fn remembered(&self) -> usize {
+        self.owners.len() + self.waiting.jobs().len() + self.marks.len() as usize
+    }
+}
+
+impl Bank {
+    /// Takes a new goal out of its spawner's scope, and sends it to the owner of its key.
+    ///
+    /// If it stayed in the scope, cancelling that would drop it, and its mark would keep everyone
+    /// else from spawning it.
+    pub(super) fn place_goal(&mut self, key: GoalKey, mut task: Task) {
+        task.leave_scope().into_iter().for_each(|share| self.ledger.give_back(share));
+        self.route_goal(key, task);
+    }
+
+    /// Only the first bank is ever sent a goal that it does not own.
+    pub(super) fn receive_goal(&mut self, key: GoalKey, task: Task) {
+        if self.id == BankId::FIRST {
+            self.route_goal(key, task);
+        } else {
+            self.goals.waiting.push(key, task);
+        }
+    }
+
+    fn route_goal(&mut self, key: GoalKey, mut task: Task) {
+        if self.cancelled.contains(&task.job()) {
+            return self.drop_task(task);
+        }
+        match self.goal_owner(task.job(), key) {
+            Some(owner) if owner == self.id => self.goals.waiting.push(key, task),
+            None if self.id == BankId::FIRST => {
+                let error = "a clean-up task spawned a goal, but is in no job".into();
+                let failure = Some(Failure { errors: 0, error });
+                let share = self.ledger.split(&mut task.job);
+                self.send_home(Parcel { failure, ..Parcel::empty(share) });
+                self.drop_task(task);
+            }
+            owner => {
+                let to = owner.unwrap_or(BankId::FIRST);
+                self.channels.with(to).push(Lane::Work, &Item::Goal(key, task));
+            }
+        }
+    }
+
+    /// The bank that owns a key. Another bank than the first may not have heard yet, and must then go
+    /// through the first. The first knows it for every job but one of clean-up tasks.
+    pub(super) fn goal_owner(&mut self, job: JobId, key: GoalKey) -> Option<BankId> {
+        if !self.goals.owners.contains_key(&job) && self.jobs.by_id.contains_key(&job) {
+            let is_fit = |&(bank, is_open): &(BankId, bool)| {
+                bank != self.id && is_open && self.removal(bank).is_none()
+            };
+            let others = self.directory.openness().filter(is_fit).map(|(bank, _)| bank);
+            let owners: Vec<_> = [self.id].into_iter().chain(others).collect();
+            self.broadcast(&Item::Owners(job, owners.clone()));
+            self.goals.learn_owners(job, owners);
+        }
+        let owners = self.goals.owners.get(&job)?;
+        Some(owners[(key.low % owners.len() as u64) as usize])
+    }
+
+    /// Whether [`Bank::sift_goals`] would do anything.
+    pub(super) fn can_sift_goals(&self) -> bool {
+        self.goals.waiting.jobs().any(|job| !self.must_hold_goals(job))
+    }
+
+    /// Accepts those of the waiting goals whose keys have no mark, as far as one entry may.
+    pub(super) fn sift_goals(&mut self) {
+        let jobs = self.goals.waiting.jobs().filter(|&job| !self.must_hold_goals(job));
+        let jobs: Vec<_> = jobs.collect();
+        for &job in &jobs {
+            let most = self.allowance().left().div_ceil(jobs.len());
+            for (key, task) in self.goals.waiting.take(job, most) {
+                if self.cancelled.contains(&job) {
+                    self.drop_task(task);
+                } else if self.goals.marks.insert(job, key) {
+                    self.accept_goal(task);
+                } else {
+                    task.discard(&mut self.ledger);
+                }
+            }
+        }
+    }
+
+    fn accept_goal(&mut self, mut task: Task) {
+        let Goals { marks, .. } = &self.goals;
+        // A modest job is never failed for what others have taken.
+        if marks.len() > self.rules.marks
+            && marks.len_of(task.job()) > self.rules.marks / MODEST_JOBS
+        {
+            let failure = Parcel::over_limit(&mut task, Limit::Goals, &mut self.ledger);
+            self.send_home(failure);
+            return self.drop_task(task);
+        }
+        self.place_here(Place::Anywhere, task);
+    }
+
+    fn must_hold_goals(&self, job: JobId) -> bool {
+        let mut owners = self.goals.owners.get(&job).into_iter().flatten();
+        !self.cancelled.contains(&job)
+            && owners.any(|&owner| self.channels.untaken_bytes(owner) > MAX_UNTAKEN_BYTES)
+    }
+
+    /// At the first bank: the job's account has closed, so none of its goals can come any more.
+    pub(super) fn close_goals(&mut self, job: JobId) {
+        if self.goals.owners.contains_key(&job) {
+            self.broadcast(&Item::ForgetGoals(job));
+            self.forget_goals(job);
+        }
+    }
+
+    pub(super) fn forget_goals(&mut self, job: JobId) {
+        self.goals.owners.remove(&job);
+        self.goals.marks.forget(job);
+    }
+
+    /// At the first bank: fails the jobs that had marks at a lost bank. Their goals could count twice.
+    pub(super) fn lose_marks(&mut self, lost: BankId) {
+        let bereft = self.goals.owners.iter().filter(|(_, owners)| owners.contains(&lost));
+        for job in bereft.map(|(&job, _)| job).collect::<Vec<_>>() {
+            let reason =
+                format!("the marks of its goals were lost with bank {lost}, which was written off");
+            self.end_early(job, Verdict::Failed { reason });
+        }
+    }
+}
