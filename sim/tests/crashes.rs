@@ -1,5 +1,6 @@
 //! Tasks that crash their worker's process, and those that only stand beside them.
 
+use allback_protocol::task::Place;
 use allback_sim::{Fault, Mission, Shape, Step, World, ms};
 
 const ALWAYS: u32 = u32::MAX;
@@ -52,12 +53,35 @@ fn a_crasher_is_convicted_though_its_table_is_not_saved_yet() {
     for seed in 0..8 {
         let mut world = World::new(Shape { seed, ..Shape::default() });
         let crasher = world.task([Step::Crash { times: u32::MAX, misleads: false }]);
-        let spawn = Step::spawn_at(allback_protocol::task::Place::Anywhere, crasher);
+        let spawn = Step::spawn_at(Place::Anywhere, crasher);
         let root = world.task([Step::Work(std::time::Duration::from_millis(50)), Step::Put, spawn]);
         world.submit(Mission::new(root));
         world.run_until(|world| world.report().crashes >= 3);
         world.run(std::time::Duration::from_secs(3));
         assert_eq!((world.report().crashes, world.report().convicted), (3, 1), "seed {seed}");
         world.settle();
+    }
+}
+
+/// Only a task that a bank knows can be blamed. The last step of a chain that goes from worker to worker
+/// is on loan, or descends from a claim that has yet to be confirmed.
+#[test]
+fn a_task_that_is_only_lent_to_the_worker_that_it_crashes_is_blamed_for_that_too() {
+    for seed in 0..200 {
+        let (banks, workers) = (vec![3; 1 + seed as usize % 2], vec![None; 4]);
+        let mut world = World::new(Shape { seed, banks, workers, ..Shape::default() });
+        let mut task = world.task([Step::Crash { times: ALWAYS, misleads: false }]);
+        for hop in 0..=seed % 25 {
+            let place = if hop < seed % 3 { Place::Anywhere } else { Place::Away(seed + hop) };
+            let put = (seed % 4 == 0).then_some(Step::Put);
+            let work = Step::Work(ms(seed % 7));
+            task = world.task([work].into_iter().chain(put).chain([Step::spawn_at(place, task)]));
+        }
+        // By then the workers have found that their datagrams get through.
+        let root = world.task([Step::Work(ms(1000)), Step::spawn_at(Place::Away(0), task)]);
+        world.submit(Mission::new(root));
+        let report = world.settle();
+        assert!(report.loans > 0, "seed {seed}");
+        assert_eq!((report.convicted, report.crashes), (1, 3), "seed {seed}");
     }
 }

@@ -65,9 +65,9 @@ impl Tasks {
         erred.iter().for_each(|&(at, ..)| self.tables.uncarry(&self.held[at].call.tables));
         let (mut parts, ends) = self.take_parts();
         let must_wait = self.tables.settle_for_cut(now);
+        let crash = if commit.leaving { self.quarantine.testify(&self.held) } else { None };
         let commit = if must_wait { Commit::default() } else { mem::take(commit) };
         let (kept, dropped) = self.tables.cut();
-        let crash = self.quarantine.testify(&self.held);
 
         let flushes = ends.iter().filter_map(|(parent, then)| match *then {
             Then::Flush(name, ticket) => Some(((self.id(*parent), name), ticket)),

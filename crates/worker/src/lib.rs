@@ -33,7 +33,7 @@ mod worker;
 pub use call::{Call, Effects, Emitted, Handles, Payload};
 pub use drafts::{MAX_DRAFT_BYTES, References};
 pub use handles::Handle;
-pub use quarantine::Origin;
+pub use quarantine::{CRASH_PATIENCE, Origin};
 pub use reader::Reader;
 pub use tasks::Run;
 pub use ticket::Ticket;

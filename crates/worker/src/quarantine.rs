@@ -4,12 +4,17 @@
 //! used it all up. So a crash only makes suspects, and only one that ran alone can be found guilty.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use allback_protocol::crash::Crash;
 use slab::Slab;
 
 use crate::Run;
 use crate::tasks::{Held, State};
+
+/// How long a crashed process stays to tell its bank.
+/// It keeps its lease meanwhile, so this and a lease together must stay within P5's 5 s.
+pub const CRASH_PATIENCE: Duration = Duration::from_millis(1500);
 
 /// Where in its process a crash came from.
 pub enum Origin<'a> {
@@ -88,19 +93,23 @@ impl Quarantine {
         self.evidence.get_or_insert(Evidence { cause: cause.into(), suspects, is_proven });
     }
 
-    /// The evidence for a commit, once that has logged every live task.
-    pub fn testify(&mut self, held: &Slab<Held>) -> Option<Crash> {
-        let Evidence { cause, suspects, is_proven } = self.evidence.take()?;
-        let running = held.iter().filter(|(_, task)| matches!(task.state, State::Running { .. }));
-        let suspects = running.filter(|&(at, _)| match suspects {
-            Suspects::Nobody => false,
-            Suspects::One(suspect) => at == suspect,
-            Suspects::AllThatRun => true,
-        });
-        Some(Crash {
-            cause,
-            suspects: suspects.filter_map(|(_, task)| task.id).collect(),
-            is_proven,
+    /// The running tasks that may have caused the crash, if there was one.
+    pub fn suspects<'a>(&'a self, held: &'a Slab<Held>) -> impl Iterator<Item = usize> + 'a {
+        self.evidence.iter().flat_map(|evidence| {
+            let is_running = |task: &Held| matches!(task.state, State::Running { .. });
+            let running = held.iter().filter(move |(_, task)| is_running(task)).map(|(at, _)| at);
+            running.filter(|&at| match evidence.suspects {
+                Suspects::Nobody => false,
+                Suspects::One(suspect) => at == suspect,
+                Suspects::AllThatRun => true,
+            })
         })
+    }
+
+    /// The evidence for the last commit, once that has logged every live task.
+    pub fn testify(&mut self, held: &Slab<Held>) -> Option<Crash> {
+        let suspects = self.suspects(held).filter_map(|at| held[at].id).collect();
+        let Evidence { cause, is_proven, .. } = self.evidence.take()?;
+        Some(Crash { cause, suspects, is_proven })
     }
 }

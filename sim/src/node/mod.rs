@@ -22,7 +22,9 @@ use allback_protocol::kind::TaskTypes;
 use allback_protocol::link::{Address, LinkEvent, Time};
 use allback_protocol::message::{Answer, Profile, Query};
 use allback_protocol::{BankId, TableId, WorkerId, tables};
-use allback_worker::{Event, Handle, Outcome, Reader, Ticket, Worker, WorkerConfig};
+use allback_worker::{
+    CRASH_PATIENCE, Event, Handle, Outcome, Reader, Ticket, Worker, WorkerConfig,
+};
 
 pub(crate) use self::client::Diary;
 use self::thread::Burst;
@@ -32,8 +34,6 @@ use crate::disk::Disk;
 use crate::network::{Network, Port, address};
 use crate::program::{OUTDATED, kind_of};
 use crate::shared::Shared;
-
-const CRASH_PATIENCE: Duration = Duration::from_millis(1500);
 
 /// What a machine's process is for.
 #[derive(Clone)]

@@ -211,7 +211,7 @@ impl Identity {
             0 => Origin::NewThread,
             _ => Origin::Run(own),
         };
-        worker.crash("a simulated crash", origin);
+        worker.crash("a simulated crash", origin, self.now());
         (*crashed_at, *wants_driver) = (Some(self.shared.now()), true);
     }
 

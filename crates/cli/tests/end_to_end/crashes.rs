@@ -144,7 +144,7 @@ fn a_task_that_crashes_workers_which_it_was_lent_to_fails_its_job_too() {
     done(&client.submit("warm-up", &Do::tree(7, 5)).unwrap());
     let reason = failure(&client.submit("afar", &Poison::Afar(20)).unwrap());
     assert!(reason.contains("task `poison` at depth 20"), "{reason}");
-    assert!(crashes(&client) <= 4, "{} crashes", crashes(&client));
+    assert_eq!(crashes(&client), 3);
 }
 
 #[test]

@@ -38,7 +38,7 @@ impl Worker {
             return Time::MAX;
         } else if !self.requests.is_empty()
             || tables.wants_any()
-            || self.stage == Stage::Leaving && (can_cut || self.is_stuck)
+            || self.can_leave() && (can_cut || self.is_stuck)
             || self.held_cut.as_ref().is_some_and(HeldCut::is_ready)
             || can_cut && !staging.is_empty()
         {
@@ -68,7 +68,7 @@ impl Worker {
         let mut commit = Commit {
             appetite: self.appetite(),
             shelf: self.shelf(now),
-            leaving: self.stage == Stage::Leaving,
+            leaving: self.can_leave(),
             cleared: self.cleared,
             blanks: self.blanks.len(),
             saved: std::mem::take(&mut self.saved),

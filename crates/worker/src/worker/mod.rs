@@ -260,9 +260,22 @@ impl Worker {
     }
 
     /// The process is crashing. Like [`Worker::leave`], but tells the bank who may be to blame.
-    pub fn crash(&mut self, cause: &str, origin: Origin) {
+    ///
+    /// A bank can blame only a task that it knows. So a suspect that is here on loan is claimed, and
+    /// the last commit waits until it has been passed here, or is known to be a stray.
+    pub fn crash(&mut self, cause: &str, origin: Origin, now: Time) {
         self.tasks.quarantine.record_crash(cause, origin);
         self.leave();
+        let suspects: Vec<_> = self.tasks.quarantine.suspects(&self.tasks.held).collect();
+        suspects.into_iter().for_each(|at| self.tasks.claim(at, now));
+        self.settle_loans(now);
+    }
+
+    /// Whether the next commit may be its last.
+    fn can_leave(&self) -> bool {
+        let Tasks { quarantine, held, .. } = &self.tasks;
+        self.stage == Stage::Leaving
+            && (self.is_stuck || quarantine.suspects(held).all(|at| held[at].branch.is_none()))
     }
 
     fn ask(&mut self, ticket: Ticket, request: Request, tables: Handles) {

@@ -10,11 +10,11 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
-use allback_worker::Origin;
+use allback_worker::{CRASH_PATIENCE, Origin};
 use parking_lot::Mutex;
 
+use self::signals::Culprit;
 pub use self::signals::report_exit;
-use self::signals::{Culprit, PATIENCE};
 pub(super) use self::signals::{TaskThread, halt_if_crashed};
 use crate::node::Identity;
 
@@ -48,23 +48,24 @@ impl Witness {
             }
         };
         let has_lease = identity.with(|state, now| {
-            let (worker, cause) = (&mut state.worker, crash.cause);
-            match crash.culprit {
-                Culprit::Task(runner) if runner.identity == Arc::as_ptr(identity).addr() => {
+            let (worker, mut burst) = (&mut state.worker, None);
+            let origin = match crash.culprit {
+                Culprit::Task(ref runner) if runner.identity == Arc::as_ptr(identity).addr() => {
                     // SAFETY: its thread owns the burst, and is held in the handler until the process ends.
-                    let mut burst = unsafe { runner.burst() }.lock();
+                    let burst = burst.insert(unsafe { runner.burst() }.lock());
                     burst.harvest(worker, now);
-                    worker.crash(cause, burst.run.as_ref().map_or(Origin::Stranger, Origin::Run));
+                    burst.run.as_ref().map_or(Origin::Stranger, Origin::Run)
                 }
-                Culprit::Task(_) => worker.crash(cause, Origin::Stranger),
-                Culprit::Thread(id) if is_old(id) => worker.crash(cause, Origin::OtherThread),
-                Culprit::Thread(_) | Culprit::Unknown => worker.crash(cause, Origin::NewThread),
-            }
+                Culprit::Task(_) => Origin::Stranger,
+                Culprit::Thread(id) if is_old(id) => Origin::OtherThread,
+                Culprit::Thread(_) | Culprit::Unknown => Origin::NewThread,
+            };
+            worker.crash(crash.cause, origin, now);
             worker.has_lease(now)
         });
         identity.stir();
         if has_lease {
-            tokio::time::sleep(PATIENCE).await;
+            tokio::time::sleep(CRASH_PATIENCE).await;
         }
     }
 

@@ -13,14 +13,12 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::{mem, ptr, thread};
 
+use allback_worker::CRASH_PATIENCE;
 use libc::{c_int, c_void, siginfo_t};
 
 use crate::node::Identity;
 use crate::worker::burst::BurstLock;
 
-/// How long a crashed process stays to tell its bank.
-/// It keeps its lease meanwhile, so this and a lease together must stay within P5's 5 s.
-pub(super) const PATIENCE: Duration = Duration::from_millis(1500);
 /// A stack overflow nests two handlers, which is too much for the stack that Rust gives them.
 const HANDLER_STACK_BYTES: usize = 128 << 10;
 
@@ -242,7 +240,7 @@ fn report(crash: Crash) {
         return;
     }
     let nap = Duration::from_millis(1);
-    for _ in 0..PATIENCE.as_millis() {
+    for _ in 0..CRASH_PATIENCE.as_millis() {
         if IS_RELEASED.load(SeqCst) {
             return;
         }
