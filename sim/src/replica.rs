@@ -140,7 +140,7 @@ impl Replica {
                     continue;
                 }
                 Output::Snapshot(_) => continue,
-                Output::Restore(_) => {
+                Output::Restore(..) => {
                     shared.checker().report.restores += 1;
                     continue;
                 }

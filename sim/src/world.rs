@@ -364,6 +364,7 @@ impl World {
             note_units,
             job_results_bytes: self.shape.job_results_bytes,
             work_per_entry: self.shape.work_per_entry,
+            run_keys: 2 + (self.shape.seed % 3) as u32 * 7,
             ..Rules::default()
         };
         let settings = Settings { copies, rules, ..Settings::default() };

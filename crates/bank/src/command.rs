@@ -22,6 +22,8 @@ pub struct Rules {
     pub jobs_bytes: usize,
     /// The same for the marks of goals.
     pub marks: u64,
+    /// How many marks are kept in memory before they are moved to a volume.
+    pub run_keys: u32,
     /// About how many tasks one entry drops, or results it sends home, of those left by earlier ones.
     pub work_per_entry: u32,
 }
@@ -34,6 +36,7 @@ impl Default for Rules {
             job_results_bytes: MAX_JOB_RESULTS_BYTES,
             jobs_bytes: MAX_JOBS_BYTES,
             marks: MAX_MARKS,
+            run_keys: 200_000,
             work_per_entry: 32_000,
         }
     }

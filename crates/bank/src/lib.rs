@@ -9,6 +9,7 @@ mod bank;
 mod command;
 mod teller;
 
+pub use bank::volumes::MissingVolume;
 pub use bank::{Bank, Halt};
 pub use command::Rules;
-pub use teller::{Inquiry, Role, Settings, Teller, TellerConfig};
+pub use teller::{BadSnapshot, Inquiry, Role, Settings, Teller, TellerConfig};

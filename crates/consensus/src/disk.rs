@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use allback_protocol::link::Address;
+use allback_protocol::volume::Volume;
 use allback_protocol::{Restoration, codec};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -35,6 +36,8 @@ pub enum Write {
     /// Replaces the start of the log with this replica's own snapshot. Nothing depends on it, so
     /// it may be reported as written at once and carried out at leisure.
     Compact(Snapshot),
+    /// Part of a snapshot that is still arriving. It need not be durable, but should leave memory.
+    Volume(Volume),
 }
 
 /// New entries, and the state that goes with them.
@@ -77,6 +80,9 @@ pub struct Snapshot {
     /// The state machine's bytes. They may be huge, so serde skips them: store them separately.
     #[serde(skip)]
     pub data: Bytes,
+    /// The parts of the state that never change. Other snapshots may have the same, so store each once.
+    #[serde(skip)]
+    pub volumes: Vec<Volume>,
 }
 
 /// A disk for simulations. A clone of [`saved`](Self::saved), put back later, is an old disk.
@@ -137,7 +143,7 @@ impl Saved {
                 self.entries.drain(..count_before(&self.entries, snapshot.position.index + 1));
                 self.snapshot = Some(snapshot);
             }
-            Write::Compact(_) => {}
+            Write::Compact(_) | Write::Volume(_) => {}
         }
     }
 

@@ -32,6 +32,7 @@ use std::time::Duration;
 use allback_protocol::BankId;
 use allback_protocol::link::Address;
 use allback_protocol::status::ReplicaStatus;
+use allback_protocol::volume::Volume;
 use allback_protocol::wait::Need;
 use bytes::Bytes;
 
@@ -76,8 +77,8 @@ pub struct Settings {
 pub enum Output {
     /// Apply a committed entry.
     Apply(Bytes),
-    /// Replace the state with a snapshot.
-    Restore(Bytes),
+    /// Replace the state with a snapshot and its volumes.
+    Restore(Bytes, Vec<Volume>),
     /// Take a snapshot, and hand it to [`Consensus::handle_snapshot`] with this ticket.
     Snapshot(Ticket),
     /// This replica leads, and every earlier entry has been applied. Each proposal made for this
@@ -108,6 +109,14 @@ pub type Term = u64;
 pub struct Ticket {
     position: Position,
     seating: seating::Seating,
+    volumes: Vec<Volume>,
+}
+
+impl Ticket {
+    /// Notes the volumes that the state refers to at this point.
+    pub fn with_volumes(self, volumes: Vec<Volume>) -> Ticket {
+        Ticket { volumes, ..self }
+    }
 }
 
 /// Proof that committed entries were lost. The replica has stopped for good.

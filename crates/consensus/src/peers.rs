@@ -38,7 +38,6 @@ pub struct Peers {
 }
 
 /// What a link event amounts to.
-#[expect(clippy::large_enum_variant, reason = "never stored")]
 pub enum News {
     Letter(Name, Message),
     /// The replica at this address said who it is, or its links broke.

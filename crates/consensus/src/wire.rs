@@ -111,10 +111,18 @@ pub enum Message {
     Chunk {
         term: Term,
         of: Snapshot,
-        total_bytes: u64,
-        offset: u64,
-        bytes: Bytes,
+        chunk: Box<Chunk>,
     },
+}
+
+/// A snapshot is sent in parts: each of its volumes, and last its data. This is a piece of one.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Chunk {
+    pub part: usize,
+    pub is_last_part: bool,
+    pub part_bytes: usize,
+    pub offset: usize,
+    pub bytes: Bytes,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -26,6 +26,7 @@ pub mod shelf;
 pub mod status;
 pub mod tables;
 pub mod task;
+pub mod volume;
 pub mod wait;
 
 pub use allback_credit::{AccountId, BankId};

@@ -1,16 +1,20 @@
 //! What the teller and consensus say to each other.
 
-use allback_bank::{Role, Teller};
+use allback_bank::{BadSnapshot, Role, Teller};
 use allback_consensus::{Consensus, Output, Term, Ticket};
-use allback_protocol::codec::Malformed;
 use allback_protocol::link::{Address, Time};
 use bytes::Bytes;
+
+/// Freeing so much of the disk is worth a snapshot.
+const SHED_BYTES: u64 = 256 << 20;
 
 /// Joins a [`Teller`] to consensus. It does no I/O, so a simulator can use it too.
 #[derive(Debug, Default)]
 pub struct Bridge {
     /// The term in which the teller believes that it leads.
     term: Option<Term>,
+    /// The most that the volumes have taken since a snapshot was last hastened.
+    most_volume_bytes: u64,
 }
 
 impl Bridge {
@@ -20,11 +24,15 @@ impl Bridge {
         teller: &mut Teller,
         output: Output,
         now: Time,
-    ) -> Result<Option<Request>, Malformed> {
+    ) -> Result<Option<Request>, BadSnapshot> {
         match output {
-            Output::Apply(entry) => teller.apply(&entry, now),
-            Output::Restore(snapshot) => teller.restore(&snapshot)?,
+            Output::Apply(entry) => {
+                teller.apply(&entry, now);
+                return Ok(self.has_shed_volumes(teller).then_some(Request::HastenSnapshot));
+            }
+            Output::Restore(snapshot, volumes) => teller.restore(&snapshot, volumes)?,
             Output::Snapshot(ticket) => {
+                let ticket = ticket.with_volumes(teller.volumes());
                 return Ok(Some(Request::Snapshot(ticket, teller.snapshot().into())));
             }
             Output::Lead { term, roll_call, lineage } => {
@@ -47,6 +55,15 @@ impl Bridge {
         let proposal = teller.poll_proposal(now).map(|entry| Request::Propose(term, entry));
         proposal.or_else(|| Some(Request::HandOver(term, teller.poll_successor()?)))
     }
+
+    /// Whether most of the volumes have gone. Their files stay until the next snapshot, which an idle
+    /// bank would never take.
+    fn has_shed_volumes(&mut self, teller: &Teller) -> bool {
+        let (left, most) = (teller.bank().volume_bytes(), self.most_volume_bytes);
+        let has_shed = left < most / 2 && (left == 0 || most - left > SHED_BYTES);
+        self.most_volume_bytes = if has_shed { left } else { most.max(left) };
+        has_shed
+    }
 }
 
 /// What the state machine asks of consensus.
@@ -60,6 +77,8 @@ pub enum Request {
     Snapshot(Ticket, Bytes),
     /// That snapshot could not be taken.
     NoSnapshot(Ticket),
+    /// Ask for one soon.
+    HastenSnapshot,
 }
 
 impl Request {
@@ -70,6 +89,7 @@ impl Request {
             Request::HandOver(term, address) => consensus.hand_over(term, &address),
             Request::Snapshot(ticket, state) => consensus.handle_snapshot(ticket, state),
             Request::NoSnapshot(ticket) => consensus.handle_no_snapshot(ticket),
+            Request::HastenSnapshot => consensus.hasten_snapshot(),
         }
     }
 }

@@ -7,7 +7,6 @@ use allback_bank::Halt;
 use allback_consensus::{BadSeats, Diverged};
 use allback_net::NetError;
 use allback_protocol::BankId;
-use allback_protocol::codec::Malformed;
 use allback_protocol::wait::Wait;
 
 /// Why a replica could not start, or had to stop.
@@ -76,7 +75,7 @@ pub enum Error {
     Removed(Halt),
     /// The snapshot is whole, but cannot be decoded.
     #[error("cannot restore the bank's snapshot, which another version may have made: {0}")]
-    Snapshot(#[from] Malformed),
+    Snapshot(#[from] allback_bank::BadSnapshot),
     /// A bug. The panic's own message came first.
     #[error("one of the replica's threads panicked")]
     Panicked,

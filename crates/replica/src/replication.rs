@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::RecvTimeoutError;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -37,6 +38,8 @@ pub struct Outputs {
 
 /// With more than this waiting to be applied, a follower takes no more.
 const MAX_UNAPPLIED_BYTES: usize = 256 << 20;
+/// How often an idle disk thread looks whether a snapshot has been saved, and older files can go.
+const TIDY_EVERY: Duration = Duration::from_secs(1);
 /// How often a replica without a leader says why.
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 
@@ -258,11 +261,18 @@ fn write_all(
     queue: &std::sync::mpsc::Receiver<Vec<Write>>,
     written: &UnboundedSender<Result<usize, Error>>,
 ) {
-    while let Ok(mut writes) = queue.recv() {
+    loop {
+        let mut writes = match queue.recv_timeout(TIDY_EVERY) {
+            Err(RecvTimeoutError::Disconnected) => return,
+            writes => writes.unwrap_or_default(),
+        };
         writes.extend(queue.try_iter().flatten());
         let count = writes.len();
         let outcome = folder.write(writes).map(|()| count);
         let failed = outcome.is_err();
+        if count == 0 && !failed {
+            continue;
+        }
         if written.send(outcome).is_err() || failed {
             return;
         }

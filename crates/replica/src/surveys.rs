@@ -39,7 +39,7 @@ pub(crate) enum Survey {
 impl Surveys {
     /// Takes a snapshot of the books as they are now. Gives it, unless that is left to a child.
     pub fn snapshot(&mut self, teller: &Teller, ticket: Ticket) -> Option<Request> {
-        let mut small = Small(Vec::new());
+        let (ticket, mut small) = (ticket.with_volumes(teller.volumes()), Small(Vec::new()));
         if teller.write_snapshot(&mut small).is_ok() {
             return Some(Request::Snapshot(ticket, small.0.into()));
         }

@@ -76,6 +76,7 @@ impl Bank {
             ("bytes of the frontier", self.frontier_bytes()),
             ("scopes", self.scopes.remembered()),
             ("goals", self.goals.remembered()),
+            ("bytes of volumes", self.volumes.bytes() as usize),
             ("contents of tables", self.contents.len()),
             ("errands", identities().map(|identity| identity.errands.len()).sum()),
             ("items for other banks", self.in_transit(|_, _| 0).count()),

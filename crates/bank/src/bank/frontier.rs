@@ -21,6 +21,11 @@ impl Bank {
         self.frontier_bytes() + self.jobs.bytes + self.catalog.len() * TABLE_BYTES
     }
 
+    /// The size of the parts of the books that are kept on disk.
+    pub fn volume_bytes(&self) -> u64 {
+        self.volumes.bytes()
+    }
+
     /// What the tasks here count against the limit, those of jobs that are ending included.
     pub(crate) fn frontier_bytes(&self) -> usize {
         let counted = self.counted_footprints().map(Footprints::total);

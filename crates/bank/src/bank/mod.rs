@@ -39,6 +39,7 @@ mod tables;
 mod task;
 mod task_map;
 mod vetting;
+pub(crate) mod volumes;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -67,6 +68,7 @@ use self::removal::Removals;
 use self::scopes::{Opening, Scopes};
 use self::surplus::Surplus;
 use self::vetting::Breach;
+use self::volumes::Volumes;
 use crate::command::{Command, Rules};
 
 /// Closing an account takes about as long as dropping this many tasks.
@@ -105,6 +107,7 @@ pub struct Bank {
     pub(crate) jobs: Jobs,
     scopes: Scopes,
     goals: Goals,
+    pub(crate) volumes: Volumes,
     pub(crate) catalog: Catalog,
     /// Of those tables that hold more than bytes.
     contents: BTreeMap<TableId, Contents>,
@@ -162,6 +165,7 @@ impl Bank {
             jobs: Jobs::default(),
             scopes: Scopes::default(),
             goals: Goals::default(),
+            volumes: Volumes::default(),
             catalog: Catalog::default(),
             contents: BTreeMap::new(),
             pins: BTreeMap::new(),

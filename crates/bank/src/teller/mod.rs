@@ -37,6 +37,7 @@ use allback_protocol::link::{Address, LinkCommand, LinkEvent, LinkId, Time};
 use allback_protocol::membership::Removal;
 use allback_protocol::message::{Caller, FromBank, ToBank};
 use allback_protocol::status::{Explanation, ReplicaStatus, Stall};
+use allback_protocol::volume::Volume;
 use allback_protocol::wait::Need;
 use bytes::Bytes;
 
@@ -44,6 +45,7 @@ use self::lead::Lead;
 use self::links::{Links, Standing};
 pub use self::readers::Inquiry;
 use self::spread::Successors;
+use crate::bank::volumes::MissingVolume;
 use crate::{Bank, Halt, Rules};
 
 /// How often leases are counted and other chores done.
@@ -113,6 +115,17 @@ pub enum Role {
         /// Who does, if that is known.
         leader: Option<Address>,
     },
+}
+
+/// Why a snapshot cannot be restored.
+#[derive(Debug, thiserror::Error)]
+pub enum BadSnapshot {
+    /// It is not the encoding of any books.
+    #[error(transparent)]
+    Malformed(#[from] Malformed),
+    /// Its sender's copy of that volume may be damaged.
+    #[error(transparent)]
+    Incomplete(#[from] MissingVolume),
 }
 
 /// What a teller has whether it leads or not.
@@ -188,6 +201,11 @@ impl Teller {
         bytes
     }
 
+    /// What a snapshot that is taken now names, and does not contain.
+    pub fn volumes(&self) -> Vec<Volume> {
+        self.desk.bank.volumes.all()
+    }
+
     /// Encodes the books into `sink`.
     pub fn write_snapshot(&self, sink: &mut impl std::io::Write) -> std::io::Result<()> {
         codec::write(sink, &self.desk.bank)
@@ -214,9 +232,11 @@ impl Teller {
     }
 
     /// Replaces the books with a snapshot.
-    pub fn restore(&mut self, snapshot: &[u8]) -> Result<(), Malformed> {
+    pub fn restore(&mut self, snapshot: &[u8], volumes: Vec<Volume>) -> Result<(), BadSnapshot> {
         self.step_down();
-        self.desk.bank = codec::decode(snapshot)?;
+        let mut bank: Bank = codec::decode(snapshot)?;
+        bank.volumes.attach(volumes)?;
+        self.desk.bank = bank;
         Ok(())
     }
 

@@ -14,11 +14,7 @@ impl Consensus {
             Message::RollCall { term, last } => self.answer_roll_call(from.id, term, last),
             Message::Present { term } => self.count_present(from.id, term),
             Message::Resigned { term, successor } => self.handle_resignation(term, successor),
-            Message::Chunk { term, of, total_bytes, offset, bytes } => {
-                if let Some(snapshot) = self.snapshots.assemble(of, total_bytes, offset, &bytes) {
-                    self.install(from, term, snapshot);
-                }
-            }
+            Message::Chunk { term, of, chunk } => self.take_chunk(from, term, of, &chunk),
         }
     }
 

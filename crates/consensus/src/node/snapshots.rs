@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use allback_protocol::link::{LinkId, Time};
+use allback_protocol::volume::Volume;
 use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use raft::{ProgressState, SnapshotStatus};
 
 use super::Consensus;
 use crate::seating::Id;
-use crate::wire::{Message, Name};
+use crate::wire::{Chunk, Message, Name};
 use crate::{Entry, Output, Settings, Snapshot, Term, Ticket, Write};
 
 /// How much of a snapshot may be on its way to one replica.
@@ -27,13 +28,15 @@ pub struct Snapshots {
     /// The size of the last snapshot, and of the entries applied since.
     last_bytes: usize,
     log_bytes: usize,
+    /// The size of its volumes, which cost nothing to save again, but take time to send.
+    volume_bytes: usize,
     /// Up to a quarter more, so that a bank's replicas do not all stop for a snapshot at once.
     stretch: f64,
     /// The index at which the state machine is taking one.
     taking: Option<u64>,
     offer_ends_at: Time,
     sending: BTreeMap<Id, Transfer>,
-    /// The snapshot that is arriving, and its bytes so far.
+    /// The snapshot that is arriving, with its whole volumes, and the bytes so far of its next part.
     arriving: Option<(Snapshot, Vec<u8>)>,
     /// The snapshot that Raft is deciding on.
     installing: Option<Snapshot>,
@@ -43,8 +46,8 @@ struct Transfer {
     snapshot: Snapshot,
     term: Term,
     link: LinkId,
-    /// None once the last chunk has been sent.
-    next_offset: Option<usize>,
+    /// The part and the offset of the next chunk. None once the last has been sent.
+    next: Option<(usize, usize)>,
 }
 
 impl Snapshots {
@@ -58,27 +61,25 @@ impl Snapshots {
         self.arriving.take_if(|(snapshot, _)| snapshot.position.index <= applied.position.index);
     }
 
-    /// Adds a chunk, and returns the snapshot if that completes it.
-    pub fn assemble(
-        &mut self,
-        of: Snapshot,
-        total_bytes: u64,
-        offset: u64,
-        chunk: &[u8],
-    ) -> Option<Snapshot> {
-        if offset == 0 {
-            // Growing step by step would copy gigabytes between two heartbeats.
-            let mut bytes = Vec::new();
-            let _ = bytes.try_reserve_exact(total_bytes as usize);
-            self.arriving = Some((of.clone(), bytes));
+    /// Adds a chunk, and returns its part if that is now whole.
+    fn assemble(&mut self, of: Snapshot, chunk: &Chunk) -> Option<Bytes> {
+        if (chunk.part, chunk.offset) == (0, 0) {
+            self.arriving = Some((of.clone(), Vec::new()));
         }
         let (snapshot, bytes) = self.arriving.as_mut()?;
-        if *snapshot == of && bytes.len() as u64 == offset {
-            bytes.extend_from_slice(chunk);
+        let is_same = (snapshot.position, &snapshot.seating) == (of.position, &of.seating);
+        if !is_same || (snapshot.volumes.len(), bytes.len()) != (chunk.part, chunk.offset) {
+            return None;
         }
-        let is_whole = *snapshot == of && bytes.len() as u64 == total_bytes;
-        let (snapshot, bytes) = self.arriving.take_if(|_| is_whole)?;
-        Some(Snapshot { data: bytes.into(), ..snapshot })
+        // Growing step by step would copy gigabytes between two heartbeats.
+        let _ = bytes.try_reserve_exact(chunk.part_bytes.saturating_sub(bytes.len()));
+        bytes.extend_from_slice(&chunk.bytes);
+        (bytes.len() == chunk.part_bytes).then(|| std::mem::take(bytes).into())
+    }
+
+    fn note_size(&mut self, snapshot: &Snapshot) {
+        self.last_bytes = snapshot.data.len();
+        self.volume_bytes = snapshot.volumes.iter().map(|it| it.peek(<[u8]>::len)).sum();
     }
 }
 
@@ -86,8 +87,9 @@ impl Consensus {
     /// Takes the snapshot that [`Output::Snapshot`] asked for.
     pub fn handle_snapshot(&mut self, ticket: Ticket, data: Bytes) {
         self.snapshots.taking = None;
-        self.snapshots.last_bytes = data.len();
-        let snapshot = Snapshot { position: ticket.position, seating: ticket.seating, data };
+        let Ticket { position, seating, volumes } = ticket;
+        let snapshot = Snapshot { position, seating, data, volumes };
+        self.snapshots.note_size(&snapshot);
         if self.node.store().snapshot_wanted.take() && self.is_leader() {
             self.node.mut_store().on_offer = Some(snapshot.clone());
             self.snapshots.offer_ends_at = self.clock.now + OFFER_FOR;
@@ -100,6 +102,11 @@ impl Consensus {
     /// The snapshot that was asked for could not be taken, so another is due.
     pub fn handle_no_snapshot(&mut self, _: Ticket) {
         self.snapshots.taking = None;
+        self.hasten_snapshot();
+    }
+
+    /// Makes a snapshot due, however little the log has grown.
+    pub fn hasten_snapshot(&mut self) {
         self.snapshots.log_bytes = usize::MAX / 2;
         self.is_dirty = true;
     }
@@ -120,13 +127,15 @@ impl Consensus {
         let is_due = snapshots.log_bytes as f64 > due_bytes;
         if (is_due || self.node.store().snapshot_wanted.get()) && snapshots.taking.is_none() {
             (snapshots.taking, snapshots.log_bytes) = (Some(self.applied.index), 0);
-            let ticket = Ticket { position: self.applied, seating: self.seating.clone() };
+            let (position, seating) = (self.applied, self.seating.clone());
+            let ticket = Ticket { position, seating, volumes: Vec::new() };
             self.outputs.push_back(Output::Snapshot(ticket));
         }
 
         // Keep a little for whoever may turn out to be behind, and much more for those known to be.
         let applied = self.node.raft.raft_log.applied;
-        let most_bytes = (4 * base_bytes).max(2 * snapshots.last_bytes).min(MAX_KEPT_BYTES);
+        let to_send = 2 * snapshots.last_bytes + snapshots.volume_bytes / 4;
+        let most_bytes = (4 * base_bytes).max(to_send).min(MAX_KEPT_BYTES);
         let unneeded = self.oldest_needed().min(applied);
         self.node.mut_store().trim(unneeded, base_bytes / 2);
         self.node.mut_store().trim(applied, most_bytes);
@@ -135,15 +144,26 @@ impl Consensus {
     pub(super) fn start_transfer(&mut self, to: Id) {
         match (self.node.store().on_offer.clone(), self.peers.backlog(to)) {
             (Some(snapshot), Some((link, _))) => {
-                let transfer = Transfer { snapshot, term: self.term(), link, next_offset: Some(0) };
+                let transfer = Transfer { snapshot, term: self.term(), link, next: Some((0, 0)) };
                 self.snapshots.sending.insert(to, transfer);
             }
             _ => self.node.report_snapshot(to, SnapshotStatus::Failure),
         }
     }
 
+    pub(super) fn take_chunk(&mut self, leader: Name, term: Term, of: Snapshot, chunk: &Chunk) {
+        let Some(part) = self.snapshots.assemble(of, chunk) else { return };
+        if let Some((snapshot, _)) = self.snapshots.arriving.take_if(|_| chunk.is_last_part) {
+            self.install(leader, term, Snapshot { data: part, ..snapshot });
+        } else if let Some((snapshot, _)) = &mut self.snapshots.arriving {
+            let volume = Volume::new(part);
+            snapshot.volumes.push(volume.clone());
+            self.disk.write(Write::Volume(volume));
+        }
+    }
+
     /// Offers Raft a snapshot that has arrived whole from the leader of `term`.
-    pub(super) fn install(&mut self, leader: Name, term: Term, snapshot: Snapshot) {
+    fn install(&mut self, leader: Name, term: Term, snapshot: Snapshot) {
         if term < self.term() {
             return;
         }
@@ -175,38 +195,39 @@ impl Consensus {
     }
 
     pub(super) fn restore(&mut self, snapshot: Snapshot) {
-        (self.snapshots.last_bytes, self.snapshots.log_bytes) = (snapshot.data.len(), 0);
+        self.snapshots.note_size(&snapshot);
+        self.snapshots.log_bytes = 0;
         self.applied = snapshot.position;
         self.set_seating(snapshot.seating);
-        self.outputs.push_back(Output::Restore(snapshot.data));
+        self.outputs.push_back(Output::Restore(snapshot.data, snapshot.volumes));
     }
 
     /// Sends as much as the window allows, and hands back the transfer unless it is over.
     fn send_chunks(&mut self, to: Id, mut transfer: Transfer) -> Option<Transfer> {
-        let Transfer { snapshot, term, link, next_offset } = &mut transfer;
+        let Transfer { snapshot, term, link, next } = &mut transfer;
+        let Snapshot { position, seating, data, volumes } = &*snapshot;
         let state = self.node.raft.prs().get(to)?.state;
         if *term != self.term() || state != ProgressState::Snapshot {
             return None;
         }
         let status = loop {
             let backlog = self.peers.backlog(to).filter(|(current, _)| current == link);
-            match (backlog, *next_offset) {
+            match (backlog, *next) {
                 (None, _) => break SnapshotStatus::Failure,
                 // What Raft sends next follows on the same link, and is refused if this is lost.
                 (Some(_), None) => break SnapshotStatus::Finish,
                 (Some((_, WINDOW_BYTES..)), _) => return Some(transfer),
-                (Some(_), Some(offset)) => {
-                    let total = snapshot.data.len();
-                    let end = total.min(offset + self.config.settings.chunk_bytes);
-                    let chunk = Message::Chunk {
-                        term: *term,
-                        of: snapshot.clone(),
-                        total_bytes: total as u64,
-                        offset: offset as u64,
-                        bytes: snapshot.data.slice(offset..end),
-                    };
-                    self.peers.send(to, chunk);
-                    *next_offset = (end < total).then_some(end);
+                (Some(_), Some((part, offset))) => {
+                    let volume = volumes.get(part).map(Volume::bytes);
+                    let (is_last_part, all) = (volume.is_none(), volume.unwrap_or(data.clone()));
+                    let end = all.len().min(offset + self.config.settings.chunk_bytes);
+                    let (part_bytes, bytes) = (all.len(), all.slice(offset..end));
+                    let chunk = Box::new(Chunk { part, is_last_part, part_bytes, offset, bytes });
+                    let (seating, data, volumes) = (seating.clone(), Bytes::new(), Vec::new());
+                    let of = Snapshot { position: *position, seating, data, volumes };
+                    self.peers.send(to, Message::Chunk { term: *term, of, chunk });
+                    let next_part = (!is_last_part).then_some((part + 1, 0));
+                    *next = if end < part_bytes { Some((part, end)) } else { next_part };
                 }
             }
         };

@@ -36,7 +36,7 @@ impl Disk {
         let last = match &write {
             Write::Append(append) => append.entries.last().map(|entry| entry.position),
             Write::Install(snapshot) => Some(snapshot.position),
-            Write::Compact(_) => None,
+            Write::Compact(_) | Write::Volume(_) => None,
         };
         self.queue.push_back(write);
         self.issued += 1;

@@ -338,12 +338,12 @@ impl Cluster {
                     assert!(agrees || self.may_halt, "m{n} applied another entry than the rest");
                     process.state.push(number);
                 }
-                Output::Restore(state) if self.tamper.is_none() => {
+                Output::Restore(state, _) if self.tamper.is_none() => {
                     process.state = codec::decode(&state).unwrap();
                     assert!(self.history.starts_with(&process.state) || self.may_halt);
                     self.restores += 1;
                 }
-                Output::Apply(_) | Output::Restore(_) => process.proposals.clear(),
+                Output::Apply(_) | Output::Restore(..) => process.proposals.clear(),
                 Output::Snapshot(ticket) => {
                     process.consensus.handle_snapshot(ticket, codec::encode(&process.state));
                 }

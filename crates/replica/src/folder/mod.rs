@@ -1,4 +1,5 @@
-//! A replica's data folder: a log in numbered segments, and the snapshot that it follows.
+//! A replica's data folder: a log in numbered segments, the snapshot that it follows, and the
+//! volumes of that.
 //!
 //! The log alone says which snapshot counts, so a file that it does not name yet, or any more, is
 //! only litter. Every record repeats all that is not an entry, so old segments can simply go.
@@ -8,6 +9,7 @@ mod recovery;
 mod restore;
 mod segment;
 mod snapshot;
+mod volumes;
 
 use std::collections::VecDeque;
 use std::fs::{self, File};
@@ -21,6 +23,7 @@ use self::files::{LOG, ReadError, SET_ASIDE, SNAPSHOT, file, lock, numbers, set_
 use self::recovery::{Found, Record, note_last_index};
 pub use self::restore::restore_folder;
 use self::segment::Segment;
+use self::snapshot::Stored;
 use crate::error::{At, Error};
 
 /// A data folder, locked against other processes until this is dropped.
@@ -28,12 +31,14 @@ pub struct Folder {
     dir: PathBuf,
     /// The next record, without entries.
     record: Record,
+    /// The snapshot that it names.
+    stored: Stored,
     segment: Segment,
     /// The number of each segment, and the highest index in it. The last is being written.
     segments: VecDeque<(u64, u64)>,
-    /// Saves a snapshot or deletes files, which must not hold up the log. It returns the index of
-    /// the snapshot that it saved.
-    chore: Option<JoinHandle<Result<Option<u64>, Error>>>,
+    /// Saves a snapshot or deletes files, which must not hold up the log. It returns the
+    /// snapshot that it saved.
+    chore: Option<JoinHandle<Result<Option<Stored>, Error>>>,
     /// A snapshot that is waiting for that.
     unsaved: Option<Snapshot>,
     has_litter: bool,
@@ -80,6 +85,7 @@ impl Folder {
                 starts_afresh: false,
                 append: Append { term: saved.term, commit: saved.commit, entries: Vec::new() },
             },
+            stored: saved.snapshot.as_ref().map(Stored::of).unwrap_or_default(),
             segment: Segment::create(&file(dir, LOG, number), number)?,
             segments,
             chore: None,
@@ -97,17 +103,23 @@ impl Folder {
     /// Makes writes durable, with one sync if they are small. After an error, drop the folder: a
     /// sync that failed cannot be retried.
     pub fn write(&mut self, writes: impl IntoIterator<Item = Write>) -> Result<(), Error> {
-        let mut must_sync = self.collect_chore()?;
+        let is_finished = self.chore.as_ref().is_some_and(JoinHandle::is_finished);
+        let mut must_sync = is_finished && self.finish_chore()?;
         for write in writes {
             if self.record.append.entries.iter().map(|e| e.data.len()).sum::<usize>() > RECORD_BYTES
             {
                 self.sync_record()?;
             }
-            must_sync |= !matches!(write, Write::Compact(_));
+            must_sync |= matches!(write, Write::Append(_) | Write::Install(_));
+            if let Write::Install(_) | Write::Volume(_) = write {
+                // It may be about to delete a volume that would be taken for written.
+                must_sync |= self.finish_chore()?;
+            }
             match write {
                 Write::Append(append) => self.record.append.extend(append),
                 Write::Install(snapshot) => self.install(&snapshot)?,
                 Write::Compact(snapshot) => self.unsaved = Some(snapshot),
+                Write::Volume(volume) => volumes::write(&self.dir, &volume)?,
             }
         }
         if must_sync {
@@ -122,8 +134,7 @@ impl Folder {
     }
 
     fn install(&mut self, snapshot: &Snapshot) -> Result<(), Error> {
-        // A sweep that is under way was planned before this file existed, and leaves it alone.
-        snapshot::save(&self.dir, snapshot)?;
+        self.stored = snapshot::save(&self.dir, snapshot, &self.stored)?;
         self.record.snapshot = snapshot.position.index;
         self.record.starts_afresh = true;
         self.record.append.entries.clear();
@@ -147,11 +158,11 @@ impl Folder {
         Ok(())
     }
 
-    /// Returns whether a snapshot has been saved that the log should now name.
-    fn collect_chore(&mut self) -> Result<bool, Error> {
-        let Some(chore) = self.chore.take_if(|chore| chore.is_finished()) else { return Ok(false) };
-        let Some(index) = chore.join().expect("a chore does not panic")? else { return Ok(false) };
-        self.record.snapshot = self.record.snapshot.max(index);
+    /// Waits for the chore. Returns whether it has saved a snapshot that the log should now name.
+    fn finish_chore(&mut self) -> Result<bool, Error> {
+        let Some(chore) = self.chore.take() else { return Ok(false) };
+        let Some(stored) = chore.join().expect("a chore does not panic")? else { return Ok(false) };
+        (self.record.snapshot, self.stored) = (stored.index, stored);
         self.has_litter = true;
         Ok(true)
     }
@@ -160,12 +171,12 @@ impl Folder {
         if self.chore.is_some() || !(self.has_litter || self.unsaved.is_some()) {
             return Ok(());
         }
-        let (dir, litter) = (self.dir.clone(), self.litter()?);
+        let (dir, litter, last) = (self.dir.clone(), self.litter()?, self.stored.clone());
         let snapshot = self.unsaved.take().filter(|s| s.position.index > self.record.snapshot);
         let chore = move || {
             litter.iter().try_for_each(|path| fs::remove_file(path).at(path))?;
             let Some(snapshot) = snapshot else { return Ok(None) };
-            snapshot::save(&dir, &snapshot).map(|()| Some(snapshot.position.index))
+            snapshot::save(&dir, &snapshot, &last).map(Some)
         };
         let thread = std::thread::Builder::new().name("snapshot".into());
         self.chore = Some(thread.spawn(chore).map_err(Error::System)?);
@@ -184,7 +195,8 @@ impl Folder {
         let snapshots = numbers(&self.dir, SNAPSHOT)?.into_iter();
         let snapshots = snapshots.filter(|&index| index != self.record.snapshot);
         let logs = logs.map(|number| file(&self.dir, LOG, number));
-        Ok(logs.chain(snapshots.map(|index| file(&self.dir, SNAPSHOT, index))).collect())
+        let snapshots = snapshots.map(|index| file(&self.dir, SNAPSHOT, index));
+        Ok(logs.chain(snapshots).chain(volumes::others(&self.dir, &self.stored.volumes)?).collect())
     }
 }
 

@@ -1,20 +1,40 @@
-//! A snapshot's file: the state, a description, the state's length, and a checksum of all three.
+//! A snapshot's file: the state, a description with the names of its volumes, the state's length, and a checksum of all three.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::Path;
 
 use allback_consensus::Snapshot;
 use allback_protocol::codec;
+use allback_protocol::volume::{Volume, VolumeId};
 use bytes::Bytes;
 
 use super::files::{ReadError, SNAPSHOT, file, sync_dir};
+use super::volumes;
 use crate::error::{At, Error};
 
 /// A snapshot is synced piece by piece, or the log's next sync could wait behind all of it.
 const PIECE_BYTES: usize = 2 << 20;
 
-pub fn save(dir: &Path, snapshot: &Snapshot) -> Result<(), Error> {
+/// Which snapshot is on the disk.
+#[derive(Clone, Default)]
+pub struct Stored {
+    pub index: u64,
+    pub volumes: BTreeSet<VolumeId>,
+}
+
+impl Stored {
+    pub fn of(snapshot: &Snapshot) -> Stored {
+        let volumes = snapshot.volumes.iter().map(Volume::id).collect();
+        Stored { index: snapshot.position.index, volumes }
+    }
+}
+
+/// Saves a snapshot, and those of its volumes that the `last` did not have.
+pub fn save(dir: &Path, snapshot: &Snapshot, last: &Stored) -> Result<Stored, Error> {
+    let stored = Stored::of(snapshot);
+    volumes::save(dir, &snapshot.volumes, &last.volumes)?;
     let path = file(dir, SNAPSHOT, snapshot.position.index);
     let write = || -> io::Result<()> {
         let mut file = File::create(&path)?;
@@ -26,7 +46,7 @@ pub fn save(dir: &Path, snapshot: &Snapshot) -> Result<(), Error> {
             checksum.update(piece);
             file.write_all(piece)?;
         }
-        let mut end = codec::encode(snapshot).to_vec();
+        let mut end = codec::encode(&(snapshot, &stored.volumes)).to_vec();
         end.extend((snapshot.data.len() as u64).to_le_bytes());
         checksum.update(&end);
         end.extend(checksum.finalize().to_le_bytes());
@@ -34,7 +54,7 @@ pub fn save(dir: &Path, snapshot: &Snapshot) -> Result<(), Error> {
         file.sync_data()
     };
     write().at(&path)?;
-    sync_dir(dir)
+    sync_dir(dir).map(|()| stored)
 }
 
 pub fn load(dir: &Path, index: u64) -> Result<Snapshot, ReadError> {
@@ -43,17 +63,24 @@ pub fn load(dir: &Path, index: u64) -> Result<Snapshot, ReadError> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
         bytes => bytes.at(&path)?,
     };
-    parse(&bytes.into()).filter(|s| s.position.index == index).ok_or(ReadError::Damaged(path))
+    let parsed = parse(&bytes.into()).filter(|(snapshot, _)| snapshot.position.index == index);
+    let (mut snapshot, ids) = parsed.ok_or(ReadError::Damaged(path))?;
+    snapshot.volumes =
+        ids.into_iter().map(|id| volumes::load(dir, id)).collect::<Result<_, _>>()?;
+    Ok(snapshot)
 }
 
-fn parse(bytes: &Bytes) -> Option<Snapshot> {
+fn parse(bytes: &Bytes) -> Option<(Snapshot, Vec<VolumeId>)> {
     let (checked, checksum) = bytes.split_last_chunk()?;
     if crc32fast::hash(checked) != u32::from_le_bytes(*checksum) {
         return None;
     }
     let (rest, length) = checked.split_last_chunk()?;
     let (state, description) = rest.split_at_checked(u64::from_le_bytes(*length) as usize)?;
-    let mut snapshot: Snapshot = codec::decode(description).ok()?;
+    // One from before there were volumes is not damaged, and must not be set aside as if it were.
+    let without_volumes = |_| codec::decode(description).map(|snapshot| (snapshot, Vec::new()));
+    let (mut snapshot, ids): (Snapshot, _) =
+        codec::decode(description).or_else(without_volumes).ok()?;
     snapshot.data = bytes.slice_ref(state);
-    Some(snapshot)
+    Some((snapshot, ids))
 }

@@ -6,6 +6,7 @@
 //! if one of its owners is written off. `journal/goals.md` has the reasons.
 
 mod marks;
+mod run;
 mod waiting;
 
 use std::collections::BTreeMap;
@@ -144,13 +145,14 @@ impl Bank {
             for (key, task) in self.goals.waiting.take(job, most) {
                 if self.cancelled.contains(&job) {
                     self.drop_task(task);
-                } else if self.goals.marks.insert(job, key) {
+                } else if self.goals.marks.insert(job, key, &self.volumes) {
                     self.accept_goal(task);
                 } else {
                     task.discard(&mut self.ledger);
                 }
             }
         }
+        self.goals.marks.tidy(self.rules.run_keys as usize, &mut self.volumes);
     }
 
     fn accept_goal(&mut self, mut task: Task) {
@@ -182,7 +184,7 @@ impl Bank {
 
     pub(super) fn forget_goals(&mut self, job: JobId) {
         self.goals.owners.remove(&job);
-        self.goals.marks.forget(job);
+        self.goals.marks.forget(job, &mut self.volumes);
     }
 
     /// At the first bank: fails the jobs that had marks at a lost bank. Their goals could count twice.

@@ -1,0 +1,81 @@
+//! Parts of a bank's books that never change, and so need be neither in memory nor in every snapshot.
+
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use arc_swap::ArcSwap;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// 128 bits of the BLAKE3 hash of a volume's bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct VolumeId([u8; 16]);
+
+/// Up to a few megabytes that never change. Clones share them.
+///
+/// They begin in memory. A replica that saves them [puts](Volume::move_to_file) a mapping of the file
+/// in their place, and no holder can tell.
+#[derive(Clone)]
+pub struct Volume(Arc<Shared>);
+
+struct Shared {
+    id: VolumeId,
+    /// Not behind a lock, since a forked child may read it.
+    bytes: ArcSwap<Bytes>,
+    is_in_file: AtomicBool,
+}
+
+impl Volume {
+    /// Reads all of `bytes`, to name them.
+    pub fn new(bytes: Bytes) -> Volume {
+        let id = VolumeId(*blake3::hash(&bytes).as_bytes().first_chunk().expect("it has 32"));
+        Volume(Arc::new(Shared { id, bytes: Arc::new(bytes).into(), is_in_file: false.into() }))
+    }
+
+    /// Its name, which is the same on every replica.
+    pub fn id(&self) -> VolumeId {
+        self.0.id
+    }
+
+    /// Its bytes. If they are in memory, they stay there for as long as this is kept.
+    pub fn bytes(&self) -> Bytes {
+        Bytes::clone(&self.0.bytes.load())
+    }
+
+    /// Shows its bytes, more cheaply than [`Volume::bytes`] gives them.
+    #[inline]
+    pub fn peek<T>(&self, look: impl FnOnce(&[u8]) -> T) -> T {
+        look(&self.0.bytes.load())
+    }
+
+    /// Whether it has been moved to a file.
+    pub fn is_in_file(&self) -> bool {
+        self.0.is_in_file.load(Relaxed)
+    }
+
+    /// Replaces its bytes by the mapping of a file that has the same.
+    pub fn move_to_file(&self, mapping: Bytes) {
+        self.0.bytes.store(Arc::new(mapping));
+        self.0.is_in_file.store(true, Relaxed);
+    }
+}
+
+impl PartialEq for Volume {
+    fn eq(&self, other: &Volume) -> bool {
+        self.id() == other.id()
+    }
+}
+
+impl fmt::Debug for Volume {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "volume {}", self.id())
+    }
+}
+
+impl fmt::Display for VolumeId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:032x}", u128::from_be_bytes(self.0))
+    }
+}
