@@ -1,6 +1,6 @@
 //! The limits that are too costly to reach on a running cluster, each reached on one bank's books.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use allback_protocol::commit::{Appetite, Commit, Contents, Refusal, Reply, Report, Request};
 use allback_protocol::limits::*;
@@ -77,6 +77,11 @@ fn submission(name: usize) -> Request {
 
 fn output(bytes: usize) -> Output {
     Output { tables: Default::default(), payload: vec![0; bytes] }
+}
+
+/// How long this thread has been on a core. Unlike the time that has passed, other programs do not add to it.
+fn computed() -> Duration {
+    rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap()
 }
 
 fn over(limit: Limit) -> Reply {
@@ -161,11 +166,12 @@ fn a_task_can_pass_on_100_000_tables_that_only_it_carries() {
     story.commit(Commit { logged: vec![child()], dropped: tables.clone(), ..Commit::default() });
 
     // Searching the task for each of them takes over ten seconds.
-    let began = Instant::now();
+    let before = computed();
     let references = tables.iter().map(|&table| (table, Default::default())).collect();
     let requests = vec![Request::OpenTableWith(Contents { references, cleanup: None })];
     let replies = story.commit(Commit { sent: vec![child()], requests, ..Commit::default() });
-    assert!(matches!(replies[..], [Reply::Table(..)]) && began.elapsed() < Duration::from_secs(3));
+    let took = computed() - before;
+    assert!(matches!(replies[..], [Reply::Table(..)]) && took < Duration::from_secs(3), "{took:?}");
 }
 
 #[test]
