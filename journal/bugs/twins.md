@@ -13,4 +13,4 @@ both, count two copies, and have the catalog record one.
 - **Regression tests:** `crates/cli/tests/end_to_end/twins.rs`, and `two_workers_with_copies_of_one_folder_are_one_place_for_a_table`.
 
 One seed in 60,000 then found a restarted worker taken for a twin, until its old identity was fenced. The leader had stood still for 1.4 s, which counted toward the
-newcomer's wait but not toward the holder's silence. Now it counts toward neither.
+newcomer's wait but not toward the holder's silence. Now it counts toward neither. The test is `the_time_that_a_leader_stands_still_does_not_make_a_twin`.

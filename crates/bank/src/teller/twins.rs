@@ -150,3 +150,20 @@ impl Lead {
 fn patience_elsewhere(desk: &Desk) -> Duration {
     2 * desk.config.settings.lease
 }
+
+/// A holder is missed only after so much silence while the leader listens. If the newcomer's wait ran
+/// on while the leader stood still, it would end first, and a restart would be taken for a twin.
+#[test]
+fn the_time_that_a_leader_stands_still_does_not_make_a_twin() {
+    let (host, disk, inbox, types) = Default::default();
+    let newcomer = Profile { nonce: 1, host, pid: 1, slots: 1, disk, inbox, types };
+    let (mut twins, patience) = (Twins::default(), 2 * ABSENCE);
+    let mut is_held = |now| {
+        let holder = Holder { name: String::new(), seems_alive: true, patience };
+        matches!(twins.rule(LinkId::Accepted(0), &newcomer, holder, now), Ruling::Hold)
+    };
+    assert!(is_held(Time::ZERO));
+    let woke_at = patience - TICK;
+    let listened = TICK * (0..).take_while(|&ticks| is_held(woke_at + ticks * TICK)).count() as u32;
+    assert!(listened > ABSENCE && listened <= patience, "it was turned away after {listened:?}");
+}

@@ -1,5 +1,6 @@
 //! Bad input gets a clear error, and loses nothing.
 
+use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
@@ -41,7 +42,7 @@ fn bad_tasks() {
     assert!(over_budget.contains("budget"), "{over_budget}");
     maker.delete().unwrap();
     let sparse = turn.path("sparse");
-    std::fs::File::create(&sparse).unwrap().set_len((128 << 30) + 1).unwrap();
+    fs::File::create(&sparse).unwrap().set_len((128 << 30) + 1).unwrap();
     let too_large = client.put(TableBytes::file(sparse).unwrap()).unwrap_err();
     assert!(too_large.to_string().contains("over the limit of"), "{too_large}");
 
@@ -125,6 +126,10 @@ fn malformed_frames() {
     }
     expect_tree(&job, 9);
     assert_eq!(up.processes(), processes, "no process died of it");
+    for seat in 0..3 {
+        let log = || fs::read_to_string(up.dir.join(format!("logs/bank-0-{seat}.log"))).unwrap();
+        eventually("the replica says why it hung up", || log().contains("malformed message"));
+    }
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Tables on several real stores at once.
 
+mod audit;
 mod cache;
 mod cluster;
 mod faults;
