@@ -30,6 +30,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [Tasks that wait without a thread](waiting-without-a-thread.md): why a slot is no longer a thread.
 - [Task shapes](task-shapes.md): why no worker can misread a task, and where one waits that none can run.
 - [A task that crashes its process](poison-tasks.md): the dying worker names it in a last commit.
+- [Time limits](time-limits.md): a run sets its own, and a process that cannot take a thread back replaces itself.
 - [The critical path](critical-path.md): the main job is bound by its chains.
 - [Recognising chains](chains.md), which helped only our own benchmark.
 - [Loans](loans.md): tasks go straight from worker to worker, and the log follows in strides.

@@ -44,6 +44,17 @@ class Context(Tables):
         """
         return self._scope(then._call(args, kwargs))
 
+    def limit(self, seconds: float, instead: Task[P], /, *args: P.args, **kwargs: P.kwargs) -> None:
+        """Gives this run so long from now on. If it has not returned by then, `instead` runs.
+
+        That is no error. All that the run has spawned, emitted or counted is then dropped, unless
+        it was flushed, and if it does not return soon its process is replaced. Waiting for tables
+        does not count toward the limit. A later call replaces it.
+        """
+        if not seconds >= 0:
+            raise ValueError(f"{seconds} is not a number of seconds")
+        self._native.limit(seconds, instead._call(args, kwargs))
+
     def cancel_scope(self) -> None:
         """Drops the rest of the scope that this task is in, once this task has returned.
 

@@ -30,6 +30,8 @@ def main(modules: list[str]) -> NoReturn:
         os.close(int(stdout))
     sys.stdout = open(1, "w", buffering=1, closefd=False)  # noqa: SIM115
     sys.path.append(os.getcwd())
+    # Before the tasks are imported, since they may change the folder or the variables.
+    restart = [sys.executable, *sys.orig_argv[1:]], os.getcwd(), list(os.environ.items())
     # Before the tasks are imported, since they may take it by name.
     os._exit = report_and_exit
     _modules.load(modules)
@@ -40,7 +42,7 @@ def main(modules: list[str]) -> NoReturn:
     gc.freeze()
     threading.Thread(target=collect_cycles, daemon=True).start()
     try:
-        _native.work([task._type for task in TASKS.values()], run)
+        _native.work([task._type for task in TASKS.values()], run, restart)
     except AllbackError as error:
         print(f"error: {error}", file=sys.stderr, flush=True)
         os._exit(1)

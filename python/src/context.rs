@@ -2,6 +2,7 @@
 
 use std::ptr::NonNull;
 use std::sync::OnceLock;
+use std::time::Duration;
 
 use allback::Error;
 use allback::limits::MAX_NAME_BYTES;
@@ -87,6 +88,12 @@ impl Context {
     fn spawn(&self, child: &Bound<PyAny>) -> PyResult<()> {
         let (py, child) = (child.py(), Child::extract(child, 0)?);
         self.with(py, |cx| child.spawn(cx))
+    }
+
+    fn limit(&self, py: Python, seconds: f64, instead: Call) -> PyResult<()> {
+        let time = Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX);
+        let (place, instead) = (instead.place(), instead.into_task());
+        self.with(py, |cx| cx.limit_at(time, place, &instead))
     }
 
     fn cancel_scope(&self, py: Python) -> PyResult<()> {

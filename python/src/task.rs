@@ -18,7 +18,7 @@ pub(crate) struct Call<'py>(
 );
 
 impl Call<'_> {
-    fn place(&self) -> Place {
+    pub fn place(&self) -> Place {
         self.4.map_or(Place::Anywhere, Place::Key)
     }
 

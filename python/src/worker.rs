@@ -1,6 +1,9 @@
 //! A worker whose tasks are Python functions.
 
 use std::cell::Cell;
+use std::ffi::OsString;
+use std::path::PathBuf;
+use std::process::Command;
 use std::sync::Arc;
 
 use allback::{DynamicTask, TaskError, Worker, WorkerFlags};
@@ -15,8 +18,14 @@ use crate::table;
 /// Works until SIGTERM or SIGINT, with options from the environment. `types` are names and shapes.
 ///
 /// `run(context, name, arguments, tables)` runs a task, and returns its traceback if it fails.
+/// `restart` is the command, folder and variables with which to start anew.
 #[pyfunction]
-pub(crate) fn work(py: Python, types: Vec<(String, String)>, run: Py<PyAny>) -> PyResult<()> {
+pub(crate) fn work(
+    py: Python,
+    types: Vec<(String, String)>,
+    run: Py<PyAny>,
+    restart: (Vec<OsString>, PathBuf, Vec<(OsString, OsString)>),
+) -> PyResult<()> {
     let WorkerFlags { mut options, logging } = WorkerFlags::parse_from(["allback"]);
     // Only one thread runs Python at a time, so more slots help only tasks that wait.
     (options.cores, options.slots) = (Some(1), options.slots.or(Some(1)));
@@ -28,7 +37,10 @@ pub(crate) fn work(py: Python, types: Vec<(String, String)>, run: Py<PyAny>) -> 
         let run = run.clone();
         worker.dynamic_task_shaped(name, shape, move |task, cx| run_task(&run, task, cx))
     });
-    py.detach(|| worker.run(options)).map_err(raise)
+    let (words, folder, variables) = restart;
+    let mut restart = Command::new(&words[0]);
+    restart.args(&words[1..]).current_dir(folder).env_clear().envs(variables);
+    py.detach(|| worker.restart_with(restart).run(options)).map_err(raise)
 }
 
 /// Has the exit that follows count as a crash of the calling task.

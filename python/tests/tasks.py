@@ -251,3 +251,16 @@ def put_side_by_side(cx):
     pending = [cx.start_put(bytes([n]) * 2_000_000) for n in range(3)]
     del pending[1]
     return [bytes(cx.map(cx.finish_put(table))[-1:]) for table in pending]
+
+
+@allback.task
+def spin(cx, notes=None, seconds=None):
+    cx.add("lost")
+    if notes:
+        (notes / str(os.getpid())).touch()
+    if seconds is not None:
+        cx.limit(seconds, halve, 0, 10)
+    # Where the worker restarts must not depend on this.
+    os.chdir("/")
+    while True:
+        pass

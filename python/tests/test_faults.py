@@ -4,7 +4,7 @@ import signal
 import numpy as np
 import pytest
 from support import expect_no_tables, pids, processes, within
-from tasks import crash, fibonacci, gate, halve
+from tasks import crash, fibonacci, gate, halve, spin
 
 import allback
 
@@ -90,3 +90,17 @@ def test_a_task_that_crashes_the_interpreter_fails_its_job_by_name(cluster):
     ]:
         with pytest.raises(allback.JobFailed, match=f"task `crash` .* 3 times.* alone.*{words}"):
             cluster.run(crash, how)
+
+
+def test_endless_tasks_that_are_cancelled_or_limited_do_not_block_the_cluster(tmp_path):
+    with allback.LocalCluster(2, modules=["tasks"]) as cluster:
+        table = cluster.put(b"outlasts both workers")
+        jobs = [cluster.submit(name, spin, tmp_path) for name in "ab"]
+        within(60, lambda: len(list(tmp_path.iterdir())) == 2)
+        for job in jobs:
+            job.cancel()
+        assert cluster.run(halve, 0, 100).counters["sum"] == 4950
+        for _ in range(2):
+            counters = cluster.run(spin, seconds=0.1).counters
+            assert counters["sum"] == 45 and "lost" not in counters
+        assert bytes(cluster.map(table)) == b"outlasts both workers"

@@ -81,6 +81,21 @@ pub enum Step {
     },
     /// Hands itself back without blame the first time that it comes here.
     GiveUp,
+    /// Sets a time limit. The task must not emit, and must flush any other child: all that comes of it
+    /// is `instead`, which it also spawns if it ends in time.
+    Limit {
+        /// How long it may take.
+        time: Duration,
+        /// The task to run if it takes longer.
+        instead: TaskNo,
+        /// Where that should run.
+        place: Place,
+    },
+    /// Makes effects that must not count, and goes on until it is abandoned.
+    Overrun {
+        /// How much longer it takes to return. With `Duration::MAX` it never does.
+        lingers: Duration,
+    },
 }
 
 /// What a client does about one job: it submits it, checks its results and verdict, and deletes it.
@@ -152,6 +167,9 @@ pub(crate) struct Program {
     members: FxHashMap<TaskNo, Vec<TaskNo>>,
 }
 
+/// The most that a run's limit is used up by pauses.
+pub(crate) const PAUSES: Duration = Duration::from_millis(400);
+
 /// Names a result by the task and the step that emit it.
 pub(crate) type ResultName = (TaskNo, usize);
 
@@ -217,6 +235,27 @@ impl Program {
         trees.filter(|&task| self.scope_of(task) == Some(then)).collect()
     }
 
+    /// Whether a task has a time limit, and so adds nothing to its job's counters.
+    pub fn is_limited(&self, task: TaskNo) -> bool {
+        self.tasks[task as usize].iter().any(|step| matches!(step, Step::Limit { .. }))
+    }
+
+    /// Whether `instead` may run because its parent was over its limit. Each of the pauses that a
+    /// worker may have while one task works counts for a little.
+    pub fn may_replace_parent(&self, instead: TaskNo) -> bool {
+        let (mut limit, mut work) = (Duration::MAX, Duration::ZERO);
+        for step in self.births.get(&instead).into_iter().flat_map(|it| &*self.tasks[it.0 as usize])
+        {
+            match *step {
+                Step::Limit { time, .. } => limit = time,
+                Step::Work(time) => work += time,
+                Step::Overrun { .. } => return true,
+                _ => {}
+            }
+        }
+        work + PAUSES > limit
+    }
+
     pub fn cancels(&self, task: TaskNo) -> bool {
         self.tasks[task as usize].iter().any(|step| matches!(step, Step::Cancel))
     }
@@ -243,7 +282,9 @@ impl Program {
 
 fn children(steps: &[Step]) -> impl Iterator<Item = (TaskNo, Place)> {
     steps.iter().filter_map(|step| match *step {
-        Step::Spawn { child, place, .. } => Some((child, place)),
+        Step::Spawn { child, place, .. } | Step::Limit { instead: child, place, .. } => {
+            Some((child, place))
+        }
         _ => None,
     })
 }

@@ -59,6 +59,12 @@ report! {
         convicted,
         /// Processes that tasks crashed.
         crashes,
+        /// Runs that went on until they were abandoned.
+        overruns,
+        /// Runs of tasks that took the place of one that was over its limit.
+        time_outs,
+        /// Times that a worker began to drain because a run would not return.
+        stuck_workers,
         /// Distinct tasks that ran to completion.
         tasks,
         /// Runs of tasks that were begun.

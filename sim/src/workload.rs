@@ -5,6 +5,7 @@ use std::time::Duration;
 use allback_protocol::task::Place;
 use fastrand::Rng;
 
+use crate::program::PAUSES;
 use crate::{Mission, Step, TaskNo, World, ms, one_in, pick};
 
 /// Gives `world` jobs that begin at any time within `span`. Heavy ones have megabytes of effects.
@@ -58,6 +59,13 @@ pub(crate) fn draw(world: &mut World, rng: &mut Rng, span: Duration, is_heavy: b
         let cancels_after = one_in(&mut crashes, 7).then(|| ms(crashes.u64(..100)));
         let (at, rounds) = (span.mul_f64(crashes.f64()), crashes.u32(1..=2));
         world.submit(Mission { at, cancels_after, rounds, ..Mission::new(root) });
+    }
+    let mut limits = Rng::with_seed(crashes.u64(..));
+    for _ in 0..pick(&mut limits, &[0, 0, 1, 3]) {
+        let root = Style::draw(&mut limits, span).limited(world, &mut limits);
+        let cancels_after = one_in(&mut limits, 7).then(|| ms(limits.u64(..100)));
+        let at = span.mul_f64(limits.f64());
+        world.submit(Mission { at, cancels_after, puts: true, ..Mission::new(root) });
     }
 }
 
@@ -210,6 +218,42 @@ impl Style {
             child = world.task(steps);
         }
         child
+    }
+
+    /// Tasks with time limits, here and elsewhere. Some are far within them, some never return, and
+    /// some end just as their time does.
+    fn limited(&self, world: &mut World, rng: &mut Rng) -> TaskNo {
+        let mut members = Vec::new();
+        for _ in 0..rng.usize(1..8) {
+            let mut instead = self.tree(world, rng, 2);
+            for _ in 0..rng.usize(1..=2) {
+                let work = ms(pick(rng, &[1, 4, 30, 150]));
+                let lingers = pick(rng, &[ms(0), ms(0), ms(3), ms(100), ms(400), Duration::MAX]);
+                let overrun = Step::Overrun { lingers };
+                let (time, end) =
+                    pick(rng, &[(work + PAUSES, None), (work, None), (work, Some(overrun))]);
+                let place = pick(rng, &[Place::Anywhere, Place::Away(0)]);
+                let mut steps = vec![Step::Limit { time, instead, place }];
+                if one_in(rng, 3) {
+                    steps.insert(0, Step::Put);
+                }
+                steps.extend([Step::Map, Step::Work(work)]);
+                // Without slack for it, a flush is on the clock, as it is for a moment in a real worker.
+                if time == work && one_in(rng, 4) {
+                    let flushed = self.tree(world, rng, 1);
+                    steps.pop();
+                    steps.extend([self.spawn(rng, flushed, 0), Step::Flush]);
+                }
+                steps.extend(end);
+                instead = world.task(steps);
+            }
+            let place = if rng.bool() { Place::Anywhere } else { Place::Away(rng.u64(..16)) };
+            members.push(Step::spawn_at(place, instead));
+        }
+        if one_in(rng, 3) {
+            members.insert(0, Step::scope(self.tree(world, rng, 1), members.len() as u32));
+        }
+        world.task(members)
     }
 
     /// A parent of `child` whose effects must be staged over several commits.

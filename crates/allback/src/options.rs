@@ -46,6 +46,11 @@ pub struct WorkerOptions {
     #[arg(long, env = "ALLBACK_DRAIN_TIMEOUT", value_name = "TIME")]
     #[arg(value_parser = humantime::parse_duration, default_value = "30s")]
     pub drain_timeout: Duration,
+    /// How long a task may go on once it is cancelled or over its limit, before the worker drains and
+    /// starts its program anew. While other tasks run too, it waits up to 15 times as long
+    #[arg(long, env = "ALLBACK_STOP_TIMEOUT", value_name = "TIME")]
+    #[arg(value_parser = humantime::parse_duration, default_value = "2s")]
+    pub stop_timeout: Duration,
     /// Where it keeps tables.
     #[command(flatten)]
     pub tables: TableOptions,
@@ -82,6 +87,7 @@ impl WorkerOptions {
             waiting_tasks: None,
             cores: None,
             drain_timeout,
+            stop_timeout: Duration::from_secs(2),
             tables,
         }
     }

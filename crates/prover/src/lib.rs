@@ -8,8 +8,10 @@
 //!  run        one task's conversation, turned into calls on its `Context`
 //!  message    what a prover can say
 //!  process    starting, hearing and ending a prover
+//!  memory     how much of it a prover has
 //! ```
 
+mod memory;
 mod message;
 mod process;
 mod run;
@@ -25,10 +27,20 @@ use self::message::Types;
 use self::process::Process;
 
 /// Is a worker whose task types are those of the prover that `command` starts.
-pub fn run(command: Vec<OsString>, mut options: WorkerOptions) -> Result<(), Error> {
-    let (_, types) = Process::start(&command, &|| false)?;
+pub fn run(command: Vec<OsString>, options: WorkerOptions) -> Result<(), Error> {
+    run_within(None, command, options)
+}
+
+/// Like [`run`], but kills a prover that has more than so many bytes of `memory`.
+pub fn run_within(
+    memory: Option<u64>,
+    command: Vec<OsString>,
+    mut options: WorkerOptions,
+) -> Result<(), Error> {
+    let (_, types) = Process::start(&command, memory, &|| false)?;
     // A prover ends with its thread, and may take long to start.
-    let (prover, mut worker) = (Arc::new(Prover { command, types }), Worker::new().keep_threads());
+    let (prover, mut worker) =
+        (Arc::new(Prover { command, memory, types }), Worker::new().keep_threads());
     for (name, version) in &prover.types {
         let prover = prover.clone();
         worker = worker.dynamic_task_shaped(name, version, move |task, cx| prover.run(&task, cx));
@@ -62,6 +74,9 @@ pub enum Error {
         /// Whether it ended by a signal that comes from outside, such as SIGKILL.
         was_killed: bool,
     },
+    /// It had more memory than so many bytes, and was killed.
+    #[error("the prover went over the limit of {} MiB of memory", .0 >> 20)]
+    OutOfMemory(u64),
     /// Its program was replaced while the worker ran.
     #[error("the prover has other task types or versions than when the worker started")]
     Changed,
@@ -92,6 +107,7 @@ thread_local! {
 /// How to start a prover, and what the worker has told its bank that it knows.
 struct Prover {
     command: Vec<OsString>,
+    memory: Option<u64>,
     types: Types,
 }
 
@@ -110,7 +126,7 @@ impl Prover {
 
     fn start(&self, cx: &Context) -> Result<Process, Error> {
         static DRAIN: Once = Once::new();
-        let (process, types) = Process::start(&self.command, &|| cx.is_cancelled())?;
+        let (process, types) = Process::start(&self.command, self.memory, &|| cx.is_cancelled())?;
         if types == self.types {
             return Ok(process);
         }
@@ -132,6 +148,7 @@ impl Prover {
         let result = run::converse(&mut process, &self.types, task, cx);
         match &result {
             Ok(()) | Err(Error::Reported(_)) => IDLE.set(Some(process)),
+            Err(Error::OutOfMemory(_)) if cx.exceed_limit() => return Ok(()),
             Err(
                 Error::Worker(allback::Error::Cancelled) | Error::Ended { was_killed: true, .. },
             ) => cx.excuse(),

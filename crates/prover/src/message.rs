@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::str::FromStr;
+use std::time::Duration;
 
 use allback::Place;
 use allback::limits::MAX_NAME_BYTES;
@@ -10,6 +11,7 @@ use allback::limits::MAX_NAME_BYTES;
 pub(crate) enum Message<'a> {
     Spawn(Child<'a>),
     Scope(Child<'a>),
+    Limit(Duration, Child<'a>),
     End,
     Cancel,
     Results,
@@ -56,6 +58,9 @@ pub(crate) fn parse(line: &[u8]) -> Result<Message<'_>, Problem> {
     Ok(match words[..] {
         ["spawn", name, ref options @ ..] => Message::Spawn(child(name, options, text)?),
         ["scope", name, ref options @ ..] => Message::Scope(child(name, options, text)?),
+        ["limit", time, name, ref options @ ..] => {
+            Message::Limit(seconds(time)?, child(name, options, text)?)
+        }
         ["end"] => Message::End,
         ["cancel"] => Message::Cancel,
         ["results"] => Message::Results,
@@ -111,6 +116,13 @@ fn number<N: FromStr>(word: &str) -> Result<N, Problem> {
     word.parse().map_err(|_| format!("`{word}` is not a number in range"))
 }
 
+fn seconds(word: &str) -> Result<Duration, Problem> {
+    match number(word)? {
+        seconds @ 0.0.. => Ok(Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX)),
+        _ => Err(format!("`{word}` is not a number of seconds")),
+    }
+}
+
 fn numbers(list: &str) -> Result<Vec<usize>, Problem> {
     list.split_terminator(',').map(number).collect()
 }
@@ -141,7 +153,19 @@ mod tests {
     #[test]
     fn anything_else_is_refused() {
         let long = format!("add {} 1", "x".repeat(257));
-        let lines = ["", "c solving", "spawn", "spawn a b", "map -1", "emit : {", "done 1", &long];
+        let lines = [
+            "",
+            "c solving",
+            "spawn",
+            "spawn a b",
+            "map -1",
+            "emit : {",
+            "done 1",
+            "limit 1",
+            "limit -1 a",
+            "limit nan a",
+            &long,
+        ];
         for line in lines {
             assert!(parse(line.as_bytes()).is_err(), "{line}");
         }

@@ -13,8 +13,8 @@ use std::time::{Duration, Instant};
 use allback::{MAX_PAYLOAD_BYTES, TableWriter};
 use parking_lot::Mutex;
 
-use crate::Error;
 use crate::message::{self, Problem, Types};
+use crate::{Error, memory};
 
 /// How often a task that waits on its prover looks whether it is still wanted.
 const POLL: Duration = Duration::from_millis(100);
@@ -36,6 +36,8 @@ pub(crate) struct Process {
     has_spoken: bool,
     is_reaped: bool,
     looked_at: Instant,
+    /// The most memory that it may have.
+    memory: Option<u64>,
 }
 
 /// Says whether to stop waiting for the prover.
@@ -45,10 +47,11 @@ impl Process {
     /// Starts a prover, and hears which task types it knows. It ends with the calling thread.
     pub fn start(
         command: &[OsString],
+        memory: Option<u64>,
         is_cancelled: IsCancelled,
     ) -> Result<(Process, Types), Error> {
         let cannot = |cause| Error::Start { program: command[0].clone(), cause };
-        let mut process = Process::spawn(command).map_err(cannot)?;
+        let mut process = Process::spawn(command, memory).map_err(cannot)?;
         let (began, has_warned) = (Instant::now(), std::cell::Cell::new(false));
         let line = process.hear(&|| {
             if began.elapsed() > Duration::from_secs(5) && !has_warned.replace(true) {
@@ -107,7 +110,7 @@ impl Process {
         Ok(())
     }
 
-    fn spawn(command: &[OsString]) -> io::Result<Process> {
+    fn spawn(command: &[OsString], memory: Option<u64>) -> io::Result<Process> {
         let (ours, theirs) = UnixStream::pair()?;
         ours.set_read_timeout(Some(POLL))?;
         ours.set_write_timeout(Some(POLL))?;
@@ -138,6 +141,7 @@ impl Process {
             has_spoken: true,
             is_reaped: false,
             looked_at,
+            memory,
         })
     }
 
@@ -152,6 +156,11 @@ impl Process {
                 self.looked_at = Instant::now();
                 if is_cancelled() {
                     return Err(allback::Error::Cancelled.into());
+                }
+                if let Some(most) =
+                    self.memory.filter(|&most| memory::of_family(self.child.id()) > most)
+                {
+                    return Err(Error::OutOfMemory(most));
                 }
             }
             match attempt(&mut self.socket).map_err(|error| error.kind()) {

@@ -53,6 +53,9 @@ impl Run<'_> {
                 Message::Scope(then) => {
                     cx.scope(&self.task(&line, then)?, |cx| self.obey(cx, nesting + 1))?;
                 }
+                Message::Limit(time, instead) => {
+                    cx.limit_at(time, instead.place, &self.task(&line, instead)?)?;
+                }
                 Message::Cancel => cx.cancel_scope()?,
                 Message::Results => self.tell_results(cx)?,
                 Message::Emit { tables, value } if tables.is_empty() => cx.emit(&value)?,

@@ -24,6 +24,7 @@ mod quarantine;
 mod reader;
 mod speculation;
 mod spread;
+mod stopwatch;
 mod tasks;
 mod ticket;
 mod turns;

@@ -18,6 +18,7 @@ use crate::habits::{Habits, Use};
 use crate::handles::{Handle, Tables};
 use crate::quarantine::Quarantine;
 use crate::speculation::CLAIM_BYTES;
+use crate::stopwatch::Stopwatch;
 use crate::ticket::Ticket;
 use crate::turns::Turns;
 
@@ -43,6 +44,7 @@ pub(crate) struct Tasks {
     /// What the worker can run. A child of another type goes to the bank.
     pub types: TaskTypes,
     pub quarantine: Quarantine,
+    pub stopwatch: Stopwatch,
     pub turns: Turns,
     pub habits: Habits,
     pub tables: Tables,
@@ -128,6 +130,7 @@ impl Tasks {
             queue,
             types,
             quarantine: Quarantine::default(),
+            stopwatch: Stopwatch::default(),
             turns: Turns::default(),
             habits: Habits::default(),
             tables: Tables::new(nonce),
@@ -233,6 +236,7 @@ impl Tasks {
     pub fn stop(&mut self, Run(at): Run, now: Option<Time>) -> Option<(usize, Time)> {
         self.running -= 1;
         self.quarantine.stop(at);
+        self.stopwatch.stop(at);
         let Held { call, state, .. } = &self.held[at];
         let has_rival = || self.queue.jobs().any(|job| job != call.label.job);
         let took = match (*state, now) {
@@ -444,6 +448,7 @@ impl Tasks {
         if let State::Running { .. } = self.held[at].state {
             self.held[at].state = State::Abandoned;
             self.abandoned += 1;
+            self.stopwatch.abandon(at);
         } else {
             self.held.remove(at);
         }

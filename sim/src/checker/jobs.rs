@@ -64,6 +64,13 @@ impl Checker {
         self.is_running(worker, is_speculative, job, task);
     }
 
+    /// A task starts in place of its parent, which was stopped.
+    pub fn replaces_parent(&mut self, job: JobId, task: TaskNo) {
+        self.report.time_outs += 1;
+        let why = format_args!("limit: the parent of task {task} of job {job} was stopped early");
+        self.demand(self.program.may_replace_parent(task), why);
+    }
+
     pub fn busy_for(&mut self, job: JobId, time: Duration) {
         let until = self.clock.now() + time;
         self.busy_until = self.busy_until.max(until);
@@ -175,7 +182,8 @@ impl Checker {
             return assert!(read == expected, "P6: job {id} has a result twice: {read:?}");
         }
         let optional = self.check_completed(id, root) as u64;
-        let marks = || tasks.iter().map(|&task| mark(task));
+        let counted = || tasks.iter().filter(|&&task| !self.program.is_limited(task));
+        let marks = || counted().map(|&task| mark(task));
         let counts = (tasks.len() as u64, marks().reduce(u64::wrapping_add), marks().max());
         let counter = |name| status.counters.get(name).copied();
         let told = (status.tally.finished, counter("sum"), counter("max"));

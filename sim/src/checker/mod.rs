@@ -185,6 +185,10 @@ impl Checker {
         self.rounds == 0 && self.healed_at.is_some()
     }
 
+    pub fn is_healed(&self) -> bool {
+        self.healed_at.is_some()
+    }
+
     /// The last fault has just ended.
     pub fn healed(&mut self) {
         self.healed_at = Some(self.clock.now());

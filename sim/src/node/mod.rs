@@ -5,6 +5,7 @@
 
 mod client;
 mod contents;
+mod overrun;
 mod store;
 mod thread;
 
@@ -95,6 +96,8 @@ struct State {
     wants_driver: bool,
     /// When a task crashed the process, which then stays only to tell its bank.
     crashed_at: Option<Time>,
+    /// Whether it drains because a run will not return. The next identity has new threads anyway.
+    is_stuck: bool,
     wake_at: Time,
 }
 
@@ -273,6 +276,7 @@ impl Node {
             is_stirred: false,
             wants_driver: true,
             crashed_at: None,
+            is_stuck: false,
             wake_at: Time::MAX,
         };
         let (shared, state) = (self.shared.clone(), Rc::new(RefCell::new(state)));
@@ -331,6 +335,11 @@ impl Identity {
                 u64::from(burst.harvest(&mut state.worker, now));
         }
         arrived.iter().for_each(|event| state.worker.handle_link(event, now));
+        if !state.is_stuck && state.worker.stuck_run(overrun::STOP_TIMEOUT).is_some() {
+            self.shared.checker().report.stuck_workers += 1;
+            state.is_stuck = true;
+            state.worker.drain();
+        }
         state.worker.handle_timeout(now);
         while let Some(event) = state.worker.poll_event() {
             match event {

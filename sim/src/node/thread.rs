@@ -1,5 +1,7 @@
 //! A simulated thread, which runs the steps of tasks, singly or in bursts. Each slot has one.
 
+use std::time::Duration;
+
 use allback_protocol::codec;
 use allback_protocol::kind::TaskTypes;
 use allback_protocol::link::Time;
@@ -96,6 +98,10 @@ impl Identity {
         let steps = steps.ok_or_else(|| Stop::Erred("there is no such task".into()))?;
         self.shared.checker().started(worker, self.is_speculative(slot), job, task);
         self.shared.checker().continued(job, task, continuation.as_ref());
+        if codec::decode(own).is_ok_and(|(_, _, is_instead): (TaskNo, u8, bool)| is_instead) {
+            self.shared.checker().replaces_parent(job, task);
+        }
+        let mut limit = None;
         let mut tables: Vec<_> = tables.into_iter().map(|handle| self.hold(handle)).collect();
         let last = |tables: &[Table], count| handles(&tables[tables.len().saturating_sub(count)..]);
         let met_loss = |Lost| {
@@ -110,7 +116,7 @@ impl Identity {
                     self.shared.checker().busy_for(job, time);
                     self.sleep(time).await;
                 }
-                Step::Put => tables.extend(self.put().await),
+                Step::Put => tables.extend(self.off_the_clock(slot, self.put()).await),
                 Step::PutWith => {
                     let inner = tables.split_off(tables.len().saturating_sub(2));
                     tables.extend(self.put_with(&inner).await);
@@ -127,7 +133,7 @@ impl Identity {
                 Step::Cancel => effects.cancels |= label.scope.is_some(),
                 Step::Map => {
                     if let Some(table) = tables.last() {
-                        self.map(table).await.map_err(met_loss)?;
+                        self.off_the_clock(slot, self.map(table)).await.map_err(met_loss)?;
                     }
                 }
                 Step::Drop => _ = tables.pop(),
@@ -183,12 +189,40 @@ impl Identity {
                     self.crash(slot, misleads);
                     return std::future::pending().await;
                 }
+                Step::Limit { time, instead, place } => {
+                    let (kind, depth) = (kind_of(instead), label.depth.saturating_add(1));
+                    // It passes its own coin on, since its counts may be dropped.
+                    let child = |is_instead| Call {
+                        label: Label { kind, depth, ..label },
+                        place,
+                        tables: last(&tables, 1),
+                        payload: padded(&(instead, coin, is_instead), 0).into(),
+                    };
+                    self.shared.checker().completed(worker, self.is_speculative(slot), job, task);
+                    let State { worker, bursts, .. } = &mut *self.state();
+                    let run = bursts[slot].single_out(worker, self.now());
+                    worker.limit(run, time, child(true), self.now());
+                    limit = Some((time, child(false)));
+                }
+                Step::Overrun { lingers } => {
+                    effects.counters.count("sum", Counter::Sum(1));
+                    effects.emitted.push(Emitted {
+                        tables: last(&tables, 1),
+                        payload: padded(&(task, at), 0),
+                    });
+                    let time = limit.as_ref().map_or(Duration::MAX, |(time, _)| *time);
+                    self.overrun(slot, job, time, lingers).await;
+                }
                 Step::Err(_) | Step::GiveUp | Step::Crash { .. } => {}
             }
         }
+        effects.count_task(label.depth);
+        if let Some((_, child)) = limit {
+            effects.children.push(child);
+            return Ok(());
+        }
         effects.counters.count("sum", Counter::Sum(sum));
         effects.counters.count("max", Counter::Max(mark(task)));
-        effects.count_task(label.depth);
         self.shared.checker().completed(worker, self.is_speculative(slot), job, task);
         Ok(())
     }
@@ -244,6 +278,13 @@ impl Burst {
         self.run = self.run.take().map(|run| worker.hand_over(run, &mut self.done, current, now));
         self.is_allowed = false;
         true
+    }
+
+    /// Makes the running task a run of its own, which no descendant follows.
+    pub fn single_out(&mut self, worker: &mut Worker, now: Time) -> &Run {
+        self.harvest(worker, now);
+        self.is_allowed = false;
+        self.run()
     }
 
     /// Takes a finished task's effects, and gives the next task if the burst goes on.

@@ -84,6 +84,13 @@ impl Burst {
         }
     }
 
+    /// Makes the running task a run of its own, which no descendant follows.
+    pub fn single_out(&mut self, worker: &mut Worker, now: Time) -> &Run {
+        self.harvest(worker, now);
+        self.ancestor = None;
+        self.run.as_ref().expect("a context is lent only to a run")
+    }
+
     /// The running task has finished, with `effects`, and the burst ends with it.
     pub fn finish(&mut self, effects: &mut Effects, worker: &mut Worker, now: Time) {
         let run = self.run.take().expect("a run ends once");

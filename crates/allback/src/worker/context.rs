@@ -1,4 +1,4 @@
-//! The API of a running task. `scope`, `pause`, `fetching` and `putting` add to it.
+//! The API of a running task. `scope`, `pause`, `fetching`, `putting` and `time_limit` add to it.
 
 use std::any::{Any, TypeId};
 use std::pin::Pin;
@@ -131,15 +131,17 @@ impl Context {
         self.check_mapped()?;
         let children = std::mem::take(self.children());
         self.spending.children_bytes = 0;
-        let outcome = self.identity.ask(|worker, now| {
-            let mut burst = self.burst.lock();
-            burst.harvest(worker, now);
-            worker.flush(
-                burst.run.as_ref().expect("a context is lent only to a run"),
-                name,
-                children,
-                now,
-            )
+        let outcome = self.off_the_clock(|cx| {
+            cx.identity.ask(|worker, now| {
+                let mut burst = cx.burst.lock();
+                burst.harvest(worker, now);
+                worker.flush(
+                    burst.run.as_ref().expect("a context is lent only to a run"),
+                    name,
+                    children,
+                    now,
+                )
+            })
         });
         self.watch(outcome).map(drop)
     }
@@ -200,9 +202,10 @@ impl Context {
     ///
     /// It fetches no bytes and waits for no log, but may have to ask the table's home.
     pub fn references(&mut self, table: &TableRef) -> Result<Vec<TableRef>, Error> {
-        let is_wanted = || !self.is_cancelled();
-        let references = self.identity.follow_references(table, &is_wanted, |worker, inner| {
-            worker.follow(self.burst.lock().run.as_ref()?, &table.handle, inner)
+        let references = self.off_the_clock(|cx| {
+            cx.identity.follow_references(table, &|| !cx.is_cancelled(), |worker, inner| {
+                worker.follow(cx.burst.lock().run.as_ref()?, &table.handle, inner)
+            })
         });
         self.spending.get_tables(references.as_ref().map_or(0, Vec::len));
         self.watch(references)
@@ -298,8 +301,9 @@ impl Context {
         value.downcast().expect("it is filed under its type")
     }
 
-    /// Whether nothing that this run does can count any more, because its job or scope is ending early or
-    /// its worker was fenced. A long task should look now and then, and return if so.
+    /// Whether nothing that this run does can count any more, because its job or scope is ending early,
+    /// it is over its [limit](Context::limit), or its worker was fenced. A long task should look now and
+    /// then, and return if so. Otherwise its worker [restarts](crate::WorkerOptions::stop_timeout).
     pub fn is_cancelled(&self) -> bool {
         self.identity.has_ended()
             || self.identity.with(|state, _| {

@@ -52,6 +52,13 @@ impl Context {
         &mut self,
         transfer: impl FnOnce(&Arc<Identity>, &mut Reader, &dyn Fn() -> bool) -> Result<T, Error>,
     ) -> Result<T, Error> {
+        self.off_the_clock(|cx| cx.leave_slot_for(transfer))
+    }
+
+    fn leave_slot_for<T>(
+        &mut self,
+        transfer: impl FnOnce(&Arc<Identity>, &mut Reader, &dyn Fn() -> bool) -> Result<T, Error>,
+    ) -> Result<T, Error> {
         let mut leave = self.identity.with(|state, now| {
             // The rest of a burst must not wait with this task.
             self.burst.lock().harvest(&mut state.worker, now);

@@ -67,6 +67,11 @@ impl Handlers {
         self.by_kind.iter().map(|(&kind, handler)| (kind, handler.name)).collect()
     }
 
+    /// The name of the type of this kind.
+    pub fn name(&self, kind: Kind) -> Option<&str> {
+        self.by_kind.get(&kind.without_results()).map(|handler| handler.name)
+    }
+
     /// Lets people see how two fingerprints in a status differ.
     pub fn log(&self) {
         for (name, shape) in &self.shapes {

@@ -15,13 +15,15 @@ mod idlers;
 mod kinds;
 mod pause;
 mod putting;
+mod restart;
 mod runner;
 mod scope;
 mod spending;
 mod stack;
+mod time_limit;
 
 use std::convert::Infallible;
-use std::process::ExitCode;
+use std::process::{Command, ExitCode};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -39,6 +41,7 @@ use self::crew::ThreadCrew;
 pub use self::dynamic::DynamicTask;
 use self::handlers::Handlers;
 pub use self::putting::PendingTable;
+use self::restart::Lookout;
 use crate::node::{Identity, Node, Post, Queries};
 use crate::{Error, Task, TaskError, WorkerFlags, WorkerOptions};
 
@@ -51,6 +54,7 @@ const GOODBYE: Duration = Duration::from_secs(2);
 pub struct Worker {
     handlers: Handlers,
     keeps_threads: bool,
+    restart: Option<Command>,
 }
 
 impl Worker {
@@ -102,16 +106,28 @@ impl Worker {
         self
     }
 
+    /// Says how to start this worker anew, if the command line, folder and variables that the process
+    /// has at [`Worker::run`] would not do.
+    pub fn restart_with(mut self, command: Command) -> Self {
+        self.restart = Some(command);
+        self
+    }
+
     /// Works until SIGTERM or SIGINT, then drains: it hands back the tasks that wait and lets the
     /// running ones finish. A second signal cuts that short.
     ///
     /// It waits out any outage of the cluster, and joins anew if it is fenced. It installs handlers for
     /// the signals of a crash, by which a task that keeps ending the process fails its job.
-    pub fn run(self, options: WorkerOptions) -> Result<(), Error> {
+    ///
+    /// **It may replace the whole process.** If a task [will not return](WorkerOptions::stop_timeout), the
+    /// worker drains, kills the processes that this one has started, and executes its program anew.
+    pub fn run(mut self, options: WorkerOptions) -> Result<(), Error> {
+        restart::restore_name();
+        let command = self.restart.take().unwrap_or_else(restart::own_command);
         tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .build()?
-            .block_on(self.work(options))
+            .block_on(self.work(options, command))
     }
 
     /// Is the whole of a worker's `main`: takes options from flags and the environment, logs to
@@ -128,7 +144,7 @@ impl Worker {
         }
     }
 
-    async fn work(self, options: WorkerOptions) -> Result<(), Error> {
+    async fn work(self, options: WorkerOptions, restart: Command) -> Result<(), Error> {
         tracing::info!(pid = std::process::id(), "a worker starts");
         self.handlers.log();
         let mut signals =
@@ -143,15 +159,20 @@ impl Worker {
             .cores
             .unwrap_or(std::thread::available_parallelism().map_or(1, |n| n.get() as u32));
         let (slots, handlers) = (options.slots.unwrap_or(cores), Arc::new(self.handlers));
-        let witness = Witness::new()?;
+        let (witness, mut lookout) = (Witness::new()?, Lookout::default());
         loop {
             let max_waiting = options.waiting_tasks.unwrap_or(slots.max(4));
             let crew = ThreadCrew::new(handlers.clone(), slots, max_waiting, self.keeps_threads);
             let identity = node.new_identity(&post, Some(Box::new(crew)), slots, cores);
-            let mut is_stopping = false;
+            let (mut is_stopping, mut is_restarting) = (false, false);
             let result = tokio::select! {
                 result = node.drive(&identity, &mut post) => result,
                 () = drain_on_signal(&identity, &mut signals, options.drain_timeout, &mut is_stopping) => Ok(()),
+                () = async {
+                    lookout.watch(&identity, &handlers, &options).await;
+                    is_restarting = true;
+                    drain(&identity, tokio::time::sleep(options.drain_timeout)).await;
+                } => Ok(()),
                 never = move_in_time(&identity, options.drain_timeout) => match never {},
                 () = witness.testify(&identity) => Ok(()),
             };
@@ -160,6 +181,10 @@ impl Worker {
             if is_stopping || result.is_err() {
                 return result;
             }
+            if is_restarting {
+                return Err(restart::replace_process(restart).into());
+            }
+            lookout.note_ended(&identity);
             if identity.with(|state, _| state.worker.is_moving()) {
                 tracing::info!("bank {} is being removed: joining another", post.bank);
                 post = tokio::select! {
@@ -224,6 +249,12 @@ async fn drain_on_signal(
 ) {
     signals.next().await;
     *is_stopping = true;
+    drain(identity, tokio::time::timeout(timeout, signals.next())).await;
+}
+
+/// Has the identity leave once its running tasks have ended, or `patience` has. Returns only if the
+/// bank does not hear that.
+async fn drain(identity: &Arc<Identity>, patience: impl Future) {
     tracing::info!("draining");
     identity.with(|state, _| state.worker.drain());
     identity.stir();
@@ -233,7 +264,7 @@ async fn drain_on_signal(
         }
     };
     tokio::select! {
-        _ = tokio::time::timeout(timeout, signals.next()) => {}
+        _ = patience => {}
         () = out_of_touch => return,
     }
     identity.with(|state, _| state.worker.leave());

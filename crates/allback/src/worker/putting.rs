@@ -38,7 +38,7 @@ impl Context {
         if put.table_len() > LEAVE_SLOT_ABOVE {
             return self.out_of_slot(|node, _, is_wanted| node.finish_put(put, is_wanted));
         }
-        let table = self.identity.finish_put(put, &|| !self.is_cancelled());
+        let table = self.off_the_clock(|cx| cx.identity.finish_put(put, &|| !cx.is_cancelled()));
         self.watch(table)
     }
 
@@ -47,7 +47,7 @@ impl Context {
         bytes: TableBytes,
         new: NewTable,
     ) -> Result<PendingTable, Error> {
-        let put = self.identity.start_put(bytes, new);
+        let put = self.off_the_clock(|cx| cx.identity.start_put(bytes, new));
         self.spending.get_tables(1);
         self.watch(put).map(PendingTable)
     }

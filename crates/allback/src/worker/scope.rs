@@ -60,7 +60,7 @@ impl Context {
         then: &impl Task,
         members: impl FnOnce(&mut Context) -> Result<(), E>,
     ) -> Result<(), E> {
-        if self.spending.open_scopes == MAX_OPEN_SCOPES {
+        if usize::from(self.spending.open_scopes) == MAX_OPEN_SCOPES {
             return Err(Error::OverLimit(Limit::OpenScopes).into());
         }
         let (at, bytes) = (self.children().len(), self.spending.children_bytes);

@@ -13,7 +13,9 @@ pub(super) struct Spending {
     /// The size of its children since its last flush, but for those that are still packed.
     pub children_bytes: usize,
     /// How many scopes it is filling.
-    pub open_scopes: usize,
+    pub open_scopes: u16,
+    /// Whether it has a time limit.
+    pub has_limit: bool,
     results_bytes: usize,
     flushes: u32,
     tables: u32,

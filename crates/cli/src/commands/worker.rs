@@ -27,6 +27,9 @@ pub struct Args {
     /// Run the tasks of this Python file or module. It may be repeated
     #[arg(long, value_name = "MODULE", conflicts_with = "prover")]
     python: Vec<OsString>,
+    /// Kill a prover that has more memory than this, such as 4GiB, together with what it has started
+    #[arg(long, env = "ALLBACK_PROVER_MEMORY", value_name = "SIZE")]
+    prover_memory: Option<bytesize::ByteSize>,
     /// Run tasks in this program, one process for each slot: see docs/provers.md
     #[arg(last = true)]
     prover: Vec<OsString>,
@@ -43,7 +46,11 @@ pub fn run(args: Args) -> Result<Exit> {
         return Err(become_python_worker(&args.python));
     }
     if !args.prover.is_empty() {
-        allback_prover::run(args.prover, args.worker)?;
+        allback_prover::run_within(
+            args.prover_memory.map(|size| size.0),
+            args.prover,
+            args.worker,
+        )?;
         return Ok(Exit::Success);
     }
     if let Some(dir) = &args.worker.tables.dir {

@@ -28,5 +28,6 @@ mod shapes;
 mod stalls;
 mod starts;
 mod tasks;
+mod time_limits;
 mod twins;
 mod workloads;

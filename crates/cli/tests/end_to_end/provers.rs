@@ -242,3 +242,21 @@ fn a_program_that_is_no_prover_is_refused() {
     run(&mut allback("worker --join 127.0.0.1:1 -- no-such-prover")).assert_error("cannot start");
     run(&mut allback("worker --join 127.0.0.1:1 -- echo hello")).assert_error("`allback 1`");
 }
+
+#[test]
+fn a_prover_over_its_time_or_memory_is_replaced_and_so_is_its_task() {
+    let (turn, flags) =
+        (Turn::take(), "--workers 1 --banks 1 --slots 1 ALLBACK_PROVER_MEMORY=100MiB");
+    let up = up(&turn, flags, &["sh", AWKWARD, turn.path("").to_str().unwrap()]);
+    let client = up.client();
+    let mut prover = prover_pid(&client);
+    for task in ["slow", "greedy"] {
+        let job = submit(&client, task, "1");
+        let status = done(&job);
+        assert!(status.counters.is_empty() && status.results == 1, "{status:?}");
+        let replaced = std::mem::replace(&mut prover, job.results().next().unwrap().unwrap());
+        assert!(is_gone(replaced) && !is_gone(prover));
+    }
+    let reason = failure(&submit(&client, "greedy", "0"));
+    assert!(reason.contains("over the limit of 100 MiB of memory"), "{reason}");
+}

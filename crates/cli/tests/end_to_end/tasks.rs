@@ -18,6 +18,7 @@ use crate::reading::Reader;
 use crate::scheduling::Chore;
 use crate::scopes::Goal;
 use crate::stalls::Growth;
+use crate::time_limits::Timed;
 
 #[test]
 #[ignore = "not a test: `allback up` runs it as a worker"]
@@ -30,6 +31,7 @@ fn worker_program() {
             .task::<Greed>()
             .task::<Growth>()
             .task::<Link>()
+            .task::<Timed>()
             .task::<Chore>()
             .task::<Reader>(),
     );

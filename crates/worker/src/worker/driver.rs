@@ -98,6 +98,7 @@ impl Worker {
             self.sweep_tables(now);
             self.sweep_at = now + SWEEP;
         }
+        self.enforce_limits(now);
         if self.stage == Stage::Draining {
             self.shed_all();
             self.tasks.shed_suspects();
@@ -126,7 +127,8 @@ impl Worker {
             [stall_at, save_at, sweep_at, Some(self.commit_at()), Some(self.loans_due_at())]
                 .into_iter()
                 .flatten();
-        deadlines.fold(self.uplink.dialer.poll_timeout(), Time::min)
+        let first = self.uplink.dialer.poll_timeout().min(self.tasks.stopwatch.poll_timeout());
+        deadlines.fold(first, Time::min)
     }
 
     /// What to ask of the network.

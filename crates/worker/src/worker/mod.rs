@@ -6,6 +6,7 @@ mod loans;
 mod readers;
 mod runs;
 mod tables;
+mod time_limits;
 mod waiting;
 
 use std::collections::VecDeque;

@@ -1,0 +1,112 @@
+//! Replaces the process when a task will not return. Nothing else can take a thread from it.
+//!
+//! The process executes its own program anew. So it keeps its id, and needs no supervisor.
+
+use std::ffi::OsString;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+use std::{env, fs, io};
+
+use super::handlers::Handlers;
+use crate::WorkerOptions;
+use crate::node::Identity;
+
+/// How often to look for runs that are stuck.
+const INTERVAL: Duration = Duration::from_millis(250);
+
+/// Looks out for runs that cannot count and do not return, through all of a worker's identities.
+#[derive(Default)]
+pub(super) struct Lookout {
+    /// The identities that have ended, with when. Their threads keep them.
+    ended: Vec<(Weak<Identity>, Instant)>,
+}
+
+impl Lookout {
+    pub fn note_ended(&mut self, identity: &Arc<Identity>) {
+        self.ended.retain(|(identity, _)| identity.strong_count() > 0);
+        self.ended.push((Arc::downgrade(identity), Instant::now()));
+    }
+
+    /// Returns when the process should be replaced.
+    pub async fn watch(&self, identity: &Arc<Identity>, types: &Handlers, options: &WorkerOptions) {
+        // The runs of an ended identity take no slot, only a core, so they are given longer.
+        let patience = options.drain_timeout.max(options.stop_timeout);
+        let is_busy = |(identity, since): &(Weak<Identity>, Instant)| {
+            let identity = identity.upgrade().filter(|_| since.elapsed() >= patience);
+            identity.is_some_and(|it| it.with(|state, _| state.worker.has_busy_thread()))
+        };
+        loop {
+            tokio::time::sleep(INTERVAL).await;
+            if let Some(run) = identity.with(|it, _| it.worker.stuck_run(options.stop_timeout)) {
+                let (task, job) = (types.name(run.kind), run.job);
+                return tracing::warn!(task, %job, "restarting: a task was stopped, and does not return");
+            }
+            if self.ended.iter().any(is_busy) {
+                return tracing::warn!("restarting: a task from before a fence does not return");
+            }
+        }
+    }
+}
+
+/// The command that started this process. Take it before any task can change the folder or variables.
+pub(super) fn own_command() -> Command {
+    // Unlike the program's path, this still names the same program after an upgrade.
+    let program =
+        if cfg!(target_os = "linux") { Ok("/proc/self/exe".into()) } else { env::current_exe() };
+    let (mut command, mut words) = (Command::new(program.unwrap_or_default()), env::args_os());
+    command.arg0(words.next().unwrap_or_default()).args(words).env_clear().envs(env::vars_os());
+    env::current_dir().into_iter().for_each(|dir| _ = command.current_dir(dir));
+    command.env(NAME, fs::read_to_string("/proc/self/comm").unwrap_or_default().trim_end());
+    command
+}
+
+/// A process that was executed as `/proc/self/exe` is called `exe`, unless it is told its name.
+const NAME: &str = "ALLBACK_RESTARTED_AS";
+
+/// Gives a process that has restarted the name by which `ps` knew it.
+pub(super) fn restore_name() {
+    if let Some(name) = env::var_os(NAME).map(OsString::into_encoded_bytes) {
+        _ = fs::write("/proc/self/comm", name);
+    }
+}
+
+/// Ends what the tasks have started, and becomes `command`. Returns only if it cannot.
+pub(super) fn replace_process(mut command: Command) -> io::Error {
+    // SAFETY: none of these calls touches memory.
+    unsafe {
+        // Nobody listens any more, and whoever wants the worker to end must not be ignored.
+        libc::signal(libc::SIGTERM, libc::SIG_DFL);
+        libc::signal(libc::SIGINT, libc::SIG_DFL);
+        for pid in descendants(std::process::id()) {
+            libc::kill(pid as i32, libc::SIGKILL);
+        }
+        // The new program would never reap them. One that is slow to die must not hold it up, though.
+        let began = Instant::now();
+        while libc::waitpid(-1, std::ptr::null_mut(), libc::WNOHANG) >= 0
+            && began.elapsed() < INTERVAL
+        {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
+    command.exec()
+}
+
+/// The processes that `root` has started, and theirs, as far as `/proc` shows them.
+fn descendants(root: u32) -> Vec<u32> {
+    let with_parent = |entry: io::Result<fs::DirEntry>| {
+        let pid: u32 = entry.ok()?.file_name().to_str()?.parse().ok()?;
+        let stat = fs::read(format!("/proc/{pid}/stat")).ok()?;
+        let stat = String::from_utf8_lossy(&stat);
+        Some((pid, stat.rsplit_once(") ")?.1.split(' ').nth(1)?.parse().ok()?))
+    };
+    let mut others: Vec<(u32, u32)> =
+        fs::read_dir("/proc").into_iter().flatten().filter_map(with_parent).collect();
+    let (mut family, mut visited) = (vec![root], 0);
+    while let Some(&parent) = family.get(visited) {
+        family.extend(others.extract_if(.., |(_, of)| *of == parent).map(|(pid, _)| pid));
+        visited += 1;
+    }
+    family.split_off(1)
+}

@@ -1,0 +1,89 @@
+//! A task that limits its own time.
+
+use std::time::Duration;
+
+use allback_protocol::link::Time;
+use allback_protocol::task::Place;
+use allback_worker::{Run, Worker};
+
+use super::context::Context;
+use crate::{Error, Task};
+
+impl Context {
+    /// Gives this run `time` from now on. If it has not returned by then, `instead` runs in its place.
+    ///
+    /// That is an outcome, and no error. The task counts as finished, and `instead` is its only child:
+    /// all else that the run has spawned, emitted or counted is dropped, unless it was flushed. Either
+    /// the run's own effects count or `instead` does, and never both. A later call replaces the limit.
+    ///
+    /// Waiting for tables or for a flush does not count toward `time`, and a pause of the whole
+    /// process counts for at most 0.1 s.
+    ///
+    /// A run that is over its limit [is cancelled](Context::is_cancelled), and should return. If it does
+    /// not, its worker [restarts](crate::WorkerOptions::stop_timeout).
+    ///
+    /// ```no_run
+    /// # use allback::{Context, Task, TaskError};
+    /// # fn prove(goal: &str, stop: impl Fn() -> bool) -> Option<String> { None }
+    /// # fn run(goal: &str, split: &impl Task, cx: &mut Context) -> Result<(), TaskError> {
+    /// cx.limit(std::time::Duration::from_secs(10), split)?;
+    /// let proof = prove(goal, || cx.is_cancelled());
+    /// cx.emit(&proof)?;
+    /// # Ok(()) }
+    /// ```
+    pub fn limit(&mut self, time: Duration, instead: &impl Task) -> Result<(), Error> {
+        self.limit_at(time, Place::Anywhere, instead)
+    }
+
+    /// Like [`Context::limit`], if `instead` should run in a certain place.
+    pub fn limit_at(
+        &mut self,
+        time: Duration,
+        place: Place,
+        instead: &impl Task,
+    ) -> Result<(), Error> {
+        self.children();
+        let bytes = self.spending.children_bytes;
+        self.spawn_at(place, instead)?;
+        let instead = self.children().pop().expect("it was just spawned");
+        (self.spending.children_bytes, self.spending.has_limit) = (bytes, true);
+        self.with_own_run(|worker, run, now| worker.limit(run, time, instead, now));
+        Ok(())
+    }
+
+    /// Has the [limit](Context::limit) count as exceeded already, for a task that has run out of something
+    /// else than time. The task should return `Ok` at once. Without a limit this gives `false`, and does nothing.
+    ///
+    /// # Panics
+    /// If it is spawning the members of a scope.
+    pub fn exceed_limit(&mut self) -> bool {
+        assert!(self.spending.open_scopes == 0, "a limit cannot be exceeded inside `scope`");
+        let Some(instead) = self.with_own_run(|worker, run, _| worker.instead(run).cloned()) else {
+            return false;
+        };
+        self.youngest.clear();
+        self.effects.clear();
+        self.effects.children.push(instead);
+        true
+    }
+
+    /// Waits for the runtime, which does not count toward the run's limit.
+    pub(super) fn off_the_clock<T>(&mut self, wait: impl FnOnce(&mut Context) -> T) -> T {
+        if !self.spending.has_limit {
+            return wait(self);
+        }
+        self.with_own_run(Worker::hold_limit);
+        let result = wait(self);
+        self.with_own_run(Worker::resume_limit);
+        result
+    }
+
+    /// Uses the books once this task is a run of its own there, and no part of a burst.
+    pub(super) fn with_own_run<T>(&self, work: impl FnOnce(&mut Worker, &Run, Time) -> T) -> T {
+        self.identity.with(|state, now| {
+            let mut burst = self.burst.lock();
+            let run = burst.single_out(&mut state.worker, now);
+            work(&mut state.worker, run, now)
+        })
+    }
+}

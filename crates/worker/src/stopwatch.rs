@@ -1,0 +1,142 @@
+//! Times the runs that have a limit, and those that were abandoned and have not returned.
+//!
+//! It counts only while the process is awake. Otherwise a worker that was paused for a second would
+//! wake to find all of its runs over their limits, though none of them had its time.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use allback_protocol::link::Time;
+
+use crate::Call;
+
+/// How often it looks at the clock while it times anything.
+const TICK: Duration = Duration::from_millis(25);
+/// A longer gap between two looks is taken for a pause of the process, and counts only this much.
+const LONGEST_GAP: Duration = Duration::from_millis(100);
+/// A restart interrupts every other run, so a busy worker puts up with a stuck one for longer. But
+/// never for more than this many times its patience.
+const MOST_PATIENCE: u32 = 15;
+
+/// Runs are named by their place in `Tasks::held`.
+#[derive(Default)]
+pub(crate) struct Stopwatch {
+    runs: BTreeMap<usize, Timed>,
+    /// The time that it has counted, and when it last looked.
+    awake: Duration,
+    looked_at: Time,
+    due_at: Time,
+}
+
+enum Timed {
+    /// Its limit is over when the stopwatch shows `until`.
+    Limited { until: Duration, instead: Call },
+    /// It waits for the runtime, which does not count toward its limit.
+    Held { left: Duration, instead: Call },
+    /// It has been of no use since the stopwatch showed this.
+    Abandoned(Duration),
+}
+
+impl Stopwatch {
+    /// Gives a run `time` from now on, in place of any earlier limit.
+    pub fn limit(&mut self, at: usize, time: Duration, instead: Call, now: Time) {
+        self.look(now);
+        self.due_at = self.poll_timeout().min(now + time.min(TICK));
+        self.runs.insert(at, Timed::Limited { until: self.awake.saturating_add(time), instead });
+    }
+
+    /// Stops counting toward a run's limit, until [`Stopwatch::resume`].
+    pub fn hold(&mut self, at: usize, now: Time) {
+        self.look(now);
+        if let Some(Timed::Limited { until, instead }) = self.runs.get(&at) {
+            let (left, instead) = (until.saturating_sub(self.awake), instead.clone());
+            self.runs.insert(at, Timed::Held { left, instead });
+        }
+    }
+
+    pub fn resume(&mut self, at: usize, now: Time) {
+        if let Some(Timed::Held { left, instead }) = self.runs.get(&at) {
+            self.limit(at, *left, instead.clone(), now);
+        }
+    }
+
+    /// The task that is to take a run's place, if it has a limit.
+    pub fn instead(&self, at: usize) -> Option<&Call> {
+        match self.runs.get(&at)? {
+            Timed::Limited { instead, .. } | Timed::Held { instead, .. } => Some(instead),
+            Timed::Abandoned(_) => None,
+        }
+    }
+
+    /// A run will not count. It has no limit any more, and should return soon.
+    pub fn abandon(&mut self, at: usize) {
+        self.runs.insert(at, Timed::Abandoned(self.awake));
+    }
+
+    /// Some run is over.
+    #[inline]
+    pub fn stop(&mut self, at: usize) {
+        if !self.runs.is_empty() {
+            self.runs.remove(&at);
+        }
+    }
+
+    /// The runs that are over their limits, if it is time to look.
+    pub fn overdue(&mut self, now: Time) -> Vec<usize> {
+        if now < self.poll_timeout() {
+            return Vec::new();
+        }
+        self.look(now);
+        let (mut overdue, mut next) = (Vec::new(), TICK);
+        for (&at, run) in &self.runs {
+            match *run {
+                Timed::Limited { until, .. } if until <= self.awake => overdue.push(at),
+                Timed::Limited { until, .. } => next = next.min(until - self.awake),
+                Timed::Held { .. } | Timed::Abandoned(_) => {}
+            }
+        }
+        self.due_at = now + next;
+        overdue
+    }
+
+    /// An abandoned run, if those that have outlasted `patience` have by now wasted that much time
+    /// for each of the `running` ones.
+    pub fn stuck(&self, patience: Duration, running: u32) -> Option<usize> {
+        let ages = self.runs.iter().filter_map(|(&at, run)| match *run {
+            Timed::Abandoned(since) => Some((self.awake - since, at)),
+            Timed::Limited { .. } | Timed::Held { .. } => None,
+        });
+        let late = ages.filter(|&(age, _)| age >= patience);
+        let wasted: Duration = late.clone().map(|(age, _)| age).sum();
+        let (_, oldest) = late.max()?;
+        (wasted >= patience.saturating_mul(running.min(MOST_PATIENCE))).then_some(oldest)
+    }
+
+    #[inline]
+    pub fn poll_timeout(&self) -> Time {
+        if self.runs.is_empty() { Time::MAX } else { self.due_at }
+    }
+
+    fn look(&mut self, now: Time) {
+        self.awake += now.saturating_sub(self.looked_at).min(LONGEST_GAP);
+        self.looked_at = now;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_busy_worker_is_more_patient_with_a_stuck_run_but_not_without_end() {
+        let (mut stopwatch, patience) = (Stopwatch::default(), Duration::from_secs(2));
+        stopwatch.abandon(7);
+        let mut seconds_until_stuck_among = |running| {
+            while stopwatch.stuck(patience, running).is_none() {
+                stopwatch.overdue(stopwatch.poll_timeout());
+            }
+            stopwatch.looked_at.as_secs()
+        };
+        assert_eq!([1, 4, 1000].map(&mut seconds_until_stuck_among), [2, 8, 30]);
+    }
+}

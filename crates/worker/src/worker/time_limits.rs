@@ -1,0 +1,94 @@
+//! Runs that have a time limit, and runs that will not return.
+//!
+//! The books cannot stop a thread. So a run that is over its limit is split in two: its task finishes,
+//! with the task to run instead as its only effect, and the run itself goes on as an abandoned one.
+
+use std::time::Duration;
+
+use allback_protocol::link::Time;
+use allback_protocol::task::Label;
+
+use super::Worker;
+use crate::speculation::CLAIM_BYTES;
+use crate::tasks::{Held, Outlets, State, Tasks};
+use crate::{Call, Effects, Handles, Payload, Run};
+
+impl Worker {
+    /// If `run` has not ended after `time`, it is abandoned, and `instead` is its task's only child.
+    pub fn limit(&mut self, run: &Run, time: Duration, instead: Call, now: Time) {
+        if !self.is_abandoned(run) {
+            self.tasks.stopwatch.limit(run.0, time, instead, now);
+        }
+    }
+
+    /// The time until [`Worker::resume_limit`] does not count toward the limit of `run`.
+    pub fn hold_limit(&mut self, run: &Run, now: Time) {
+        self.tasks.stopwatch.hold(run.0, now);
+    }
+
+    /// Undoes [`Worker::hold_limit`].
+    pub fn resume_limit(&mut self, run: &Run, now: Time) {
+        self.tasks.stopwatch.resume(run.0, now);
+    }
+
+    /// What was given to [`Worker::limit`], while that stands.
+    pub fn instead(&self, run: &Run) -> Option<&Call> {
+        self.tasks.stopwatch.instead(run.0)
+    }
+
+    /// A run that was abandoned at least `patience` ago, once only a new process would be worth having.
+    pub fn stuck_run(&self, patience: Duration) -> Option<Label> {
+        let at = self.tasks.stopwatch.stuck(patience, self.tasks.running)?;
+        Some(self.tasks.held[at].call.label)
+    }
+
+    /// Whether any thread is in a task's code.
+    pub fn has_busy_thread(&self) -> bool {
+        self.on_threads() > 0
+    }
+
+    pub(super) fn enforce_limits(&mut self, now: Time) {
+        for at in self.tasks.stopwatch.overdue(now) {
+            if self.tasks.can_time_out(at) {
+                self.tasks.time_out(at, now);
+            }
+        }
+    }
+}
+
+impl Tasks {
+    /// If not, it is tried again at the next tick.
+    fn can_time_out(&self, at: usize) -> bool {
+        let (is_flushing, has_room) = match self.branch_of(at) {
+            Some(branch) => (
+                branch.staging.iter().any(|it| it.parent == at),
+                branch.changes.bytes < CLAIM_BYTES,
+            ),
+            None => (self.staging.iter().any(|it| it.parent == at), !self.changes.is_full()),
+        };
+        // Finishing the task would release the part of a flush that its bank has so far.
+        has_room && !is_flushing
+    }
+
+    fn time_out(&mut self, at: usize, now: Time) {
+        let (label, mut effects) = (self.held[at].call.label, Effects::default());
+        effects.children.extend(self.stopwatch.instead(at).cloned());
+        effects.count_task(label.depth);
+        self.make_room_for(at, &effects, None, now);
+
+        // The run knows its place, so it is the task that moves to another.
+        let Held { call: Call { place, .. }, state, .. } = self.held[at];
+        let call = Call { label, place, tables: Handles::new(), payload: Payload::new() };
+        let run = Held { call, id: None, state, branch: None, ..self.held[at] };
+        let task = std::mem::replace(&mut self.held[at], run);
+        self.abandon(at);
+        let (branch, moved_to) =
+            (task.branch, self.held.insert(Held { state: State::Ending, ..task }));
+        if let Some(first) = branch.map(|no| &mut self.branches[no].first)
+            && *first == Some(at)
+        {
+            *first = Some(moved_to);
+        }
+        self.finish(moved_to, &mut effects, Outlets::NONE);
+    }
+}
