@@ -7,10 +7,12 @@ mod answer;
 mod bench;
 mod chain;
 mod content;
+mod cube;
 mod fanout;
 mod latency;
 mod library;
 pub mod meter;
+mod positions;
 mod relay;
 mod scatter;
 mod search;
@@ -25,6 +27,7 @@ pub use content::ByteRange;
 pub use fanout::Fanout;
 pub use latency::Latency;
 pub use library::Library;
+pub use positions::Positions;
 pub use relay::Relay;
 pub use scatter::Scatter;
 pub use search::Search;
@@ -48,6 +51,10 @@ pub enum Workload {
     Library(Library),
     /// Unbalanced Tree Search, one task for each node of a published tree
     Uts(Uts),
+    /// The distinct positions of Connect Four, each a goal that runs once
+    Positions(Positions),
+    /// The states of Rubik's 2x2x2 cube, each a goal that runs once, in a graph with cycles
+    Cube,
     /// One task that spawns all the others
     Fanout(Fanout),
     /// Many short jobs: the time to a verdict, and the time to free a table
@@ -65,6 +72,8 @@ impl Workload {
             Workload::Tables(_) => "tables",
             Workload::Library(_) => "library",
             Workload::Uts(_) => "uts",
+            Workload::Positions(_) => "positions",
+            Workload::Cube => "cube",
             Workload::Fanout(_) => "fanout",
             Workload::Latency(_) => "latency",
         }
@@ -91,6 +100,9 @@ pub fn worker() -> Worker {
         .task::<library::Start>()
         .task::<library::LookUp>()
         .task::<uts::Node>()
+        .task::<positions::Position>()
+        .task::<cube::Start>()
+        .task::<cube::State>()
         .task::<fanout::Start>()
         .task::<fanout::Leaf>()
         .task::<latency::Start>()

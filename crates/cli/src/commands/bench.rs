@@ -76,8 +76,10 @@ pub fn run(args: Args, out: Output) -> Result<Exit> {
     // The client leaves first, while there is a cluster to hear it.
     client.get().inspect(|client| client.leave());
     drop(owner);
-    if let Workload::Uts(uts) = workload {
-        uts.compare(&mut report);
+    match workload {
+        Workload::Uts(uts) => uts.compare(&mut report),
+        Workload::Positions(positions) => positions.compare(&mut report),
+        _ => {}
     }
     out.print(&report, describe(&report))?;
     Ok(exit_for(&report))

@@ -73,6 +73,8 @@ impl<'a> Bench<'a> {
             Workload::Tables(tables) => tables.run(&mut bench),
             Workload::Library(library) => library.run(&mut bench),
             Workload::Uts(uts) => uts.run(&mut bench),
+            Workload::Positions(positions) => positions.run(&mut bench),
+            Workload::Cube => crate::cube::run(&mut bench),
             Workload::Fanout(fanout) => fanout.run(&mut bench),
             Workload::Latency(latency) => latency.run(&mut bench),
         }?;
@@ -90,6 +92,25 @@ impl<'a> Bench<'a> {
         root: &impl Task,
         expected: Answer,
     ) -> Result<Job, BenchError> {
+        self.time_job(root, expected, Answer::of)
+    }
+
+    /// The same for a search of a graph, whose depth depends on which path reaches a goal first.
+    pub(crate) fn run_job_of_any_depth(
+        &mut self,
+        root: &impl Task,
+        expected: Answer,
+    ) -> Result<Job, BenchError> {
+        let max_depth = expected.max_depth;
+        self.time_job(root, expected, |job| Answer { max_depth, ..Answer::of(job) })
+    }
+
+    fn time_job(
+        &mut self,
+        root: &impl Task,
+        expected: Answer,
+        answer: impl Fn(&JobStatus) -> Answer,
+    ) -> Result<Job, BenchError> {
         let name = format!("{}-{:012x}", self.report.workload, fastrand::u64(..1 << 48));
         self.observer.submitting(&name, expected.tasks);
         let began = Instant::now();
@@ -103,7 +124,7 @@ impl<'a> Bench<'a> {
         };
         self.report.add_job(&status, &expected, began.elapsed().as_secs_f64());
         if verdict == Verdict::Done {
-            Answer::of(&status).mistakes(&expected).for_each(|mistake| self.problem(mistake));
+            answer(&status).mistakes(&expected).for_each(|mistake| self.problem(mistake));
         } else {
             self.report.verdict = verdict.word();
             self.problem(format!("job {name}: {verdict}"));
