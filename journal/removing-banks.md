@@ -31,7 +31,7 @@ That holds up its accounts for a few round trips. Parking is also what a write-o
 | Fail every running job, and never free a table that was open | Safe and simple. But it fails the innocent, and leaks for good. |
 | Have each bank keep a running balance with each other bank, by account | A write-off would be instant. But every item between banks would pay for it, and the balances must be forgotten somehow when accounts close. |
 | Stop all banks, and count | Needs a way to stop and start them that itself survives faults. |
-| **Count at a consistent cut, while they run** | Costs nothing until a bank is lost. The count is the audit that the simulator has always made. |
+| **Count at a consistent cut, while they run** | Costs nothing until a bank is lost. At first the count was the audit that the simulator has always made; now it reads [a balance](#a-running-balance-after-all). |
 
 The cut is Chandy and Lamport's, with a marker in each lane. Nothing has to pause, because missing credit keeps its account open by itself, and stays
 the same amount until it is written off. For each book, *out* minus *held* is then what the lost bank had. A job fails if that is not zero.
@@ -109,10 +109,32 @@ The removed bank is home to the tables and scopes, and holds as many tables of t
 With real processes, one run each: a bank with 300,000 tables, 180,000 scopes and 840,000 tasks retired in 2.7 s, and the first bank's longest turn was 78 ms.
 One with 10 million tasks took 9.6 s and 35 ms. Writing off one like the former took 4 s and 41 ms, with 1.6 million tasks at the first bank.
 
-**So the cut still grows with the books.** We guessed that fresh memory was most of it, and halved the size of a figure. It made no
-difference, and came out again. A cut must see every share at one moment, since shares move between places. A forked child could count
-instead, as for `explain`. Its result would have to go through the log, and a new leader would have to count again at another moment and correct
-for all that had crossed the channels since. That is not built.
+So the cut still grew with the books. We guessed that fresh memory was most of it, and halved the size of a figure. It made no
+difference, and came out again.
 
-One more entry has no bound. If a bank is written off while another is handing over, and accounts of that one lost credit, all that was parked at
-the first bank is passed on at once, so that no return overtakes those losses.
+## A running balance after all
+
+A search for shares must see them all at one moment, since they move between places.
+
+| option | |
+|---|---|
+| Search a part at a time, and note every share that moves meanwhile | Every place that keeps a share would have to take part, and so would each that is added later. |
+| Search in a forked child, as `explain` does | Free until a bank is lost. But its result must go through the log, and a new leader must count again and correct for what has crossed the channels since. |
+| **Do not search** | A bank's *out* minus *held* changes only when credit crosses a channel. So it keeps that difference as it goes. |
+
+Only the last was built. We had turned down a balance with each *other bank*, rightly: credit that goes round three banks never cancels in those. One
+balance for the whole bank does cancel, and so is forgotten by itself. The cut now sets a cursor. Later entries read on from it, and a change to a book that is not read yet is
+undone in the count. The census no longer needs to know where shares are kept, and never reads a task. The simulator compares each balance with a full search, every eighth entry.
+
+The price is a step in a tree for each share that crosses between banks, and some 50 bytes at both ends for each table that is held away from its home.
+
+One more entry had no bound. If a bank was written off while another was handing over, all that was parked at the first bank was passed on at
+once, so that no return could overtake the losses among it. Those losses now wait by themselves, and are borne a part at a time after the last book has
+arrived and before the first bank inherits.
+
+The same stories with a million tables, 300,000 scopes and 3 million tasks, one run each at a load average of 50:
+
+| | the cut | any other entry |
+|---|---|---|
+| a write-off | at most 4 ms, which is a tick of the clock (267 to 314 before) | 44 ms |
+| a write-off during a hand-over, with a million losses | the same | 72 ms |

@@ -65,7 +65,7 @@ drops the job's tasks without waiting for an answer: home may be down.
 | The ledger's hash map doubling: 197 ms at 1.8 million accounts, 395 at 3.7 (busy) | A B-tree. |
 | A worker's audit of its tables, every 7 s: 384 ms with 300,000 (busy), since all its parts came at once and in no order | Sorted, with 20 ms between parts: 9 ms on the same folders (one run, less busy). |
 | Receiving a snapshot | Its buffer is reserved once. Restoring it still stops that replica, which is a follower that is behind. |
-| Retiring a bank; the census after a write-off | [A part at a time](removing-banks.md#large-books), **except for the census's cut.** |
+| Retiring a bank; the census after a write-off | [A part at a time](removing-banks.md#large-books). The cut reads [a running balance](removing-banks.md#a-running-balance-after-all). |
 
 `scatter` ran at 1,070 to 1,102 thousand tasks a second with the B-tree, the smaller entries and huge pages, and at 986 to 1,058 without (idle, three runs each, in turns).
 

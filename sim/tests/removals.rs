@@ -100,6 +100,43 @@ fn a_bank_is_lost_at_any_moment_of_its_hand_over() {
     }
 }
 
+/// The first bank learns what the retiring bank's accounts have lost before it has their books.
+#[test]
+fn a_bank_is_written_off_while_another_hands_over() {
+    let mut lost_jobs = 0;
+    for seed in 0..96 {
+        let (note_units, work_per_entry) = ([1, 2, u32::MAX][seed as usize % 3], 1);
+        let mut world = start(3, Shape { seed, note_units, work_per_entry, ..Shape::default() });
+        // With some of these keys, bank 1 is home to the tables and the scope, and bank 2 has a member.
+        let mut steps = vec![Step::Work(ms(100)), Step::Put, Step::PutWith];
+        steps.push(Step::scope(world.task([Step::Map]), 4));
+        for key in 4 * seed..4 * (seed + 1) {
+            let last = world.task([Step::Work(ms(1500)), Step::References]);
+            let member = world.task([Step::Work(ms(100)), Step::spawn_at(Place::Away(key), last)]);
+            steps.push(Step::spawn_at(Place::Away(!key), member));
+        }
+        let opener = world.task(steps);
+        let root = world.task([Step::spawn_at(Place::Away(seed), opener)]);
+        world.submit(Mission::new(root));
+        world.run_until(|world| world.report().runs >= 9);
+
+        // The hand-over waits for the last word of the lost bank.
+        world.inject(Fault::Destroy(2));
+        world.inject(Fault::Retire(1));
+        world.run(ms(4000));
+        let hands_over = world.removal(1) == Some(Removal::HandingOver);
+        world.inject(Fault::WriteOff(2));
+        if seed % 2 == 1 {
+            world.run_until(|world| world.removal(2) == Some(Removal::WrittenOff));
+            world.run(ms(seed));
+            world.inject(Fault::Destroy(1));
+            world.inject(Fault::WriteOff(1));
+        }
+        lost_jobs += world.settle().lost_jobs * u64::from(hands_over);
+    }
+    assert!(lost_jobs > 24, "only {lost_jobs} jobs lost work during a hand-over");
+}
+
 #[test]
 fn tasks_that_wait_in_packs_are_counted_too() {
     let mut world = one_worker_at_each_of(2);

@@ -34,7 +34,7 @@ struct Book {
 }
 
 /// Credit adds up only within one account and one issuer.
-type BookId = (AccountId, Issuer);
+pub(crate) type BookId = (AccountId, Issuer);
 
 /// The sum of many shares on their way back to their issuer.
 #[derive(Debug, Serialize, Deserialize)]

@@ -31,11 +31,13 @@
 //! ledger.give_back(share);
 //! ```
 
+mod balance;
 mod ledger;
 mod pool;
 mod recount;
 mod share;
 
+pub use balance::Balance;
 pub use ledger::{Books, Ledger, Return};
 pub use pool::Pool;
 pub use recount::{Loss, Recount, Surplus};

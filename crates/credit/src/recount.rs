@@ -5,14 +5,15 @@ use std::collections::btree_map::Entry;
 
 use serde::{Deserialize, Serialize};
 
+use crate::ledger::BookId;
 use crate::{AccountId, BankId, Credit, Issuer, Ledger, Return, Share};
 
 /// For each account and issuer, how much more credit is out than is held.
 ///
 /// Over all banks and channels at one consistent cut, that is zero. Without a lost bank it is what
 /// that bank held, which will never come back, less what it had issued, which has nowhere to go.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub struct Recount(BTreeMap<(AccountId, Issuer), i128>);
+#[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recount(pub(crate) BTreeMap<BookId, i128>);
 
 /// What one account has lost. It goes to the account's home, for [`Ledger::write_off`].
 #[derive(Debug, Serialize, Deserialize)]
@@ -59,7 +60,7 @@ impl Recount {
     }
 
     /// A book that balances is not kept.
-    fn add(&mut self, book: (AccountId, Issuer), units: i128) {
+    pub(crate) fn add(&mut self, book: BookId, units: i128) {
         match self.0.entry(book) {
             Entry::Occupied(sum) if *sum.get() == -units => _ = sum.remove(),
             Entry::Occupied(mut sum) => *sum.get_mut() += units,

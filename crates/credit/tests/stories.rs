@@ -1,6 +1,6 @@
 //! Particular schedules, and the misuse that must not pass in silence.
 
-use allback_credit::{BankId, Issuer, Ledger, Pool, Recount, Return, Share};
+use allback_credit::{AccountId, Balance, BankId, Issuer, Ledger, Pool, Recount, Return, Share};
 
 #[test]
 fn a_chain_of_a_million_keeps_one_book_at_each_bank() {
@@ -167,4 +167,26 @@ fn home_and_a_repeated_return() -> (Ledger, Return, Return) {
     away.give_back(home.open());
     let bytes = postcard::to_stdvec(&away.take_returns()[&BankId(0)][0]).unwrap();
     (home, postcard::from_bytes(&bytes).unwrap(), postcard::from_bytes(&bytes).unwrap())
+}
+
+#[test]
+fn a_count_gives_the_balance_of_its_first_moment_whatever_moves_meanwhile() {
+    let credit = |serial, units| (AccountId::new(BankId(1), serial), Issuer::Account, units);
+    let (mut balance, mut expected) = (Balance::default(), Recount::default());
+    for serial in (0..40).step_by(2) {
+        balance.lower(credit(serial, 5));
+        expected.count_held(credit(serial, 5));
+    }
+    balance.begin_count();
+    for step in 0.. {
+        // Books empty, appear and change, on both sides of what has been read.
+        balance.raise(credit(step * 14 % 40, 5));
+        balance.lower(credit(step * 7 % 45, 3));
+        balance.read(2);
+        if !balance.is_counting() {
+            break;
+        }
+    }
+    balance.raise(credit(39, 1));
+    assert_eq!(*balance.count(), expected);
 }

@@ -17,17 +17,6 @@ pub struct Pack<T> {
     of: PhantomData<T>,
 }
 
-/// What a pack held when this was taken. It shares the pack's bytes, and can only be looked at.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct View<T>(Pack<T>);
-
-impl<T: Serialize + DeserializeOwned> View<T> {
-    /// Shows `visit` each value.
-    pub fn visit(&self, visit: impl FnMut(&T)) {
-        self.0.visit(visit);
-    }
-}
-
 impl<T> Pack<T> {
     /// How many values it holds.
     pub fn len(&self) -> usize {
@@ -37,11 +26,6 @@ impl<T> Pack<T> {
     /// Whether it holds none.
     pub fn is_empty(&self) -> bool {
         self.len == 0
-    }
-
-    /// Keeps its values in sight, whatever becomes of them.
-    pub fn view(&self) -> View<T> {
-        View(Pack { len: self.len, bytes: self.bytes.clone(), of: PhantomData })
     }
 }
 

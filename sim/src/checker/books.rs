@@ -79,6 +79,9 @@ impl Books {
         let mut balances = FxHashMap::<_, i128>::default();
         let banks = (0..self.0.len() as u16).map(BankId);
         let removal = |id| self.bank(BankId::FIRST).removal(id);
+        for bank in banks.clone().map(|id| self.bank(id)) {
+            assert!(bank.is_in_balance(), "credit: a balance differs from the books");
+        }
         // The books balance again, without the lost banks, once their loss has been counted.
         if banks.clone().any(|id| removal(id) == Some(Removal::Recounting)) {
             return;

@@ -2,7 +2,7 @@
 
 use std::iter::once;
 
-use allback_credit::{Credit, Share};
+use allback_credit::{Credit, Loss, Recount, Share};
 use allback_protocol::message::Lane;
 use allback_protocol::pack::Pack;
 use allback_protocol::status::Event;
@@ -68,6 +68,7 @@ impl Bank {
             ("tables", self.catalog.len()),
             ("bytes of tables", self.catalog.bytes() as usize),
             ("shares", self.credit_held(|_, _| 0).len().abs_diff(blanks)),
+            ("balances", usize::from(!self.channels.balance.now().is_empty())),
             ("open books", self.ledger.credit_out().count().abs_diff(blanks)),
             ("staged tasks", identities().map(|identity| identity.staged.len()).sum()),
             ("keyed tasks", identities().map(|identity| identity.keyed as usize).sum()),
@@ -86,7 +87,8 @@ impl Bank {
     /// The credit that is out by this bank's books, and by those that it is sending to another.
     pub fn credit_out(&self, received: impl Fn(BankId, Lane) -> u64) -> Vec<Credit> {
         let sent = self.in_transit(received).flat_map(|(_, item)| item.credit_out());
-        self.ledger.credit_out().chain(sent).collect()
+        let unborne = self.removals.unborne().map(Loss::credit_out);
+        self.ledger.credit_out().chain(sent).chain(unborne).collect()
     }
 
     /// All the credit at this bank. `received` says how many of its batches another has applied.
@@ -94,6 +96,15 @@ impl Bank {
         let mut held = Vec::new();
         self.visit_credit(received, |credit, _, _| held.push(credit));
         held
+    }
+
+    /// Whether the balance, on which a census rests, is what a search of all the books finds.
+    pub fn is_in_balance(&self) -> bool {
+        let mut found = Recount::default();
+        let all_sent = |_, _| u64::MAX;
+        self.credit_out(all_sent).into_iter().for_each(|credit| found.count_out(credit));
+        self.credit_held(all_sent).into_iter().for_each(|credit| found.count_held(credit));
+        found == *self.channels.balance.now()
     }
 
     /// Shows `visit` every piece of credit here, with where it is and since when.
@@ -140,11 +151,8 @@ impl Bank {
         staged.chain(queued.chain(broods).map(|pack| (pack, Spot::Queued)))
     }
 
-    /// The same as [`Bank::visit_credit`], without packs and channels. A census rests on this.
-    pub(super) fn visit_unpacked_credit<'a>(
-        &'a self,
-        mut visit: impl FnMut(Credit, Spot<'a>, Stamp),
-    ) {
+    /// The same as [`Bank::visit_credit`], without packs and channels.
+    fn visit_unpacked_credit<'a>(&'a self, mut visit: impl FnMut(Credit, Spot<'a>, Stamp)) {
         let unknown = Stamp::default();
         let mut all = |shares: &mut dyn Iterator<Item = &Share>, spot, since| {
             shares.for_each(|share| visit(share.credit(), spot, since));
@@ -191,7 +199,8 @@ impl Bank {
 
         self.epochs.shares().for_each(|share| visit(share.credit(), Spot::HeldBack, unknown));
         self.ledger.pledges().for_each(|share| visit(share.credit(), Spot::Pledge, unknown));
-        for sum @ (account, issuer, _) in self.ledger.unsent() {
+        let unborne = self.removals.unborne().flat_map(Loss::credit_held);
+        for sum @ (account, issuer, _) in self.ledger.unsent().chain(unborne) {
             visit(sum, Spot::InTransit(issuer.bank(account)), unknown);
         }
     }

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use allback_credit::{Credit, Return, Share};
+use allback_credit::{Balance, Credit, Recount, Return, Share};
 use allback_protocol::goal::GoalKey;
 use allback_protocol::limits::MAX_BATCH_BYTES;
 use allback_protocol::loan::Claim;
@@ -70,6 +70,19 @@ impl Item {
     pub fn credit_out(&self) -> Vec<Credit> {
         if let Item::Notice(notice) = self { notice.credit_out() } else { Vec::new() }
     }
+
+    /// Shows `held` the credit that it holds, and `out` what its books say is out.
+    fn visit_credit<T>(&self, to: &mut T, held: fn(&mut T, Credit), out: fn(&mut T, Credit)) {
+        match self {
+            // Nearly all items are of these kinds, and need no list.
+            Item::Task(_, task) => task.shares().for_each(|share| held(to, share.credit())),
+            Item::Return(sum) => held(to, sum.credit()),
+            _ => {
+                self.credit_held().into_iter().for_each(|credit| held(to, credit));
+                self.credit_out().into_iter().for_each(|credit| out(to, credit));
+            }
+        }
+    }
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -77,6 +90,15 @@ pub(crate) struct Channels {
     pub by_bank: BTreeMap<BankId, Channel>,
     /// What is addressed to a bank that takes no more. It is never sent, but waits for that bank's heir.
     parked: BTreeMap<BankId, Channel>,
+    /// Of all that has been sent and received. What is parked has not left yet.
+    pub(super) balance: Balance,
+}
+
+/// The way to one bank. All credit that leaves goes through here.
+pub(super) struct Sender<'a> {
+    channel: &'a mut Channel,
+    /// None while the bank's items are parked.
+    balance: Option<&'a mut Balance>,
 }
 
 /// This bank's end of the channel with one other bank.
@@ -104,8 +126,28 @@ pub(crate) struct Outbox {
 
 impl Channels {
     /// Where to put what is addressed to `bank`, whether or not it is still a member.
-    pub(super) fn with(&mut self, bank: BankId) -> &mut Channel {
-        self.parked.get_mut(&bank).unwrap_or_else(|| self.by_bank.entry(bank).or_default())
+    pub(super) fn with(&mut self, bank: BankId) -> Sender<'_> {
+        match self.parked.get_mut(&bank) {
+            Some(channel) => Sender { channel, balance: None },
+            None => {
+                let channel = self.by_bank.entry(bank).or_default();
+                Sender { channel, balance: Some(&mut self.balance) }
+            }
+        }
+    }
+
+    /// Notes the credit of an item that has arrived. If it `was_in_transit` when the count of the
+    /// balance began, nobody else has counted it.
+    pub(super) fn note_arrival(&mut self, item: &Item, was_in_transit: bool) {
+        item.visit_credit(&mut self.balance, Balance::lower, Balance::raise);
+        if was_in_transit {
+            item.visit_credit(self.balance.count(), Recount::count_held, Recount::count_out);
+        }
+    }
+
+    /// The banks that are still to be sent spare tasks.
+    pub(super) fn creditors(&self) -> Vec<BankId> {
+        self.by_bank.iter().filter(|(_, it)| it.owed > 0).map(|(&bank, _)| bank).collect()
     }
 
     /// Sends a mark to a member, even if all else for it is parked.
@@ -191,9 +233,30 @@ impl Channels {
     }
 }
 
-impl Channel {
+impl Sender<'_> {
     /// Encodes an item. Its credit lives on in the bytes, so the caller must let go of it.
-    pub(super) fn push(&mut self, lane: Lane, item: &Item) {
+    pub fn push(&mut self, lane: Lane, item: &Item) {
+        if let Some(balance) = &mut self.balance {
+            item.visit_credit(*balance, Balance::raise, Balance::lower);
+        }
+        self.channel.push(lane, item);
+    }
+
+    /// How many spare tasks the bank is still to be sent.
+    pub fn owed(&mut self) -> &mut u32 {
+        &mut self.channel.owed
+    }
+
+    /// Notes results for `account`, and says how much of them has piled up.
+    pub fn count_results(&mut self, account: AccountId, bytes: usize) -> usize {
+        let piled = self.channel.results.entry(account).or_default();
+        *piled += bytes;
+        *piled
+    }
+}
+
+impl Channel {
+    fn push(&mut self, lane: Lane, item: &Item) {
         let outbox = &mut self.outboxes[lane as usize];
         codec::append(&mut outbox.unsealed, item);
         if outbox.unsealed.len() >= BATCH_BYTES {
@@ -208,13 +271,6 @@ impl Channel {
 
     fn is_empty(&self) -> bool {
         self.outboxes.iter().all(|outbox| outbox.batches.is_empty() && outbox.unsealed.is_empty())
-    }
-
-    /// Notes results for `account`, and says how much of them has piled up.
-    pub(super) fn count_results(&mut self, account: AccountId, bytes: usize) -> usize {
-        let piled = self.results.entry(account).or_default();
-        *piled += bytes;
-        *piled
     }
 
     fn trim(&mut self, batches: PerLane<u64>) {
@@ -254,12 +310,10 @@ impl Outbox {
 
     /// The items after batch `seq`, sealed or not.
     pub(super) fn items_after(&self, seq: u64) -> impl Iterator<Item = Item> {
-        let batches = self
-            .batches
-            .iter()
+        let batches = self.batches.iter().map(|(_, batch)| batch).chain([&self.unsealed]);
+        batches
             .skip(seq.saturating_sub(self.trimmed.batches) as usize)
-            .map(|(_, batch)| batch);
-        batches.chain([&self.unsealed]).flat_map(|batch| codec::decode_each(batch).flatten())
+            .flat_map(|batch| codec::decode_each(batch).flatten())
     }
 
     fn seal(&mut self) {

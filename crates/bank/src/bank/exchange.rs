@@ -42,7 +42,7 @@ impl Bank {
                 self.channels.with(job.home()).push(lane, &Item::Parcel(Box::new(parcel)));
             }
             for (issuer, returns) in self.ledger.take_returns() {
-                let channel = self.channels.with(issuer);
+                let mut channel = self.channels.with(issuer);
                 returns.into_iter().for_each(|credit| channel.push(lane, &Item::Return(credit)));
             }
         }
@@ -60,7 +60,7 @@ impl Bank {
         for item in codec::decode_each(items) {
             match item {
                 Ok(item) => {
-                    self.count_in_transit(from, lane, &item);
+                    self.channels.note_arrival(&item, self.removals.awaits(from, lane));
                     self.handle_item(from, lane, item);
                 }
                 Err(error) => self.halt = Some(Halt(format!("bank {from} sent a {error}"))),

@@ -18,7 +18,7 @@ impl Bank {
         if self.directory.heir(account.home()) == self.id {
             return self.file_for_job(parcel);
         }
-        let (channel, bytes) = (self.channels.with(account.home()), parcel.results_bytes());
+        let (mut channel, bytes) = (self.channels.with(account.home()), parcel.results_bytes());
         // While home is down nobody stops the job, and its results would fill this bank's memory.
         if bytes > 0 && channel.count_results(account, bytes) > MAX_JOB_RESULTS_BYTES {
             parcel.overflow(&mut self.ledger);

@@ -222,7 +222,7 @@ impl Bank {
                 Command::Batch { from, lane, seq, items } => self.receive(from, lane, seq, items),
                 Command::Trim { to, batches } => self.channels.trim(to, batches),
                 Command::Seal(lane) => seal[lane as usize] = true,
-                Command::Owe { to, tasks } => self.channels.with(to).owed = tasks,
+                Command::Owe { to, tasks } => *self.channels.with(to).owed() = tasks,
                 Command::Overflow { job, limit_mb } => self.overflow(job, limit_mb),
                 Command::Pass(pass) => self.pass(pass),
                 Command::Catalog(change) => effects.push(self.change_catalog(change)),

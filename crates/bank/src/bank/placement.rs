@@ -139,8 +139,9 @@ impl Bank {
         let queues = self.matching.queues_mut().map(|(_, tasks)| tasks).chain([&mut self.surplus]);
         for tasks in queues.filter(|tasks| !tasks.is_empty()) {
             let mut staying = Vec::new();
-            for (&bank, channel) in &mut self.channels.by_bank {
-                while channel.owed > 0
+            for bank in self.channels.creditors() {
+                let mut channel = self.channels.with(bank);
+                while *channel.owed() > 0
                     && let Some(task) = tasks.pop_last()
                 {
                     if !self.directory.get(bank).is_some_and(|to| to.types.contains(task.kind)) {
@@ -148,7 +149,7 @@ impl Bank {
                         tasks.push(&task.label(), task);
                         break;
                     }
-                    channel.owed -= 1;
+                    *channel.owed() -= 1;
                     if task.away && task.born.bank == bank && has_workers {
                         staying.push(task);
                     } else {

@@ -1,45 +1,32 @@
 //! A bank is lost, and the others find out what went with it while they go on working.
 //!
-//! This is Chandy and Lamport's snapshot. Each bank stops listening to the lost one, counts its credit
-//! and says so in every lane. It then adds the credit that arrives in a lane before the same word
-//! does. The first bank adds up the counts, and tells each account's home what is missing.
+//! This is Chandy and Lamport's snapshot. Each bank stops listening to the lost one, notes that its
+//! [balance](allback_credit::Balance) at this moment is the one that counts, and says so in every lane.
+//! It then adds the credit that arrives in a lane before the same word does. The first bank adds up
+//! the counts, and tells each account's home what is missing.
 //!
 //! Missing credit keeps its account open meanwhile, so nothing has to pause. If a second bank is
-//! lost, the census starts over.
-//!
-//! Only the cut must be made in one entry, so that merely jots down what it finds. Adding up,
-//! reporting and writing off are done a part at a time.
+//! lost, the census starts over. Reading, reporting and writing off are all done a part at a time.
 
 use std::collections::BTreeSet;
 
-use allback_credit::{Credit, Loss, Recount, Surplus};
+use allback_credit::{Loss, Recount, Surplus};
 use allback_protocol::BankId;
 use allback_protocol::membership::Removal;
 use allback_protocol::message::Lane;
-use allback_protocol::pack::View;
 use allback_protocol::status::{EventKind, Verdict};
 use serde::{Deserialize, Serialize};
 
 use super::Notice;
-use crate::bank::arrears::Allowance;
-use crate::bank::audit::Spot;
-use crate::bank::channel::Item;
-use crate::bank::task::Task;
 use crate::{Bank, Halt};
 
-/// Reporting a book or writing it off takes about as long as dropping this many tasks.
+/// Reading a book, reporting it or writing it off takes about as long as dropping this many tasks.
 const BOOK_UNITS: usize = 4;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Census {
     /// Tells it from those that a later loss has overtaken.
     number: usize,
-    /// This bank's own count, until it is complete.
-    own: Recount,
-    /// What it had at the cut, and has not added to that yet: credit out, credit held, packed tasks.
-    out: Vec<Credit>,
-    held: Vec<Credit>,
-    unread: Vec<View<Task>>,
     /// The lanes whose items were on their way at the cut, and are still to be counted.
     awaited: BTreeSet<(BankId, Lane)>,
     has_reported: bool,
@@ -49,83 +36,46 @@ pub(super) struct Census {
 }
 
 impl Census {
-    fn has_unread(&self) -> bool {
-        !(self.out.is_empty() && self.held.is_empty() && self.unread.is_empty())
+    /// Whether what arrives in this lane was sent before its sender's cut.
+    pub fn awaits(&self, from: BankId, lane: Lane) -> bool {
+        self.awaited.contains(&(from, lane))
     }
 
     fn can_report(&self) -> bool {
-        self.awaited.is_empty() && !self.has_unread() && !self.has_reported
-    }
-
-    fn read(&mut self, mut allowance: Allowance) {
-        while !allowance.is_spent() {
-            if let Some(credit) = self.out.pop() {
-                self.own.count_out(credit);
-            } else if let Some(credit) = self.held.pop() {
-                self.own.count_held(credit);
-            } else if let Some(pack) = self.unread.pop() {
-                pack.visit(|task| {
-                    allowance.spend(task.shares().count(), task.payload.len());
-                    task.shares().for_each(|share| self.own.count_held(share.credit()));
-                });
-            } else {
-                return;
-            }
-            allowance.spend(1, 0);
-        }
+        self.awaited.is_empty() && !self.has_reported
     }
 }
 
 impl Bank {
     pub(super) fn begin_census(&mut self) {
-        let mut census = Census { out: self.ledger.credit_out().collect(), ..Census::default() };
-        // These are kept in hash maps, and every replica must add them up in the same order.
-        let mut unordered = Vec::new();
-        self.visit_unpacked_credit(|credit, spot, _| match spot {
-            Spot::Task(_) | Spot::InTransit(_) => unordered.push(credit),
-            _ => census.held.push(credit),
-        });
-        unordered.sort_unstable();
-        census.held.append(&mut unordered);
-        self.channels.parked().for_each(|(_, item)| count(&mut census.own, &item));
-
+        self.channels.balance.begin_count();
         let membership = self.directory.membership();
         let (number, counted) = (membership.losses(), Notice::Counted(membership.clone()).into());
         for bank in self.directory.ids().filter(|&bank| bank != self.id) {
             self.channels.push_in_both_lanes(bank, &counted);
         }
         let awaited = self.incoming_lanes().collect();
-        let unread = self.packs().map(|(pack, _)| pack.view()).collect();
-        self.removals.census = Some(Census { number, unread, awaited, ..census });
+        self.removals.census = Some(Census { number, awaited, ..Census::default() });
         self.identities.abandon_errands();
     }
 
     pub(super) fn can_advance_census(&self) -> bool {
-        let is_busy = |it: &Census| it.has_unread() || it.can_report() || self.has_all_counts(it);
-        self.removals.census.as_ref().is_some_and(is_busy)
+        let is_busy = |it: &Census| it.can_report() || self.has_all_counts(it);
+        self.channels.balance.is_counting() || self.removals.census.as_ref().is_some_and(is_busy)
     }
 
-    /// Adds up some of this bank's own count and, once that is complete, reports a part of it.
+    /// Reads some of this bank's own count and, once that is complete, reports a part of it.
     pub(super) fn count_own(&mut self) {
-        let (allowance, books) = (self.allowance(), self.books_per_entry());
+        let (books, balance) = (self.books_per_entry(), &mut self.channels.balance);
+        balance.read(books);
         let Some(census) = &mut self.removals.census else { return };
-        census.read(allowance);
-        if census.can_report() {
-            let (number, part) = (census.number, census.own.take_part(books));
-            census.has_reported = census.own.is_empty();
+        if census.can_report() && !balance.is_counting() {
+            let (number, part) = (census.number, balance.count().take_part(books));
+            census.has_reported = balance.count().is_empty();
             let end = census.has_reported.then_some(None);
             for part in [Some(part)].into_iter().chain(end) {
                 self.tell_first_bank(Notice::Count { number, part });
             }
-        }
-    }
-
-    /// Counts an item that has just arrived, if its sender had not counted it.
-    pub(in crate::bank) fn count_in_transit(&mut self, from: BankId, lane: Lane, item: &Item) {
-        if let Some(census) = &mut self.removals.census
-            && census.awaited.contains(&(from, lane))
-        {
-            count(&mut census.own, item);
         }
     }
 
@@ -155,6 +105,7 @@ impl Bank {
         let Some(Census { total, .. }) = &mut self.removals.census else { return };
         let (part, is_last) = (total.take_part(books), total.is_empty());
         let lost: Vec<_> = self.directory.membership().at(Removal::Recounting).collect();
+        self.channels.balance.make_up_for(&part);
         let losses = match part.conclude(&mut self.ledger, &lost) {
             Ok(losses) => losses,
             Err(surplus) => return self.halt_for(surplus),
@@ -168,19 +119,32 @@ impl Bank {
         for loss in losses {
             match self.directory.heir(loss.account().home()) {
                 home if home == self.id || lost.contains(&home) => self.bear(loss, &lost),
+                home if self.removal(home) == Some(Removal::HandingOver) => {
+                    self.removals.unborne.push((loss, lost.clone()))
+                }
                 // In the lane of returns, so that the return of a new pledge cannot overtake it.
                 home => {
                     let notice = Notice::Loss(loss, lost.clone());
                     self.channels.with(home).push(Lane::Credit, &notice.into());
-                    if self.removal(home) == Some(Removal::HandingOver) {
-                        self.removals.bereaved = Some(home);
-                    }
                 }
             }
         }
-        if is_last {
+        if is_last && lost.iter().all(|&bank| self.bear_for(bank)) {
             self.decide(&lost, Removal::WrittenOff);
         }
+    }
+
+    /// At the first bank, which has all the books of `bank` that it will get: bears some of the losses
+    /// that waited for those, and says whether none is left.
+    ///
+    /// It must not inherit from `bank` before that, or the return of a new pledge could overtake them.
+    pub(super) fn bear_for(&mut self, bank: BankId) -> bool {
+        let is_due = |(loss, _): &(Loss, _)| loss.account().home() == bank;
+        for _ in 0..self.books_per_entry() {
+            let Some((loss, lost)) = self.removals.unborne.pop_if(|it| is_due(it)) else { break };
+            self.bear(loss, &lost);
+        }
+        !self.removals.unborne.last().is_some_and(is_due)
     }
 
     /// At an account's home: makes sure that nothing takes its closing for a success, and only then
@@ -220,9 +184,4 @@ impl Bank {
         let proof = format!("more credit of {account} is held than went out");
         self.halt = Some(Halt(format!("some bank has lost state that it acknowledged ({proof})")));
     }
-}
-
-fn count(recount: &mut Recount, item: &Item) {
-    item.credit_held().into_iter().for_each(|credit| recount.count_held(credit));
-    item.credit_out().into_iter().for_each(|credit| recount.count_out(credit));
 }

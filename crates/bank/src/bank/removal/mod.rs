@@ -34,8 +34,9 @@ pub(super) struct Removals {
     census: Option<Census>,
     /// At the first bank: the accounts that stand for what was borrowed from lost banks.
     borrowed: BTreeMap<AccountId, BankId>,
-    /// At the first bank: the retiring bank for which losses are parked.
-    bereaved: Option<BankId>,
+    /// At the first bank: the losses of accounts whose books a retiring bank is handing over, each with
+    /// the banks that were lost. One bank hands over at a time, so they are all of that one.
+    unborne: Vec<(Loss, Vec<BankId>)>,
     /// Obeyed at the end of the entry, when no credit is in anyone's hands. Empty between entries.
     #[serde(skip)]
     orders: Vec<Order>,
@@ -66,6 +67,16 @@ impl Removals {
     /// Whether this bank has sent some of its accounts to its heir, and not all.
     pub fn is_bequeathing(&self) -> bool {
         self.retirement.is_bequeathing()
+    }
+
+    /// Whether a census must count what arrives in this lane.
+    pub fn awaits(&self, from: BankId, lane: Lane) -> bool {
+        self.census.as_ref().is_some_and(|census| census.awaits(from, lane))
+    }
+
+    /// The losses that wait for their accounts' books.
+    pub fn unborne(&self) -> impl Iterator<Item = &Loss> {
+        self.unborne.iter().map(|(loss, _)| loss)
     }
 }
 
@@ -118,7 +129,10 @@ impl Bank {
 
     /// Whether a removal needs another entry, and waits for nothing else.
     pub(super) fn can_advance_removals(&self) -> bool {
-        self.can_advance_census() || self.is_handing_over() || self.next_to_hand_over().is_some()
+        self.can_advance_census()
+            || self.is_handing_over()
+            || self.next_to_hand_over().is_some()
+            || self.can_end_retirement()
     }
 
     /// Takes the steps that an entry has made possible, before its accounts are settled.
@@ -237,17 +251,6 @@ impl Bank {
 
     /// Passes on to the heir some of what was addressed to banks whose removal is complete.
     fn forward_parked(&mut self) {
-        self.forward_oldest();
-        // The heir takes returns for that bank's accounts by now, and none may overtake a loss.
-        let has_heir = |bank: &mut BankId| self.directory.heir(*bank) == BankId::FIRST;
-        if self.removals.bereaved.take_if(has_heir).is_some() {
-            while self.channels.has_parked(&self.directory) {
-                self.forward_oldest();
-            }
-        }
-    }
-
-    fn forward_oldest(&mut self) {
         let batches = self.channels.take_parked(&self.directory);
         let items = batches.iter().flat_map(|(lane, batch)| {
             codec::decode_each(batch).flatten().map(move |item| (*lane, item))

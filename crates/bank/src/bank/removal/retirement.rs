@@ -99,10 +99,14 @@ impl Bank {
         if self.removals.census.is_some() {
             return;
         }
-        while let Some(bank) = self.removals.retirement.finished.pop_first() {
+        while let Some(&bank) = self.removals.retirement.finished.first() {
             if self.removal(bank) == Some(Removal::HandingOver) {
+                if !self.bear_for(bank) {
+                    return;
+                }
                 self.decide(&[bank], Removal::Retired);
             }
+            self.removals.retirement.finished.remove(&bank);
         }
         while let Some(bank) = self.next_to_hand_over() {
             self.removals.retirement.vacated.remove(&bank);
@@ -117,6 +121,11 @@ impl Bank {
         let mut vacated = self.removals.retirement.vacated.iter().copied();
         let next = vacated.find(|&bank| !self.goals.is_owner(bank))?;
         (self.removals.census.is_none() && self.directory.admits_banks()).then_some(next)
+    }
+
+    /// At the first bank: whether a retiring bank has sent everything, and waits only for this one.
+    pub(super) fn can_end_retirement(&self) -> bool {
+        self.removals.census.is_none() && !self.removals.retirement.finished.is_empty()
     }
 
     /// Goes on with this bank's own retirement, as far as it can. Its accounts must have been settled.
@@ -180,7 +189,7 @@ impl Bank {
 
     /// The shares that are held back go too.
     fn send_tasks_away(&mut self, allowance: &mut Allowance) {
-        let heir = self.channels.with(BankId::FIRST);
+        let mut heir = self.channels.with(BankId::FIRST);
         let queues = self.matching.queues_mut().map(|(_, tasks)| tasks).chain([&mut self.surplus]);
         let mut waiting = queues.flat_map(|tasks| std::iter::from_fn(|| tasks.pop_next()));
         while !allowance.is_spent() {

@@ -22,7 +22,7 @@ const MAX_BOOKS: usize = 60_000;
 struct Story {
     banks: Vec<Bank>,
     job: Share,
-    is_lost: bool,
+    lost: Option<usize>,
     /// Since the order: the entry in which each bank first heard of it, and its longest other one.
     longest: [[Duration; 2]; 3],
 }
@@ -44,19 +44,22 @@ impl Story {
         banks[2].join(Profile { nonce: 1, host, pid: 1, slots: 0, disk, inbox, types });
         let client = banks[2].identities.with_nonce(1).unwrap();
         let job = banks[0].ledger.open();
-        let mut story = Story { banks, job, is_lost: false, longest: Default::default() };
+        let mut story = Story { banks, job, lost: None, longest: Default::default() };
 
         let mut inside = Vec::new();
         for n in 0..tables {
             let table = story.banks[REMOVED].open_table(None);
+            story.carry([&table], REMOVED, 2);
             story.banks[2].hand_out(client, table);
             inside.push(story.banks[0].open_table(None));
             if n % (tables / scopes) == 0 {
                 let continuation = story.task(std::mem::take(&mut inside));
+                story.carry(continuation.shares(), 0, REMOVED);
                 let (mut opening, place) = (Default::default(), Place::After(Members(1)));
                 story.banks[REMOVED].place_children([(place, continuation)], &mut opening);
                 let mut member = story.task(Vec::new());
                 opening.enclose(&mut member, &mut story.banks[REMOVED].ledger);
+                story.carry(&member.tables, REMOVED, 0);
                 story.banks[0].place_here(Place::Anywhere, member);
             }
         }
@@ -65,6 +68,14 @@ impl Story {
             story.banks[0].place_here(Place::Anywhere, task);
         }
         story
+    }
+
+    /// Notes shares that the story moves by hand, as their channel would have.
+    fn carry<'a>(&mut self, shares: impl IntoIterator<Item = &'a Share>, from: usize, to: usize) {
+        for share in shares {
+            self.banks[from].channels.balance.raise(share.credit());
+            self.banks[to].channels.balance.lower(share.credit());
+        }
     }
 
     fn task(&mut self, tables: Vec<Share>) -> Task {
@@ -87,20 +98,25 @@ impl Story {
     /// Does what the tellers would, until the removal is over and no bank has anything left to do.
     fn carry_out(&mut self, order: Order, end: Removal) {
         self.banks[0].take_order(order).unwrap();
-        let is_over = |banks: &[Bank]| {
-            let is_idle = |bank: &Bank| !bank.is_behind() && bank.channels.are_empty();
-            banks[2].removal(BankId(REMOVED as u16)) == Some(end)
-                && is_idle(&banks[0])
-                && is_idle(&banks[2])
+        let stayers: Vec<_> = [0, 2].into_iter().filter(|&at| self.lost != Some(at)).collect();
+        let is_over = |bank: &Bank| {
+            bank.removal(BankId(REMOVED as u16)) == Some(end)
+                && !bank.is_behind()
+                && !bank.has_unsealed(Lane::Credit)
+                && bank.channels.are_empty()
         };
-        while !is_over(&self.banks) {
-            let live = || (0..3).filter(|&at| at != REMOVED || !self.is_lost);
-            let pairs = live().flat_map(|from| live().map(move |to| (from, to)));
-            for (from, to) in pairs.filter(|(from, to)| from != to).collect::<Vec<_>>() {
-                self.exchange(from, to);
-            }
+        while !stayers.iter().all(|&at| is_over(&self.banks[at])) {
+            self.exchange_all();
         }
         println!("the first entry and the longest other, for each bank: {:.0?}", self.longest);
+    }
+
+    fn exchange_all(&mut self) {
+        let live = || (0..3).filter(|&at| self.lost != Some(at));
+        let pairs = live().flat_map(|from| live().map(move |to| (from, to)));
+        for (from, to) in pairs.filter(|(from, to)| from != to).collect::<Vec<_>>() {
+            self.exchange(from, to);
+        }
     }
 
     fn exchange(&mut self, from: usize, to: usize) {
@@ -136,10 +152,24 @@ fn a_bank_with_large_books_is_retired_a_part_at_a_time() {
     assert_eq!((story.banks[0].catalog.len(), story.banks[0].scopes.open.len()), (tables, scopes));
 }
 
+/// The lost bank's client held the retiring bank's tables, so each of them has a loss to bear.
+#[test]
+fn so_is_a_bank_whose_accounts_lose_credit_as_it_hands_over() {
+    let mut story = Story::with_large_books();
+    story.lost = Some(2);
+    story.banks[0].take_order(Order::Retire(BankId(REMOVED as u16))).unwrap();
+    while story.banks[0].removal(BankId(REMOVED as u16)) != Some(Removal::HandingOver) {
+        story.exchange_all();
+    }
+    let own_tables = story.banks[0].catalog.len();
+    story.carry_out(Order::WriteOffBank(BankId(2)), Removal::Retired);
+    assert_eq!(story.banks[0].catalog.len(), own_tables, "only the lost bank held the others");
+}
+
 #[test]
 fn a_bank_with_large_books_is_written_off_a_part_at_a_time() {
     let mut story = Story::with_large_books();
-    story.is_lost = true;
+    story.lost = Some(REMOVED);
     story.carry_out(Order::WriteOffBank(BankId(REMOVED as u16)), Removal::WrittenOff);
     let handles = &story.banks[2].identities.live.values().next().unwrap().handles;
     assert!(handles.keys().all(|&table| story.banks[0].catalog.is_orphan(table)));
