@@ -74,6 +74,7 @@ Each says what happened, what found it, and what fixed it.
 - [Two workers with copies of one data folder fenced each other for ever](bugs/twins.md).
 - [Every `submit --wait` ended as a fence](bugs/clients-never-said-goodbye.md).
 - [Cancelling a job with millions of tables fenced its worker](bugs/cancel-fenced-its-worker.md).
+- [A task that crashed other tasks' threads was never suspected](bugs/culprit-never-suspected.md).
 - [A full log disk failed a job](bugs/full-log-failed-the-job.md).
 - [One good task waited in a bank's surplus while every worker ran poor ones](bugs/good-task-starved-in-the-surplus.md).
 - [One hung disk blocked every put that met it](bugs/hung-disk-blocked-puts.md).

@@ -21,7 +21,8 @@ with nobody blamed, and the next crash gets another chance. One such case would 
 
 ## Whom it blames
 
-The thread that crashes may be the victim of the task beside it, so a first crash only makes a suspect, which then runs alone.
+The thread that crashes may be the victim of the task beside it, so a first crash only makes a suspect, which then runs alone. So does one that has
+[twice been beside a crash](bugs/culprit-never-suspected.md).
 
 A crash on a thread that no task owns makes suspects of all that run. Running alone is not proof enough there: a suspect waits until
 the tasks before it end, so it starts just in time for a thread that one of them left behind. The threads are therefore listed

@@ -30,6 +30,21 @@ fn the_task_on_whose_thread_another_crashes_is_not_blamed() {
     assert!(report.crashes > 3, "no crash was laid to an innocent task");
 }
 
+/// Each crash used to make a suspect of one more innocent task, for as long as there were any.
+#[test]
+fn a_task_that_always_crashes_on_anothers_thread_is_soon_found_out() {
+    let shape = Shape { workers: vec![None], keepers: 1, copies: 1, slots: 4, ..Shape::default() };
+    let mut world = World::new(shape);
+    let innocents: Vec<_> =
+        (0..200).map(|_| Step::spawn(world.task([Step::Work(ms(100))]))).collect();
+    let innocent = world.task(innocents);
+    world.submit(Mission::new(innocent));
+    let guilty = world.task([Step::Work(ms(5)), Step::Crash { times: ALWAYS, misleads: true }]);
+    world.submit(Mission { at: ms(500), ..Mission::new(guilty) });
+    let report = world.settle();
+    assert_eq!((report.done, report.convicted, report.crashes), (1, 1, 5));
+}
+
 #[test]
 fn kills_and_power_losses_add_nothing_to_two_crashes() {
     let mut world =

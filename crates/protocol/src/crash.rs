@@ -15,6 +15,8 @@ pub struct Crash {
     pub cause: String,
     /// The tasks that may have done it. From now on each of them runs alone.
     pub suspects: Vec<TaskId>,
+    /// The other tasks that were running. One of them may have damaged a suspect's memory, or used it all up.
+    pub bystanders: Vec<TaskId>,
     /// Whether the one suspect ran alone, and nothing but its code can have done it.
     pub is_proven: bool,
 }

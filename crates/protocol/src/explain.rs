@@ -187,7 +187,7 @@ impl fmt::Display for Suspect {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Suspect { fences, depth, job } = self;
         write!(f, "a task of job {job} at depth {depth} was on {fences} workers when they were ")?;
-        f.write_str("fenced, and may be crashing them")
+        f.write_str("fenced, and may be crashing them or using up their memory")
     }
 }
 

@@ -108,8 +108,11 @@ impl Quarantine {
 
     /// The evidence for the last commit, once that has logged every live task.
     pub fn testify(&mut self, held: &Slab<Held>) -> Option<Crash> {
-        let suspects = self.suspects(held).filter_map(|at| held[at].id).collect();
+        let suspects: Vec<_> = self.suspects(held).filter_map(|at| held[at].id).collect();
         let Evidence { cause, is_proven, .. } = self.evidence.take()?;
-        Some(Crash { cause, suspects, is_proven })
+        let running = held.iter().filter(|(_, task)| matches!(task.state, State::Running { .. }));
+        let bystanders =
+            running.filter_map(|(_, task)| task.id.filter(|id| !suspects.contains(id)));
+        Some(Crash { cause, bystanders: bystanders.collect(), suspects, is_proven })
     }
 }

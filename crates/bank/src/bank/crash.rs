@@ -12,8 +12,15 @@ use super::task::Task;
 impl Bank {
     /// Ends the identity of a worker whose last commit says that its process is crashing.
     pub(super) fn handle_crash(&mut self, worker: WorkerId, crash: Crash) {
-        let Crash { mut cause, suspects, is_proven } = crash;
+        let Crash { mut cause, suspects, bystanders, is_proven } = crash;
         limits::shorten(&mut cause);
+        for id in bystanders {
+            let Some(task) = self.identities.committing(worker).tasks.get_mut(&id) else {
+                continue;
+            };
+            let history = task.history.get_or_insert_default();
+            history.crashes_beside = history.crashes_beside.saturating_add(1);
+        }
         for id in suspects {
             let identity = self.identities.committing(worker);
             let Some(task) = identity.tasks.get_mut(&id) else { continue };

@@ -15,6 +15,9 @@ use super::footprints::Footprint;
 
 /// After this many fences, people are told of a task.
 const SUSPECT_FENCES: u32 = 3;
+/// A task that ran beside so many crashes may be causing them, on other tasks' threads. After one, it
+/// would cost too much: a worker's hundreds of tasks would each run alone for any ordinary crash.
+const SUSPECT_CRASHES_BESIDE: u32 = 2;
 
 /// An accepted task. It keeps its shares until the commit that finishes it: a rerun needs them.
 #[derive(Debug, Serialize, Deserialize)]
@@ -51,6 +54,8 @@ pub(crate) struct History {
     pub fences: u32,
     /// How many workers named it as they crashed.
     pub crashes: u32,
+    /// How many crashed while it ran, and named another. That never counts toward failing its job.
+    pub crashes_beside: u32,
     pub flushed: BTreeSet<u64>,
 }
 
@@ -138,7 +143,9 @@ impl Task {
 
     /// Whether it must run alone.
     pub fn is_suspect(&self) -> bool {
-        self.history.as_ref().is_some_and(|history| history.crashes > 0)
+        self.history
+            .as_ref()
+            .is_some_and(|it| it.crashes > 0 || it.crashes_beside >= SUSPECT_CRASHES_BESIDE)
     }
 
     pub fn suspect(&self) -> Option<Suspect> {
