@@ -9,3 +9,6 @@ refused room, paused to back off and then passed the error on was blamed, so a f
 **The fix.** Both facts travel with the rest of the task.
 
 **Regression tests.** The last two in `crates/cli/tests/end_to_end/pauses.rs`.
+
+**Later,** a test that failed once on a busy machine showed one more way: if the future itself panicked, nothing was put back. The job's verdict then named
+whichever type of task the thread had run last, or none. The panic is now raised after the context is restored.

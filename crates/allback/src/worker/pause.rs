@@ -5,6 +5,7 @@
 //! number of tasks that mostly wait.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::panic::resume_unwind;
 use std::pin::Pin;
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
@@ -53,8 +54,12 @@ impl Context {
         start_futures().inspect_err(|_| self.excuse())?;
         let lent = self.lend();
         self.ask_to_pause(Pause::For(Box::pin(async move {
-            let output = future.await;
-            Box::new(move |cx: &mut Context| then(output, lent.restore(cx))) as Then
+            let outcome = tokio::spawn(future).await;
+            Box::new(move |cx: &mut Context| {
+                let cx = lent.restore(cx);
+                // A panic is raised again in the task, to be charged to it by its name.
+                then(outcome.unwrap_or_else(|panic| resume_unwind(panic.into_panic())), cx)
+            }) as Then
         })))
     }
 
@@ -167,13 +172,5 @@ pub(super) fn await_future(
     over: impl FnOnce(Then) + Send + 'static,
 ) {
     let runtime = FUTURES.get().expect("it was started when the task asked to wait");
-    let outcome = runtime.spawn(future);
-    runtime.spawn(async move {
-        // A panic is raised again in the task, to be charged to it.
-        over(
-            outcome.await.unwrap_or_else(|panic| {
-                Box::new(|_| std::panic::resume_unwind(panic.into_panic()))
-            }),
-        );
-    });
+    runtime.spawn(async move { over(future.await) });
 }

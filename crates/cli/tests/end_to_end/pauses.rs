@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use allback::status::Verdict;
 
 use crate::harness::*;
+use crate::scheduling::Chore;
 use crate::tasks::Do;
 
 fn children(count: usize, child: Do) -> Do {
@@ -71,6 +72,18 @@ fn a_paused_task_can_fail_or_be_cancelled() {
     assert_eq!(job.wait_timeout(Duration::from_millis(300)).unwrap().verdict, None);
     job.cancel().unwrap();
     assert_eq!(job.wait().unwrap().verdict, Some(Verdict::Cancelled));
+}
+
+#[test]
+fn a_panic_in_a_future_is_laid_to_its_task_whatever_its_thread_ran_meanwhile() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 1 --workers 1 --slots 2");
+    let client = up.client();
+    client.submit("of another type", &Chore::Endless { ms: 1 }).unwrap();
+    for n in 0..10 {
+        let reason = failure(&client.submit(&n.to_string(), &Do::PanicInFuture).unwrap());
+        assert!(reason.contains("task `do`"), "{reason}");
+    }
 }
 
 #[test]
