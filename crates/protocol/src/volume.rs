@@ -44,12 +44,6 @@ impl Volume {
         Bytes::clone(&self.0.bytes.load())
     }
 
-    /// Shows its bytes, more cheaply than [`Volume::bytes`] gives them.
-    #[inline]
-    pub fn peek<T>(&self, look: impl FnOnce(&[u8]) -> T) -> T {
-        look(&self.0.bytes.load())
-    }
-
     /// Whether it has been moved to a file.
     pub fn is_in_file(&self) -> bool {
         self.0.is_in_file.load(Relaxed)

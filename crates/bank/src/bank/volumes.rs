@@ -39,17 +39,12 @@ impl Volumes {
         self.by_id[&id].bytes()
     }
 
-    #[inline]
-    pub fn peek<T>(&self, id: VolumeId, look: impl FnOnce(&[u8]) -> T) -> T {
-        self.by_id[&id].peek(look)
-    }
-
     /// Undoes one [`Volumes::add`].
     pub fn remove(&mut self, id: VolumeId) {
         let uses = self.uses.get_mut(&id).expect("a volume is removed no more often than added");
         *uses -= 1;
         if *uses == 0 {
-            self.bytes -= self.peek(id, <[u8]>::len) as u64;
+            self.bytes -= self.read(id).len() as u64;
             self.uses.remove(&id);
             self.by_id.remove(&id);
         }

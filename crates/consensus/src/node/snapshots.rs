@@ -79,7 +79,7 @@ impl Snapshots {
 
     fn note_size(&mut self, snapshot: &Snapshot) {
         self.last_bytes = snapshot.data.len();
-        self.volume_bytes = snapshot.volumes.iter().map(|it| it.peek(<[u8]>::len)).sum();
+        self.volume_bytes = snapshot.volumes.iter().map(|it| it.bytes().len()).sum();
     }
 }
 

@@ -19,8 +19,8 @@ use crate::bank::volumes::Volumes;
 const BITS_PER_LEVEL: u32 = 2;
 const FAN_OUT: usize = 1 << BITS_PER_LEVEL;
 /// All the nodes of a level fill at about the same time, and to split them all at once would copy the
-/// whole set. So the splits are spread out, but come often enough for a trie of 12 levels.
-const SPLITS_PER_RUN: usize = 3;
+/// whole set. So the splits are spread out, but come often enough for a trie of so many levels.
+const LEVELS: usize = 12;
 /// The recent keys of all jobs together may be as many as would fill this many runs.
 const RECENT_RUNS: usize = 10;
 
@@ -30,8 +30,8 @@ pub(super) struct Marks {
     len: u64,
     /// How many are in no run yet.
     recent: usize,
-    /// How many nodes may be split before the next run is made.
-    splits: usize,
+    /// How many more keys splits may move. Each new run adds to it.
+    to_split: usize,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -63,16 +63,17 @@ impl Marks {
         self.by_job.get(&job).map_or(0, |trie| trie.len)
     }
 
-    /// Marks a key, and says whether it had no mark.
-    pub fn insert(&mut self, job: JobId, key: GoalKey, volumes: &Volumes) -> bool {
+    /// Marks keys, and says of each in turn whether it had no mark.
+    pub fn insert(&mut self, job: JobId, keys: &[GoalKey], volumes: &Volumes) -> Vec<bool> {
         let trie = self.by_job.entry(job).or_default();
-        if trie.contains(key, volumes) {
-            return false;
-        }
-        trie.recent.insert(key, ());
-        trie.len += 1;
-        (self.len, self.recent) = (self.len + 1, self.recent + 1);
-        true
+        let are_in_runs = trie.find_in_runs(keys, volumes);
+        let is_new =
+            |(&key, is_in_run): (_, bool)| !is_in_run && trie.recent.insert(key, ()).is_none();
+        let are_new: Vec<_> = keys.iter().zip(are_in_runs).map(is_new).collect();
+        let new = are_new.iter().filter(|&&is_new| is_new).count();
+        trie.len += new as u64;
+        (self.len, self.recent) = (self.len + new as u64, self.recent + new);
+        are_new
     }
 
     /// Moves recent keys into runs of `run_keys`, or else splits about one node of such runs.
@@ -84,13 +85,15 @@ impl Marks {
         {
             let keys = largest.make_run(volumes);
             (self.recent, moved) = (self.recent - keys, moved + keys);
-            self.splits += SPLITS_PER_RUN;
+            self.to_split += LEVELS * keys;
         }
-        while self.splits > 0 && moved < run_keys {
+        while self.to_split > if moved < run_keys { 0 } else { 2 * LEVELS * run_keys } {
             let neediest = self.by_job.values_mut().max_by_key(|trie| trie.full.len());
             match neediest.and_then(|trie| trie.split(run_keys, volumes)) {
-                Some(keys) => (self.splits, moved) = (self.splits - 1, moved + keys),
-                None => self.splits = 0,
+                Some(keys) => {
+                    (self.to_split, moved) = (self.to_split.saturating_sub(keys), moved + keys)
+                }
+                None => self.to_split = 0,
             }
         }
     }
@@ -103,12 +106,27 @@ impl Marks {
 }
 
 impl Trie {
-    fn contains(&self, key: GoalKey, volumes: &Volumes) -> bool {
-        let has_key = |node: Node| {
-            let mut newest_first = self.runs.get(&node).into_iter().flatten().rev();
-            newest_first.any(|&run| volumes.peek(run, |bytes| node.run(bytes).contains(key)))
-        };
-        self.recent.contains_key(&key) || (0..=self.depth).any(|it| has_key(Node::of(key, it)))
+    /// Looks level by level, from the root, so that a key that came lately touches no old volume.
+    fn find_in_runs(&self, keys: &[GoalKey], volumes: &Volumes) -> Vec<bool> {
+        let mut are_found = vec![false; keys.len()];
+        let mut sought: Vec<_> = (0..keys.len()).collect();
+        sought.retain(|&at| !self.recent.contains_key(&keys[at]));
+        sought.sort_unstable_by_key(|&at| keys[at].high);
+        for level in 0..=self.depth {
+            let node_of = |at: usize| Node::of(keys[at], level);
+            for group in sought.chunk_by(|&a, &b| node_of(a) == node_of(b)) {
+                let node = node_of(group[0]);
+                let Some(runs) = self.runs.get(&node) else { continue };
+                let keys: Vec<_> = group.iter().map(|&at| keys[at]).collect();
+                let mut are_here = vec![false; keys.len()];
+                for &run in runs {
+                    node.run(&volumes.read(run)).find(&keys, &mut are_here);
+                }
+                group.iter().zip(are_here).for_each(|(&at, is_here)| are_found[at] = is_here);
+            }
+            sought.retain(|&at| !are_found[at]);
+        }
+        are_found
     }
 
     /// Says how many keys it has moved.
@@ -177,16 +195,23 @@ mod tests {
 
     use super::*;
 
+    fn key(n: u64) -> GoalKey {
+        GoalKey::of(&n.to_le_bytes())
+    }
+
     #[test]
     fn marks_agree_with_a_plain_set_and_leave_nothing_behind() {
         for run_keys in [2, 7, 64, 1000] {
             let (mut marks, mut volumes) = (Marks::default(), Volumes::default());
             let (mut rng, mut plain) = (fastrand::Rng::with_seed(run_keys as u64), HashSet::new());
             let jobs = [0, 1].map(|serial| JobId::new(BankId::FIRST, serial));
-            for _ in 0..200_000 {
-                let (job, n) = (jobs[usize::from(rng.u8(..4) == 0)], rng.u32(..60_000));
-                let is_new = marks.insert(job, GoalKey::of(&n.to_le_bytes()), &volumes);
-                assert_eq!(is_new, plain.insert((job, n)));
+            for _ in 0..40_000 {
+                let job = jobs[usize::from(rng.u8(..4) == 0)];
+                let mut keys: Vec<_> =
+                    (0..rng.usize(1..=run_keys.min(9))).map(|_| key(rng.u64(..60_000))).collect();
+                keys.push(keys[0]);
+                let are_new: Vec<_> = keys.iter().map(|&key| plain.insert((job, key))).collect();
+                assert_eq!(marks.insert(job, &keys, &volumes), are_new);
                 marks.tidy(run_keys, &mut volumes);
             }
             assert!(marks.len() == plain.len() as u64 && marks.recent < 2 * run_keys);
@@ -203,7 +228,7 @@ mod tests {
         let (mut marks, mut volumes) = (Marks::default(), Volumes::default());
         for n in 0..400_000_u64 {
             let job = JobId::new(BankId::FIRST, n % 100);
-            assert!(marks.insert(job, GoalKey::of(&n.to_le_bytes()), &volumes));
+            assert_eq!(marks.insert(job, &[key(n)], &volumes), [true]);
             if n % 80 == 0 {
                 marks.tidy(RUN_KEYS, &mut volumes);
                 assert!(marks.recent < RECENT_RUNS * RUN_KEYS);
@@ -219,7 +244,7 @@ mod tests {
         for is_new in [true, false] {
             for bit in 0..128 {
                 let key = GoalKey::from_bytes(&(1_u128 << bit).to_le_bytes());
-                assert_eq!(marks.insert(job, key, &volumes), is_new);
+                assert_eq!(marks.insert(job, &[key], &volumes), [is_new]);
                 marks.tidy(5, &mut volumes);
             }
         }

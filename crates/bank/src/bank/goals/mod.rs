@@ -142,10 +142,15 @@ impl Bank {
         let jobs: Vec<_> = jobs.collect();
         for &job in &jobs {
             let most = self.allowance().left().div_ceil(jobs.len());
-            for (key, task) in self.goals.waiting.take(job, most) {
-                if self.cancelled.contains(&job) {
-                    self.drop_task(task);
-                } else if self.goals.marks.insert(job, key, &self.volumes) {
+            let goals = self.goals.waiting.take(job, most);
+            if self.cancelled.contains(&job) {
+                goals.into_iter().for_each(|(_, task)| self.drop_task(task));
+                continue;
+            }
+            let keys: Vec<_> = goals.iter().map(|&(key, _)| key).collect();
+            let are_new = self.goals.marks.insert(job, &keys, &self.volumes);
+            for ((_, task), is_new) in goals.into_iter().zip(are_new) {
+                if is_new {
                     self.accept_goal(task);
                 } else {
                     task.discard(&mut self.ledger);

@@ -11,6 +11,8 @@ const KEY_BYTES: usize = 16;
 const WORD_BYTES: usize = 8;
 /// With five bits for each, about one key in a hundred that is not there gets through the filter.
 const KEYS_PER_WORD: usize = 5;
+/// After so many steps of interpolation, a guess is mostly within a few keys.
+const ROUGH_STEPS: usize = 3;
 
 pub(super) struct Run<'a> {
     filter: &'a [[u8; WORD_BYTES]],
@@ -43,16 +45,38 @@ impl<'a> Run<'a> {
         self.keys.iter().map(GoalKey::from_bytes)
     }
 
+    /// Sets `is_found` for those of the `keys` that are here.
+    ///
+    /// Nearly every step misses the processor's cache. So each is taken for all the keys in a loop
+    /// without branches, in which the misses overlap.
+    pub fn find(&self, keys: &[GoalKey], is_found: &mut [bool]) {
+        let (mut suspects, mut count) = (vec![(0, 0); keys.len()], 0);
+        for (at, &key) in keys.iter().enumerate() {
+            let word = self.filter[scale(key, self.shared_bits, self.filter.len())];
+            suspects[count] = (at, self.expected(key));
+            count += usize::from(u64::from_le_bytes(word) & filter_bits(key) == filter_bits(key));
+        }
+        suspects.truncate(count);
+        for _ in 0..ROUGH_STEPS {
+            for (at, guess) in &mut suspects {
+                let found = GoalKey::from_bytes(&self.keys[*guess as usize]);
+                *guess += self.expected(keys[*at]) - self.expected(found);
+                *guess = (*guess).clamp(0, self.keys.len() as isize - 1);
+            }
+        }
+        for (at, guess) in suspects {
+            is_found[at] |= self.search(keys[at], guess);
+        }
+    }
+
     #[inline]
-    pub fn contains(&self, key: GoalKey) -> bool {
-        let word = self.filter[scale(key, self.shared_bits, self.filter.len())];
-        u64::from_le_bytes(word) & filter_bits(key) == filter_bits(key) && self.search(key)
+    fn expected(&self, key: GoalKey) -> isize {
+        scale(key, self.shared_bits, self.keys.len()) as isize
     }
 
     /// Interpolation search.
-    fn search(&self, key: GoalKey) -> bool {
-        let expected = |key| scale(key, self.shared_bits, self.keys.len()) as isize;
-        let (mut start, mut end, mut guess) = (0, self.keys.len() as isize, expected(key));
+    fn search(&self, key: GoalKey, mut guess: isize) -> bool {
+        let (mut start, mut end) = (0, self.keys.len() as isize);
         while start < end {
             let at = guess.clamp(start, end - 1);
             let found = GoalKey::from_bytes(&self.keys[at as usize]);
@@ -61,7 +85,7 @@ impl<'a> Run<'a> {
                 Ordering::Less => start = at + 1,
                 Ordering::Greater => end = at,
             }
-            guess = at + expected(key) - expected(found);
+            guess = at + self.expected(key) - self.expected(found);
         }
         false
     }
