@@ -156,11 +156,11 @@ fn put_at_another_bank(client: &Client) -> (Job, TableRef) {
 
 /// A job whose task waits at a gate on a worker of `bank`, and `then` goes on.
 fn hold_at(turn: &Turn, up: &Up, client: &Client, bank: u16, name: &str, then: &Do) -> (Job, Gate) {
-    // A job may start at any bank, so try with up to two steps away.
-    for attempt in 0..20 {
-        let gate = Gate::new(turn, &format!("{name}-{attempt}"));
+    // Steps away would not do: with one key they go to and fro between two of the banks.
+    for key in 0..20 {
+        let gate = Gate::new(turn, &format!("{name}-{key}"));
         let task = Do::All(vec![Do::Wait(gate.clone()), then.clone()]);
-        let job = client.submit(name, &(0..attempt % 3).fold(task, |task, _| away(task))).unwrap();
+        let job = client.submit(name, &Do::Keyed(key, task.into())).unwrap();
         if bank_of(up, gate.first_arrival()) == bank {
             return (job, gate);
         }

@@ -59,6 +59,8 @@ pub enum Do {
     All(Vec<Do>),
     /// Spawns this on another worker.
     Away(Box<Do>),
+    /// Spawns this on the worker of the key.
+    Keyed(u64, Box<Do>),
     Spawn(Box<Do>),
     Flush(u64),
     Count,
@@ -122,6 +124,7 @@ impl Task for Do {
             }
             Do::All(steps) => steps.into_iter().try_for_each(|step| step.run(cx))?,
             Do::Away(task) => cx.spawn_at(Place::Away(0), &*task)?,
+            Do::Keyed(key, task) => cx.spawn_at(Place::Key(key), &*task)?,
             Do::Spawn(task) => cx.spawn(&*task)?,
             Do::Flush(name) => cx.flush(name)?,
             Do::Count => cx.add("tasks", 1),
