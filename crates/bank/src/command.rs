@@ -128,6 +128,8 @@ pub(crate) enum Command<'a> {
         job: JobId,
         limit_mb: u32,
     },
+    /// From now on, an entry looks up the keys of at most so many goals.
+    LimitLookups(u32),
     /// A worker is to have tasks from the surplus.
     Pass(Pass),
     Catalog(Change),

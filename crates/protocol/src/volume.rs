@@ -1,9 +1,7 @@
 //! Parts of a bank's books that never change, and so need be neither in memory nor in every snapshot.
 
 use std::fmt;
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 
 use arc_swap::ArcSwap;
 use bytes::Bytes;
@@ -24,14 +22,15 @@ struct Shared {
     id: VolumeId,
     /// Not behind a lock, since a forked child may read it.
     bytes: ArcSwap<Bytes>,
-    is_in_file: AtomicBool,
+    /// Set once it is in a file.
+    read_ahead: OnceLock<fn(&[u8])>,
 }
 
 impl Volume {
     /// Reads all of `bytes`, to name them.
     pub fn new(bytes: Bytes) -> Volume {
         let id = VolumeId(*blake3::hash(&bytes).as_bytes().first_chunk().expect("it has 32"));
-        Volume(Arc::new(Shared { id, bytes: Arc::new(bytes).into(), is_in_file: false.into() }))
+        Volume(Arc::new(Shared { id, bytes: Arc::new(bytes).into(), read_ahead: OnceLock::new() }))
     }
 
     /// Its name, which is the same on every replica.
@@ -44,15 +43,23 @@ impl Volume {
         Bytes::clone(&self.0.bytes.load())
     }
 
-    /// Whether it has been moved to a file.
-    pub fn is_in_file(&self) -> bool {
-        self.0.is_in_file.load(Relaxed)
+    /// The same, for one who will read them all. Otherwise a file is read a page at a time.
+    pub fn all_bytes(&self) -> Bytes {
+        let bytes = self.bytes();
+        self.0.read_ahead.get().inspect(|read_ahead| read_ahead(&bytes));
+        bytes
     }
 
-    /// Replaces its bytes by the mapping of a file that has the same.
-    pub fn move_to_file(&self, mapping: Bytes) {
+    /// Whether it has been moved to a file.
+    pub fn is_in_file(&self) -> bool {
+        self.0.read_ahead.get().is_some()
+    }
+
+    /// Replaces its bytes by the mapping of a file that has the same, and which `read_ahead` has the
+    /// system fetch in large pieces.
+    pub fn move_to_file(&self, mapping: Bytes, read_ahead: fn(&[u8])) {
         self.0.bytes.store(Arc::new(mapping));
-        self.0.is_in_file.store(true, Relaxed);
+        self.0.read_ahead.get_or_init(|| read_ahead);
     }
 }
 

@@ -10,7 +10,7 @@ use allback_protocol::membership::Removal;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::surveys::Surveys;
-use crate::turns::{self, Alarm, Stopwatch};
+use crate::turns::{self, Alarm, PageFaults, Stopwatch};
 use crate::{Bridge, Error, Options, Replication, random};
 
 /// How long the teller may apply entries before it turns to its links again.
@@ -28,7 +28,7 @@ pub(crate) async fn serve(options: Options) -> Result<(), Error> {
     tracing::info!(bank = options.bank, address = options.listen, "a replica listens");
     let mut hub = Hub::new(Service::Bank, security);
     let (mut bridge, mut alarm, mut warn_at) = (Bridge::default(), Alarm::new(started), started);
-    let mut surveys = Surveys::default();
+    let (mut surveys, mut faults) = (Surveys::default(), PageFaults::default());
     loop {
         let mut next_output = None;
         tokio::select! {
@@ -83,6 +83,8 @@ pub(crate) async fn serve(options: Options) -> Result<(), Error> {
             return Err(if is_out { Error::Removed(halt.clone()) } else { halt.clone().into() });
         }
         teller.handle_stall(stopwatch.stop(), now);
+        let took = turn.elapsed();
+        teller.handle_reading(took, took > MAX_APPLY_TIME && faults.have_risen());
         turns::end(turn).await;
     }
 }

@@ -53,6 +53,23 @@ impl Stopwatch {
     }
 }
 
+/// Notices that this thread has had to wait for the pages of a mapped file.
+#[derive(Default)]
+pub struct PageFaults(libc::c_long);
+
+impl PageFaults {
+    /// Whether it has since the last call.
+    pub fn have_risen(&mut self) -> bool {
+        // SAFETY: it is plain numbers, and the call writes nowhere else.
+        let usage = unsafe {
+            let mut usage = std::mem::zeroed();
+            libc::getrusage(libc::RUSAGE_THREAD, &mut usage);
+            usage
+        };
+        std::mem::replace(&mut self.0, usage.ru_majflt) < usage.ru_majflt
+    }
+}
+
 /// For how long this thread has had a core.
 fn computed() -> Duration {
     let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);

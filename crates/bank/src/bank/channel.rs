@@ -35,6 +35,8 @@ pub(super) enum Item {
     Goal(GoalKey, Task),
     /// From the first bank: the banks among which the job's keys are divided.
     Owners(JobId, Vec<BankId>),
+    /// Whether the sender has so many of the job's goals to look up that others should wait.
+    Swamped(JobId, bool),
     /// From the first bank: a job that had goals is over.
     ForgetGoals(JobId),
     Parcel(Box<Parcel>),
@@ -61,7 +63,7 @@ impl Item {
             Item::Return(sum) => vec![sum.credit()],
             Item::Notice(notice) => notice.credit_held(),
             Item::HeldBack(share) => vec![share.credit()],
-            Item::Owners(..) | Item::ForgetGoals(_) => Vec::new(),
+            Item::Owners(..) | Item::Swamped(..) | Item::ForgetGoals(_) => Vec::new(),
             Item::Cancel(_) | Item::Forget(_) | Item::Epochs(_) => Vec::new(),
         }
     }

@@ -74,6 +74,7 @@ impl Bank {
             Item::Claimed(claim, task) => self.pass_claimed(claim, task),
             Item::Goal(key, task) => self.receive_goal(key, task),
             Item::Owners(job, owners) => self.goals.learn_owners(job, owners),
+            Item::Swamped(job, is_swamped) => self.goals.note_swamped(job, from, is_swamped),
             Item::ForgetGoals(job) => self.forget_goals(job),
             Item::Epochs(news) => self.epochs.handle_news(from, news),
             Item::HeldBack(share) => self.epochs.hold_back_for_another([share]),

@@ -224,6 +224,7 @@ impl Bank {
                 Command::Seal(lane) => seal[lane as usize] = true,
                 Command::Owe { to, tasks } => *self.channels.with(to).owed() = tasks,
                 Command::Overflow { job, limit_mb } => self.overflow(job, limit_mb),
+                Command::LimitLookups(limit) => self.goals.limit_lookups(limit),
                 Command::Pass(pass) => self.pass(pass),
                 Command::Catalog(change) => effects.push(self.change_catalog(change)),
                 Command::Halt(reason) => self.halt = Some(Halt(reason)),

@@ -36,6 +36,11 @@ impl Volumes {
 
     /// Keeping the bytes keeps them in memory, if that is where they are.
     pub fn read(&self, id: VolumeId) -> Bytes {
+        self.by_id[&id].all_bytes()
+    }
+
+    /// The same, for one who will touch only a few pages.
+    pub fn consult(&self, id: VolumeId) -> Bytes {
         self.by_id[&id].bytes()
     }
 
@@ -44,7 +49,7 @@ impl Volumes {
         let uses = self.uses.get_mut(&id).expect("a volume is removed no more often than added");
         *uses -= 1;
         if *uses == 0 {
-            self.bytes -= self.read(id).len() as u64;
+            self.bytes -= self.consult(id).len() as u64;
             self.uses.remove(&id);
             self.by_id.remove(&id);
         }

@@ -10,6 +10,7 @@ use allback_protocol::{BankId, WorkerId};
 
 use super::attendance::Attendance;
 use super::buckets::Buckets;
+use super::lookups::Lookups;
 use super::namesakes::Namesakes;
 use super::peer::Peer;
 use super::planner::Planner;
@@ -33,6 +34,7 @@ pub(super) struct Lead {
     /// Only the first bank's is told anything.
     pub planner: Planner,
     pub stalls: Stalls,
+    pub lookups: Lookups,
     pub twins: Twins,
     pub namesakes: Namesakes,
     pub librarian: Librarian,

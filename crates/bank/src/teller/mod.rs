@@ -10,6 +10,7 @@ mod buckets;
 mod doubt;
 mod lead;
 mod links;
+mod lookups;
 mod matching;
 mod mixing;
 mod namesakes;
@@ -46,6 +47,7 @@ use self::links::{Links, Standing};
 pub use self::readers::Inquiry;
 use self::spread::Successors;
 use crate::bank::volumes::MissingVolume;
+use crate::command::Command;
 use crate::{Bank, Halt, Rules};
 
 /// How often leases are counted and other chores done.
@@ -328,6 +330,16 @@ impl Teller {
     pub fn handle_stall(&mut self, stall: Stall, now: Time) {
         if let Some(lead) = &mut self.lead {
             lead.stalls.record(stall, now);
+        }
+    }
+
+    /// Takes how long a turn took, and whether any of it went to reading mapped files from the disk.
+    pub fn handle_reading(&mut self, took: Duration, has_read: bool) {
+        let (made, limit) = self.desk.bank.lookups();
+        if let Some(lead) = &mut self.lead
+            && let Some(limit) = lead.lookups.review(made, limit, took, has_read)
+        {
+            lead.proposals.push(&Command::LimitLookups(limit));
         }
     }
 

@@ -32,6 +32,7 @@ impl Lead {
             readers: Readers::default(),
             planner: Planner::default(),
             stalls: Default::default(),
+            lookups: Default::default(),
             namesakes: Default::default(),
             twins: Default::default(),
             librarian: Librarian::new(bank.id, config.settings.copies, random.u64(..), now),

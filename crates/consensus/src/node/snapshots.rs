@@ -218,7 +218,11 @@ impl Consensus {
                 (Some(_), None) => break SnapshotStatus::Finish,
                 (Some((_, WINDOW_BYTES..)), _) => return Some(transfer),
                 (Some(_), Some((part, offset))) => {
-                    let volume = volumes.get(part).map(Volume::bytes);
+                    let volume = volumes.get(part).map(if offset == 0 {
+                        Volume::all_bytes
+                    } else {
+                        Volume::bytes
+                    });
                     let (is_last_part, all) = (volume.is_none(), volume.unwrap_or(data.clone()));
                     let end = all.len().min(offset + self.config.settings.chunk_bytes);
                     let (part_bytes, bytes) = (all.len(), all.slice(offset..end));

@@ -19,11 +19,11 @@ pub fn write(dir: &Path, volume: &Volume) -> Result<(), Error> {
         // What a crash leaves half written is swept before anything comes here again.
         if !fs::exists(&path)? {
             fs::create_dir_all(dir.join(VOLUMES))?;
-            fs::write(&path, volume.bytes())?;
+            fs::write(&path, volume.all_bytes())?;
         } else if volume.is_in_file() {
             return Ok(());
         }
-        volume.move_to_file(for_lookups(map(&path)?)?);
+        volume.move_to_file(for_lookups(map(&path)?)?, read_ahead);
         Ok(())
     };
     write().at(&path)
@@ -49,7 +49,7 @@ pub fn load(dir: &Path, id: VolumeId) -> Result<Volume, ReadError> {
         mapping => Some(Volume::new(Bytes::from_owner(mapping.at(&path)?))),
     };
     let volume = volume.filter(|it| it.id() == id).ok_or(ReadError::Damaged(path.clone()))?;
-    volume.move_to_file(map(&path).and_then(for_lookups).at(&path)?);
+    volume.move_to_file(map(&path).and_then(for_lookups).at(&path)?, read_ahead);
     Ok(volume)
 }
 
@@ -78,4 +78,14 @@ fn map(path: &Path) -> io::Result<Mmap> {
 fn for_lookups(mapping: Mmap) -> io::Result<Bytes> {
     mapping.advise(Advice::Random)?;
     Ok(Bytes::from_owner(mapping))
+}
+
+fn read_ahead(mapping: &[u8]) {
+    // The kernel may do no more than this for one call.
+    for piece in mapping.chunks(128 << 10) {
+        // SAFETY: this advice changes no memory.
+        unsafe {
+            libc::madvise(piece.as_ptr().cast_mut().cast(), piece.len(), libc::MADV_WILLNEED)
+        };
+    }
 }

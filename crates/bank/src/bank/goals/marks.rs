@@ -120,7 +120,7 @@ impl Trie {
                 let keys: Vec<_> = group.iter().map(|&at| keys[at]).collect();
                 let mut are_here = vec![false; keys.len()];
                 for &run in runs {
-                    node.run(&volumes.read(run)).find(&keys, &mut are_here);
+                    node.run(&volumes.consult(run)).find(&keys, &mut are_here);
                 }
                 group.iter().zip(are_here).for_each(|(&at, is_here)| are_found[at] = is_here);
             }

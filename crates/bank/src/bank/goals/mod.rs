@@ -9,7 +9,7 @@ mod marks;
 mod run;
 mod waiting;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use allback_credit::Share;
 use allback_protocol::goal::GoalKey;
@@ -32,6 +32,9 @@ use super::task::Task;
 /// not been taken. Otherwise the search would go on around an owner that is down, and fill the
 /// memory of every other bank with goals for it.
 const MAX_UNTAKEN_BYTES: usize = 16 << 20;
+/// An owner is *swamped* from when it has goals waiting for more entries than the first number, until
+/// it has them for fewer than the second. The others then wait for it likewise.
+const SWAMPED_ENTRIES: (usize, usize) = (8, 2);
 /// A job is modest if so many of its size would be within the limit on marks.
 const MODEST_JOBS: u64 = 4000;
 
@@ -41,6 +44,11 @@ pub(super) struct Goals {
     owners: BTreeMap<JobId, Vec<BankId>>,
     waiting: Waiting,
     marks: Marks,
+    /// The owners that are swamped with a job's goals. This bank may be one.
+    swamped: BTreeSet<(JobId, BankId)>,
+    /// How many keys one entry looks up, if the leader has found its disk too slow for the usual number.
+    lookup_limit: Option<u32>,
+    lookups: u64,
 }
 
 impl Goals {
@@ -58,6 +66,23 @@ impl Goals {
         self.owners.insert(job, owners);
     }
 
+    pub fn note_swamped(&mut self, job: JobId, bank: BankId, is_swamped: bool) {
+        if is_swamped {
+            self.swamped.insert((job, bank));
+        } else {
+            self.swamped.remove(&(job, bank));
+        }
+    }
+
+    /// Nothing more will be heard from `bank`.
+    pub fn part_from(&mut self, bank: BankId) {
+        self.swamped.retain(|&(_, swamped)| swamped != bank);
+    }
+
+    pub fn limit_lookups(&mut self, limit: u32) {
+        self.lookup_limit = Some(limit);
+    }
+
     pub fn waiting(&self) -> impl Iterator<Item = &Task> {
         self.waiting.tasks()
     }
@@ -72,7 +97,10 @@ impl Goals {
     }
 
     pub fn remembered(&self) -> usize {
-        self.owners.len() + self.waiting.jobs().len() + self.marks.len() as usize
+        self.owners.len()
+            + self.swamped.len()
+            + self.waiting.jobs().len()
+            + self.marks.len() as usize
     }
 }
 
@@ -141,23 +169,42 @@ impl Bank {
         let jobs = self.goals.waiting.jobs().filter(|&job| !self.must_hold_goals(job));
         let jobs: Vec<_> = jobs.collect();
         for &job in &jobs {
-            let most = self.allowance().left().div_ceil(jobs.len());
-            let goals = self.goals.waiting.take(job, most);
             if self.cancelled.contains(&job) {
-                goals.into_iter().for_each(|(_, task)| self.drop_task(task));
-                continue;
+                let most = self.allowance().left().div_ceil(jobs.len());
+                let goals = self.goals.waiting.take(job, most).into_iter().flatten();
+                goals.for_each(|(_, task)| self.drop_task(task));
+            } else {
+                self.look_up_goals(job, (self.lookups().1 as usize).div_ceil(jobs.len()));
             }
-            let keys: Vec<_> = goals.iter().map(|&(key, _)| key).collect();
-            let are_new = self.goals.marks.insert(job, &keys, &self.volumes);
-            for ((_, task), is_new) in goals.into_iter().zip(are_new) {
-                if is_new {
-                    self.accept_goal(task);
-                } else {
-                    task.discard(&mut self.ledger);
-                }
-            }
+            self.review_swamping(job);
         }
         self.goals.marks.tidy(self.rules.run_keys as usize, &mut self.volumes);
+    }
+
+    /// How many keys have ever been looked up, and how many one entry may.
+    pub(crate) fn lookups(&self) -> (u64, u32) {
+        let limit = self.goals.lookup_limit.unwrap_or(u32::MAX);
+        (self.goals.lookups, limit.min(self.rules.work_per_entry))
+    }
+
+    fn look_up_goals(&mut self, job: JobId, most: usize) {
+        let goals = self.goals.waiting.take(job, most);
+        let keys: Vec<_> = goals.iter().flatten().map(|&(key, _)| key).collect();
+        self.goals.lookups += keys.len() as u64;
+        let are_new = self.goals.marks.insert(job, &keys, &self.volumes);
+        for ((_, task), is_new) in goals.into_iter().flatten().zip(are_new) {
+            if is_new { self.accept_goal(task) } else { task.discard(&mut self.ledger) }
+        }
+    }
+
+    fn review_swamping(&mut self, job: JobId) {
+        let was_swamped = self.goals.swamped.contains(&(job, self.id));
+        let entries = if was_swamped { SWAMPED_ENTRIES.1 } else { SWAMPED_ENTRIES.0 };
+        let is_swamped = self.goals.waiting.len_of(job) > entries * self.allowance().left();
+        if is_swamped != was_swamped {
+            self.goals.note_swamped(job, self.id, is_swamped);
+            self.broadcast(&Item::Swamped(job, is_swamped));
+        }
     }
 
     fn accept_goal(&mut self, mut task: Task) {
@@ -173,10 +220,16 @@ impl Bank {
         self.place_here(Place::Anywhere, task);
     }
 
+    /// Whether another owner of the job must catch up first. One that is swamped itself does not wait
+    /// for others that are, or all could wait for ever.
     fn must_hold_goals(&self, job: JobId) -> bool {
+        let is_swamped = |bank| self.goals.swamped.contains(&(job, bank));
+        let is_behind = |&owner: &BankId| {
+            self.channels.untaken_bytes(owner) > MAX_UNTAKEN_BYTES
+                || is_swamped(owner) && !is_swamped(self.id)
+        };
         let mut owners = self.goals.owners.get(&job).into_iter().flatten();
-        !self.cancelled.contains(&job)
-            && owners.any(|&owner| self.channels.untaken_bytes(owner) > MAX_UNTAKEN_BYTES)
+        !self.cancelled.contains(&job) && owners.any(is_behind)
     }
 
     /// At the first bank: the job's account has closed, so none of its goals can come any more.

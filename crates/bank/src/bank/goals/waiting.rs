@@ -1,6 +1,6 @@
 //! The goals that have reached their owner, and whose keys have not been looked up yet.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use allback_protocol::JobId;
 use allback_protocol::goal::GoalKey;
@@ -9,29 +9,55 @@ use serde::{Deserialize, Serialize};
 use crate::bank::footprints::Footprints;
 use crate::bank::task::Task;
 
+type Goal = (GoalKey, Task);
+
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Waiting {
-    /// No queue is empty.
-    by_job: BTreeMap<JobId, VecDeque<(GoalKey, Task)>>,
+    /// Nothing in it is empty.
+    by_job: BTreeMap<JobId, Levels>,
     footprints: Footprints,
+}
+
+/// By priority and depth, as tasks run. If lookups are what limits a search, taking the oldest first
+/// would make it a breadth-first one, with a frontier to match.
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Levels {
+    goals: BTreeMap<(i32, u32), Vec<Goal>>,
+    len: usize,
 }
 
 impl Waiting {
     pub fn push(&mut self, key: GoalKey, task: Task) {
         self.footprints.add(task.footprint());
-        self.by_job.entry(task.job()).or_default().push_back((key, task));
+        let levels = self.by_job.entry(task.job()).or_default();
+        levels.len += 1;
+        levels.goals.entry((task.priority, task.depth)).or_default().push((key, task));
     }
 
-    /// Takes the oldest of a job's goals.
-    pub fn take(&mut self, job: JobId, most: usize) -> VecDeque<(GoalKey, Task)> {
-        let Some(mut taken) = self.by_job.remove(&job) else { return VecDeque::new() };
-        if taken.len() > most {
-            let mut rest = taken;
-            taken = rest.drain(..most).collect();
-            self.by_job.insert(job, rest);
+    /// Takes the most pressing of a job's goals, in batches.
+    pub fn take(&mut self, job: JobId, mut most: usize) -> Vec<Vec<Goal>> {
+        let (Some(levels), mut taken) = (self.by_job.get_mut(&job), Vec::new()) else {
+            return Vec::new();
+        };
+        while most > 0
+            && let Some(mut level) = levels.goals.last_entry()
+        {
+            let goals = match level.get().len().saturating_sub(most) {
+                0 => level.remove(),
+                left => level.get_mut().split_off(left),
+            };
+            (most, levels.len) = (most - goals.len(), levels.len - goals.len());
+            self.footprints.remove((job, goals.iter().map(|(_, task)| task.footprint().1).sum()));
+            taken.push(goals);
         }
-        self.footprints.remove((job, taken.iter().map(|(_, task)| task.footprint().1).sum()));
+        if levels.len == 0 {
+            self.by_job.remove(&job);
+        }
         taken
+    }
+
+    pub fn len_of(&self, job: JobId) -> usize {
+        self.by_job.get(&job).map_or(0, |levels| levels.len)
     }
 
     pub fn jobs(&self) -> impl ExactSizeIterator<Item = JobId> {
@@ -39,11 +65,13 @@ impl Waiting {
     }
 
     pub fn tasks(&self) -> impl Iterator<Item = &Task> {
-        self.by_job.values().flatten().map(|(_, task)| task)
+        let levels = self.by_job.values().flat_map(|levels| levels.goals.values());
+        levels.flatten().map(|(_, task)| task)
     }
 
     pub fn first_of(&mut self, job: JobId) -> Option<&mut Task> {
-        self.by_job.get_mut(&job)?.front_mut().map(|(_, task)| task)
+        let (_, task) = self.by_job.get_mut(&job)?.goals.values_mut().flatten().next()?;
+        Some(task)
     }
 
     pub fn footprints(&self) -> &Footprints {

@@ -219,6 +219,7 @@ impl Bank {
             self.channels.park(bank);
         } else if stage.is_out() {
             self.channels.close(bank);
+            self.goals.part_from(bank);
         }
         if stage.is_complete() && self.id == BankId::FIRST {
             self.ledger.inherit(bank);
@@ -259,7 +260,7 @@ impl Bank {
             match item {
                 // The heir has had its own.
                 Item::Cancel(_) | Item::Forget(_) | Item::Epochs(_) => {}
-                Item::Owners(..) | Item::ForgetGoals(_) => {}
+                Item::Owners(..) | Item::Swamped(..) | Item::ForgetGoals(_) => {}
                 item if self.id == BankId::FIRST => self.handle_item(self.id, lane, item),
                 item => self.channels.with(BankId::FIRST).push(lane, &item),
             }
