@@ -79,7 +79,7 @@ impl World {
     }
 
     /// Whether the promises still cover the loss of this replica's disk.
-    pub(crate) fn can_spare_disk(&self, machine: Machine) -> bool {
+    pub fn can_spare_disk(&self, machine: Machine) -> bool {
         let Role::Replica { bank, .. } = self.machines[machine].role else { return false };
         let is_bad = |&other: &Machine| matches!(&self.machines[other].role, Role::Replica { folder, .. } if folder.is_bad);
         let others_bad = self.replicas(bank.0).filter(|&other| other != machine).filter(is_bad);

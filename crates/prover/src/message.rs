@@ -10,6 +10,7 @@ use allback::limits::MAX_NAME_BYTES;
 #[derive(Debug, PartialEq)]
 pub(crate) enum Message<'a> {
     Spawn(Child<'a>),
+    Once(&'a str, Child<'a>),
     Scope(Child<'a>),
     Limit(Duration, Child<'a>),
     End,
@@ -57,6 +58,7 @@ pub(crate) fn parse(line: &[u8]) -> Result<Message<'_>, Problem> {
     let (words, text) = split(line)?;
     Ok(match words[..] {
         ["spawn", name, ref options @ ..] => Message::Spawn(child(name, options, text)?),
+        ["once", key, name, ref options @ ..] => Message::Once(key, child(name, options, text)?),
         ["scope", name, ref options @ ..] => Message::Scope(child(name, options, text)?),
         ["limit", time, name, ref options @ ..] => {
             Message::Limit(seconds(time)?, child(name, options, text)?)

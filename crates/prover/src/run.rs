@@ -50,6 +50,7 @@ impl Run<'_> {
             let refuse = |problem: &str| Err(breach(&line, problem.into()));
             match message::parse(&line).map_err(|problem| breach(&line, problem))? {
                 Message::Spawn(child) => cx.spawn_at(child.place, &self.task(&line, child)?)?,
+                Message::Once(key, goal) => cx.spawn_once(key, &self.task(&line, goal)?)?,
                 Message::Scope(then) => {
                     cx.scope(&self.task(&line, then)?, |cx| self.obey(cx, nesting + 1))?;
                 }

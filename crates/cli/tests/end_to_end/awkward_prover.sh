@@ -1,7 +1,7 @@
 # A prover that does as each task's type says. $1 is a folder for its notes.
 notes=$1
 [ -e "$notes/broken" ] && exit 1
-echo allback 1 crash crash-once chatter err hang leave orphan pid@2$(cat "$notes/revision" 2>/dev/null) put scribble stray flush spawn-stranger \
+echo allback 1 ring crash crash-once chatter err hang leave orphan pid@2$(cat "$notes/revision" 2>/dev/null) put scribble stray flush spawn-stranger \
     either gather win tally nest unended spawn-older upgrade killed excerpt put-large slow greedy
 while read -r _ type tables _ arguments; do
     case $type in
@@ -32,6 +32,7 @@ while read -r _ type tables _ arguments; do
         echo "read $table $arguments 7" && read -r _ length && read -r text
         echo "emit : \"$length $text\""
         ;;
+    ring) echo "add visits 1" && for step in 1 2; do next=$(((arguments + step) % 20)) && echo "once at-$next ring : $next"; done ;;
     stray) echo "map 0" ;;
     flush) echo "spawn pid :" && echo "flush 1" && read -r _ && mkdir "$notes/flushed" 2>/dev/null && exit ;;
     spawn-stranger) echo "spawn stranger :" ;;

@@ -12,6 +12,7 @@ mod docs;
 mod drafts;
 mod explain;
 mod full_log;
+mod goals;
 mod goodbyes;
 mod harness;
 mod limits;

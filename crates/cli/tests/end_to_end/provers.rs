@@ -64,6 +64,13 @@ fn the_c_example_counts_queens_while_workers_are_killed() {
 }
 
 #[test]
+fn a_goal_that_is_spawned_again_and_again_runs_once() {
+    let turn = Turn::take();
+    let (_up, client) = awkward(&turn);
+    assert_eq!(done(&submit(&client, "ring", "0")).counters["visits"], 1 + 20);
+}
+
+#[test]
 fn the_sample_in_the_docs_works_also_under_count() {
     let turn = Turn::take();
     let docs = fs::read_to_string(format!("{ROOT}/docs/provers.md")).unwrap();

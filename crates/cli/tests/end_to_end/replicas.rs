@@ -280,17 +280,17 @@ fn host(address: &str) -> String {
 }
 
 /// Banks of three seats each.
-struct Site<'a> {
+pub struct Site<'a> {
     turn: &'a Turn,
     /// By bank and seat.
     addresses: Vec<Vec<String>>,
     running: BTreeMap<(usize, usize), Process>,
     /// Names the folder that has all the data folders.
-    generation: u32,
+    pub generation: u32,
 }
 
 impl<'a> Site<'a> {
-    fn start(turn: &'a Turn, banks: usize) -> Site<'a> {
+    pub fn start(turn: &'a Turn, banks: usize) -> Site<'a> {
         Site::at(turn, (0..banks).map(|_| (0..3).map(|_| free_address()).collect()).collect())
     }
 
@@ -308,19 +308,19 @@ impl<'a> Site<'a> {
         site
     }
 
-    fn join(&self) -> String {
+    pub fn join(&self) -> String {
         self.addresses[0].join(",")
     }
 
-    fn root(&self) -> PathBuf {
+    pub fn root(&self) -> PathBuf {
         self.turn.path(&format!("data-{}", self.generation))
     }
 
-    fn dir(&self, bank: usize, seat: usize) -> PathBuf {
+    pub fn dir(&self, bank: usize, seat: usize) -> PathBuf {
         self.root().join(format!("bank-{bank}-{seat}"))
     }
 
-    fn run(&mut self, bank: usize, seat: usize) {
+    pub fn run(&mut self, bank: usize, seat: usize) {
         let (address, peers) = (&self.addresses[bank][seat], self.addresses[bank].join(","));
         let mut command = allback(&format!(
             "bank --bank {bank} --listen {address} --peers {peers} --join {} --dir",
@@ -329,11 +329,11 @@ impl<'a> Site<'a> {
         self.running.insert((bank, seat), Process::start(command.arg(self.dir(bank, seat))));
     }
 
-    fn stop(&mut self, bank: usize, seat: usize) {
+    pub fn stop(&mut self, bank: usize, seat: usize) {
         self.running.remove(&(bank, seat));
     }
 
-    fn run_all(&mut self) {
+    pub fn run_all(&mut self) {
         (0..3 * self.addresses.len()).for_each(|n| self.run(n / 3, n % 3));
     }
 
@@ -341,7 +341,7 @@ impl<'a> Site<'a> {
         self.running.clear();
     }
 
-    fn back_up(&mut self) {
+    pub fn back_up(&mut self) {
         self.stop_all();
         copy(&self.root(), &self.turn.path("backup"));
     }
@@ -356,6 +356,13 @@ impl<'a> Site<'a> {
     fn worker(&self, n: usize) -> Process {
         let mut command = self.command(&format!("worker --slots 2 --domain d{n} --dir"));
         Process::start(command.arg(self.root().join(format!("worker-{n}"))))
+    }
+
+    /// A worker that knows the tasks of these tests.
+    pub fn test_worker(&self) -> Process {
+        let mut command = Command::new(std::env::current_exe().unwrap());
+        command.args(["--exact", "tasks::worker_program", "--ignored", "--nocapture"]);
+        Process::start(command.env("ALLBACK_JOIN", self.join()).env("ALLBACK_SLOTS", "4"))
     }
 
     fn command(&self, args: &str) -> Command {

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::contents::Link;
 use crate::drafts::Small;
+use crate::goals::Search;
 use crate::harness::{Turn, eventually, signal};
 use crate::limits::Greed;
 use crate::reading::Reader;
@@ -28,6 +29,7 @@ fn worker_program() {
             .task::<Do>()
             .task::<Goal>()
             .task::<Small>()
+            .task::<Search>()
             .task::<Greed>()
             .task::<Growth>()
             .task::<Link>()

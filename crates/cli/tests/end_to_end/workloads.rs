@@ -54,6 +54,12 @@ fn uts_is_exact_while_workers_and_leaders_are_killed() {
 }
 
 #[test]
+fn positions_gives_the_published_count() {
+    let report = bench("positions --ply 9 --plain");
+    assert!(report["positions"] == 558_186 && number(&report, "ratio_to_plain") > 0.0);
+}
+
+#[test]
 fn a_chain_crosses_nodes_and_banks() {
     let depth = if full_size() { 50_000 } else { 5_000 };
     let report = bench(&format!("chain --depth {depth}"));

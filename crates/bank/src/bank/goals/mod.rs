@@ -7,6 +7,8 @@
 
 mod marks;
 mod run;
+#[cfg(test)]
+mod stories;
 mod waiting;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -1,0 +1,108 @@
+//! What takes more goals than the simulator's jobs have.
+
+use allback_protocol::WorkerId;
+use allback_protocol::message::BankInfo;
+use allback_protocol::task::Kind;
+
+use super::*;
+use crate::Rules;
+use crate::bank::jobs::FirstTask;
+use crate::bank::task::Task;
+
+const OTHER: BankId = BankId(1);
+const CLIENT: WorkerId = WorkerId { bank: BankId::FIRST, serial: 0 };
+
+/// The first bank of so many. It has no workers, so what it accepts stays in its surplus.
+fn first_of(banks: u16, rules: Rules) -> Bank {
+    let mut bank = Bank::new(BankId::FIRST);
+    bank.found(1, rules);
+    for id in (0..banks).map(BankId) {
+        bank.learn(BankInfo { id, nonce: 1, version: 0, replicas: Vec::new() });
+        bank.directory.route(id, id != BankId::FIRST);
+    }
+    bank
+}
+
+/// Submits a job, and takes its first task.
+fn start(bank: &mut Bank, name: &str) -> Task {
+    let first = FirstTask { type_name: name.into(), kind: Kind(0), payload: Vec::new() };
+    bank.submit(CLIENT, name.into(), first, &[]).unwrap();
+    let job = bank.jobs.by_name[name];
+    bank.queues_mut().find_map(|tasks| tasks.pop_next_of(job)).unwrap()
+}
+
+/// With two owners, the first has the even keys.
+fn spawn(bank: &mut Bank, parent: &mut Task, keys: impl Iterator<Item = u64>, payload: &[u8]) {
+    for low in keys {
+        let share = bank.ledger.split(&mut parent.job);
+        let key = GoalKey { high: GoalKey::of(&low.to_le_bytes()).high, low };
+        bank.place_goal(key, Task::first(share, Kind(0), Vec::new(), payload, CLIENT));
+    }
+}
+
+fn catch_up(bank: &mut Bank) {
+    while bank.is_behind() {
+        bank.apply(&[]);
+    }
+}
+
+#[test]
+fn a_search_waits_for_an_owner_that_takes_nothing_or_is_swamped() {
+    let mut bank = first_of(2, Rules::default());
+    let mut parent = start(&mut bank, "job");
+    spawn(&mut bank, &mut parent, (1..40).step_by(2).chain([0]), &[0; 1 << 20]);
+    catch_up(&mut bank);
+    assert_eq!(bank.goals.marks.len(), 0);
+    bank.channels.trim(OTHER, [u64::MAX; 2]);
+    catch_up(&mut bank);
+    assert_eq!(bank.goals.marks.len(), 1);
+
+    bank.handle_item(OTHER, Lane::Credit, Item::Swamped(parent.job(), true));
+    spawn(&mut bank, &mut parent, [2].into_iter(), &[]);
+    catch_up(&mut bank);
+    assert_eq!(bank.goals.marks.len(), 1);
+    bank.handle_item(OTHER, Lane::Credit, Item::Swamped(parent.job(), false));
+    catch_up(&mut bank);
+    assert_eq!(bank.goals.marks.len(), 2);
+}
+
+#[test]
+fn no_entry_looks_up_more_than_the_leader_allows() {
+    let mut bank = first_of(1, Rules::default());
+    let mut parent = start(&mut bank, "job");
+    spawn(&mut bank, &mut parent, 0..100_000, &[]);
+    bank.apply(&[]);
+    assert_eq!(bank.goals.marks.len(), 32_000);
+    bank.goals.limit_lookups(100);
+    bank.apply(&[]);
+    assert_eq!(bank.goals.marks.len(), 32_100);
+}
+
+#[test]
+fn a_job_with_too_many_goals_fails_and_a_modest_one_beside_it_does_not() {
+    let mut bank = first_of(1, Rules { marks: 8000, ..Rules::default() });
+    let (mut greedy, mut modest) = (start(&mut bank, "greedy"), start(&mut bank, "modest"));
+    spawn(&mut bank, &mut greedy, (0..8000).chain(0..8000), &[]);
+    catch_up(&mut bank);
+    spawn(&mut bank, &mut modest, 0..2, &[]);
+    catch_up(&mut bank);
+    assert!(bank.cancelled.is_empty());
+
+    spawn(&mut bank, &mut greedy, 8000..8001, &[]);
+    let job = greedy.job();
+    greedy.discard(&mut bank.ledger);
+    catch_up(&mut bank);
+    let reason = bank.jobs.by_id[&job].verdict().and_then(Verdict::reason).unwrap();
+    assert!(reason.contains(&Limit::Goals.to_string()), "{reason}");
+    assert!(bank.cancelled.is_empty() && bank.goals.marks.len() == 2);
+}
+
+#[test]
+fn a_snapshot_has_only_the_latest_marks() {
+    let mut bank = first_of(1, Rules { run_keys: 1000, work_per_entry: 100, ..Rules::default() });
+    let mut parent = start(&mut bank, "job");
+    spawn(&mut bank, &mut parent, 0..100_000, &[]);
+    catch_up(&mut bank);
+    assert!(bank.volume_bytes() >= 16 * 99_000);
+    assert!(allback_protocol::codec::encode(&bank.goals).len() < 20_000);
+}
