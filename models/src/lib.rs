@@ -4,4 +4,6 @@
 
 pub mod credit;
 pub mod loans;
+pub mod once;
 pub mod restart;
+pub mod shared;
