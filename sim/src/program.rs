@@ -9,6 +9,8 @@ use allback_protocol::link::Time;
 use allback_protocol::task::{Kind, Members, Place};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::Search;
+
 /// Names a task of the program. It is the task's payload, and may be spawned by one parent only,
 /// unless it is a goal.
 pub type TaskNo = u32;
@@ -47,6 +49,8 @@ pub enum Step {
         /// The size of its payload beyond its number.
         padding: usize,
     },
+    /// Begins the search that the task [was made for](crate::World::search).
+    Search,
     /// Flushes the children so far, under a name that no other step has.
     Flush,
     /// Adds a result.
@@ -165,6 +169,7 @@ pub(crate) struct Program {
     births: FxHashMap<TaskNo, (TaskNo, Option<TaskNo>)>,
     /// The tasks that each continuation's opener put in its scope.
     members: FxHashMap<TaskNo, Vec<TaskNo>>,
+    searches: FxHashMap<TaskNo, Rc<Search>>,
 }
 
 /// The most that a run's limit is used up by pauses.
@@ -197,6 +202,16 @@ impl Program {
     /// The number that the next task will have.
     pub fn next(&self) -> TaskNo {
         self.tasks.len() as TaskNo
+    }
+
+    pub fn add_search(&mut self, search: Search) -> TaskNo {
+        let opener = self.add([Step::Search].into());
+        self.searches.insert(opener, search.into());
+        opener
+    }
+
+    pub fn search(&self, opener: TaskNo) -> Option<Rc<Search>> {
+        self.searches.get(&opener).cloned()
     }
 
     pub fn steps(&self, task: TaskNo) -> Option<Rc<[Step]>> {

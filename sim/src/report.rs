@@ -97,6 +97,14 @@ report! {
         scopes,
         /// Those of them whose scope was cancelled.
         cancelled_scopes,
+        /// Expansions of shared goals that counted, in jobs that were done.
+        expansions,
+        /// Runs of continuations that were held against an oracle.
+        conclusions,
+        /// Waits that those were told were unresolved.
+        unresolved,
+        /// Those of them that missed a proof, and were told that their results were provisional.
+        provisional_misses,
         /// References that were taken out of a table.
         references,
         /// Outside objects that were cleaned up.

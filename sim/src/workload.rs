@@ -6,7 +6,7 @@ use allback_protocol::task::Place;
 use fastrand::Rng;
 
 use crate::program::PAUSES;
-use crate::{Mission, Step, TaskNo, World, ms, one_in, pick};
+use crate::{Mission, Search, Step, TaskNo, World, ms, one_in, pick};
 
 /// Gives `world` jobs that begin at any time within `span`. Heavy ones have megabytes of effects.
 pub(crate) fn draw(world: &mut World, rng: &mut Rng, span: Duration, is_heavy: bool) {
@@ -66,6 +66,12 @@ pub(crate) fn draw(world: &mut World, rng: &mut Rng, span: Duration, is_heavy: b
         let cancels_after = one_in(&mut limits, 7).then(|| ms(limits.u64(..100)));
         let at = span.mul_f64(limits.f64());
         world.submit(Mission { at, cancels_after, puts: true, ..Mission::new(root) });
+    }
+    let mut rng = Rng::with_seed(crashes.get_seed().rotate_left(17));
+    for _ in 0..pick(&mut rng, &[0, 0, 1, 4]) {
+        let root = world.search(Search::draw(&mut rng));
+        let cancels_after = one_in(&mut rng, 7).then(|| ms(rng.u64(..300)));
+        world.submit(Mission { at: span.mul_f64(rng.f64()), cancels_after, ..Mission::new(root) });
     }
 }
 

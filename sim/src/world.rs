@@ -107,6 +107,11 @@ impl World {
         self.shared.checker().program.add(steps.into_iter().collect())
     }
 
+    /// Adds a task that begins a search. It must be the first task of its job.
+    pub fn search(&mut self, search: crate::Search) -> TaskNo {
+        self.shared.checker().program.add_search(search)
+    }
+
     /// The number that the next task will have, by which earlier ones can spawn it as a goal.
     pub fn next_task(&self) -> TaskNo {
         self.shared.checker().program.next()

@@ -22,7 +22,7 @@ pub enum Error {
     /// A table that the task had mapped was changed on this machine's disk. The task runs again.
     #[error("a table was changed in this machine's cache while the task had it mapped")]
     CacheDamaged,
-    /// A task that is in no scope tried to cancel it.
+    /// A task that is in no scope tried to cancel it, or to have it wait for a goal.
     #[error("the task is in no scope")]
     NoScope,
     /// A task that is no continuation asked for its scope's results.

@@ -2,7 +2,9 @@
 
 use allback_catalog::Change;
 use allback_protocol::kind::TaskTypes;
-use allback_protocol::limits::{MAX_JOB_RESULTS_BYTES, MAX_JOBS_BYTES, MAX_MARKS};
+use allback_protocol::limits::{
+    MAX_JOB_RESULTS_BYTES, MAX_JOBS_BYTES, MAX_MARKS, MAX_SHARED_BYTES,
+};
 use allback_protocol::membership::Membership;
 use allback_protocol::message::{BankInfo, Lane, PerLane, Profile};
 use allback_protocol::shelf::Pass;
@@ -20,6 +22,8 @@ pub struct Rules {
     pub job_results_bytes: usize,
     /// The same for all jobs together.
     pub jobs_bytes: usize,
+    /// The same for their shared goals.
+    pub shared_bytes: usize,
     /// The same for the marks of goals.
     pub marks: u64,
     /// How many marks are kept in memory before they are moved to a volume.
@@ -35,6 +39,7 @@ impl Default for Rules {
             max_attempts: 3,
             job_results_bytes: MAX_JOB_RESULTS_BYTES,
             jobs_bytes: MAX_JOBS_BYTES,
+            shared_bytes: MAX_SHARED_BYTES,
             marks: MAX_MARKS,
             run_keys: 200_000,
             work_per_entry: 32_000,

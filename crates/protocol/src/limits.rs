@@ -54,6 +54,17 @@ pub const FRONTIER_SHARE_BYTES: usize = 24;
 /// What an open scope counts, and each mix of priority, depth and scope that waits at the bank.
 pub const FRONTIER_LEVEL_BYTES: usize = 512;
 
+/// The most that the shared goals of all running jobs may count for, with their tasks and results.
+pub const MAX_SHARED_BYTES: usize = 2 << 30;
+/// What a shared goal counts toward that until its job ends.
+pub const SHARED_GOAL_BYTES: usize = 160;
+/// What it counts besides until it has finished, and so does each scope that waits.
+pub const SHARED_NODE_BYTES: usize = 448;
+/// What a wait counts until it is answered.
+pub const SHARED_WAIT_BYTES: usize = 112;
+/// What a result counts, besides what it does in a scope.
+pub const SHARED_RESULT_BYTES: usize = 64;
+
 /// The largest frame that a link carries. It holds a log entry with a commit or batch of any size.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
 /// The largest commit. A worker splits what it has to say, so that its commits stay well below this.
@@ -82,6 +93,8 @@ pub enum Limit {
     ScopeResults,
     /// See [`MAX_JOB_RESULTS_BYTES`].
     JobResults,
+    /// See [`MAX_SHARED_BYTES`].
+    SharedGoals,
     /// See [`MAX_JOBS_BYTES`].
     AllJobs,
     /// See [`MAX_RUNNING_JOBS`].
@@ -121,6 +134,11 @@ impl Limit {
             Limit::JobResults => {
                 (Bytes(MAX_JOB_RESULTS_BYTES), "for the results of a job", "emit tables")
             }
+            Limit::SharedGoals => (
+                Bytes(MAX_SHARED_BYTES),
+                "for the shared goals of all running jobs",
+                "share fewer and larger goals, or put their results in tables",
+            ),
             Limit::AllJobs => {
                 (Bytes(MAX_JOBS_BYTES), "for all jobs with their results", "delete finished jobs")
             }
@@ -194,7 +212,8 @@ mod tests {
     fn the_docs_state_each_limit_in_the_words_of_its_error() {
         use Limit::*;
         let page = include_str!("../../../docs/limits.md");
-        let of_tasks = [Children, Flushes, OpenScopes, Counters, ScopeResults, JobResults];
+        let of_tasks =
+            [Children, Flushes, OpenScopes, Counters, ScopeResults, JobResults, SharedGoals];
         for limit in of_tasks.into_iter().chain([AllJobs, RunningJobs, Pins, KeptTables, Goals]) {
             let (amount, what, _) = limit.words();
             assert!(page.contains(&format!("**{amount}** {what}")), "{limit}");

@@ -16,8 +16,31 @@ pub struct Continuation<'a> {
     /// What the scope's tasks emitted.
     #[serde(borrow)]
     pub results: Vec<Piece<'a>>,
-    /// Whether one of them cancelled the scope.
+    /// How the scope came to close.
+    pub closing: Closing,
+}
+
+/// What a continuation is told besides the results.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Closing {
+    /// Whether a task cancelled the scope, or a wait [decided](Role) it.
     pub was_cancelled: bool,
+    /// How many of its waits were inside a ring, and so got no results.
+    pub unresolved: u32,
+    /// Whether the results rest on such a wait, its own or another's.
+    pub is_provisional: bool,
+}
+
+/// What the outcome of a goal means to a scope that waits for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    /// The scope gets the goal's results, and goes on.
+    Plain,
+    /// One way among several. If the goal has a result, that cancels the rest of the scope.
+    Alternative,
+    /// One need among several. If the goal has no result or is unresolved, that cancels the rest of the
+    /// scope, which then has no results at all.
+    Premise,
 }
 
 /// One of the user's values.

@@ -6,6 +6,7 @@ use smallvec::SmallVec;
 pub use crate::counters::{Counter, Counters};
 use crate::goal::GoalKey;
 pub use crate::kind::Kind;
+use crate::scope::Role;
 use crate::{AccountId, JobId, ScopeId, TableId, WorkerId};
 
 /// The tables that a task or result refers to. Its payload names them by their index here.
@@ -55,6 +56,9 @@ pub enum Place {
     /// A reader, on a worker that shares the cache of the one that had it.
     #[doc(hidden)]
     Beside(WorkerId),
+    /// The task's scope waits for the shared goal of this key. The task runs only if that is new.
+    #[doc(hidden)]
+    Wait(GoalKey, Role),
     /// The task is a goal. It goes to the bank that owns its key, and runs only if it is the first.
     #[doc(hidden)]
     Once(GoalKey),

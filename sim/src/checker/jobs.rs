@@ -186,7 +186,11 @@ impl Checker {
         let marks = || counted().map(|&task| mark(task));
         let counts = (tasks.len() as u64, marks().reduce(u64::wrapping_add), marks().max());
         let counter = |name| status.counters.get(name).copied();
-        let told = (status.tally.finished, counter("sum"), counter("max"));
+        let told = (
+            status.tally.finished - self.check_search(root, status),
+            counter("sum"),
+            counter("max"),
+        );
         let is_within = optional > 0 && (counts.0 - optional..counts.0).contains(&told.0);
         assert!(told == counts || is_within, "P2: job {id} counted {told:?}, not {counts:?}");
         assert!(status.results == expected.len() as u64, "P6: job {id} has the wrong results");

@@ -9,6 +9,7 @@ mod jobs;
 mod limits;
 mod removals;
 mod scopes;
+mod searches;
 
 use std::fmt;
 use std::rc::{Rc, Weak};
@@ -25,6 +26,7 @@ use self::jobs::Job;
 pub(crate) use self::jobs::job_name;
 use self::removals::Removals;
 use self::scopes::Contents;
+pub(crate) use self::searches::{ANSWERS, Conclusion, SEARCH_TASKS, expansions_of};
 use crate::clock::Clock;
 use crate::program::Program;
 use crate::{Report, Shape, TaskNo};

@@ -39,7 +39,8 @@ impl Checker {
         }
         let is_continuation = self.program.is_continuation(then);
         assert!(is_continuation == continuation.is_some(), "scope: task {then} is mistaken");
-        let Some(&Continuation { ref results, was_cancelled, .. }) = continuation else { return };
+        let Some(&Continuation { ref results, closing, .. }) = continuation else { return };
+        let was_cancelled = closing.was_cancelled;
         self.report.scopes += 1;
         self.report.cancelled_scopes += u64::from(was_cancelled);
         let members = self.program.members(then);

@@ -6,6 +6,7 @@
 mod client;
 mod contents;
 mod overrun;
+mod search;
 mod store;
 mod thread;
 
@@ -243,8 +244,12 @@ impl Node {
             let disk = self.shared.disks.borrow().get(&self.machine).map(Disk::profile);
             let host = format!("m{}", self.machine);
             let is_outdated = matches!(self.duty, Duty::Work { is_outdated: true, .. });
-            let kinds =
-                [if is_outdated { OUTDATED } else { kind_of(0) }, kind_of(1), contents::CLEANUP];
+            let kinds = [
+                if is_outdated { OUTDATED } else { kind_of(0) },
+                kind_of(1),
+                contents::CLEANUP,
+                search::SEARCH,
+            ];
             let types = kinds.map(|kind| (kind, "task")).into_iter().collect();
             let profile = Profile { nonce: 0, host, pid: 0, slots, disk, inbox: None, types };
             let (cluster, cores) = (self.reader.cluster(), slots.div_ceil(2));

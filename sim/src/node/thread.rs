@@ -11,6 +11,7 @@ use allback_worker::{Call, Effects, Emitted, Origin, Outcome, Run, Worker};
 use serde::Serialize;
 
 use super::contents::CLEANUP;
+use super::search::SEARCH;
 use super::store::Lost;
 use super::{Identity, State, Table, handles};
 use crate::program::{kind_of, mark};
@@ -82,6 +83,9 @@ impl Identity {
         if call.label.kind == CLEANUP {
             self.clean_up(call).await;
             return Ok(());
+        }
+        if call.label.kind.without_results() == SEARCH {
+            return self.run_search(call, effects).await.map_err(Stop::Erred);
         }
         let Call { label, tables, payload, .. } = call;
         let (job, worker) = (label.job, self.state().id);
@@ -158,6 +162,7 @@ impl Identity {
                     let (tables, payload) = (last(&tables, count), payload.into());
                     effects.children.push(Call { label, place, tables, payload });
                 }
+                Step::Search => self.begin_search(task, label, effects),
                 Step::Flush => self.flush(slot, at as u64, effects).await?,
                 Step::Emit { tables: count, padding } => {
                     let (tables, payload) = (last(&tables, count), padded(&(task, at), padding));

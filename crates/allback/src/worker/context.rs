@@ -7,6 +7,7 @@ use std::time::Instant;
 
 use allback_protocol::goal::GoalKey;
 use allback_protocol::limits::{Limit, MAX_CHILDREN_BYTES, MAX_TABLE_BYTES};
+use allback_protocol::scope::Closing;
 use allback_protocol::task::{Counter, Kind, LARGE_TABLE_BYTES, Label, Place};
 use allback_protocol::{BankId, JobId, WorkerId};
 use allback_store::{Reader, StoreError, TableBytes, TableWriter};
@@ -431,7 +432,7 @@ pub(super) enum Pause {
 /// What a scope left for its continuation.
 pub(super) struct Gathered {
     pub results: Vec<Emitted>,
-    pub was_cancelled: bool,
+    pub closing: Closing,
 }
 
 /// What the tasks of one identity [keep](Context::kept) between them: one value of each type.

@@ -18,6 +18,7 @@ mod putting;
 mod restart;
 mod runner;
 mod scope;
+mod shared;
 mod spending;
 mod stack;
 mod time_limit;

@@ -106,10 +106,10 @@ impl Context {
             .collect()
     }
 
-    /// In a continuation: whether a task [cancelled](Context::cancel_scope) its scope. If not,
-    /// every task of the scope has finished.
+    /// In a continuation: whether a task [cancelled](Context::cancel_scope) its scope, or a
+    /// [wait](Context::wait_as) decided it. If not, every task of the scope has finished.
     pub fn scope_was_cancelled(&self) -> bool {
-        self.gathered.as_ref().is_some_and(|gathered| gathered.was_cancelled)
+        self.gathered.as_ref().is_some_and(|gathered| gathered.closing.was_cancelled)
     }
 }
 
@@ -122,6 +122,6 @@ impl Gathered {
         let results = continuation.results.iter().map(|&Piece { tables: count, payload }| {
             Emitted { tables: tables.by_ref().take(count).collect(), payload: payload.into() }
         });
-        Gathered { results: results.collect(), was_cancelled: continuation.was_cancelled }
+        Gathered { results: results.collect(), closing: continuation.closing }
     }
 }

@@ -120,6 +120,7 @@ impl Bank {
         !self.backlog.is_empty()
             || self.arrears.len() > 0
             || self.can_sift_goals()
+            || self.shared.has_work()
             || self.matching.has_displaced()
             || self.channels.has_parked(&self.directory)
             || !self.unswept.is_empty()

@@ -22,6 +22,7 @@ pub(super) enum Spot<'a> {
     Queued,
     Staged(WorkerId),
     Scope(ScopeId),
+    Shared,
     Handle(WorkerId),
     Pin(&'a str),
     Result(&'a str),
@@ -78,6 +79,7 @@ impl Bank {
             ("scopes", self.scopes.remembered()),
             ("goals", self.goals.remembered()),
             ("bytes of volumes", self.volumes.bytes() as usize),
+            ("shared goals", self.shared.remembered()),
             ("contents of tables", self.contents.len()),
             ("errands", identities().map(|identity| identity.errands.len()).sum()),
             ("items for other banks", self.in_transit(|_, _| 0).count()),
@@ -182,8 +184,9 @@ impl Bank {
                 .continuation
                 .iter()
                 .for_each(|task| all(&mut task.shares(), Spot::Scope(id), task.since));
-            all(&mut scope.tables.iter(), Spot::Scope(id), unknown);
+            all(&mut scope.results.shares(), Spot::Scope(id), unknown);
         }
+        all(&mut self.shared.shares(), Spot::Shared, unknown);
         for job in self.jobs.by_id.values() {
             all(&mut job.tables.values(), Spot::Result(&job.name), unknown);
         }

@@ -44,6 +44,7 @@ impl Bank {
     pub(super) fn handle_cancel(&mut self, account: AccountId) {
         self.cancelled.insert(account);
         self.unswept.add(account);
+        self.shared.end(account);
     }
 
     /// Drops some of what is here of cancelled accounts. Millions at once would take seconds.

@@ -20,6 +20,7 @@ use super::epochs::EpochNews;
 use super::errand::Errand;
 use super::parcel::Parcel;
 use super::removal::Notice;
+use super::shared::Letter;
 use super::task::Task;
 
 /// A batch this large is sealed without waiting.
@@ -46,6 +47,7 @@ pub(super) enum Item {
     /// The cancelled job or scope is over.
     Forget(AccountId),
     Errand(Errand),
+    Shared(Box<Letter>),
     Epochs(EpochNews),
     /// From a retiring bank: a share that it was holding back.
     HeldBack(Share),
@@ -60,6 +62,7 @@ impl Item {
             }
             Item::Parcel(parcel) => parcel.shares().map(Share::credit).collect(),
             Item::Errand(errand) => errand.shares().into_iter().map(Share::credit).collect(),
+            Item::Shared(letter) => letter.shares().map(Share::credit).collect(),
             Item::Return(sum) => vec![sum.credit()],
             Item::Notice(notice) => notice.credit_held(),
             Item::HeldBack(share) => vec![share.credit()],

@@ -82,6 +82,7 @@ impl Bank {
             Item::Return(credit) if self.ledger.expects(&credit) => self.ledger.accept(credit),
             Item::Cancel(account) => self.handle_cancel(account),
             Item::Forget(account) => _ = self.cancelled.remove(&account),
+            Item::Shared(letter) => self.handle_letter(*letter),
             Item::Errand(errand) => self.run_errand(errand),
             Item::Return(credit) => {
                 let (account, ..) = credit.credit();

@@ -16,7 +16,7 @@ const QUICK_ITEMS: usize = 100_000;
 impl Bank {
     pub(crate) fn is_slow_to_explain(&self) -> bool {
         let handles: usize = self.identities.live.values().map(|it| it.handles.len()).sum();
-        let tasks = self.frontier_bytes() / FRONTIER_TASK_BYTES;
+        let tasks = (self.frontier_bytes() + self.shared.bytes()) / FRONTIER_TASK_BYTES;
         let jobs = self.jobs.by_id.values().map(|job| 1 + job.tables.len()).sum::<usize>();
         tasks + handles + jobs + self.catalog.len() > QUICK_ITEMS || self.arrears.len() > 0
     }
@@ -73,6 +73,7 @@ impl Bank {
             Spot::Queued => (HolderKind::Queued, format!("bank {}", self.id)),
             Spot::Staged(id) => (HolderKind::Staged, identity(id)),
             Spot::Scope(id) => (HolderKind::Scope, format!("scope {id}")),
+            Spot::Shared => (HolderKind::Scope, "shared goals, and the scopes that wait".into()),
             Spot::Handle(id) => (HolderKind::Handle, identity(id)),
             Spot::Pin(name) => (HolderKind::Pin, format!("pin {name}")),
             Spot::Result(name) => (HolderKind::Result, format!("job {name}")),

@@ -18,7 +18,10 @@ const TABLE_BYTES: usize = 256;
 impl Bank {
     /// Roughly the memory that the books take.
     pub fn bytes(&self) -> usize {
-        self.frontier_bytes() + self.jobs.bytes + self.catalog.len() * TABLE_BYTES
+        self.frontier_bytes()
+            + self.shared.bytes()
+            + self.jobs.bytes
+            + self.catalog.len() * TABLE_BYTES
     }
 
     /// The size of the parts of the books that are kept on disk.

@@ -33,7 +33,9 @@ mod pins;
 mod placement;
 mod removal;
 mod requests;
+mod results;
 mod scopes;
+mod shared;
 mod surplus;
 mod tables;
 mod task;
@@ -66,6 +68,7 @@ use self::parcel::Parcel;
 use self::pins::Pin;
 use self::removal::Removals;
 use self::scopes::{Opening, Scopes};
+use self::shared::Shared;
 use self::surplus::Surplus;
 use self::vetting::Breach;
 use self::volumes::Volumes;
@@ -108,6 +111,7 @@ pub struct Bank {
     scopes: Scopes,
     goals: Goals,
     pub(crate) volumes: Volumes,
+    shared: Shared,
     pub(crate) catalog: Catalog,
     /// Of those tables that hold more than bytes.
     contents: BTreeMap<TableId, Contents>,
@@ -166,6 +170,7 @@ impl Bank {
             scopes: Scopes::default(),
             goals: Goals::default(),
             volumes: Volumes::default(),
+            shared: Shared::default(),
             catalog: Catalog::default(),
             contents: BTreeMap::new(),
             pins: BTreeMap::new(),
@@ -237,7 +242,12 @@ impl Bank {
         self.place_backlog();
         self.sift_goals();
         self.do_chores();
+        self.advance_shared();
         self.settle(&mut effects);
+        // A part that has just closed may let a continuation start, which need not wait for an entry.
+        if self.advance_shared() {
+            self.settle(&mut effects);
+        }
         self.retire_self();
         self.share_surplus();
         seal[Lane::Credit as usize] |= std::mem::take(&mut self.is_credit_urgent);
@@ -297,6 +307,7 @@ impl Bank {
         } else {
             self.announce_verdict(account);
             self.close_goals(account);
+            self.shared.end(account);
             self.close_for_removal(account);
         }
         self.forget(account);

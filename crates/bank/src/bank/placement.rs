@@ -12,6 +12,7 @@ use super::Bank;
 use super::channel::Item;
 use super::crash::emptiest;
 use super::identities::{Identities, Identity};
+use super::shared::Step;
 use super::surplus::Surplus;
 use super::task::Task;
 
@@ -24,6 +25,7 @@ impl Bank {
     /// Sends a new task to the bank that its key maps to.
     pub(super) fn place(&mut self, place: Place, task: Task) {
         let bank = match place {
+            Place::Wait(key, role) => return self.shared.route(Step::Wait { key, role, task }),
             Place::Once(key) => return self.place_goal(key, task),
             Place::Anywhere | Place::After(_) => None,
             Place::Key(key) | Place::Reader(key) => self.bank_for(key, false),
@@ -50,6 +52,7 @@ impl Bank {
                 emptiest(&self.identities, &task).map(|(worker, _)| worker)
             }
             Place::Anywhere | Place::After(_) | Place::Once(_) => None,
+            Place::Wait(..) => None,
             Place::Key(key) => self.worker_for(key, None, &task),
             Place::Away(key) => self.worker_for(key, Some(task.born), &task),
             Place::Reader(key) => self.home_of(key, None, &task).map(|(worker, _)| worker),

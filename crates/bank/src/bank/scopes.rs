@@ -7,15 +7,17 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use allback_credit::{Ledger, Share};
 use allback_protocol::limits::{FRONTIER_LEVEL_BYTES, Limit, MAX_RESULTS_BYTES};
-use allback_protocol::scope::{Continuation, Piece};
-use allback_protocol::task::{Members, Output, Place};
-use allback_protocol::{AccountId, BankId, ScopeId, codec};
+use allback_protocol::scope::Closing;
+use allback_protocol::task::{Members, Place};
+use allback_protocol::{AccountId, BankId, ScopeId};
 use serde::{Deserialize, Serialize};
 
 use super::Bank;
 use super::arrears::Allowance;
 use super::footprints::{Footprint, Footprints};
 use super::parcel::{Ending, Failure, Parcel};
+use super::results::Results;
+use super::shared::Step;
 use super::task::{Placed, Task};
 
 /// Ending a scope takes about as long as dropping this many tasks.
@@ -34,12 +36,10 @@ pub(super) struct Scopes {
 pub(super) struct Scope {
     /// It holds a share of the enclosing scope. It is gone once it is certain not to run.
     pub continuation: Option<Task>,
-    outputs: Vec<Output>,
-    /// A share for each reference in `outputs`.
-    pub tables: Vec<Share>,
-    /// What `outputs` will add to the continuation.
-    bytes: usize,
+    pub results: Results,
     ending: Option<Ending>,
+    /// Whether its results go to a [graph of waits](super::shared), which has what follows it.
+    is_part: bool,
 }
 
 /// The scopes whose members are being placed, outermost first, with how many are still to come.
@@ -73,13 +73,18 @@ impl Opening {
 }
 
 impl Scope {
+    fn before(continuation: Task) -> Scope {
+        let (results, ending, is_part) = Default::default();
+        Scope { continuation: Some(continuation), results, ending, is_part }
+    }
+
     /// The size of its continuation and its results.
     pub fn bytes(&self) -> usize {
-        self.bytes + self.continuation.as_ref().map_or(0, |task| task.payload.len())
+        self.results.bytes() + self.continuation.as_ref().map_or(0, |task| task.payload.len())
     }
 
     pub fn shares(&self) -> impl Iterator<Item = &Share> {
-        self.continuation.iter().flat_map(Task::shares).chain(&self.tables)
+        self.continuation.iter().flat_map(Task::shares).chain(self.results.shares())
     }
 }
 
@@ -116,7 +121,7 @@ impl Scopes {
     fn take_continuation(&mut self, id: ScopeId) -> Option<Task> {
         let scope = self.open.get_mut(&id)?;
         let task = scope.continuation.take()?;
-        self.footprints.remove(footprint(&task, scope.bytes));
+        self.footprints.remove(footprint(&task, scope.results.bytes()));
         enclosing(&task).for_each(|account| _ = self.within.remove(&(account, id)));
         Some(task)
     }
@@ -154,9 +159,7 @@ impl Bank {
     fn open_scope(&mut self, mut continuation: Task) -> Share {
         let share = self.ledger.open();
         continuation.since = self.events.now();
-        let (outputs, tables, bytes, ending) = Default::default();
-        let scope = Scope { continuation: Some(continuation), outputs, tables, bytes, ending };
-        self.keep_scope(share.account(), scope);
+        self.keep_scope(share.account(), Scope::before(continuation));
         share
     }
 
@@ -166,7 +169,7 @@ impl Bank {
             self.cancelled.get(&account).inspect(|&&account| self.unswept.add(account));
         }
         if let Some(continuation) = &scope.continuation {
-            self.scopes.footprints.add(footprint(continuation, scope.bytes));
+            self.scopes.footprints.add(footprint(continuation, scope.results.bytes()));
         }
         self.scopes.open.insert(id, scope);
     }
@@ -191,16 +194,13 @@ impl Bank {
         else {
             return parcel.discard(&mut self.ledger);
         };
-        let bytes = |output: &Output| 4 + output.payload.len() + 24 * output.tables.len();
-        let bytes = parcel.outputs.iter().map(bytes).sum();
-        scope.bytes += bytes;
-        self.scopes.footprints.add((continuation.job(), bytes));
-        scope.outputs.extend(parcel.outputs);
-        scope.tables.extend(parcel.tables);
+        let results = Results::new(parcel.outputs, parcel.tables);
+        self.scopes.footprints.add((continuation.job(), results.bytes()));
+        scope.results.append(results);
         scope.ending = scope.ending.max(parcel.ending);
         self.ledger.give_back(parcel.share);
 
-        if scope.bytes > MAX_RESULTS_BYTES || parcel.has_overflowed {
+        if scope.results.bytes() > MAX_RESULTS_BYTES || parcel.has_overflowed {
             scope.ending = Some(Ending::Abandoned);
             let failure = Parcel::over_limit(continuation, Limit::ScopeResults, &mut self.ledger);
             self.send_home(failure);
@@ -226,27 +226,49 @@ impl Bank {
 
     /// The scope's account has closed: its continuation becomes a task like any other.
     pub(super) fn queue_continuation(&mut self, id: ScopeId) {
-        let Scope { continuation: waiting, outputs, tables, ending, .. } =
+        let Scope { continuation, results, ending, is_part } =
             self.scopes.remove(id).expect("the caller found it");
-        let Some(mut task) = waiting else {
-            return tables.into_iter().for_each(|share| self.ledger.give_back(share));
-        };
-        let own = Piece {
-            tables: task.tables.len() - usize::from(task.is_scoped),
-            payload: &task.payload,
-        };
-        task.tables.extend(tables);
-        if ending == Some(Ending::Abandoned) {
-            return self.drop_task(task);
+        let was_cancelled = ending.is_some();
+        match continuation {
+            Some(task) if ending == Some(Ending::Abandoned) => {
+                results.discard(&mut self.ledger);
+                self.drop_task(task);
+            }
+            Some(Task { job, .. }) if is_part => {
+                self.tell_graph(Step::Closed { part: id, job, results, was_cancelled })
+            }
+            Some(mut task) => {
+                results.hand_to(&mut task, Closing { was_cancelled, ..Closing::default() });
+                self.place_here(Place::Anywhere, task);
+            }
+            None => results.discard(&mut self.ledger),
         }
-        let results = outputs.iter();
-        let results =
-            results.map(|Output { tables, payload }| Piece { tables: tables.len(), payload });
-        let continuation =
-            Continuation { task: own, results: results.collect(), was_cancelled: ending.is_some() };
-        let mut payload = Vec::new();
-        codec::append(&mut payload, &continuation);
-        (task.kind, task.payload) = (task.kind.with_results(), payload.into());
-        self.place_here(Place::Anywhere, task);
+    }
+
+    /// Makes a scope a part, unless it is one. Says no if its continuation is certain not to run.
+    pub(super) fn lift(&mut self, id: ScopeId) -> bool {
+        match self.scopes.open.get(&id) {
+            Some(Scope { continuation: Some(_), is_part: false, .. }) => {}
+            scope => return scope.is_some_and(|scope| scope.continuation.is_some()),
+        }
+        let mut scope = self.scopes.remove(id).expect("it was just found");
+        let mut continuation = scope.continuation.take().expect("it was just found");
+        let stand_in = Some(self.stand_in(&mut continuation));
+        self.keep_scope(id, Scope { continuation: stand_in, is_part: true, ..scope });
+        self.shared.route(Step::Lift { scope: id, continuation });
+        true
+    }
+
+    /// Keeps the part that `first` has been put in.
+    pub(super) fn open_part(&mut self, id: ScopeId, first: &mut Task) {
+        let stand_in = self.stand_in(first);
+        self.keep_scope(id, Scope { is_part: true, ..Scope::before(stand_in) });
+    }
+
+    /// What a part has in place of a continuation: a task that never runs, and holds a share of the job.
+    fn stand_in(&mut self, of: &mut Task) -> Task {
+        let job = self.ledger.split(&mut of.job);
+        let first = Task::first(job, of.kind, Vec::new(), &[], of.born);
+        Task { depth: of.depth, since: self.events.now(), ..first }
     }
 }
