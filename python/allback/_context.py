@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Any
 from . import _native
 from ._native import PendingTable, TableRef
 from ._tables import Tables
-from ._task import Call, Child, P, Task
+from ._task import Call, Child, GoalKey, P, Role, Task, goal_key
 from .errors import AllbackError
 
 if TYPE_CHECKING:
@@ -32,7 +32,7 @@ class Context(Tables):
 
     def spawn(self, task: Task[P], /, *args: P.args, **kwargs: P.kwargs) -> None:
         """Adds a child, which starts after this task has returned. Its arguments are pickled now."""
-        self._spawn((task._call(args, kwargs), None))
+        self._spawn((task._call(args, kwargs), None, None))
 
     def scope(
         self, then: Task[P], /, *args: P.args, **kwargs: P.kwargs
@@ -55,6 +55,24 @@ class Context(Tables):
             raise ValueError(f"{seconds} is not a number of seconds")
         self._native.limit(seconds, instead._call(args, kwargs))
 
+    def wait_for(self, key: GoalKey, task: Task[P], /, *args: P.args, **kwargs: P.kwargs) -> None:
+        """Has the scope wait for the shared goal of this key, and get its results. Nothing blocks.
+
+        The task runs only if the goal is new in this job. The scope is that of the innermost `with`,
+        or else the one that this task is in. A goal is a scope too.
+        """
+        self.wait_as("plain", key, task, *args, **kwargs)
+
+    def wait_as(
+        self, role: Role, key: GoalKey, task: Task[P], /, *args: P.args, **kwargs: P.kwargs
+    ) -> None:
+        """Like `wait_for`, but the goal's outcome may decide the scope at once.
+
+        An "alternative" that has a result cancels the rest of the scope. So does a "premise" that has
+        none or is unresolved, and the scope then has no results at all.
+        """
+        self._spawn((task._call(args, kwargs), None, (role, goal_key(key))))
+
     def cancel_scope(self) -> None:
         """Drops the rest of the scope that this task is in, once this task has returned.
 
@@ -67,8 +85,16 @@ class Context(Tables):
         return self._native.results()
 
     def scope_was_cancelled(self) -> bool:
-        """In a continuation: whether a task cancelled its scope. If not, all of it has finished."""
+        """In a continuation: whether a task or a wait cancelled its scope. If not, all finished."""
         return self._native.scope_was_cancelled()
+
+    def unresolved(self) -> int:
+        """In a continuation: how many waits of its scope got nothing, being inside a ring of goals."""
+        return self._native.unresolved()
+
+    def is_provisional(self) -> bool:
+        """In a continuation: whether its results rest on an unresolved wait, its own or another's."""
+        return self._native.is_provisional()
 
     def flush(self, name: int) -> None:
         """Starts the children spawned so far, and waits until the cluster has accepted them.
@@ -140,4 +166,4 @@ class Context(Tables):
             yield
         finally:
             self._members = outer
-        self._spawn((then, members))
+        self._spawn((then, members, None))

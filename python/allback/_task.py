@@ -7,7 +7,7 @@ import functools
 import hashlib
 import inspect
 from collections.abc import Callable, Sequence
-from typing import TYPE_CHECKING, Any, Concatenate, Generic, ParamSpec, overload
+from typing import TYPE_CHECKING, Any, Concatenate, Generic, Literal, ParamSpec, overload
 
 from . import _modules, _pickling, _shapes
 from ._native import TableRef
@@ -19,8 +19,10 @@ P = ParamSpec("P")
 
 # A task's name and shape, its arguments, the tables in them, its priority and its key.
 Call = tuple[tuple[str, str], bytes, Sequence[TableRef], int, int | None]
-# A call and, if it is the continuation of a scope, the members of that.
-Child = tuple[Call, "list[Child] | None"]
+# A call. The continuation of a scope has the members of that, and a shared goal its role and key.
+Child = tuple[Call, "list[Child] | None", tuple[str, bytes] | None]
+GoalKey = bytes | str | int | tuple["GoalKey", ...]
+Role = Literal["plain", "alternative", "premise"]
 
 # Every task that this process has defined.
 TASKS: dict[str, Task[...]] = {}
@@ -110,6 +112,27 @@ class Task(Generic[P]):
 
 def _find(name: str, priority: int, key: int | None) -> Task[...]:
     return TASKS[name].options(priority=priority, key=key)
+
+
+def goal_key(key: GoalKey) -> bytes:
+    """The same bytes on every worker, which a pickle is not: it shows which strings are one object."""
+    if isinstance(key, str):
+        return key.encode()
+    # No string begins with this byte.
+    return key if isinstance(key, bytes) else b"\xff" + ascii(_plain(key)).encode()
+
+
+def _plain(key: GoalKey) -> GoalKey:
+    """Without the subclasses, such as enums and named tuples, that are equal but written otherwise."""
+    if isinstance(key, tuple):
+        return tuple(map(_plain, key))
+    if isinstance(key, str):
+        return str.__str__(key)
+    if isinstance(key, bytes):
+        return bytes(key)
+    if isinstance(key, int):
+        return int(key)
+    raise TypeError(f"a goal's key must be bytes, str, int or a tuple of them, not {type(key)}")
 
 
 def _number(key: int | str | bytes) -> int:

@@ -109,6 +109,14 @@ impl Context {
         self.with(py, |cx| Ok(cx.scope_was_cancelled()))
     }
 
+    fn unresolved(&self, py: Python) -> PyResult<u32> {
+        self.with(py, |cx| Ok(cx.unresolved()))
+    }
+
+    fn is_provisional(&self, py: Python) -> PyResult<bool> {
+        self.with(py, |cx| Ok(cx.is_provisional()))
+    }
+
     fn flush(&self, py: Python, name: u64) -> PyResult<()> {
         self.wait(py, |cx| cx.flush(name))
     }

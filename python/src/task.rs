@@ -1,7 +1,8 @@
 //! A task as `allback/_task.py` encodes it.
 
 use allback::limits::MAX_OPEN_SCOPES;
-use allback::{Context, DynamicTask, Error, Limit, Place};
+use allback::{Context, DynamicTask, Error, Limit, Place, Role};
+use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
 use crate::error::raise;
@@ -29,32 +30,46 @@ impl Call<'_> {
     }
 }
 
-/// A task and, if it is the continuation of a scope, the members of that.
+/// A task. The continuation of a scope has the members of that, and a shared goal its role and key.
 pub(crate) struct Child {
     place: Place,
     task: DynamicTask,
     members: Option<Vec<Child>>,
+    wait: Option<(Role, Vec<u8>)>,
 }
 
 impl Child {
-    /// From `(call, members)`, inside so many scopes.
+    /// From `(call, members, wait)`, inside so many scopes.
     pub fn extract(child: &Bound<PyAny>, scopes: usize) -> PyResult<Child> {
         // Spawning would refuse it too, but by then this could have overflowed the stack.
         if scopes > MAX_OPEN_SCOPES {
             return Err(raise(Error::OverLimit(Limit::OpenScopes)));
         }
-        let (call, members): (Call, Option<Vec<Bound<PyAny>>>) = child.extract()?;
+        let (call, members, wait): (Call, Option<Vec<Bound<PyAny>>>, _) = child.extract()?;
+        let wait = Option::map(wait, extract_wait).transpose()?;
         let extract = |member| Child::extract(member, scopes + 1);
         let members = members.as_ref().map(|members| members.iter().map(extract).collect());
-        Ok(Child { place: call.place(), task: call.into_task(), members: members.transpose()? })
+        let members = members.transpose()?;
+        Ok(Child { place: call.place(), task: call.into_task(), members, wait })
     }
 
     pub fn spawn(&self, cx: &mut Context) -> Result<(), Error> {
-        match &self.members {
-            None => cx.spawn_at(self.place, &self.task),
-            Some(members) => {
+        match (&self.members, &self.wait) {
+            (None, None) => cx.spawn_at(self.place, &self.task),
+            (None, Some((role, key))) => cx.wait_as(*role, key, &self.task),
+            (Some(members), _) => {
                 cx.scope(&self.task, |cx| members.iter().try_for_each(|member| member.spawn(cx)))
             }
         }
     }
+}
+
+fn extract_wait((role, key): (String, Vec<u8>)) -> PyResult<(Role, Vec<u8>)> {
+    let role = match &*role {
+        "plain" => Role::Plain,
+        "alternative" => Role::Alternative,
+        "premise" => Role::Premise,
+        _ => return Err(PyValueError::new_err(format!("there is no role {role:?}"))),
+    };
+    Ok((role, key))
 }

@@ -264,3 +264,63 @@ def spin(cx, notes=None, seconds=None):
     os.chdir("/")
     while True:
         pass
+
+
+@allback.task
+def decide_all(cx, graph, folder=None):
+    # In one scope, so that goals which are set aside stay until every question is answered.
+    with cx.scope(pass_on):
+        for goal in range(len(graph)):
+            with cx.scope(decided, goal):
+                cx.wait_for(goal, prove, graph, goal, folder)
+
+
+@allback.task
+def prove(cx, graph, goal, folder):
+    cx.add(f"goal {goal}")
+    while folder and goal == 0 and not (folder / "open").exists():
+        (folder / "arrived").touch()
+        time.sleep(0.02)
+    for way in graph[goal]:
+        with cx.scope(conclude_way):
+            for premise in way:
+                cx.wait_as("premise", premise, prove, graph, premise, folder)
+
+
+@allback.task
+def conclude_way(cx):
+    if not cx.scope_was_cancelled():
+        cx.cancel_scope()
+        return "proved"
+
+
+@allback.task
+def decided(cx, goal):
+    return goal, bool(cx.results())
+
+
+@allback.task
+def pass_on(cx):
+    for result in cx.results():
+        cx.emit(result)
+
+
+@allback.task
+def tell(cx):
+    return cx.unresolved(), cx.is_provisional(), cx.results()
+
+
+def ask_itself(cx):
+    with cx.scope(tell):
+        cx.wait_for("itself", call, ask_itself)
+
+
+@allback.task
+def lemma(cx):
+    return cx.put(b"lemma")
+
+
+def ask_for_lemmas(cx):
+    with cx.scope(tell):
+        for key in ["1", b"1", 1, (1,), (1,)]:
+            cx.wait_for(key, lemma)

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::str::FromStr;
 use std::time::Duration;
 
-use allback::Place;
 use allback::limits::MAX_NAME_BYTES;
+use allback::{Place, Role};
 
 #[derive(Debug, PartialEq)]
 pub(crate) enum Message<'a> {
@@ -13,9 +13,11 @@ pub(crate) enum Message<'a> {
     Once(&'a str, Child<'a>),
     Scope(Child<'a>),
     Limit(Duration, Child<'a>),
+    Wait { key: &'a str, role: Role, goal: Child<'a> },
     End,
     Cancel,
     Results,
+    Unresolved,
     Flush(u64),
     Map(usize),
     Read { table: usize, offset: u64, len: u64 },
@@ -63,6 +65,8 @@ pub(crate) fn parse(line: &[u8]) -> Result<Message<'_>, Problem> {
         ["limit", time, name, ref options @ ..] => {
             Message::Limit(seconds(time)?, child(name, options, text)?)
         }
+        ["wait", key, name, ref options @ ..] => wait(key, name, options, text)?,
+        ["unresolved"] => Message::Unresolved,
         ["end"] => Message::End,
         ["cancel"] => Message::Cancel,
         ["results"] => Message::Results,
@@ -96,6 +100,27 @@ fn child<'a>(word: &'a str, options: &[&str], arguments: &'a [u8]) -> Result<Chi
         }
     }
     Ok(Child { name: name(word)?, tables, priority, place, arguments })
+}
+
+fn wait<'a>(
+    key: &'a str,
+    name: &'a str,
+    options: &[&str],
+    arguments: &'a [u8],
+) -> Result<Message<'a>, Problem> {
+    let (mut role, mut others) = (Role::Plain, Vec::new());
+    for &option in options {
+        match option {
+            "role=alternative" => role = Role::Alternative,
+            "role=premise" => role = Role::Premise,
+            _ => others.push(option),
+        }
+    }
+    let goal = child(name, &others, arguments)?;
+    if goal.place != Place::Anywhere {
+        return Err("a shared goal has no other key than its own".into());
+    }
+    Ok(Message::Wait { key, role, goal })
 }
 
 fn split(line: &[u8]) -> Result<(Vec<&str>, &[u8]), Problem> {
@@ -168,7 +193,8 @@ mod tests {
             "limit nan a",
             &long,
         ];
-        for line in lines {
+        let waits = ["wait goal", "wait 1 goal role=best", "wait 1 goal key=2"];
+        for line in lines.into_iter().chain(waits) {
             assert!(parse(line.as_bytes()).is_err(), "{line}");
         }
         for line in ["allback 1", "allback 2 goal", "hello"] {

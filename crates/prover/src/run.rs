@@ -57,6 +57,13 @@ impl Run<'_> {
                 Message::Limit(time, instead) => {
                     cx.limit_at(time, instead.place, &self.task(&line, instead)?)?;
                 }
+                Message::Wait { key, role, goal } => {
+                    cx.wait_as(role, key, &self.task(&line, goal)?)?
+                }
+                Message::Unresolved => {
+                    let how = if cx.is_provisional() { "provisional" } else { "final" };
+                    self.answer(cx, &[format!("unresolved {} {how}", cx.unresolved()).as_bytes()])?;
+                }
                 Message::Cancel => cx.cancel_scope()?,
                 Message::Results => self.tell_results(cx)?,
                 Message::Emit { tables, value } if tables.is_empty() => cx.emit(&value)?,

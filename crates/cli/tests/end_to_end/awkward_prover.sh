@@ -2,7 +2,8 @@
 notes=$1
 [ -e "$notes/broken" ] && exit 1
 echo allback 1 ring crash crash-once chatter err hang leave orphan pid@2$(cat "$notes/revision" 2>/dev/null) put scribble stray flush spawn-stranger \
-    either gather win tally nest unended spawn-older upgrade killed excerpt put-large slow greedy
+    either gather win tally nest unended spawn-older upgrade killed excerpt put-large slow greedy \
+    ask room rings
 while read -r _ type tables _ arguments; do
     case $type in
     crash) echo "add lost 1" && echo "about to crash" >&2 && kill -SEGV $$ ;;
@@ -48,6 +49,18 @@ while read -r _ type tables _ arguments; do
             values="$values, $value"
         done
         echo "emit : [\"$how\"$values]"
+        ;;
+    ask) printf 'scope rings :\nwait room0 room : 0 %s\nend\n' "$arguments" ;;
+    room)
+        # Each of seven rooms leads to two others, and the second argument is the way out.
+        set -- $arguments && echo "add room$1 1"
+        [ "$1" = "$2" ] && echo "emit : $1" || for next in $((($1 + 1) % 7)) $(($1 * 3 % 7)); do
+            echo "wait room$next room role=alternative : $next $2"
+        done
+        ;;
+    rings)
+        echo results && read -r _ count _ && for _ in $(seq "$count"); do read -r _; done
+        echo unresolved && read -r _ waits how && echo "emit : \"$count $waits $how\""
         ;;
     tally) seq -f 'add counter-%g 1' "$arguments" ;;
     nest) seq -f 'scope pid : %g' "$arguments" ;;

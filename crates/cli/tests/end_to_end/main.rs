@@ -26,6 +26,7 @@ mod saving;
 mod scheduling;
 mod scopes;
 mod shapes;
+mod shared;
 mod stalls;
 mod starts;
 mod tasks;

@@ -219,6 +219,17 @@ fn scopes_nest_and_one_can_be_cancelled_alone() {
 }
 
 #[test]
+fn goals_are_shared_and_a_ring_of_them_is_told() {
+    let turn = Turn::take();
+    let (_up, client) = awkward(&turn);
+    for (way_out, told) in [("4", "1 0 final"), ("7", "0 0 provisional")] {
+        let job = submit(&client, "ask", way_out);
+        assert!(done(&job).counters.values().all(|&expansions| expansions == 1));
+        assert_eq!(job.results::<String>().next().unwrap().unwrap(), told);
+    }
+}
+
+#[test]
 fn a_cancel_kills_the_prover_and_its_children() {
     let turn = Turn::take();
     let (_up, client) = awkward(&turn);

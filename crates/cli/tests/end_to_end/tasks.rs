@@ -18,6 +18,7 @@ use crate::limits::Greed;
 use crate::reading::Reader;
 use crate::scheduling::Chore;
 use crate::scopes::Goal;
+use crate::shared::Share;
 use crate::stalls::Growth;
 use crate::time_limits::Timed;
 
@@ -28,6 +29,7 @@ fn worker_program() {
         Worker::new()
             .task::<Do>()
             .task::<Goal>()
+            .task::<Share>()
             .task::<Small>()
             .task::<Search>()
             .task::<Greed>()
