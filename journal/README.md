@@ -10,6 +10,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [The collector](collector.md): how an account's home keeps up with the returns of a whole fleet.
 - [Crashes](crashes.md): why workers hold no credit.
 - [Scopes](scopes.md): scopes, nested tables and outside objects as accounts.
+- [Shared results](shared-results.md): one graph of waits for each job, rings, and goals that are set aside.
 
 ## Banks
 
