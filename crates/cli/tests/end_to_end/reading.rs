@@ -163,7 +163,9 @@ struct OutOfReach {
 
 impl OutOfReach {
     fn new(turn: &Turn, len: usize, readers: usize) -> OutOfReach {
-        let up = Up::with_test_tasks(turn, "--banks 1 --workers 1");
+        // The keeper knows none of these tasks. If it filled the cache itself, a test that pauses
+        // the filler would pause the only copy too, and nobody could take over.
+        let up = Up::new(turn, "--banks 1 --workers 1");
         let client = up.client();
         let table = client.put(pattern(len)).unwrap();
         signal(up.pids("worker")[0], libc::SIGSTOP);
@@ -236,13 +238,13 @@ fn another_worker_takes_over_from_one_that_dies_or_pauses_while_it_fills_the_cac
         let task = Reader::Between(before.clone(), cluster.table.clone(), after);
         let job = cluster.client.submit("job", &Reader::Many(vec![task; 10])).unwrap();
         eventually("both readers wait", || before.arrived().len() == 2);
-        cluster.bring_back();
         let maps = |pid| fs::read_to_string(format!("/proc/{pid}/maps")).unwrap_or_default();
         let fills = |pid: &u32| {
             maps(*pid).lines().any(|it| it.contains("rw-s") && it.contains("memfd:table"))
         };
         let workers = || cluster.readers.iter().map(Process::pid).chain(cluster.up.pids("worker"));
         let workers: Vec<_> = workers().collect();
+        cluster.bring_back();
         let filler =
             std::iter::repeat(&workers).find_map(|pids| pids.iter().find(|pid| fills(pid)));
         signal(*filler.unwrap(), fault);
