@@ -32,6 +32,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [Task shapes](task-shapes.md): why no worker can misread a task, and where one waits that none can run.
 - [A task that crashes its process](poison-tasks.md): the dying worker names it in a last commit.
 - [Time limits](time-limits.md): a run sets its own, and a process that cannot take a thread back replaces itself.
+- [Shared bounds](bounds.md): an offer is a result that leaves at once, and only the job's home says what is best.
 - [The critical path](critical-path.md): the main job is bound by its chains.
 - [Recognising chains](chains.md), which helped only our own benchmark.
 - [Loans](loans.md): tasks go straight from worker to worker, and the log follows in strides.

@@ -10,9 +10,9 @@ import uuid
 from collections import Counter
 from collections.abc import Iterator
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import timedelta
-from typing import TYPE_CHECKING, Any, Literal, Self
+from typing import TYPE_CHECKING, Any, Literal, NamedTuple, Self
 
 from . import _modules, _native
 from ._native import TableRef
@@ -52,6 +52,7 @@ class Client(Tables):
         try:
             results = list(job.results())
             status = job.wait()
+            best = {name: offer for name in status.bounds if (offer := job.best(name))}
         except KeyboardInterrupt:
             # The cluster may be the very thing that the user is tired of waiting for.
             tidying = threading.Thread(target=_discard, args=[job], daemon=True)
@@ -62,7 +63,7 @@ class Client(Tables):
             job.delete()
             raise
         job.delete()
-        return Outcome(results, status.counters, status.tasks)
+        return Outcome(results, status.counters, status.tasks, best)
 
     def submit(self, name: str, task: Task[P], /, *args: P.args, **kwargs: P.kwargs) -> Job:
         """Starts a job with `task` as its first task. When this returns, the job is saved.
@@ -145,6 +146,11 @@ class Job:
         """Its results from the first on, as they arrive. They end as `wait` does."""
         return self._results(self._client.results(self._job), check)
 
+    def best(self, name: str) -> Best | None:
+        """The best that its tasks have offered under `name`. It is final once there is a verdict."""
+        offer = self._client.best(self._job, name)
+        return Best(*offer) if offer else None
+
     def explain(self) -> str:
         """Why it has no verdict yet: who holds its credit. This is for people, not for polling."""
         return self._client.explain(self._job)
@@ -183,6 +189,8 @@ class JobStatus:
     requeued: int
     """How often a task was taken back from a fenced worker, or retried after an error."""
     result_count: int
+    bounds: dict[str, float] = field(default_factory=dict)
+    """The best value that its tasks have offered under each name."""
 
     @staticmethod
     def _of(status: dict[str, Any]) -> JobStatus:
@@ -190,7 +198,17 @@ class JobStatus:
         if isinstance(verdict, dict):
             reason, verdict = verdict["failed"]["reason"], "failed"
         counts = tally["finished"], tally["requeued"], status["results"]
-        return JobStatus(status["name"], verdict, reason, Counter(status["counters"]), *counts)
+        # JSON has no infinities, so those come as text.
+        bounds = {k: float(v) if isinstance(v, str) else v for k, v in status["bounds"].items()}
+        counters = Counter(status["counters"])
+        return JobStatus(status["name"], verdict, reason, counters, *counts, bounds)
+
+
+class Best(NamedTuple):
+    """The best offer to one of a job's bounds."""
+
+    value: float
+    result: Any
 
 
 @dataclass(frozen=True)
@@ -200,6 +218,7 @@ class Outcome:
     results: list[Any]
     counters: Counter[str]
     tasks: int
+    best: dict[str, Best] = field(default_factory=dict)
 
 
 def _discard(job: Job) -> None:

@@ -126,6 +126,26 @@ class Context(Tables):
         """Raises one of the job's counters to at least `value`. Do not also add to it."""
         self._native.max(counter, value)
 
+    def offer_min(self, name: str, value: float, result: object = None) -> None:
+        """Offers an int or a float to the job's minimum of this name, with what justifies it.
+
+        The job keeps the lowest value and its result, whichever scope this task is in. The offer
+        leaves at once and may stand even if this run fails, so offer only what is true by itself.
+        """
+        self._native.offer(False, name, value, result)
+
+    def offer_max(self, name: str, value: float, result: object = None) -> None:
+        """Like `offer_min`, for a maximum. Using one name for both fails the job."""
+        self._native.offer(True, name, value, result)
+
+    def best(self, name: str) -> float | None:
+        """The best value of this name that has reached this worker. It never waits.
+
+        The job has saved a result that good, so it is safe to prune by it. For the same reason,
+        even this task's own offer shows only after some milliseconds.
+        """
+        return self._native.best(name)
+
     def is_cancelled(self) -> bool:
         """Whether nothing that this run does can count any more. A long task should then return."""
         return self._native.is_cancelled()

@@ -18,7 +18,7 @@ if TYPE_CHECKING:
 P = ParamSpec("P")
 
 # A task's name and shape, its arguments, the tables in them, its priority and its key.
-Call = tuple[tuple[str, str], bytes, Sequence[TableRef], int, int | None]
+Call = tuple[tuple[str, str], bytes, Sequence[TableRef], float, int | None]
 # A call. The continuation of a scope has the members of that, and a shared goal its role and key.
 Child = tuple[Call, "list[Child] | None", tuple[str, bytes] | None]
 GoalKey = bytes | str | int | tuple["GoalKey", ...]
@@ -72,10 +72,10 @@ class Task(Generic[P]):
         self.function = function
         self.name = name
         self.version = version
-        self._priority = 0
+        self._priority: float = 0
         self._key: int | None = None
 
-    def options(self, *, priority: int = 0, key: int | str | bytes | None = None) -> Task[P]:
+    def options(self, *, priority: float = 0, key: int | str | bytes | None = None) -> Task[P]:
         """The same task, to be spawned with these options.
 
         Among a job's tasks that wait in one place, a higher `priority` runs first. Tasks with equal
@@ -110,7 +110,7 @@ class Task(Generic[P]):
         return self._type, arguments, tables, self._priority, self._key
 
 
-def _find(name: str, priority: int, key: int | None) -> Task[...]:
+def _find(name: str, priority: float, key: int | None) -> Task[...]:
     return TASKS[name].options(priority=priority, key=key)
 
 

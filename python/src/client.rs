@@ -15,7 +15,7 @@ use pyo3::types::{PyBytes, PyMemoryView};
 use serde::Serialize;
 
 use crate::error::{AllbackError, raise};
-use crate::output::Output;
+use crate::output::{Output, Score};
 use crate::table::{self, Given, TableRef, Writer};
 use crate::task::Call;
 
@@ -161,6 +161,16 @@ impl Client {
 
     fn delete(&self, py: Python, job: Job) -> PyResult<()> {
         self.call(py, move |client| client.job_with_id(job.0)?.delete())
+    }
+
+    fn best<'py>(
+        &self,
+        py: Python<'py>,
+        job: Job,
+        name: String,
+    ) -> PyResult<Option<(Score, Bound<'py, PyAny>)>> {
+        let best = self.call(py, move |client| client.job_with_id(job.0)?.best::<Output>(&name))?;
+        best.map(|best| Ok((Score(best.value), best.result.decode(py)?))).transpose()
     }
 
     fn results(&self, py: Python, job: Job) -> PyResult<Results> {

@@ -12,7 +12,7 @@ use pyo3::sync::OnceLockExt;
 use pyo3::types::{PyBytes, PyDict, PyMemoryView};
 
 use crate::error::{AllbackError, raise};
-use crate::output::Output;
+use crate::output::{Output, Score};
 use crate::table::{self, Given, PendingTable, TableRef, Writer};
 use crate::task::{Call, Child};
 
@@ -170,6 +170,16 @@ impl Context {
     fn emit(&self, value: &Bound<PyAny>) -> PyResult<()> {
         let output = Output::encode(value)?;
         self.with(value.py(), |cx| cx.emit(&output))
+    }
+
+    fn offer(&self, is_max: bool, name: &str, value: Score, result: &Bound<PyAny>) -> PyResult<()> {
+        let offer = if is_max { allback::Context::offer_max } else { allback::Context::offer_min };
+        let output = Output::encode(result)?;
+        self.wait(result.py(), |cx| offer(cx, name, value.0, &output))
+    }
+
+    fn best(&self, py: Python, name: &str) -> PyResult<Option<Score>> {
+        self.with(py, |cx| Ok(cx.best(name).map(Score)))
     }
 
     fn add(&self, py: Python, name: &str, amount: u64) -> PyResult<()> {

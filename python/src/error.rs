@@ -29,6 +29,7 @@ pub(crate) fn raise(error: Error) -> PyErr {
         | Error::Net(_) => Unreachable::new_err(text),
         Error::Oversized(_)
         | Error::BadName(_)
+        | Error::NotANumber
         | Error::OverLimit(_)
         | Error::Table(
             StoreError::OverBudget { .. } | StoreError::OutOfRange { .. } | StoreError::TooLarge(_),

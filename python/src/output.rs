@@ -25,6 +25,34 @@ pub(crate) enum Output {
     Plain(Value),
 }
 
+/// The value of a bound: an `int` or a `float`.
+pub(crate) struct Score(pub allback::Score);
+
+impl FromPyObject<'_, '_> for Score {
+    type Error = PyErr;
+
+    fn extract(value: Borrowed<PyAny>) -> PyResult<Score> {
+        // An integer that is too large must be refused, and not rounded.
+        Ok(Score(match value.hasattr("__index__")? {
+            true => value.extract::<i64>()?.into(),
+            false => value.extract::<f64>()?.into(),
+        }))
+    }
+}
+
+impl<'py> IntoPyObject<'py> for Score {
+    type Target = PyAny;
+    type Output = Bound<'py, PyAny>;
+    type Error = PyErr;
+
+    fn into_pyobject(self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        match self.0 {
+            allback::Score::Int(value) => value.into_bound_py_any(py),
+            allback::Score::Float(value) => value.into_bound_py_any(py),
+        }
+    }
+}
+
 /// Deeper data may be cyclic.
 const PLAIN_DEPTH: u32 = 32;
 

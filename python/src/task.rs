@@ -1,7 +1,7 @@
 //! A task as `allback/_task.py` encodes it.
 
 use allback::limits::MAX_OPEN_SCOPES;
-use allback::{Context, DynamicTask, Error, Limit, Place, Role};
+use allback::{Context, DynamicTask, Error, Limit, Place, Prioritized, Role};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
@@ -14,7 +14,7 @@ pub(crate) struct Call<'py>(
     (String, String),
     Bound<'py, pyo3::types::PyBytes>,
     Vec<TableRef>,
-    i32,
+    f64,
     Option<u64>,
 );
 
@@ -23,17 +23,17 @@ impl Call<'_> {
         self.4.map_or(Place::Anywhere, Place::Key)
     }
 
-    pub fn into_task(self) -> DynamicTask {
+    pub fn into_task(self) -> Prioritized {
         let Call((name, shape), arguments, tables, priority, _) = self;
         let (arguments, tables) = (arguments.as_bytes().into(), table::unwrap(tables));
-        DynamicTask { name, shape, arguments, tables, priority }
+        DynamicTask { name, shape, arguments, tables, priority: 0 }.with_priority(priority)
     }
 }
 
 /// A task. The continuation of a scope has the members of that, and a shared goal its role and key.
 pub(crate) struct Child {
     place: Place,
-    task: DynamicTask,
+    task: Prioritized,
     members: Option<Vec<Child>>,
     wait: Option<(Role, Vec<u8>)>,
 }

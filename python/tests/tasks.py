@@ -324,3 +324,23 @@ def ask_for_lemmas(cx):
     with cx.scope(tell):
         for key in ["1", b"1", 1, (1,), (1,)]:
             cx.wait_for(key, lemma)
+
+
+@allback.task
+def haggle(cx, values):
+    for value in values:
+        cx.offer_min("least", value, cx.put(repr(value).encode()))
+        cx.offer_max("most", value)
+    while cx.best("least") != min(values):
+        time.sleep(0.001)
+    return cx.best("least"), cx.best("other")
+
+
+@allback.task
+def ranked(cx, priorities):
+    for priority in priorities:
+        cx.spawn(call.options(priority=priority), stamp, priority)
+
+
+def stamp(cx, priority):
+    return time.monotonic(), priority

@@ -60,6 +60,13 @@ pub(crate) struct Host {
     ends: FxHashMap<(Port, LinkId), usize>,
 }
 
+impl Host {
+    /// Only the first 64 machines can be cut off.
+    fn is_cut_from(&self, other: Machine) -> bool {
+        self.cut_from.unbounded_shr(other as u32) & 1 == 1
+    }
+}
+
 struct End {
     machine: Machine,
     port: Port,
@@ -167,14 +174,14 @@ impl Network {
             let (_, (from, Inbox { address, secret }, datagram)) = self.datagrams.pop_first()?;
             let to = address.parse().ok().filter(|&to: &Machine| to < self.hosts.len())?;
             self.hosts[to].tapped.iter_mut().for_each(|it| it.push((secret, datagram.clone())));
-            let arrives = self.hosts[to].is_listening && self.hosts[from].cut_from >> to & 1 == 0;
+            let arrives = self.hosts[to].is_listening && !self.hosts[from].is_cut_from(to);
             arrives.then(|| self.hosts[to].datagrams.push((secret, datagram)))?;
             return Some(to);
         }
         let Reverse((_, index)) = self.due.pop()?;
         let End { machine: from, state: sender, .. } = self.ends[index ^ 1];
         let End { machine: to, state, .. } = self.ends[index];
-        let is_cut = |from: Machine, to: Machine| self.hosts[from].cut_from >> to & 1 == 1;
+        let is_cut = |from: Machine, to: Machine| self.hosts[from].is_cut_from(to);
         let needs_handshake = state == State::Unanswered;
         let is_stalled =
             is_cut(from, to) || self.hosts[to].is_dark || needs_handshake && is_cut(to, from);

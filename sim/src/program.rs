@@ -85,6 +85,22 @@ pub enum Step {
     },
     /// Hands itself back without blame the first time that it comes here.
     GiveUp,
+    /// Offers about this `cost` to one of its job's two bounds. Lower is better.
+    Offer {
+        /// Which bound.
+        is_max: bool,
+        /// Each run adds a little to it.
+        cost: i64,
+        /// Its result refers to this many tables from the end of the list.
+        tables: usize,
+    },
+    /// Waits until its worker has heard of such an offer, or of a better one.
+    AwaitBound {
+        /// Which bound.
+        is_max: bool,
+        /// That of the offer.
+        cost: i64,
+    },
     /// Sets a time limit. The task must not emit, and must flush any other child: all that comes of it
     /// is `instead`, which it also spawns if it ends in time.
     Limit {

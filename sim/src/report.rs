@@ -65,6 +65,10 @@ report! {
         time_outs,
         /// Times that a worker began to drain because a run would not return.
         stuck_workers,
+        /// Offers to bounds.
+        offers,
+        /// Times that a task found a bound.
+        bounds_seen,
         /// Distinct tasks that ran to completion.
         tasks,
         /// Runs of tasks that were begun.
@@ -129,6 +133,8 @@ report! {
         worst_verdict,
         /// The longest that the last table and copy took to go, by the clock of P5.
         worst_free,
+        /// The longest that an offer took to reach a task that looked for it, before any fault.
+        worst_spread,
     }
 }
 

@@ -73,6 +73,20 @@ pub(crate) fn draw(world: &mut World, rng: &mut Rng, span: Duration, is_heavy: b
         let cancels_after = one_in(&mut rng, 7).then(|| ms(rng.u64(..300)));
         world.submit(Mission { at: span.mul_f64(rng.f64()), cancels_after, ..Mission::new(root) });
     }
+    let mut offers = Rng::with_seed(limits.u64(..));
+    for _ in 0..pick(&mut offers, &[0, 0, 1, 3]) {
+        let style =
+            if one_in(&mut offers, 5) { Style::TINY } else { Style::draw(&mut offers, span) };
+        let (style, tasks) = (Style { offers: true, ..style }, offers.usize(1..40));
+        let root = match offers.u8(..4) {
+            0 => style.relay(world, &mut offers),
+            1 => style.limited(world, &mut offers),
+            _ => style.tree(world, &mut offers, tasks),
+        };
+        let cancels_after = one_in(&mut offers, 7).then(|| ms(offers.u64(..100)));
+        let at = span.mul_f64(offers.f64());
+        world.submit(Mission { at, cancels_after, puts: offers.bool(), ..Mission::new(root) });
+    }
 }
 
 /// How the tasks of one job behave. Each `*_rarity` is "one in so many".
@@ -89,6 +103,7 @@ struct Style {
     scope_rarity: u32,
     cancel_rarity: u32,
     contents_rarity: u32,
+    offers: bool,
 }
 
 const NEVER: u32 = u32::MAX;
@@ -107,6 +122,7 @@ impl Style {
         scope_rarity: 300,
         cancel_rarity: 1000,
         contents_rarity: NEVER,
+        offers: false,
     };
 
     fn draw(rng: &mut Rng, span: Duration) -> Style {
@@ -122,6 +138,7 @@ impl Style {
             scope_rarity: pick(rng, &[1, 4, NEVER, NEVER]),
             cancel_rarity: pick(rng, &[4, 20, NEVER]),
             contents_rarity: pick(rng, &[2, 6, NEVER, NEVER]),
+            offers: false,
         }
     }
 
@@ -172,6 +189,7 @@ impl Style {
             let choices = [Step::PutWith, Step::References, Step::References, Step::PutObject];
             steps.extend((0..rng.usize(1..=2)).map(|_| pick(rng, &choices)));
         }
+        steps.extend(self.offer(rng));
         // For each scope that is being filled, how many more children it takes.
         let (mut left, mut open) = (tasks - 1, Vec::<usize>::new());
         for children in (1..=rng.usize(1..=self.most_children).min(left)).rev() {
@@ -214,6 +232,7 @@ impl Style {
             let others = [Step::Put, Step::Map, Step::References, Step::Borrow, keep, keep, work];
             steps.extend((0..rng.usize(..3)).map(|_| pick(rng, &others)));
             steps.push(Step::PutWith);
+            steps.extend(self.offer(rng));
             if one_in(rng, 6) {
                 let side = self.tree(world, rng, 2);
                 steps.push(self.spawn(rng, side, 0));
@@ -243,6 +262,7 @@ impl Style {
                 if one_in(rng, 3) {
                     steps.insert(0, Step::Put);
                 }
+                steps.splice(..0, self.offer(rng));
                 steps.extend([Step::Map, Step::Work(work)]);
                 // Without slack for it, a flush is on the clock, as it is for a moment in a real worker.
                 if time == work && one_in(rng, 4) {
@@ -285,6 +305,16 @@ impl Style {
         steps.extend(rng.bool().then_some(Step::Flush));
         steps.extend(one_in(rng, 4).then_some(Step::Err(1)));
         world.task(steps)
+    }
+
+    /// Now and then an offer, and perhaps a wait until it has come back.
+    fn offer(&self, rng: &mut Rng) -> Vec<Step> {
+        if !self.offers || !one_in(rng, 3) {
+            return Vec::new();
+        }
+        let (is_max, cost) = (rng.bool(), 100 * rng.i64(-50..50));
+        let offer = Step::Offer { is_max, cost, tables: pick(rng, &[0, 0, 1, 2]) };
+        [offer, Step::AwaitBound { is_max, cost }][..pick(rng, &[1, 1, 2])].into()
     }
 
     fn spawn(&self, rng: &mut Rng, child: TaskNo, padding: usize) -> Step {

@@ -37,9 +37,12 @@ pub enum Error {
     /// A task or result is too large. Retrying cannot help.
     #[error("a payload of {0} bytes is over the limit of {MAX_PAYLOAD_BYTES}: put it in a table")]
     Oversized(usize),
-    /// A job, pin or counter has an empty or overlong name.
+    /// A job, pin, counter or bound has an empty or overlong name.
     #[error("a name must have 1 to {MAX_NAME_BYTES} bytes, not {0}")]
     BadName(usize),
+    /// A task offered NaN, which is neither better nor worse than any bound.
+    #[error("a bound cannot be NaN")]
+    NotANumber,
     /// The task has made too much of something. The call changed nothing, and retrying cannot help.
     #[error("that would be {0}")]
     OverLimit(Limit),

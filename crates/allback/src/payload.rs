@@ -32,7 +32,7 @@ pub(crate) fn encode_result(result: &impl Serialize) -> Result<Emitted, Error> {
     let (mut payload, mut tables) = (Vec::new(), Handles::new());
     with_tables(&mut tables, || ciborium::into_writer(result, &mut payload)).map_err(encoding)?;
     check_size(&payload, &tables)?;
-    Ok(Emitted { tables, payload })
+    Ok(Emitted { tables, payload, bound: None })
 }
 
 pub(crate) fn decode_result<T: DeserializeOwned>(

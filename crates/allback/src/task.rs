@@ -29,6 +29,12 @@ pub trait Task: Serialize + DeserializeOwned + 'static {
         0
     }
 
+    /// The same as a float: implement either. Priorities are compared to 24 significant bits, and NaN is 0.
+    #[inline(always)]
+    fn float_priority(&self) -> f64 {
+        self.priority().into()
+    }
+
     #[doc(hidden)]
     #[inline(always)]
     fn as_dynamic(&self) -> Option<&DynamicTask> {

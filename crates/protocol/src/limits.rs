@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 pub const MAX_PAYLOAD_BYTES: usize = 1 << 20;
 /// The largest table. The hashes of its chunks travel in one frame.
 pub const MAX_TABLE_BYTES: u64 = 128 << 30;
-/// The longest name of a job, pin, counter or task type.
+/// The longest name of a job, pin, counter, bound or task type.
 pub const MAX_NAME_BYTES: usize = 256;
 /// A task's error is [shortened](shorten) to this length.
 pub const MAX_ERROR_BYTES: usize = 4 << 10;
@@ -24,6 +24,8 @@ pub const MAX_FLUSHES: usize = 100_000;
 pub const MAX_OPEN_SCOPES: usize = 100;
 /// The most counters that one job may have.
 pub const MAX_COUNTERS: usize = 1024;
+/// The most bounds that one job may have. Every worker is told all of them.
+pub const MAX_BOUNDS: usize = 64;
 /// The most that the results of one scope may add up to. Anything larger belongs in a table.
 pub const MAX_RESULTS_BYTES: usize = 4 << 20;
 /// The most that the results of one job may add up to, each counted by [`result_bytes`].
@@ -103,6 +105,8 @@ pub enum Limit {
     Pins,
     /// See [`MAX_KEPT_TABLES`].
     KeptTables,
+    /// See [`MAX_BOUNDS`].
+    Bounds,
     /// See [`MAX_MARKS`].
     Goals,
 }
@@ -126,6 +130,7 @@ impl Limit {
                 "have their members open the deeper ones",
             ),
             Limit::Counters => (Count(MAX_COUNTERS), "counters in one job", "emit results instead"),
+            Limit::Bounds => (Count(MAX_BOUNDS), "bounds in one job", "emit results instead"),
             Limit::ScopeResults => (
                 Bytes(MAX_RESULTS_BYTES),
                 "for the results of a scope",
@@ -212,8 +217,16 @@ mod tests {
     fn the_docs_state_each_limit_in_the_words_of_its_error() {
         use Limit::*;
         let page = include_str!("../../../docs/limits.md");
-        let of_tasks =
-            [Children, Flushes, OpenScopes, Counters, ScopeResults, JobResults, SharedGoals];
+        let of_tasks = [
+            Children,
+            Flushes,
+            OpenScopes,
+            Counters,
+            Bounds,
+            ScopeResults,
+            JobResults,
+            SharedGoals,
+        ];
         for limit in of_tasks.into_iter().chain([AllJobs, RunningJobs, Pins, KeptTables, Goals]) {
             let (amount, what, _) = limit.words();
             assert!(page.contains(&format!("**{amount}** {what}")), "{limit}");

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::bound::BoundNews;
 use crate::commit::Reply;
 use crate::explain::Explanation;
 use crate::fleet::{BucketChanges, FleetNews, Inbox};
@@ -84,6 +85,8 @@ pub enum ToBank<'a> {
     FromWorker(WorkerId, ToCatalog),
     /// Passed on by another bank, from its catalog to one of these workers.
     ToWorker(WorkerId, FromCatalog),
+    /// From the first bank: the bounds of its jobs.
+    Bounds(BoundNews),
 }
 
 /// What a bank sends to a caller.
@@ -162,6 +165,8 @@ pub enum FromBank<'a> {
         /// How many log entries the bank has applied.
         position: u64,
     },
+    /// The bounds of running jobs.
+    Bounds(BoundNews),
 }
 
 /// Who is calling, and whom they expect.
@@ -338,6 +343,13 @@ pub enum Query {
     },
     /// Who at this bank holds an account's credit.
     Explain(AccountId),
+    /// The best offer so far to one of a job's bounds, as a page of one result or none.
+    Best {
+        /// Which job.
+        job: JobId,
+        /// Which of its bounds.
+        name: String,
+    },
 }
 
 /// The answer to a [`Query`].

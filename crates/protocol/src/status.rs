@@ -5,6 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::bound::Score;
 use crate::count::Count;
 pub use crate::explain::{AccountKind, Explanation, Holder, HolderKind, Holding, Suspect};
 pub use crate::kind::Unmatched;
@@ -62,6 +63,8 @@ pub struct JobStatus {
     pub tally: Tally,
     /// The tasks' own counts.
     pub counters: BTreeMap<String, u64>,
+    /// The best value that its tasks have offered under each name.
+    pub bounds: BTreeMap<String, Score>,
     /// How many results can be read.
     pub results: u64,
 }

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::bound::Bound;
 pub use crate::counters::{Counter, Counters};
 use crate::goal::GoalKey;
 pub use crate::kind::Kind;
@@ -23,8 +24,15 @@ pub struct Label {
     pub kind: Kind,
     /// How many ancestors it has.
     pub depth: u32,
-    /// Within a job, higher runs first.
+    /// Within a job, higher runs first. It is the [`rank`] of what the user gave.
     pub priority: i32,
+}
+
+/// Turns a user's priority into a label's. It keeps their order, to 24 significant bits, and 0 stays 0.
+#[inline(always)] // Part of every tiny task.
+pub fn rank(priority: f64) -> i32 {
+    let size = if priority.is_nan() { 0 } else { (priority as f32).abs().to_bits() as i32 };
+    if priority < 0.0 { -size } else { size }
 }
 
 impl Label {
@@ -115,6 +123,8 @@ pub struct Output {
     /// The user's value, encoded.
     #[serde(with = "serde_bytes")]
     pub payload: Vec<u8>,
+    /// If it is no ordinary result but an offer, the bound that it justifies.
+    pub bound: Option<Box<Bound>>,
 }
 
 /// What the runtime counts for every job.
@@ -142,4 +152,11 @@ impl Tally {
         self.requeued = self.requeued.saturating_add(other.requeued);
         self.max_depth = self.max_depth.max(other.max_depth);
     }
+}
+
+#[test]
+fn ranks_are_in_the_order_of_their_priorities() {
+    let priorities = [f64::NEG_INFINITY, -3.0, -0.25, 0.0, 1e-30, 0.5, 1.0, 16777215.0, 16777216.0];
+    assert!(priorities.map(rank).is_sorted_by(|a, b| a < b));
+    assert_eq!([0.0, -0.0, f64::NAN].map(rank), [0; 3]);
 }

@@ -5,7 +5,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use allback::limits::MAX_NAME_BYTES;
-use allback::{Place, Role};
+use allback::{Place, Role, Score};
 
 #[derive(Debug, PartialEq)]
 pub(crate) enum Message<'a> {
@@ -13,17 +13,36 @@ pub(crate) enum Message<'a> {
     Once(&'a str, Child<'a>),
     Scope(Child<'a>),
     Limit(Duration, Child<'a>),
-    Wait { key: &'a str, role: Role, goal: Child<'a> },
+    Wait {
+        key: &'a str,
+        role: Role,
+        goal: Child<'a>,
+    },
     End,
     Cancel,
     Results,
     Unresolved,
     Flush(u64),
     Map(usize),
-    Read { table: usize, offset: u64, len: u64 },
+    Read {
+        table: usize,
+        offset: u64,
+        len: u64,
+    },
     Put(u64),
     PutFile(&'a [u8]),
-    Emit { tables: Vec<usize>, value: serde_json::Value },
+    Emit {
+        tables: Vec<usize>,
+        value: serde_json::Value,
+    },
+    Offer {
+        is_max: bool,
+        name: &'a str,
+        score: Score,
+        tables: Vec<usize>,
+        value: serde_json::Value,
+    },
+    Best(&'a str),
     Add(&'a str, u64),
     Max(&'a str, u64),
     Done,
@@ -34,7 +53,7 @@ pub(crate) enum Message<'a> {
 pub(crate) struct Child<'a> {
     pub name: &'a str,
     pub tables: Vec<usize>,
-    pub priority: i32,
+    pub priority: f64,
     pub place: Place,
     pub arguments: &'a [u8],
 }
@@ -70,10 +89,17 @@ pub(crate) fn parse(line: &[u8]) -> Result<Message<'_>, Problem> {
         ["end"] => Message::End,
         ["cancel"] => Message::Cancel,
         ["results"] => Message::Results,
-        ["emit"] => Message::Emit { tables: Vec::new(), value: json(text)? },
-        ["emit", option] if let Some(list) = option.strip_prefix("tables=") => {
-            Message::Emit { tables: numbers(list)?, value: json(text)? }
+        ["emit", ref options @ ..] => {
+            Message::Emit { tables: tables(options)?, value: json(text)? }
         }
+        ["offer", sense @ ("min" | "max"), bound, score, ref options @ ..] => Message::Offer {
+            is_max: sense == "max",
+            name: name(bound)?,
+            score: number(score).map(Score::Int).or_else(|_| number(score).map(Score::Float))?,
+            tables: tables(options)?,
+            value: json(text)?,
+        },
+        ["best", bound] => Message::Best(name(bound)?),
         ["flush", name] => Message::Flush(number(name)?),
         ["map", table] => Message::Map(number(table)?),
         ["read", table, offset, len] => {
@@ -90,7 +116,7 @@ pub(crate) fn parse(line: &[u8]) -> Result<Message<'_>, Problem> {
 }
 
 fn child<'a>(word: &'a str, options: &[&str], arguments: &'a [u8]) -> Result<Child<'a>, Problem> {
-    let (mut tables, mut priority, mut place) = (Vec::new(), 0, Place::Anywhere);
+    let (mut tables, mut priority, mut place) = (Vec::new(), 0.0, Place::Anywhere);
     for option in options {
         match option.split_once('=') {
             Some(("tables", list)) => tables = numbers(list)?,
@@ -150,6 +176,15 @@ fn seconds(word: &str) -> Result<Duration, Problem> {
     }
 }
 
+/// The tables of a result.
+fn tables(options: &[&str]) -> Result<Vec<usize>, Problem> {
+    match options {
+        [] => Ok(Vec::new()),
+        [option] if let Some(list) = option.strip_prefix("tables=") => numbers(list),
+        _ => Err("a result has no option but `tables`".into()),
+    }
+}
+
 fn numbers(list: &str) -> Result<Vec<usize>, Problem> {
     list.split_terminator(',').map(number).collect()
 }
@@ -167,12 +202,12 @@ mod tests {
         let child = Child {
             name: "goal",
             tables: vec![2, 0],
-            priority: -3,
+            priority: -3.5,
             place: Place::Key(7),
             arguments: b" a : \xff ",
         };
         assert_eq!(
-            parse(b"spawn goal tables=2,0 key=7 priority=-3 :  a : \xff "),
+            parse(b"spawn goal tables=2,0 key=7 priority=-3.5 :  a : \xff "),
             Ok(Message::Spawn(child))
         );
     }

@@ -3,7 +3,7 @@
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 
-use allback::{Context, DynamicTask, Mapped, TableBytes, TableRef};
+use allback::{Context, DynamicTask, Mapped, Prioritized, TableBytes, TableRef};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -66,9 +66,14 @@ impl Run<'_> {
                 }
                 Message::Cancel => cx.cancel_scope()?,
                 Message::Results => self.tell_results(cx)?,
-                Message::Emit { tables, value } if tables.is_empty() => cx.emit(&value)?,
-                Message::Emit { tables, value } => {
-                    cx.emit(&Output::WithTables { value, tables: self.choose(&line, &tables)? })?;
+                Message::Emit { tables, value } => cx.emit(&self.output(&line, &tables, value)?)?,
+                Message::Offer { is_max, name, score, tables, value } => {
+                    let offer = if is_max { Context::offer_max } else { Context::offer_min };
+                    offer(cx, name, score, &self.output(&line, &tables, value)?)?;
+                }
+                Message::Best(name) => {
+                    let best = cx.best(name).map_or("none".into(), |best| best.to_string());
+                    self.answer(cx, &[b"best ", best.as_bytes()])?;
                 }
                 Message::Add(counter, amount) => cx.add(counter, amount),
                 Message::Max(counter, value) => cx.max(counter, value),
@@ -130,7 +135,14 @@ impl Run<'_> {
         })
     }
 
-    fn task(&self, line: &[u8], child: Child) -> Result<DynamicTask, Error> {
+    fn output(&self, line: &[u8], tables: &[usize], value: Value) -> Result<Output, Error> {
+        Ok(match tables {
+            [] => Output::Plain(value),
+            _ => Output::WithTables { value, tables: self.choose(line, tables)? },
+        })
+    }
+
+    fn task(&self, line: &[u8], child: Child) -> Result<Prioritized, Error> {
         let Child { name, tables, priority, arguments, .. } = child;
         let tables = self.choose(line, &tables)?;
         let own = || (name, self.types.get(name).map_or("", String::as_str));
@@ -140,8 +152,9 @@ impl Run<'_> {
             shape: version.into(),
             arguments: arguments.into(),
             tables,
-            priority,
-        })
+            priority: 0,
+        }
+        .with_priority(priority))
     }
 
     fn choose(&self, line: &[u8], indices: &[usize]) -> Result<Vec<TableRef>, Error> {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use allback_protocol::bound::Bound;
 use allback_protocol::task::{Counters, Label, Output, Place, Spawn, TableIds, Tally};
 use smallvec::SmallVec;
 
@@ -35,6 +36,8 @@ pub struct Emitted {
     pub tables: Handles,
     /// The user's value, encoded.
     pub payload: Vec<u8>,
+    /// If it is an [offer](crate::Worker::offer), the bound that it justifies.
+    pub bound: Option<Box<Bound>>,
 }
 
 /// What a run has made. It counts if the run finishes, and is dropped otherwise.
@@ -78,7 +81,7 @@ impl Emitted {
     }
 
     pub(crate) fn into_output(self) -> Output {
-        Output { tables: ids(&self.tables), payload: self.payload }
+        Output { tables: ids(&self.tables), payload: self.payload, bound: self.bound }
     }
 }
 

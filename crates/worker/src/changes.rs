@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use allback_protocol::commit::Report;
 use allback_protocol::loan::Claim;
-use allback_protocol::task::{Counters, Place, Spawn, TableIds, Tally};
+use allback_protocol::task::{Counters, Output, Place, Spawn, TableIds, Tally};
 use allback_protocol::{AccountId, JobId, TableId, TaskId};
 
 use crate::call::{self, Call, Handles, Payload};
@@ -23,6 +23,8 @@ pub(crate) struct Changes {
     pub sent: Vec<Sent>,
     pub claimed: Vec<(Claim, Sent)>,
     pub reports: BTreeMap<AccountId, Report>,
+    /// Where each offer is among the results of its job's report.
+    pub offers: BTreeMap<(JobId, String), usize>,
     pub erred: Vec<(usize, String)>,
     pub given_up: Vec<TaskId>,
     /// Cancelled tasks that carry tables. A commit that gives one up must list those of its tables
@@ -92,8 +94,32 @@ impl Changes {
         self.bytes += growth;
     }
 
-    pub fn add_report(&mut self, Report { account, tally, counters, outputs, cancels }: Report) {
+    /// Adds an offer, unless a better one is here. That is lost only if this one would be too.
+    pub fn offer(&mut self, job: JobId, offer: Output) {
+        let Some(new) = offer.bound.clone() else { return };
+        let size =
+            |it: &Output| 16 + new.name.len() + call::encoded_bytes(&it.payload, it.tables.len());
+        let next = self.report(job).outputs.len();
+        let at = *self.offers.entry((job, new.name.clone())).or_insert(next);
+        self.bytes += size(&offer);
+        let outputs = &mut self.report(job).outputs;
+        let loser = match outputs.get(at).and_then(|old| old.bound.as_ref()) {
+            // Home must see both of two that contradict each other.
+            Some(old) if old.sense == new.sense => match old.is_changed_by(new.sense, new.score) {
+                true => std::mem::replace(&mut outputs[at], offer),
+                false => offer,
+            },
+            _ => return outputs.push(offer),
+        };
+        self.bytes -= size(&loser);
+    }
+
+    pub fn add_report(
+        &mut self,
+        Report { account, tally, counters, mut outputs, cancels }: Report,
+    ) {
         self.count(account, tally, &counters);
+        outputs.extract_if(.., |it| it.bound.is_some()).for_each(|it| self.offer(account, it));
         let sizes = outputs.iter().map(|it| call::encoded_bytes(&it.payload, it.tables.len()));
         self.bytes += sizes.sum::<usize>();
         let report = self.report(account);

@@ -9,6 +9,7 @@
 mod appetite;
 mod blanks;
 mod borrower;
+mod bounds;
 mod branch;
 mod call;
 mod changes;
@@ -31,6 +32,7 @@ mod turns;
 mod uplink;
 mod worker;
 
+pub use bounds::BoundsView;
 pub use call::{Call, Effects, Emitted, Handles, Payload};
 pub use drafts::{MAX_DRAFT_BYTES, References};
 pub use handles::Handle;

@@ -48,6 +48,11 @@ impl Tasks {
         }
     }
 
+    /// Whether the changes that `held[at]` belongs to can take one more task or result, of any size.
+    pub fn has_room_at(&self, at: usize) -> bool {
+        self.branch_of(at).map_or(!self.changes.is_full(), |it| it.changes.bytes < CLAIM_BYTES)
+    }
+
     /// Handles to the `inner` tables of `outer`, if what keeps that will last as long as they need it.
     pub fn follow(&mut self, at: usize, outer: &Handle, inner: &[TableId]) -> Option<Handles> {
         let Some(no) = self.held[at].branch else {
@@ -139,7 +144,7 @@ impl Tasks {
             self.tables.uncarry(&carried);
             self.changes.finished.push(id);
             self.changes.bytes += 8 + 10 * carried.len();
-            let has_finished = !branch.changes.reports.is_empty();
+            let has_finished = branch.changes.reports.values().any(|it| it.tally.finished > 0);
             self.changes.report(branch.label.job).tally.logged += u64::from(has_finished);
         }
         let Branch { changes, staging, mut borrowed, reached, epoch, .. } = branch;
@@ -219,7 +224,7 @@ impl Tasks {
 
         let Return { reports, sent, claimed, .. } = back;
         let changes = self.changes_in(branch);
-        if id.is_some() && !reports.is_empty() {
+        if id.is_some() && reports.iter().any(|it| it.tally.finished > 0) {
             changes.report(call.label.job).tally.logged += 1;
         }
         reports.into_iter().for_each(|report| changes.add_report(report));

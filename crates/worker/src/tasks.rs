@@ -588,7 +588,8 @@ fn a_job_that_outruns_the_commits_waits_and_others_do_not() {
     while tasks.startable(1) > 0 {
         let run = tasks.start(0, Time::ZERO).unwrap();
         let (at, _) = tasks.stop(run, None).unwrap();
-        let emitted = vec![Emitted { tables: Default::default(), payload: vec![0; 1 << 20] }];
+        let emitted =
+            vec![Emitted { tables: Default::default(), payload: vec![0; 1 << 20], bound: None }];
         tasks.finish_or_stage(
             at,
             &mut Effects { emitted, ..Effects::default() },

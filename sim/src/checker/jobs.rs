@@ -119,7 +119,7 @@ impl Checker {
         );
     }
 
-    fn may_have_lost_a_loan(&self) -> bool {
+    pub(super) fn may_have_lost_a_loan(&self) -> bool {
         self.loses_datagrams || self.report.faults + self.report.crashes > 0
     }
 }

@@ -4,6 +4,7 @@
 //! that the first replica applies them.
 
 mod books;
+pub(crate) mod bounds;
 mod fingerprint;
 mod jobs;
 mod limits;
@@ -57,6 +58,7 @@ pub(crate) struct Checker {
     crashed: FxHashMap<WorkerId, Time>,
     holds: FxHashMap<TableId, Vec<Weak<Option<WorkerId>>>>,
     freed: FxHashSet<TableId>,
+    bounds: bounds::Bounds,
     contents: Contents,
     removals: Removals,
 }
@@ -94,6 +96,7 @@ impl Checker {
             crashed: FxHashMap::default(),
             holds: FxHashMap::default(),
             freed: FxHashSet::default(),
+            bounds: Default::default(),
             contents: Contents::default(),
             removals: Removals::default(),
         }
@@ -131,6 +134,7 @@ impl Checker {
         if !self.is_strict() {
             return;
         }
+        self.note_committed_bounds(replica);
         for event in self.books.compare(bank, replica, entry, &mut self.report) {
             self.clock.trace(format_args!("bank {bank}: {event}"));
             match event.kind {

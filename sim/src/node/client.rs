@@ -12,6 +12,7 @@ use allback_protocol::{JobId, TableId, codec};
 use allback_worker::Outcome;
 
 use super::{Identity, Table};
+use crate::checker::bounds::bound;
 use crate::checker::{Hold, job_name};
 use crate::program::kind_of;
 use crate::{Mission, ms};
@@ -110,6 +111,18 @@ impl Identity {
             outputs = self.outputs(job).await?;
         }
         self.shared.checker().read_job(mission.root, &status, &outputs);
+        for is_max in [false, true] {
+            let name = bound(is_max, 0).name;
+            let mut best = None;
+            if status.bounds.contains_key(&name) {
+                let Answer::Outputs(mut page) = self.ask(Query::Best { job, name }).await else {
+                    return self.unless_deleted(job, None);
+                };
+                best = page.pop();
+            }
+            self.shared.checker().read_best(mission.root, &status, is_max, best.as_ref());
+            outputs.splice(..0, best);
+        }
         for &table in outputs.iter().flat_map(|output| &output.tables).take(3) {
             let kept = self.request_table(Request::KeepOutput { job, table }).await;
             _ = self.map(&self.unless_deleted(job, kept)?).await;

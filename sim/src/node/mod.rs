@@ -3,6 +3,7 @@
 //! What would be threads there are futures here. All of them are polled at each turn, and all are
 //! dropped when the identity ends.
 
+mod bounds;
 mod client;
 mod contents;
 mod overrun;

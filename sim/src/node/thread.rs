@@ -105,6 +105,7 @@ impl Identity {
         if codec::decode(own).is_ok_and(|(_, _, is_instead): (TaskNo, u8, bool)| is_instead) {
             self.shared.checker().replaces_parent(job, task);
         }
+        _ = [false, true].map(|is_max| self.best(&self.state(), job, is_max));
         let mut limit = None;
         let mut tables: Vec<_> = tables.into_iter().map(|handle| self.hold(handle)).collect();
         let last = |tables: &[Table], count| handles(&tables[tables.len().saturating_sub(count)..]);
@@ -166,7 +167,7 @@ impl Identity {
                 Step::Flush => self.flush(slot, at as u64, effects).await?,
                 Step::Emit { tables: count, padding } => {
                     let (tables, payload) = (last(&tables, count), padded(&(task, at), padding));
-                    effects.emitted.push(Emitted { tables, payload });
+                    effects.emitted.push(Emitted { tables, payload, bound: None });
                 }
                 Step::Err(times) if self.shared.checker().stumbled(job, task) <= times => {
                     self.shared.checker().erred(job, task);
@@ -194,6 +195,16 @@ impl Identity {
                     self.crash(slot, misleads);
                     return std::future::pending().await;
                 }
+                Step::Offer { is_max, cost, tables: count } => {
+                    self.off_the_clock(
+                        slot,
+                        self.offer(slot, job, is_max, cost, last(&tables, count)),
+                    )
+                    .await
+                }
+                Step::AwaitBound { is_max, cost } => {
+                    self.await_bound(slot, job, is_max, cost).await
+                }
                 Step::Limit { time, instead, place } => {
                     let (kind, depth) = (kind_of(instead), label.depth.saturating_add(1));
                     // It passes its own coin on, since its counts may be dropped.
@@ -214,6 +225,7 @@ impl Identity {
                     effects.emitted.push(Emitted {
                         tables: last(&tables, 1),
                         payload: padded(&(task, at), 0),
+                        bound: None,
                     });
                     let time = limit.as_ref().map_or(Duration::MAX, |(time, _)| *time);
                     self.overrun(slot, job, time, lingers).await;

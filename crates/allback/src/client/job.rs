@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use allback_protocol::JobId;
+use allback_protocol::bound::Score;
 use allback_protocol::commit::{Refusal, Request};
 use allback_protocol::message::{Answer, Query};
 use allback_protocol::status::JobStatus;
@@ -19,6 +20,15 @@ pub struct Job {
     pub(super) client: Client,
     pub(super) id: JobId,
     pub(super) name: String,
+}
+
+/// The best offer to one of a job's bounds.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Best<T> {
+    /// What was offered.
+    pub value: Score,
+    /// The result that came with it.
+    pub result: T,
 }
 
 impl Job {
@@ -67,26 +77,56 @@ impl Job {
     /// Its results from the first on, as they arrive. The stream ends when the job has.
     pub fn results<T: DeserializeOwned>(&self) -> impl Iterator<Item = Result<T, Error>> + use<T> {
         let job = self.clone();
-        self.outputs().map(move |output| {
-            let Output { tables, payload } = output?;
-            if tables.is_empty() {
-                return payload::decode_result(&payload, Handles::new());
-            }
-            let handles = job.client.through_fences(|identity| {
-                let keep =
-                    |&table| identity.request_table(Request::KeepOutput { job: job.id, table });
-                tables.iter().map(|table| Ok(keep(table)?.handle)).collect()
-            })?;
-            payload::decode_result(&payload, handles)
-        })
+        self.outputs().map(move |output| job.decode(&output?))
     }
 
     /// Like [`Job::results`], for a program that does not know their type.
     pub fn results_json(&self) -> impl Iterator<Item = Result<serde_json::Value, Error>> + use<> {
-        self.outputs().map(|output| {
-            let value: ciborium::Value = payload::decode_result(&output?.payload, Handles::new())?;
-            serde_json::to_value(value).map_err(payload::encoding)
-        })
+        self.outputs().map(|output| to_json(&output?))
+    }
+
+    /// The best that its tasks have [offered](crate::Context::offer_min) under `name` so far. It is final
+    /// once there is a verdict.
+    pub fn best<T: DeserializeOwned>(&self, name: &str) -> Result<Option<Best<T>>, Error> {
+        let mut refused = None;
+        loop {
+            let Some(Best { value, result }) = self.best_offer(name)? else { return Ok(None) };
+            match self.decode(&result) {
+                // A better offer may have come meanwhile, and this one's tables have gone.
+                Err(Error::Refused(Refusal::NoSuchTable))
+                    if refused.replace(value) != Some(value) => {}
+                result => return Ok(Some(Best { value, result: result? })),
+            }
+        }
+    }
+
+    /// Like [`Job::best`], for a program that does not know the result's type.
+    pub fn best_json(&self, name: &str) -> Result<Option<Best<serde_json::Value>>, Error> {
+        let Some(Best { value, result }) = self.best_offer(name)? else { return Ok(None) };
+        Ok(Some(Best { value, result: to_json(&result)? }))
+    }
+
+    fn best_offer(&self, name: &str) -> Result<Option<Best<Output>>, Error> {
+        match self.client.ask(Query::Best { job: self.id, name: name.into() })? {
+            Answer::Outputs(mut page) => Ok(page
+                .pop()
+                .and_then(|it| Some(Best { value: it.bound.as_ref()?.score, result: it }))),
+            _ => Err(Refusal::NoSuchJob.into()),
+        }
+    }
+
+    fn decode<T: DeserializeOwned>(
+        &self,
+        Output { tables, payload, .. }: &Output,
+    ) -> Result<T, Error> {
+        if tables.is_empty() {
+            return payload::decode_result(payload, Handles::new());
+        }
+        let handles = self.client.through_fences(|identity| {
+            let keep = |&table| identity.request_table(Request::KeepOutput { job: self.id, table });
+            tables.iter().map(|table| Ok(keep(table)?.handle)).collect()
+        })?;
+        payload::decode_result(payload, handles)
     }
 
     fn outputs(&self) -> impl Iterator<Item = Result<Output, Error>> + use<> {
@@ -104,4 +144,9 @@ impl Job {
         });
         pages.flatten()
     }
+}
+
+fn to_json(output: &Output) -> Result<serde_json::Value, Error> {
+    let value: ciborium::Value = payload::decode_result(&output.payload, Handles::new())?;
+    serde_json::to_value(value).map_err(payload::encoding)
 }

@@ -24,7 +24,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use self::background::Background;
-pub use self::job::Job;
+pub use self::job::{Best, Job};
 use self::succession::Succession;
 use crate::error::check_name;
 use crate::node::{Identity, NewTable, Queries};

@@ -1,4 +1,4 @@
-//! The API of a running task. `scope`, `pause`, `fetching`, `putting` and `time_limit` add to it.
+//! The API of a running task. `scope`, `pause`, `fetching`, `putting`, `bounds` and `time_limit` add to it.
 
 use std::any::{Any, TypeId};
 use std::pin::Pin;
@@ -8,10 +8,10 @@ use std::time::Instant;
 use allback_protocol::goal::GoalKey;
 use allback_protocol::limits::{Limit, MAX_CHILDREN_BYTES, MAX_TABLE_BYTES};
 use allback_protocol::scope::Closing;
-use allback_protocol::task::{Counter, Kind, LARGE_TABLE_BYTES, Label, Place};
+use allback_protocol::task::{Counter, Kind, LARGE_TABLE_BYTES, Label, Place, rank};
 use allback_protocol::{BankId, JobId, WorkerId};
 use allback_store::{Reader, StoreError, TableBytes, TableWriter};
-use allback_worker::{Call, Effects, Emitted};
+use allback_worker::{BoundsView, Call, Effects, Emitted};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -50,6 +50,8 @@ pub struct Context {
     pub(super) max_waiting: u32,
     /// What its scope left for it, while a continuation runs.
     pub(super) gathered: Option<Gathered>,
+    /// Once a task on this thread has asked for one.
+    pub(super) bounds: Option<BoundsView>,
 }
 
 impl Context {
@@ -62,7 +64,7 @@ impl Context {
     /// Adds a child that should run in a certain place.
     #[inline]
     pub fn spawn_at<T: Task>(&mut self, place: Place, task: &T) -> Result<(), Error> {
-        let (depth, priority) = (self.label.depth.saturating_add(1), task.priority());
+        let (depth, priority) = (self.label.depth.saturating_add(1), rank(task.float_priority()));
         let Spawned { kind, is_known } = self.kinds.of(task, &self.identity)?;
         if let Place::Key(_) = place {
             take_largest_encoded();
@@ -356,6 +358,7 @@ impl Context {
             reader: Reader::default(),
             max_waiting: 0,
             gathered: None,
+            bounds: None,
         }
     }
 

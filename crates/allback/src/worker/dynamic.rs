@@ -39,3 +39,35 @@ impl Task for DynamicTask {
         Some(self)
     }
 }
+
+impl DynamicTask {
+    /// The same task, with a [float](Task::float_priority) in place of its priority.
+    pub fn with_priority(self, priority: f64) -> Prioritized {
+        Prioritized { task: self, priority }
+    }
+}
+
+/// A [`DynamicTask`] whose priority is a float.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Prioritized {
+    task: DynamicTask,
+    #[serde(skip)]
+    priority: f64,
+}
+
+impl Task for Prioritized {
+    const NAME: &'static str = DynamicTask::NAME;
+
+    fn run(self, cx: &mut Context) -> Result<(), TaskError> {
+        self.task.run(cx)
+    }
+
+    fn float_priority(&self) -> f64 {
+        self.priority
+    }
+
+    fn as_dynamic(&self) -> Option<&DynamicTask> {
+        Some(&self.task)
+    }
+}

@@ -4,6 +4,7 @@
 //! a `runner`, which finds a task's code among the `handlers` and lends it a `context`. Tiny tasks
 //! follow each other in a `burst`, from a `stack`.
 
+mod bounds;
 mod burst;
 mod context;
 mod crash;
@@ -39,7 +40,7 @@ pub use self::context::Context;
 use self::crash::Witness;
 pub use self::crash::report_exit;
 use self::crew::ThreadCrew;
-pub use self::dynamic::DynamicTask;
+pub use self::dynamic::{DynamicTask, Prioritized};
 use self::handlers::Handlers;
 pub use self::putting::PendingTable;
 use self::restart::Lookout;

@@ -119,9 +119,12 @@ impl Gathered {
         continuation: &Continuation,
         mut tables: impl Iterator<Item = Handle>,
     ) -> Gathered {
-        let results = continuation.results.iter().map(|&Piece { tables: count, payload }| {
-            Emitted { tables: tables.by_ref().take(count).collect(), payload: payload.into() }
-        });
+        let results =
+            continuation.results.iter().map(|&Piece { tables: count, payload }| Emitted {
+                tables: tables.by_ref().take(count).collect(),
+                payload: payload.into(),
+                bound: None,
+            });
         Gathered { results: results.collect(), closing: continuation.closing }
     }
 }

@@ -188,7 +188,11 @@ impl Bank {
         }
         all(&mut self.shared.shares(), Spot::Shared, unknown);
         for job in self.jobs.by_id.values() {
-            all(&mut job.tables.values(), Spot::Result(&job.name), unknown);
+            all(
+                &mut job.tables.values().chain(job.offers.shares()),
+                Spot::Result(&job.name),
+                unknown,
+            );
         }
         for (name, pin) in &self.pins {
             all(&mut once(&pin.share), Spot::Pin(name), pin.since);

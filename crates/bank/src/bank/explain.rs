@@ -17,7 +17,12 @@ impl Bank {
     pub(crate) fn is_slow_to_explain(&self) -> bool {
         let handles: usize = self.identities.live.values().map(|it| it.handles.len()).sum();
         let tasks = (self.frontier_bytes() + self.shared.bytes()) / FRONTIER_TASK_BYTES;
-        let jobs = self.jobs.by_id.values().map(|job| 1 + job.tables.len()).sum::<usize>();
+        let jobs = self
+            .jobs
+            .by_id
+            .values()
+            .map(|job| 1 + job.tables.len() + job.offers.bounds().len())
+            .sum::<usize>();
         tasks + handles + jobs + self.catalog.len() > QUICK_ITEMS || self.arrears.len() > 0
     }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use allback_credit::Share;
+use allback_protocol::bound::Bound;
 use allback_protocol::commit::{Refusal, Reply};
 use allback_protocol::limits::{
     JOB_ALLOWANCE_BYTES, Limit, MAX_COUNTERS, MAX_PAYLOAD_BYTES, MAX_RUNNING_JOBS,
@@ -13,6 +14,7 @@ use allback_protocol::{JobId, TableId, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use super::Bank;
+use super::offers::Offers;
 use super::outputs::Outputs;
 use super::parcel::{Failure, Parcel};
 use super::task::Task;
@@ -26,6 +28,9 @@ pub(crate) struct Jobs {
     pub(super) bytes: usize,
     /// How many have no verdict.
     running: usize,
+    /// Those whose bounds this entry has changed. Empty between entries.
+    #[serde(skip)]
+    pub(super) news: Vec<JobId>,
 }
 
 /// A job, from its submission until it is deleted.
@@ -37,6 +42,7 @@ pub(crate) struct Job {
     tally: Tally,
     counters: Counters,
     pub outputs: Outputs,
+    pub offers: Offers,
     /// What `outputs` count for toward the limits.
     results_bytes: usize,
     /// The tables that `outputs` refer to.
@@ -74,6 +80,7 @@ impl Job {
             verdict: self.verdict().cloned(),
             tally: self.tally,
             counters: self.counters.iter().map(|(name, value)| (name.into(), value)).collect(),
+            bounds: self.offers.bounds().map(|it| (it.name.clone(), it.score)).collect(),
             results: self.outputs.len(),
         }
     }
@@ -81,7 +88,8 @@ impl Job {
     /// Roughly the most that its status takes up in a message.
     pub fn status_bytes(&self) -> usize {
         let reason = self.verdict().and_then(Verdict::reason).unwrap_or_default();
-        self.name.len() + reason.len() + self.counters.bytes()
+        let bounds = self.offers.bounds().map(|bound| 16 + bound.name.len()).sum::<usize>();
+        self.name.len() + reason.len() + self.counters.bytes() + bounds
     }
 
     fn bytes(&self) -> usize {
@@ -91,14 +99,20 @@ impl Job {
 
     /// What its tasks have added to it.
     fn grown_bytes(&self) -> usize {
-        self.results_bytes + self.counters.bytes()
+        self.results_bytes + self.counters.bytes() + self.offers.bytes()
     }
 
     /// Takes a parcel's counts and, if there is room, its results. Says which limit it has gone over.
     ///
-    /// `others` is what the other jobs take up.
-    fn take(&mut self, parcel: &mut Parcel, others: usize, rules: &Rules) -> Option<Limit> {
-        let (before, more) = (self.grown_bytes(), parcel.results_bytes());
+    /// `others` is what the other jobs take up, and `before` what it had grown by without the parcel.
+    fn take(
+        &mut self,
+        parcel: &mut Parcel,
+        others: usize,
+        before: usize,
+        rules: &Rules,
+    ) -> Option<Limit> {
+        let more = parcel.results_bytes();
         self.tally.merge(parcel.tally);
         self.counters.merge(&parcel.counters);
         if parcel.has_overflowed || self.results_bytes + more > rules.job_results_bytes {
@@ -123,6 +137,11 @@ impl Job {
 }
 
 impl Bank {
+    /// The bounds of a job whose home this is, as far as they are committed.
+    pub fn bounds(&self, job: JobId) -> impl Iterator<Item = &Bound> {
+        self.jobs.by_id.get(&job).into_iter().flat_map(|job| job.offers.bounds())
+    }
+
     /// Opens a job's account, and gives all its credit to the first task.
     pub(super) fn submit(
         &mut self,
@@ -163,6 +182,7 @@ impl Bank {
             tally,
             counters,
             outputs,
+            offers: Offers::default(),
             results_bytes,
             tables,
         };
@@ -182,7 +202,7 @@ impl Bank {
         if let Some(job) = self.jobs.by_id.remove(&id) {
             self.jobs.by_name.remove(&job.name);
             self.jobs.bytes -= job.bytes();
-            self.arrears.give_back(job.tables.into_values());
+            self.arrears.give_back(job.tables.into_values().chain(job.offers.into_shares()));
         }
         Ok(Reply::Ok)
     }
@@ -193,10 +213,13 @@ impl Bank {
         let Some(job) = self.jobs.by_id.get_mut(&id) else {
             return self.file_for_cleanup(parcel);
         };
-        let others = self.jobs.bytes - job.bytes();
-        let limit = job.take(&mut parcel, others, &self.rules);
+        let (others, before) = (self.jobs.bytes - job.bytes(), job.grown_bytes());
+        let offers = job.offers.file(&mut parcel);
+        let limit = job.take(&mut parcel, others, before, &self.rules);
         self.jobs.bytes = others + job.bytes();
-        let failure = parcel.failure.take().map(Failure::into_reason);
+        self.jobs.news.extend(offers.has_improved.then_some(id));
+        parcel.tables.extend(offers.spare);
+        let failure = parcel.failure.take().map(Failure::into_reason).or(offers.failure);
         if let Some(reason) = failure.or_else(|| Some(format!("the job went {}", limit?))) {
             self.end_early(id, Verdict::Failed { reason });
         }
@@ -222,6 +245,7 @@ impl Bank {
         };
         job.phase = Phase::Over(verdict.clone());
         self.jobs.running -= 1;
+        self.jobs.news.extend(job.offers.bounds().next().map(|_| id));
         self.events.push(EventKind::Verdict { job: id, name: job.name.clone(), verdict });
     }
 }

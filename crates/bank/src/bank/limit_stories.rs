@@ -76,7 +76,7 @@ fn submission(name: usize) -> Request {
 }
 
 fn output(bytes: usize) -> Output {
-    Output { tables: Default::default(), payload: vec![0; bytes] }
+    Output { tables: Default::default(), payload: vec![0; bytes], bound: None }
 }
 
 /// How long this thread has been on a core. Unlike the time that has passed, other programs do not add to it.

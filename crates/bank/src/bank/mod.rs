@@ -27,6 +27,7 @@ mod jobs;
 #[cfg(test)]
 mod limit_stories;
 mod matching;
+mod offers;
 mod outputs;
 mod parcel;
 mod pins;
@@ -140,10 +141,12 @@ pub struct Bank {
 #[error("the bank has halted: {0}")]
 pub struct Halt(pub(crate) String);
 
-/// What an entry did to the catalog.
+/// What an entry did that only its leader acts on.
 pub(crate) enum Effect {
     Changed(Change),
     Closed(TableId, Record),
+    /// A job's bounds have improved, or a job that has some has ended.
+    Bounds(JobId),
 }
 
 impl Bank {
@@ -254,6 +257,7 @@ impl Bank {
         for lane in Lane::ALL.into_iter().filter(|&lane| seal[lane as usize]) {
             self.seal(lane);
         }
+        effects.extend(self.jobs.news.drain(..).map(Effect::Bounds));
         effects
     }
 

@@ -52,7 +52,7 @@ fn results_can_be_read_from_any_number_on() {
     let payloads: Vec<_> = (0..40).map(|n| vec![n as u8; n * n * 50]).collect();
     let mut outputs = Outputs::default();
     for payload in payloads.clone() {
-        outputs.extend(vec![Output { tables: Default::default(), payload }]);
+        outputs.extend(vec![Output { tables: Default::default(), payload, bound: None }]);
     }
     for from in 0..=payloads.len() + 1 {
         let read = outputs.since(from as u64).map(|output| output.payload);

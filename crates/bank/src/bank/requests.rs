@@ -71,8 +71,8 @@ impl Bank {
             Request::KeepPinned { name } => self.keep_pinned(worker, &name),
             Request::KeepOutput { job, table } => {
                 let job = self.jobs.by_id.get_mut(&job).ok_or(Refusal::NoSuchJob)?;
-                let share =
-                    self.ledger.split(job.tables.get_mut(&table).ok_or(Refusal::NoSuchTable)?);
+                let held = job.tables.get_mut(&table).or_else(|| job.offers.share_of(table));
+                let share = self.ledger.split(held.ok_or(Refusal::NoSuchTable)?);
                 Ok(Reply::Table(self.hand_out(worker, share), Extent::default()))
             }
         }

@@ -56,7 +56,7 @@ fn want_shares(commit: &Commit, pool: &mut Pool) -> Result<(), Breach> {
     let parts = commit.staged.iter().map(|part| (part.account, &part.outputs));
     for (account, outputs) in reports.chain(parts.filter(|(_, outputs)| !outputs.is_empty())) {
         pool.want(account);
-        for Output { tables, payload } in outputs {
+        for Output { tables, payload, .. } in outputs {
             if too_large(payload, tables) {
                 return Err(Breach::Oversized);
             }

@@ -11,6 +11,7 @@ use allback_protocol::pace::Pace;
 use allback_protocol::tables::{FromCatalog, Usage};
 use allback_protocol::{AccountId, TaskId, WorkerId};
 
+use super::board::Listener;
 use super::buckets::Follower;
 use super::links::Links;
 use crate::bank::identities::Identity;
@@ -47,6 +48,7 @@ pub(super) struct Line {
     pub errands_back: u64,
     /// What it has been told of the other workers, once it has asked, and when it may be told more.
     pub follower: Option<(Follower, Time)>,
+    pub told_bounds: Listener,
 }
 
 impl Attendance {
@@ -128,6 +130,7 @@ fn a_long_list_of_cancelled_scopes_is_sent_in_parts_until_each_was_told() {
     let link = LinkId::Accepted(0);
     let mut line = Line {
         follower: None,
+        told_bounds: Listener::default(),
         link,
         proposed,
         receipts,

@@ -9,6 +9,7 @@ use allback_protocol::tables::Disk;
 use allback_protocol::{BankId, WorkerId};
 
 use super::attendance::Attendance;
+use super::board::Board;
 use super::buckets::Buckets;
 use super::lookups::Lookups;
 use super::namesakes::Namesakes;
@@ -29,6 +30,7 @@ pub(super) struct Lead {
     /// The last roll call, until the other banks have vouched for what this one took from its disks.
     pub doubted_roll_call: Option<u64>,
     pub balance: Balance,
+    pub board: Board,
     pub buckets: Buckets,
     pub readers: Readers,
     /// Only the first bank's is told anything.

@@ -6,6 +6,7 @@
 mod admission;
 mod attendance;
 mod balance;
+mod board;
 mod buckets;
 mod doubt;
 mod lead;
@@ -166,7 +167,10 @@ impl Teller {
         self.lead.as_ref().map_or(0, |lead| {
             let gone =
                 lead.workers.keys().filter(|id| !self.desk.bank.identities.live.contains_key(id));
-            gone.count() + lead.readers.waiting.len() + lead.librarian.remembered()
+            gone.count()
+                + lead.board.remembered()
+                + lead.readers.waiting.len()
+                + lead.librarian.remembered()
         })
     }
 

@@ -9,6 +9,7 @@ use allback_protocol::link::{Address, LinkId, Time};
 use allback_protocol::message::{FromBank, Lane, Load, PerLane, Prefix, ToBank};
 use allback_protocol::wait::Need;
 
+use super::board::Listener;
 use super::links::Links;
 use crate::Bank;
 use crate::bank::channel::Channel;
@@ -33,6 +34,7 @@ pub(super) struct Peer {
     pub has_roster: bool,
     /// The version of this bank's buckets that it has been sent.
     pub told_buckets: u64,
+    pub told_bounds: Listener,
     /// The task types that it was last told our workers know, and those that it says its own do.
     pub told_types: Option<TaskTypes>,
     pub types: Option<TaskTypes>,
@@ -72,6 +74,7 @@ impl Peer {
             told_load: None,
             has_roster: false,
             told_buckets: 0,
+            told_bounds: Listener::default(),
             told_types: None,
             types: None,
             told_directory: None,

@@ -68,6 +68,7 @@ impl Lead {
             ToBank::LeadOn(host) => desk.successors.choose(&host, now),
             ToBank::Membership(membership) => self.handle_membership(desk, membership),
             ToBank::Buckets(changes) => self.buckets.handle_changes(changes),
+            ToBank::Bounds(news) if from == BankId::FIRST => self.board.handle_news(news),
             ToBank::Roster(roster) => self.handle_roster(from, roster),
             ToBank::FromWorker(worker, message) => {
                 self.pass_to_catalog(desk, worker, desk.bank.id, message, now)
@@ -94,6 +95,7 @@ impl Lead {
                 (peer.outgoing, peer.told_load, peer.told_directory) = (None, None, None);
                 (peer.has_roster, peer.told_types) = (false, None);
                 (peer.told_buckets, peer.halt) = (0, None);
+                peer.told_bounds = Default::default();
                 if bank.cluster.is_none() {
                     self.proposals.push(&Command::Enroll(cluster));
                 }

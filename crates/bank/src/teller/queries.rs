@@ -112,6 +112,10 @@ impl Lead {
                 let page = page(unread, |it| it.payload.len() + 8 * (1 + it.tables.len()));
                 Answer::Outputs(page.collect())
             }
+            Query::Best { job, name } => match jobs.get(job) {
+                Some(job) => Answer::Outputs(job.offers.best(name).into_iter().collect()),
+                None => Answer::Jobs(Vec::new()),
+            },
             Query::Events { from, wait: true } if bank.events.since(*from).next().is_none() => {
                 return None;
             }

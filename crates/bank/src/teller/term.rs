@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use allback_catalog::Librarian;
+use allback_protocol::BankId;
 use allback_protocol::link::{LinkId, Time};
-use allback_protocol::message::{BankInfo, ToBank};
+use allback_protocol::message::{BankInfo, FromBank, ToBank};
 
 use super::Desk;
+use super::board::Board;
 use super::lead::{Balance, Lead};
 use super::links::Standing;
 use super::planner::Planner;
@@ -28,6 +30,7 @@ impl Lead {
             peers: BTreeMap::new(),
             doubted_roll_call: (roll_call != bank.vouched_roll_call).then_some(roll_call),
             balance: Balance::default(),
+            board: Board::new(bank),
             buckets: Default::default(),
             readers: Readers::default(),
             planner: Planner::default(),
@@ -93,6 +96,7 @@ impl Lead {
                     self.librarian.handle_applied(&change, &desk.bank.catalog)
                 }
                 Effect::Closed(table, record) => self.librarian.handle_closed(table, record, now),
+                Effect::Bounds(job) => self.board.copy(&desk.bank, job),
             }
         }
         self.serve_librarian(desk, now);
@@ -121,6 +125,9 @@ impl Lead {
             self.serve_librarian(desk, now);
             self.balance.is_stale = true;
         }
+        if listened.is_some() || now >= self.board.poll_timeout() {
+            self.tell_bounds(desk, now);
+        }
         if now >= self.deliveries_due {
             self.update_workers(desk, now);
         }
@@ -130,8 +137,29 @@ impl Lead {
 
     pub fn poll_timeout(&self, bank: &Bank) -> Time {
         let dialers = self.peers.values().map(|peer| peer.dialer.poll_timeout());
-        let others = [self.proposals.poll_timeout(bank), self.balance.poll_timeout()];
+        let others = [
+            self.proposals.poll_timeout(bank),
+            self.balance.poll_timeout(),
+            self.board.poll_timeout(),
+        ];
         dialers.chain(others).fold(self.deliveries_due, Time::min)
+    }
+
+    fn tell_bounds(&mut self, desk: &mut Desk, now: Time) {
+        self.board.begin_round(now);
+        for peer in self.peers.values_mut().filter(|_| desk.bank.id == BankId::FIRST) {
+            if let Some(news) = self.board.news_for(&mut peer.told_bounds) {
+                peer.dialer.send(&ToBank::Bounds(news), now);
+            }
+        }
+        for (worker, attendance) in &mut self.workers {
+            if let Some(line) = &mut attendance.line
+                && let Some(news) = self.board.news_for(&mut line.told_bounds)
+                && desk.bank.identities.live.get(worker).is_some_and(|it| !it.profile.is_client())
+            {
+                desk.links.send(line.link, &FromBank::Bounds(news));
+            }
+        }
     }
 
     fn limit_frontier(&mut self, desk: &Desk) {

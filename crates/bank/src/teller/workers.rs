@@ -48,6 +48,7 @@ impl Lead {
             cancelled_at: Time::ZERO,
             errands_back: 0,
             follower: None,
+            told_bounds: Default::default(),
         };
         let attendance = self.workers.entry(worker).or_default();
         attendance.silent_for = Duration::ZERO;

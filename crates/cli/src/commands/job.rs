@@ -104,7 +104,9 @@ pub fn to_text(job: &JobStatus) -> String {
     let counts = counts.map(|(name, n)| [format!("  {name}"), HumanCount(n).to_string()]);
     let counters =
         job.counters.iter().map(|(name, n)| [format!("  counter {name}"), n.to_string()]);
-    let rows = output::table(counts.into_iter().chain(counters));
+    let bounds =
+        job.bounds.iter().map(|(name, best)| [format!("  bound {name}"), best.to_string()]);
+    let rows = output::table(counts.into_iter().chain(counters).chain(bounds));
     format!("job {}: {}\n{rows}", job.name, state(job))
 }
 
@@ -188,6 +190,12 @@ fn follow(client: &Client, job: &Job, timeout: Option<Duration>, out: Output) ->
         }
     }
     drop(progress);
+    for name in latest.bounds.keys().filter(|_| latest.verdict.is_some()) {
+        if let Some(allback::Best { value, result }) = job.best_json(name)? {
+            let json = json!({ "bound": name, "value": value, "best": result });
+            out.print(json, format!("{name} = {value}: {result}"))?;
+        }
+    }
     show(&latest, out)?;
     Ok(latest.verdict.as_ref().into())
 }

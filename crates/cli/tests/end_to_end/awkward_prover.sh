@@ -3,7 +3,7 @@ notes=$1
 [ -e "$notes/broken" ] && exit 1
 echo allback 1 ring crash crash-once chatter err hang leave orphan pid@2$(cat "$notes/revision" 2>/dev/null) put scribble stray flush spawn-stranger \
     either gather win tally nest unended spawn-older upgrade killed excerpt put-large slow greedy \
-    ask room rings
+    ask room rings haggle
 while read -r _ type tables _ arguments; do
     case $type in
     crash) echo "add lost 1" && echo "about to crash" >&2 && kill -SEGV $$ ;;
@@ -11,6 +11,13 @@ while read -r _ type tables _ arguments; do
     killed) for n in 1 2 3 4; do mkdir "$notes/killed$n" 2>/dev/null && kill -KILL $$; done ;;
     slow) printf 'add lost 1\nlimit 0.2 pid :\nscope gather :\n' && sleep 600 ;;
     greedy) [ "$arguments" = 0 ] || echo "limit inf pid :" && echo "add lost 1" && { head -c 300000000 /dev/zero; sleep 600; } | tail -c 300000000 ;;
+    haggle)
+        echo "best price" && read -r _ first
+        printf 'put 3\nqed' && read -r _ table && echo "offer max worth 2.5 tables=$table : 1"
+        echo 'offer min price 7 : "dear"' && echo 'offer min price -3 : "cheap"'
+        until [ "${best-}" = -3 ]; do echo "best price" && read -r _ best; done
+        echo "emit : \"$first\"" && echo "spawn pid priority=0.5 :"
+        ;;
     chatter) echo "c solving" ;;
     err) echo "error : no proof of $arguments" && continue ;;
     hang) sleep 600 & echo "$$ $!" >"$notes/new" && mv "$notes/new" "$notes/hanging" && wait ;;

@@ -2,6 +2,7 @@
 
 mod api;
 mod bad_input;
+mod bounds;
 mod browser;
 mod bursts;
 mod come_and_go;

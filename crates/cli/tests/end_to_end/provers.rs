@@ -278,3 +278,14 @@ fn a_prover_over_its_time_or_memory_is_replaced_and_so_is_its_task() {
     let reason = failure(&submit(&client, "greedy", "0"));
     assert!(reason.contains("over the limit of 100 MiB of memory"), "{reason}");
 }
+
+#[test]
+fn a_prover_offers_to_bounds_and_reads_them() {
+    let turn = Turn::take();
+    let (_up, client) = awkward(&turn);
+    let job = submit(&client, "haggle", "0");
+    assert_eq!(format!("{:?}", done(&job).bounds), r#"{"price": Int(-3), "worth": Float(2.5)}"#);
+    assert_eq!(job.results::<String>().next().unwrap().unwrap(), "none");
+    assert_eq!(job.best_json("price").unwrap().unwrap().result, "cheap");
+    assert_eq!(job.best_json("worth").unwrap().unwrap().result["value"], 1);
+}

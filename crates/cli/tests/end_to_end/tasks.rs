@@ -10,6 +10,7 @@ use clap::{Args, FromArgMatches};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::bounds::Bid;
 use crate::contents::Link;
 use crate::drafts::Small;
 use crate::goals::Search;
@@ -34,6 +35,7 @@ fn worker_program() {
             .task::<Search>()
             .task::<Greed>()
             .task::<Growth>()
+            .task::<Bid>()
             .task::<Link>()
             .task::<Timed>()
             .task::<Chore>()

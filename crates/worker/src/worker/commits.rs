@@ -40,7 +40,7 @@ impl Worker {
             || tables.wants_any()
             || self.can_leave() && (can_cut || self.is_stuck)
             || self.held_cut.as_ref().is_some_and(HeldCut::is_ready)
-            || can_cut && !staging.is_empty()
+            || can_cut && !(staging.is_empty() && changes.offers.is_empty())
         {
             Urgency::Caller
         } else if can_cut && (changes.is_awaited() || ran_dry() || has_spare()) {

@@ -71,6 +71,7 @@ impl Worker {
             }
             Some(FromBank::ShedSuspects) if self.tasks.running > 0 => self.tasks.shed_suspects(),
             Some(FromBank::Cancelled(accounts)) => self.handle_cancelled(accounts),
+            Some(FromBank::Bounds(news)) => self.bounds.handle_news(news),
             Some(FromBank::Pass(pass)) => {
                 self.tasks.pass(pass);
                 self.shelf_at = now;
@@ -152,7 +153,7 @@ impl Worker {
         let tasks = held.len() + queue.len() + staging.len() + changes.bytes;
         let loans =
             self.lender.remembered() + self.borrower.remembered() + self.tasks.branches.len();
-        tasks + loans + tables.remembered() + self.cancelled.len()
+        tasks + loans + tables.remembered() + self.cancelled.len() + self.bounds.remembered()
     }
 
     /// Where the bank's replicas are, as far as is known.

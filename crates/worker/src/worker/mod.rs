@@ -3,6 +3,7 @@
 mod commits;
 mod driver;
 mod loans;
+mod offers;
 mod readers;
 mod runs;
 mod tables;
@@ -10,6 +11,7 @@ mod time_limits;
 mod waiting;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use allback_protocol::commit::{Appetite, Refusal, Request};
 use allback_protocol::dialer::Dialer;
@@ -28,6 +30,7 @@ pub use self::waiting::Leave;
 use crate::appetite::Timing;
 use crate::blanks::Blanks;
 use crate::borrower::Borrower;
+use crate::bounds::Bounds;
 use crate::fleet::Fleet;
 use crate::held_cut::HeldCut;
 use crate::lender::Lender;
@@ -60,6 +63,7 @@ pub struct Worker {
     stage: Stage,
     is_moving: bool,
     cancelled: Vec<AccountId>,
+    bounds: Arc<Bounds>,
     requests: VecDeque<Asked>,
     /// Requests that the bank cannot answer until another bank has.
     put_off: Vec<Asked>,
@@ -190,6 +194,7 @@ impl Worker {
             stage: Stage::Working,
             is_moving: false,
             cancelled: Vec::new(),
+            bounds: Arc::default(),
             requests: VecDeque::new(),
             put_off: Vec::new(),
             unsettled: Vec::new(),

@@ -9,7 +9,6 @@ use allback_protocol::link::Time;
 use allback_protocol::task::Label;
 
 use super::Worker;
-use crate::speculation::CLAIM_BYTES;
 use crate::tasks::{Held, Outlets, State, Tasks};
 use crate::{Call, Effects, Handles, Payload, Run};
 
@@ -59,15 +58,12 @@ impl Worker {
 impl Tasks {
     /// If not, it is tried again at the next tick.
     fn can_time_out(&self, at: usize) -> bool {
-        let (is_flushing, has_room) = match self.branch_of(at) {
-            Some(branch) => (
-                branch.staging.iter().any(|it| it.parent == at),
-                branch.changes.bytes < CLAIM_BYTES,
-            ),
-            None => (self.staging.iter().any(|it| it.parent == at), !self.changes.is_full()),
+        let is_flushing = match self.branch_of(at) {
+            Some(branch) => branch.staging.iter().any(|it| it.parent == at),
+            None => self.staging.iter().any(|it| it.parent == at),
         };
         // Finishing the task would release the part of a flush that its bank has so far.
-        has_room && !is_flushing
+        self.has_room_at(at) && !is_flushing
     }
 
     fn time_out(&mut self, at: usize, now: Time) {

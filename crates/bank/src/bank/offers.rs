@@ -1,0 +1,107 @@
+//! The best offer to each of a job's bounds, with the result that justifies it.
+
+use std::collections::BTreeMap;
+
+use allback_credit::Share;
+use allback_protocol::TableId;
+use allback_protocol::bound::Bound;
+use allback_protocol::limits::{Limit, MAX_BOUNDS, MAX_NAME_BYTES, result_bytes};
+use allback_protocol::task::Output;
+use serde::{Deserialize, Serialize};
+
+use super::parcel::Parcel;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Offers(BTreeMap<String, Offer>);
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Offer {
+    bound: Bound,
+    result: Output,
+    /// A share for each reference in the result.
+    tables: Vec<Share>,
+}
+
+/// What the offers in a parcel came to.
+#[derive(Default)]
+pub(super) struct Filed {
+    pub has_improved: bool,
+    /// Why the job must fail.
+    pub failure: Option<String>,
+    /// The shares of the offers that lost.
+    pub spare: Vec<Share>,
+}
+
+impl Offers {
+    /// Takes the offers out of a parcel, and keeps those that are the best so far.
+    pub(super) fn file(&mut self, parcel: &mut Parcel) -> Filed {
+        let mut filed = Filed::default();
+        if parcel.outputs.iter().all(|output| output.bound.is_none()) {
+            return filed;
+        }
+        let mut shares = std::mem::take(&mut parcel.tables).into_iter();
+        for mut result in std::mem::take(&mut parcel.outputs) {
+            let tables = shares.by_ref().take(result.tables.len());
+            let Some(bound) = result.bound.take() else {
+                parcel.tables.extend(tables);
+                parcel.outputs.push(result);
+                continue;
+            };
+            let offer = Offer { bound: *bound, result, tables: tables.collect() };
+            let loser = match self.judge(&offer.bound) {
+                Ok(true) => {
+                    filed.has_improved = true;
+                    self.0.insert(offer.bound.name.clone(), offer)
+                }
+                Ok(false) => Some(offer),
+                Err(reason) => {
+                    filed.failure = Some(reason);
+                    Some(offer)
+                }
+            };
+            filed.spare.extend(loser.into_iter().flat_map(|offer| offer.tables));
+        }
+        filed
+    }
+
+    pub fn bounds(&self) -> impl ExactSizeIterator<Item = &Bound> {
+        self.0.values().map(|offer| &offer.bound)
+    }
+
+    /// The best offer under a name, as it was made.
+    pub fn best(&self, name: &str) -> Option<Output> {
+        let Offer { bound, result, .. } = self.0.get(name)?;
+        Some(Output { bound: Some(bound.clone().into()), ..result.clone() })
+    }
+
+    /// Roughly the memory that they take.
+    pub(super) fn bytes(&self) -> usize {
+        let bytes = |it: &Offer| result_bytes(&it.result.payload, it.tables.len());
+        self.0.iter().map(|(name, offer)| 2 * name.len() + bytes(offer)).sum()
+    }
+
+    pub(super) fn shares(&self) -> impl Iterator<Item = &Share> {
+        self.0.values().flat_map(|offer| &offer.tables)
+    }
+
+    pub(super) fn share_of(&mut self, table: TableId) -> Option<&mut Share> {
+        self.0.values_mut().flat_map(|offer| &mut offer.tables).find(|it| it.account() == table)
+    }
+
+    pub(super) fn into_shares(self) -> impl Iterator<Item = Share> {
+        self.0.into_values().flat_map(|offer| offer.tables)
+    }
+
+    /// Whether an offer is the best so far, unless it fails the job.
+    fn judge(&self, Bound { name, sense, score }: &Bound) -> Result<bool, String> {
+        match self.0.get(name) {
+            Some(best) if best.bound.sense != *sense => {
+                Err(format!("its tasks offered to `{name}` both as a minimum and as a maximum"))
+            }
+            Some(best) => Ok(best.bound.is_changed_by(*sense, *score)),
+            None if name.len() > MAX_NAME_BYTES => Err("a bound's name is too long".into()),
+            None if self.0.len() == MAX_BOUNDS => Err(format!("the job went {}", Limit::Bounds)),
+            None => Ok(true),
+        }
+    }
+}
