@@ -30,6 +30,13 @@ enum Command {
         #[command(flatten)]
         cluster: ClientOptions,
     },
+    /// Solve a DIMACS file with one CaDiCaL and no cluster, to compare
+    Alone { file: PathBuf },
+    /// Print a formula: the addition of numbers of so many bits is not associative
+    Adder {
+        #[arg(value_parser = value_parser!(u16).range(1..))]
+        bits: u16,
+    },
     /// Print a formula: 1..N can be coloured so that no colour has a, b and a + b
     Schur { colours: u8, n: u16 },
     /// Print a formula: 1..N can be 2-coloured with no arithmetic progression of LENGTH in one colour
@@ -43,6 +50,14 @@ fn main() -> Result<ExitCode> {
             let formula = read(&file).with_context(|| format!("cannot read {}", file.display()))?;
             return Ok(report(solve(&formula, conflicts, &Client::connect(cluster)?)?));
         }
+        Command::Alone { file } => {
+            let (formula, mut solver) = (read(&file)?, <cadical::Solver>::new());
+            formula.clauses().for_each(|clause| solver.add_clause(clause.iter().copied()));
+            let has_model = solver.solve().expect("nothing limits it");
+            let literal = |v| if solver.value(v) == Some(false) { -v } else { v };
+            return Ok(report(has_model.then(|| (1..=formula.variables()).map(literal).collect())));
+        }
+        Command::Adder { bits } => print!("{}", problems::adder(bits.into())),
         Command::Schur { colours, n } => print!("{}", problems::schur(colours.into(), n.into())),
         Command::Waerden { length, n } => print!("{}", problems::waerden(length.into(), n.into())),
     }
