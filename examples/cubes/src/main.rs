@@ -9,11 +9,11 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::SystemTime;
 
-use allback::{Client, ClientOptions, TableRef, Verdict, Worker, WorkerOptions};
+use allback::{Client, ClientOptions, TableRef, Worker, WorkerOptions};
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Parser, value_parser};
 
-use crate::cube::Cube;
+use crate::cube::{Conclude, Cube, Race, Split, Whole};
 use crate::formula::{Formula, Literal};
 
 /// Solves SAT problems on an allback cluster
@@ -45,7 +45,10 @@ enum Command {
 
 fn main() -> Result<ExitCode> {
     match Command::parse() {
-        Command::Worker(options) => Worker::new().task::<Cube>().run(*options)?,
+        Command::Worker(options) => {
+            let cubes = Worker::new().task::<Cube>().task::<Split>().task::<Conclude>();
+            cubes.task::<Race>().task::<Whole>().run(*options)?
+        }
         Command::Solve { file, conflicts, cluster } => {
             let formula = read(&file).with_context(|| format!("cannot read {}", file.display()))?;
             return Ok(report(solve(&formula, conflicts, &Client::connect(cluster)?)?));
@@ -68,29 +71,29 @@ fn read(file: &Path) -> Result<Formula> {
     Formula::parse(&String::from_utf8_lossy(&std::fs::read(file)?))
 }
 
-/// A model, or `None` once every cube is refuted.
+/// A model, or `None` if there is none.
 fn solve(formula: &Formula, conflicts: i32, client: &Client) -> Result<Option<Vec<Literal>>> {
     let name = format!("cubes-{}", SystemTime::UNIX_EPOCH.elapsed()?.as_micros());
     let whole = Cube { formula: client.put(formula.to_table())?, literals: Vec::new(), conflicts };
-    let job = client.submit(&name, &whole)?;
+    let job = client.submit(&name, &Race(whole))?;
     println!("c job {name}");
 
-    let model = job.results::<TableRef>().next().map(|table| -> Result<Vec<_>> {
+    // The first answer ends the race.
+    let answer = job.results::<Option<TableRef>>().next().map(|table| -> Result<Option<Vec<_>>> {
         job.cancel()?;
-        Ok(formula::from_table(&client.map(&table?)?))
+        Ok(table?.map(|table| client.map(&table)).transpose()?.map(|it| formula::from_table(&it)))
     });
-    let (model, status) = (model.transpose()?, job.wait()?);
+    let (answer, status) = (answer.transpose()?, job.wait()?);
     job.delete()?;
     let count = |name| status.counters.get(name).unwrap_or(&0);
     let (split, refuted, reruns) = (count("split"), count("refuted"), status.tally.requeued);
     println!("c {split} cubes split, {refuted} refuted, {reruns} requeued");
 
-    match (&model, status.verdict.expect("it has ended")) {
-        (Some(model), _) => ensure!(formula.is_satisfied_by(model), "a worker's model is wrong"),
-        // Only `done` says that no cube was left out.
-        (None, Verdict::Done) => {}
-        (None, verdict) => bail!("there is no answer, because the job's verdict is {verdict}"),
-    }
+    let verdict = status.verdict.expect("it has ended");
+    let Some(model) = answer else {
+        bail!("there is no answer, because the job's verdict is {verdict}")
+    };
+    ensure!(model.iter().all(|model| formula.is_satisfied_by(model)), "a worker's model is wrong");
     Ok(model)
 }
 

@@ -48,6 +48,14 @@ fn van_der_waerdens_w_2_5_is_178_even_while_workers_are_killed() {
     cluster.expect_nothing_left();
 }
 
+/// Cubes alone did not finish this in a minute.
+#[test]
+fn a_formula_that_only_an_unsplit_solver_finds_easy_is_solved() {
+    let cluster = Cluster::start();
+    assert!(finish(cluster.solve("adder 128", 10_000)).model.is_none());
+    cluster.expect_nothing_left();
+}
+
 struct Cluster {
     up: Child,
     dir: TempDir,
