@@ -13,12 +13,17 @@ pub(crate) struct Turns {
     jobs: FxHashMap<JobId, Use>,
     /// The least time that any rival has had. No job is owed time from before it competed.
     level: Duration,
+    /// How many turns have been given.
+    given: u64,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Use {
     slots: u32,
     time: Duration,
+    /// The turn since which it has waited. A job that comes and goes has had no time whenever it is back,
+    /// so without this a few of those could keep a newer job waiting for as long as they last.
+    since: u64,
 }
 
 impl Turns {
@@ -26,7 +31,7 @@ impl Turns {
     pub fn choose(&mut self, rivals: impl Iterator<Item = JobId>) -> Option<JobId> {
         let mut least = Duration::MAX;
         let uses = rivals.map(|job| {
-            let used = self.jobs.entry(job).or_default();
+            let used = self.jobs.entry(job).or_insert(Use { since: self.given, ..Use::default() });
             used.time = used.time.max(self.level);
             least = least.min(used.time);
             (*used, job)
@@ -37,7 +42,9 @@ impl Turns {
     }
 
     pub fn start(&mut self, job: JobId) {
-        self.jobs.entry(job).or_default().slots += 1;
+        let used = self.jobs.entry(job).or_default();
+        self.given += 1;
+        (used.slots, used.since) = (used.slots + 1, self.given);
     }
 
     /// `took` counts only if another job had to wait for it.
@@ -71,4 +78,18 @@ fn one_slot_is_shared_by_time_and_a_newcomer_is_owed_nothing() {
     };
     assert_eq!(run(&[short, long], 1100), [1000, 1000, 0]);
     assert!(run(&[short, long, late], 2100).iter().all(|ms| ms.abs_diff(1000) <= 10));
+}
+
+#[test]
+fn jobs_that_come_and_go_do_not_keep_a_newer_one_waiting() {
+    let [a, b, newer] = [0, 1, 2].map(|n| JobId::new(allback_protocol::BankId::FIRST, n));
+    let mut turns = Turns::default();
+    let mut chosen = [a, b].into_iter().cycle().take(10).map(|visitor| {
+        let job = turns.choose([visitor, newer].into_iter()).unwrap();
+        turns.start(job);
+        turns.stop(job, Duration::from_millis(100));
+        turns.retain([newer].into_iter());
+        job
+    });
+    assert!(chosen.any(|job| job == newer));
 }
