@@ -172,6 +172,25 @@ fn deeper_tables_of_two_banks_do_not_pull_a_chain_to_and_fro() {
 }
 
 #[test]
+#[ignore = "it saves 125,000 tables, which takes minutes"]
+fn a_braid_of_25_000_links_is_freed_within_thirty_seconds() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 2 --workers 2");
+    let client = up.client();
+    let braid = Link::Braid { links: 25_000, last: None, towers: Vec::new() };
+    let job = client.submit("chain", &braid).unwrap();
+    job.wait().unwrap();
+    let (tables, files, began) = (live_tables(&client), up.table_files(), Instant::now());
+    job.delete().unwrap();
+    within(30, "all are freed", || live_tables(&client) == 0);
+    let freed = began.elapsed();
+    up.expect_no_tables(&client);
+    let deleted = began.elapsed();
+    println!("{tables} tables were freed in {freed:.1?}, and {files} files gone in {deleted:.1?}");
+    assert!(deleted < Duration::from_secs(30));
+}
+
+#[test]
 fn the_notes_of_another_bank_do_not_slow_the_freeing_of_a_chain() {
     free_in_few_messages(Link::Thicken { links: LINKS, last: None });
 }
