@@ -167,6 +167,8 @@ pub enum FromBank<'a> {
     },
     /// The bounds of running jobs.
     Bounds(BoundNews),
+    /// The caller's batches since the last `Received` were ignored, and would now be taken.
+    SendAgain,
 }
 
 /// Who is calling, and whom they expect.

@@ -105,10 +105,18 @@ impl Peer {
         self.outgoing.is_some() && self.knows.as_ref().is_some_and(all_listed)
     }
 
-    /// Has it dial anew, and so send again the batches that were ignored.
+    /// Has it send again the batches that were ignored. Closing the link would do that too, but
+    /// this bank would look down for a moment, and tasks on their way here would be run anew.
     pub fn ask_again(&self, links: &mut Links) {
         if let Some(incoming) = self.incoming.as_ref().filter(|incoming| incoming.was_ignored) {
-            links.close(incoming.link);
+            links.send(incoming.link, &FromBank::SendAgain);
+        }
+    }
+
+    /// Takes what it has not acknowledged for unsent.
+    pub fn rewind(&mut self) {
+        for lane in self.outgoing.iter_mut().flatten() {
+            (lane.sent, lane.unacked_bytes) = (lane.replicated, 0);
         }
     }
 

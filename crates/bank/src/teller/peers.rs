@@ -112,6 +112,10 @@ impl Lead {
                     peer.send_batches(channel, now);
                 }
             }
+            FromBank::SendAgain => {
+                peer.rewind();
+                self.update_peers(desk, now);
+            }
             FromBank::Membership(membership) => self.handle_membership(desk, membership),
             FromBank::Leaderless(need @ Need::SoundDisks(_)) => peer.halt = Some(need),
             FromBank::TurnedAway(reason) => {
