@@ -53,6 +53,7 @@ pub fn pester_teller(script: &[u8]) -> u64 {
         voter: true,
         leads: true,
         healthy: true,
+        is_short_of_room: false,
     }]);
     desk.teller.handle_role(Role::Leader { roll_call: 1, lineage: 0 }, Time::ZERO);
     (0..3).for_each(|_| desk.wait(ms(50)));

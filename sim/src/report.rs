@@ -45,6 +45,8 @@ report! {
         restores,
         /// Log entries committed.
         entries,
+        /// Those of them after which tasks waited on disk.
+        spilled_entries,
         /// Identities fenced.
         fences,
         /// Jobs that were done.

@@ -38,6 +38,8 @@ pub struct Shape {
     pub job_results_bytes: usize,
     /// How much of what earlier entries left is done in one entry.
     pub work_per_entry: u32,
+    /// Once the tasks that wait at a bank count for this many bytes, the worst go to disk.
+    pub spill_above: Option<usize>,
     /// How much a log grows before it is replaced by a snapshot.
     pub snapshot_after_bytes: usize,
     /// The pieces in which snapshots are sent.
@@ -73,6 +75,7 @@ impl Default for Shape {
             note_units: 2,
             job_results_bytes: MAX_JOB_RESULTS_BYTES,
             work_per_entry: 32_000,
+            spill_above: None,
             snapshot_after_bytes: 8000,
             chunk_bytes: 4000,
             replace_after: ms(3000),
@@ -117,6 +120,7 @@ impl Shape {
             datagram_trouble: pick(rng, &[None, None, Some(3), Some(30)]),
             // From a copy of the generator, which leaves the faults of every seed as they are.
             work_per_entry: pick(&mut rng.clone(), &[1, 12, 32_000]),
+            spill_above: [None, Some(0), Some(0), Some(4000)][(seed >> 8) as usize % 4],
             trace: false,
         }
     }

@@ -372,7 +372,8 @@ impl World {
             run_keys: 2 + (self.shape.seed % 3) as u32 * 7,
             ..Rules::default()
         };
-        let settings = Settings { copies, rules, ..Settings::default() };
+        let spill_above = self.shape.spill_above;
+        let settings = Settings { copies, rules, spill_above, ..Settings::default() };
         (config, TellerConfig { bank, first_bank: first_bank.into(), seed: rng.u64(..), settings })
     }
 

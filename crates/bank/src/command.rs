@@ -128,10 +128,13 @@ pub(crate) enum Command<'a> {
         to: BankId,
         tasks: u32,
     },
-    /// The tasks here are over their limit, and this job has the most.
+    /// How much may wait in memory before the worst tasks go to disk, if they ever do.
+    SpillAbove(Option<usize>),
+    /// The tasks here are over a limit, and this job has the most.
     Overflow {
         job: JobId,
-        limit_mb: u32,
+        #[serde(borrow)]
+        shortage: Shortage<'a>,
     },
     /// From now on, an entry looks up the keys of at most so many goals.
     LimitLookups(u32),
@@ -140,4 +143,19 @@ pub(crate) enum Command<'a> {
     Catalog(Change),
     /// A caller has proved that the bank forgot something.
     Halt(String),
+}
+
+/// What a bank has no more of.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Shortage<'a> {
+    Memory {
+        limit_mb: u32,
+    },
+    Disk {
+        limit_mb: u32,
+    },
+    /// The disk of the replica at this address is nearly full.
+    Room {
+        replica: &'a str,
+    },
 }

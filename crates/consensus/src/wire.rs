@@ -88,6 +88,7 @@ pub struct Presence {
     pub founding: Option<Seating>,
     /// The seats whose disks it has been told are gone.
     pub gone: BTreeSet<Address>,
+    pub is_short_of_room: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -32,12 +32,14 @@
 //! ```
 
 mod balance;
+mod bundle;
 mod ledger;
 mod pool;
 mod recount;
 mod share;
 
 pub use balance::Balance;
+pub use bundle::Bundle;
 pub use ledger::{Books, Ledger, Return};
 pub use pool::Pool;
 pub use recount::{Loss, Recount, Surplus};

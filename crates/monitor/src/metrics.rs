@@ -36,6 +36,8 @@ const OF_BANK: &[Figure<BankStatus>] = &[
     (Gauge, "tasks_surplus", "Tasks that wait at the bank", |b| b.tasks_surplus),
     (Gauge, "frontier_bytes", "What its unfinished tasks count against their limit", |b| b.frontier_bytes),
     (Gauge, "frontier_limit_bytes", "Beyond this, the job with the most of them fails", |b| b.frontier_limit_bytes),
+    (Gauge, "frontier_disk_bytes", "What its tasks on disk count against their limit", |b| b.frontier_disk_bytes),
+    (Gauge, "frontier_disk_limit_bytes", "Beyond this, the job with the most of those fails", |b| b.frontier_disk_limit_bytes),
     (Gauge, "tables", "Live tables whose home it is", |b| b.tables_live),
     (Gauge, "tables_short", "Those that have too few copies on live workers", |b| b.tables_short),
     (Gauge, "table_bytes", "The size of those tables, each counted once", |b| b.table_bytes),

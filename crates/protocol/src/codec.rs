@@ -39,6 +39,12 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {
     Ok(postcard::from_bytes(bytes)?)
 }
 
+/// Decodes the first of a run of values that [`append`] made, and says how long it was.
+pub fn decode_first<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, usize), Malformed> {
+    let (value, rest) = postcard::take_from_bytes(bytes)?;
+    Ok((value, bytes.len() - rest.len()))
+}
+
 /// Decodes a run of values that [`append`] made. It stops after the first malformed one.
 pub fn decode_each<'a, T: Deserialize<'a>>(
     mut bytes: &'a [u8],

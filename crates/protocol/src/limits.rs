@@ -49,6 +49,10 @@ pub const MAX_BLANKS: u32 = 256;
 
 /// How many MiB the unfinished tasks at one bank may count for, unless its replicas are told otherwise.
 pub const DEFAULT_FRONTIER_MB: u32 = 2048;
+/// The same for those that wait on its disk.
+pub const DEFAULT_FRONTIER_DISK_MB: u32 = 32 << 10;
+/// What a file of them counts at least. Each is mapped, and Linux allows 65,530 mappings.
+pub const MIN_VOLUME_BYTES: usize = 1 << 20;
 /// What a task counts toward that, besides its payload.
 pub const FRONTIER_TASK_BYTES: usize = 64;
 /// What each of its table references counts, and its being in a scope.

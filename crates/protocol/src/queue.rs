@@ -96,6 +96,12 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
         self.jobs.keys().copied()
     }
 
+    /// The priority and depth of the task of `job` that should run next.
+    pub fn best_of(&self, job: JobId) -> Option<(i32, u32)> {
+        let (&(priority, depth, _), _) = self.jobs.get(&job)?.last_key_value()?;
+        Some((priority, depth))
+    }
+
     /// How many tasks of `job` have a priority over `above`. It stops counting at `enough`.
     pub fn count(&self, job: JobId, above: Option<i32>, enough: usize) -> usize {
         let mut tasks = 0;

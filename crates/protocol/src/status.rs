@@ -103,6 +103,12 @@ pub struct BankStatus {
     pub frontier_bytes: u64,
     /// Beyond this, the job that has the most of them fails.
     pub frontier_limit_bytes: u64,
+    /// How many of the tasks that wait for a worker are on disk, and so do not count toward that.
+    pub tasks_on_disk: u64,
+    /// What those count against their own limit.
+    pub frontier_disk_bytes: u64,
+    /// Beyond this, the job that has the most of them fails.
+    pub frontier_disk_limit_bytes: u64,
     /// Open tables whose home it is.
     pub tables_live: u64,
     /// The size of those tables, each counted once.
@@ -158,6 +164,8 @@ pub struct ReplicaStatus {
     pub leads: bool,
     /// Whether the leader hears from it.
     pub healthy: bool,
+    /// Whether its disk has little more room than its log and snapshots need.
+    pub is_short_of_room: bool,
 }
 
 /// One live worker.

@@ -50,6 +50,11 @@ impl Volume {
         bytes
     }
 
+    /// How much memory moving it to a file would free.
+    pub fn bytes_in_memory(&self) -> usize {
+        if self.is_in_file() { 0 } else { self.0.bytes.load().len() }
+    }
+
     /// Whether it has been moved to a file.
     pub fn is_in_file(&self) -> bool {
         self.0.read_ahead.get().is_some()

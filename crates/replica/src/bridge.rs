@@ -7,6 +7,8 @@ use bytes::Bytes;
 
 /// Freeing so much of the disk is worth a snapshot.
 const SHED_BYTES: u64 = 256 << 20;
+/// So is freeing this much memory, unless the snapshot would be much larger.
+const GAINED_BYTES: u64 = 32 << 20;
 
 /// Joins a [`Teller`] to consensus. It does no I/O, so a simulator can use it too.
 #[derive(Debug, Default)]
@@ -15,6 +17,9 @@ pub struct Bridge {
     term: Option<Term>,
     /// The most that the volumes have taken since a snapshot was last hastened.
     most_volume_bytes: u64,
+    /// What they took after the last entry, and what they have gained since a snapshot was last hastened.
+    volume_bytes: u64,
+    gained_bytes: u64,
 }
 
 impl Bridge {
@@ -28,7 +33,8 @@ impl Bridge {
         match output {
             Output::Apply(entry) => {
                 teller.apply(&entry, now);
-                return Ok(self.has_shed_volumes(teller).then_some(Request::HastenSnapshot));
+                let is_due = self.has_shed_volumes(teller) | self.has_gained_volumes(teller);
+                return Ok(is_due.then_some(Request::HastenSnapshot));
             }
             Output::Restore(snapshot, volumes) => teller.restore(&snapshot, volumes)?,
             Output::Snapshot(ticket) => {
@@ -64,6 +70,16 @@ impl Bridge {
         self.most_volume_bytes = if has_shed { left } else { most.max(left) };
         has_shed
     }
+
+    /// Whether new volumes take much memory. They stay there until the next snapshot, and may grow
+    /// several times as fast as the log does.
+    fn has_gained_volumes(&mut self, teller: &Teller) -> bool {
+        let before = std::mem::replace(&mut self.volume_bytes, teller.bank().volume_bytes());
+        let gained = self.gained_bytes + self.volume_bytes.saturating_sub(before);
+        let is_much = gained > GAINED_BYTES && gained > teller.bank().bytes() as u64 / 2;
+        self.gained_bytes = if is_much { 0 } else { gained };
+        is_much
+    }
 }
 
 /// What the state machine asks of consensus.
@@ -79,6 +95,8 @@ pub enum Request {
     NoSnapshot(Ticket),
     /// Ask for one soon.
     HastenSnapshot,
+    /// Tell the leader whether this replica's disk is nearly full.
+    ShortOfRoom(bool),
 }
 
 impl Request {
@@ -90,6 +108,7 @@ impl Request {
             Request::Snapshot(ticket, state) => consensus.handle_snapshot(ticket, state),
             Request::NoSnapshot(ticket) => consensus.handle_no_snapshot(ticket),
             Request::HastenSnapshot => consensus.hasten_snapshot(),
+            Request::ShortOfRoom(is_short) => consensus.set_short_of_room(is_short),
         }
     }
 }

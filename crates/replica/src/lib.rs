@@ -22,6 +22,7 @@ mod gone;
 mod mark;
 mod options;
 mod replication;
+mod room;
 mod surveys;
 mod teller;
 mod turns;

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use allback_protocol::limits::DEFAULT_FRONTIER_MB;
+use allback_protocol::limits::{DEFAULT_FRONTIER_DISK_MB, DEFAULT_FRONTIER_MB};
 use allback_protocol::link::Address;
 
 /// How to run one replica of a bank.
@@ -40,6 +40,9 @@ pub struct Options {
     #[arg(long, env = "ALLBACK_FRONTIER_MB", default_value_t = DEFAULT_FRONTIER_MB, value_name = "MIB",
           value_parser = clap::value_parser!(u32).range(1..))]
     pub frontier_mb: u32,
+    /// How many MiB of its waiting tasks may go to disk, once they take a quarter of that. With 0, none do
+    #[arg(long, env = "ALLBACK_FRONTIER_DISK_MB", default_value_t = DEFAULT_FRONTIER_DISK_MB, value_name = "MIB")]
+    pub frontier_disk_mb: u32,
     /// How long a worker may be silent before it is fenced
     #[arg(long, env = "ALLBACK_LEASE_MS", default_value_t = 2500, value_name = "MS")]
     pub lease_ms: u64,

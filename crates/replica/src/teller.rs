@@ -9,6 +9,7 @@ use allback_protocol::BankId;
 use allback_protocol::membership::Removal;
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::room::Room;
 use crate::surveys::Surveys;
 use crate::turns::{self, Alarm, PageFaults, Stopwatch};
 use crate::{Bridge, Error, Options, Replication, random};
@@ -29,6 +30,7 @@ pub(crate) async fn serve(options: Options) -> Result<(), Error> {
     let mut hub = Hub::new(Service::Bank, security);
     let (mut bridge, mut alarm, mut warn_at) = (Bridge::default(), Alarm::new(started), started);
     let (mut surveys, mut faults) = (Surveys::default(), PageFaults::default());
+    let mut room = Room::watch(options.dir.clone())?;
     loop {
         let mut next_output = None;
         tokio::select! {
@@ -68,6 +70,7 @@ pub(crate) async fn serve(options: Options) -> Result<(), Error> {
         while let Some(command) = teller.poll_link() {
             hub.execute(command);
         }
+        room.poll(&teller, now).into_iter().for_each(|news| replication.request(news));
         surveys.prepare(&teller, now);
         surveys.explain(&mut teller);
         if turn >= warn_at
@@ -98,6 +101,9 @@ fn new_teller(options: &Options) -> Result<Teller, Error> {
         lease: Duration::from_millis(options.lease_ms),
         copies: options.copies.into(),
         frontier_mb: options.frontier_mb,
+        frontier_disk_mb: options.frontier_disk_mb,
+        // The rest is for what cannot go to disk, and for what arrives faster than it can.
+        spill_above: (options.frontier_disk_mb > 0).then_some((options.frontier_mb as usize) << 18),
         epoch_unix_ms: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64),
         ..Settings::default()
     };

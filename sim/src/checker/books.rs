@@ -58,6 +58,7 @@ impl Books {
             copy.teller.apply(entry, Time::ZERO);
             copy.history.push((hash, sample(copy.teller.bank())));
             report.entries += 1;
+            report.spilled_entries += u64::from(copy.teller.bank().spilled_tasks() > 0);
             report.trail = FxBuildHasher.hash_one((report.trail, hash));
         }
         let (entry, books) = copy.history[position as usize - 1];

@@ -4,8 +4,9 @@
 
 use std::collections::VecDeque;
 
-use allback_credit::Share;
+use allback_credit::{Bundle, Share};
 use allback_protocol::AccountId;
+use allback_protocol::volume::Volume;
 use serde::{Deserialize, Serialize};
 
 use super::Bank;
@@ -37,9 +38,19 @@ pub(super) enum Chore {
     /// End the children of such a run.
     Discard(Brood),
     GiveBack(Vec<Share>),
+    /// Give back the shares of tasks that were dropped on disk.
+    Spend(Bundle),
+    /// The same for their shares of scopes, which must not take them for finished.
+    Abandon(Bundle),
+    /// Let go of their volumes. A replica that is restored from a snapshot never has them.
+    Unmap(#[serde(skip)] Vec<Volume>),
 }
 
 impl Allowance {
+    pub fn new(units: usize) -> Allowance {
+        Allowance(units)
+    }
+
     pub fn left(&self) -> usize {
         self.0
     }
@@ -90,12 +101,19 @@ impl Arrears {
         })
     }
 
-    /// Shows `visit` the shares that are not in its [broods](Arrears::broods).
+    pub fn bundles(&self) -> impl Iterator<Item = &Bundle> {
+        self.chores.iter().flatten().filter_map(|chore| match chore {
+            Chore::Spend(bundle) | Chore::Abandon(bundle) => Some(bundle),
+            _ => None,
+        })
+    }
+
+    /// Shows `visit` the shares that are not in its [broods](Arrears::broods) or bundles.
     pub fn visit_shares(&self, mut visit: impl FnMut(&Share)) {
         for chore in self.chores.iter().flatten() {
             match chore {
                 Chore::Send(parcel) | Chore::Undo(parcel) => parcel.shares().for_each(&mut visit),
-                Chore::Discard(_) => {}
+                Chore::Discard(_) | Chore::Spend(_) | Chore::Abandon(_) | Chore::Unmap(_) => {}
                 Chore::GiveBack(shares) => shares.iter().for_each(&mut visit),
             }
         }
@@ -112,7 +130,7 @@ impl Arrears {
 impl Bank {
     /// Whether earlier entries have left work, so that it needs another though nobody asks.
     pub(crate) fn is_behind(&self) -> bool {
-        self.has_arrears() || self.can_advance_removals()
+        self.has_arrears() || self.can_advance_removals() || self.must_spill()
     }
 
     /// Whether credit is still to move here, though nothing new comes.
@@ -143,6 +161,8 @@ impl Bank {
                 Chore::Send(parcel) | Chore::Undo(parcel) => size(parcel),
                 Chore::Discard(brood) => (1, brood.footprint().map_or(0, |(_, bytes)| bytes)),
                 Chore::GiveBack(shares) => (shares.len(), 0),
+                Chore::Spend(sums) | Chore::Abandon(sums) => (sums.len().min(SHARES_PER_CHORE), 0),
+                Chore::Unmap(_) => (4 * SHARES_PER_CHORE, 0),
             };
             allowance.spend(items, bytes);
             match chore {
@@ -150,8 +170,22 @@ impl Bank {
                 Chore::Undo(parcel) => parcel.discard(&mut self.ledger),
                 Chore::Discard(brood) => brood.discard(&mut self.ledger),
                 Chore::GiveBack(all) => all.into_iter().for_each(|it| self.ledger.give_back(it)),
+                Chore::Spend(bundle) => self.spend(bundle, Chore::Spend, |bank, share| {
+                    bank.ledger.give_back(share);
+                }),
+                Chore::Abandon(bundle) => self.spend(bundle, Chore::Abandon, Bank::abandon_scope),
+                Chore::Unmap(volumes) => drop(volumes),
             }
         }
+    }
+
+    /// Gives back a part of a bundle, and has `end` deal with the last unit of each sum.
+    fn spend(&mut self, mut sums: Bundle, rest: fn(Bundle) -> Chore, end: fn(&mut Bank, Share)) {
+        for _ in 0..SHARES_PER_CHORE {
+            let Some(share) = sums.spend(&mut self.ledger) else { return };
+            end(self, share);
+        }
+        self.arrears.add([rest(sums)]);
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::iter::once;
 
-use allback_credit::{Credit, Loss, Recount, Share};
+use allback_credit::{Bundle, Credit, Loss, Recount, Share};
 use allback_protocol::message::Lane;
 use allback_protocol::pack::Pack;
 use allback_protocol::status::Event;
@@ -13,6 +13,7 @@ use super::channel::Item;
 use super::events::Stamp;
 use super::identities::Staged;
 use super::parcel::Parcel;
+use super::surplus::Surplus;
 use super::task::Task;
 
 /// Where in a bank a piece of credit is.
@@ -20,6 +21,8 @@ use super::task::Task;
 pub(super) enum Spot<'a> {
     Task(WorkerId),
     Queued,
+    /// Many shares come as one sum.
+    Spilled,
     Staged(WorkerId),
     Scope(ScopeId),
     Shared,
@@ -78,7 +81,7 @@ impl Bank {
             ("bytes of the frontier", self.frontier_bytes()),
             ("scopes", self.scopes.remembered()),
             ("goals", self.goals.remembered()),
-            ("bytes of volumes", self.volumes.bytes() as usize),
+            ("bytes of volumes", self.volume_bytes() as usize),
             ("shared goals", self.shared.remembered()),
             ("contents of tables", self.contents.len()),
             ("errands", identities().map(|identity| identity.errands.len()).sum()),
@@ -142,13 +145,18 @@ impl Bank {
         sent.chain(self.channels.parked())
     }
 
+    /// The shares of the tasks that are on disk, or were dropped there.
+    pub(super) fn bundles(&self) -> impl Iterator<Item = &Bundle> {
+        self.spills().flat_map(|(_, spill)| spill.bundles()).chain(self.arrears.bundles())
+    }
+
     /// Every pack of tasks here, with where it is.
     pub(super) fn packs(&self) -> impl Iterator<Item = (&Pack<Task>, Spot<'_>)> {
         let staged = self.identities.live.iter().flat_map(|(&id, identity)| {
             let broods = identity.staged.values().flat_map(|staged| &staged.children);
             broods.map(move |brood| (&brood.tasks, Spot::Staged(id)))
         });
-        let queued = self.matching.queues().chain([&self.surplus]).flat_map(|it| it.packs());
+        let queued = self.queues().flat_map(|tasks| tasks.in_memory().packs());
         let broods = self.backlog.iter().chain(self.arrears.broods()).map(|brood| &brood.tasks);
         staged.chain(queued.chain(broods).map(|pack| (pack, Spot::Queued)))
     }
@@ -173,7 +181,7 @@ impl Bank {
             let fetched = identity.errands.values().flatten().flatten();
             all(&mut fetched.map(|(share, _)| share), Spot::Handle(id), unknown);
         }
-        for tasks in self.matching.queues().chain([&self.surplus]) {
+        for tasks in self.queues().map(Surplus::in_memory) {
             tasks.loose().for_each(|task| all(&mut task.shares(), Spot::Queued, task.since));
         }
         self.goals.waiting().for_each(|task| all(&mut task.shares(), Spot::Queued, task.since));
@@ -204,6 +212,7 @@ impl Bank {
             all(&mut parcel.shares(), Spot::InTransit(job.home()), unknown);
         }
 
+        self.bundles().flat_map(Bundle::credit).for_each(|sum| visit(sum, Spot::Spilled, unknown));
         self.epochs.shares().for_each(|share| visit(share.credit(), Spot::HeldBack, unknown));
         self.ledger.pledges().for_each(|share| visit(share.credit(), Spot::Pledge, unknown));
         let unborne = self.removals.unborne().flat_map(Loss::credit_held);

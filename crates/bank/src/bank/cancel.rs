@@ -54,6 +54,9 @@ impl Bank {
         while !allowance.is_spent()
             && let Some(account) = self.unswept.accounts.pop_last()
         {
+            let spills: Vec<_> =
+                self.queues_mut().filter_map(|it| it.take_spill(account)).collect();
+            spills.into_iter().for_each(|spill| self.arrears.add(spill.into_chores()));
             while !allowance.is_spent() {
                 let task = self.queues_mut().find_map(|tasks| tasks.pop_next_of(account));
                 let Some(task) = task else { break };
@@ -64,16 +67,25 @@ impl Bank {
             self.unswept.accounts.extend(allowance.is_spent().then_some(account));
         }
         if self.unswept.has_members && !allowance.is_spent() {
-            let is_cancelled = |scope| self.cancelled.contains(&scope);
-            let mut members = Vec::new();
-            for tasks in self.matching.queues_mut().map(|(_, it)| it).chain([&mut self.surplus]) {
-                members
-                    .extend(tasks.take_of_scopes(is_cancelled, allowance.left() - members.len()));
-            }
-            allowance.spend(members.len(), 0);
-            self.unswept.has_members = allowance.is_spent();
-            members.into_iter().for_each(|task| self.drop_task(task));
+            self.sweep_members(allowance);
         }
+    }
+
+    fn sweep_members(&mut self, allowance: &mut Allowance) {
+        let is_cancelled = |scope| self.cancelled.contains(&scope);
+        let has_spills = self.queues().any(|tasks| tasks.spills().next().is_some());
+        let (mut members, mut has_read) = (Vec::new(), false);
+        for tasks in self.matching.queues_mut().map(|(_, it)| it).chain([&mut self.surplus]) {
+            members.extend(tasks.take_of_scopes(is_cancelled, allowance.left() - members.len()));
+            if members.is_empty() && !has_read && tasks.recall_members(is_cancelled) {
+                (members, has_read) = (tasks.take_of_scopes(is_cancelled, allowance.left()), true);
+            }
+        }
+        // More may be on disk, or have just come from there in the place of these.
+        let must_look_again = has_read || has_spills && !members.is_empty();
+        allowance.spend(if must_look_again { allowance.left() } else { members.len() }, 0);
+        self.unswept.has_members = allowance.is_spent();
+        members.into_iter().for_each(|task| self.drop_task(task));
     }
 
     /// Wherever tasks wait for a worker.
@@ -100,16 +112,19 @@ impl Bank {
     }
 
     /// The same, but leaves the task's share of its job to the caller.
-    ///
-    /// Its scope must not take it for finished. So unless the scope's home has cancelled it anyway,
-    /// that share goes home with a warning.
     pub(super) fn abandon(&mut self, mut task: Task) -> Share {
-        if task.scope().is_some_and(|scope| !self.cancelled.contains(&scope))
-            && let Some(scope) = task.leave_scope()
-        {
-            self.send_home(Parcel::abandoning(scope));
-        }
+        task.leave_scope().into_iter().for_each(|scope| self.abandon_scope(scope));
         task.tables.into_iter().for_each(|share| self.ledger.give_back(share));
         task.job
+    }
+
+    /// Takes a dropped task's share of its scope, which must not take the task for finished. So unless
+    /// the scope's home has cancelled it anyway, the share goes home with a warning.
+    pub(super) fn abandon_scope(&mut self, scope: Share) {
+        if self.cancelled.contains(&scope.account()) {
+            self.ledger.give_back(scope);
+        } else {
+            self.send_home(Parcel::abandoning(scope));
+        }
     }
 }

@@ -39,6 +39,9 @@ impl Bank {
                 }
             },
         );
+        if let Some((shares, _)) = spots.get_mut(&Spot::Spilled) {
+            *shares = self.bundles().map(|bundle| bundle.shares_of(account)).sum();
+        }
         let (open_as, suspect) = (self.open_as(account), self.suspect(account));
         let mut explanation = Explanation { open_as, suspect, ..Explanation::new(account) };
         for (spot, (shares, seconds)) in spots {
@@ -56,7 +59,7 @@ impl Bank {
         };
         let held = self.identities.live.values().flat_map(|identity| identity.tasks.values());
         held.for_each(&mut consider);
-        self.surplus.visit(consider);
+        self.queues().for_each(|tasks| tasks.in_memory().visit(&mut consider));
         likeliest
     }
 
@@ -76,6 +79,7 @@ impl Bank {
         match spot {
             Spot::Task(id) => (HolderKind::Task, identity(id)),
             Spot::Queued => (HolderKind::Queued, format!("bank {}", self.id)),
+            Spot::Spilled => (HolderKind::Queued, format!("bank {}, on disk", self.id)),
             Spot::Staged(id) => (HolderKind::Staged, identity(id)),
             Spot::Scope(id) => (HolderKind::Scope, format!("scope {id}")),
             Spot::Shared => (HolderKind::Scope, "shared goals, and the scopes that wait".into()),

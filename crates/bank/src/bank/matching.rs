@@ -86,6 +86,15 @@ impl Matching {
         self.waiting.values().chain(&self.displaced)
     }
 
+    /// Those that are not displaced, in the order of [`Matching::queues_mut`].
+    pub(super) fn settled_queues(&self) -> impl Iterator<Item = &Surplus> {
+        self.waiting.values()
+    }
+
+    pub(super) fn all_queues_mut(&mut self) -> impl Iterator<Item = &mut Surplus> {
+        self.waiting.values_mut().chain(&mut self.displaced)
+    }
+
     pub(super) fn queues_mut(&mut self) -> impl Iterator<Item = (Kind, &mut Surplus)> {
         self.waiting.iter_mut().map(|(&kind, tasks)| (kind, tasks))
     }
@@ -179,7 +188,10 @@ impl Bank {
         let waiting = self.matching.waiting.iter();
         let waiting = waiting.filter(|(kind, _)| !self.matching.known.contains(**kind));
         let by_job = waiting.flat_map(|(&kind, tasks)| {
-            tasks.jobs().map(move |job| (job, kind, tasks.count(job, None, usize::MAX) as u64))
+            tasks
+                .in_memory()
+                .jobs()
+                .map(move |job| (job, kind, tasks.count(job, None, usize::MAX) as u64))
         });
         by_job.take(MAX_LISTED).map(|(job, kind, tasks)| {
             let need = Need::Worker(self.describe_unmatched(job, kind, tasks));

@@ -37,6 +37,7 @@ mod requests;
 mod results;
 mod scopes;
 mod shared;
+mod spill;
 mod surplus;
 mod tables;
 mod task;
@@ -97,6 +98,8 @@ pub struct Bank {
     /// Tasks that no worker holds, and that any of them can run.
     pub(crate) surplus: Surplus,
     pub(crate) matching: Matching,
+    /// Once the tasks in those two count for this many bytes, the worst go to disk.
+    pub(crate) spill_above: Option<usize>,
     /// The children of a very wide task, which are placed a part at a time.
     pub(crate) backlog: VecDeque<Brood>,
     /// The scopes whose members are in the backlog.
@@ -165,6 +168,7 @@ impl Bank {
             identities: Identities::default(),
             surplus: Surplus::default(),
             matching: Matching::default(),
+            spill_above: None,
             backlog: VecDeque::new(),
             opening: Opening::default(),
             cancelled: BTreeSet::new(),
@@ -231,7 +235,8 @@ impl Bank {
                 Command::Trim { to, batches } => self.channels.trim(to, batches),
                 Command::Seal(lane) => seal[lane as usize] = true,
                 Command::Owe { to, tasks } => *self.channels.with(to).owed() = tasks,
-                Command::Overflow { job, limit_mb } => self.overflow(job, limit_mb),
+                Command::SpillAbove(bytes) => self.spill_above = bytes,
+                Command::Overflow { job, shortage } => self.overflow(job, shortage),
                 Command::LimitLookups(limit) => self.goals.limit_lookups(limit),
                 Command::Pass(pass) => self.pass(pass),
                 Command::Catalog(change) => effects.push(self.change_catalog(change)),
@@ -253,6 +258,7 @@ impl Bank {
         }
         self.retire_self();
         self.share_surplus();
+        self.spill();
         seal[Lane::Credit as usize] |= std::mem::take(&mut self.is_credit_urgent);
         for lane in Lane::ALL.into_iter().filter(|&lane| seal[lane as usize]) {
             self.seal(lane);

@@ -113,6 +113,11 @@ impl Task {
         self.job.account()
     }
 
+    /// Its priority and depth, by which it waits.
+    pub fn rank(&self) -> (i32, u32) {
+        (self.priority, self.depth)
+    }
+
     /// What it counts against the limit on a bank's frontier.
     pub fn footprint(&self) -> Footprint {
         let shares = FRONTIER_SHARE_BYTES * self.tables.len();

@@ -11,6 +11,7 @@ use allback_protocol::{BankId, WorkerId};
 use super::attendance::Attendance;
 use super::board::Board;
 use super::buckets::Buckets;
+use super::frontier::FrontierWatch;
 use super::lookups::Lookups;
 use super::namesakes::Namesakes;
 use super::peer::Peer;
@@ -35,6 +36,7 @@ pub(super) struct Lead {
     pub readers: Readers,
     /// Only the first bank's is told anything.
     pub planner: Planner,
+    pub frontier: FrontierWatch,
     pub stalls: Stalls,
     pub lookups: Lookups,
     pub twins: Twins,

@@ -99,7 +99,7 @@ fn offers(bank: &Bank) -> BTreeMap<JobId, Vec<Offer>> {
         .matching
         .runnable_queues()
         .chain([&bank.surplus])
-        .flat_map(|queue| stocks_of_surplus(queue))
+        .flat_map(|queue| stocks_of_surplus(queue.in_memory()))
     {
         offers.entry(stock.job).or_default().push((None, stock));
     }

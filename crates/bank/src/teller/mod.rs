@@ -9,6 +9,7 @@ mod balance;
 mod board;
 mod buckets;
 mod doubt;
+mod frontier;
 mod lead;
 mod links;
 mod lookups;
@@ -34,7 +35,7 @@ use std::time::Duration;
 
 use allback_protocol::BankId;
 use allback_protocol::codec::{self, Malformed};
-use allback_protocol::limits::DEFAULT_FRONTIER_MB;
+use allback_protocol::limits::{DEFAULT_FRONTIER_DISK_MB, DEFAULT_FRONTIER_MB};
 use allback_protocol::link::{Address, LinkCommand, LinkEvent, LinkId, Time};
 use allback_protocol::membership::Removal;
 use allback_protocol::message::{Caller, FromBank, ToBank};
@@ -83,6 +84,10 @@ pub struct Settings {
     pub copies: usize,
     /// How many MiB the unfinished tasks here may count for, before the job with the most fails.
     pub frontier_mb: u32,
+    /// The same for those on disk.
+    pub frontier_disk_mb: u32,
+    /// Once the tasks that wait here count for this many bytes, the worst go to disk.
+    pub spill_above: Option<usize>,
     /// The wall clock at `Time::ZERO`, for the time stamps of events.
     pub epoch_unix_ms: u64,
     /// Used if this replica is the one that founds the bank.
@@ -96,6 +101,8 @@ impl Default for Settings {
             lease,
             copies: 3,
             frontier_mb: DEFAULT_FRONTIER_MB,
+            frontier_disk_mb: DEFAULT_FRONTIER_DISK_MB,
+            spill_above: None,
             epoch_unix_ms: 0,
             rules: Rules::default(),
         }
@@ -209,7 +216,7 @@ impl Teller {
 
     /// What a snapshot that is taken now names, and does not contain.
     pub fn volumes(&self) -> Vec<Volume> {
-        self.desk.bank.volumes.all()
+        self.desk.bank.all_volumes()
     }
 
     /// Encodes the books into `sink`.
@@ -241,7 +248,7 @@ impl Teller {
     pub fn restore(&mut self, snapshot: &[u8], volumes: Vec<Volume>) -> Result<(), BadSnapshot> {
         self.step_down();
         let mut bank: Bank = codec::decode(snapshot)?;
-        bank.volumes.attach(volumes)?;
+        bank.attach(&volumes)?;
         self.desk.bank = bank;
         Ok(())
     }

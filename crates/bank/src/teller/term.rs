@@ -34,6 +34,7 @@ impl Lead {
             buckets: Default::default(),
             readers: Readers::default(),
             planner: Planner::default(),
+            frontier: Default::default(),
             stalls: Default::default(),
             lookups: Default::default(),
             namesakes: Default::default(),
@@ -111,7 +112,7 @@ impl Lead {
             desk.links.waiting().into_iter().for_each(|link| self.consider(desk, link, now));
             self.count_leases(desk, listened);
             self.move_workers(desk);
-            self.limit_frontier(desk);
+            self.frontier.tend(desk, &mut self.proposals);
             self.update_roster(desk);
             self.part_twins(desk, now);
             self.update_followers(desk, now);
@@ -159,13 +160,6 @@ impl Lead {
             {
                 desk.links.send(line.link, &FromBank::Bounds(news));
             }
-        }
-    }
-
-    fn limit_frontier(&mut self, desk: &Desk) {
-        let limit_mb = desk.config.settings.frontier_mb;
-        if let Some(job) = desk.bank.overflowing_job((limit_mb as usize) << 20) {
-            self.proposals.push(&Command::Overflow { job, limit_mb });
         }
     }
 

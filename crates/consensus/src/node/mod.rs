@@ -54,6 +54,7 @@ pub struct Consensus {
     disk: Disk,
     outputs: VecDeque<Output>,
     is_congested: bool,
+    is_short_of_room: bool,
     /// Whether anything has happened since Raft was last drained.
     is_dirty: bool,
     /// Whether anything has happened that may bear on leaders, seats or links.
@@ -122,6 +123,7 @@ impl Consensus {
                 committed: applied,
                 founding: None,
                 gone: BTreeSet::new(),
+                is_short_of_room: false,
             }),
             clock: Clock { now: Time::ZERO, outside: now, tick_at: TICK },
             applied,
@@ -137,6 +139,7 @@ impl Consensus {
             disk,
             outputs: VecDeque::new(),
             is_congested: false,
+            is_short_of_room: false,
             is_dirty: true,
             is_stirred: true,
             diverged: None,
@@ -203,6 +206,11 @@ impl Consensus {
     /// takes no entries from the leader, so that they cannot pile up without bound.
     pub fn set_congested(&mut self, is_congested: bool) {
         self.is_congested = is_congested;
+    }
+
+    /// Says whether this replica's disk is nearly full, which the leader sees in [`Output::Replicas`].
+    pub fn set_short_of_room(&mut self, is_short: bool) {
+        (self.is_short_of_room, self.is_dirty) = (is_short, true);
     }
 
     /// Proposes an entry, which must not be empty. It is dropped unless this replica still leads
@@ -323,6 +331,7 @@ impl Consensus {
             committed: self.committed(),
             founding: (self.term() == 1 && lineage.is_some()).then(|| self.seating.clone()),
             gone: self.gone.clone(),
+            is_short_of_room: self.is_short_of_room,
         }
     }
 

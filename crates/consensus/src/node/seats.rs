@@ -202,6 +202,7 @@ impl Consensus {
             leads: voter.id == self.id(),
             healthy: self.peers.at(&voter.address).is_some_and(|there| there.name.id == voter.id)
                 && (!self.seating.is_joint() || self.seating.outgoing.contains(voter)),
+            is_short_of_room: self.peers.at(&voter.address).is_some_and(|it| it.is_short_of_room),
         });
         let spares = self.spares().map(|spare| ReplicaStatus {
             address: spare.name.address.clone(),
@@ -209,6 +210,7 @@ impl Consensus {
             voter: false,
             leads: false,
             healthy: true,
+            is_short_of_room: spare.is_short_of_room,
         });
         let replicas: Vec<_> = voters.chain(spares).collect();
         if replicas != self.seats.reported {

@@ -45,6 +45,8 @@ pub struct Folder {
     _lock: File,
 }
 
+/// How much of its volumes may be in memory while a snapshot waits for the last one to be saved.
+const MAX_UNSAVED_BYTES: usize = 1 << 30;
 const SEGMENT_BYTES: u64 = 16 << 20;
 /// Writes that queued up are joined into one record, up to about this size.
 const RECORD_BYTES: usize = 8 << 20;
@@ -104,7 +106,7 @@ impl Folder {
     /// sync that failed cannot be retried.
     pub fn write(&mut self, writes: impl IntoIterator<Item = Write>) -> Result<(), Error> {
         let is_finished = self.chore.as_ref().is_some_and(JoinHandle::is_finished);
-        let mut must_sync = is_finished && self.finish_chore()?;
+        let mut must_sync = (is_finished || self.is_far_behind()) && self.finish_chore()?;
         for write in writes {
             if self.record.append.entries.iter().map(|e| e.data.len()).sum::<usize>() > RECORD_BYTES
             {
@@ -131,6 +133,13 @@ impl Folder {
     /// Whether a damaged log was ever set aside here.
     pub(crate) fn has_set_aside(&self) -> Result<bool, Error> {
         Ok(!numbers(&self.dir, SET_ASIDE)?.is_empty())
+    }
+
+    /// Whether volumes are made faster than the disk takes them. The log must then wait for it, which
+    /// slows whoever makes them.
+    fn is_far_behind(&self) -> bool {
+        let volumes = self.unsaved.iter().flat_map(|snapshot| &snapshot.volumes);
+        volumes.map(|volume| volume.bytes_in_memory()).sum::<usize>() > MAX_UNSAVED_BYTES
     }
 
     fn install(&mut self, snapshot: &Snapshot) -> Result<(), Error> {

@@ -98,6 +98,11 @@ impl Goals {
         self.waiting.footprints()
     }
 
+    /// About what each job's marks take.
+    pub fn disk_footprints(&self) -> impl Iterator<Item = (JobId, usize)> {
+        self.owners.keys().map(|&job| (job, self.marks.len_of(job) as usize * size_of::<GoalKey>()))
+    }
+
     pub fn remembered(&self) -> usize {
         self.owners.len()
             + self.swamped.len()

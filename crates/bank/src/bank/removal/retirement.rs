@@ -23,6 +23,8 @@ use crate::bank::scopes::Scope;
 
 /// Sending an account takes about as long as sending this many tasks.
 const BEQUEST_UNITS: usize = 4;
+/// With this much on its way to the heir, the bank waits. All that is on its disk might not fit in its memory.
+const MAX_UNTAKEN_BYTES: usize = 32 << 20;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Retirement {
@@ -158,6 +160,8 @@ impl Bank {
         let is_cut_off = || self.incoming_lanes().all(|lane| ended.contains(&lane));
         let is_its_turn =
             self.removal(self.id) == Some(Removal::HandingOver) && self.removals.census.is_none();
+        let is_ahead = self.channels.untaken_bytes(BankId::FIRST) > MAX_UNTAKEN_BYTES;
+        let is_its_turn = is_its_turn && !is_ahead;
         *told == Told::Vacated && is_its_turn && is_cut_off()
     }
 

@@ -1,0 +1,174 @@
+//! The tasks of one job that wait on disk: an external priority queue, made of sorted runs.
+//!
+//! Each run is a [volume](Volumes), so the replica decides when its bytes leave memory, and the books
+//! are the same either way. `journal/spill.md` has the reasons.
+
+use std::collections::BTreeMap;
+
+use allback_credit::Bundle;
+use allback_protocol::volume::{Volume, VolumeId};
+use allback_protocol::{ScopeId, codec};
+use serde::{Deserialize, Serialize};
+
+use super::arrears::{Allowance, Chore};
+use super::task::Task;
+use super::volumes::Volumes;
+
+/// Letting go of a volume may take as long as dropping some hundreds of tasks.
+const VOLUMES_PER_CHORE: usize = 16;
+
+/// A priority and a depth. Of one job's tasks, that with the highest runs first.
+pub(super) type Rank = (i32, u32);
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Spill {
+    /// By the rank of their next task, and then by age.
+    runs: BTreeMap<(Rank, u64), Run>,
+    /// How many runs there have been.
+    written: u64,
+    pub(super) volumes: Volumes,
+    tasks: usize,
+    /// The size of those tasks. The rest of the volumes has been read.
+    unread_bytes: u64,
+    /// Their shares of scopes, and all their others. So they can be dropped without being read.
+    scopes: Bundle,
+    others: Bundle,
+}
+
+/// Tasks in the order in which they should run.
+#[derive(Debug, Serialize, Deserialize)]
+struct Run {
+    volume: VolumeId,
+    /// Where the first that has not been read begins, and how many are left from there on.
+    offset: usize,
+    tasks: usize,
+    lowest_priority: i32,
+    /// Whether any is in a scope.
+    has_members: bool,
+}
+
+impl Spill {
+    pub fn len(&self) -> usize {
+        self.tasks
+    }
+
+    pub fn runs(&self) -> usize {
+        self.runs.len()
+    }
+
+    /// The rank of the task that should run next.
+    pub fn best(&self) -> Option<Rank> {
+        self.runs.last_key_value().map(|(&(rank, _), _)| rank)
+    }
+
+    /// At least so many tasks have a priority over `above`. It stops counting at `enough`.
+    pub fn count(&self, above: Option<i32>, enough: usize) -> usize {
+        let mut tasks = 0;
+        for (&((priority, _), _), run) in self.runs.iter().rev() {
+            if tasks >= enough || Some(priority) <= above {
+                break;
+            }
+            tasks += if Some(run.lowest_priority) > above { run.tasks } else { 1 };
+        }
+        tasks
+    }
+
+    pub fn bundles(&self) -> [&Bundle; 2] {
+        [&self.scopes, &self.others]
+    }
+
+    /// Adds a run. The tasks must be in order, the worst first.
+    pub fn write(&mut self, tasks: Vec<Task>) {
+        let (Some(worst), Some(best)) = (tasks.first(), tasks.last()) else { return };
+        let (key, lowest_priority) = ((best.rank(), self.written), worst.priority);
+        let (count, has_members) = (tasks.len(), tasks.iter().any(|task| task.is_scoped));
+        let mut bytes = Vec::new();
+        for mut task in tasks.into_iter().rev() {
+            codec::append(&mut bytes, &task);
+            task.leave_scope().into_iter().for_each(|share| self.scopes.add(share));
+            task.into_shares().for_each(|share| self.others.add(share));
+        }
+        bytes.shrink_to_fit();
+        self.unread_bytes += bytes.len() as u64;
+        (self.written, self.tasks) = (self.written + 1, self.tasks + count);
+        let volume = self.volumes.add(bytes);
+        self.runs
+            .insert(key, Run { volume, offset: 0, tasks: count, lowest_priority, has_members });
+    }
+
+    /// Gives `take` the best tasks, for as long as `allowance` lasts.
+    pub fn read_best(&mut self, allowance: &mut Allowance, mut take: impl FnMut(Task)) {
+        while !allowance.is_spent()
+            && let Some(((_, serial), run)) = self.runs.pop_last()
+        {
+            let rival = self.best();
+            self.read(serial, run, &mut take, |task| {
+                let is_due = Some(task.rank()) >= rival && !allowance.is_spent();
+                allowance.spend(is_due.into(), if is_due { task.payload.len() } else { 0 });
+                is_due
+            });
+        }
+    }
+
+    /// Whether any task is in one of `scopes`.
+    pub fn has_members_of(&self, scopes: impl Fn(ScopeId) -> bool) -> bool {
+        self.scopes.credit().any(|(scope, ..)| scopes(scope))
+    }
+
+    /// Gives `take` all of the oldest run that has members of any scope.
+    pub fn read_members(&mut self, take: impl FnMut(Task)) {
+        let with_members = self.runs.iter().filter(|(_, run)| run.has_members);
+        let oldest = with_members.map(|(&key, _)| key).min_by_key(|&(_, serial)| serial);
+        self.read_whole(oldest, take);
+    }
+
+    /// If most of the volumes has been read, gives `take` what is left of the run that wastes most.
+    ///
+    /// A best-first search reads the beginnings of all runs, and would keep their files to its end.
+    pub fn read_worn(&mut self, take: impl FnMut(Task)) {
+        if self.volumes.bytes() > 2 * self.unread_bytes {
+            let most_worn = self.runs.iter().max_by_key(|(_, run)| run.offset);
+            self.read_whole(most_worn.map(|(&key, _)| key), take);
+        }
+    }
+
+    /// Ends tasks that will not run.
+    pub fn into_chores(self) -> Vec<Chore> {
+        let volumes: Vec<Volume> = self.volumes.all();
+        let unmap = volumes.chunks(VOLUMES_PER_CHORE).map(|some| Chore::Unmap(some.to_vec()));
+        [Chore::Abandon(self.scopes), Chore::Spend(self.others)].into_iter().chain(unmap).collect()
+    }
+
+    fn read_whole(&mut self, key: Option<(Rank, u64)>, take: impl FnMut(Task)) {
+        if let Some(((_, serial), run)) = key.and_then(|key| self.runs.remove_entry(&key)) {
+            self.read(serial, run, take, |_| true);
+        }
+    }
+
+    /// Reads a run up to the first task that is not due, and files what is left of it.
+    fn read(
+        &mut self,
+        serial: u64,
+        mut run: Run,
+        mut take: impl FnMut(Task),
+        mut is_due: impl FnMut(&Task) -> bool,
+    ) {
+        let bytes = self.volumes.read(run.volume);
+        while run.tasks > 0 {
+            let (task, len): (Task, _) =
+                codec::decode_first(&bytes[run.offset..]).expect("it was encoded here");
+            if !is_due(&task) {
+                // This one was only a copy.
+                self.runs.insert((task.rank(), serial), run);
+                return;
+            }
+            let (scope, tables) = task.tables.split_at(task.is_scoped.into());
+            scope.iter().for_each(|share| self.scopes.remove(share));
+            tables.iter().chain([&task.job]).for_each(|share| self.others.remove(share));
+            (run.offset, run.tasks) = (run.offset + len, run.tasks - 1);
+            (self.unread_bytes, self.tasks) = (self.unread_bytes - len as u64, self.tasks - 1);
+            take(task);
+        }
+        self.volumes.remove(run.volume);
+    }
+}
