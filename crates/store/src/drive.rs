@@ -20,21 +20,24 @@ pub(crate) struct Drive {
     /// Reads have turns of their own: a disk that takes no writes can often still be read.
     reads: Arc<Semaphore>,
     writes: Arc<Semaphore>,
+    /// So have deletions, or a put would wait behind thousands.
+    deletions: Arc<Semaphore>,
     calls: Calls,
 }
 
 /// When each call in progress began, and a number to tell them apart.
 type Calls = Arc<Mutex<BTreeSet<(Instant, u64)>>>;
 
-/// Of each kind. The blocking pool has more threads than both kinds together.
+/// Of each kind. The blocking pool has more threads than all kinds together.
 const TURNS: usize = 8;
+const DELETION_STINT: Duration = Duration::from_millis(50);
 /// No call moves more than a few tens of megabytes, so a sound disk is far quicker than this.
 pub(crate) const HUNG_AFTER: Duration = Duration::from_secs(2);
 
 impl Drive {
     pub fn new() -> Drive {
         let turns = || Arc::new(Semaphore::new(TURNS));
-        Drive { reads: turns(), writes: turns(), calls: Calls::default() }
+        Drive { reads: turns(), writes: turns(), deletions: turns(), calls: Calls::default() }
     }
 
     /// Reads, but fails with `TimedOut` if that takes long. Another disk has the same bytes.
@@ -57,6 +60,34 @@ impl Drive {
     /// Writes, however long that takes. The disk may only be slow, and the only one left.
     pub async fn write<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         self.call(&self.writes, work).await
+    }
+
+    /// Deletes each of `files` in the background. Several threads do so at once, since a disk may take
+    /// a millisecond to confirm each, and each thread deletes many before it makes way.
+    pub fn delete_each<T: Copy + Send + 'static>(
+        &self,
+        files: &[T],
+        delete: impl Fn(T) + Clone + Send + 'static,
+    ) {
+        for some in files.chunks(files.len().div_ceil(TURNS).max(1)) {
+            let (drive, delete, mut left) = (self.clone(), delete.clone(), some.to_vec());
+            tokio::spawn(async move {
+                while !left.is_empty() {
+                    let delete = delete.clone();
+                    let stint = move || {
+                        let end = Instant::now() + DELETION_STINT;
+                        while let Some(file) = left.pop() {
+                            delete(file);
+                            if Instant::now() >= end {
+                                break;
+                            }
+                        }
+                        left
+                    };
+                    left = drive.call(&drive.deletions, stint).await;
+                }
+            });
+        }
     }
 
     /// Writes in the background, unless the store is stopping.

@@ -158,11 +158,10 @@ fn free(node: &Node, mut tables: Vec<TableId>) {
     // Once a disk that hangs has recovered, the next audit has these freed again.
     if let Some(folder) = node.folder.clone().filter(|folder| folder.drive.check().is_ok()) {
         tables.retain(|&table| folder.contains(table));
-        let drive = folder.drive.clone();
-        tokio::spawn(async move {
-            for table in tables {
-                let folder = folder.clone();
-                drive.write(move || folder.delete(table)).await;
+        folder.drive.clone().delete_each(&tables, move |table| {
+            // An audit repeats the order for those that are still to be deleted.
+            if folder.contains(table) {
+                folder.delete(table);
             }
         });
     }

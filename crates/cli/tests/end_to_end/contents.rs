@@ -183,10 +183,10 @@ fn a_braid_of_25_000_links_is_freed_within_thirty_seconds() {
     let (tables, files, began) = (live_tables(&client), up.table_files(), Instant::now());
     job.delete().unwrap();
     within(30, "all are freed", || live_tables(&client) == 0);
-    let freed = began.elapsed();
+    println!("{tables} tables were freed in {:.1?}", began.elapsed());
     up.expect_no_tables(&client);
     let deleted = began.elapsed();
-    println!("{tables} tables were freed in {freed:.1?}, and {files} files gone in {deleted:.1?}");
+    println!("their {files} files were gone in {deleted:.1?}");
     assert!(deleted < Duration::from_secs(30));
 }
 
