@@ -1,6 +1,7 @@
 //! Parts of a bank's books that never change, and so need be neither in memory nor in every snapshot.
 
 use std::fmt;
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use arc_swap::ArcSwap;
@@ -53,6 +54,14 @@ impl Volume {
     /// How much memory moving it to a file would free.
     pub fn bytes_in_memory(&self) -> usize {
         if self.is_in_file() { 0 } else { self.0.bytes.load().len() }
+    }
+
+    /// Says that a part of it is about to be read. That must begin at a multiple of 64 KiB.
+    pub fn read_ahead(&self, part: Range<usize>) {
+        if let Some(read_ahead) = self.0.read_ahead.get() {
+            let bytes = self.bytes();
+            read_ahead(&bytes[part.start..part.end.min(bytes.len())]);
+        }
     }
 
     /// Whether it has been moved to a file.

@@ -17,6 +17,9 @@ use super::volumes::Volumes;
 /// Letting go of a volume may take as long as dropping some hundreds of tasks.
 const VOLUMES_PER_CHORE: usize = 16;
 
+/// Each time that so much of a run has been read, the disk is asked for twice as much.
+const STRIDE_BYTES: usize = 64 << 10;
+
 /// A priority and a depth. Of one job's tasks, that with the highest runs first.
 pub(super) type Rank = (i32, u32);
 
@@ -154,6 +157,9 @@ impl Spill {
         mut is_due: impl FnMut(&Task) -> bool,
     ) {
         let bytes = self.volumes.read(run.volume);
+        if run.offset == 0 {
+            self.volumes.read_ahead(run.volume, 0..2 * STRIDE_BYTES);
+        }
         while run.tasks > 0 {
             let (task, len): (Task, _) =
                 codec::decode_first(&bytes[run.offset..]).expect("it was encoded here");
@@ -165,6 +171,10 @@ impl Spill {
             let (scope, tables) = task.tables.split_at(task.is_scoped.into());
             scope.iter().for_each(|share| self.scopes.remove(share));
             tables.iter().chain([&task.job]).for_each(|share| self.others.remove(share));
+            if run.offset % STRIDE_BYTES + len >= STRIDE_BYTES {
+                let start = (run.offset + len) / STRIDE_BYTES * STRIDE_BYTES;
+                self.volumes.read_ahead(run.volume, start..start + 2 * STRIDE_BYTES.max(len));
+            }
             (run.offset, run.tasks) = (run.offset + len, run.tasks - 1);
             (self.unread_bytes, self.tasks) = (self.unread_bytes - len as u64, self.tasks - 1);
             take(task);

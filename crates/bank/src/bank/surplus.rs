@@ -183,3 +183,80 @@ impl Surplus {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use allback_credit::{Ledger, Share};
+    use allback_protocol::task::Kind;
+    use allback_protocol::{BankId, WorkerId, codec};
+
+    use super::*;
+
+    fn push(surplus: &mut Surplus, job: Share, priority: i32, depth: u32) {
+        let born = WorkerId { bank: BankId::FIRST, serial: 0 };
+        let task =
+            Task { priority, depth, ..Task::first(job, Kind(8), Vec::new(), &[7; 20], born) };
+        surplus.push(&task.label(), task);
+    }
+
+    fn through_a_snapshot(surplus: &Surplus) -> Surplus {
+        let volumes: Vec<_> = surplus.spills().flat_map(|(_, it)| it.volumes.all()).collect();
+        let mut copy: Surplus = codec::decode(&codec::encode(surplus)).unwrap();
+        copy.volumes_mut().for_each(|store| store.attach(volumes.clone()).unwrap());
+        copy
+    }
+
+    #[test]
+    fn tasks_come_out_in_the_same_order_as_if_none_had_been_on_disk() {
+        for seed in 0..40 {
+            let (mut rng, mut ledger) = (fastrand::Rng::with_seed(seed), Ledger::new(BankId(0), 9));
+            let (mut share, priorities) = (ledger.open(), [1, 5, 100_000][seed as usize % 3]);
+            let (job, mut surplus, mut ranks) = (share.account(), Surplus::default(), Vec::new());
+            for round in 0..300 {
+                for _ in 0..if round < 200 { rng.usize(..100) } else { 0 } {
+                    ranks.push((rng.i32(0..priorities), rng.u32(..3)));
+                    let &(priority, depth) = ranks.last().unwrap();
+                    push(&mut surplus, ledger.split(&mut share), priority, depth);
+                }
+                match rng.u8(..10) {
+                    0 => surplus = through_a_snapshot(&surplus),
+                    1 => surplus.recall_worn(0),
+                    _ => surplus.spill(job, Allowance::new(rng.usize(1..500))),
+                }
+                ranks.sort_unstable();
+                let above = Some(rng.i32(0..priorities));
+                let better = ranks.iter().filter(|(priority, _)| Some(*priority) > above).count();
+                assert!(surplus.count(job, above, usize::MAX) <= better);
+                assert_eq!(
+                    (surplus.len(), surplus.count(job, None, usize::MAX)),
+                    (ranks.len(), ranks.len())
+                );
+                for _ in 0..if round < 299 { rng.usize(..60) } else { ranks.len() } {
+                    let task = surplus.pop_next();
+                    assert_eq!(task.as_ref().map(Task::rank), ranks.pop());
+                    task.into_iter().for_each(|task| task.discard(&mut ledger));
+                }
+            }
+            ledger.give_back(share);
+            assert_eq!((ledger.settle(), surplus.spills().count()), (vec![job], 0));
+        }
+    }
+
+    #[test]
+    fn runs_that_are_mostly_read_do_not_keep_their_disk() {
+        let (mut ledger, mut surplus) = (Ledger::new(BankId(0), u32::MAX), Surplus::default());
+        let mut share = ledger.open();
+        for _ in 0..50 {
+            (0..1000)
+                .for_each(|priority| push(&mut surplus, ledger.split(&mut share), priority, 0));
+            surplus.spill(share.account(), Allowance::new(1000));
+        }
+        let on_disk = |it: &Surplus| it.spills().map(|(_, it)| it.volumes.bytes()).sum::<u64>();
+        let before = on_disk(&surplus);
+        while surplus.len() > 500 {
+            surplus.pop_next().unwrap().discard(&mut ledger);
+            surplus.recall_worn(0);
+        }
+        assert!(on_disk(&surplus) < before / 20, "{} of {before}", on_disk(&surplus));
+    }
+}

@@ -44,6 +44,10 @@ impl Volumes {
         self.by_id[&id].bytes()
     }
 
+    pub fn read_ahead(&self, id: VolumeId, part: std::ops::Range<usize>) {
+        self.by_id[&id].read_ahead(part);
+    }
+
     /// Undoes one [`Volumes::add`].
     pub fn remove(&mut self, id: VolumeId) {
         let uses = self.uses.get_mut(&id).expect("a volume is removed no more often than added");

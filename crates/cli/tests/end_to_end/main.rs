@@ -28,6 +28,7 @@ mod scheduling;
 mod scopes;
 mod shapes;
 mod shared;
+mod spill;
 mod stalls;
 mod starts;
 mod tasks;

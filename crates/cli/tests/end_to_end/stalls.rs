@@ -58,11 +58,11 @@ impl Task for Growth {
     }
 }
 
-fn scaled(count: u64) -> u64 {
+pub fn scaled(count: u64) -> u64 {
     count * std::env::var("ALLBACK_TEST_SCALE").map_or(1, |scale| scale.parse().unwrap())
 }
 
-fn many(count: u64, task: Growth) -> Growth {
+pub fn many(count: u64, task: Growth) -> Growth {
     Growth::Many(count, task.into())
 }
 
@@ -145,7 +145,7 @@ fn millions_of_small_results() {
 #[test]
 #[ignore = "at scale 5 it needs 10 GB of memory and of disk"]
 fn results_and_frontier_both_at_their_limits() {
-    let watched = Watched::new(CLUSTER);
+    let watched = Watched::new(&format!("{CLUSTER} ALLBACK_FRONTIER_DISK_MB=0"));
     for n in 0..scaled(2).min(10) {
         let results = Growth::Results(2000, 100_000);
         done(&watched.client.submit(&format!("results-{n}"), &results).unwrap());
@@ -187,7 +187,8 @@ fn a_replica_that_lost_its_folder_is_sent_large_books() {
 #[test]
 fn the_job_that_outgrows_a_bank_fails_and_the_one_beside_it_does_not() {
     let turn = Turn::take();
-    let up = Up::with_test_tasks(&turn, "--banks 2 --workers 2 --slots 2 ALLBACK_FRONTIER_MB=16");
+    let limits = "ALLBACK_FRONTIER_MB=16 ALLBACK_FRONTIER_DISK_MB=0";
+    let up = Up::with_test_tasks(&turn, &format!("--banks 2 --workers 2 --slots 2 {limits}"));
     let client = up.client();
     let honest = client.submit("honest", &Do::tree(9, 5)).unwrap();
     let hostile = [
@@ -232,7 +233,7 @@ fn staged_children_are_discarded() {
 }
 
 #[test]
-fn many_scopes_are_cancelled() {
+pub fn many_scopes_are_cancelled() {
     let (watched, scopes) = (Watched::new(CLUSTER), scaled(300_000));
     let job = watched.client.submit("scopes", &many(scopes / 1000, Growth::Scopes(1000))).unwrap();
     watched.until_frontier(scopes);

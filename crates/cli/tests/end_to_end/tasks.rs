@@ -20,6 +20,7 @@ use crate::reading::Reader;
 use crate::scheduling::Chore;
 use crate::scopes::Goal;
 use crate::shared::Share;
+use crate::spill::Breadth;
 use crate::stalls::Growth;
 use crate::time_limits::Timed;
 
@@ -36,6 +37,7 @@ fn worker_program() {
             .task::<Greed>()
             .task::<Growth>()
             .task::<Bid>()
+            .task::<Breadth>()
             .task::<Link>()
             .task::<Timed>()
             .task::<Chore>()
@@ -208,6 +210,10 @@ impl Gate {
         fs::write(self.0.join("open"), "").unwrap();
     }
 
+    pub fn is_open(&self) -> bool {
+        self.0.join("open").exists()
+    }
+
     /// The processes whose tasks have come to the gate.
     pub fn arrived(&self) -> Vec<u32> {
         let names = fs::read_dir(&self.0).unwrap().map(|entry| entry.unwrap().file_name());
@@ -222,7 +228,7 @@ impl Gate {
 
     pub fn pass(&self) {
         fs::write(self.0.join(std::process::id().to_string()), "").unwrap();
-        while !self.0.join("open").exists() {
+        while !self.is_open() {
             thread::sleep(Duration::from_millis(10));
         }
     }
