@@ -24,6 +24,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [Removing a bank](removing-banks.md): an heir for its accounts, and a count that finds what was lost.
 - [Getting `scatter` over a million tasks a second](bank-speed.md): the allocator, and how far ahead workers are fed.
 - [A fan-out of ten million](fan-out.md): tasks that wait for long stay encoded.
+- [A frontier on disk](spill.md): sorted runs, and credit that goes home unread.
 - [Stalls](stalls.md): snapshots in a forked child, work spread over entries, and a limit on the frontier.
 
 ## Tasks and tables
@@ -94,5 +95,6 @@ Each says what happened, what found it, and what fixed it.
 - [A second job never started on a busy cluster](bugs/second-job-starved.md).
 - [A leader crashed if it was deposed just as it would send a snapshot](bugs/snapshot-from-a-deposed-leader.md).
 - [A split vote left a bank without a leader for over a second](bugs/split-vote.md).
+- [Tasks ran twice in a new cluster, without any fault](bugs/strays-in-a-new-cluster.md).
 - [Tasks waited for ever on a worker that was cut off from other workers](bugs/tasks-waited-on-a-half-cut-worker.md).
 - [A worker that was short of cores started a thread for every slot](bugs/threads-for-want-of-cores.md).

@@ -1,0 +1,36 @@
+# A frontier on disk
+
+**The problem.** A breadth-first or best-first search keeps a whole level waiting. At 2 GiB, some 30 million small tasks, the bank [failed the job](stalls.md#the-frontier).
+With a priority for each task, as a best-first search has, that was under 4 million, since each level of the queue takes 512 bytes.
+
+## What goes to disk
+
+| option | |
+|---|---|
+| Each replica pages its packs out by itself | The books would not change at all. But only tall levels are packed, so it does nothing for a priority each, and every snapshot would still copy the whole frontier. |
+| An embedded key-value store | Sorted for free. But it has threads and files of its own, which neither the simulator nor a forked child can have, and snapshots would need a second way to travel. |
+| Workers put their worst tasks in tables | No bank would know their priorities, and a lost table would lose accepted tasks. |
+| **Sorted runs in volumes** | The textbook external priority queue, on what [the marks of goals](goals.md) had brought already. |
+
+Only the last was built. When too much waits, one entry takes up to 32,000 or so of the largest job's worst tasks and writes them, best first, into one volume. Memory keeps only the
+rank of each run's next task. Whenever a job's best task in memory is worse than that, the runs are merged for some hundreds of tasks. So the order is exact, which a test holds against a sorted list.
+
+We first thought of reading a block of a run at a time. With random priorities all runs overlap, so a block of each would be in memory at once, and would be written out again.
+
+A best-first search reads the beginning of every run, and might never reach the end of any. So once more than half of the bytes have been read, the most worn run is taken back whole.
+
+## Their credit
+
+A verdict needs all credit back, and reading a billion tasks only to drop them would take minutes. So a job's spill keeps the *sums* of its tasks' shares, by account and issuer, in a
+[`Bundle`](../crates/credit/src/bundle.rs). Cancelling gives the sums back and deletes the files unread. `explain` and the simulator's audit read the sums too, and a
+write-off [reads no shares at all](removing-banks.md#a-running-balance-after-all). A task that comes back is taken out of the sums, and they must end at exactly zero.
+
+That does not work for a cancelled scope, whose members' other shares are mixed with everyone's. Those runs are read again, oldest first, until the sums no longer name the scope.
+Runs for each scope would avoid it, but a search has millions of small scopes.
+
+## A disk that fills
+
+A replica cannot refuse a committed entry, so the job must fail *before* the disk is full, and a follower's may be the smallest. Each replica therefore tells the others when it is
+short of room, in the greeting that they exchange anyway. The leader fails a job only if the volumes grow meanwhile: one that is working its frontier off does no harm.
+
+Volumes leave memory with the next snapshot, and those of small tasks grow several times as fast as the log. So they now bring a snapshot forward, and the log waits for a disk that is 1 GiB behind.
