@@ -313,6 +313,7 @@ impl Librarian {
         let mut sources: Vec<_> =
             record.disks.iter().filter_map(|&disk| self.roster.by_disk(disk)).collect();
         self.rng.shuffle(&mut sources);
+        let mut parent = None;
         // Only a worker with a disk serves chunks, so only it joins the tree.
         if let Some((_, reader)) = self.roster.by_worker(from)
             && passes_on
@@ -320,14 +321,14 @@ impl Librarian {
         {
             let roots = sources.iter().map(|(worker, disk)| (*worker, disk.domain.as_str()));
             let tree = self.trees.entry(table).or_insert_with(|| Tree::new(roots, now));
-            let parent = tree.join(from, &reader.domain, now);
-            if let Some(parent) = parent.and_then(|parent| self.roster.by_worker(parent)) {
-                sources.retain(|&source| source != parent);
-                sources.insert(0, parent);
-            }
+            let feeder = tree.join(from, &reader.domain, now);
+            // All saved copies are better than one, unless that one is near.
+            parent = (feeder.and_then(|feeder| self.roster.by_worker(feeder)))
+                .filter(|&it| !sources.contains(&it) || it.1.domain == reader.domain)
+                .map(|(_, disk)| disk.clone());
         }
         let sources = sources.into_iter().map(|(_, disk)| disk.clone()).collect();
-        self.answer(from, table, Answer::Sources { digest, sources });
+        self.answer(from, table, Answer::Sources { digest, parent, sources });
     }
 
     fn audit(

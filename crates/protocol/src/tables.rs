@@ -144,7 +144,9 @@ pub enum Answer {
     Sources {
         /// What the bytes must match.
         digest: Digest,
-        /// Whom to try, in order. None, if no saved copy is on a live worker.
+        /// Who is to send all of it, if it can: an earlier reader, or a copy in the same failure domain.
+        parent: Option<Disk>,
+        /// The saved copies on live workers, which may all be read at once.
         sources: Vec<Disk>,
     },
     /// No copy is in reach, and an operator has written off the table, its disks or its home.

@@ -1,5 +1,9 @@
 //! Filling a cached copy: from this node's disk, or else from the peers that home names.
+//!
+//! A large table comes from all its saved copies at once. Each is asked for a few chunks at a time,
+//! and for more as those arrive, so a busy or slow source gives less.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -7,25 +11,32 @@ use std::time::Duration;
 
 use allback_net::Connection;
 use allback_protocol::codec::encode;
-use allback_protocol::tables::{DiskId, ToCatalog};
+use allback_protocol::tables::{Disk, DiskId, ToCatalog};
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{sleep, timeout};
 
-use crate::cache::{Filler, Piece, Setback};
+use crate::cache::{Filler, Piece, Setback, Span};
 use crate::node::Node;
 use crate::outline::Outline;
 use crate::patience::Patience;
 use crate::peers::{Exchange, Stall};
 use crate::source::Source;
-use crate::wire::{Failure, Reply, Request, SERVER_SILENCE, Wish, recv_chunk, recv_reply};
+use crate::wire::{Ask, Failure, Reply, Request, SERVER_SILENCE, Wish, recv_chunk, recv_reply};
 
 const RETRY: Duration = Duration::from_millis(200);
 /// How long a copy keeps its room while its table's home is silent. Another worker of the machine
 /// may be able to reach that home.
 const HOME_SILENCE: Duration = Duration::from_secs(3);
+/// What one of several sources is asked for at once, and how many such asks it has in hand. Together
+/// they must keep a link busy for a round trip, and they are what the slowest source can hold up.
+const CHUNKS_PER_ASK: usize = 8;
+const ASKS_IN_FLIGHT: usize = 3;
+/// One more source is used for each so many bytes, which is about what a new connection costs.
+const BYTES_PER_SOURCE: u64 = 4 << 20;
 
 /// Fills a piece of a table of `len` bytes, and tells its readers how that went.
 pub(crate) async fn fill(node: Arc<Node>, len: u64, mut filler: Filler) {
-    let mut outcome = fetch(&node, len, &mut filler).await;
+    let mut outcome = fetch(&node, len, &filler).await;
     if outcome.is_ok() {
         outcome = filler.finish().await.map_err(|error| blame_cache(&node, &error));
     } else {
@@ -41,8 +52,8 @@ pub(crate) async fn from_own_disk<T>(
     timeout(SERVER_SILENCE, read).await?
 }
 
-/// Each source carries on where the last one failed.
-async fn fetch(node: &Node, len: u64, filler: &mut Filler) -> Result<(), Setback> {
+/// Other sources carry on where one has failed.
+async fn fetch(node: &Node, len: u64, filler: &Filler) -> Result<(), Setback> {
     let piece @ Piece { table, .. } = filler.copy().piece;
     let (mut patience, mut stall) = (Patience::new(), Stall::default());
     loop {
@@ -50,7 +61,8 @@ async fn fetch(node: &Node, len: u64, filler: &mut Filler) -> Result<(), Setback
             return Ok(());
         }
         let outline = locate(node, piece, len).await?;
-        let mut sources: Vec<_> = outline.sources.iter().filter(|it| !node.owns(it.id)).collect();
+        let sources = outline.parent.iter().chain(&outline.sources);
+        let mut sources: Vec<_> = sources.filter(|it| !node.owns(it.id)).collect();
         if piece.chunk.is_some() {
             fastrand::shuffle(&mut sources);
         }
@@ -58,15 +70,24 @@ async fn fetch(node: &Node, len: u64, filler: &mut Filler) -> Result<(), Setback
         sources.sort_by_key(|source| suspects.contains(&source.id));
 
         let mut why = "no other live worker has a saved copy".to_owned();
-        for source in sources {
-            let mut get = Get { node, from: source.id, outline: &outline, filler, setback: None };
-            let Err(failure) = node.peers.call(source, &mut get).await else { return Ok(()) };
-            get.setback.map_or(Ok(()), Err)?;
-            why = format!("the worker at {}: {failure}", source.address);
-            if stall.is_hopeless(&failure, filler.missing().start) {
-                return Err(Setback::Stalled(why));
+        while let Some(&first) = sources.first() {
+            let sound = sources.iter().filter(|it| !suspects.contains(&it.id)).count();
+            let at_once = match outline.parent.as_ref() == Some(first) {
+                true => 1,
+                false => sound.min((filler.copy().len() / BYTES_PER_SOURCE) as usize).max(1),
+            };
+            let failures = fetch_from(node, &sources[..at_once], &outline, filler).await?;
+            if filler.is_full() {
+                return Ok(());
             }
-            tracing::debug!("cannot fetch table {table} from {why}");
+            for (source, failure) in failures {
+                sources.retain(|other| other.id != source.id);
+                why = format!("the worker at {}: {failure}", source.address);
+                if stall.is_hopeless(&failure, filler.written()) {
+                    return Err(Setback::Stalled(why));
+                }
+                tracing::debug!("cannot fetch table {table} from {why}");
+            }
         }
         if patience.wears_thin() {
             tracing::warn!("waiting for a copy of table {table}: {why}");
@@ -74,6 +95,31 @@ async fn fetch(node: &Node, len: u64, filler: &mut Filler) -> Result<(), Setback
         node.outlines.forget(table);
         sleep(RETRY).await;
     }
+}
+
+/// Fetches from all `sources` at once. If the copy is not full afterwards, some have failed.
+async fn fetch_from<'a>(
+    node: &Node,
+    sources: &[&'a Disk],
+    outline: &Outline,
+    filler: &Filler,
+) -> Result<Vec<(&'a Disk, Failure)>, Setback> {
+    let (mut gets, mut failures) = (FuturesUnordered::new(), Vec::new());
+    for (n, &source) in sources.iter().enumerate() {
+        let per_ask = if sources.len() == 1 { usize::MAX } else { CHUNKS_PER_ASK };
+        // The others must answer before they are trusted with any chunks, so a dead one holds up nothing.
+        let first_ask = if n == 0 { per_ask } else { 0 };
+        let from = source.id;
+        let mut get = Get { node, from, outline, filler, first_ask, per_ask, setback: None };
+        gets.push(async move { (source, node.peers.call(source, &mut get).await, get.setback) });
+    }
+    while !filler.is_full()
+        && let Some((source, outcome, setback)) = gets.next().await
+    {
+        setback.map_or(Ok(()), Err)?;
+        failures.extend(outcome.err().map(|failure| (source, failure)));
+    }
+    Ok(failures)
 }
 
 /// Whom to fetch from. Only a reader of the whole table joins the tree of those who feed each other.
@@ -95,15 +141,18 @@ async fn locate(
 }
 
 /// Says whether that was enough.
-async fn read_own_copy(node: &Node, len: u64, to: &mut Filler) -> Result<bool, Setback> {
+async fn read_own_copy(node: &Node, len: u64, to: &Filler) -> Result<bool, Setback> {
     let source = from_own_disk(Source::saved(node, to.copy().piece.table)).await.ok();
     let Some(source) = source.filter(|source| source.manifest.len() == len) else {
         return Ok(false);
     };
     to.set_manifest(&source.manifest);
-    for index in to.missing() {
-        let Ok(chunk) = from_own_disk(source.chunk(index)).await else { return Ok(false) };
-        to.append(chunk).await.map_err(|error| blame_cache(node, &error))?;
+    while !to.is_all_taken() {
+        let mut span = to.take(usize::MAX);
+        for index in span.chunks() {
+            let Ok(chunk) = from_own_disk(source.chunk(index)).await else { return Ok(false) };
+            span.append(chunk).await.map_err(|error| blame_cache(node, &error))?;
+        }
     }
     Ok(true)
 }
@@ -118,19 +167,30 @@ struct Get<'a> {
     node: &'a Node,
     from: DiskId,
     outline: &'a Outline,
-    filler: &'a mut Filler,
+    filler: &'a Filler,
+    /// How many chunks to ask for with the request, and each time after that.
+    first_ask: usize,
+    per_ask: usize,
     /// Set if the fault is this node's own, so that no other source would do better.
     setback: Option<Setback>,
 }
 
+/// What one source has been asked for, and has yet to send.
+struct Asked<'a> {
+    filler: &'a Filler,
+    spans: VecDeque<Span<'a>>,
+    has_ended: bool,
+}
+
 impl Exchange for Get<'_> {
     async fn run(&mut self, on: &mut Connection) -> Result<(), Failure> {
-        let &mut Get { node, from, outline, .. } = self;
-        let (table, chunks) = (self.filler.copy().piece.table, self.filler.missing());
+        let &mut Get { node, from, outline, filler, .. } = self;
+        let mut asked = Asked { filler, spans: VecDeque::new(), has_ended: false };
         let (digest, has_manifest) = (outline.digest, outline.manifest.get().is_some());
-        let wish = Wish::Get { digest, chunks: chunks.clone(), has_manifest };
+        let wish = Wish::Get { digest, first: asked.more(self.first_ask), has_manifest };
+        let table = filler.copy().piece.table;
         on.send(&encode(&Request { to: node.name(from), table, wish })).await?;
-        let (incoming, _) = on.split();
+        let (incoming, outgoing) = on.split();
         let manifest = match (recv_reply(incoming).await?, outline.manifest.get()) {
             (Reply::Sending(_), Some(known)) => known,
             (Reply::Sending(Some(sent)), None) if sent.digest(table) == digest => {
@@ -138,17 +198,32 @@ impl Exchange for Get<'_> {
             }
             _ => return Err(Failure::WrongBytes),
         };
-        self.filler.set_manifest(manifest);
-        for index in chunks {
-            let chunk = recv_chunk(incoming, manifest, index, SERVER_SILENCE).await?;
-            node.fetched_bytes.fetch_add(chunk.len() as u64, Relaxed);
-            if let Err(error) = self.filler.append(chunk).await {
-                self.setback = Some(blame_cache(node, &error));
-                return Err(error.into());
+        filler.set_manifest(manifest);
+        loop {
+            while !asked.has_ended && asked.spans.len() < ASKS_IN_FLIGHT {
+                outgoing.send(&[encode(&asked.more(self.per_ask))]).await?;
             }
-            // Let the readers below us in the tree have it now.
-            tokio::task::yield_now().await;
+            let Some(mut span) = asked.spans.pop_front() else { return Ok(()) };
+            for index in span.chunks() {
+                let chunk = recv_chunk(incoming, manifest, index, SERVER_SILENCE).await?;
+                node.fetched_bytes.fetch_add(chunk.len() as u64, Relaxed);
+                if let Err(error) = span.append(chunk).await {
+                    self.setback = Some(blame_cache(node, &error));
+                    return Err(error.into());
+                }
+                // Let the readers below us in the tree have it now.
+                tokio::task::yield_now().await;
+            }
         }
-        Ok(())
+    }
+}
+
+impl Asked<'_> {
+    fn more(&mut self, most: usize) -> Ask {
+        let span = self.filler.take(most);
+        self.has_ended = self.filler.is_all_taken();
+        let ask = Ask { chunks: span.chunks(), is_last: self.has_ended };
+        self.spans.push_back(span);
+        ask
     }
 }

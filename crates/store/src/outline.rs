@@ -17,6 +17,7 @@ use crate::patience::Patience;
 /// What a table's bytes must match, and who has them.
 pub(crate) struct Outline {
     pub digest: Digest,
+    pub parent: Option<Disk>,
     pub sources: Vec<Disk>,
     /// It comes with the first chunk.
     pub manifest: OnceLock<Arc<Manifest>>,
@@ -38,8 +39,9 @@ impl Outline {
         question: ToCatalog,
     ) -> Result<Outline, StoreError> {
         let outline = |answer| match answer {
-            Answer::Sources { digest, sources } => Some(Outline {
+            Answer::Sources { digest, parent, sources } => Some(Outline {
                 digest,
+                parent,
                 sources,
                 manifest: OnceLock::new(),
                 made_at: Instant::now(),

@@ -1,9 +1,8 @@
 //! Answering other nodes.
 
-use std::ops::Range;
 use std::sync::Arc;
 
-use allback_net::{Connection, Incoming, Listener, Outgoing, Service};
+use allback_net::{Connection, Incoming, Listener, Service};
 use allback_protocol::TableId;
 use allback_protocol::codec::{decode, encode};
 use allback_protocol::tables::Digest;
@@ -14,7 +13,7 @@ use crate::manifest::Manifest;
 use crate::node::Node;
 use crate::source::Source;
 use crate::wire::{
-    CLIENT_SILENCE, Failure, Refusal, Reply, Request, Wish, busy, recv, recv_chunk, send,
+    Ask, CLIENT_SILENCE, Failure, Refusal, Reply, Request, Wish, busy, recv, recv_chunk, send,
 };
 
 const MAX_CONNECTIONS: usize = 1024;
@@ -42,9 +41,9 @@ async fn answer(node: &Node, connection: &mut Connection) -> Result<(), Failure>
         .inspect_err(|it| tracing::warn!("closing a link for tables because of a {it}"))?;
     let outcome = match wish {
         _ if !node.owns(to.1) || node.name(to.1) != to => Err(Refusal::WrongNode.into()),
-        Wish::Get { digest, chunks, has_manifest } => {
+        Wish::Get { digest, first, has_manifest } => {
             match busy(outgoing, find(node, table, digest)).await {
-                Ok(source) => return send_chunks(outgoing, &source, chunks, has_manifest).await,
+                Ok(source) => return send_chunks(connection, &source, first, has_manifest).await,
                 Err(failure) => Err(failure),
             }
         }
@@ -69,20 +68,26 @@ async fn find(node: &Node, table: TableId, digest: Digest) -> Result<Source, Fai
 }
 
 async fn send_chunks(
-    to: &mut Outgoing,
+    connection: &mut Connection,
     source: &Source,
-    chunks: Range<usize>,
+    mut ask: Ask,
     has_manifest: bool,
 ) -> Result<(), Failure> {
+    let (from, to) = connection.split();
     let manifest = (!has_manifest).then(|| source.manifest.clone());
     send(to, &encode(&Reply::Sending(manifest))).await?;
-    for index in chunks.start..chunks.end.min(source.manifest.chunks()) {
-        let chunk = busy(to, source.chunk(index)).await?;
-        send(to, &chunk).await?;
-        // One fast reader must not starve the others.
-        tokio::task::yield_now().await;
+    loop {
+        for index in ask.chunks.start..ask.chunks.end.min(source.manifest.chunks()) {
+            let chunk = busy(to, source.chunk(index)).await?;
+            send(to, &chunk).await?;
+            // One fast reader must not starve the others.
+            tokio::task::yield_now().await;
+        }
+        if ask.is_last {
+            return Ok(());
+        }
+        ask = decode(&recv(from, CLIENT_SILENCE).await?)?;
     }
-    Ok(())
 }
 
 async fn save(

@@ -1,7 +1,7 @@
 //! What workers say to each other. A connection carries one exchange after another:
 //!
 //! ```text
-//! get:   Request  ->      <- Reply::Sending, chunks
+//! get:   Request, further Asks  ->      <- Reply::Sending, chunks
 //! save:  Request, chunks  ->      <- Reply::Saved
 //! ```
 //!
@@ -34,8 +34,15 @@ pub(crate) struct Request {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Wish {
-    Get { digest: Digest, chunks: Range<usize>, has_manifest: bool },
+    Get { digest: Digest, first: Ask, has_manifest: bool },
     Save(Arc<Manifest>),
+}
+
+/// Some chunks that a reader wants. One that has several sources asks each for a few at a time.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Ask {
+    pub chunks: Range<usize>,
+    pub is_last: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -153,6 +160,7 @@ impl From<io::Error> for Failure {
 /// Runs `bytes` through every decoder of what a peer or a disk may say about a table.
 pub fn decode_for_fuzzing(bytes: &[u8]) {
     let table = TableId::new(BankId::FIRST, 0);
+    let _ = decode::<Ask>(bytes);
     let manifest = match (decode(bytes), decode(bytes)) {
         (Ok(Request { wish: Wish::Save(manifest), .. }), _)
         | (_, Ok(Reply::Sending(Some(manifest)))) => Some(manifest),

@@ -1,5 +1,6 @@
 //! One cached copy, from the first chunk that is written to it until it is whole.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
@@ -12,6 +13,7 @@ use std::time::Duration;
 
 use allback_protocol::tables::Digest;
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -39,6 +41,15 @@ pub(crate) struct Filler {
     progress: watch::Sender<Progress>,
     /// For a copy on disk.
     writer: Option<Arc<Aside<File>>>,
+    /// The chunks that are neither written nor in a [`Span`], with the first ones last.
+    untaken: Mutex<Vec<Range<usize>>>,
+}
+
+/// The sole right to write some chunks of a copy, in order. What is left of it when it is dropped
+/// goes back to its filler, so another source can carry on there.
+pub(crate) struct Span<'a> {
+    filler: &'a Filler,
+    chunks: Range<usize>,
 }
 
 /// Why a copy will never be whole.
@@ -64,6 +75,8 @@ pub struct Counted(Arc<AtomicU64>, u64);
 struct Progress {
     /// This prefix is checked, and is never written again.
     bytes: usize,
+    /// Where the chunks begin that have been written beyond the prefix.
+    ahead: BTreeSet<usize>,
     setback: Option<Setback>,
 }
 
@@ -175,46 +188,44 @@ impl Filler {
         let (sender, progress) = watch::channel(Progress::default());
         let (manifest, whole) = Default::default();
         let copy = Arc::new(Cached { piece, backing, manifest, progress, whole, charge });
-        Filler { copy, progress: sender, writer: writer.map(|file| Arc::new(Aside::new(file))) }
+        let first = piece.chunk.unwrap_or(0);
+        let chunks = first..first + (copy.len() as usize).div_ceil(CHUNK_BYTES);
+        let writer = writer.map(|file| Arc::new(Aside::new(file)));
+        let untaken = Mutex::new(Vec::from_iter((!chunks.is_empty()).then_some(chunks)));
+        Filler { copy, progress: sender, writer, untaken }
     }
 
     pub fn copy(&self) -> &Arc<Cached> {
         &self.copy
     }
 
-    /// The table's chunks that it still lacks.
-    pub fn missing(&self) -> Range<usize> {
-        let chunks = |bytes: usize| self.first_chunk() + bytes.div_ceil(CHUNK_BYTES);
-        chunks(self.progress.borrow().bytes)..chunks(self.copy.len() as usize)
+    /// How many chunks have been written.
+    pub fn written(&self) -> usize {
+        let progress = self.progress.borrow();
+        progress.bytes.div_ceil(CHUNK_BYTES) + progress.ahead.len()
+    }
+
+    /// Whether it has its manifest and all its chunks.
+    pub fn is_full(&self) -> bool {
+        self.copy.manifest.get().is_some() && self.progress.borrow().bytes as u64 == self.copy.len()
+    }
+
+    /// Takes the first chunks that nobody is writing: at most `most` of them, and perhaps none.
+    pub fn take(&self, most: usize) -> Span<'_> {
+        let mut untaken = self.untaken.lock();
+        let first = untaken.pop().unwrap_or_default();
+        let end = first.start + first.len().min(most);
+        untaken.extend((end < first.end).then_some(end..first.end));
+        Span { filler: self, chunks: first.start..end }
+    }
+
+    pub fn is_all_taken(&self) -> bool {
+        self.untaken.lock().is_empty()
     }
 
     pub fn set_manifest(&self, manifest: &Arc<Manifest>) {
         self.copy.manifest.get_or_init(|| manifest.clone());
         self.progress.send_modify(|_| ());
-    }
-
-    /// Appends a chunk that has been checked. Only a copy on disk can fail.
-    pub async fn append(&mut self, chunk: Bytes) -> io::Result<()> {
-        let Some(writer) = self.writer.clone() else {
-            self.append_in_memory(&chunk);
-            return Ok(());
-        };
-        let (start, len) = (self.progress.borrow().bytes, chunk.len());
-        on_disk(DISK_PATIENCE, move || writer.write_all_at(&chunk, start as u64)).await?;
-        self.progress.send_modify(|progress| progress.bytes += len);
-        Ok(())
-    }
-
-    pub(super) fn append_in_memory(&mut self, chunk: &[u8]) {
-        let (memory, start) = (self.copy.backing.memory(), self.progress.borrow().bytes);
-        assert!(!self.copy.is_on_disk() && start + chunk.len() <= memory.len());
-        // One call costs far less than a fault for each page.
-        #[cfg(target_os = "linux")]
-        let _ = memory.advise_range(memmap2::Advice::PopulateWrite, start, chunk.len());
-        // SAFETY: the range is inside the mapping and past the prefix that others may read, and
-        // there is one filler for each copy.
-        unsafe { memory.as_mut_ptr().add(start).copy_from(chunk.as_ptr(), chunk.len()) };
-        self.progress.send_modify(|progress| progress.bytes += chunk.len());
     }
 
     /// Lets readers have it.
@@ -263,6 +274,69 @@ impl Filler {
 
     fn first_chunk(&self) -> usize {
         self.copy.piece.chunk.unwrap_or(0)
+    }
+}
+
+impl Span<'_> {
+    /// The table's chunks that it has yet to be given.
+    pub fn chunks(&self) -> Range<usize> {
+        self.chunks.clone()
+    }
+
+    /// Writes its next chunk, which has been checked. Only a copy on disk can fail.
+    pub async fn append(&mut self, chunk: Bytes) -> io::Result<()> {
+        let Some(writer) = self.filler.writer.clone() else {
+            self.append_in_memory(&chunk);
+            return Ok(());
+        };
+        let start = self.offset() as u64;
+        on_disk(DISK_PATIENCE, move || writer.write_all_at(&chunk, start)).await?;
+        self.advance();
+        Ok(())
+    }
+
+    pub(super) fn append_in_memory(&mut self, chunk: &[u8]) {
+        let (copy, start) = (&self.filler.copy, self.offset());
+        let memory = copy.backing.memory();
+        assert!(!copy.is_on_disk() && !self.chunks.is_empty());
+        assert_eq!(chunk.len(), CHUNK_BYTES.min(memory.len() - start));
+        // One call costs far less than a fault for each page.
+        #[cfg(target_os = "linux")]
+        let _ = memory.advise_range(memmap2::Advice::PopulateWrite, start, chunk.len());
+        // SAFETY: the range is inside the mapping and past the prefix that others may read, and
+        // each chunk is in one span at a time.
+        unsafe { memory.as_mut_ptr().add(start).copy_from(chunk.as_ptr(), chunk.len()) };
+        self.advance();
+    }
+
+    fn offset(&self) -> usize {
+        (self.chunks.start - self.filler.first_chunk()) * CHUNK_BYTES
+    }
+
+    fn advance(&mut self) {
+        let (written, len) = (self.offset(), self.filler.copy.len() as usize);
+        self.chunks.start += 1;
+        self.filler.progress.send_if_modified(|Progress { bytes, ahead, .. }| {
+            if written != *bytes {
+                ahead.insert(written);
+                return false;
+            }
+            *bytes = len.min(written + CHUNK_BYTES);
+            while ahead.remove(bytes) {
+                *bytes = len.min(*bytes + CHUNK_BYTES);
+            }
+            true
+        });
+    }
+}
+
+impl Drop for Span<'_> {
+    fn drop(&mut self) {
+        if !self.chunks.is_empty() {
+            let mut untaken = self.filler.untaken.lock();
+            let at = untaken.partition_point(|later| later.start > self.chunks.start);
+            untaken.insert(at, self.chunks());
+        }
     }
 }
 

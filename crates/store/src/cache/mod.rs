@@ -37,7 +37,7 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 pub use self::copy::Counted;
-pub(crate) use self::copy::{Cached, Filler, Setback};
+pub(crate) use self::copy::{Cached, Filler, Setback, Span};
 use self::copy::{Charge, DISK_PATIENCE, on_disk, piece_digest};
 use self::files::{Backing, Overflow};
 use self::index::{Index, uptime};
@@ -234,7 +234,9 @@ impl Cache {
     pub fn copy_unsaved(&self, table: TableId, bytes: &[u8]) -> io::Result<Arc<Cached>> {
         let mut filler = self.fill_small(Piece::whole(table), bytes.len() as u64)?;
         filler.set_manifest(&Manifest::of(bytes).into());
-        filler.append_in_memory(bytes);
+        let mut span = filler.take(usize::MAX);
+        bytes.chunks(CHUNK_BYTES).for_each(|chunk| span.append_in_memory(chunk));
+        drop(span);
         filler.publish();
         Ok(filler.copy().clone())
     }
