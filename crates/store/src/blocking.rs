@@ -6,6 +6,9 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 
+/// More than a [`Drive`](crate::drive::Drive) can take, so a disk that hangs leaves some.
+pub(crate) const MAX_BLOCKING_THREADS: usize = 32;
+
 /// Runs `work` on the blocking pool. It runs to its end even if the caller stops waiting.
 pub(crate) async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     joined(start_blocking(work).await).await

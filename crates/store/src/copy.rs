@@ -55,6 +55,17 @@ impl Original {
 
     /// Saves a copy on `disk`, which may be this node's own.
     pub async fn copy_to(
+        self: Arc<Self>,
+        node: Arc<Node>,
+        disk: Disk,
+        table: TableId,
+        progress: Arc<Progress>,
+    ) -> Result<(), Failure> {
+        let (movers, len) = (node.movers.clone(), self.manifest().len());
+        movers.run(len, async move { self.transfer(&node, &disk, table, &progress).await }).await
+    }
+
+    async fn transfer(
         &self,
         node: &Node,
         disk: &Disk,

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -28,15 +29,18 @@ const RETRY: Duration = Duration::from_millis(200);
 /// may be able to reach that home.
 const HOME_SILENCE: Duration = Duration::from_secs(3);
 /// What one of several sources is asked for at once, and how many such asks it has in hand. Together
-/// they must keep a link busy for a round trip, and they are what the slowest source can hold up.
-const CHUNKS_PER_ASK: usize = 8;
+/// they must keep a link busy for a round trip, and they are what the slowest source can hold up. So
+/// asks begin small, and grow with what the source has sent.
+const CHUNKS_PER_ASK: RangeInclusive<usize> = 2..=16;
 const ASKS_IN_FLIGHT: usize = 3;
 /// One more source is used for each so many bytes, which is about what a new connection costs.
 const BYTES_PER_SOURCE: u64 = 4 << 20;
 
 /// Fills a piece of a table of `len` bytes, and tells its readers how that went.
-pub(crate) async fn fill(node: Arc<Node>, len: u64, mut filler: Filler) {
-    let mut outcome = fetch(&node, len, &filler).await;
+pub(crate) async fn fill(node: Arc<Node>, len: u64, filler: Filler) {
+    let (bytes, fetcher) = (filler.copy().len(), node.clone());
+    let transfer = async move { (fetch(&fetcher, len, &filler).await, filler) };
+    let (mut outcome, mut filler) = node.movers.run(bytes, transfer).await;
     if outcome.is_ok() {
         outcome = filler.finish().await.map_err(|error| blame_cache(&node, &error));
     } else {
@@ -106,11 +110,12 @@ async fn fetch_from<'a>(
 ) -> Result<Vec<(&'a Disk, Failure)>, Setback> {
     let (mut gets, mut failures) = (FuturesUnordered::new(), Vec::new());
     for (n, &source) in sources.iter().enumerate() {
-        let per_ask = if sources.len() == 1 { usize::MAX } else { CHUNKS_PER_ASK };
-        // The others must answer before they are trusted with any chunks, so a dead one holds up nothing.
-        let first_ask = if n == 0 { per_ask } else { 0 };
-        let from = source.id;
-        let mut get = Get { node, from, outline, filler, first_ask, per_ask, setback: None };
+        let role = match n {
+            _ if sources.len() == 1 => Role::Alone,
+            0 => Role::First,
+            _ => Role::Beside,
+        };
+        let mut get = Get { node, from: source.id, role, outline, filler, setback: None };
         gets.push(async move { (source, node.peers.call(source, &mut get).await, get.setback) });
     }
     while !filler.is_full()
@@ -166,28 +171,38 @@ fn blame_cache(node: &Node, error: &io::Error) -> Setback {
 struct Get<'a> {
     node: &'a Node,
     from: DiskId,
+    role: Role,
     outline: &'a Outline,
     filler: &'a Filler,
-    /// How many chunks to ask for with the request, and each time after that.
-    first_ask: usize,
-    per_ask: usize,
     /// Set if the fault is this node's own, so that no other source would do better.
     setback: Option<Setback>,
+}
+
+/// A source's part in a fetch.
+#[derive(Clone, Copy)]
+enum Role {
+    Alone,
+    First,
+    /// It must answer before it is trusted with any chunks, so that a dead one holds up nothing.
+    Beside,
 }
 
 /// What one source has been asked for, and has yet to send.
 struct Asked<'a> {
     filler: &'a Filler,
+    role: Role,
     spans: VecDeque<Span<'a>>,
+    /// All the chunks that it has ever been asked for.
+    total: usize,
     has_ended: bool,
 }
 
 impl Exchange for Get<'_> {
     async fn run(&mut self, on: &mut Connection) -> Result<(), Failure> {
-        let &mut Get { node, from, outline, filler, .. } = self;
-        let mut asked = Asked { filler, spans: VecDeque::new(), has_ended: false };
+        let &mut Get { node, from, role, outline, filler, .. } = self;
+        let mut asked = Asked { filler, role, spans: VecDeque::new(), total: 0, has_ended: false };
         let (digest, has_manifest) = (outline.digest, outline.manifest.get().is_some());
-        let wish = Wish::Get { digest, first: asked.more(self.first_ask), has_manifest };
+        let wish = Wish::Get { digest, first: asked.first(), has_manifest };
         let table = filler.copy().piece.table;
         on.send(&encode(&Request { to: node.name(from), table, wish })).await?;
         let (incoming, outgoing) = on.split();
@@ -201,7 +216,7 @@ impl Exchange for Get<'_> {
         filler.set_manifest(manifest);
         loop {
             while !asked.has_ended && asked.spans.len() < ASKS_IN_FLIGHT {
-                outgoing.send(&[encode(&asked.more(self.per_ask))]).await?;
+                outgoing.send(&[encode(&asked.more())]).await?;
             }
             let Some(mut span) = asked.spans.pop_front() else { return Ok(()) };
             for index in span.chunks() {
@@ -219,8 +234,18 @@ impl Exchange for Get<'_> {
 }
 
 impl Asked<'_> {
-    fn more(&mut self, most: usize) -> Ask {
+    fn first(&mut self) -> Ask {
+        if let Role::Beside = self.role { self.ask(0) } else { self.more() }
+    }
+
+    fn more(&mut self) -> Ask {
+        let earned = (self.total / 8).clamp(*CHUNKS_PER_ASK.start(), *CHUNKS_PER_ASK.end());
+        self.ask(if let Role::Alone = self.role { usize::MAX } else { earned })
+    }
+
+    fn ask(&mut self, most: usize) -> Ask {
         let span = self.filler.take(most);
+        self.total += span.chunks().len();
         self.has_ended = self.filler.is_all_taken();
         let ask = Ask { chunks: span.chunks(), is_last: self.has_ended };
         self.spans.push_back(span);

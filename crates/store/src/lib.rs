@@ -5,6 +5,7 @@
 //!
 //! ```text
 //!  store      the public face; it hands all work to a thread of its own
+//!  movers     more threads, for the bytes of large tables
 //!  put  claim  fetch  serve  upkeep   what a node does
 //!  given  writer  copy                what a put is given, and how one copy is made
 //!  home  outline  peers  wire         whom it talks to, and how
@@ -23,6 +24,7 @@ mod folder;
 mod given;
 mod home;
 mod manifest;
+mod movers;
 mod node;
 mod options;
 mod outline;

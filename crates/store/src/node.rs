@@ -10,6 +10,7 @@ use crate::cache::Cache;
 use crate::claim::Gates;
 use crate::folder::Folder;
 use crate::home::Homes;
+use crate::movers::Movers;
 use crate::outline::Outlines;
 use crate::peers::Peers;
 
@@ -22,6 +23,7 @@ pub(crate) struct Node {
     pub outlines: Outlines,
     pub homes: Homes,
     pub peers: Peers,
+    pub movers: Arc<Movers>,
     pub fetched_bytes: AtomicU64,
 }
 

@@ -197,10 +197,9 @@ impl Put {
 
     fn start(&mut self, disk: Disk) {
         let (progress, began) = (Arc::<Progress>::default(), Instant::now());
-        let (node, original, table) = (self.node.clone(), self.original.clone(), self.table);
-        let (to, report) = (disk.clone(), progress.clone());
+        let (node, original) = (self.node.clone(), self.original.clone());
         let task =
-            self.tasks.spawn(async move { original.copy_to(&node, &to, table, &report).await });
+            self.tasks.spawn(original.copy_to(node, disk.clone(), self.table, progress.clone()));
         self.running.push(Attempt { disk, task, began, progress, seen: (0, began), lag: None });
     }
 

@@ -27,18 +27,33 @@ pub(crate) async fn serve(node: Arc<Node>, mut listener: Listener) {
         let Ok(permit) = room.clone().try_acquire_owned() else { continue };
         let node = node.clone();
         tokio::spawn(async move {
-            while answer(&node, &mut connection).await.is_ok()
-                && MAX_CONNECTIONS - permit.semaphore().available_permits() <= MAX_IDLE
-            {
+            while let Ok(request) = next_request(&mut connection).await {
+                let (bytes, server) = (request.wish.bytes(), node.clone());
+                let transfer = async move {
+                    answer(&server, &mut connection, request).await.map(|()| connection)
+                };
+                let is_crowded =
+                    || MAX_CONNECTIONS - permit.semaphore().available_permits() > MAX_IDLE;
+                match node.movers.run(bytes, transfer).await {
+                    Ok(idle) if !is_crowded() => connection = idle,
+                    _ => return,
+                }
             }
         });
     }
 }
 
-async fn answer(node: &Node, connection: &mut Connection) -> Result<(), Failure> {
+async fn next_request(connection: &mut Connection) -> Result<Request, Failure> {
+    let request = decode(&recv(connection.split().0, CLIENT_SILENCE).await?);
+    Ok(request.inspect_err(|it| tracing::warn!("closing a link for tables because of a {it}"))?)
+}
+
+async fn answer(
+    node: &Node,
+    connection: &mut Connection,
+    Request { to, table, wish }: Request,
+) -> Result<(), Failure> {
     let (incoming, outgoing) = connection.split();
-    let Request { to, table, wish } = decode(&recv(incoming, CLIENT_SILENCE).await?)
-        .inspect_err(|it| tracing::warn!("closing a link for tables because of a {it}"))?;
     let outcome = match wish {
         _ if !node.owns(to.1) || node.name(to.1) != to => Err(Refusal::WrongNode.into()),
         Wish::Get { digest, first, has_manifest } => {

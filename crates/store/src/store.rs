@@ -5,7 +5,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use allback_net::{Listener, Security};
 use allback_protocol::limits::MAX_TABLE_BYTES;
@@ -17,7 +17,7 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::blocking::joined;
+use crate::blocking::{MAX_BLOCKING_THREADS, joined};
 use crate::cache::{Cache, Piece};
 use crate::claim::{self, Wanted};
 use crate::drive::Drive;
@@ -25,6 +25,7 @@ use crate::excerpt::Excerpt;
 use crate::folder::Folder;
 use crate::given::Place;
 use crate::home::Homes;
+use crate::movers::Movers;
 use crate::node::Node;
 use crate::peers::Peers;
 use crate::{
@@ -57,7 +58,8 @@ impl Store {
     ) -> Result<Store, StoreError> {
         let thread = Arc::new(Thread::start().map_err(StoreError::Start)?);
         let (orders, inbox) = mpsc::unbounded_channel();
-        let (node, disk) = thread.run(open(options, security, role, send, inbox)).await?;
+        let movers = thread.movers.clone();
+        let (node, disk) = thread.run(open(options, security, role, send, inbox, movers)).await?;
         Ok(Store { node, disk: disk.map(Arc::new), orders, thread })
     }
 
@@ -264,6 +266,7 @@ async fn open(
     role: Role,
     send: SendHome,
     orders: mpsc::UnboundedReceiver<FromCatalog>,
+    movers: Arc<Movers>,
 ) -> Result<(Arc<Node>, Option<Disk>), StoreError> {
     let mut node = Node {
         cluster: Default::default(),
@@ -273,6 +276,7 @@ async fn open(
         outlines: Default::default(),
         homes: Homes::new(send),
         peers: Peers::new(security.clone()),
+        movers,
         fetched_bytes: 0.into(),
     };
     let (mut disk, mut listener) = (None, None);
@@ -302,6 +306,7 @@ async fn open(
 /// The store's thread, which runs until this is dropped.
 struct Thread {
     runtime: Handle,
+    movers: Arc<Movers>,
     running: Option<(oneshot::Sender<()>, thread::JoinHandle<()>)>,
 }
 
@@ -309,17 +314,21 @@ impl Thread {
     fn start() -> std::io::Result<Thread> {
         let runtime = Builder::new_current_thread()
             .enable_all()
-            .max_blocking_threads(32)
+            .max_blocking_threads(MAX_BLOCKING_THREADS)
             .thread_name("table-files")
             .build()?;
         let (handle, (stop, stopped)) = (runtime.handle().clone(), oneshot::channel());
+        let movers = Arc::<Movers>::default();
+        let helpers = movers.clone();
         let run = move || {
             let _ = runtime.block_on(stopped);
             // A call to a disk that hangs may never return.
-            runtime.shutdown_timeout(Duration::from_secs(5));
+            let (began, patience) = (Instant::now(), Duration::from_secs(5));
+            runtime.shutdown_timeout(patience);
+            helpers.stop(patience.saturating_sub(began.elapsed()));
         };
         let thread = thread::Builder::new().name("tables".into()).spawn(run)?;
-        Ok(Thread { runtime: handle, running: Some((stop, thread)) })
+        Ok(Thread { runtime: handle, movers, running: Some((stop, thread)) })
     }
 
     async fn run<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> T {

@@ -13,7 +13,7 @@ use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::blocking::start_blocking;
-use crate::copy::{Original, Progress};
+use crate::copy::Original;
 use crate::drive::HUNG_AFTER;
 use crate::folder::Folder;
 use crate::node::Node;
@@ -170,9 +170,9 @@ fn free(node: &Node, mut tables: Vec<TableId>) {
 async fn repair(node: Arc<Node>, table: TableId, to: Disk) {
     let attempt = async {
         let folder = node.folder.clone().ok_or(Refusal::NoCopy)?;
-        let original = Original::Saved(folder.read(table).await?);
-        original.copy_to(&node, &to, table, &Progress::default()).await?;
+        let original = Arc::new(Original::Saved(folder.read(table).await?));
         let digest = original.manifest().digest(table);
+        original.copy_to(node.clone(), to.clone(), table, Arc::default()).await?;
         Ok::<_, Failure>(Copies { table, digest, disks: vec![to.id] })
     };
     let outcome = attempt.await.map(ToCatalog::Saved).unwrap_or_else(|failure| {

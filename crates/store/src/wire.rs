@@ -22,7 +22,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::time::{error::Elapsed, timeout};
 
-use crate::manifest::Manifest;
+use crate::manifest::{CHUNK_BYTES, Manifest};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Request {
@@ -132,6 +132,19 @@ pub(crate) async fn busy<T>(
         match timeout(SIGN_OF_LIFE, &mut work).await {
             Ok(outcome) => return outcome,
             Err(_) => send(outgoing, &[]).await?,
+        }
+    }
+}
+
+impl Wish {
+    /// The most bytes that it may move.
+    pub fn bytes(&self) -> u64 {
+        match self {
+            Wish::Get { first: Ask { chunks, is_last: true }, .. } => {
+                chunks.len().saturating_mul(CHUNK_BYTES) as u64
+            }
+            Wish::Get { digest, .. } => digest.len,
+            Wish::Save(manifest) => manifest.len(),
         }
     }
 }

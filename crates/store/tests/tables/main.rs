@@ -4,6 +4,7 @@ mod audit;
 mod cache;
 mod cluster;
 mod faults;
+mod fetching;
 mod relay;
 mod saving;
 mod speed;

@@ -1,0 +1,49 @@
+//! Large tables that come from all their copies at once.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+
+use allback_store::Options;
+
+use crate::MB;
+use crate::cluster::Cluster;
+use crate::relay::cap;
+
+/// From either slow copy alone, a read would take twice as long as it is given.
+#[tokio::test]
+async fn a_read_goes_at_the_pace_of_the_quickest_copy() {
+    let cluster = Cluster::new();
+    let keepers = cluster.workers(3).await;
+    let table = cluster.put(&keepers[0], 60 * MB).await;
+    for slow in &keepers[1..] {
+        cap(&cluster, slow, f64::INFINITY, MB as f64).await;
+    }
+    for name in 10..12 {
+        for reader in [cluster.client().await, cluster.start(cluster.options(name)).await] {
+            table.read(&reader).await;
+            assert_eq!(reader.store.usage().fetched_bytes, 60 * MB as u64);
+        }
+    }
+}
+
+#[tokio::test]
+async fn the_sound_copy_makes_up_for_those_that_break_off() {
+    let cluster = Cluster::new();
+    let keepers = cluster.workers(3).await;
+    let in_memory = cluster.client().await;
+    let on_disk = cluster.start(Options { memory_budget: 1, ..Options::default() }).await;
+    for (sound, reader) in [&in_memory, &on_disk].repeat(3).into_iter().enumerate() {
+        let table = cluster.put(&keepers[0], 16 * MB + 7).await;
+        for damaged in (0..3).filter(|&keeper| keeper != sound % 3) {
+            let path = cluster.dir.path().join(format!("{damaged}/tables/{}", table.id));
+            let file = File::options().write(true).open(path).unwrap();
+            for at in (4..16).map(|mb| mb * MB + MB / 3) {
+                file.write_all_at(&[!table.bytes[at]], at as u64).unwrap();
+            }
+        }
+        let before = reader.store.usage().fetched_bytes;
+        table.read(reader).await;
+        assert_eq!(reader.store.usage().fetched_bytes - before, table.bytes.len() as u64);
+        cluster.close(table.id);
+    }
+}
