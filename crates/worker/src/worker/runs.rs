@@ -11,6 +11,10 @@ use crate::tasks::{Outlets, Staging, State, Then};
 use crate::ticket::Ticket;
 use crate::{Call, Effects, Run};
 
+/// A queue this long counts as short however few the slots are. One task's children would otherwise
+/// make a long queue, and the line among them would wait until its siblings' whole subtrees had run.
+const SHORT_QUEUE: usize = 16;
+
 impl Worker {
     /// How many tasks could start now.
     pub fn startable(&self, now: Time) -> usize {
@@ -48,7 +52,7 @@ impl Worker {
     /// Starts the next task, if one can start.
     pub fn start(&mut self, now: Time) -> Option<Run> {
         (self.startable(now) > 0).then(|| self.timing.last_start = now)?;
-        self.tasks.start(2 * self.width() as usize, now)
+        self.tasks.start(SHORT_QUEUE.max(2 * self.width() as usize), now)
     }
 
     /// What `run` is to run.
