@@ -66,7 +66,8 @@ impl Setting {
             while began.elapsed() < Duration::from_secs(20) {
                 let disks = self.draw();
                 let saved = self.scheme.save(table, &disks)?;
-                ensure!(saved.read(false)? == table && saved.read(false)? == table);
+                // On a large fleet a reader seldom has a copy or a shard on its own disk.
+                ensure!(saved.read(true)? == table && saved.read(true)? == table);
                 saved.delete()?;
                 tables += 1e3;
             }

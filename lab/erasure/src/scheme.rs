@@ -72,12 +72,16 @@ impl Scheme {
 
 impl Saved<'_> {
     /// Reads the table without its first disk, if that `is_lost`. A copy never comes from there,
-    /// since most readers are on other machines.
+    /// since most readers are on other machines: half of it comes from each of the others.
     pub fn read(&self, is_lost: bool) -> Result<Vec<u8>> {
         let (name, mut table) = (self.name, vec![0; self.len]);
         let Scheme::Shards = self.scheme else {
-            let from = self.disks[fastrand::usize(1..3)];
-            disk::get(from, name, 0, table.chunks_mut(CHUNK).collect())?;
+            let half = (self.len / CHUNK).div_ceil(2);
+            let get = |(n, half_table): (usize, &'_ mut [u8])| {
+                disk::get(self.disks[1 + n], name, n * half, half_table.chunks_mut(CHUNK).collect())
+            };
+            let halves = table.chunks_mut(half * CHUNK).enumerate();
+            all_at_once(halves.map(|it| Box::new(move || Ok(get(it)?)) as Job).collect())?;
             return Ok(table);
         };
         let mut shards: [Vec<&mut [u8]>; DATA] = Default::default();
