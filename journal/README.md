@@ -48,6 +48,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [One cache for each machine](machine-cache.md): sealed files in memory, then unnamed ones on disk.
 - [Keeping readers where their table is](readers.md), and spreading them once that pays for a fetch.
 - [One table, read everywhere at once](hot-tables.md): the readers form a tree.
+- [Table traffic of other shapes](other-traffic.md), and a table that is larger than memory.
 
 ## People and other languages
 

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use allback_protocol::TableId;
 use allback_protocol::tables::Digest;
+use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time::{Instant, sleep};
@@ -120,6 +121,9 @@ async fn claim(
                 let copy = filler.copy().clone();
                 // It goes on if this reader gives up, since others may be waiting for it by then.
                 tokio::spawn(fetch::fill(node.clone(), wanted.table_len, filler));
+                if piece.chunk.is_some() {
+                    tokio::spawn(upgrade(node.clone(), wanted));
+                }
                 return Ok(Ok(copy));
             }
             Claim::Follow(room) => {
@@ -135,6 +139,23 @@ async fn claim(
             Claim::NoRoom(shortage) => return Ok(Err(shortage)),
         }
     }
+}
+
+/// Counts a chunk that is being fetched, and fetches its whole table once chunks have cost the
+/// machine more than that. Workers do not share chunks, and have room for few, so many small reads
+/// would otherwise fetch a table over and over.
+///
+/// It is boxed because it is started by what it calls.
+fn upgrade(node: Arc<Node>, chunk: Wanted) -> BoxFuture<'static, ()> {
+    Box::pin(async move {
+        let Wanted { piece: Piece { table, .. }, table_len, .. } = chunk;
+        if node.cache.note_excerpt(table, table_len, chunk.len()).await {
+            let whole =
+                Wanted { piece: Piece::whole(table), table_len, in_hand: InHand::default() };
+            // Nobody waits for it, and without it reads go on as before.
+            let _ = get(node, whole).await;
+        }
+    })
 }
 
 /// What the table must match. A node that has a saved copy need not ask its home.

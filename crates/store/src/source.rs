@@ -39,9 +39,12 @@ impl Source {
         Ok(Source { manifest: copy.manifest.clone(), place: Place::Saved(copy) })
     }
 
-    /// This node's copy in memory, even if it is still filling, or else its saved copy.
+    /// This node's cached copy, or else its saved one. A cached copy that is still filling is used
+    /// only if there is no other, since the chunks that are asked for may be far from its front.
     pub async fn any(node: &Node, table: TableId) -> Result<Source, Failure> {
+        let is_saved = node.folder.as_ref().is_some_and(|folder| folder.contains(table));
         if let Some(copy) = node.cache.get(Piece::whole(table))
+            && (copy.is_whole() || !is_saved)
             && let Ok(Some(manifest)) = timeout(STALL, copy.manifest()).await
         {
             return Ok(Source { manifest, place: Place::Cached(copy) });

@@ -47,6 +47,8 @@ pub(super) struct Member {
     /// When the oldest of its readers began that holds a table and waits for room for another.
     pub oldest_waiter: Option<Uptime>,
     pub holdings: Vec<Holding>,
+    /// How many bytes it has fetched for partial reads, of the tables that it read so most lately.
+    pub excerpted: Vec<(TableId, u64)>,
 }
 
 /// Names a member by a file that it keeps open, so that others can tell when it has died.
@@ -176,6 +178,12 @@ impl Machine {
             .sum()
     }
 
+    /// How many bytes of `table` all members have fetched for partial reads.
+    pub fn excerpted(&self, table: TableId) -> u64 {
+        let all = self.members.iter().flat_map(|member| &member.excerpted);
+        all.filter(|&&(of, _)| of == table).map(|(_, bytes)| bytes).sum()
+    }
+
     pub fn small_bytes(&self) -> u64 {
         self.members.iter().map(|member| member.small_bytes).sum()
     }
@@ -291,6 +299,7 @@ mod tests {
             small_bytes: 0,
             putting_bytes: 0,
             oldest_waiter: None,
+            excerpted: Vec::new(),
             holdings: files.iter().map(holding).collect(),
         }
     }

@@ -22,6 +22,7 @@ mod machine;
 mod reader;
 
 use std::io::{self, ErrorKind};
+use std::num::NonZero;
 use std::os::fd::AsRawFd;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -77,6 +78,8 @@ struct Own {
     /// When each reader began that holds a table and waits for room for another.
     waiters: Vec<Weak<Uptime>>,
     disk_trouble: Option<Trouble>,
+    /// The bytes that partial reads have fetched of each table, since this node last had all of it.
+    excerpted: LruCache<TableId, u64, FxBuildHasher>,
     seen: Seen,
 }
 
@@ -143,6 +146,8 @@ const SMALL_BYTES: u64 = CHUNK_BYTES as u64;
 const MAX_SMALL_COPIES: usize = 16_384;
 /// Each shared copy takes a file descriptor, and a line in the index.
 const MAX_SHARED_COPIES: usize = 512;
+/// Each is a line in the index.
+const MAX_EXCERPTED: NonZero<usize> = NonZero::new(32).unwrap();
 /// Copies on disk take room from saved copies, so they do not stay long unused.
 const DISK_IDLE: Duration = Duration::from_secs(15);
 /// How often a node that holds shared copies looks whether another wants their room.
@@ -170,6 +175,7 @@ impl Cache {
             rooms,
             waiters,
             disk_trouble,
+            excerpted: LruCache::with_hasher(MAX_EXCERPTED, FxBuildHasher),
             seen,
         };
         Ok(Cache {
@@ -224,6 +230,7 @@ impl Cache {
     /// Takes out every piece of these tables. Dropping them may take a while.
     pub fn remove(&self, tables: &[TableId]) -> Vec<Arc<Cached>> {
         let (tables, mut own) = (FxHashSet::from_iter(tables), self.own.lock());
+        tables.iter().for_each(|&table| _ = own.excerpted.pop(table));
         let mut removed = take(&mut own.small, |copy, _| tables.contains(&copy.piece.table));
         removed.extend(take(&mut own.shared, |copy, _| tables.contains(&copy.piece.table)));
         removed
@@ -263,6 +270,23 @@ impl Cache {
         own.small.put(piece, (filler.copy().clone(), uptime()));
         own.seen.raise_peak(self.small_bytes.load(Relaxed));
         Some(Claim::Fill(filler))
+    }
+
+    /// Notes that partial reads have fetched so many more `bytes` of a table of `len`. Says whether
+    /// the machine should now fetch all of it: they have cost more than that, and it fits with ease.
+    pub async fn note_excerpt(&self, table: TableId, len: u64, bytes: u64) -> bool {
+        let is_worth_telling = {
+            let Own { excerpted, seen, .. } = &mut *self.own.lock();
+            // Often enough that the members together leave less than half the table untold.
+            let step = (len / (2 * seen.members.max(1))).max(4 * SMALL_BYTES);
+            let total = excerpted.get_or_insert_mut(table, || 0);
+            *total += bytes;
+            *total / step > (*total - bytes) / step
+        };
+        is_worth_telling
+            && len <= self.budget.shared_memory() / 2
+            && self.update(|machine| machine.excerpted(table)).await
+                > len.next_multiple_of(SMALL_BYTES)
     }
 
     /// Whether some worker of this machine seems to have a whole copy.
@@ -501,6 +525,9 @@ impl Cache {
         let (mut own, room) = (self.own.lock(), Arc::downgrade(room));
         own.rooms.retain(|(other, _)| !other.ptr_eq(&room));
         own.rooms.push((room, Stage::Made));
+        if copy.piece.chunk.is_none() {
+            own.excerpted.pop(&copy.piece.table);
+        }
         own.shared.put(copy.piece, (copy.clone(), uptime()));
         self.changed.notify_one();
     }
@@ -581,6 +608,7 @@ impl Cache {
                 .filter_map(|since| since.upgrade())
                 .map(|it| *it)
                 .min(),
+            excerpted: own.excerpted.iter().map(|(&table, &bytes)| (table, bytes)).collect(),
             holdings: own.rooms.iter().filter_map(holding).collect(),
         }
     }

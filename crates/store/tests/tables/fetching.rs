@@ -1,12 +1,12 @@
-//! Large tables that come from all their copies at once.
+//! Large tables that come from all their copies at once, or in many small reads.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 
-use allback_store::Options;
+use allback_store::{Options, Reader};
 
 use crate::MB;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, within};
 use crate::relay::cap;
 
 /// From either slow copy alone, a read would take twice as long as it is given.
@@ -46,4 +46,35 @@ async fn the_sound_copy_makes_up_for_those_that_break_off() {
         assert_eq!(reader.store.usage().fetched_bytes - before, table.bytes.len() as u64);
         cluster.close(table.id);
     }
+}
+
+#[tokio::test]
+async fn many_small_reads_cost_a_machine_no_more_than_a_few_times_the_table() {
+    let cluster = Cluster::new();
+    let (keepers, len) = (cluster.workers(3).await, 24 * MB);
+    let table = cluster.put(&keepers[0], len).await;
+    let mut machine = Vec::new();
+    for name in 10..18 {
+        let (memory_budget, cache_name) =
+            (64 * MB as u64, Some(format!("-{}", std::process::id())));
+        machine.push(
+            cluster.start(Options { memory_budget, cache_name, ..cluster.options(name) }).await,
+        );
+    }
+    let fetched = || machine.iter().map(|node| node.store.usage().fetched_bytes).sum::<u64>();
+    let mut rng = fastrand::Rng::with_seed(1);
+    let mut read = async |reads| {
+        for node in machine.iter().cycle().take(reads) {
+            let (at, reader) = (rng.usize(..len - 64), Reader::default());
+            let bytes = node.store.read(&reader, table.id, len as u64, at as u64..at as u64 + 64);
+            assert_eq!(bytes.await.unwrap(), table.bytes[at..at + 64]);
+        }
+    };
+    read(40).await;
+    assert!(fetched() < len as u64 / 2, "a few reads fetched {}", fetched());
+    read(200).await;
+    let is_whole = || machine.iter().any(|node| node.store.try_map(table.id).is_some());
+    within(30, "the whole table is fetched", is_whole).await;
+    read(2000).await;
+    assert!(fetched() < 5 * len as u64, "many reads fetched {}", fetched());
 }
