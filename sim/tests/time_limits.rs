@@ -77,3 +77,23 @@ fn a_limit_waits_for_a_flush_that_has_begun() {
     let report = world.settle();
     assert_eq!((report.done, report.time_outs, report.tasks), (1, 1, 62));
 }
+
+/// A crash halts every thread, while the process stays to tell its bank.
+#[test]
+fn a_limit_does_not_run_out_while_a_crashed_worker_waits_for_its_bank() {
+    let mut world =
+        World::new(Shape { workers: vec![None], keepers: 1, copies: 1, ..Shape::default() });
+    let steps = [limit(&mut world, ms(700)), Step::Work(ms(200))];
+    // Its offer takes the one commit that may be in flight, so the last one comes later.
+    let offer = Step::Offer { is_max: false, cost: 0, tables: 0 };
+    let crash =
+        [Step::Work(ms(100)), offer, Step::Work(ms(10)), Step::Crash { times: 1, misleads: false }];
+    for task in [world.task(steps), world.task(crash)] {
+        world.submit(Mission::new(task));
+    }
+    world.run_until(|world| world.report().runs == 2);
+    world.replicas(0).for_each(|replica| world.inject(Fault::Stall(replica, ms(950))));
+    world.run(ms(1500));
+    let report = world.settle();
+    assert_eq!((report.crashes, report.time_outs), (1, 0));
+}

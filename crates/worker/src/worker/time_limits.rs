@@ -8,7 +8,7 @@ use std::time::Duration;
 use allback_protocol::link::Time;
 use allback_protocol::task::Label;
 
-use super::Worker;
+use super::{Stage, Worker};
 use crate::tasks::{Held, Outlets, State, Tasks};
 use crate::{Call, Effects, Handles, Payload, Run};
 
@@ -48,7 +48,8 @@ impl Worker {
 
     pub(super) fn enforce_limits(&mut self, now: Time) {
         for at in self.tasks.stopwatch.overdue(now) {
-            if self.tasks.can_time_out(at) {
+            // A crash halts the threads, so no run gets its time from then on.
+            if self.stage < Stage::Leaving && self.tasks.can_time_out(at) {
                 self.tasks.time_out(at, now);
             }
         }
