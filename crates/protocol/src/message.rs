@@ -87,6 +87,8 @@ pub enum ToBank<'a> {
     ToWorker(WorkerId, FromCatalog),
     /// From the first bank: the bounds of its jobs.
     Bounds(BoundNews),
+    /// For the status: so many of a worker's runs were abandoned a while ago, and still have their slots.
+    Stuck(u32),
 }
 
 /// What a bank sends to a caller.

@@ -181,6 +181,8 @@ pub struct WorkerStatus {
     pub slots: u32,
     /// The logged tasks that it holds.
     pub tasks: u64,
+    /// Its runs that were cancelled or went over their limits, and do not return. Each takes a slot.
+    pub stuck: u32,
     /// The tables to which it keeps a handle.
     pub handles: u64,
     /// The table bytes that it holds.

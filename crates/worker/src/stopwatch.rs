@@ -14,6 +14,8 @@ use crate::Call;
 const TICK: Duration = Duration::from_millis(25);
 /// A longer gap between two looks is taken for a pause of the process, and counts only this much.
 const LONGEST_GAP: Duration = Duration::from_millis(100);
+/// An abandoned run that has not returned after this long is shown in the status.
+const SHOWN_AFTER: Duration = Duration::from_millis(500);
 /// A restart interrupts every other run, so a busy worker puts up with a stuck one for longer. But
 /// never for more than this many times its patience.
 const MOST_PATIENCE: u32 = 15;
@@ -26,6 +28,8 @@ pub(crate) struct Stopwatch {
     awake: Duration,
     looked_at: Time,
     due_at: Time,
+    /// How many runs were stuck at the last tick.
+    stuck_runs: u32,
 }
 
 enum Timed {
@@ -88,15 +92,24 @@ impl Stopwatch {
         }
         self.look(now);
         let (mut overdue, mut next) = (Vec::new(), TICK);
+        self.stuck_runs = 0;
         for (&at, run) in &self.runs {
             match *run {
                 Timed::Limited { until, .. } if until <= self.awake => overdue.push(at),
                 Timed::Limited { until, .. } => next = next.min(until - self.awake),
-                Timed::Held { .. } | Timed::Abandoned(_) => {}
+                Timed::Abandoned(since) => {
+                    self.stuck_runs += u32::from(self.awake - since >= SHOWN_AFTER)
+                }
+                Timed::Held { .. } => {}
             }
         }
         self.due_at = now + next;
         overdue
+    }
+
+    /// How many runs were abandoned a while ago, and have not returned.
+    pub fn stuck_runs(&self) -> u32 {
+        self.stuck_runs.min(self.runs.len() as u32)
     }
 
     /// An abandoned run, if those that have outlasted `patience` have by now wasted that much time

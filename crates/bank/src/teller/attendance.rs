@@ -49,6 +49,8 @@ pub(super) struct Line {
     /// What it has been told of the other workers, once it has asked, and when it may be told more.
     pub follower: Option<(Follower, Time)>,
     pub told_bounds: Listener,
+    /// How many of its runs do not return.
+    pub stuck: u32,
 }
 
 impl Attendance {
@@ -131,6 +133,7 @@ fn a_long_list_of_cancelled_scopes_is_sent_in_parts_until_each_was_told() {
     let mut line = Line {
         follower: None,
         told_bounds: Listener::default(),
+        stuck: 0,
         link,
         proposed,
         receipts,

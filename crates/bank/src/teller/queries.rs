@@ -166,6 +166,7 @@ impl Lead {
             pid: identity.profile.pid,
             slots: identity.profile.slots,
             tasks: identity.held().into(),
+            stuck: self.workers.get(&id).and_then(|it| it.line.as_ref()).map_or(0, |it| it.stuck),
             handles: identity.kept(),
             usage: self.workers.get(&id).map(|attendance| attendance.usage).unwrap_or_default(),
         });

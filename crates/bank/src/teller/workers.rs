@@ -49,6 +49,7 @@ impl Lead {
             errands_back: 0,
             follower: None,
             told_bounds: Default::default(),
+            stuck: 0,
         };
         let attendance = self.workers.entry(worker).or_default();
         attendance.silent_for = Duration::ZERO;
@@ -94,6 +95,7 @@ impl Lead {
                 line.send_deliveries(&mut desk.links, worker, identity);
             }
             ToBank::Follow(versions) => line.follower = Some((Follower::new(versions), now)),
+            ToBank::Stuck(runs) => line.stuck = runs,
             ToBank::Usage(usage) => attendance.usage = usage,
             ToBank::ForCatalog { home, message } => {
                 self.pass_to_catalog(desk, worker, home, message, now)

@@ -104,6 +104,10 @@ fn banks_table(cluster: &ClusterStatus) -> String {
     if let short @ 1.. = cluster.banks.iter().map(|bank| bank.tables_short).sum() {
         text += &format!("\nTables that are short of copies: {}.", count(short));
     }
+    let workers = cluster.banks.iter().flat_map(|bank| &bank.workers);
+    if let stuck @ 1.. = workers.map(|worker| u64::from(worker.stuck)).sum() {
+        text += &format!("\nSlots of tasks that were stopped and do not return: {}.", count(stuck));
+    }
     text.extend(cluster.unreachable.iter().map(|bank| format!("\nBank {bank} does not answer.")));
     text
 }

@@ -109,6 +109,15 @@ fn either_a_run_counts_or_the_task_that_replaces_it() {
         [Timed::Effects, Timed::Do(Do::Flush(0)), Timed::Within(0, vec![Timed::UntilCancelled])];
     assert_eq!(run("flushed", 60_000, &flush), r#"{"instead": 1, "tasks": 1} 0"#);
     assert_eq!(outcome(&client, "in a burst", Timed::Line(1000)), "{} 0");
+
+    let gate = Gate::new(&turn, "gate");
+    let job =
+        client.submit("stuck", &Timed::Within(0, vec![Timed::Do(Do::Wait(gate.clone()))])).unwrap();
+    let shows_it = || up.run("status").stdout.contains("were stopped and do not return: 1.");
+    eventually("the status shows the slot as taken", shows_it);
+    gate.open();
+    done(&job);
+    eventually("the status shows it no more", || !shows_it());
 }
 
 #[test]

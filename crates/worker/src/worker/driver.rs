@@ -30,6 +30,7 @@ impl Worker {
             Some(FromBank::Welcome { cluster, position, worker: Some(worker) }) => {
                 self.cancelled.clear();
                 self.was_welcomed = true;
+                self.told_stuck = 0;
                 if self.uplink.handle_welcome(cluster, position, worker, now) {
                     self.events.push_back(Event::Joined(cluster, worker));
                     if self.timing.slots() > 0 {

@@ -64,6 +64,8 @@ pub struct Worker {
     is_moving: bool,
     cancelled: Vec<AccountId>,
     bounds: Arc<Bounds>,
+    /// How many stuck runs this link has been told of.
+    told_stuck: u32,
     requests: VecDeque<Asked>,
     /// Requests that the bank cannot answer until another bank has.
     put_off: Vec<Asked>,
@@ -195,6 +197,7 @@ impl Worker {
             is_moving: false,
             cancelled: Vec::new(),
             bounds: Arc::default(),
+            told_stuck: 0,
             requests: VecDeque::new(),
             put_off: Vec::new(),
             unsettled: Vec::new(),

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use allback_protocol::link::Time;
+use allback_protocol::message::ToBank;
 use allback_protocol::task::Label;
 
 use super::{Stage, Worker};
@@ -52,6 +53,10 @@ impl Worker {
             if self.stage < Stage::Leaving && self.tasks.can_time_out(at) {
                 self.tasks.time_out(at, now);
             }
+        }
+        let stuck = self.tasks.stopwatch.stuck_runs();
+        if std::mem::replace(&mut self.told_stuck, stuck) != stuck {
+            self.uplink.dialer.send(&ToBank::Stuck(stuck), now);
         }
     }
 }
