@@ -34,6 +34,14 @@ class Context(Tables):
         """Adds a child, which starts after this task has returned. Its arguments are pickled now."""
         self._spawn((task._call(args, kwargs), None, None))
 
+    def spawn_once(self, key: GoalKey, task: Task[P], /, *args: P.args, **kwargs: P.kwargs) -> None:
+        """Adds a child as a goal: of all that this job spawns under `key`, exactly one counts.
+
+        So the key must hold all that the outcome depends on. A goal belongs to the job: no scope waits
+        for it, cancels it or gets its results.
+        """
+        self._spawn((task._call(args, kwargs), None, (None, goal_key(key))))
+
     def scope(
         self, then: Task[P], /, *args: P.args, **kwargs: P.kwargs
     ) -> AbstractContextManager[None]:
@@ -156,6 +164,7 @@ class Context(Tables):
 
         It is a cache, and no part of what counts exactly once. A run that fails leaves its changes
         here and the next run sees them, so never skip work because it is marked here as seen.
+        The safe way is `spawn_once`.
 
         Table references belong here and not in a global: this starts afresh when the worker is
         fenced, which is when they become void.

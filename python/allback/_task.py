@@ -19,8 +19,8 @@ P = ParamSpec("P")
 
 # A task's name and shape, its arguments, the tables in them, its priority and its key.
 Call = tuple[tuple[str, str], bytes, Sequence[TableRef], float, int | None]
-# A call. The continuation of a scope has the members of that, and a shared goal its role and key.
-Child = tuple[Call, "list[Child] | None", tuple[str, bytes] | None]
+# A call. The continuation of a scope has the members of that, and a goal its role, if any, and key.
+Child = tuple[Call, "list[Child] | None", tuple[str | None, bytes] | None]
 GoalKey = bytes | str | int | tuple["GoalKey", ...]
 Role = Literal["plain", "alternative", "premise"]
 

@@ -30,33 +30,35 @@ impl Call<'_> {
     }
 }
 
-/// A task. The continuation of a scope has the members of that, and a shared goal its role and key.
+/// A task. The continuation of a scope has the members of that, and a goal its key.
 pub(crate) struct Child {
     place: Place,
     task: Prioritized,
     members: Option<Vec<Child>>,
-    wait: Option<(Role, Vec<u8>)>,
+    /// With its role if a scope waits for it, and with none if it only runs once.
+    goal: Option<(Option<Role>, Vec<u8>)>,
 }
 
 impl Child {
-    /// From `(call, members, wait)`, inside so many scopes.
+    /// From `(call, members, goal)`, inside so many scopes.
     pub fn extract(child: &Bound<PyAny>, scopes: usize) -> PyResult<Child> {
         // Spawning would refuse it too, but by then this could have overflowed the stack.
         if scopes > MAX_OPEN_SCOPES {
             return Err(raise(Error::OverLimit(Limit::OpenScopes)));
         }
-        let (call, members, wait): (Call, Option<Vec<Bound<PyAny>>>, _) = child.extract()?;
-        let wait = Option::map(wait, extract_wait).transpose()?;
+        let (call, members, goal): (Call, Option<Vec<Bound<PyAny>>>, _) = child.extract()?;
+        let goal = Option::map(goal, extract_goal).transpose()?;
         let extract = |member| Child::extract(member, scopes + 1);
         let members = members.as_ref().map(|members| members.iter().map(extract).collect());
         let members = members.transpose()?;
-        Ok(Child { place: call.place(), task: call.into_task(), members, wait })
+        Ok(Child { place: call.place(), task: call.into_task(), members, goal })
     }
 
     pub fn spawn(&self, cx: &mut Context) -> Result<(), Error> {
-        match (&self.members, &self.wait) {
+        match (&self.members, &self.goal) {
             (None, None) => cx.spawn_at(self.place, &self.task),
-            (None, Some((role, key))) => cx.wait_as(*role, key, &self.task),
+            (None, Some((None, key))) => cx.spawn_once(key, &self.task),
+            (None, Some((Some(role), key))) => cx.wait_as(*role, key, &self.task),
             (Some(members), _) => {
                 cx.scope(&self.task, |cx| members.iter().try_for_each(|member| member.spawn(cx)))
             }
@@ -64,12 +66,13 @@ impl Child {
     }
 }
 
-fn extract_wait((role, key): (String, Vec<u8>)) -> PyResult<(Role, Vec<u8>)> {
+fn extract_goal((role, key): (Option<String>, Vec<u8>)) -> PyResult<(Option<Role>, Vec<u8>)> {
+    let Some(role) = role else { return Ok((None, key)) };
     let role = match &*role {
         "plain" => Role::Plain,
         "alternative" => Role::Alternative,
         "premise" => Role::Premise,
         _ => return Err(PyValueError::new_err(format!("there is no role {role:?}"))),
     };
-    Ok((role, key))
+    Ok((Some(role), key))
 }

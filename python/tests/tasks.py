@@ -344,3 +344,15 @@ def ranked(cx, priorities):
 
 def stamp(cx, priority):
     return time.monotonic(), priority
+
+
+@allback.task
+def walk(cx, side, x=None, y=None):
+    """Visits each cell of a torus."""
+    if x is None:
+        steps = [(0, 0)]
+    else:
+        cx.emit((x, y))
+        steps = [((x + 1) % side, y), (x, (y + 1) % side)]
+    for step in steps:
+        cx.spawn_once(step, walk, side, *step)
