@@ -34,6 +34,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [A task that crashes its process](poison-tasks.md): the dying worker names it in a last commit.
 - [Time limits](time-limits.md): a run sets its own, and a process that cannot take a thread back replaces itself.
 - [Shared bounds](bounds.md): an offer is a result that leaves at once, and only the job's home says what is best.
+- [Goals that run once](goals.md): one owner for each key, and marks in volumes that snapshots only name.
 - [The critical path](critical-path.md): the main job is bound by its chains.
 - [Recognising chains](chains.md), which helped only our own benchmark.
 - [Loans](loans.md): tasks go straight from worker to worker, and the log follows in strides.
