@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use allback_protocol::loan::Datagram;
+use allback_protocol::loan::{Datagram, SentBytes, SentDraft};
 use allback_protocol::{WorkerId, codec};
 
 /// Declares [`Report`] and how two of them add up, so that the two cannot drift apart.
@@ -91,7 +91,11 @@ report! {
         stray_runs,
         /// Tables that were put without waiting.
         drafts,
-        /// Saves of those that were begun.
+        /// Drafts that went in a loan without their bytes.
+        stubs,
+        /// Pieces of those bytes that were sent afterwards.
+        pieces,
+        /// Saves of drafts that were begun.
         saved_drafts,
         /// Lists of references that were followed without shares.
         followed,
@@ -146,9 +150,12 @@ impl Report {
         match codec::decode(datagram) {
             Ok(Datagram::Loan(loan)) => {
                 self.loans += 1;
+                let is_stub = |draft: &&SentDraft| matches!(draft.bytes, SentBytes::With(_));
+                self.stubs += loan.drafts.iter().filter(is_stub).count() as u64;
                 self.forwards +=
                     u64::from(![Some(loan.id.lender), Some(loan.owner)].contains(&sender));
             }
+            Ok(Datagram::Piece { .. }) => self.pieces += 1,
             Ok(Datagram::Renewal { .. }) => self.renewals += 1,
             Ok(Datagram::Return(_)) => self.returns += 1,
             _ => {}

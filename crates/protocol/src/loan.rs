@@ -22,8 +22,11 @@ use crate::{TableId, WorkerId};
 /// The most that one datagram carries.
 pub const MAX_DATAGRAM_BYTES: usize = 60_000;
 
-/// The most that the drafts in one datagram add up to. A task with more goes through the banks.
+/// The most that the drafts in one datagram add up to. A loan leaves further bytes behind.
 pub const MAX_SENT_DRAFTS_BYTES: usize = 17 << 10;
+
+/// The bytes that stayed behind are fetched in pieces of this size.
+pub const PIECE_BYTES: usize = 56 << 10;
 
 /// Dates work that no bank knows of yet.
 ///
@@ -79,6 +82,25 @@ pub enum Datagram<'a> {
     Ping(WorkerId),
     /// They do.
     Pong,
+    /// Asks for a `Piece` of a draft that the receiver is saving.
+    Fetch {
+        /// Which draft.
+        table: TableId,
+        /// Which piece.
+        piece: u8,
+        /// The sender.
+        reader: WorkerId,
+    },
+    /// Some of a draft's bytes. The last piece is the one that is shorter than [`PIECE_BYTES`].
+    Piece {
+        /// Which draft.
+        table: TableId,
+        /// Which piece.
+        piece: u8,
+        /// Its bytes.
+        #[serde(with = "serde_bytes")]
+        bytes: &'a [u8],
+    },
 }
 
 /// A task for another worker to run.
@@ -110,16 +132,25 @@ pub struct Loan<'a> {
 pub struct SentDraft {
     /// Its account, which its putter's bank keeps open.
     pub table: TableId,
-    /// Its bytes.
-    pub bytes: Bytes,
+    /// Its bytes, or where they are.
+    pub bytes: SentBytes,
     /// The tables that it contains.
     pub references: Listing,
+}
+
+/// The bytes of a [`SentDraft`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum SentBytes {
+    /// All of them.
+    Whole(Bytes),
+    /// They did not fit. This worker has them, and is saving them.
+    With(WorkerId),
 }
 
 impl SentDraft {
     /// The most that one with so many bytes and references takes up in a datagram.
     pub fn size(bytes: usize, references: usize) -> usize {
-        16 + bytes + 25 * references
+        24 + bytes + 25 * references
     }
 }
 

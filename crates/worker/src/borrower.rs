@@ -112,6 +112,8 @@ impl Borrower {
         }
         self.recent.insert(id, Fate::Running);
         let Spawn { label, place, tables, payload } = task;
+        let is_plain = |table: &_| drafts.iter().all(|draft| draft.table != *table);
+        tasks.tables.note_saved(tables.iter().copied().filter(is_plain));
         let reached = tasks.tables.unpack(drafts, &tables, now);
         let borrowed = tasks.tables.borrow(&tables);
         let call =

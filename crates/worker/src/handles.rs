@@ -18,7 +18,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 
 use allback_protocol::TableId;
 use allback_protocol::link::Time;
-use allback_protocol::loan::{Epoch, SentDraft};
+use allback_protocol::loan::{Epoch, SentBytes, SentDraft};
 use rustc_hash::FxHashMap;
 
 use crate::Handles;
@@ -102,11 +102,6 @@ impl Handle {
     #[inline]
     pub(crate) fn is_settled(&self) -> bool {
         self.is_backed() && !self.may_be_draft()
-    }
-
-    /// Whether this worker's own shares can cover a loan of it, and a borrower can find its bytes.
-    pub(crate) fn is_lendable(&self) -> bool {
-        self.is_backed() && !self.0.is_unrecorded.load(Relaxed)
     }
 
     /// Whether a share that this worker's bank holds for it keeps the table, at least until the next cut.
@@ -205,6 +200,8 @@ impl Tables {
                 let inner = references.into_iter().map(|(id, extent)| (self.reach(id), extent));
                 let inner = inner.collect();
                 self.drafts.insert(handle.clone(), bytes, inner, now);
+            } else if let SentBytes::Whole(bytes) = bytes {
+                self.drafts.complete(&handle, bytes);
             }
             reached.push(handle);
         }
@@ -279,9 +276,30 @@ impl Tables {
         self.drafts.save(handle, now);
     }
 
-    /// Home has recorded the copies of a draft, or has taken its references.
-    pub fn handle_part_saved(&mut self, table: TableId) {
-        self.handles.get(&table).inspect(|handle| self.drafts.handle_part_saved(handle));
+    /// A handle to `table`, if this worker can reach it.
+    pub fn get(&self, table: TableId) -> Option<Handle> {
+        self.handles.get(&table).cloned()
+    }
+
+    /// A delivery has named these tables, or a loan that has no drafts of them. So they are saved.
+    #[inline]
+    pub fn note_saved(&mut self, tables: impl Iterator<Item = TableId>) {
+        if self.drafts.len() > 0 {
+            let handles = tables.filter_map(|table| self.handles.get(&table));
+            handles.filter(|it| it.may_be_draft()).for_each(|it| self.drafts.forget_stubs_in(it));
+        }
+    }
+
+    /// Whether the last cut waits for a table that will never be saved.
+    pub fn awaits_lost_stub(&self) -> bool {
+        self.drafts.has_lost_any(&self.awaited.0)
+    }
+
+    /// Whether this worker's own shares can cover a loan of it, and a borrower can find its bytes.
+    pub fn is_lendable(&self, handle: &Handle) -> bool {
+        handle.is_backed()
+            && !handle.0.is_unrecorded.load(Relaxed)
+            && self.drafts.stub(handle).is_none()
     }
 
     pub fn wants_any(&self) -> bool {

@@ -4,9 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use allback_protocol::link::Time;
-use allback_protocol::loan::{
-    Datagram, Epoch, Loan, LoanId, MAX_SENT_DRAFTS_BYTES, Return, SentDraft,
-};
+use allback_protocol::loan::{Datagram, Epoch, Loan, LoanId, Return, SentBytes, SentDraft};
 use allback_protocol::{WorkerId, codec};
 use bytes::Bytes;
 
@@ -75,11 +73,11 @@ impl Lender {
     }
 
     /// Whether the task in `held[at]` can be lent. Each of its tables must be one that a loss of this
-    /// loan would hold back, and that a borrower could fetch even if this worker died now.
+    /// loan would hold back, and whose bytes the borrower can get for as long as its run may count.
     pub fn can_lend(tasks: &Tasks, at: usize, now: Time) -> bool {
         let (call, branch) = (&tasks.held[at].call, tasks.branch_of(at));
         let is_covered = |handle: &Handle| {
-            handle.is_lendable()
+            tasks.tables.is_lendable(handle)
                 || branch.map_or(handle.is_inside_own(), |it| it.has_borrowed(handle))
         };
         let (drafts, has_drafts) =
@@ -88,15 +86,8 @@ impl Lender {
         tasks.held[at].id.is_none()
             && call.bytes() <= MAX_TASK_BYTES
             && branch.is_none_or(|branch| now < branch.halts_at)
-            && drafts.size_of(reached) <= MAX_SENT_DRAFTS_BYTES
+            && drafts.room_beside(reached).is_some()
             && reached.iter().all(is_covered)
-    }
-
-    /// Whether its drafts are too large for a loan.
-    pub fn awaits_save(tasks: &Tasks, at: usize) -> bool {
-        let (tables, drafts) = (&tasks.held[at].call.tables, &tasks.tables.drafts);
-        tables.iter().any(Handle::may_be_draft)
-            && drafts.size_of(&drafts.closure(tables)) > MAX_SENT_DRAFTS_BYTES
     }
 
     /// Lends a task that no bank knows of yet. One that a bank knows may have flushed or erred, and
@@ -118,8 +109,8 @@ impl Lender {
             tasks.claim(at, now);
         }
         let breadth = tasks.branch_of(at).map_or(BREADTH, breadth_left);
-        let drafts = drafts_of(tasks, at);
-        if !drafts.is_empty() {
+        let drafts = drafts_of(tasks, at, terms.lender, now);
+        if drafts.iter().any(|draft| matches!(draft.bytes, SentBytes::Whole(_))) {
             terms.term = (DRAFT_TERMS * terms.term).min(MAX_LEAD / 4);
         }
         let left = |until: Time| until.saturating_sub(now + terms.trip);
@@ -227,6 +218,7 @@ impl Lender {
                 tasks.take_back(at);
                 return false;
             }
+            let drafts = drafts_of(tasks, at, me, now);
             let (task, lead_us) = (tasks.held[at].call.spawn(), REMIND.as_micros() as u32);
             let again = Loan {
                 id,
@@ -237,7 +229,7 @@ impl Lender {
                 breadth: 0,
                 keyed: false,
                 task,
-                drafts: drafts_of(tasks, at),
+                drafts,
             };
             fleet.send(borrower, codec::encode(&Datagram::Loan(again)));
             owned.remind_at = (now + (remind_at - due_at)).min(due_at + GIVE_UP).max(now + REMIND);
@@ -269,9 +261,10 @@ fn is_out(tasks: &Tasks, loan: LoanId, owned: &Owned) -> bool {
 }
 
 /// The drafts that must travel with the task in `held[at]`.
-fn drafts_of(tasks: &Tasks, at: usize) -> Vec<SentDraft> {
-    let (drafts, tables) = (&tasks.tables.drafts, &tasks.held[at].call.tables);
-    drafts.pack(&drafts.closure(tables.iter().filter(|table| table.may_be_draft())))
+fn drafts_of(tasks: &mut Tasks, at: usize, me: WorkerId, now: Time) -> Vec<SentDraft> {
+    let (drafts, tables) = (&mut tasks.tables.drafts, &tasks.held[at].call.tables);
+    let reached = drafts.closure(tables.iter().filter(|table| table.may_be_draft()));
+    drafts.pack_for_loan(&reached, me, now)
 }
 
 /// Whether something still keeps all that the return of `task` names. The shares of the task do for its

@@ -42,7 +42,7 @@ impl Tasks {
         branch.drafts_bytes += self.tables.drafts.size_of(&own);
         if branch.changes.bytes + bytes > LOAN_BYTES
             || branch.drafts_bytes > MAX_SENT_DRAFTS_BYTES
-            || !own.iter().all(Handle::is_lendable)
+            || !own.iter().all(|table| self.tables.is_lendable(table))
         {
             self.end_loan(no, now);
         }
@@ -303,7 +303,7 @@ impl Tasks {
 #[cfg(test)]
 mod tests {
     use allback_protocol::kind::TaskTypes;
-    use allback_protocol::loan::SentDraft;
+    use allback_protocol::loan::{SentBytes, SentDraft};
     use allback_protocol::task::{Kind, Label, Place};
     use allback_protocol::{BankId, JobId};
 
@@ -312,6 +312,7 @@ mod tests {
     const NOW: Time = Time::ZERO;
     const PEER: WorkerId = WorkerId { bank: BankId::FIRST, serial: 1 };
     const LOAN: LoanId = LoanId { lender: PEER, serial: 1 };
+    const EMPTY: SentBytes = SentBytes::Whole(bytes::Bytes::new());
     const OUTER: TableId = TableId::new(BankId::FIRST, 1);
     const INNER: TableId = TableId::new(BankId::FIRST, 2);
 
@@ -362,7 +363,7 @@ mod tests {
         let child = Spawn { tables: [OUTER].into_iter().collect(), ..child.spawn() };
         let mut back = Return::refusing(LOAN, 3, child);
         let references = vec![(INNER, Default::default())];
-        back.drafts.push(SentDraft { table: OUTER, bytes: Default::default(), references });
+        back.drafts.push(SentDraft { table: OUTER, bytes: EMPTY, references });
         tasks.take_return(at, back, NOW);
         tasks.drop_branches(vec![branch]);
         assert_eq!(tasks.changes.held_back, [INNER]);
@@ -374,7 +375,7 @@ mod tests {
         let branch = claimed_branch(&mut tasks);
         let [outer, inner] = [OUTER, INNER].map(|table| tasks.tables.keep(table));
         let references = vec![(inner, Default::default())];
-        tasks.tables.drafts.insert(outer.clone(), Default::default(), references, NOW);
+        tasks.tables.drafts.insert(outer.clone(), EMPTY, references, NOW);
         tasks.bear(call([outer]), State::Lent(LOAN), Some(branch));
         tasks.drop_branches(vec![branch]);
         assert_eq!(tasks.changes.held_back, [OUTER, INNER]);

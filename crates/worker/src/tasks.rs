@@ -92,8 +92,6 @@ pub(crate) struct Held {
 pub(crate) enum State {
     /// About to be queued, lent or sent.
     Placing,
-    /// [Waits](crate::parking) for a draft to be saved, and is then placed.
-    Parked,
     Waiting,
     /// Out of the queue until its branch is confirmed.
     Halted,

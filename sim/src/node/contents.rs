@@ -15,11 +15,13 @@ use crate::ms;
 pub(super) const CLEANUP: Kind = Kind::of("cleanup");
 
 impl Identity {
+    pub(super) fn draft_with(&self, inner: &[Table]) -> Option<Table> {
+        let draft = self.draft(inner)?;
+        self.shared.checker().drafted(draft.handle.table(), &ids(inner));
+        Some(draft)
+    }
+
     pub(super) async fn put_with(&self, inner: &[Table]) -> Option<Table> {
-        if let Some(draft) = self.draft(inner) {
-            self.shared.checker().drafted(draft.handle.table(), &ids(inner));
-            return Some(draft);
-        }
         let references =
             inner.iter().map(|table| (table.handle.table(), Extent::default())).collect();
         // No simulated chain is deep enough to need a home beside its last link, so toss a coin.

@@ -13,7 +13,7 @@ use crate::disk::Disk;
 use crate::ms;
 
 const DIGEST: Digest = Digest { len: 1 << 20, checksum: [0; 32] };
-static ZEROS: [u8; 1 << 20] = [0; _];
+static ZEROS: [u8; 2 << 20] = [0; _];
 
 /// A table was written off.
 pub(super) struct Lost;
@@ -31,9 +31,20 @@ impl Identity {
 
     /// Puts a task's table without waiting, unless it is too large for that or the books refuse.
     pub(super) fn draft(&self, inner: &[Table]) -> Option<Table> {
-        // Some travel with their tasks, some do only alone, some never do, and some are no drafts at all.
-        let len =
-            self.shared.rng().choice([0, 0, 0, 0, 100, 100, 4000, 10_000, 100_000, 1 << 20])?;
+        // Some travel with their tasks, some do only alone, some only as stubs, and some are no drafts at all.
+        let len = self.shared.rng().choice([
+            0,
+            0,
+            0,
+            0,
+            100,
+            100,
+            4000,
+            10_000,
+            100_000,
+            400_000,
+            2 << 20,
+        ])?;
         // No simulated chain is deep enough to need a home beside its last link, so toss a coin.
         let extent =
             Extent { len: 0, nesting: self.shared.rng().choice([0, 0, 0, 0, 0, ROAMING_LEVELS])? };

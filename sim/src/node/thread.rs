@@ -7,7 +7,7 @@ use allback_protocol::kind::TaskTypes;
 use allback_protocol::link::Time;
 use allback_protocol::scope::Continuation;
 use allback_protocol::task::{Counter, Label, Place};
-use allback_worker::{Call, Effects, Emitted, Origin, Outcome, Run, Worker};
+use allback_worker::{Call, Effects, Emitted, Handle, Origin, Outcome, Run, Worker};
 use serde::Serialize;
 
 use super::contents::CLEANUP;
@@ -124,7 +124,14 @@ impl Identity {
                 Step::Put => tables.extend(self.off_the_clock(slot, self.put()).await),
                 Step::PutWith => {
                     let inner = tables.split_off(tables.len().saturating_sub(2));
-                    tables.extend(self.put_with(&inner).await);
+                    let table = match self.draft_with(&inner) {
+                        Some(draft) => Some(draft),
+                        None => {
+                            self.fetch_stubs_in(slot, &inner).await?;
+                            self.put_with(&inner).await
+                        }
+                    };
+                    tables.extend(table);
                 }
                 Step::References => {
                     if let Some(outer) = tables.pop() {
@@ -132,12 +139,15 @@ impl Identity {
                     }
                 }
                 Step::PutObject => {
-                    let object = self.put_object(&tables[tables.len().saturating_sub(1)..]).await;
+                    let carried = &tables[tables.len().saturating_sub(1)..];
+                    self.fetch_stubs_in(slot, carried).await?;
+                    let object = self.put_object(carried).await;
                     tables.extend(object);
                 }
                 Step::Cancel => effects.cancels |= label.scope.is_some(),
                 Step::Map => {
                     if let Some(table) = tables.last() {
+                        self.off_the_clock(slot, self.fetch_stub(slot, &table.handle)).await?;
                         self.off_the_clock(slot, self.map(table)).await.map_err(met_loss)?;
                     }
                 }
@@ -241,6 +251,28 @@ impl Identity {
         effects.counters.count("sum", Counter::Sum(sum));
         effects.counters.count("max", Counter::Max(mark(task)));
         self.shared.checker().completed(worker, self.is_speculative(slot), job, task);
+        Ok(())
+    }
+
+    async fn fetch_stubs_in(&self, slot: usize, tables: &[Table]) -> Result<(), Stop> {
+        let stubs = self.state().worker.stubs_in(&handles(tables));
+        for stub in stubs {
+            self.fetch_stub(slot, &stub).await?;
+        }
+        Ok(())
+    }
+
+    async fn fetch_stub(&self, slot: usize, table: &Handle) -> Result<(), Stop> {
+        while self.state().worker.is_stub(table) {
+            let ticket = {
+                let State { worker, bursts, wants_driver, .. } = &mut *self.state();
+                *wants_driver = true;
+                worker.fetch(bursts[slot].run(), table, self.now())
+            };
+            if !matches!(self.outcome(ticket).await, Outcome::Ok) {
+                return Err(Stop::Hindered);
+            }
+        }
         Ok(())
     }
 

@@ -41,6 +41,11 @@ impl Putting {
 }
 
 impl NewTable {
+    /// The tables that it names.
+    pub fn tables(&self) -> &[Handle] {
+        &self.tables
+    }
+
     pub fn plain() -> NewTable {
         NewTable { contents: Contents::default(), tables: Handles::new() }
     }

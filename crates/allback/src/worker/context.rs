@@ -149,7 +149,7 @@ impl Context {
         self.watch(outcome).map(drop)
     }
 
-    /// Makes a table. For up to 256 KiB it mostly returns at once, and the table is saved before
+    /// Makes a table. For up to 1 MiB it mostly returns at once, and the table is saved before
     /// anything that refers to it counts.
     ///
     /// Otherwise it returns once the bytes are on disks in several failure domains, and waits for as

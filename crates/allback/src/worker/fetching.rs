@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use allback_store::{Mapped, Reader};
+use allback_worker::Handle;
 use bytes::Bytes;
 
+use super::burst::BurstLock;
 use super::context::Context;
 use crate::node::Identity;
 use crate::{Error, TableRef};
@@ -30,7 +32,12 @@ impl Context {
             None => {
                 let wanted = Some((table.id(), table.len()));
                 self.identity.with(|state, _| state.worker.note_mapped(&self.label, wanted));
-                self.out_of_slot(|node, reader, is_wanted| node.map(reader, table, is_wanted))
+                let burst = self.burst.clone();
+                self.out_of_slot(|node, reader, is_wanted| {
+                    fetch_stub(node, &burst, &table.handle)?;
+                    let mapped = node.try_map(reader, table);
+                    mapped.map_or_else(|| node.map(reader, table, is_wanted), Ok)
+                })
             }
         }
     }
@@ -42,8 +49,14 @@ impl Context {
     pub fn read(&mut self, table: &TableRef, range: Range<u64>) -> Result<Bytes, Error> {
         match self.identity.try_read(table, range.clone()) {
             Some(bytes) => Ok(bytes),
-            None => self
-                .out_of_slot(|node, reader, is_wanted| node.read(reader, table, range, is_wanted)),
+            None => {
+                let burst = self.burst.clone();
+                self.out_of_slot(|node, reader, is_wanted| {
+                    fetch_stub(node, &burst, &table.handle)?;
+                    let bytes = node.try_read(table, range.clone());
+                    bytes.map_or_else(|| node.read(reader, table, range, is_wanted), Ok)
+                })
+            }
         }
     }
 
@@ -80,4 +93,20 @@ impl Context {
         }
         self.watch(result)
     }
+}
+
+/// Waits until `table` has its bytes here or on disks, if they stayed with the worker that lent this task.
+pub(super) fn fetch_stub(
+    identity: &Arc<Identity>,
+    burst: &BurstLock,
+    table: &Handle,
+) -> Result<(), Error> {
+    identity.check(std::slice::from_ref(table))?;
+    while table.may_be_draft() && identity.with(|state, _| state.worker.is_stub(table)) {
+        identity.ask(|worker, now| {
+            let burst = burst.lock();
+            worker.fetch(burst.run.as_ref().expect("a context is lent only to a run"), table, now)
+        })?;
+    }
+    Ok(())
 }

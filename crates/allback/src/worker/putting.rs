@@ -3,8 +3,10 @@
 use std::fmt;
 
 use allback_store::TableBytes;
+use allback_worker::Handle;
 
 use super::context::Context;
+use super::fetching::fetch_stub;
 use crate::node::{NewTable, Putting};
 use crate::{Error, TableRef};
 
@@ -47,7 +49,13 @@ impl Context {
         bytes: TableBytes,
         new: NewTable,
     ) -> Result<PendingTable, Error> {
-        let put = self.off_the_clock(|cx| cx.identity.start_put(bytes, new));
+        let put = self.off_the_clock(|cx| {
+            if new.tables().iter().any(Handle::may_be_draft) {
+                let stubs = cx.identity.with(|state, _| state.worker.stubs_in(new.tables()));
+                stubs.iter().try_for_each(|stub| fetch_stub(&cx.identity, &cx.burst, stub))?;
+            }
+            cx.identity.start_put(bytes, new)
+        });
         self.spending.get_tables(1);
         self.watch(put).map(PendingTable)
     }

@@ -56,12 +56,7 @@ impl Worker {
         } else {
             return Time::MAX;
         };
-        let is_caller = matches!(urgency, Urgency::Caller);
-        self.uplink.ready_at(urgency).max(if is_caller {
-            Time::ZERO
-        } else {
-            self.parking.cut_at()
-        })
+        self.uplink.ready_at(urgency)
     }
 
     pub(super) fn commit(&mut self, now: Time) {
@@ -86,14 +81,13 @@ impl Worker {
         self.uplink.commit(commit, now);
     }
 
-    /// Notes how far the cut that waits has come. If it is stuck, the worker leaves without it, and
-    /// the tasks that it would have finished run again without blame.
+    /// Notes how far the cut that waits has come. If it is stuck, the worker leaves without it.
     pub(super) fn tend_held_cut(&mut self, now: Time) {
         let Some(cut) = &mut self.held_cut else { return };
         cut.note_progress(self.tasks.tables.count_awaited(), self.uplink.has_lease(now), now);
-        if cut.is_stuck(now) {
-            (self.is_stuck, self.is_wary) = (true, true);
-            self.leave();
+        self.is_wary |= cut.is_stuck(now);
+        if cut.is_stuck(now) || self.tasks.tables.awaits_lost_stub() {
+            self.leave_without_cut();
         }
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use allback_protocol::commit::Reply;
 use allback_protocol::link::{Address, LinkCommand, LinkEvent, Time};
 use allback_protocol::message::{FromBank, ToBank};
-use allback_protocol::tables::{ToCatalog, Usage};
+use allback_protocol::tables::{Answer, FromCatalog, ToCatalog, Usage};
 use allback_protocol::task::Delivery;
 use allback_protocol::{AccountId, BankId, TaskId};
 
@@ -78,7 +78,12 @@ impl Worker {
                 self.shelf_at = now;
             }
             Some(FromBank::AskAgain) => self.requests.extend(self.put_off.drain(..)),
-            Some(FromBank::Catalog(message)) => self.events.push_back(Event::Catalog(message)),
+            Some(FromBank::Catalog(message)) => {
+                if let FromCatalog::Answer(table, Answer::Sources { .. } | Answer::Lost) = message {
+                    self.handle_found(table);
+                }
+                self.events.push_back(Event::Catalog(message));
+            }
             Some(FromBank::TurnedAway(reason)) => self.events.push_back(Event::TurnedAway(reason)),
             Some(FromBank::Move) => {
                 self.is_moving = true;
@@ -124,13 +129,11 @@ impl Worker {
         let stall_at = self.has_brisk_thread().then(|| self.timing.stall_at());
         let sweep_at =
             (self.needs_sweeps() || self.stage == Stage::Draining).then_some(self.sweep_at);
-        let save_at = self.tasks.tables.drafts.has_saves_to_begin().then_some(Time::ZERO);
-        let deadlines =
-            [stall_at, save_at, sweep_at, Some(self.commit_at()), Some(self.loans_due_at())]
-                .into_iter()
-                .flatten();
+        let has_news = self.tasks.tables.drafts.has_saves_to_begin() || !self.events.is_empty();
+        let tables_at = if has_news { Time::ZERO } else { self.inquiries.poll_timeout() };
         let first = self.uplink.dialer.poll_timeout().min(self.tasks.stopwatch.poll_timeout());
-        deadlines.fold(first, Time::min)
+        let others = [tables_at, self.commit_at(), self.loans_due_at()];
+        others.into_iter().chain(stall_at).chain(sweep_at).fold(first, Time::min)
     }
 
     /// What to ask of the network.
@@ -179,6 +182,7 @@ impl Worker {
 
     fn handle_deliveries(&mut self, tasks: Vec<Delivery>) {
         for task in tasks {
+            self.tasks.tables.note_saved(task.tables.iter().copied());
             let id = TaskId::delivered(self.uplink.deliveries);
             self.uplink.deliveries += 1;
             if let Some(branch) = self.tasks.claimant(&task) {

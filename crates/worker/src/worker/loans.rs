@@ -47,6 +47,10 @@ impl Worker {
             }
             Ok(Datagram::Ping(worker)) => self.fleet.send(worker, codec::encode(&Datagram::Pong)),
             Ok(Datagram::Pong) => self.fleet.handle_pong(),
+            Ok(Datagram::Fetch { table, piece, reader }) => self.send_piece(table, piece, reader),
+            Ok(Datagram::Piece { table, piece, bytes }) => {
+                self.handle_piece((table, piece, bytes), me, now)
+            }
             Err(malformed) => tracing::warn!("ignoring a {malformed} from another worker"),
         }
         self.settle_loans(now);
@@ -88,7 +92,6 @@ impl Worker {
         self.fleet.handle_timeout(me, now);
         self.lender.handle_timeout(&mut self.tasks, &mut self.fleet, me, now);
         self.borrower.handle_timeout(&mut self.fleet, now);
-        self.parking.release(&mut self.tasks);
         self.settle_loans(now);
         if self.borrower.epoch().is_some_and(|epoch| self.cleared < epoch) {
             self.cleared = self.borrower.cleared(&self.tasks);
@@ -103,9 +106,6 @@ impl Worker {
 
     fn place(&mut self, at: usize, me: WorkerId, now: Time) {
         let place = self.tasks.held[at].call.place;
-        if Lender::awaits_save(&self.tasks, at) {
-            return self.parking.park(&mut self.tasks, at, now);
-        }
         let (Place::Key(key) | Place::Away(key)) = place else {
             return self.lend_or_keep(at, me, now);
         };

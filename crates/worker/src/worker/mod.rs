@@ -6,6 +6,7 @@ mod loans;
 mod offers;
 mod readers;
 mod runs;
+mod stubs;
 mod tables;
 mod time_limits;
 mod waiting;
@@ -33,8 +34,8 @@ use crate::borrower::Borrower;
 use crate::bounds::Bounds;
 use crate::fleet::Fleet;
 use crate::held_cut::HeldCut;
+use crate::inquiries::Inquiries;
 use crate::lender::Lender;
-use crate::parking::Parking;
 use crate::spread::Spread;
 use crate::tasks::{Tasks, first_serial};
 use crate::ticket::Ticket;
@@ -72,10 +73,10 @@ pub struct Worker {
     /// Requests that name a table which is not saved yet, or of which the bank has no share yet.
     unsettled: Vec<Asked>,
     held_cut: Option<HeldCut>,
-    parking: Parking,
     /// Whether it has given up waiting for that.
     is_stuck: bool,
     blanks: Blanks,
+    inquiries: Inquiries,
     is_wary: bool,
     saves_are_quick: bool,
     /// The copies of new tables, for the next commit to record.
@@ -203,7 +204,7 @@ impl Worker {
             unsettled: Vec::new(),
             held_cut: None,
             is_stuck: false,
-            parking: Parking::default(),
+            inquiries: Inquiries::default(),
             blanks: Blanks::default(),
             is_wary: false,
             saves_are_quick: true,
@@ -285,6 +286,13 @@ impl Worker {
         let Tasks { quarantine, held, .. } = &self.tasks;
         self.stage == Stage::Leaving
             && (self.is_stuck || quarantine.suspects(held).all(|at| held[at].branch.is_none()))
+    }
+
+    /// Leaves at once, since no cut of this identity could ever be sent. The tasks that one would have
+    /// finished run again without blame.
+    fn leave_without_cut(&mut self) {
+        self.is_stuck = true;
+        self.leave();
     }
 
     fn ask(&mut self, ticket: Ticket, request: Request, tables: Handles) {

@@ -3,11 +3,13 @@
 
 use allback_protocol::commit::{Reply, Request};
 use allback_protocol::link::Time;
+use allback_protocol::loan::SentBytes;
 use allback_protocol::nesting::{Listing, required_home};
 use allback_protocol::{BankId, TableId};
 use bytes::Bytes;
 
 use super::{Event, Worker};
+use crate::drafts::Errand;
 use crate::ticket::Ticket;
 use crate::{Handle, References, Run};
 
@@ -24,13 +26,13 @@ impl Worker {
         let blank = self.blanks.take(home);
         self.order_blanks(home, now);
         let handle = self.tasks.tables.keep(blank?);
-        self.tasks.tables.drafts.insert(handle.clone(), bytes, references, now);
+        self.tasks.tables.drafts.insert(handle.clone(), SentBytes::Whole(bytes), references, now);
         Some(handle)
     }
 
-    /// The bytes of `table`, if it is a draft. If not, they are saved.
+    /// The bytes of `table`, if they are here as a draft. If not, they are saved, or it is a [stub](Worker::is_stub).
     pub fn draft_bytes(&self, table: &Handle) -> Option<Bytes> {
-        Some(self.tasks.tables.drafts.get(table)?.bytes.clone())
+        self.tasks.tables.drafts.get(table)?.bytes.clone()
     }
 
     /// The references in `table`, if it is a draft. If not, its home has them.
@@ -49,9 +51,10 @@ impl Worker {
     /// Answers [`Event::Save`]: the copies are on their disks, and home has recorded that. Or home
     /// was written off, and the table is lost like its others.
     pub fn handle_saved(&mut self, table: TableId, now: Time) {
-        self.tasks.tables.handle_part_saved(table);
+        if let Some(draft) = self.tasks.tables.get(table) {
+            self.tasks.tables.drafts.handle_copies_saved(&draft);
+        }
         self.tend_tables(now);
-        self.parking.release(&mut self.tasks);
         self.settle_loans(now);
     }
 
@@ -67,12 +70,15 @@ impl Worker {
 
     /// Begins the saves that are due, and lets go on what waited for saves or shares.
     pub(super) fn tend_tables(&mut self, now: Time) {
-        while let Some(draft) = self.tasks.tables.drafts.next_to_save() {
-            let (table, references) = (draft.handle.table(), draft.listing());
-            self.events.push_back(Event::Save(table, draft.bytes.clone()));
-            if draft.is_nested() {
-                let inner = draft.references.iter().map(|(inner, _)| inner.clone()).collect();
-                self.ask(Ticket::OWN, Request::Fill { table, references }, inner);
+        self.tend_inquiries(now);
+        for (draft, errand) in self.tasks.tables.drafts.take_errands() {
+            let table = draft.table();
+            match errand {
+                Errand::SaveBytes(bytes) => self.events.push_back(Event::Save(table, bytes)),
+                Errand::Inquire => self.inquire(&draft, now),
+                Errand::SendListing(references, inner) => {
+                    self.ask(Ticket::OWN, Request::Fill { table, references }, inner)
+                }
             }
         }
         // The tables in a draft are saved beside it, so its own request needs only their shares.
@@ -117,7 +123,11 @@ impl Worker {
                 self.blanks.add(home, blanks.into_iter().map(|(table, _)| table))
             }
             (Request::OpenBlanks { home, .. }, _) => self.blanks.add(home, []),
-            (Request::Fill { table, .. }, Reply::Ok) => self.tasks.tables.handle_part_saved(table),
+            (Request::Fill { table, .. }, Reply::Ok) => {
+                if let Some(draft) = self.tasks.tables.get(table) {
+                    self.tasks.tables.drafts.handle_listing_saved(&draft);
+                }
+            }
             _ => {}
         }
     }

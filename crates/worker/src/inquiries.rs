@@ -1,0 +1,105 @@
+//! Inquiries about [stubs](crate::drafts): is the table saved by now, or will its saver send the bytes?
+//!
+//! An inquiry is one short try, and whoever still needs an answer makes another. So nothing here is
+//! acknowledged or repeated, and nothing is left behind when a saver dies.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use allback_protocol::link::Time;
+use allback_protocol::loan::{Datagram, PIECE_BYTES};
+use allback_protocol::{TableId, WorkerId, codec};
+use bytes::Bytes;
+
+use crate::fleet::Fleet;
+use crate::{MAX_DRAFT_BYTES, Ticket};
+
+/// An inquiry ends when nothing has come of it for this long.
+const PATIENCE: Duration = Duration::from_millis(50);
+/// How many pieces are on their way at once. More would overflow a socket of the usual size.
+const WINDOW: usize = 2;
+
+#[derive(Default)]
+pub(crate) struct Inquiries {
+    open: BTreeMap<TableId, Inquiry>,
+}
+
+pub(crate) struct Inquiry {
+    pub saver: WorkerId,
+    /// The runs that wait for it. Only for their sake are the bytes fetched.
+    pub readers: Vec<Ticket>,
+    bytes: Vec<u8>,
+    ends_at: Time,
+}
+
+impl Inquiries {
+    /// Says whether none was open, so that home must be asked.
+    pub fn begin(&mut self, table: TableId, saver: WorkerId, now: Time) -> bool {
+        let is_new = !self.open.contains_key(&table);
+        let (readers, bytes) = Default::default();
+        self.open.entry(table).or_insert(Inquiry {
+            saver,
+            readers,
+            bytes,
+            ends_at: now + PATIENCE,
+        });
+        is_new
+    }
+
+    /// Has the open inquiry about `table` fetch its bytes too.
+    pub fn add_reader(&mut self, table: TableId, reader: Ticket, fleet: &mut Fleet, me: WorkerId) {
+        let inquiry = self.open.get_mut(&table).expect("it was just begun");
+        if inquiry.readers.is_empty() {
+            (0..WINDOW).for_each(|piece| inquiry.fetch(table, piece, fleet, me));
+        }
+        inquiry.readers.push(reader);
+    }
+
+    /// Takes a piece if it is the next, and gives all the bytes if it is the last.
+    pub fn handle_piece(
+        &mut self,
+        (table, piece, bytes): (TableId, u8, &[u8]),
+        fleet: &mut Fleet,
+        me: WorkerId,
+        now: Time,
+    ) -> Option<Bytes> {
+        let (inquiry, piece) = (self.open.get_mut(&table)?, usize::from(piece));
+        let is_next = inquiry.bytes.len() == piece * PIECE_BYTES;
+        (is_next && inquiry.bytes.len() + bytes.len() <= MAX_DRAFT_BYTES).then_some(())?;
+        inquiry.bytes.extend_from_slice(bytes);
+        if bytes.len() < PIECE_BYTES {
+            return Some(std::mem::take(&mut inquiry.bytes).into());
+        }
+        inquiry.ends_at = now + PATIENCE;
+        inquiry.fetch(table, piece + WINDOW, fleet, me);
+        None
+    }
+
+    /// Ends the inquiry about `table`, and names those who waited for it.
+    pub fn end(&mut self, table: TableId) -> Vec<Ticket> {
+        self.open.remove(&table).map(|inquiry| inquiry.readers).unwrap_or_default()
+    }
+
+    /// Ends those that have come to nothing.
+    pub fn take_due(&mut self, now: Time) -> Vec<(TableId, Inquiry)> {
+        self.open.extract_if(.., |_, inquiry| inquiry.ends_at <= now).collect()
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        self.open.values().map(|inquiry| inquiry.ends_at).min().unwrap_or(Time::MAX)
+    }
+}
+
+impl Inquiry {
+    fn fetch(&self, table: TableId, piece: usize, fleet: &mut Fleet, reader: WorkerId) {
+        let fetch = Datagram::Fetch { table, piece: piece as u8, reader };
+        fleet.send(self.saver, codec::encode(&fetch));
+    }
+}
+
+/// A saver's answer to [`Datagram::Fetch`], unless `bytes` end before that piece.
+pub(crate) fn piece_of(table: TableId, bytes: &[u8], piece: u8) -> Option<Bytes> {
+    let rest = bytes.get(usize::from(piece) * PIECE_BYTES..)?;
+    let bytes = &rest[..rest.len().min(PIECE_BYTES)];
+    Some(codec::encode(&Datagram::Piece { table, piece, bytes }))
+}
