@@ -101,6 +101,8 @@ pub enum Datagram<'a> {
         #[serde(with = "serde_bytes")]
         bytes: &'a [u8],
     },
+    /// The other answer to a `Fetch`: that save is over, and the table's home knows of the copies.
+    Saved(TableId),
 }
 
 /// A task for another worker to run.

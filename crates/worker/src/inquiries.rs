@@ -97,9 +97,8 @@ impl Inquiry {
     }
 }
 
-/// A saver's answer to [`Datagram::Fetch`], unless `bytes` end before that piece.
-pub(crate) fn piece_of(table: TableId, bytes: &[u8], piece: u8) -> Option<Bytes> {
+/// That piece of `bytes`, unless they end before it.
+pub(crate) fn piece_of(bytes: &[u8], piece: u8) -> Option<&[u8]> {
     let rest = bytes.get(usize::from(piece) * PIECE_BYTES..)?;
-    let bytes = &rest[..rest.len().min(PIECE_BYTES)];
-    Some(codec::encode(&Datagram::Piece { table, piece, bytes }))
+    Some(&rest[..rest.len().min(PIECE_BYTES)])
 }

@@ -51,6 +51,7 @@ impl Worker {
             Ok(Datagram::Piece { table, piece, bytes }) => {
                 self.handle_piece((table, piece, bytes), me, now)
             }
+            Ok(Datagram::Saved(table)) => self.handle_found(table),
             Err(malformed) => tracing::warn!("ignoring a {malformed} from another worker"),
         }
         self.settle_loans(now);

@@ -5,8 +5,9 @@
 //! run can neither go on nor be blamed, and so the worker leaves: that voids all of its references.
 
 use allback_protocol::link::Time;
+use allback_protocol::loan::Datagram;
 use allback_protocol::tables::ToCatalog;
-use allback_protocol::{TableId, WorkerId};
+use allback_protocol::{TableId, WorkerId, codec};
 
 use super::{Event, Outcome, Worker};
 use crate::inquiries::piece_of;
@@ -62,12 +63,16 @@ impl Worker {
         self.end_inquiry(table);
     }
 
-    /// If the draft is gone, it is saved, and home will tell the reader so.
+    /// A saver keeps the bytes until their copies are recorded. So if they are gone, that is done.
     pub(super) fn send_piece(&mut self, table: TableId, piece: u8, reader: WorkerId) {
         let bytes = self.tasks.tables.get(table).and_then(|handle| self.draft_bytes(&handle));
-        if let Some(piece) = bytes.and_then(|bytes| piece_of(table, &bytes, piece)) {
-            self.fleet.send(reader, piece);
-        }
+        let answer = match &bytes {
+            Some(bytes) => {
+                piece_of(bytes, piece).map(|bytes| Datagram::Piece { table, piece, bytes })
+            }
+            None => Some(Datagram::Saved(table)),
+        };
+        answer.inspect(|answer| self.fleet.send(reader, codec::encode(answer)));
     }
 
     pub(super) fn handle_piece(&mut self, piece: (TableId, u8, &[u8]), me: WorkerId, now: Time) {

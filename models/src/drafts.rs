@@ -1,0 +1,673 @@
+//! Drafts and stubs: a table that is passed on in loans before any disk has it (journal/drafts.md).
+//!
+//! The job is one chain, as in [the model of loans](crate::loans), with the same network and faults. One
+//! of its runs puts a table in a blank. Each run may pass the table on or drop it, leave a reference
+//! on its worker, or take up one that was left there. The table contains nothing, claims are not
+//! renewed, and all banks are one: the simulator has the rest.
+
+use std::collections::BTreeSet;
+
+use stateright::{Model, Property};
+
+/// No live worker holds the table once it is freed.
+pub const NO_EARLY_FREE: &str = "no early free";
+/// The bank knows of no task with the table, and no live worker takes it for saved, before it is.
+pub const SAVED_IN_TIME: &str = "saved before it counts";
+/// Whoever holds a stub will see the table saved, or else its saver gone.
+pub const NO_ENDLESS_WAIT: &str = "no endless wait";
+/// A worker's own tasks wait for another's save only if one has taken up a reference that was left.
+pub const ONLY_STRAYS_LOSE: &str = "only strays lose a table";
+
+/// The size of the model.
+#[derive(Clone, Copy, Debug)]
+pub struct DraftModel {
+    /// How many workers there are.
+    pub workers: u8,
+    /// How many tasks the chain has.
+    pub tasks: u8,
+    /// How many loans may be made.
+    pub loans: u8,
+    /// How many fences and timeouts there may be.
+    pub faults: u8,
+    /// Whether the table is too large for a datagram.
+    pub is_large: bool,
+    /// A mistake to make on purpose.
+    pub flaw: Option<Flaw>,
+}
+
+/// Ways to get drafts wrong.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flaw {
+    /// A cut does not wait for the save.
+    CutWaitsForNothing,
+    /// A borrower holds nothing back when it passes on a table of its own.
+    ReturnHoldsNothingBack,
+    /// Nor does it when it drops a branch that has lent one.
+    DropHoldsNothingBack,
+    /// A fence holds back the tables of a worker's tasks, but not its blanks and other handles.
+    FenceForgetsHandles,
+    /// An owner clears an epoch though it has no share yet of a table that came in a return.
+    ClearsWhileLoose,
+    /// An owner takes a return with a new table from an epoch that it has cleared.
+    TakesOldReturns,
+    /// A branch ends before a reference that it has left on its worker has a share.
+    KeptWithoutShare,
+    /// A lender leaves the bytes behind, and does not say so.
+    StubIsUnmarked,
+    /// A lender leaves the bytes behind, and does not save them.
+    SaverSavesNothing,
+    /// A return leaves the bytes behind too.
+    ReturnsAStub,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Task {
+    depth: u8,
+    has_table: bool,
+}
+
+type WorkerNo = u8;
+type LoanNo = u8;
+
+/// What a worker has of the table besides a handle, or what a datagram has besides its id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Draft {
+    /// Nothing, which says that it is saved.
+    None,
+    Whole,
+    Stub(WorkerNo),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Worker {
+    is_live: bool,
+    /// While it is live, the epoch that it has cleared. After that, the last that it heard of.
+    epoch: u8,
+    /// Whether its bank holds a share for it, apart from that of any task.
+    has_share: bool,
+    draft: Draft,
+    is_saving: bool,
+    /// Whether a run has left a reference here.
+    keeps: bool,
+}
+
+/// Where a line of runs has got to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Tip {
+    Here(Task),
+    Lent(Task, LoanNo),
+    Claimed(Task, WorkerNo, LoanNo),
+    End,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Cover {
+    Own,
+    Loan(LoanNo, WorkerNo),
+    Claim(LoanNo),
+}
+
+/// What keeps the table for a branch, besides any share of its worker's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Hold {
+    Nothing,
+    /// Its cover: its first task has the table.
+    Cover,
+    /// Only its epoch: the table came in a return.
+    Epoch,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Branch {
+    worker: WorkerNo,
+    cover: Cover,
+    hold: Hold,
+    epoch: u8,
+    tip: Tip,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Message {
+    Loan { loan: LoanNo, owner: WorkerNo, to: WorkerNo, epoch: u8, task: Task, draft: Draft },
+    Return { loan: LoanNo, owner: WorkerNo, epoch: u8, tip: Tip, draft: Draft },
+}
+
+/// The one task that the bank has logged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Logged {
+    task: Task,
+    worker: WorkerNo,
+    claim: Option<LoanNo>,
+    has_arrived: bool,
+}
+
+/// Everything.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct State {
+    logged: Option<Logged>,
+    epoch: u8,
+    /// A share of the table is held back until every live worker has cleared this epoch.
+    held_back: u8,
+    workers: Vec<Worker>,
+    branches: BTreeSet<Branch>,
+    network: BTreeSet<Message>,
+    taken: BTreeSet<LoanNo>,
+    /// Who has the blank, until the table is put.
+    blank: Option<WorkerNo>,
+    is_saved: bool,
+    /// Whether any run has left a reference on its worker, and whether any has taken that up.
+    was_kept: bool,
+    was_taken_up: bool,
+    loans: u8,
+    faults: u8,
+}
+
+/// What a run does about the table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Deed {
+    /// Gives its child what it was given.
+    Pass,
+    /// Gives its child nothing.
+    Drop,
+    /// Leaves it on the worker, and gives its child nothing.
+    Keep,
+    /// Gives its child the reference that was left on the worker.
+    TakeUp,
+    /// Puts it, and gives it to its child.
+    Put,
+}
+
+/// A step. The numbers are positions among the branches or the messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// The logged task reaches its worker.
+    Deliver,
+    /// A branch runs its next task.
+    Run(usize, Deed),
+    /// A branch lends its next task to a worker.
+    Lend(usize, WorkerNo),
+    /// A borrowed branch is returned, with a claim for its next task if that is still here.
+    Return(usize),
+    /// A message arrives.
+    Receive(usize),
+    /// A worker commits the branch that it was delivered.
+    Commit(usize),
+    /// An owner gives up on a loan, and takes the task back.
+    TakeBack(usize),
+    /// A worker gives up on a branch.
+    Drop(usize),
+    /// The bank fences a worker, or that leaves.
+    Fence(WorkerNo),
+    /// A worker clears the bank's epoch.
+    Clear(WorkerNo),
+    /// A worker's save ends, or it hears from home that another's has.
+    Save(WorkerNo),
+    /// A worker gets the bytes of its stub from the saver.
+    Fetch(WorkerNo),
+    /// A worker gets a share from the table's home.
+    GetShare(WorkerNo),
+    /// A worker that has no handle gives up its share.
+    DropShare(WorkerNo),
+}
+
+impl Tip {
+    fn has_table(self) -> bool {
+        matches!(self, Tip::Here(it) | Tip::Lent(it, _) | Tip::Claimed(it, ..) if it.has_table)
+    }
+}
+
+impl State {
+    fn worker(&mut self, no: WorkerNo) -> &mut Worker {
+        &mut self.workers[usize::from(no)]
+    }
+
+    fn live(&self) -> impl Iterator<Item = (WorkerNo, &Worker)> {
+        (0..).zip(&self.workers).filter(|(_, worker)| worker.is_live)
+    }
+
+    fn is_logged(&self) -> bool {
+        self.logged.is_some_and(|logged| logged.task.has_table)
+    }
+
+    fn has_shares(&self) -> bool {
+        self.is_logged() || self.live().any(|(_, worker)| worker.has_share)
+    }
+
+    fn is_freed(&self) -> bool {
+        !self.has_shares() && self.live().all(|(_, worker)| worker.epoch >= self.held_back)
+    }
+
+    fn has_handle(&self, no: WorkerNo) -> bool {
+        let Worker { keeps, is_saving, .. } = self.workers[usize::from(no)];
+        keeps || is_saving || self.branches.iter().any(|it| it.worker == no && it.tip.has_table())
+    }
+
+    /// Whether the bank has a share for this worker, or for its task.
+    fn is_backed(&self, no: WorkerNo) -> bool {
+        let is_here = |it: Logged| it.worker == no && it.has_arrived && it.task.has_table;
+        self.workers[usize::from(no)].has_share || self.logged.is_some_and(is_here)
+    }
+
+    /// The epoch as a worker knows it.
+    fn epoch_at(&self, no: WorkerNo) -> u8 {
+        let worker = self.workers[usize::from(no)];
+        if worker.is_live { self.epoch } else { worker.epoch }
+    }
+
+    fn hold_back(&mut self) {
+        self.epoch += 1;
+        self.held_back = self.epoch;
+    }
+
+    /// A fenced worker is not heard.
+    fn hold_back_for(&mut self, no: WorkerNo) {
+        if self.worker(no).is_live {
+            self.hold_back();
+        }
+    }
+
+    /// Logs a task for a worker, or for a live one if that is fenced.
+    fn log(&mut self, task: Task, worker: WorkerNo, claim: Option<LoanNo>) {
+        let (live, _) = self.live().next().expect("one is never fenced");
+        let (worker, claim) =
+            if self.worker(worker).is_live { (worker, claim) } else { (live, None) };
+        self.logged = Some(Logged { task, worker, claim, has_arrived: false });
+    }
+
+    /// The table is about to be named on a worker, by a datagram or a delivery that has `sent` with it.
+    fn unpack(&mut self, no: WorkerNo, sent: Draft) {
+        let is_in_use = self.has_handle(no);
+        let draft = &mut self.worker(no).draft;
+        if !is_in_use || matches!((*draft, sent), (Draft::Stub(_), Draft::None | Draft::Whole)) {
+            *draft = sent;
+        }
+    }
+
+    fn take(&mut self, wanted: impl Fn(&Branch) -> bool) -> Option<Branch> {
+        self.branches.extract_if(.., |branch| wanted(branch)).next()
+    }
+}
+
+impl DraftModel {
+    fn has(&self, flaw: Flaw) -> bool {
+        self.flaw == Some(flaw)
+    }
+
+    fn deliver(&self, state: &mut State) -> Option<Branch> {
+        let logged = state.logged.as_mut().filter(|logged| !logged.has_arrived)?;
+        logged.has_arrived = true;
+        let Logged { task, worker, claim, .. } = *logged;
+        if task.has_table {
+            state.unpack(worker, Draft::None);
+        }
+        let claimed =
+            state.take(|it| it.worker == worker && claim.map(Cover::Claim) == Some(it.cover));
+        if claim.is_some() && claimed.is_none() && task.has_table {
+            state.hold_back();
+        }
+        let hold = if task.has_table { Hold::Cover } else { Hold::Nothing };
+        let fresh = Branch { worker, cover: Cover::Own, hold, epoch: 0, tip: Tip::Here(task) };
+        Some(Branch { cover: Cover::Own, ..claimed.unwrap_or(fresh) })
+    }
+
+    fn receive(&self, state: &mut State, message: Message) -> Option<Branch> {
+        let is_cleared = |worker: &Worker, epoch| worker.is_live && epoch < worker.epoch;
+        match message {
+            Message::Loan { loan, owner, to, epoch, task, draft } => {
+                (!is_cleared(state.worker(to), epoch) && state.taken.insert(loan)).then_some(())?;
+                if task.has_table {
+                    state.unpack(to, draft);
+                }
+                let hold = if task.has_table { Hold::Cover } else { Hold::Nothing };
+                let (cover, epoch) = (Cover::Loan(loan, owner), epoch.min(state.epoch_at(to)));
+                Some(Branch { worker: to, cover, hold, epoch, tip: Tip::Here(task) })
+            }
+            Message::Return { loan, owner, epoch, tip, draft } => {
+                let awaits = |it: &Branch| {
+                    matches!(it.tip, Tip::Lent(_, lent) if lent == loan)
+                        && it.worker == owner
+                        && !matches!(it.cover, Cover::Loan(..))
+                };
+                let mut branch = *state.branches.iter().find(|it| awaits(it))?;
+                if tip.has_table() && !branch.tip.has_table() {
+                    let is_old = is_cleared(state.worker(owner), epoch);
+                    (!is_old || self.has(Flaw::TakesOldReturns)).then_some(())?;
+                    if draft != Draft::None || !state.has_handle(owner) {
+                        state.unpack(owner, draft);
+                    }
+                    let was_covered = branch.cover == Cover::Own && branch.hold != Hold::Epoch;
+                    branch.epoch = if was_covered { epoch } else { branch.epoch.min(epoch) };
+                    if branch.hold == Hold::Nothing {
+                        branch.hold = Hold::Epoch;
+                    }
+                }
+                state.take(awaits);
+                Some(Branch { tip, ..branch })
+            }
+        }
+    }
+
+    fn run(&self, state: &mut State, branch: Branch, deed: Deed) -> Option<Branch> {
+        let (Tip::Here(task), no) = (branch.tip, branch.worker) else { return None };
+        let has_table = match deed {
+            Deed::Pass => task.has_table,
+            Deed::Drop if task.has_table => false,
+            Deed::Keep if task.has_table && !state.was_kept => {
+                (state.was_kept, state.worker(no).keeps) = (true, true);
+                false
+            }
+            Deed::TakeUp if !task.has_table && state.worker(no).keeps => {
+                (state.was_taken_up, state.worker(no).keeps) = (true, false);
+                true
+            }
+            Deed::Put if state.blank == Some(no) => {
+                (state.blank, state.worker(no).draft) = (None, Draft::Whole);
+                true
+            }
+            _ => return None,
+        };
+        // Effects that a return could not carry wait until their task has been claimed.
+        if has_table && branch.hold == Hold::Nothing && matches!(branch.cover, Cover::Loan(..)) {
+            let fits = match state.worker(no).draft {
+                Draft::None => true,
+                Draft::Whole => !self.is_large || self.has(Flaw::ReturnsAStub),
+                Draft::Stub(_) => false,
+            };
+            (fits && state.is_backed(no)).then_some(())?;
+        }
+        let child = Task { depth: task.depth + 1, has_table };
+        Some(Branch {
+            tip: if child.depth < self.tasks { Tip::Here(child) } else { Tip::End },
+            ..branch
+        })
+    }
+
+    /// What a datagram carries of a worker's draft.
+    fn pack(&self, state: &mut State, no: WorkerNo) -> Draft {
+        let worker = state.worker(no);
+        if worker.draft != Draft::Whole || !self.is_large {
+            return worker.draft;
+        }
+        worker.is_saving |= !self.has(Flaw::SaverSavesNothing);
+        if self.has(Flaw::StubIsUnmarked) { Draft::None } else { Draft::Stub(no) }
+    }
+
+    fn lend(&self, state: &mut State, branch: Branch, to: WorkerNo) -> Option<Branch> {
+        let (Tip::Here(task), no) = (branch.tip, branch.worker) else { return None };
+        let loan = (to != no && state.loans < self.loans).then_some(state.loans)?;
+        let is_borrowed = branch.cover != Cover::Own && branch.hold != Hold::Nothing;
+        let is_own = state.is_backed(no) && !matches!(state.worker(no).draft, Draft::Stub(_));
+        (!task.has_table || is_borrowed || is_own).then_some(())?;
+        let draft = if task.has_table { self.pack(state, no) } else { Draft::None };
+        let (owner, epoch) = match branch.cover {
+            Cover::Own => (no, state.epoch_at(no)),
+            Cover::Claim(_) => (no, branch.epoch),
+            Cover::Loan(_, owner) => (owner, branch.epoch),
+        };
+        state.network.insert(Message::Loan { loan, owner, to, epoch, task, draft });
+        state.loans += 1;
+        Some(Branch { tip: Tip::Lent(task, loan), ..branch })
+    }
+
+    /// Whether a branch can give up its cover: all that outlasts it has a share.
+    fn can_end(&self, state: &mut State, branch: Branch) -> bool {
+        let Worker { keeps, is_saving, .. } = *state.worker(branch.worker);
+        let is_needed = is_saving || keeps && !self.has(Flaw::KeptWithoutShare);
+        let is_taken_up =
+            |it: &Branch| it.worker == branch.worker && it.tip.has_table() && *it != branch;
+        let is_needed = is_needed || state.branches.iter().any(is_taken_up);
+        branch.hold == Hold::Nothing || !is_needed || state.is_backed(branch.worker)
+    }
+
+    fn give_back(&self, state: &mut State, branch: Branch) -> Option<Option<Branch>> {
+        let (Cover::Loan(loan, owner), no) = (branch.cover, branch.worker) else { return None };
+        let (tip, claim) = match branch.tip {
+            Tip::Here(task) => {
+                let hold = if task.has_table { Hold::Cover } else { Hold::Nothing };
+                let claim = Branch { cover: Cover::Claim(loan), hold, ..branch };
+                (Tip::Claimed(task, no, loan), Some(claim))
+            }
+            tip => (tip, None),
+        };
+        let is_still_covered = claim.is_some_and(|claim| claim.hold == Hold::Cover);
+        (is_still_covered || self.can_end(state, branch)).then_some(())?;
+        let mut draft = Draft::None;
+        if tip.has_table() && branch.hold == Hold::Nothing {
+            if !self.has(Flaw::ReturnHoldsNothingBack) {
+                state.hold_back_for(no);
+            }
+            draft = self.pack(state, no);
+        }
+        state.network.insert(Message::Return { loan, owner, epoch: branch.epoch, tip, draft });
+        Some(claim)
+    }
+
+    fn drop_branch(&self, state: &mut State, branch: Branch) -> Option<()> {
+        (branch.cover != Cover::Own && self.can_end(state, branch)).then_some(())?;
+        let has_lent = branch.tip.has_table() && !matches!(branch.tip, Tip::Here(_));
+        let is_own = branch.hold != Hold::Cover && state.is_backed(branch.worker);
+        if has_lent && is_own && !self.has(Flaw::DropHoldsNothingBack) {
+            state.hold_back_for(branch.worker);
+        }
+        Some(())
+    }
+
+    fn commit(&self, state: &mut State, branch: Branch) -> Option<Option<Branch>> {
+        let no = branch.worker;
+        (branch.cover == Cover::Own && state.worker(no).is_live).then_some(())?;
+        let is_saved = state.worker(no).draft == Draft::None || self.has(Flaw::CutWaitsForNothing);
+        let is_settled = !branch.tip.has_table() || is_saved && state.is_backed(no);
+        (is_settled && self.can_end(state, branch)).then_some(())?;
+        // A handle that outlives the logged task gets a share from it.
+        state.worker(no).has_share |= state.is_backed(no) && state.has_handle(no);
+        match branch.tip {
+            Tip::End => state.logged = None,
+            Tip::Claimed(task, borrower, loan) => {
+                if task.has_table && !state.worker(borrower).is_live {
+                    state.hold_back();
+                }
+                state.log(task, borrower, Some(loan));
+            }
+            Tip::Here(task) | Tip::Lent(task, _) => {
+                state.logged = Some(Logged { task, worker: no, claim: None, has_arrived: true });
+                let hold = if task.has_table { Hold::Cover } else { Hold::Nothing };
+                return Some(Some(Branch { hold, epoch: 0, ..branch }));
+            }
+        }
+        Some(None)
+    }
+
+    /// The hold is in the owner's next cut, which needs a share for it.
+    fn take_back(&self, state: &mut State, branch: Branch) -> Option<Branch> {
+        let (Tip::Lent(task, _), Cover::Own) = (branch.tip, branch.cover) else { return None };
+        if task.has_table {
+            state.is_backed(branch.worker).then_some(())?;
+            state.hold_back_for(branch.worker);
+        }
+        Some(Branch { tip: Tip::Here(task), ..branch })
+    }
+
+    fn fence(&self, state: &mut State, no: WorkerNo) -> Option<()> {
+        (state.live().count() > 1 && state.worker(no).is_live).then_some(())?;
+        let (logged, epoch) = (state.logged.filter(|logged| logged.worker == no), state.epoch);
+        let worker = state.worker(no);
+        (worker.is_live, worker.epoch) = (false, epoch);
+        let has_share = worker.has_share && !self.has(Flaw::FenceForgetsHandles);
+        if has_share || logged.is_some_and(|logged| logged.task.has_table) {
+            state.hold_back();
+        }
+        logged.inspect(|logged| state.log(logged.task, no, None));
+        Some(())
+    }
+
+    fn clear(&self, state: &mut State, no: WorkerNo) -> Option<()> {
+        let is_loose = |it: &Branch| it.hold == Hold::Epoch && !self.has(Flaw::ClearsWhileLoose);
+        let is_old = |it: &Branch| {
+            it.worker == no && it.epoch < state.epoch && (it.cover != Cover::Own || is_loose(it))
+        };
+        (!state.branches.iter().any(is_old) && state.worker(no).is_live).then_some(())?;
+        state.worker(no).epoch = state.epoch;
+        Some(())
+    }
+
+    fn tend_table(&self, state: &mut State, no: WorkerNo, action: Action) -> Option<()> {
+        let (Worker { is_live, draft, .. }, has_handle) = (*state.worker(no), state.has_handle(no));
+        is_live.then_some(())?;
+        match (action, draft) {
+            (Action::Save(_), Draft::Whole) => {
+                state.is_saved = true;
+                (state.worker(no).draft, state.worker(no).is_saving) = (Draft::None, false);
+            }
+            (Action::Save(_), Draft::Stub(_)) if state.is_saved => {
+                state.worker(no).draft = Draft::None
+            }
+            (Action::Fetch(_), Draft::Stub(saver)) if state.worker(saver).draft == Draft::Whole => {
+                state.worker(no).draft = Draft::Whole
+            }
+            (Action::GetShare(_), _) if has_handle => state.worker(no).has_share = true,
+            (Action::DropShare(_), _) if !has_handle && state.blank.is_none() => {
+                state.worker(no).has_share = false
+            }
+            _ => return None,
+        }
+        Some(())
+    }
+
+    /// Takes a step on one branch, and gives what is left of it.
+    fn advance(&self, state: &mut State, branch: Branch, action: Action) -> Option<Option<Branch>> {
+        match action {
+            Action::Run(_, deed) => self.run(state, branch, deed).map(Some),
+            Action::Lend(_, to) => self.lend(state, branch, to).map(Some),
+            Action::TakeBack(_) => self.take_back(state, branch).map(Some),
+            Action::Return(_) => self.give_back(state, branch),
+            Action::Commit(_) => self.commit(state, branch),
+            _ => self.drop_branch(state, branch).map(|()| None),
+        }
+    }
+}
+
+impl Model for DraftModel {
+    type State = State;
+    type Action = Action;
+
+    /// The blank is with the worker that has the first task, or with another.
+    fn init_states(&self) -> Vec<State> {
+        let task = Task { depth: 0, has_table: false };
+        let begin = |putter: WorkerNo| {
+            let worker = |no| Worker {
+                is_live: true,
+                epoch: 0,
+                has_share: no == putter,
+                draft: Draft::None,
+                is_saving: false,
+                keeps: false,
+            };
+            State {
+                logged: Some(Logged { task, worker: 0, claim: None, has_arrived: false }),
+                epoch: 0,
+                held_back: 0,
+                workers: (0..self.workers).map(worker).collect(),
+                branches: BTreeSet::new(),
+                network: BTreeSet::new(),
+                taken: BTreeSet::new(),
+                blank: Some(putter),
+                is_saved: false,
+                was_kept: false,
+                was_taken_up: false,
+                loans: 0,
+                faults: 0,
+            }
+        };
+        vec![begin(0), begin(1)]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        let may_fail = state.faults < self.faults;
+        actions.push(Action::Deliver);
+        actions.extend((0..state.network.len()).map(Action::Receive));
+        for n in 0..state.branches.len() {
+            let deeds = [Deed::Pass, Deed::Drop, Deed::Keep, Deed::TakeUp, Deed::Put];
+            actions.extend(deeds.map(|deed| Action::Run(n, deed)));
+            actions.extend((0..self.workers).map(|to| Action::Lend(n, to)));
+            actions.extend([Action::Return(n), Action::Commit(n)]);
+            actions.extend([Action::TakeBack(n), Action::Drop(n)].into_iter().filter(|_| may_fail));
+        }
+        for no in 0..self.workers {
+            let chores = [Action::Save, Action::Fetch, Action::GetShare, Action::DropShare];
+            actions.extend(chores.map(|chore| chore(no)));
+            // Clearing earlier would only refuse more.
+            actions.extend((!state.has_shares()).then_some(Action::Clear(no)));
+            actions.extend(may_fail.then_some(Action::Fence(no)));
+        }
+    }
+
+    fn next_state(&self, last: &State, action: Action) -> Option<State> {
+        let mut next = last.clone();
+        let state = &mut next;
+        state.faults +=
+            u8::from(matches!(action, Action::TakeBack(_) | Action::Drop(_) | Action::Fence(_)));
+        let branch = match action {
+            Action::Deliver => Some(self.deliver(state)?),
+            Action::Receive(n) => Some(self.receive(state, *last.network.iter().nth(n)?)?),
+            Action::Run(n, _)
+            | Action::Lend(n, _)
+            | Action::Return(n)
+            | Action::Commit(n)
+            | Action::TakeBack(n)
+            | Action::Drop(n) => {
+                let branch = state.branches.take(last.branches.iter().nth(n)?)?;
+                self.advance(state, branch, action)?
+            }
+            Action::Fence(no) => self.fence(state, no).map(|()| None)?,
+            Action::Clear(no) => self.clear(state, no).map(|()| None)?,
+            Action::Save(no) | Action::Fetch(no) | Action::GetShare(no) | Action::DropShare(no) => {
+                self.tend_table(state, no, action).map(|()| None)?
+            }
+        };
+        state.branches.extend(branch);
+        // A draft goes with its last handle.
+        for no in 0..self.workers {
+            if !state.has_handle(no) {
+                state.worker(no).draft = Draft::None;
+            }
+        }
+        Some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::<Self>::always(NO_EARLY_FREE, |_, state| {
+                !state.is_freed() || state.live().all(|(no, _)| !state.has_handle(no))
+            }),
+            Property::<Self>::always(SAVED_IN_TIME, |_, state| {
+                let trusts =
+                    |(no, it): (_, &Worker)| it.draft == Draft::None && state.has_handle(no);
+                state.is_saved || !state.is_logged() && !state.live().any(trusts)
+            }),
+            Property::<Self>::always(NO_ENDLESS_WAIT, |_, state| {
+                let is_idle = |no| state.live().any(|(live, it)| live == no && !it.is_saving);
+                let is_let_down = |it: &Worker| matches!(it.draft, Draft::Stub(no) if is_idle(no));
+                state.is_saved || !state.live().any(|(_, worker)| is_let_down(worker))
+            }),
+            Property::<Self>::always(ONLY_STRAYS_LOSE, |_, state| {
+                let waits = |(no, worker): (_, &Worker)| {
+                    let is_own = |it: &Branch| it.cover == Cover::Own && it.tip.has_table();
+                    matches!(worker.draft, Draft::Stub(_))
+                        && state.branches.iter().any(|it| it.worker == no && is_own(it))
+                };
+                state.is_saved || state.was_taken_up || !state.live().any(waits)
+            }),
+            Property::<Self>::sometimes("a kept reference outlives its putter", |model, state| {
+                let has_lost = |it: &Worker| match it.draft {
+                    Draft::Stub(saver) => !state.workers[usize::from(saver)].is_live,
+                    Draft::Whole => !model.is_large && state.live().count() < model.workers.into(),
+                    Draft::None => false,
+                };
+                !state.is_saved && state.live().any(|(_, it)| it.keeps && has_lost(it))
+            }),
+            Property::<Self>::sometimes("freed after a loss", |_, state| {
+                state.is_freed() && state.held_back > 0 && state.faults > 0 && state.is_saved
+            }),
+        ]
+    }
+}

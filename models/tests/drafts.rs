@@ -1,0 +1,53 @@
+//! Explores the model of drafts, as designed and with each flaw.
+
+use allback_models::drafts::{
+    DraftModel, Flaw, NO_EARLY_FREE, NO_ENDLESS_WAIT, ONLY_STRAYS_LOSE, SAVED_IN_TIME,
+};
+use stateright::{Checker, HasDiscoveries, Model};
+
+const SMALL: DraftModel =
+    DraftModel { workers: 3, tasks: 3, loans: 2, faults: 1, is_large: false, flaw: None };
+
+#[test]
+fn a_draft_is_saved_before_it_counts_and_never_freed_early() {
+    explore(DraftModel { workers: 2, ..SMALL });
+}
+
+#[test]
+#[ignore = "takes minutes, and gigabytes"]
+fn the_same_holds_in_a_larger_model() {
+    explore(SMALL);
+    explore(DraftModel { workers: 2, faults: 2, ..SMALL });
+}
+
+#[test]
+fn every_flaw_is_caught() {
+    for (flaw, is_large, promise) in [
+        (Flaw::CutWaitsForNothing, false, SAVED_IN_TIME),
+        (Flaw::ReturnHoldsNothingBack, false, NO_EARLY_FREE),
+        (Flaw::DropHoldsNothingBack, true, NO_EARLY_FREE),
+        (Flaw::FenceForgetsHandles, true, NO_EARLY_FREE),
+        (Flaw::ClearsWhileLoose, false, NO_EARLY_FREE),
+        (Flaw::TakesOldReturns, false, NO_EARLY_FREE),
+        (Flaw::KeptWithoutShare, true, NO_EARLY_FREE),
+        (Flaw::StubIsUnmarked, true, SAVED_IN_TIME),
+        (Flaw::SaverSavesNothing, true, NO_ENDLESS_WAIT),
+        (Flaw::ReturnsAStub, true, ONLY_STRAYS_LOSE),
+    ] {
+        let checker = DraftModel { flaw: Some(flaw), is_large, ..SMALL }.checker();
+        let checker =
+            checker.finish_when(HasDiscoveries::AnyOf([promise].into())).spawn_bfs().join();
+        let path = checker.discovery(promise).unwrap_or_else(|| panic!("{flaw:?} is not caught"));
+        println!("{flaw:?} breaks \"{promise}\": {:?}", path.into_actions());
+    }
+}
+
+/// With a table that travels whole, and with one that travels as a stub.
+fn explore(model: DraftModel) {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(4);
+    for model in [false, true].map(|is_large| DraftModel { is_large, ..model }) {
+        let checker = model.checker().threads(threads).spawn_bfs().join();
+        println!("{model:?}: {} states", checker.unique_state_count());
+        checker.assert_properties();
+    }
+}
