@@ -49,6 +49,8 @@ report! {
         spilled_entries,
         /// Identities fenced.
         fences,
+        /// Identities that left of their own accord.
+        departures,
         /// Jobs that were done.
         done,
         /// Jobs that were cancelled.

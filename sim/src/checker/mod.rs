@@ -142,7 +142,10 @@ impl Checker {
                 // A bank that was written off may live on for a while, and fence whom it likes.
                 EventKind::Fenced { .. } if self.is_lost(bank) => {}
                 EventKind::Fenced { worker, reason } => self.fenced(worker, &reason),
-                EventKind::Left { worker } => _ = self.retired.insert(worker),
+                EventKind::Left { worker } => {
+                    self.report.departures += 1;
+                    self.retired.insert(worker);
+                }
                 EventKind::TableFreed { table } => self.freed(table),
                 EventKind::Verdict { job, name, verdict } => self.announced(job, &name, verdict),
                 _ => {}

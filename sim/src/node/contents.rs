@@ -16,7 +16,7 @@ pub(super) const CLEANUP: Kind = Kind::of("cleanup");
 
 impl Identity {
     pub(super) fn draft_with(&self, inner: &[Table]) -> Option<Table> {
-        let draft = self.draft(inner)?;
+        let draft = self.draft(self.draw_len(), inner)?;
         self.shared.checker().drafted(draft.handle.table(), &ids(inner));
         Some(draft)
     }

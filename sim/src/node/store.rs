@@ -10,7 +10,7 @@ use bytes::Bytes;
 
 use super::{Identity, State, Table};
 use crate::disk::Disk;
-use crate::ms;
+use crate::{ms, pick};
 
 const DIGEST: Digest = Digest { len: 1 << 20, checksum: [0; 32] };
 static ZEROS: [u8; 2 << 20] = [0; _];
@@ -20,7 +20,19 @@ pub(super) struct Lost;
 
 impl Identity {
     pub(super) async fn put(&self) -> Option<Table> {
-        if let Some(draft) = self.draft(&[]) {
+        self.put_sized(self.draw_len()).await
+    }
+
+    /// Some travel with their tasks, some do only alone, some only as stubs, and some are no drafts at all.
+    pub(super) fn draw_len(&self) -> usize {
+        pick(
+            &mut self.shared.rng(),
+            &[0, 0, 0, 0, 100, 100, 4000, 10_000, 100_000, 400_000, 2 << 20],
+        )
+    }
+
+    pub(super) async fn put_sized(&self, len: usize) -> Option<Table> {
+        if let Some(draft) = self.draft(len, &[]) {
             return Some(draft);
         }
         let opened = self.request_table(Request::OpenTable).await;
@@ -30,21 +42,7 @@ impl Identity {
     }
 
     /// Puts a task's table without waiting, unless it is too large for that or the books refuse.
-    pub(super) fn draft(&self, inner: &[Table]) -> Option<Table> {
-        // Some travel with their tasks, some do only alone, some only as stubs, and some are no drafts at all.
-        let len = self.shared.rng().choice([
-            0,
-            0,
-            0,
-            0,
-            100,
-            100,
-            4000,
-            10_000,
-            100_000,
-            400_000,
-            2 << 20,
-        ])?;
+    pub(super) fn draft(&self, len: usize, inner: &[Table]) -> Option<Table> {
         // No simulated chain is deep enough to need a home beside its last link, so toss a coin.
         let extent =
             Extent { len: 0, nesting: self.shared.rng().choice([0, 0, 0, 0, 0, ROAMING_LEVELS])? };

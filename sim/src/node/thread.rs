@@ -122,6 +122,9 @@ impl Identity {
                     self.sleep(time).await;
                 }
                 Step::Put => tables.extend(self.off_the_clock(slot, self.put()).await),
+                Step::Draft(len) => {
+                    tables.extend(self.off_the_clock(slot, self.put_sized(len)).await)
+                }
                 Step::PutWith => {
                     let inner = tables.split_off(tables.len().saturating_sub(2));
                     let table = match self.draft_with(&inner) {

@@ -1,6 +1,9 @@
 //! Small tables, which a task puts and follows without waiting for a bank or a disk.
 
-use allback::{Context, TableRef, Task, TaskError};
+use std::time::{Duration, Instant};
+
+use allback::{Context, Place, TableRef, Task, TaskError};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::harness::*;
@@ -21,6 +24,35 @@ impl Task for Small {
         assert!(*cx.map(&inner)? == pattern(256 << 10) && cx.read(&outer, 1..3)? == "ut");
         self.1.pass();
         Ok(cx.emit(&outer)?)
+    }
+}
+
+/// Puts two tables that fit in no datagram. Its child, on another worker, reads one, leaves the other
+/// there, and goes to the gate. A run that comes after that only reads what was left.
+#[derive(Serialize, Deserialize)]
+pub struct Handover(Gate, Option<[TableRef; 2]>);
+
+#[derive(Default)]
+struct Left(Mutex<Option<TableRef>>);
+
+impl Task for Handover {
+    const NAME: &'static str = "handover";
+
+    fn run(self, cx: &mut Context) -> Result<(), TaskError> {
+        let (Handover(gate, tables), bytes) = (self, pattern(1 << 20));
+        let left = cx.kept::<Left>().0.lock().clone();
+        if let Some([read, left]) = tables {
+            assert!(cx.read(&read, 500_000..500_003)? == bytes[500_000..500_003]);
+            assert!(*cx.map(&read)? == bytes);
+            *cx.kept::<Left>().0.lock() = Some(left);
+            gate.pass();
+        } else if let Some(left) = left {
+            assert!(*cx.map(&left)? == bytes);
+        } else if gate.arrived().is_empty() {
+            let tables = [cx.put(bytes.clone())?, cx.put(bytes)?];
+            cx.spawn_at(Place::Away(0), &Handover(gate, Some(tables)))?;
+        }
+        Ok(())
     }
 }
 
@@ -74,4 +106,35 @@ fn a_table_that_cannot_be_saved_counts_for_nothing_and_stops_no_other_job() {
     done(&job);
     eventually("the first run's tables are freed", || up.table_files() == 6);
     expect_saved(&up, &job);
+}
+
+#[test]
+fn a_child_reads_a_table_that_cannot_be_saved_and_its_worker_gets_over_the_putters_death() {
+    // A putter waits only 5 s for a save, and a machine that is busy enough may take that long.
+    assert!((0..5).any(|_| hand_over()), "the child never ran before its tables were saved");
+}
+
+/// Says whether the child ran in time.
+fn hand_over() -> bool {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 1 --workers 3 --slots 2");
+    let (client, gate, workers) = (up.client(), Gate::new(&turn, "gate"), up.pids("worker"));
+    signal(workers[0], libc::SIGSTOP);
+    eventually("two disks are left", || total(&client, |bank| bank.workers.len() as u64) <= 2);
+    let job = client.submit("job", &Handover(gate.clone(), None)).unwrap();
+    let began = Instant::now();
+    let is_late = || began.elapsed() > Duration::from_secs(10);
+    eventually("the child has read", || !gate.arrived().is_empty() || is_late());
+
+    let has_run = !gate.arrived().is_empty();
+    if has_run {
+        let others = workers.iter().filter(|&&pid| pid != gate.first_arrival());
+        others.for_each(|&pid| signal(pid, libc::SIGSTOP));
+        gate.open();
+        done(&job);
+    }
+    workers.iter().for_each(|&pid| signal(pid, libc::SIGCONT));
+    gate.open();
+    done(&job);
+    has_run
 }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::bounds::Bid;
 use crate::contents::Link;
-use crate::drafts::Small;
+use crate::drafts::{Handover, Small};
 use crate::goals::Search;
 use crate::harness::{Turn, eventually, signal};
 use crate::limits::Greed;
@@ -33,6 +33,7 @@ fn worker_program() {
             .task::<Goal>()
             .task::<Share>()
             .task::<Small>()
+            .task::<Handover>()
             .task::<Search>()
             .task::<Greed>()
             .task::<Growth>()
