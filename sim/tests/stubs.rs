@@ -13,7 +13,7 @@ const EMIT: Step = Step::Emit { tables: 1, padding: 0 };
 
 #[test]
 fn a_borrower_reads_a_table_that_no_disk_has_and_counts_only_once_it_is_saved() {
-    let mut world = cluster(0);
+    let mut world = cluster();
     let child = world.task([Step::Map, EMIT]);
     let root = world.task([WARM_UP, PUT, away(child)]);
     begin(&mut world, root);
@@ -30,14 +30,19 @@ fn a_worker_leaves_if_a_run_that_counts_takes_up_a_table_that_died_with_its_putt
     let uses: [&[Step]; 4] =
         [&[Step::Map], &[EMIT], &[Step::PutWith, EMIT], &[Step::PutObject, Step::Drop]];
     for uses in uses {
-        // The first task may run again on any worker, and only one has the reference.
-        let departures = (0..8).map(|seed| {
-            let mut world = cluster(seed);
-            let child = world.task([KEEP]);
-            let root = world.task([&[Step::Borrow], uses, &[WARM_UP, PUT, away(child)]].concat());
-            lose_the_putter(world, root)
-        });
-        assert_eq!(departures.max(), Some(1), "{uses:?}");
+        let mut world = cluster();
+        let child = world.task([KEEP]);
+        let root = world.task([WARM_UP, PUT, away(child)]);
+        lose_the_putter(&mut world, root);
+
+        // One of these runs where the reference is.
+        let taker = [&[Step::Borrow], uses].concat();
+        let takers = (0..8).map(|key| Step::spawn_at(Place::Key(key), world.task(taker.clone())));
+        let takers: Vec<_> = takers.collect();
+        let root = world.task(takers);
+        world.submit(Mission::new(root));
+        let report = world.settle();
+        assert_eq!((report.done, report.departures), (2, 1), "{uses:?}");
     }
 }
 
@@ -46,26 +51,25 @@ fn no_worker_leaves_for_a_stray_whose_table_died_with_its_putter() {
     let uses: [&[Step]; 4] =
         [&[Step::Map], &[EMIT], &[Step::PutWith, KEEP], &[Step::PutObject, Step::Drop]];
     for uses in uses {
-        let mut world = cluster(0);
+        let mut world = cluster();
         let child = world.task([&[Step::Work(ms(50))], uses].concat());
         let root = world.task([WARM_UP, PUT, away(child)]);
-        assert_eq!(lose_the_putter(world, root), 0, "{uses:?}");
+        lose_the_putter(&mut world, root);
+        let report = world.settle();
+        assert_eq!((report.done, report.departures), (1, 0), "{uses:?}");
     }
 }
 
-/// Kills the first worker as soon as its child has started. Says how many workers leave for that.
-fn lose_the_putter(mut world: World, root: TaskNo) -> u64 {
-    let putter = begin(&mut world, root);
+/// Kills the first worker as soon as its child has started.
+fn lose_the_putter(world: &mut World, root: TaskNo) {
+    let putter = begin(world, root);
     world.run_until(|world| world.report().speculative_runs == 1);
     world.inject(Fault::Kill(putter));
-    let report = world.settle();
-    assert_eq!(report.done, 1);
-    report.departures
 }
 
 /// A table needs all three disks, so none is saved until the world is healed.
-fn cluster(seed: u64) -> World {
-    let shape = Shape { seed, workers: vec![None; 3], keepers: 3, copies: 3, ..Shape::default() };
+fn cluster() -> World {
+    let shape = Shape { workers: vec![None; 3], keepers: 3, copies: 3, ..Shape::default() };
     let mut world = World::new(shape);
     (1..3).for_each(|n| world.inject(Fault::PowerOff(world.worker(n))));
     world

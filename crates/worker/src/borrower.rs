@@ -137,7 +137,7 @@ impl Borrower {
         for serial in claims {
             let Some(no) = tasks.branches.claimed_as(serial) else { continue };
             let branch = &mut tasks.branches[no];
-            if !branch.has_returned_tables {
+            if branch.is_renewable() {
                 branch.epoch = branch.epoch.max(epoch.min(epochs.current));
                 branch.halts_at = now + MAX_LEAD;
             }

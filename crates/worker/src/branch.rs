@@ -43,8 +43,6 @@ pub(crate) struct Branch {
     pub borrowed: Handles,
     /// Other tables that the same shares keep: those inside the first task's, and those of returns.
     pub reached: Handles,
-    /// Whether some of those came with returns. Only its epoch keeps them, so that cannot be renewed.
-    pub has_returned_tables: bool,
     /// The tables that its changes name.
     pub named: Vec<Handle>,
     /// At most what the drafts that its return must carry add up to.
@@ -89,7 +87,7 @@ pub(crate) struct Branches {
 impl Branch {
     pub fn new(cover: Cover, label: Label, borrowed: Handles, epoch: Epoch) -> Branch {
         let (halts_at, ends_at, first, live, changes, staging, lent) = Default::default();
-        let (reached, has_returned_tables, named, drafts_bytes) = Default::default();
+        let (reached, named, drafts_bytes) = Default::default();
         Branch {
             cover,
             label,
@@ -100,7 +98,6 @@ impl Branch {
             live,
             borrowed,
             reached,
-            has_returned_tables,
             named,
             drafts_bytes,
             changes,
@@ -115,6 +112,13 @@ impl Branch {
 
     pub fn has_borrowed(&self, handle: &Handle) -> bool {
         self.borrowed.iter().chain(&self.reached).any(|borrowed| borrowed.table() == handle.table())
+    }
+
+    /// Whether its cover keeps all that it has reached, so that its epoch can be renewed. Only the epoch
+    /// keeps a table that came in a return, or one that is inside a table whose home is written off.
+    pub fn is_renewable(&self) -> bool {
+        let is_covered = |it: &Handle| self.borrowed.iter().any(|own| own.table() == it.table());
+        self.reached.iter().all(is_covered)
     }
 
     /// Keeps the tables that one of its changes names.

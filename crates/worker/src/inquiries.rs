@@ -17,7 +17,7 @@ use crate::{MAX_DRAFT_BYTES, Ticket};
 /// An inquiry ends when nothing has come of it for this long.
 const PATIENCE: Duration = Duration::from_millis(50);
 /// How many pieces are on their way at once. More would overflow a socket of the usual size.
-const WINDOW: usize = 2;
+const WINDOW: u8 = 2;
 
 #[derive(Default)]
 pub(crate) struct Inquiries {
@@ -28,7 +28,7 @@ pub(crate) struct Inquiry {
     pub saver: WorkerId,
     /// The runs that wait for it. Only for their sake are the bytes fetched.
     pub readers: Vec<Ticket>,
-    bytes: Vec<u8>,
+    pieces: BTreeMap<u8, Bytes>,
     ends_at: Time,
 }
 
@@ -36,11 +36,11 @@ impl Inquiries {
     /// Says whether none was open, so that home must be asked.
     pub fn begin(&mut self, table: TableId, saver: WorkerId, now: Time) -> bool {
         let is_new = !self.open.contains_key(&table);
-        let (readers, bytes) = Default::default();
+        let (readers, pieces) = Default::default();
         self.open.entry(table).or_insert(Inquiry {
             saver,
             readers,
-            bytes,
+            pieces,
             ends_at: now + PATIENCE,
         });
         is_new
@@ -55,7 +55,7 @@ impl Inquiries {
         inquiry.readers.push(reader);
     }
 
-    /// Takes a piece if it is the next, and gives all the bytes if it is the last.
+    /// Takes a piece, and gives all the bytes if no other is missing.
     pub fn handle_piece(
         &mut self,
         (table, piece, bytes): (TableId, u8, &[u8]),
@@ -63,14 +63,17 @@ impl Inquiries {
         me: WorkerId,
         now: Time,
     ) -> Option<Bytes> {
-        let (inquiry, piece) = (self.open.get_mut(&table)?, usize::from(piece));
-        let is_next = inquiry.bytes.len() == piece * PIECE_BYTES;
-        (is_next && inquiry.bytes.len() + bytes.len() <= MAX_DRAFT_BYTES).then_some(())?;
-        inquiry.bytes.extend_from_slice(bytes);
-        if bytes.len() < PIECE_BYTES {
-            return Some(std::mem::take(&mut inquiry.bytes).into());
+        let inquiry = self.open.get_mut(&table)?;
+        let is_sound =
+            bytes.len() <= PIECE_BYTES && usize::from(piece) <= MAX_DRAFT_BYTES / PIECE_BYTES;
+        if !is_sound || inquiry.pieces.insert(piece, Bytes::copy_from_slice(bytes)).is_some() {
+            return None;
         }
         inquiry.ends_at = now + PATIENCE;
+        let (&last, bytes) = inquiry.pieces.last_key_value()?;
+        if bytes.len() < PIECE_BYTES && inquiry.pieces.len() > usize::from(last) {
+            return Some(Vec::from_iter(inquiry.pieces.values().map(|it| &it[..])).concat().into());
+        }
         inquiry.fetch(table, piece + WINDOW, fleet, me);
         None
     }
@@ -91,8 +94,8 @@ impl Inquiries {
 }
 
 impl Inquiry {
-    fn fetch(&self, table: TableId, piece: usize, fleet: &mut Fleet, reader: WorkerId) {
-        let fetch = Datagram::Fetch { table, piece: piece as u8, reader };
+    fn fetch(&self, table: TableId, piece: u8, fleet: &mut Fleet, reader: WorkerId) {
+        let fetch = Datagram::Fetch { table, piece, reader };
         fleet.send(self.saver, codec::encode(&fetch));
     }
 }

@@ -213,7 +213,7 @@ impl Tasks {
                 let own = self.not_borrowed(no, &call.tables);
                 let branch = &mut self.branches[no];
                 branch.name(&own);
-                (branch.epoch, branch.has_returned_tables) = (branch.epoch.min(back.epoch), true);
+                branch.epoch = branch.epoch.min(back.epoch);
                 branch.reached.extend(reached);
             }
             None => self.tables.loosen(reached, Some(back.epoch)),

@@ -234,6 +234,12 @@ impl Bank {
 
     /// Keeps `contents` until `table` is freed, unless it is freed already or has them already.
     fn keep_contents(&mut self, table: TableId, mut contents: Contents) {
+        if self.catalog.is_orphan(table) {
+            // A lost table keeps nothing, but whoever was lent it as a draft counts on that.
+            return self
+                .epochs
+                .hold_back_for_another(contents.references.into_iter().map(|it| it.0));
+        }
         if !self.catalog.contains(table) || self.contents.contains_key(&table) {
             return contents.references.into_iter().for_each(|it| self.ledger.give_back(it.0));
         }
