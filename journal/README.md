@@ -39,6 +39,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [Recognising chains](chains.md), which helped only our own benchmark.
 - [Loans](loans.md): tasks go straight from worker to worker, and the log follows in strides.
 - [Small tables that need no disk](drafts.md): they travel with their tasks, and are saved only if a commit names them.
+- [Stubs](stubs.md): a task is lent at once, though its new table fits in no datagram.
 - [Pacing commits](pacing.md), and how large a bank should be.
 - [Stealing against pushing](stealing-and-locality.md), and running tasks where their tables are.
 - [A fair share, and priorities](fair-share.md), on a cluster where no worker is ever idle.
@@ -92,6 +93,7 @@ Each says what happened, what found it, and what fixed it.
 - [A bank that was rolled back could return the same credit twice](bugs/second-history.md).
 - [It could still close a job by way of a third bank](bugs/third-bank.md).
 - [It could count a task as finished that nobody had run](bugs/renumbered-deliveries.md).
+- [A table was freed because the home of the draft around it had been written off](bugs/draft-of-a-lost-bank.md).
 - [A new job did not start while another kept the workers busy](bugs/new-job-never-started.md).
 - [A commit or a batch that was too large was sent again for ever](bugs/refused-in-silence.md).
 - [Tasks that each fitted in memory never finished](bugs/readers-livelocked.md).

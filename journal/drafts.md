@@ -1,5 +1,7 @@
 # Small tables that need no disk
 
+This is the first design. [Stubs](stubs.md) have since relaxed its first rule and raised its sizes, and brought it a model.
+
 ## The problem, and how we knew
 
 A search whose 1 ms steps follow a nested reference and now and then put a table ran 20 times slower than its critical path. On 72 workers
