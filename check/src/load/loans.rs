@@ -9,7 +9,8 @@ use crate::record::{self, Entry};
 
 /// Puts a small table or an outside object. The table may contain `inner`.
 pub fn put_small(cx: &mut Context, inner: Option<&Table>, rng: &mut Rng) -> Result<Table, Error> {
-    let len = rng.usize(..6_000);
+    // One in four fits in no datagram, and so travels as a stub.
+    let len = if rng.u8(..4) == 0 { rng.usize(20_000..200_000) } else { rng.usize(..6_000) };
     let Some(inner) = inner else {
         if rng.bool() {
             return Table::put(len, |bytes, _| cx.put(bytes));
