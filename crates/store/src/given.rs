@@ -79,14 +79,17 @@ impl TableBytes {
         if let Place::Memory(bytes) = &self.0 { Some(bytes) } else { None }
     }
 
-    /// A copy of the bytes of a table of one chunk, if they can be had without a wait for the store.
+    /// A copy of the bytes, if they are at most `most` and can be had without a wait for the store.
     ///
     /// Even bytes in memory are copied, since they may be a small part of a large buffer.
-    pub fn at_hand(&self) -> Option<Bytes> {
+    pub fn at_hand(&self, most: usize) -> Option<Bytes> {
         match &self.0 {
-            _ if self.len() > CHUNK_BYTES as u64 => None,
+            _ if self.len() > most as u64 => None,
             Place::Memory(bytes) => Some(Bytes::copy_from_slice(bytes)),
-            Place::File(..) => self.read(0).ok(),
+            Place::File(file, len) => {
+                let mut bytes = vec![0; *len as usize];
+                file.read_exact_at(&mut bytes, 0).ok().map(|()| bytes.into())
+            }
             Place::Spool(_) | Place::Spilled(_) => None,
         }
     }

@@ -73,8 +73,7 @@ impl Identity {
 
     /// Makes a task's table without waiting, if it is small and not too much else is unsaved.
     pub fn draft(self: &Arc<Self>, bytes: &TableBytes, new: &NewTable) -> Option<TableRef> {
-        let is_small = bytes.len() <= MAX_DRAFT_BYTES as u64 && new.contents.cleanup.is_none();
-        let bytes = is_small.then(|| bytes.at_hand()).flatten()?;
+        let bytes = new.contents.cleanup.is_none().then(|| bytes.at_hand(MAX_DRAFT_BYTES))??;
         self.check(&new.tables).ok().filter(|()| !self.has_ended())?;
         let extent = Extent::of(bytes.len() as u64, &new.contents.references);
         let extents = new.contents.references.iter().map(|&(_, extent)| extent);
