@@ -347,6 +347,17 @@ mod tests {
     }
 
     #[test]
+    fn a_branch_is_not_renewed_once_it_relies_on_what_is_inside_its_table() {
+        let mut tasks = Tasks::new(0, TaskTypes::default());
+        let (branch, borrowed) = (claimed_branch(&mut tasks), tasks.tables.borrow(&[OUTER]));
+        tasks.branches[branch].borrowed = borrowed.clone();
+        let at = tasks.bear(call(borrowed.clone()), State::Waiting, Some(branch));
+        assert!(tasks.branches[branch].is_renewable());
+        tasks.follow(at, &borrowed[0], &[INNER]).unwrap();
+        assert!(!tasks.branches[branch].is_renewable());
+    }
+
+    #[test]
     fn a_claimed_branch_keeps_its_own_table_while_it_relies_on_what_is_inside() {
         let mut tasks = Tasks::new(0, TaskTypes::default());
         let branch = claimed_branch(&mut tasks);

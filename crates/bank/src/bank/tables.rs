@@ -270,3 +270,13 @@ impl Bank {
         references.map(|(share, extent)| (self.ledger.split(share), *extent)).collect()
     }
 }
+
+#[test]
+fn what_is_put_in_a_draft_whose_home_was_written_off_is_held_back() {
+    let (mut bank, outer) = (Bank::new(BankId::FIRST), TableId::new(BankId(1), 0));
+    bank.catalog.adopt(outer, None);
+    let (inner, born) = (bank.open_table(None), WorkerId { bank: BankId::FIRST, serial: 0 });
+    let (references, since) = (vec![(inner, Extent::default())], bank.events.now());
+    bank.keep_contents(outer, Contents { references, cleanup: None, born, since });
+    assert_eq!(bank.epochs.shares().count(), 1);
+}
