@@ -52,3 +52,21 @@ are at that point, so it had every slot. That is a tenth of the run, and no rule
 The design that avoids the problem is to let a keyed child start before its parent's commit is durable, as local children
 do. A hop would then cost one network trip. But a lost commit would have to undo work on other workers, and a fence
 would no longer be one entry in one log. We did not build it.
+
+## A queue of three was a long queue
+
+The customer's job, with one slot a worker and tables of their real size, ran at 93% of its slots once the root's bushes were done. We suspected the tables. But two thousand tasks were waiting
+while workers idled, and the chains set the pace: they must go a level every 330 ms to feed the fleet, and a chain that puts a table stands still for seconds.
+
+A worker takes the shallowest task only from a short queue, which meant two tasks for each slot. With one slot, any task with three children made a long one. The chain's next step then waited under its siblings' whole
+subtrees until some worker had run dry and stolen it. So the chains only moved as fast as workers fell idle.
+
+Now up to 16 tasks are a short queue, however few the slots. The chain waits its turn as in a line, and the queues stay full.
+
+| a short queue is up to | 2 | 8 | 16 | 16, and workers are fed earlier |
+|---|---|---|---|---|
+| 160 workers on one overloaded machine, chains 1.4 times as long: time on first runs, two seeds | 77, 75% | 80, 82% | 81, 81% | 83, 82% |
+| 400 workers on ten VMs, real sizes, two banks: slots busy in the last five steps of 10 s | 95, 98, 93, 93, 93% | | 99, 94, 98, 97, 99% | |
+
+The two runs of the second row were on different VMs, the later one on the slower. Feeding earlier was within the noise, and is not in. `uts` took 13% more CPU with the longer queue, in three runs of three, so tiny tasks keep the old rule.
+A `search` of 0.1 ms tasks on two slots did not change.

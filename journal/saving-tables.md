@@ -32,6 +32,25 @@ more slow copies than it needs starts no more.
 | before | 156 |
 | with spares | 32 |
 
+## Reading from all copies, on several threads
+
+`tables` carried half of what plain TCP did, on machines that were half idle. `perf` on ten four-core VMs showed why. The store's one thread took 0.73 of a core on
+average, so it was the limit whenever a machine had more than its part of the traffic, which at random is often. We had expected TLS and hashing to be what it did. They were a fifth. Two fifths went into
+getting fresh pages for the cache's files, and as much again, on other threads, into fresh pages for saved copies: these VMs give free memory back to their host. And each read drew one source,
+however busy that was.
+
+So a large table now comes from all its saved copies at once. Each is asked for a few chunks at a time, and for more as it delivers, which moves the load to whoever has room without anybody knowing
+who that is. Fixed thirds would have made every read as slow as the slowest of three. And transfers of over 1 MiB run on up to four threads, which start with the first of them. Making
+the whole store multi-threaded is one line, but would give three more threads to each of 50 workers on a machine, though most jobs never need them.
+
+| `tables` with 40 lanes on ten four-core VMs, tables a second | before | from all copies | and on several threads |
+|---|---|---|---|
+| 40 GB, one run each in this order; plain TCP carried 510 MB/s a machine | 2.41 | 2.60 | 2.88 (with the whole store on three threads) |
+| 25 GB on other VMs, two seeds in turns; plain TCP carried 369 MB/s | 1.92, 1.96 | | 2.28, 2.23 |
+
+We did not try writing copies past the page cache. It would save half of the fresh pages, but every read would then go to the disk. Two connections to one peer saved 400 MB in 55% of the time of one, and four in 53 to 99%;
+those runs were not in turns, and puts still use one.
+
 ## Placing copies by load: no gain
 
 Home knows how many bytes it has sent each machine's way, and slow machines have more under way, so the least busy of three disks should be a
@@ -76,7 +95,7 @@ machine is back after longer than that.
 With 80 workers on 16 VMs running the customer's job, the two machines of one failure domain were killed. Of 73 tables and 19 GB, 33 lacked a copy,
 and none did 20 s later. The job ran at about 1,600 tasks a second meanwhile, of the 1,630 that its 70 slots allowed.
 
-## Erasure coding won on speed, and is not in the runtime
+## Erasure coding is faster, and three copies stay
 
 [`lab/erasure`](../lab/erasure/src/main.rs) keeps a table both ways with the same code for the network, the hashes and the disk, and no TLS. The code is
 Reed-Solomon from `reed-solomon-simd`, four shards and two of parity. Both survive any two lost disks. On 20 four-core VMs:
@@ -90,16 +109,20 @@ Reed-Solomon from `reed-solomon-simd`, four shards and two of parity. Both survi
 | make anew what that disk had | 5.8, 2.6, 3.0 s | 1.7, 1.8, 2.2 s |
 | tables of 250 MB a second, each saved and read twice, on all machines at once; twice in turns | 5.4, 5.3 | 9.2, 9.2 |
 
-We expected coding to pay for its space with time, and were wrong. Some of its lead is not the code's: this network limits each pair of machines, and
-shards use five or six pairs where copies use one or two. Copies could be read from three disks at once, too. By bytes alone the last row
-would gain 23%, not 70%. The arithmetic itself hardly shows.
+We expected coding to pay for its space with time, and were wrong. But most of that lead was not the code's. Copies were read from one disk and shards from four, one of which was the reader's
+own, as it seldom is on a large fleet. With copies read from two disks at once, and no reader using its own, ten four-core VMs did **3.3 tables a second with copies and 4.3 with shards** (one run each).
+That is 29% more, near the 23% that the bytes predict. The arithmetic itself hardly shows.
 
-Three copies stay all the same, for now:
+So for a stream of large tables that are each read twice, shards win. The customer's traffic is not that:
 
-- Shards need six failure domains to keep the promise that any two can be lost. The guide's fleet has three zones, and a laptop three workers. So copies
-  would be needed anyway, and for small tables too, and there would be two ways to place, read, audit and repair.
-- A lost machine has a shard of twice as many tables, and each must be read whole, so its repair moves twice the bytes.
-- No worker could read a table from its own disk.
+| | three copies | 4 + 2 |
+|---|---|---|
+| bytes over the network in the customer's job, which put 210 GB and fetched 593 | 1,013 GB | about 870 GB, since no read is from the reader's own disk |
+| what limits that job | its slots: the network carries 20 MB/s a machine | the same |
+| a range, or a table of one chunk, while a disk is away | one chunk from another copy | four chunks from four machines |
+| repairing a lost machine | reads what it had | reads four times what it had, which is twice the bytes |
+| failure domains needed to survive any two lost | three, as the guide's fleet and a laptop have | six |
+| bytes on disks | 3 times the tables: 1.6 GB a machine in that job | 1.5 times |
 
-None of these outweighs the figures for tables of this size on a large fleet, and we did not have the time to build and test a second path. It is the
-likeliest way to the 14 tables a second that [we miss](../docs/performance-fleet.md#saving-and-repair). The cheaper first step is to read a table from all its copies at once.
+Small tables and small clusters need copies in any case, so shards would be a second way to place, read, audit, repair and write off, beside the first and under the same promises. They would gain nothing on the job that
+the runtime is for, and lose on repair. We kept copies for that reason, and because there was not the time to prove a second path. Shards are in the lab although they won the benchmark, and they are the thing to build if disks or links become the limit.

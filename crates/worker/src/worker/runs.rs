@@ -52,7 +52,10 @@ impl Worker {
     /// Starts the next task, if one can start.
     pub fn start(&mut self, now: Time) -> Option<Run> {
         (self.startable(now) > 0).then(|| self.timing.last_start = now)?;
-        self.tasks.start(SHORT_QUEUE.max(2 * self.width() as usize), now)
+        // Tiny tasks get through any subtree quickly, and cost less deepest first.
+        let least =
+            if self.timing.is_tiny() && !self.timing.tasks_wait() { 0 } else { SHORT_QUEUE };
+        self.tasks.start(least.max(2 * self.width() as usize), now)
     }
 
     /// What `run` is to run.
