@@ -36,8 +36,15 @@ The time from an offer until the *last* worker's task has read it:
 |---|---|
 | The simulator: 4,000 workers, 16 banks of three, up to 1 ms a trip and 5 ms a sync. One offer | 12 ms |
 | The same, for the last of 39 offers that came 5 ms apart | 36 ms |
+| The simulator's drawn worlds before their first fault: up to 6 busy workers, 10 ms a trip and 10 ms a sync, offers on loan and with unsaved tables. The worst of 20,000 seeds | 228 ms |
+| 32 real workers and 2 banks on one 32-core machine, 20 offers | 6 to 12 ms |
+| 200 real workers and 4 banks there | 15 to 33 ms |
+| 500 real workers and 4 banks there | 111 ms to 1 s, median 391 ms: **over 250 ms** |
 
-The simulator charges nothing for computing, and its workers were not committing anything else. It has not been measured on 4,000 real workers.
+Other work kept that machine at a load of 90 to 125 meanwhile, and each worker's task woke every 2 ms to look. So the last row probably measures the wait for a core.
+`SPREAD="200 4 20" cargo test -p allback-cli --test end_to_end a_bound_reaches -- --nocapture` repeats it.
+
+The simulator charges nothing for computing, and its 4,000 workers were not committing anything else. It has not been measured on 4,000 real workers.
 
 ## Priorities as floats
 

@@ -20,3 +20,21 @@ the default limit it was at least five times worse than not splitting. Only comp
 The splitter's propagation only guides the choice. Both halves of every split go to CaDiCaL, so a bug there cannot turn into
 a wrong `UNSATISFIABLE`. Each cube starts a fresh solver, which throws away what its parent learned: that is the price of
 tasks that can be rerun anywhere, and it is why small conflict limits lose.
+
+## When splitting is hopeless
+
+CaDiCaL proves in 0.4 s that a 128-bit adder is associative, because what it learns of one carry serves the next. Each cube must learn that anew, and the example
+had no answer after a minute. No choice of variables helps, and a larger limit on conflicts only moves the cliff to a larger adder.
+
+So one slot now runs CaDiCaL on the whole formula, with no limit, and the first answer wins. That bounds the time by plain CaDiCaL's, and costs one slot. Seconds on
+an otherwise idle 32-core machine, with workers of one slot, from the client's start to its answer:
+
+| | CaDiCaL alone, 3 runs | cubes only, 8 workers, 1 run | **the race, 8 workers,** 3 runs | the race, 1 worker, 1 run |
+|---|---|---|---|---|
+| adder, 128 bits | 0.45 to 0.47 | unfinished after 40 | 0.49 to 0.51 | 0.63 |
+| adder, 256 bits | 1.2 to 1.5 | | 1.3 to 1.4 | 2.0 |
+| Schur, 4 colours, 45 | 2.1 to 2.3 | 0.8 | 0.64 to 0.76 | 2.1 |
+| van der Waerden, 5, 177, which has a model | 1.2 to 1.3 | 0.5 | 0.3 to 0.8 | 1.4 |
+| van der Waerden, 5, 178 | 21.2 to 21.5 | 4.3 | 4.6 to 4.8 | 21.6 |
+
+The price is that the unsplit solver starts over if its worker dies, and that on formulas like the adder the other slots work in vain.

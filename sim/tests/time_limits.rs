@@ -44,8 +44,8 @@ fn a_pause_of_the_process_does_not_use_up_a_limit() {
     let task = world.task(steps);
     world.submit(Mission::new(task));
     world.run_until(|world| world.report().runs == 1);
-    world.inject(Fault::Stall(world.worker(0), ms(1500)));
-    world.run(ms(1600));
+    world.inject(Fault::Pause(world.worker(0)));
+    world.run(ms(1500));
     let report = world.settle();
     assert_eq!((report.time_outs, report.runs), (0, 2));
 }
