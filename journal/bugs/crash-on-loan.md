@@ -13,4 +13,7 @@ path of a borrowed task that errs. It has the same 1.5 s as before for all of th
 Two other ways were weighed on paper. A mark on the task in the return does nothing for a task that descends from a claim, since no return speaks of that.
 A count of unexplained crashes at the job's home does not make the task run alone, so its next crash may be on loan again.
 
+**What is left.** If that return is lost, the owner may take the task back, and the process waits out its 1.5 s and ends without a word. That crash blames nobody, like any
+whose report does not arrive.
+
 **Regression test.** `a_task_that_is_only_lent_to_the_worker_that_it_crashes_is_blamed_for_that_too` in `sim/tests/crashes.rs`.

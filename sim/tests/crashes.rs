@@ -100,3 +100,23 @@ fn a_task_that_is_only_lent_to_the_worker_that_it_crashes_is_blamed_for_that_too
         assert_eq!((report.convicted, report.crashes), (1, 3), "seed {seed}");
     }
 }
+
+/// Its worker then waits in vain for the claim, and ends without a word. One without a disk is not
+/// known again when it restarts, so it is fenced for its lease.
+#[test]
+fn a_lent_crasher_is_convicted_in_the_end_though_its_return_is_lost() {
+    let mut unreported = 0;
+    for seed in 0..60 {
+        let shape = Shape { keepers: 1, copies: 1, datagram_trouble: Some(3), ..Shape::default() };
+        let mut world = World::new(Shape { seed, workers: vec![None; 4], ..shape });
+        let crasher = world.task([Step::Crash { times: ALWAYS, misleads: false }]);
+        let spawn = Step::spawn_at(Place::Away(seed), crasher);
+        let root = world.task([Step::Work(ms(1000)), spawn]);
+        world.submit(Mission::new(root));
+        world.run(ms(8000));
+        let report = world.settle();
+        assert_eq!(report.convicted, 1, "seed {seed}");
+        unreported += report.crashes - 3;
+    }
+    assert!(unreported > 0, "no return was lost");
+}

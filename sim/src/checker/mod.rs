@@ -225,7 +225,8 @@ impl Checker {
             return assert!(self.report.crashes > 0, "P4: {worker} made up a crash");
         }
         // A task has crashed its process, which could not tell the bank in time.
-        let crashed_at = self.crashed.get(&worker).filter(|_| reason.contains("restarted"));
+        let has_gone = reason.contains("restarted") || reason.contains("missed its lease");
+        let crashed_at = self.crashed.get(&worker).filter(|_| has_gone);
         let was_wrong = self.report.faults > 0 || crashed_at.is_some();
         assert!(was_wrong, "P4: {worker} was fenced though nothing was wrong");
         let calm = self.since(crashed_at.copied().unwrap_or(Time::ZERO));
