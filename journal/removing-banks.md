@@ -112,6 +112,9 @@ One with 10 million tasks took 9.6 s and 35 ms. Writing off one like the former 
 So the cut still grew with the books. We guessed that fresh memory was most of it, and halved the size of a figure. It made no
 difference, and came out again.
 
+Those runs had syncs stubbed out. With real ones, at a load average over 100, and with 31,000 tables and some 3 million tasks at each of three banks, one was retired in 8.9 s and
+another written off in 2.5 s. No leader that was left had computed for over 80 ms at a time (one run of the ignored test in `end_to_end/stalls.rs`, with the balance below).
+
 ## A running balance after all
 
 A search for shares must see them all at one moment, since they move between places.

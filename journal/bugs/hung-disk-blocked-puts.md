@@ -11,3 +11,4 @@ the age of its oldest call. Past 2 s the worker warns and refuses new copies, an
 beside a copy that lags, and home shows a put that finds no disk as a wait for an operator. Past 15 s the disk's copies are made anew.
 
 **Regression tests.** `crates/store/tests/tables/saving.rs`, where a named pipe plays the disk, and the check's scenario `hung-disks`, which freezes a real file system.
+With every sync real, that passed with 1,732 jobs; its slowest call took 2.7 s, and its slowest free 5.1 s (one run).

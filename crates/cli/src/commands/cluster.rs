@@ -108,6 +108,10 @@ fn banks_table(cluster: &ClusterStatus) -> String {
     if let stuck @ 1.. = workers.map(|worker| u64::from(worker.stuck)).sum() {
         text += &format!("\nSlots of tasks that were stopped and do not return: {}.", count(stuck));
     }
+    let replicas = cluster.banks.iter().flat_map(|bank| &bank.replicas);
+    for replica in replicas.filter(|replica| replica.is_short_of_room) {
+        text += &format!("\nThe disk of the replica at {} is nearly full.", replica.address);
+    }
     text.extend(cluster.unreachable.iter().map(|bank| format!("\nBank {bank} does not answer.")));
     text
 }

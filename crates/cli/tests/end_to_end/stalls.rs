@@ -3,10 +3,10 @@
 //! `ALLBACK_TEST_SCALE=5` gives the sizes in `journal/stalls.md`.
 
 use std::fs;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use allback::status::{BankStatus, Verdict};
-use allback::{Client, Context, Job, Task, TaskError};
+use allback::{Client, Context, Job, TableRef, Task, TaskError};
 use serde::{Deserialize, Serialize};
 
 use crate::harness::*;
@@ -24,6 +24,9 @@ pub enum Growth {
     Waiters(u64, u64),
     /// Opens so many scopes, each with one waiter.
     Scopes(u64),
+    /// Puts so many tables, and spawns a waiter for each.
+    Tables(u64),
+    Holder(TableRef),
     /// Spawns ten more like it.
     Endless(String),
     /// Runs after everything else, and for longer than any test.
@@ -47,14 +50,22 @@ impl Task for Growth {
                 let waiter = Growth::Waiter(0);
                 (0..count).try_for_each(|_| cx.scope(&waiter, |cx| cx.spawn(&waiter)))?;
             }
+            Growth::Tables(count) => (0..count).try_for_each(|_| {
+                let table = cx.put("a lemma")?;
+                cx.spawn(&Growth::Holder(table))
+            })?,
             Growth::Endless(_) => (0..10).try_for_each(|_| cx.spawn(&self))?,
-            Growth::Waiter(_) => std::thread::sleep(Duration::from_millis(20)),
+            Growth::Waiter(_) | Growth::Holder(_) => std::thread::sleep(Duration::from_millis(20)),
         }
         Ok(())
     }
 
     fn priority(&self) -> i32 {
-        if let Growth::Waiter(lateness) = self { -1 - lateness } else { 0 }
+        match self {
+            Growth::Waiter(lateness) => -1 - lateness,
+            Growth::Holder(_) => -2,
+            _ => 0,
+        }
     }
 }
 
@@ -239,4 +250,36 @@ pub fn many_scopes_are_cancelled() {
     watched.until_frontier(scopes);
     watched.cancel(&job);
     watched.expect_no_stall();
+}
+
+#[test]
+#[ignore = "at scale 5 it saves 100,000 tables, which takes minutes"]
+fn banks_with_large_books_are_retired_and_written_off() {
+    let watched = Watched::new("--banks 3 --workers 3 --slots 16 ALLBACK_COPIES=1");
+    let (tables, scopes, tasks) = (scaled(20_000), scaled(60_000), scaled(2_000_000));
+    let submit = |name, task| watched.client.submit(name, &task).unwrap();
+    let sum = |figure: fn(&BankStatus) -> u64| total(&watched.client, figure);
+    submit("tables", many(tables / 100, Growth::Tables(100)));
+    within(400, "the tables are saved", || sum(|bank| bank.tables_live) >= tables / 10 * 9);
+    submit("scopes", many(scopes / 1000, Growth::Scopes(1000)));
+    let wide = submit("wide", many(tasks / 5000, Growth::Waiters(5000, 1)));
+    within(100, "it has grown", || sum(|bank| bank.tasks_surplus) >= tasks / 10 * 9);
+    let banks = watched.client.status().unwrap().banks;
+    let books = banks.iter().map(|bank| (bank.tables_live, bank.tasks_surplus, bank.tasks_on_disk));
+    println!("tables, tasks, and those on disk: {:?}", books.collect::<Vec<_>>());
+
+    let remove = |command: &str| {
+        let began = Instant::now();
+        watched.up.run(&format!("{command} --json")).json();
+        watched.note(&format!("`{command}` has taken {:.1?}", began.elapsed()));
+    };
+    remove("retire 1");
+    assert_eq!(wide.status().unwrap().verdict, None);
+    let lost =
+        watched.up.processes().into_iter().filter(|it| it["role"] == "bank" && it["bank"] == 2);
+    lost.for_each(|replica| signal(replica["pid"].as_u64().unwrap() as u32, libc::SIGSTOP));
+    remove("write-off bank 2");
+    assert!(failure(&wide).contains("written off"));
+    let stalls = watched.client.status().unwrap().banks.into_iter().map(|it| it.longest_stall);
+    assert!(stalls.map(|stall| stall.cpu_ms).max() < Some(200));
 }
