@@ -89,6 +89,8 @@ pub struct Presence {
     /// The seats whose disks it has been told are gone.
     pub gone: BTreeSet<Address>,
     pub is_short_of_room: bool,
+    /// Whether a snapshot arrives faster than its disk takes it, so that the sender is to pause.
+    pub is_swamped: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

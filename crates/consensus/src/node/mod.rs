@@ -124,6 +124,7 @@ impl Consensus {
                 founding: None,
                 gone: BTreeSet::new(),
                 is_short_of_room: false,
+                is_swamped: false,
             }),
             clock: Clock { now: Time::ZERO, outside: now, tick_at: TICK },
             applied,
@@ -332,6 +333,7 @@ impl Consensus {
             founding: (self.term() == 1 && lineage.is_some()).then(|| self.seating.clone()),
             gone: self.gone.clone(),
             is_short_of_room: self.is_short_of_room,
+            is_swamped: !self.disk.is_idle() && self.snapshots.has_much_unwritten(),
         }
     }
 

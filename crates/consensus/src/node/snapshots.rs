@@ -16,6 +16,8 @@ use crate::{Entry, Output, Settings, Snapshot, Term, Ticket, Write};
 
 /// How much of a snapshot may be on its way to one replica.
 const WINDOW_BYTES: u64 = 8 << 20;
+/// How much of one that arrives may wait in memory for the disk.
+const MAX_UNWRITTEN_BYTES: usize = 64 << 20;
 /// However small they are, this many entries call for a snapshot: each may take a block of disk.
 const MAX_ENTRIES: usize = 16 << 10;
 /// The most log that is kept in memory for a replica that is behind, however large the state is.
@@ -53,6 +55,13 @@ struct Transfer {
 impl Snapshots {
     pub fn new(rng: &mut fastrand::Rng) -> Snapshots {
         Snapshots { stretch: 1.0 + rng.f64() / 4.0, ..Snapshots::default() }
+    }
+
+    /// Whether the volumes of a snapshot that arrives are piling up in memory. They are written in order.
+    pub fn has_much_unwritten(&self) -> bool {
+        let newest_first = self.arriving.iter().flat_map(|(it, _)| it.volumes.iter().rev());
+        let unwritten = newest_first.map(Volume::bytes_in_memory).take_while(|&bytes| bytes > 0);
+        unwritten.sum::<usize>() > MAX_UNWRITTEN_BYTES
     }
 
     pub fn count(&mut self, applied: &Entry, settings: &Settings) {
@@ -210,6 +219,7 @@ impl Consensus {
         if *term != self.term() || state != ProgressState::Snapshot {
             return None;
         }
+        let is_swamped = self.peers.present().any(|it| it.name.id == to && it.is_swamped);
         let status = loop {
             let backlog = self.peers.backlog(to).filter(|(current, _)| current == link);
             match (backlog, *next) {
@@ -217,6 +227,7 @@ impl Consensus {
                 // What Raft sends next follows on the same link, and is refused if this is lost.
                 (Some(_), None) => break SnapshotStatus::Finish,
                 (Some((_, WINDOW_BYTES..)), _) => return Some(transfer),
+                (Some(_), _) if is_swamped => return Some(transfer),
                 (Some(_), Some((part, offset))) => {
                     let volume = volumes.get(part).map(if offset == 0 {
                         Volume::all_bytes
