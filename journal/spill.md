@@ -34,3 +34,18 @@ A replica cannot refuse a committed entry, so the job must fail *before* the dis
 short of room, in the greeting that they exchange anyway. The leader fails a job only if the volumes grow meanwhile: one that is working its frontier off does no harm.
 
 Volumes leave memory with the next snapshot, and those of small tasks grow several times as fast as the log. So they now bring a snapshot forward, and the log waits for a disk that is 1 GiB behind.
+A replica that is sent a snapshot has its sender pause while 64 MiB wait for its disk. We added that on suspicion, for the peak in the last row below, and the peak did not move: most likely it is the
+log that a leader keeps for a replica that is behind. The pause stays, since a network can be much faster than a disk, but no test has such a disk.
+
+## Measurements
+
+A breadth-first search of tasks with 500 bytes of ballast, on one bank of three replicas with `--frontier-mb 64`, in the dev profile on a 32-core VM with a load average of 100. Once the frontier has grown, a
+follower's folder is deleted, and when it has caught up, the leader and a worker are killed. Every answer was exact. Memory is the most that any replica had of its own, without the pages of files.
+
+| leaves | counted in memory | on disk | a replica's memory | longest turn on a core |
+|---|---|---|---|---|
+| 500,000 (one run) | 30 MiB | 246 MiB | 295 MiB | 36 ms |
+| 2.5 million, as it grows (two runs) | 30 to 34 MiB | 1,076 to 1,096 MiB | 265 MiB | 47 to 54 ms |
+| the same, while a blank replica catches up | 31 MiB | 1,341 to 1,343 MiB | 561 to 568 MiB | 54 to 58 ms |
+
+By the clock, the longest turn was 321 ms on that machine. The files were in the kernel's cache throughout, and up to 1,193 MiB of them counted as resident. Reading from a cold disk was not measured.
