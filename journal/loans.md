@@ -110,7 +110,7 @@ On 4,000 workers we traced where a level of a chain goes. One step in eight puts
 We had expected drafts to remove the 8.2 ms. They only moved it: most of these tables are too large for a datagram, so the child waited for a commit, which only then began the
 save, and then went through the banks. So we **parked** such a child until the save, which began at once, and then lent it. The slow hops shrank, but these are single runs on
 different machines, so **that parking gains is not proven,** and the job is still no faster than without drafts. The last run also took back 15,260 loans without any fault, where the two
-before took back 9 and 43. We do not know why.
+before took back 9 and 43. That [was not parking](stubs.md#what-is-left).
 
 That still leaves a save of about 65 ms on the path at each put. To remove it, a task would have to be lent with a reference whose bytes are still on their way to the disks, while its
 putter holds back its return. Counted work would be safe. But if the putter died, a stray could leave in `cx.kept` a reference to bytes that exist nowhere, and a later task could commit it.
