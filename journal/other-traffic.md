@@ -28,6 +28,8 @@ Sharing chunks between workers would need thousands of lines in the cache's inde
 cheaper. So the store guesses, by the ski-rental rule that also [spreads readers](readers.md): once a machine's chunks of one table add up to more than its size, it fetches the
 whole table too. The sum is over the machine, or 50 workers would each pay the price first. One pass over a table never reaches it, and nobody waits for that fetch.
 
+A test holds eight workers of one machine to five times a table's size for 2,240 reads, whose chunks come to 23 times. We did not repeat the run on ten machines.
+
 ## Left as it is
 
 - **Tiny readers that are not keyed** are spread like any tasks, and every machine then fetches every table. That is bounded, once a machine while its cache holds them, but here the
