@@ -45,6 +45,8 @@ pub struct Folder {
     _lock: File,
 }
 
+/// How long the log may grow, beyond a few times the snapshot, while one snapshot waits for another.
+const LONG_LOG_BYTES: u64 = 512 << 20;
 /// How much of its volumes may be in memory while a snapshot waits for the last one to be saved.
 const MAX_UNSAVED_BYTES: usize = 1 << 30;
 const SEGMENT_BYTES: u64 = 16 << 20;
@@ -106,7 +108,8 @@ impl Folder {
     /// sync that failed cannot be retried.
     pub fn write(&mut self, writes: impl IntoIterator<Item = Write>) -> Result<(), Error> {
         let is_finished = self.chore.as_ref().is_some_and(JoinHandle::is_finished);
-        let mut must_sync = (is_finished || self.is_far_behind()) && self.finish_chore()?;
+        let mut must_sync =
+            (is_finished || self.is_far_behind() || self.is_too_long()) && self.finish_chore()?;
         for write in writes {
             if self.record.append.entries.iter().map(|e| e.data.len()).sum::<usize>() > RECORD_BYTES
             {
@@ -133,6 +136,15 @@ impl Folder {
     /// Whether a damaged log was ever set aside here.
     pub(crate) fn has_set_aside(&self) -> Result<bool, Error> {
         Ok(!numbers(&self.dir, SET_ASIDE)?.is_empty())
+    }
+
+    /// Whether the log grows faster than snapshots replace it, as it can on a disk that it keeps busy.
+    /// It must then wait too: a replica that starts reads all of it into memory.
+    fn is_too_long(&self) -> bool {
+        let log_bytes = self.segments.len() as u64 * SEGMENT_BYTES;
+        self.unsaved
+            .as_ref()
+            .is_some_and(|it| log_bytes > LONG_LOG_BYTES + 4 * it.data.len() as u64)
     }
 
     /// Whether volumes are made faster than the disk takes them. The log must then wait for it, which

@@ -31,12 +31,11 @@ pub fn write(dir: &Path, volume: &Volume) -> Result<(), Error> {
 
 /// Makes `volumes` durable. Those that are `saved` are so already.
 pub fn save(dir: &Path, volumes: &[Volume], saved: &BTreeSet<VolumeId>) -> Result<(), Error> {
-    for volume in volumes {
-        write(dir, volume)?;
-        if !saved.contains(&volume.id()) {
-            let path = file(dir, volume.id());
-            File::open(&path).and_then(|file| file.sync_data()).at(&path)?;
-        }
+    // All are written before any is synced, so that their memory is free however long that takes.
+    volumes.iter().try_for_each(|volume| write(dir, volume))?;
+    for volume in volumes.iter().filter(|volume| !saved.contains(&volume.id())) {
+        let path = file(dir, volume.id());
+        File::open(&path).and_then(|file| file.sync_data()).at(&path)?;
     }
     if volumes.is_empty() { Ok(()) } else { sync_dir(&dir.join(VOLUMES)) }
 }
