@@ -23,6 +23,8 @@ pub(crate) struct Route {
     pub info: BankInfo,
     /// Whether keyed tasks are sent there. Never so for this bank.
     pub open: bool,
+    /// Whether they ever were.
+    pub has_opened: bool,
     /// What its workers can run.
     pub types: TaskTypes,
 }
@@ -98,9 +100,10 @@ impl Directory {
         let found = self.find(info.id);
         match found {
             Ok(index) => self.routes[index].info = info,
-            Err(index) => {
-                self.routes.insert(index, Route { info, open: false, types: TaskTypes::default() })
-            }
+            Err(index) => self.routes.insert(
+                index,
+                Route { info, open: false, has_opened: false, types: TaskTypes::default() },
+            ),
         }
         found.is_err()
     }
@@ -108,6 +111,7 @@ impl Directory {
     pub(super) fn route(&mut self, bank: BankId, open: bool) {
         if let Ok(index) = self.find(bank) {
             self.routes[index].open = open;
+            self.routes[index].has_opened |= open;
         }
     }
 

@@ -46,7 +46,8 @@ pub(super) struct Goals {
     owners: BTreeMap<JobId, Vec<BankId>>,
     waiting: Waiting,
     marks: Marks,
-    /// The owners that are swamped with a job's goals. This bank may be one.
+    /// The banks that are swamped with a job's goals: an owner with those that it has to look up, and
+    /// another bank with those that it has to send. This bank may be one.
     swamped: BTreeSet<(JobId, BankId)>,
     /// How many keys one entry looks up, if the leader has found its disk too slow for the usual number.
     lookup_limit: Option<u32>,
@@ -154,10 +155,10 @@ impl Bank {
     /// through the first. The first knows it for every job but one of clean-up tasks.
     pub(super) fn goal_owner(&mut self, job: JobId, key: GoalKey) -> Option<BankId> {
         if !self.goals.owners.contains_key(&job) && self.jobs.by_id.contains_key(&job) {
-            let is_fit = |&(bank, is_open): &(BankId, bool)| {
-                bank != self.id && is_open && self.removal(bank).is_none()
-            };
-            let others = self.directory.openness().filter(is_fit).map(|(bank, _)| bank);
+            // In a cluster's first moments no route is open yet, and this bank would get every key.
+            let routes = self.directory.routes().iter().filter(|it| it.open || !it.has_opened);
+            let is_fit = |&bank: &BankId| bank != self.id && self.removal(bank).is_none();
+            let others = routes.map(|route| route.info.id).filter(is_fit);
             let owners: Vec<_> = [self.id].into_iter().chain(others).collect();
             self.broadcast(&Item::Owners(job, owners.clone()));
             self.goals.learn_owners(job, owners);
@@ -185,6 +186,7 @@ impl Bank {
             }
             self.review_swamping(job);
         }
+        self.review_sending();
         self.goals.marks.tidy(self.rules.run_keys as usize, &mut self.volumes);
     }
 
@@ -208,7 +210,28 @@ impl Bank {
         let was_swamped = self.goals.swamped.contains(&(job, self.id));
         let entries = if was_swamped { SWAMPED_ENTRIES.1 } else { SWAMPED_ENTRIES.0 };
         let is_swamped = self.goals.waiting.len_of(job) > entries * self.allowance().left();
-        if is_swamped != was_swamped {
+        self.say_swamped(job, is_swamped);
+    }
+
+    /// A bank that only runs a job's tasks has no goals of its own to hold, so it tells the owners to.
+    fn review_sending(&mut self) {
+        let is_clogged = |&bank: &BankId| self.channels.untaken_bytes(bank) > MAX_UNTAKEN_BYTES;
+        if self.goals.swamped.is_empty() && !self.directory.ids().any(|bank| is_clogged(&bank)) {
+            return;
+        }
+        let Goals { owners, swamped, .. } = &self.goals;
+        let own = swamped.iter().filter(|&&(_, bank)| bank == self.id).map(|(job, _)| job);
+        let review = |&job: &JobId| match owners.get(&job) {
+            Some(owners) if owners.contains(&self.id) => None,
+            Some(owners) => Some((job, owners.iter().any(is_clogged))),
+            None => (self.goals.waiting.len_of(job) == 0).then_some((job, false)),
+        };
+        let news: Vec<_> = owners.keys().chain(own).filter_map(review).collect();
+        news.into_iter().for_each(|(job, is_swamped)| self.say_swamped(job, is_swamped));
+    }
+
+    fn say_swamped(&mut self, job: JobId, is_swamped: bool) {
+        if is_swamped != self.goals.swamped.contains(&(job, self.id)) {
             self.goals.note_swamped(job, self.id, is_swamped);
             self.broadcast(&Item::Swamped(job, is_swamped));
         }
@@ -227,16 +250,16 @@ impl Bank {
         self.place_here(Place::Anywhere, task);
     }
 
-    /// Whether another owner of the job must catch up first. One that is swamped itself does not wait
-    /// for others that are, or all could wait for ever.
+    /// Whether another bank must catch up first. An owner that is swamped itself does not wait for
+    /// others that are, or all could wait for ever.
     fn must_hold_goals(&self, job: JobId) -> bool {
-        let is_swamped = |bank| self.goals.swamped.contains(&(job, bank));
-        let is_behind = |&owner: &BankId| {
-            self.channels.untaken_bytes(owner) > MAX_UNTAKEN_BYTES
-                || is_swamped(owner) && !is_swamped(self.id)
-        };
-        let mut owners = self.goals.owners.get(&job).into_iter().flatten();
-        !self.cancelled.contains(&job) && owners.any(is_behind)
+        let Some(owners) = self.goals.owners.get(&job) else { return false };
+        let is_swamped = self.goals.swamped.contains(&(job, self.id));
+        let mut swamped = self.goals.swamped.range((job, BankId::FIRST)..=(job, BankId(u16::MAX)));
+        let is_clogged = |&owner: &BankId| self.channels.untaken_bytes(owner) > MAX_UNTAKEN_BYTES;
+        !self.cancelled.contains(&job)
+            && (owners.iter().any(is_clogged)
+                || swamped.any(|(_, bank)| !is_swamped || !owners.contains(bank)))
     }
 
     /// At the first bank: the job's account has closed, so none of its goals can come any more.

@@ -67,6 +67,39 @@ fn a_search_waits_for_an_owner_that_takes_nothing_or_is_swamped() {
 }
 
 #[test]
+fn a_bank_that_owns_no_keys_and_cannot_send_its_goals_holds_up_even_a_swamped_owner() {
+    let (mut owner, mut other) = (first_of(1, Rules::default()), Bank::new(OTHER));
+    let mut parent = start(&mut owner, "job");
+    let job = parent.job();
+    spawn(&mut owner, &mut parent, 0..400_000, &[]);
+    owner.apply(&[]);
+    let accepted = owner.goals.marks.len();
+
+    other.learn(BankInfo { id: BankId::FIRST, nonce: 1, version: 0, replicas: Vec::new() });
+    other.goals.learn_owners(job, vec![BankId::FIRST]);
+    spawn(&mut other, &mut parent, 0..20, &[0; 1 << 20]);
+    other.apply(&[]);
+    assert!(other.goals.swamped.contains(&(job, OTHER)));
+    owner.handle_item(OTHER, Lane::Credit, Item::Swamped(job, true));
+    catch_up(&mut owner);
+    assert_eq!(owner.goals.marks.len(), accepted);
+
+    other.channels.trim(BankId::FIRST, [u64::MAX; 2]);
+    other.apply(&[]);
+    assert!(other.goals.swamped.is_empty());
+}
+
+#[test]
+fn a_bank_that_has_only_just_joined_is_an_owner_and_one_that_has_gone_silent_is_not() {
+    let mut bank = first_of(3, Rules::default());
+    bank.directory.route(BankId(2), false);
+    bank.learn(BankInfo { id: BankId(3), nonce: 1, version: 0, replicas: Vec::new() });
+    let mut parent = start(&mut bank, "job");
+    spawn(&mut bank, &mut parent, 0..1, &[]);
+    assert_eq!(bank.goals.owners[&parent.job()], [0, 1, 3].map(BankId));
+}
+
+#[test]
 fn no_entry_looks_up_more_than_the_leader_allows() {
     let mut bank = first_of(1, Rules::default());
     let mut parent = start(&mut bank, "job");
