@@ -47,3 +47,12 @@ replicas (single runs of ply 11, on a busy machine).
 - **Marks outgrow the page cache.** An entry of 32,000 lookups could then wait for seconds. Replicas must agree on what an entry does, so the leader watches its own major page faults
   and puts a lower limit in the log.
 - Goals wait for their lookup by priority and depth. We first used a plain queue, which would have turned the search breadth-first just when lookups are slow.
+
+## Two ways in which a replica grew to 3.5 GB
+
+Both showed only on a quiet, fast machine, at ply 13, where a replica otherwise stays near 150 MB besides its mapped marks.
+
+- **We first blamed the disk.** A replica that starts reads its whole log into memory, and with syncs slowed to a second the log did outrun the snapshots. That is real, and the log now
+  waits once it is 512 MiB ahead. But the next run was no better, and showed the *snapshot* growing by 8 MB a second.
+- **Too few owners.** As far as we can tell from that, the job's first goal came before the routes to the other banks had opened. Those banks then only ran tasks, and nothing limited what they
+  piled up for the owners. Now a bank that has never had workers is an owner too, and a bank that owns nothing tells the owners to wait. Each has a story in `bank/src/bank/goals/stories.rs`.
