@@ -55,6 +55,10 @@ impl Allowance {
         self.0
     }
 
+    pub fn at_least(self, units: usize) -> Allowance {
+        Allowance(self.0.max(units))
+    }
+
     pub fn is_spent(&self) -> bool {
         self.0 == 0
     }

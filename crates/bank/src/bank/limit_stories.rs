@@ -80,7 +80,7 @@ fn output(bytes: usize) -> Output {
 }
 
 /// How long this thread has been on a core. Unlike the time that has passed, other programs do not add to it.
-fn computed() -> Duration {
+pub(super) fn computed() -> Duration {
     rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap()
 }
 

@@ -250,10 +250,12 @@ impl Bank {
         self.place_backlog();
         self.sift_goals();
         self.do_chores();
-        self.advance_shared();
+        self.route_steps();
+        let mut for_graphs = self.allowance().at_least(shared::FEWEST_UNITS);
+        self.advance_graphs(&mut for_graphs);
         self.settle(&mut effects);
         // A part that has just closed may let a continuation start, which need not wait for an entry.
-        if self.advance_shared() {
+        if self.advance_graphs(&mut for_graphs) {
             self.settle(&mut effects);
         }
         self.retire_self();
