@@ -1,7 +1,7 @@
 //! Priorities within a job, and the fair share between jobs.
 
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use allback::{Context, Job, Place, Task, TaskError};
 use serde::{Deserialize, Serialize};
@@ -12,7 +12,8 @@ const EIGHT_SLOTS: &str = "--banks 2 --workers 4 --slots 2";
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Chore {
-    /// Sleeps, counts `ms`, and spawns two more like it: a search that keeps any fleet busy.
+    /// Sleeps, counts `ms` and the `us` that this really took, and spawns two more like it: a search
+    /// that keeps any fleet busy.
     Endless { ms: u64 },
     /// Spawns so many of each.
     Spawn(Vec<(u64, Chore)>),
@@ -30,8 +31,10 @@ impl Task for Chore {
     fn run(self, cx: &mut Context) -> Result<(), TaskError> {
         match self {
             Chore::Endless { ms } => {
+                let began = Instant::now();
                 thread::sleep(Duration::from_millis(ms));
                 cx.add("ms", ms);
+                cx.add("us", began.elapsed().as_micros() as u64);
                 cx.spawn(&self).and(cx.spawn(&self))?;
             }
             Chore::Spawn(chores) => {
@@ -61,13 +64,14 @@ fn counter(job: &Job, name: &str) -> u64 {
     job.status().unwrap().counters.get(name).copied().unwrap_or(0)
 }
 
-/// The part of the slots' time that `second` gets while both jobs count 16 s more.
+/// The part of the slots' time that `second` gets while both jobs count 16 s more. It goes by the clock,
+/// since on a busy machine a short sleep holds its slot for much longer than it asks.
 fn share_of_second(first: &Job, second: &Job) -> f64 {
-    let used = || [first, second].map(|job| counter(job, "ms"));
+    let used = || [first, second].map(|job| counter(job, "us"));
     let wait_for = |ms: u64| {
         let before = used();
         eventually("the jobs have run", || {
-            used().iter().sum::<u64>() > before.iter().sum::<u64>() + ms
+            used().iter().sum::<u64>() > before.iter().sum::<u64>() + 1000 * ms
         });
         let after = used();
         [0, 1].map(|job| (after[job] - before[job]) as f64)
