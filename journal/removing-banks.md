@@ -130,6 +130,7 @@ balance for the whole bank does cancel, and so is forgotten by itself. The cut n
 undone in the count. The census no longer needs to know where shares are kept, and never reads a task. The simulator compares each balance with a full search, every eighth entry.
 
 The price is a step in a tree for each share that crosses between banks, and some 50 bytes at both ends for each table that is held away from its home.
+We have not timed what that costs `scatter`.
 
 One more entry had no bound. If a bank was written off while another was handing over, all that was parked at the first bank was passed on at
 once, so that no return could overtake the losses among it. Those losses now wait by themselves, and are borne a part at a time after the last book has

@@ -49,3 +49,5 @@ follower's folder is deleted, and when it has caught up, the leader and a worker
 | the same, while a blank replica catches up | 31 MiB | 1,341 to 1,343 MiB | 561 to 568 MiB | 54 to 58 ms |
 
 By the clock, the longest turn was 321 ms on that machine. The files were in the kernel's cache throughout, and up to 1,193 MiB of them counted as resident. Reading from a cold disk was not measured.
+
+`search` and `scatter` never spill, and pay a few comparisons for each entry. They were not timed with and without this change.

@@ -36,4 +36,4 @@ The 25,000 links and their towers are 125,144 tables. They were freed in 3.2 s, 
 
 Their 250,000 files were another matter. An earlier run, with syncs stubbed out, had deleted them in 26.7 s, but files that were never synced have no blocks to free. This disk takes 0.8 to 1.2 ms to
 discard the block of each, and 0.16 to 0.3 ms with eight threads. Each worker deleted one file for each trip to its blocking pool, and the two managed about 2,700 a second. They now delete many on each trip,
-on eight threads that puts do not wait for, and managed about 5,100, which is what the disk gives a plain program. **That is still about 50 s for these files.** Going faster would take many small tables in one file, which is not built.
+on eight threads that puts do not wait for, and managed about 5,100, which is what the disk gives a plain program. **At that rate these files still take about 50 s, so the test fails on this disk.** Going faster would take many small tables in one file, which is not built.

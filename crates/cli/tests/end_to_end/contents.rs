@@ -172,7 +172,7 @@ fn deeper_tables_of_two_banks_do_not_pull_a_chain_to_and_fro() {
 }
 
 #[test]
-#[ignore = "it saves 125,000 tables, which takes minutes"]
+#[ignore = "it takes minutes, and fails on a disk that deletes under 8,500 files a second"]
 fn a_braid_of_25_000_links_is_freed_within_thirty_seconds() {
     let turn = Turn::take();
     let up = Up::with_test_tasks(&turn, "--banks 2 --workers 2");
@@ -184,9 +184,9 @@ fn a_braid_of_25_000_links_is_freed_within_thirty_seconds() {
     job.delete().unwrap();
     within(30, "all are freed", || live_tables(&client) == 0);
     println!("{tables} tables were freed in {:.1?}", began.elapsed());
-    // That goes at the pace of the disk, which both workers share.
-    within(120, "their files are gone", || up.table_files() == 0);
+    up.expect_no_tables(&client);
     println!("their {files} files were gone in {:.1?}", began.elapsed());
+    assert!(began.elapsed() < Duration::from_secs(30));
 }
 
 #[test]
