@@ -41,6 +41,7 @@
 mod client;
 mod error;
 mod logging;
+mod hot_lock;
 mod node;
 mod options;
 mod payload;

@@ -11,17 +11,17 @@ use allback_protocol::kind::TaskTypes;
 use allback_protocol::link::Time;
 use allback_store::Store;
 use allback_worker::{Handle, Handles, Outcome, Ticket, Worker, WorkerConfig};
-use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, Semaphore, oneshot, watch};
 
 use crate::Error;
+use crate::hot_lock::HotLock;
 
 /// Each save has a connection to every disk that gets a copy.
 const MAX_SAVES: usize = 32;
 
 pub(crate) struct Identity {
-    state: Mutex<State>,
+    state: HotLock<State>,
     born: Instant,
     /// Those of this node's identities so far, of which this is the last.
     nonces: RangeInclusive<u64>,
@@ -80,7 +80,7 @@ impl Identity {
     ) -> Arc<Self> {
         Arc::new(Identity {
             nonces: first_nonce..=config.profile.nonce,
-            state: Mutex::new(State {
+            state: HotLock::new(State {
                 worker: Worker::new(config),
                 waiting: FxHashMap::default(),
                 wake_at: Time::ZERO,

@@ -60,7 +60,11 @@ impl ThreadCrew {
         // Held across the start, so that no harvest misses the new thread's burst.
         let mut bursts = self.bursts.lock();
         let thread = thread::Builder::new().name("tasks".into()).stack_size(STACK_BYTES);
-        match thread.spawn(move || runner.work(cx)) {
+        let work = move || {
+            run_as_batch();
+            runner.work(cx)
+        };
+        match thread.spawn(work) {
             Ok(_) => bursts.push(burst),
             Err(error) => {
                 self.idlers.withdraw();
@@ -94,5 +98,18 @@ impl Crew for ThreadCrew {
 
     fn dismiss(&self) {
         self.idlers.dismiss();
+    }
+}
+
+/// Tells the kernel that this thread computes, and need not take a core from another when it wakes.
+/// That other may hold the books' lock, or be carrying tasks to idle workers. Its share of the cores
+/// stays the same. A policy that the operator has chosen is left alone.
+fn run_as_batch() {
+    #[cfg(target_os = "linux")]
+    // SAFETY: these calls read only their arguments.
+    unsafe {
+        if libc::sched_getscheduler(0) == libc::SCHED_OTHER {
+            libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed());
+        }
     }
 }

@@ -4,10 +4,9 @@ use std::sync::Arc;
 use std::thread::{self, Thread, ThreadId};
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
-
 use super::context::{Pause, Then};
 use super::pause::{self, Paused, Pauses};
+use crate::hot_lock::HotLock;
 use crate::node::{Demand, Identity};
 
 /// No thread is started while this many have yet to look for work: they are short of cores, and more
@@ -18,7 +17,7 @@ const MAX_ON_THEIR_WAY: usize = 2;
 const RETIRE_AFTER: Duration = Duration::from_secs(5);
 
 /// Threads sign in and out here, and it says which to wake.
-pub(super) struct Idlers(Mutex<Waiting>);
+pub(super) struct Idlers(HotLock<Waiting>);
 
 /// How to get one more thread to look for work.
 pub(super) enum Recruit {
@@ -45,7 +44,7 @@ struct Waiting {
 impl Idlers {
     /// None yet. There will be at most one for each slot, and for each run that has left its slot.
     pub fn new(slots: u32, keeps_threads: bool) -> Idlers {
-        Idlers(Mutex::new(Waiting {
+        Idlers(HotLock::new(Waiting {
             threads: 0,
             slots,
             keeps_threads,
