@@ -40,8 +40,8 @@
 
 mod client;
 mod error;
-mod logging;
 mod hot_lock;
+mod logging;
 mod node;
 mod options;
 mod payload;

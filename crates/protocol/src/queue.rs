@@ -35,10 +35,14 @@ const MAX_LOOSE_IF_HUGE: usize = 32;
 /// One job's tasks by priority, depth and scope. No level is empty.
 type Levels<T> = BTreeMap<(i32, u32, Option<ScopeId>), Pile<T>>;
 
+/// A task is **ahead** of those that are this many levels shallower, and a quarter of its depth.
+const AHEAD_BY: u32 = 16;
+
 #[derive(Clone, Copy)]
 enum End {
     Next,
-    Last,
+    /// The shallowest of the highest priority, from this depth on.
+    Last(u32),
     Worst,
 }
 
@@ -75,15 +79,29 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
         self.pop(job, End::Next)
     }
 
+    /// Takes the task of `job` that a worker should run next. While at most `short` tasks wait, or are
+    /// [ahead](Queue::count_ahead) of the rest, that is the shallowest of them.
+    ///
+    /// Deepest first keeps the frontier small. But a job takes as long as its longest line, and that is
+    /// shallower than its own side branches as soon as it has had to wait once.
+    pub fn pop_to_run(&mut self, job: JobId, short: usize) -> Option<T> {
+        if self.len <= short {
+            return self.pop(job, End::Last(0));
+        }
+        let (priority, depth) = self.best_of(job)?;
+        let are_few = self.count_ahead(job, priority, depth, short).is_some();
+        self.pop(job, if are_few { End::Last(shallowest_rival(depth)) } else { End::Next })
+    }
+
     /// Takes the task that is best given away.
     pub fn pop_last(&mut self) -> Option<T> {
         let job = self.take_turn()?;
-        self.pop(job, End::Last)
+        self.pop(job, End::Last(0))
     }
 
     /// Takes the task of `job` that is best given away.
     pub fn pop_last_of(&mut self, job: JobId) -> Option<T> {
-        self.pop(job, End::Last)
+        self.pop(job, End::Last(0))
     }
 
     /// Takes the task of `job` that would wait longest: the shallowest of the lowest priority.
@@ -112,6 +130,24 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
             tasks += more;
         }
         tasks
+    }
+
+    /// If a task of this `priority` and `depth` would be far ahead of some that wait here: how many
+    /// others of `job` are its rivals or betters, unless those are more than `most`.
+    ///
+    /// A few such tasks are a deep line, with its side branches, beside a wide part of the job. The job
+    /// ends soonest if the line runs as if it were alone, and the wide part fills the slots that it leaves.
+    pub fn count_ahead(&self, job: JobId, priority: i32, depth: u32, most: usize) -> Option<usize> {
+        let (levels, rival) = (self.jobs.get(&job)?, (priority, shallowest_rival(depth), None));
+        levels.first_key_value().filter(|(worst, _)| rival.1 > 0 && **worst < rival)?;
+        let mut tasks = 0;
+        for (level, pile) in levels.iter().rev() {
+            if *level < rival {
+                return (level.0 == priority).then_some(tasks);
+            }
+            tasks = Some(tasks + pile.len()).filter(|&tasks| tasks <= most)?;
+        }
+        None
     }
 
     /// A summary for a shelf of this `depth`.
@@ -198,7 +234,8 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
         level.or_insert_with(|| std::mem::take(&mut self.spare))
     }
 
-    fn take_turn(&mut self) -> Option<JobId> {
+    /// Names each job that has tasks here in turn.
+    pub fn take_turn(&mut self) -> Option<JobId> {
         let later = self.turn.and_then(|turn| self.jobs.range((Excluded(turn), Unbounded)).next());
         let job = *later.or(self.jobs.first_key_value())?.0;
         self.turn = Some(job);
@@ -210,16 +247,16 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
         let mut level = match end {
             End::Next => levels.last_entry()?,
             End::Worst => levels.first_entry()?,
-            End::Last => {
+            End::Last(depth) => {
                 let &(best, ..) = levels.last_key_value()?.0;
-                let (&shallowest, _) = levels.range((best, 0, None)..).next()?;
+                let (&shallowest, _) = levels.range((best, depth, None)..).next()?;
                 let Entry::Occupied(level) = levels.entry(shallowest) else { return None };
                 level
             }
         };
         let task = match end {
             End::Next => level.get_mut().pop_newest(),
-            End::Last | End::Worst => level.get_mut().pop_old(),
+            End::Last(_) | End::Worst => level.get_mut().pop_old(),
         };
         if level.get().is_empty() {
             self.spare = level.remove();
@@ -231,6 +268,10 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
         self.len -= 1;
         task
     }
+}
+
+fn shallowest_rival(depth: u32) -> u32 {
+    depth.saturating_sub(AHEAD_BY.max(depth / 4))
 }
 
 #[cfg(test)]
@@ -259,6 +300,19 @@ mod tests {
         assert_eq!(queue.pop_last(), Some((0, 0, 1)));
         assert_eq!(queue.pop_next(), Some((0, 0, 9)));
         assert_eq!(queue.len(), 1);
+    }
+
+    #[test]
+    fn a_line_that_is_far_ahead_goes_before_its_side_branches_while_they_are_few() {
+        let job = JobId::new(BankId::FIRST, 0);
+        let run = |depths: &[u32]| {
+            let tasks: Vec<_> = depths.iter().map(|&depth| (0, 0, depth)).collect();
+            queue(&tasks).pop_to_run(job, 3).unwrap().2
+        };
+        assert_eq!(run(&[5, 6, 100]), 5);
+        assert_eq!(run(&[5, 6, 7, 8]), 8);
+        assert_eq!(run(&[5, 6, 100, 101, 102]), 100);
+        assert_eq!(run(&[5, 6, 100, 101, 102, 103]), 103);
     }
 
     #[test]

@@ -120,9 +120,14 @@ impl Timing {
         (want - width).saturating_sub(1) as usize
     }
 
+    /// How long a run has lately lasted.
+    pub fn run(&self) -> Duration {
+        Duration::from_secs_f64(self.run_s.unwrap_or(0.0))
+    }
+
     /// The usual time from one start to the next, while tasks wait.
     pub fn gap(&self) -> Duration {
-        Duration::from_secs_f64(self.run_s.unwrap_or(0.0) / f64::from(self.width(0).max(1)))
+        self.run() / self.width(0).max(1)
     }
 
     /// How long the last of `waiting` tasks will probably wait.

@@ -179,13 +179,10 @@ impl Tasks {
         its_own.nth(FULL_STAGING - 1).is_some()
     }
 
-    /// Starts the next task. While at most `short` wait, that is the shallowest.
-    ///
-    /// Deepest first keeps the frontier small. But a job takes as long as its longest line, and that is
-    /// shallower than its own side branches as soon as it has had to wait once.
+    /// Starts the next task. [`Queue::pop_to_run`] says what `short` is for.
     pub fn start(&mut self, short: usize, now: Time) -> Option<Run> {
         let at = loop {
-            let at = self.pop(self.queue.len() <= short)?;
+            let at = self.pop(short)?;
             if self
                 .branch_of(at)
                 .is_none_or(|it| now < it.halts_at && it.changes.bytes < CLAIM_BYTES)
@@ -200,7 +197,10 @@ impl Tasks {
         Some(Run(at))
     }
 
-    fn pop(&mut self, shallowest: bool) -> Option<usize> {
+    fn pop(&mut self, short: usize) -> Option<usize> {
+        if self.quarantine.is_on() {
+            return self.quarantine.start();
+        }
         // Among very many jobs, looking at each would cost more than exact turns are worth.
         let turn = match self.queue.jobs().len() {
             _ if self.staging.len() >= FULL_STAGING => {
@@ -211,13 +211,8 @@ impl Tasks {
             2..=MAX_JOBS => self.turns.choose(self.queue.jobs()),
             _ => None,
         };
-        match (turn, shallowest) {
-            _ if self.quarantine.is_on() => self.quarantine.start(),
-            (Some(job), false) => self.queue.pop_next_of(job),
-            (Some(job), true) => self.queue.pop_last_of(job),
-            (None, false) => self.queue.pop_next(),
-            (None, true) => self.queue.pop_last(),
-        }
+        let job = turn.or_else(|| self.queue.take_turn())?;
+        self.queue.pop_to_run(job, short)
     }
 
     /// Finishes `held[at]`, and takes on a child that its thread is running already.

@@ -6,8 +6,8 @@ use std::time::Duration;
 use allback_protocol::fleet::Inbox;
 use allback_protocol::link::Time;
 use allback_protocol::loan::{Datagram, Loan};
-use allback_protocol::task::Place;
-use allback_protocol::{JobId, WorkerId, codec};
+use allback_protocol::task::{Label, Place};
+use allback_protocol::{WorkerId, codec};
 use bytes::Bytes;
 
 use super::{Stage, Worker};
@@ -23,10 +23,24 @@ const SAVINGS: Duration = Duration::from_millis(10);
 const IDLE_PERCENT: u8 = 15;
 /// A wait that is shorter than so many trips is not worth a loan.
 const TRIPS_WORTH_WAITING: u32 = 4;
+/// A loan to a busy worker takes processor time from its other tasks. That is a trifle beside a task this long.
+const WORTH_A_BUSY_SLOT: Duration = Duration::from_millis(2);
 /// A worker that is busy is tried again by each lender at least this often.
 const MAX_HOLD: Duration = Duration::from_secs(10);
 /// A worker that has so many branches takes no more loans.
 const MAX_BRANCHES: usize = 4096;
+
+/// How the cluster looks to one task. To one that is [far ahead] of the rest of its job, the slots that
+/// the rest has are as good as idle, since it would get the next of them.
+///
+/// [far ahead]: allback_protocol::queue::Queue::count_ahead
+struct Outlook {
+    /// How many of the tasks that wait here it might have to wait for.
+    rivals: usize,
+    has_idle_slots: bool,
+    /// Whether so many are idle that a worker drawn at random will probably have one.
+    has_room_elsewhere: bool,
+}
 
 impl Worker {
     /// Takes a datagram from another worker.
@@ -62,16 +76,29 @@ impl Worker {
         self.fleet.take_datagrams()
     }
 
-    /// Where the children of a task of `job` may go.
+    /// Where the children of a task with this `label` may go.
     ///
     /// A loan saves time only for a task that somebody is waiting for. If every slot in the cluster
-    /// is busy and more of the job waits here, nobody is.
-    pub(super) fn outlets(&self, job: JobId, now: Time) -> Outlets {
-        let most = if self.idle_percent > 0 { 4 * self.timing.slots() as usize } else { 0 };
-        let lends = self.may_lend(now) && self.tasks.queue.count(job, None, most + 1) <= most;
-        let overflows = lends && self.idle_percent >= IDLE_PERCENT;
-        let room = (self.free_slots() + self.short_queue()).saturating_sub(self.tasks.queue.len());
-        Outlets { lends, room: if overflows { room } else { usize::MAX } }
+    /// is busy and more of its rivals wait here, nobody is.
+    pub(super) fn outlets(&self, label: &Label, now: Time) -> Outlets {
+        let Outlook { rivals, has_idle_slots, has_room_elsewhere } = self.outlook(label);
+        let most = if has_idle_slots { self.long_queue() } else { 0 };
+        let lends = self.may_lend(now)
+            && (rivals <= most || self.tasks.queue.count(label.job, None, most + 1) <= most);
+        let room = (self.free_slots() + self.short_queue()).saturating_sub(rivals);
+        Outlets { lends, room: if lends && has_room_elsewhere { room } else { usize::MAX } }
+    }
+
+    fn outlook(&self, &Label { job, priority, depth, .. }: &Label) -> Outlook {
+        let ahead = || self.tasks.queue.count_ahead(job, priority, depth, self.long_queue());
+        match (self.timing.run() >= WORTH_A_BUSY_SLOT).then(ahead).flatten() {
+            Some(rivals) => Outlook { rivals, has_idle_slots: true, has_room_elsewhere: true },
+            None => Outlook {
+                rivals: self.tasks.queue.len(),
+                has_idle_slots: self.idle_percent > 0,
+                has_room_elsewhere: self.idle_percent >= IDLE_PERCENT,
+            },
+        }
     }
 
     /// Lends what waits to be placed, and returns the loans that have ended.
@@ -112,13 +139,15 @@ impl Worker {
         };
         let is_away = matches!(place, Place::Away(_));
         let worker = self.fleet.worker_for(key, me, is_away);
+        let outlook = self.outlook(&self.tasks.held[at].call.label);
         match worker.map(|worker| (worker, self.fleet.prospect(worker, now))) {
-            Some((worker, _)) if worker == me && !self.is_swamped() => self.tasks.enqueue(at, true),
+            Some((worker, _)) if worker == me && !self.is_swamped(&outlook) => {
+                self.tasks.enqueue(at, true)
+            }
             Some((worker, Prospect::Ready)) if worker != me && self.lend(at, worker, true, now) => {
             }
             Some((worker, prospect))
-                if (worker == me || prospect == Prospect::Busy)
-                    && self.idle_percent >= IDLE_PERCENT =>
+                if (worker == me || prospect == Prospect::Busy) && outlook.has_room_elsewhere =>
             {
                 if !is_away && self.free_slots() > self.tasks.queue.len() {
                     self.tasks.enqueue(at, false);
@@ -139,12 +168,12 @@ impl Worker {
             && !is_in(&label, &self.cancelled)
             && self.tasks.branches.len() < MAX_BRANCHES;
         let mut decision = if is_wanted { Decision::Take } else { Decision::Refuse };
-        if is_wanted && keyed && self.is_swamped() {
+        let outlook = self.outlook(&label);
+        if is_wanted && keyed && self.is_swamped(&outlook) {
             self.send_busy(lender, me, now);
             let other = self.fleet.draw_ready([me, lender], now);
-            decision = other
-                .filter(|_| self.idle_percent >= IDLE_PERCENT)
-                .map_or(decision, Decision::Forward);
+            decision =
+                other.filter(|_| outlook.has_room_elsewhere).map_or(decision, Decision::Forward);
         }
         let Worker { borrower, tasks, fleet, .. } = self;
         if let Some(at) = borrower.handle_loan(tasks, fleet, loan, decision, now) {
@@ -197,8 +226,13 @@ impl Worker {
         trips.max(self.width() as usize / 2)
     }
 
+    /// A worker with more tasks waiting than this is not short of time, but of slots.
+    fn long_queue(&self) -> usize {
+        4 * self.timing.slots() as usize
+    }
+
     /// Whether even a task that is here for its key should rather go elsewhere.
-    fn is_swamped(&self) -> bool {
-        self.tasks.queue.len() > self.free_slots() + 2 * self.short_queue()
+    fn is_swamped(&self, outlook: &Outlook) -> bool {
+        outlook.rivals > self.free_slots() + 2 * self.short_queue()
     }
 }

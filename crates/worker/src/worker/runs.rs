@@ -99,7 +99,7 @@ impl Worker {
             let outlets = if effects.children.is_empty() {
                 Outlets::NONE
             } else {
-                self.outlets(self.tasks.held[at].call.label.job, now)
+                self.outlets(&self.tasks.held[at].call.label, now)
             };
             self.tasks.finish_or_stage(at, effects, outlets, now);
         }
