@@ -152,8 +152,12 @@ impl Changes {
 
     /// Whether some task cannot run, or cannot count, until this is committed.
     pub fn is_awaited(&self) -> bool {
-        let leaving = self.sent.len() + self.claimed.len() + self.given_up.len();
-        leaving + self.erred.len() + self.passed.len() + self.cancelled.len() > 0
+        self.sent.len() + self.claimed.len() > 0 || self.is_pressing()
+    }
+
+    /// Whether more waits for it than new tasks on their way to a queue.
+    pub fn is_pressing(&self) -> bool {
+        self.given_up.len() + self.erred.len() + self.passed.len() + self.cancelled.len() > 0
             || self.bytes >= FULL_BYTES / 4
             || self.spawns >= FULL_SPAWNS / 2
     }

@@ -26,8 +26,10 @@ const TRIPS: (Duration, Duration) = (Duration::from_micros(100), Duration::from_
 /// Who waits for a commit.
 #[derive(Clone, Copy)]
 pub(crate) enum Urgency {
-    /// Tasks that cannot start without it, here or elsewhere.
-    Tasks,
+    /// Tasks that cannot start without it, here or elsewhere. They lose nothing if commits are `slack` apart.
+    Tasks {
+        slack: Duration,
+    },
     /// A caller in a flush, a put or a request. These are rare, so they have a
     /// pace of their own and seldom wait at all.
     Caller,
@@ -158,7 +160,7 @@ impl Uplink {
         let lazy = self.committed_at + self.lazy_interval();
         match urgency {
             _ if self.in_flight.is_some() || self.dialer.leader().is_none() => Time::MAX,
-            Urgency::Tasks => tasks.min(lazy),
+            Urgency::Tasks { slack } => tasks.max(self.committed_at + slack).min(lazy),
             Urgency::Caller => tasks.min(caller).min(lazy),
             Urgency::Nobody => lazy,
         }

@@ -43,8 +43,10 @@ impl Worker {
             || can_cut && !(staging.is_empty() && changes.offers.is_empty())
         {
             Urgency::Caller
-        } else if can_cut && (changes.is_awaited() || ran_dry() || has_spare()) {
-            Urgency::Tasks
+        } else if can_cut && (changes.is_pressing() || ran_dry() || has_spare()) {
+            Urgency::Tasks { slack: Duration::ZERO }
+        } else if can_cut && changes.is_awaited() {
+            Urgency::Tasks { slack: self.slack() }
         } else if can_cut && (!changes.is_empty() || self.can_drop || tables.has_unsettled())
             || self.blanks.len() != self.told.blanks
             || !self.saved.is_empty()
@@ -57,6 +59,19 @@ impl Worker {
             return Time::MAX;
         };
         self.uplink.ready_at(urgency)
+    }
+
+    /// How long the new tasks that leave can wait for a commit. While the cluster is busy with their job, they
+    /// will wait elsewhere about as long as its tasks do here, and fewer commits leave more of the cores to tasks.
+    fn slack(&self) -> Duration {
+        let Tasks { changes, queue, .. } = &self.tasks;
+        let is_one_job =
+            changes.reports.len() == 1 && queue.jobs().eq(changes.reports.keys().copied());
+        if self.idle_percent == 0 && is_one_job {
+            self.timing.gap() * self.spare() as u32
+        } else {
+            Duration::ZERO
+        }
     }
 
     pub(super) fn commit(&mut self, now: Time) {
