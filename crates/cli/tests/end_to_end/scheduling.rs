@@ -1,5 +1,6 @@
 //! Priorities within a job, and the fair share between jobs.
 
+use std::collections::BTreeMap;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -23,6 +24,8 @@ pub enum Chore {
     Stamp { priority: i32 },
     /// Spawns this by key.
     Keyed(u64, Box<Chore>),
+    /// Counts on which worker it ran for its key, and goes on under another. The keys are Zipf-hot.
+    Hop { key: Option<u64>, left: u32 },
 }
 
 impl Task for Chore {
@@ -48,6 +51,14 @@ impl Task for Chore {
             }
             Chore::Stamp { priority } => cx.emit(&(std::time::SystemTime::now(), priority))?,
             Chore::Keyed(key, chore) => cx.spawn_at(Place::Key(key), &*chore)?,
+            Chore::Hop { key, left } => {
+                thread::sleep(Duration::from_millis(1));
+                key.inspect(|key| cx.add(&format!("{key} {}", cx.worker()), 1));
+                if let Some(left) = left.checked_sub(1) {
+                    let key = (6.0 * fastrand::f64()).exp2() as u64;
+                    cx.spawn_at(Place::Key(key), &Chore::Hop { key: Some(key), left })?;
+                }
+            }
         }
         Ok(())
     }
@@ -146,4 +157,24 @@ fn the_whole_cluster_works_on_the_best_tasks_first() {
     });
     println!("{poor:?} poor tasks ran before the last of 1600 good ones");
     assert!(poor.iter().all(|&poor| poor < 800), "{poor:?}");
+}
+
+#[test]
+fn keyed_tasks_run_on_their_keys_worker_while_that_has_a_free_slot() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 2 --workers 6 --slots 16");
+    let client = up.client();
+    // No more lines than a worker has slots, so one is always free.
+    let lines = Chore::Spawn(vec![(16, Chore::Hop { key: None, left: 200 })]);
+    let mut names = (0..).map(|n| format!("hops {n}"));
+    // Keys move while the cluster's banks are still finding each other.
+    eventually("95% of a job's tasks run on their key's worker", || {
+        let counters = done(&client.submit(&names.next().unwrap(), &lines).unwrap()).counters;
+        let mut at_home = BTreeMap::new();
+        for (name, &runs) in &counters {
+            let most = at_home.entry(name.split_once(' ').unwrap().0).or_insert(0);
+            *most = runs.max(*most);
+        }
+        100 * at_home.values().sum::<u64>() >= 95 * counters.values().sum::<u64>()
+    });
 }
