@@ -56,3 +56,25 @@ Both showed only on a quiet, fast machine, at ply 13, where a replica otherwise 
   waits once it is 512 MiB ahead. But the next run was no better, and showed the *snapshot* growing by 8 MB a second.
 - **Too few owners.** As far as we can tell from that, the job's first goal came before the routes to the other banks had opened. Those banks then only ran tasks, and nothing limited what they
   piled up for the owners. Now a bank that has never had workers is an owner too, and a bank that owns nothing tells the owners to wait. Each has a story in `bank/src/bank/goals/stories.rs`.
+
+After that change the same run took 73 s instead of 126, and the largest replica had 404 MB with its mapped marks.
+
+## What it does
+
+`allback bench positions` on 16 cores of a quiet AMD EPYC, with three replicas for each bank and TLS. Rates are distinct positions of all plies.
+
+| | positions a second |
+|---|---|
+| ply 11, two banks (the default there), three runs | 569 to 588 thousand |
+| ply 11, four banks, three runs | 776 to 821 thousand |
+| ply 11, a plain hash set on one thread, three runs | 3.9 to 4.0 million |
+| ply 13, four banks, 7 workers and 3 leaders killed, one run: 30,929,111, as published | 688 thousand |
+
+With only the changes for goals, in turns with the commit before them, four runs each: `search` ran at 474 to 576 thousand tasks a second against 448 to 522, and `scatter` at 760 to 960 against 747 to 994.
+
+**Ply 17 was not finished, so its count is unconfirmed.** It ran on 40 four-core VMs with 40 banks, whose speeds vary. Five leaders and seven workers were killed and one replica's disk was wiped. The rate fell
+steadily from 3.5 to 1.7 million a second. After 550 s, 13 machines were destroyed, each with a replica of three banks and the only worker of one, and it went on at 1.2 million. At 696 s it had 99.8% of its
+1,555,004,926 positions, and then **fell to 6,300 a second** until we had to give the machines up, 10 s later. We do not know why. The first thing to look at is how fast banks without workers hand out what waits there.
+Up to the loss of those machines the largest replica had 1,487 MB with its mapped marks, and at most 726 MB without them. The longest stall in a sample of the last minutes before it was 196 ms.
+
+Marks that outgrow the page cache have not been tried on a real disk: the limit on lookups has only unit tests.
