@@ -91,6 +91,45 @@ pub enum Entry {
         results: Vec<Counted>,
     },
 
+    /// A run is of the goal that was spawned with this number.
+    Goal {
+        run: RunNumber,
+        spawn: u64,
+    },
+    /// The graph of a job whose goals share their results.
+    Lemmas {
+        job: JobNumber,
+        ways: Ways,
+    },
+    Told(Told),
+    /// Written before the call.
+    Offers(Offer),
+    /// What `best` gave a run for each bound.
+    Saw {
+        run: RunNumber,
+        costs: Vec<(u8, u32)>,
+    },
+    /// A run has waited until it heard its own offer or a better one, or has given that up.
+    Listened {
+        run: RunNumber,
+        since: Time,
+    },
+    /// What a client read after the verdict: each bound, its value and its result.
+    Bests {
+        job: JobNumber,
+        bests: Vec<(u8, u32, Offer)>,
+    },
+    /// A run is about to limit its time.
+    Limited {
+        run: RunNumber,
+        allowed: Time,
+    },
+    /// A run is of the task that another named in its limit.
+    Replaces {
+        run: RunNumber,
+        replaced: RunNumber,
+    },
+
     /// One table was put with a reference to another.
     Contains {
         outer: String,
@@ -318,12 +357,40 @@ pub enum Shape {
     Lingering,
     /// Its first task puts a table of many chunks, and the others read parts of it.
     Library,
+    /// As a relay, with tables of up to 1 MiB, which travel as stubs.
+    Freight,
+    /// Its tasks are goals, each reached by several paths and in circles.
+    Graph,
+    /// An AND/OR search, whose waits for shared goals have roles.
+    Proofs,
+    /// Shared goals that wait for each other without roles.
+    Rings,
+    /// Each task offers to a bound, and reads them all.
+    Bounded,
+    /// Each task races with its time limit.
+    Limited,
+    /// Its first task never returns. If it is the only one it has a limit, and otherwise is cancelled.
+    Hung,
 }
 
 impl Shape {
     /// Whether two runs of a task do different things.
     pub fn is_fickle(self) -> bool {
-        matches!(self, Shape::Coins | Shape::Hops | Shape::Relay | Shape::Lingering)
+        matches!(
+            self,
+            Shape::Coins | Shape::Hops | Shape::Relay | Shape::Lingering | Shape::Freight
+        )
+    }
+
+    /// Whether it has shared goals, and so tasks beyond its size.
+    pub fn shares(self) -> bool {
+        matches!(self, Shape::Proofs | Shape::Rings)
+    }
+
+    /// Whether its tasks are those of a search.
+    pub fn is_search(self) -> bool {
+        self.shares()
+            || matches!(self, Shape::Graph | Shape::Bounded | Shape::Limited | Shape::Hung)
     }
 }
 
@@ -368,6 +435,37 @@ impl Members {
     pub fn encloses(self, other: Members) -> bool {
         self.contains(other.1)
     }
+}
+
+/// For each goal its ways, and for each way its premises.
+pub type Ways = Vec<Vec<Vec<u32>>>;
+
+/// A result of a shared goal, and the run that emitted it.
+#[derive(Serialize, Deserialize, Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Found {
+    pub goal: u32,
+    pub run: RunNumber,
+}
+
+/// What a run of a continuation was given for its scope's waits.
+#[derive(Serialize, Deserialize, Clone, Debug)]
+pub struct Told {
+    pub run: RunNumber,
+    /// The goal that it is in, unless it asks from outside.
+    pub goal: Option<u32>,
+    pub waits: Vec<u32>,
+    pub results: Vec<Found>,
+    pub cancelled: bool,
+    pub unresolved: usize,
+    pub provisional: bool,
+}
+
+/// An offer to a bound. The lower its cost, the better.
+#[derive(Serialize, Deserialize, Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Offer {
+    pub run: RunNumber,
+    pub bound: u8,
+    pub cost: u32,
 }
 
 /// A bank's event.

@@ -91,6 +91,8 @@ pub struct Run<'a> {
     pub until: Time,
     pub end: Option<End>,
     pub straggles: bool,
+    /// Whether it went over its time limit, as the load meant it to.
+    pub replaced: bool,
 }
 
 impl<'a> History<'a> {
@@ -164,8 +166,11 @@ impl<'a> History<'a> {
         match &line.entry {
             &Entry::Began { run, job, index, ref worker } => {
                 let until = self.processes.get(&line.process).map_or(at, |p| p.last_line);
-                let (end, straggles) = (None, false);
-                self.runs.insert(run, Run { job, index, worker, began: at, until, end, straggles });
+                let (end, straggles, replaced) = (None, false, false);
+                self.runs.insert(
+                    run,
+                    Run { job, index, worker, began: at, until, end, straggles, replaced },
+                );
                 self.job(job).runs.push(run);
             }
             Entry::Ended { run, end, .. } => {
@@ -175,6 +180,9 @@ impl<'a> History<'a> {
             }
             Entry::Straggles { run } => {
                 self.runs.entry(*run).and_modify(|run| run.straggles = true);
+            }
+            Entry::Replaces { replaced, .. } => {
+                self.runs.entry(*replaced).and_modify(|run| run.replaced = true);
             }
             &Entry::Cancels { run, scope } => {
                 if let Some(job) = self.runs.get(&run).map(|run| run.job) {
@@ -271,9 +279,10 @@ impl<'a> Job<'a> {
         self.gatherings.iter().filter(|g| g.cancelled).map(|gathering| gathering.scope)
     }
 
-    /// Whether a cancelled scope may have dropped this task.
+    /// Whether a cancelled scope may have dropped this task, or it serves a shared goal.
     pub fn may_drop(&self, index: u32) -> bool {
-        self.pruned().any(|scope| scope.contains(index))
+        (self.shape.is_some_and(Shape::shares) && index >= self.size)
+            || self.pruned().any(|scope| scope.contains(index))
     }
 
     /// The tasks that P1 and P2 cover.

@@ -80,8 +80,8 @@ impl Case<'_> {
 
         self.report.jobs_done += 1;
         self.report.tasks += self.job.owed().count() as u64;
-        // Planned errors are the load's doing, and say nothing of what faults cost.
-        let runs = self.runs.iter().filter(|run| run.end != Some(End::Erred));
+        // Planned errors and limits are the load's doing, and say nothing of what faults cost.
+        let runs = self.runs.iter().filter(|run| run.end != Some(End::Erred) && !run.replaced);
         self.report.runs += runs.filter(|run| !self.job.may_drop(run.index)).count() as u64;
         if self.job.shape == Some(Shape::Short) {
             self.report.short_jobs += 1;
@@ -160,7 +160,12 @@ impl Case<'_> {
             BTreeMap::from([("index", size.saturating_sub(1)), ("runs", runs), ("tasks", size)]);
         let counter = |name: &str| status.counters.get(name).copied().unwrap_or(0);
         let exact = if self.job.pruned().next().is_none() {
-            status.finished == size && expected.iter().all(|(name, n)| counter(name) == *n)
+            // A run that is replaced counts as finished, and so do the tasks of shared goals.
+            let finished = match self.job.shape {
+                Some(shape) if shape.shares() => status.finished > size,
+                _ => status.finished == size + counter("replaced"),
+            };
+            finished && expected.iter().all(|(name, n)| counter(name) == *n)
         } else {
             // Tasks that finished before they heard are counted, though their results may be dropped.
             let completed = self.runs.iter().filter(|run| run.end == Some(End::Completed));

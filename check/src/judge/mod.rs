@@ -5,12 +5,14 @@ mod drains;
 mod fences;
 mod history;
 mod jobs;
+mod lemmas;
 mod limits;
 mod names;
 mod nesting;
 pub mod report;
 mod restarts;
 mod scopes;
+mod searches;
 mod strays;
 mod tables;
 #[cfg(test)]
@@ -38,6 +40,8 @@ pub fn judge(lines: &[Line], skew: Time) -> Report {
     }
     jobs::judge(&history, &mut report);
     scopes::judge(&history, &mut report);
+    searches::judge(&history, &mut report);
+    lemmas::judge(&history, &mut report);
     tables::judge(&history, &mut report);
     strays::judge(&history, &mut report);
     copies::judge(&history, &mut report);

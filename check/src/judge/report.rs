@@ -44,7 +44,15 @@ pub struct Report {
     /// Runs that never counted though their workers were live, and those that outlasted a verdict.
     pub strays: u64,
     pub late_strays: u64,
-    /// Jobs of several editions, or that crash their workers.
+    pub goals: u64,
+    /// Waits for shared goals that a continuation was told of, and those inside rings.
+    pub waits: u64,
+    pub unresolved_waits: u64,
+    pub offers: u64,
+    /// Runs of tasks that a time limit named, and runs that never returned.
+    pub replacements: u64,
+    pub hung_runs: u64,
+    /// Jobs of several editions, that crash their workers, or that go to disk.
     pub trials: u64,
     pub jobs_written_off: u64,
     pub fences: u64,
@@ -168,7 +176,9 @@ fn totals(reports: &[&Report]) -> String {
          Continuations: {}, of which {} followed a cancel.\n\
          Tables over 64 deep: {}. With their copies counted: {}. Clean-ups given up: {}.\n\
          Strays on live workers: {}, of which {} outlasted their job's verdict.\n\
-         Jobs of several editions or that crash: {}. Jobs that a write-off failed: {}.\n\
+         Goals: {}. Waits for shared goals: {}, of which {} were unresolved. Offers: {}.\n\
+         Runs that replaced one over its limit: {}. Runs that never returned: {}.\n\
+         Jobs of several editions, that crash or that go to disk: {}. Jobs that a write-off failed: {}.\n\
          The most memory left in a worker: {} MiB.\n",
         faults.join(", "),
         sum(|report| report.intrusions),
@@ -183,6 +193,12 @@ fn totals(reports: &[&Report]) -> String {
         sum(|report| report.clean_ups_given_up),
         sum(|report| report.strays),
         sum(|report| report.late_strays),
+        sum(|report| report.goals),
+        sum(|report| report.waits),
+        sum(|report| report.unresolved_waits),
+        sum(|report| report.offers),
+        sum(|report| report.replacements),
+        sum(|report| report.hung_runs),
         sum(|report| report.trials),
         sum(|report| report.jobs_written_off),
         reports.iter().map(|report| report.memory_left >> 20).max().unwrap_or(0),

@@ -14,6 +14,7 @@ pub fn judge(history: &History, report: &mut Report) {
         let job = &history.jobs[&run.job];
         let Some((done, Verdict::Done)) = job.first_verdict() else { continue };
         let lost = run.end.is_some_and(|end| end != End::Erred)
+            && !run.replaced
             && !job.readings.is_empty()
             && !history.counted.contains(number)
             && !job.may_drop(run.index);

@@ -9,7 +9,8 @@ use super::report::Promise::{self, *};
 use crate::load::crash;
 use crate::load::hostile::Attack;
 use crate::record::{
-    Bank, Conduct, Counted, End, Entry, Event, Fault, Line, Members, Shape, Status, planned_failure,
+    Bank, Conduct, Counted, End, Entry, Event, Fault, Found, Line, Members, Offer, Shape, Status,
+    Told, Ways, planned_failure,
 };
 
 #[test]
@@ -400,6 +401,131 @@ fn a_worker_ends_by_itself_unless_a_task_meant_to_crash_it() {
 }
 
 #[test]
+fn two_spawns_of_one_goal_start() {
+    let rerun = |spawn| {
+        Record::sound()
+            .and(150, began(30, 1))
+            .and(151, Entry::Goal { run: 30, spawn })
+            .and(201, Entry::Goal { run: 20, spawn: 1 })
+    };
+    assert_eq!(rerun(1).broken(), []);
+    assert_eq!(rerun(2).broken(), [P2]);
+}
+
+#[test]
+fn a_goal_counts_twice() {
+    let record = Record::sound().changed(|entry| {
+        if let Entry::Results { results, .. } = entry {
+            results.push(results[1]);
+        }
+    });
+    assert!(record.broken().contains(&P2));
+}
+
+#[test]
+fn a_bound_is_not_the_best_offer_with_its_result() {
+    let [counted, lost] = [(20, 7), (30, 5)].map(|(run, cost)| Offer { run, bound: 0, cost });
+    let bests = |bests: &[(u8, u32, Offer)]| Entry::Bests { job: 1, bests: bests.into() };
+    let ends_with = |best: &[(u8, u32, Offer)]| {
+        let record = Record::sound().and(150, began(30, 1)).and(160, Entry::Offers(lost));
+        record.and(210, Entry::Offers(counted)).and(520, bests(best))
+    };
+    let saw = |cost| Entry::Saw { run: 20, costs: vec![(0, cost)] };
+    assert_eq!(ends_with(&[(0, 7, counted)]).broken(), []);
+    assert_eq!(ends_with(&[(0, 5, lost)]).and(220, saw(5)).broken(), []);
+    assert_eq!(ends_with(&[(0, 7, counted)]).and(220, saw(5)).broken(), [P7]);
+    assert_eq!(ends_with(&[(0, 7, counted)]).and(220, saw(8)).broken(), [P6]);
+    assert_eq!(ends_with(&[]).broken(), [P6]);
+    assert_eq!(ends_with(&[(0, 5, counted)]).broken(), [P6]);
+    assert_eq!(ends_with(&[(0, 7, Offer { run: 10, ..counted })]).broken(), [P6]);
+    assert_eq!(ends_with(&[(0, 7, counted)]).and(530, bests(&[(0, 5, lost)])).broken(), [P6]);
+}
+
+#[test]
+fn an_offer_or_a_limit_is_late() {
+    let slow = |by| Record::sound().delayed(300, by);
+    let listened = || Entry::Listened { run: 20, since: 210_000 };
+    assert_eq!(slow(4_000).and(4_250, listened()).broken(), []);
+    assert_eq!(slow(6_000).and(6_250, listened()).broken(), [Service]);
+    let limited = || Entry::Limited { run: 20, allowed: 10_000 };
+    assert_eq!(slow(4_000).and(210, limited()).broken(), []);
+    assert_eq!(slow(6_000).and(210, limited()).broken(), [Service]);
+}
+
+#[test]
+fn a_run_is_replaced_early_or_counts_as_well() {
+    let replaced = |run, allowed| {
+        Record::sound()
+            .and(100, began(30, 1))
+            .and(101, Entry::Limited { run, allowed })
+            .and(201, Entry::Replaces { run: 20, replaced: run })
+    };
+    assert_eq!(replaced(30, 50_000).broken(), []);
+    assert_eq!(replaced(30, 150_000).broken(), [Service]);
+    assert_eq!(replaced(10, 50_000).broken(), [P2]);
+}
+
+#[test]
+fn a_run_that_never_returns_keeps_its_slot() {
+    let lives_until = |at| {
+        let record = Record::sound().shaped(Shape::Hung).and(150, began(30, 1));
+        record.and(151, Entry::Straggles { run: 30 }).and(at, Entry::Back { node: "m".into() })
+    };
+    assert_eq!(lives_until(50_000).broken(), []);
+    assert_eq!(lives_until(70_000).broken(), [Service]);
+}
+
+#[test]
+fn a_search_with_roles_is_wrong() {
+    // Goal 0 is an axiom, and 1 needs itself.
+    let heard = |told| Record::search(Shape::Proofs, vec![vec![vec![]], vec![vec![1]]]).hears(told);
+    let proof = Found { goal: 0, run: 10 };
+    assert_eq!(heard(told(0, &[proof])).broken(), []);
+    assert_eq!(heard(told(0, &[])).broken(), [P6]);
+    assert_eq!(heard(told(0, &[proof, proof])).broken(), [P6]);
+    assert_eq!(heard(told(0, &[Found { goal: 0, run: 20 }])).broken(), [P6]);
+    assert_eq!(heard(Told { provisional: true, ..told(0, &[proof]) }).broken(), [P6]);
+    assert_eq!(
+        heard(told(0, &[proof])).hears(told(0, &[Found { goal: 0, run: 30 }])).broken(),
+        [P6]
+    );
+    assert_eq!(heard(told(1, &[])).broken(), []);
+    assert_eq!(heard(told(1, &[proof])).broken(), [P6]);
+    let unresolved = || Told { unresolved: 1, provisional: true, ..told(1, &[]) };
+    let inside = || Told { goal: Some(1), cancelled: true, ..unresolved() };
+    assert_eq!(heard(inside()).broken(), []);
+    assert_eq!(heard(Told { provisional: false, ..inside() }).broken(), [P6]);
+    assert_eq!(heard(unresolved()).broken(), [P6]);
+}
+
+#[test]
+fn a_search_without_roles_is_wrong() {
+    // Goal 0 waits for nothing, and 1 for itself.
+    let search = || Record::search(Shape::Rings, vec![vec![vec![]], vec![vec![1]]]);
+    let heard = |told| search().hears(told).broken();
+    let of = |goal| [10, 30].map(|run| Found { goal, run });
+    assert_eq!(heard(told(0, &of(0))), []);
+    assert_eq!(heard(told(0, &of(0)[1..])), [P6]);
+    assert_eq!(heard(told(0, &of(1))), [P6]);
+    assert_eq!(heard(Told { waits: vec![0, 0], ..told(0, &of(0)) }), [P6]);
+    assert_eq!(heard(Told { provisional: true, ..told(1, &of(1)) }), []);
+    assert_eq!(heard(told(1, &of(1))), [P6]);
+    let inside = |unresolved| Told { goal: Some(1), unresolved, provisional: true, ..told(1, &[]) };
+    assert_eq!(heard(inside(1)), []);
+    assert_eq!(heard(inside(0)), [P6]);
+    let other = [10, 40].map(|run| Found { goal: 0, run });
+    assert_eq!(search().hears(told(0, &of(0))).hears(told(0, &other)).broken(), [P6]);
+    for times in [0, 2] {
+        let record = search().hears(told(0, &of(0))).changed(|entry| {
+            if let Entry::Verdict { status, .. } = entry {
+                status.counters.insert("goal 0".into(), times);
+            }
+        });
+        assert_eq!(record.broken(), [P2]);
+    }
+}
+
+#[test]
 fn an_empty_record_proves_nothing() {
     assert_eq!(Record(Vec::new()).broken(), [Evidence]);
 }
@@ -446,6 +572,31 @@ impl Record {
         ])
     }
 
+    /// The sound job as a search, in which runs 10, 30 and 40 have ended before run 20 begins.
+    fn search(shape: Shape, ways: Ways) -> Record {
+        let record = Record::sound().shaped(shape).and(11, Entry::Lemmas { job: 1, ways });
+        let ended = |run| Entry::Ended { run, end: End::Completed, last: false };
+        let ran = |record: Record, run| record.and(120, began(run, 2)).and(130, ended(run));
+        [30, 40].into_iter().fold(record, ran).changed(|entry| {
+            if let Entry::Verdict { status, .. } = entry {
+                status.finished += 2;
+                status.counters.extend([("goal 0".into(), 1), ("goal 1".into(), 1)]);
+            }
+        })
+    }
+
+    fn hears(self, told: Told) -> Record {
+        self.and(210, Entry::Told(told))
+    }
+
+    fn shaped(self, new: Shape) -> Record {
+        self.changed(|entry| {
+            if let Entry::Submitting { shape, .. } = entry {
+                *shape = new;
+            }
+        })
+    }
+
     fn and(mut self, at: u64, entry: Entry) -> Record {
         self.0.push((at, entry));
         self
@@ -474,6 +625,24 @@ const FIRST: Counted = Counted { index: 0, run: 10, parent: None };
 
 fn gathered(cancelled: bool, results: &[Counted]) -> Entry {
     Entry::Gathered { run: 20, scope: SCOPE, cancelled, results: results.into() }
+}
+
+fn began(run: u64, index: u32) -> Entry {
+    Entry::Began { run, job: 1, index, worker: "w0.7".into() }
+}
+
+/// What a query from outside the goals gets for one of them.
+fn told(goal: u32, results: &[Found]) -> Told {
+    let (waits, results) = (vec![goal], results.into());
+    Told {
+        run: 20,
+        goal: None,
+        waits,
+        results,
+        cancelled: false,
+        unresolved: 0,
+        provisional: false,
+    }
 }
 
 const SECOND_WORKER: &str = "w1.0";

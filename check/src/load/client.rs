@@ -14,10 +14,13 @@ use fastrand::Rng;
 
 use super::hostile::Attack;
 use super::object::Unruly;
+use super::search::Seek;
 use super::table::{Held, Table, everyday_len};
 use super::task::{Outcome, Step};
 use super::tree::Branch;
-use super::{crash, editions, is_expected, job_name, job_number, prover, timed, tower};
+use super::{
+    bounds, crash, editions, is_expected, job_name, job_number, lemmas, prover, swarm, timed, tower,
+};
 use crate::record::{self, Entry, JobNumber, Reader, Shape, Status};
 
 /// What a client does.
@@ -63,6 +66,18 @@ pub enum Mix {
     Crashes,
     /// Tables that are streamed and read in parts, for workers with little memory
     Library,
+    /// Tables of up to 1 MiB that travel with tasks before they are saved
+    Stubs,
+    /// Goals that run once, and goals that share their results
+    Goals,
+    /// Offers to bounds, and tasks that race with their time limits
+    Bounds,
+    /// Tasks that never return, beside innocent ones
+    Hangs,
+    /// Jobs whose waiting tasks go to disk, beside short ones
+    Frontier,
+    /// Jobs whose goals' marks go to disk, beside short ones
+    Marks,
     /// Jobs for workers that run `record prover`
     Provers,
 }
@@ -125,6 +140,8 @@ enum Work {
     Attacks,
     Editions,
     Crashes,
+    Hangs,
+    Swarms(Trial),
 }
 
 /// Runs a job with this name and number, and says what was wrong with its end.
@@ -185,6 +202,20 @@ impl Mix {
             Mix::Editions => [jobs(&[Short, Hops]), vec![Work::Pins, Work::Editions]].concat(),
             Mix::Crashes => [jobs(&[Short, Bushy, Hops]), vec![Work::Pins, Work::Crashes]].concat(),
             Mix::Library => jobs(&[Library, Library, Short]),
+            Mix::Stubs => jobs(&[Freight, Freight, Freight, Lingering, Lingering, Short]),
+            Mix::Goals => {
+                let mut lanes = jobs(&[Short, Graph, Graph, Proofs, Proofs, Rings, Rings]);
+                lanes.extend([Graph, Proofs].map(Work::CancelledJobs));
+                lanes
+            }
+            Mix::Bounds => {
+                let mut lanes = jobs(&[Short, Bounded, Bounded, Bounded, Limited, Limited]);
+                lanes.extend([Bounded, Limited].map(Work::CancelledJobs));
+                lanes
+            }
+            Mix::Hangs => [jobs(&[Short, Bushy, Hops, Graph]), vec![Work::Hangs]].concat(),
+            Mix::Frontier => vec![Work::Jobs(Short), Work::Pins, Work::Swarms(swarm::frontier)],
+            Mix::Marks => vec![Work::Jobs(Short), Work::Pins, Work::Swarms(swarm::marks)],
             Mix::Provers => {
                 let mut lanes = jobs(&[Short, Short, Short, Bushy, Pruned, Slow, Doomed]);
                 lanes.extend([Work::CancelledJobs(Pruned), Work::Pins]);
@@ -214,6 +245,8 @@ impl Lane {
                 }
                 Work::Editions => (load.trial("editions", editions::trial), 100),
                 Work::Crashes => (load.trial("crashes", crash::trial), 12_000),
+                Work::Hangs => (load.submit(Shape::Hung, fastrand::bool()), 10_000),
+                Work::Swarms(swarm) => (load.trial("swarm", swarm), 2_000),
                 Work::Audits => {
                     load.audit();
                     (None, 1_000)
@@ -259,13 +292,17 @@ impl Load {
             Shape::Tower => rng.u32(70..150),
             Shape::Abandoned => rng.u32(1..=4),
             Shape::Hog => 1,
+            Shape::Hung => 1 + u32::from(cancel),
+            Shape::Graph => rng.u32(20..300),
+            Shape::Bounded | Shape::Limited => rng.u32(10..100),
+            Shape::Proofs | Shape::Rings => rng.u32(4..14),
             Shape::Coins | Shape::Hops => rng.u32(50..300),
-            Shape::Relay => rng.u32(4..24),
+            Shape::Relay | Shape::Freight => rng.u32(4..24),
             Shape::Library => rng.u32(10..60),
             Shape::Lingering => rng.u32(2..8),
         };
         let with_table = match shape {
-            _ if self.mix == Mix::Provers => false,
+            _ if self.mix == Mix::Provers || shape.is_search() => false,
             Shape::Chain | Shape::Abandoned | Shape::Hops | Shape::Lingering => true,
             Shape::Tower | Shape::Library => false,
             _ => rng.u8(..8) == 0,
@@ -273,6 +310,9 @@ impl Load {
         let held = if with_table { self.put(&mut rng) } else { None };
         let table = held.as_ref().map(|held| held.table().id());
         record::write(Entry::Submitting { job, shape, size, table: table.clone() });
+        if shape.shares() {
+            record::write(Entry::Lemmas { job, ways: lemmas::graph(job, shape) });
+        }
         let since = record::now();
         let (name, branch) = (job_name(job), Branch::root(job, shape, size));
         let root = Step::root(branch, held.as_ref().map(|held| held.table().clone()));
@@ -281,6 +321,7 @@ impl Load {
                 let json = serde_json::json!(prover::Step { branch, tables: Vec::new() });
                 self.client.submit_json(&name, prover::TASK_TYPE, &json.to_string())
             }
+            _ if shape.is_search() => self.client.submit(&name, &Seek::root(job, shape, size)),
             _ => self.client.submit(&name, &root),
         };
         let Some(handle) = allowed("submit", submit()) else {
@@ -440,6 +481,9 @@ impl Load {
             status: Status { verdict, finished, results, counters },
         });
         self.read_results(job, handle, verify_tables);
+        if self.mix == Mix::Bounds {
+            confirmed(job, || bounds::read(&self.client, job, handle));
+        }
     }
 
     fn read_results(&self, job: JobNumber, handle: &Job, verify_tables: bool) {
@@ -530,7 +574,7 @@ fn read_provers_results(job: JobNumber, handle: &Job) {
 }
 
 /// Repeats a call for as long as it gives errors that a client can carry on from.
-fn persist<T>(mut call: impl FnMut() -> Result<T, Error>) -> Result<T, Error> {
+pub fn persist<T>(mut call: impl FnMut() -> Result<T, Error>) -> Result<T, Error> {
     loop {
         match call() {
             Err(error) if is_expected(&error) => sleep(Duration::from_millis(20)),

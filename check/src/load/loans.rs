@@ -7,10 +7,24 @@ use super::object::CleanUp;
 use super::table::Table;
 use crate::record::{self, Entry};
 
+/// A size for a small table. One in four fits in no datagram, and so travels as a stub.
+pub fn small_len(rng: &mut Rng) -> usize {
+    if rng.u8(..4) == 0 { rng.usize(20_000..200_000) } else { rng.usize(..6_000) }
+}
+
+/// A size for a stub, now and then the largest.
+pub fn stub_len(rng: &mut Rng) -> usize {
+    rng.usize(18_000..1_100_000).min(1 << 20)
+}
+
 /// Puts a small table or an outside object. The table may contain `inner`.
-pub fn put_small(cx: &mut Context, inner: Option<&Table>, rng: &mut Rng) -> Result<Table, Error> {
-    // One in four fits in no datagram, and so travels as a stub.
-    let len = if rng.u8(..4) == 0 { rng.usize(20_000..200_000) } else { rng.usize(..6_000) };
+pub fn put_small(
+    cx: &mut Context,
+    inner: Option<&Table>,
+    len: fn(&mut Rng) -> usize,
+    rng: &mut Rng,
+) -> Result<Table, Error> {
+    let len = len(rng);
     let Some(inner) = inner else {
         if rng.bool() {
             return Table::put(len, |bytes, _| cx.put(bytes));

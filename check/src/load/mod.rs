@@ -3,15 +3,19 @@
 //! A job of size `n` is a tree of tasks numbered `0..n`. Each emits which of its runs counted, so
 //! the judge knows the right answer from `n` alone.
 
+mod bounds;
 pub mod client;
 pub mod crash;
 pub mod editions;
 pub mod hostile;
+mod lemmas;
 mod library;
 mod loans;
 mod object;
 pub mod prover;
+mod search;
 mod shelf;
+pub mod swarm;
 mod table;
 mod task;
 mod tower;

@@ -139,7 +139,8 @@ impl Run {
     /// Reads, puts and keeps small tables. Few runs keep any one, so none hides another's loss.
     fn pass_tables_on(&mut self, cx: &mut Context) -> Result<(), Error> {
         let (shelf, branch, rng) = (cx.kept::<Shelf>(), self.step.branch, &mut self.rng.fork());
-        let is_relay = branch.shape == Shape::Relay;
+        let is_relay = matches!(branch.shape, Shape::Relay | Shape::Freight);
+        let len = if branch.shape == Shape::Freight { loans::stub_len } else { loans::small_len };
         let mut inner = None;
         if let Some(table) = self.step.tables.last()
             && (is_relay || branch.is_last() || rng.u8(..16) == 0)
@@ -149,12 +150,12 @@ impl Run {
         let often = if branch.shape == Shape::Lingering { 8 } else { 40 };
         let new = match rng.u8(..often) {
             0 => shelf.oldest(),
-            1 => Some(loans::put_small(cx, None, rng)?),
-            2 if !is_relay => Some(loans::put_small(cx, self.step.tables.last(), rng)?),
+            1 => Some(loans::put_small(cx, None, len, rng)?),
+            2 if !is_relay => Some(loans::put_small(cx, self.step.tables.last(), len, rng)?),
             // A relay mostly hands on the reference that it took out, and now and then nests deeper.
             _ if is_relay => {
                 let inner = inner.as_ref().filter(|_| rng.u8(..8) > 0);
-                Some(loans::put_small(cx, inner.or(self.step.tables.last()), rng)?)
+                Some(loans::put_small(cx, inner.or(self.step.tables.last()), len, rng)?)
             }
             _ => None,
         };
@@ -278,11 +279,15 @@ impl Run {
     }
 
     fn spawn_children(&mut self, cx: &mut Context) -> Result<(), Error> {
-        use Shape::{Chain, Hops, Lingering, Relay, Tower};
+        use Shape::{Chain, Freight, Hops, Lingering, Relay, Tower};
         let Run { step, rng, plain, .. } = self;
         let mut branches = step.branch.children(self.number, rng);
         let place = |_| match rng.u8(..4) {
-            _ if matches!(step.branch.shape, Chain | Tower | Hops | Relay | Lingering) => {
+            _ if matches!(
+                step.branch.shape,
+                Chain | Tower | Hops | Relay | Lingering | Freight
+            ) =>
+            {
                 Place::Away(rng.u64(..))
             }
             _ if *plain => Place::Anywhere,

@@ -7,7 +7,9 @@ use super::crash::Saboteur;
 use super::editions;
 use super::hostile::Greed;
 use super::object::{CleanUp, Unruly};
+use super::search::Seek;
 use super::shelf::clear_shelves;
+use super::swarm::Swarm;
 use super::task::Step;
 
 /// Works until SIGTERM.
@@ -21,6 +23,8 @@ pub fn run(options: WorkerOptions, edition: Option<usize>) -> Result<()> {
     std::thread::spawn(clear_shelves);
     let worker = Worker::new()
         .task::<Step>()
+        .task::<Seek>()
+        .task::<Swarm>()
         .task::<CleanUp>()
         .task::<Unruly>()
         .task::<Greed>()

@@ -12,12 +12,14 @@ use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use fastrand::Rng;
 
+use super::disk::Disk;
 use super::node::{Node, Role};
 use super::{network, system};
 use crate::judge::FREED_WITHIN;
 use crate::load::LARGE_TABLE_BYTES;
 use crate::load::client::Mix;
 use crate::load::editions::EDITIONS;
+use crate::load::swarm::FRONTIER_MB;
 use crate::record::{self, Bank, End, Entry, JobNumber, Reader, SECOND, Shape, Time, files_below};
 
 /// What a cluster is made of.
@@ -181,6 +183,14 @@ impl Cluster {
         self.wait(30 * SECOND, |c| c.seen.banks.0 > since && c.is_whole())
     }
 
+    /// Waits until some replica has tasks or marks in files.
+    pub fn await_volumes(&mut self) -> Result<()> {
+        let has_some = |disk: &Disk| !files_below(&disk.dir().join("volumes")).is_empty();
+        let some = |c: &Cluster| c.nodes.iter().filter_map(|node| node.disk.as_ref()).any(has_some);
+        ensure!(self.wait(120 * SECOND, some)?, "no bank put anything on disk");
+        Ok(())
+    }
+
     /// Starts the bank that was left out, and its workers.
     pub fn grow(&mut self) -> Result<()> {
         let bank = self.banks;
@@ -303,7 +313,11 @@ impl Cluster {
             for i in 0..replicas + spares {
                 let place = format!("--dir DIR --listen ADDRESS --domain NAME --bank {bank}");
                 let peers = if i < replicas { String::new() } else { format!("--peers {peers}") };
-                let line = format!("allback bank {place} {join} {peers}");
+                let frontier = match load {
+                    Load::Rust(Mix::Frontier) => format!("--frontier-mb {FRONTIER_MB}"),
+                    _ => String::new(),
+                };
+                let line = format!("allback bank {place} {join} {peers} {frontier}");
                 self.add(format!("bank-{bank}-{i}"), Role::Replica, bank, &line)?;
             }
             let dir = self.nodes[first].disk()?.dir().display().to_string();

@@ -92,6 +92,8 @@ pub enum Fault {
     Intruder,
     /// The last bank and its workers are added. This is no excuse either.
     Grow,
+    /// The other fault, once a bank keeps tasks or marks in files.
+    OnDisk(&'static Fault),
     /// Nothing.
     Calm(Ms),
 }
@@ -266,6 +268,9 @@ impl Strike<'_> {
             Fault::Storm(ms) => self.hit(Who::Everything, |c, them| storm(c, them, ms)),
             Fault::Intruder => self.cluster.intrude(),
             Fault::Grow => self.cluster.grow(),
+            Fault::OnDisk(fault) => {
+                self.cluster.await_volumes().and_then(|()| fault.inject(self.cluster))
+            }
             Fault::Calm(ms) => self.cluster.sleep(time(ms)),
         }
     }

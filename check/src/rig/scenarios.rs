@@ -49,6 +49,26 @@ pub const FULL: &[Scenario] = &[
     scenario("long-cuts", USUAL, 1, &[Cut(Machines(0), 65_000), Split(Bank, OtherBanks, 65_000)]),
     scenario("long-one-way", USUAL, 1, &[Deaf(BankAndWorkers, 65_000), Mute(Machines(0), 65_000)]),
     scenario("long-flap-and-pause", USUAL, 1, &[Flap(Machines(0), 65_000), Pause(Machines(0), 65_000)]),
+    // No client is harmed, since one that restarts does not take these jobs up again.
+    scenario("search-frontier", mix(Mix::Frontier), 3, ON_DISK),
+    scenario("search-marks", mix(Mix::Marks), 2, ON_DISK),
+    scenario("search-hangs", mix(Mix::Hangs), 1, &[
+        Calm(70_000), Crash(Leader), Calm(3_000), Split(Bank, OtherBanks, 4_000), Pause(Worker, 4_000),
+    ]),
+    scenario("search-goals-processes", GOALS, 2, PROCESSES),
+    scenario("search-goals-network", GOALS, 1, NETWORK),
+    scenario("search-goals-restarts", Layout { banks: 3, workers: 3, ..GOALS }, 1, RESTARTS),
+    scenario("search-goals-retire", Layout { banks: 4, workers: 2, ..GOALS }, 1, &[
+        Retire(&Crash(Leader)), Restore, Retire(&Crash(Worker)), Datagrams(LOSSY, &Crash(Worker)),
+    ]),
+    scenario("search-goals-write-off", Layout { banks: 3, workers: 3, ..GOALS }, 1, &[WriteOff(2_000), Calm(5_000), Crash(Leader)]),
+    scenario("search-bounds-processes", BOUNDS, 2, PROCESSES),
+    scenario("search-bounds-network", BOUNDS, 1, NETWORK),
+    scenario("search-bounds-datagrams", BOUNDS, 2, WEATHER),
+    scenario("stubs", mix(Mix::Stubs), 2, &[
+        Crash(Worker), Kill(Owner), Pause(Worker, 4_000), Vanish(Worker), Split(Workers(0, 1), OtherWorkers, 3_000),
+        Split(Worker, AllBanks, 4_000), Datagrams(LOSSY, &Crash(Worker)), Disk(Worker, Empty), PowerLoss(AllWorkers),
+    ]),
     scenario("loans-processes", LOANS, 1, &[
         Crash(Owner), Pause(Worker, 1_500), Kill(Owner), Pause(Owner, 4_000), Crash(Machines(0)), Drain(Owner),
         Crash(Worker), Pause(Leader, 2_000), Crash(Workers(0, 3)), PowerLoss(Owner), PowerLoss(Everything),
@@ -227,6 +247,13 @@ const RESTARTS: &[Fault] = &[
 ];
 
 #[rustfmt::skip]
+const ON_DISK: &[Fault] = &[
+    OnDisk(&Crash(Leader)), OnDisk(&Disk(Leader, Empty)), OnDisk(&PowerLoss(AllBanks)), OnDisk(&Crash(AllWorkers)),
+    OnDisk(&Disk(Leader, Damaged)), OnDisk(&Split(Bank, OtherBanks, 3_000)), OnDisk(&Disk(Leader, Old)),
+    OnDisk(&Pause(Leader, 2_000)),
+];
+
+#[rustfmt::skip]
 const WEATHER: &[Fault] = &[
     Datagrams(LOSSY, &Crash(Worker)), Datagrams(LATE, &Split(Worker, AllBanks, 4_000)), Datagrams(VERY_LATE, &Calm(2_000)),
 ];
@@ -261,6 +288,8 @@ const PYTHON: Layout = Layout { slots: 32, load: Load::Python { hogs: false }, .
 const THREE_BANKS: Layout = Layout { banks: 3, workers: 3, ..USUAL };
 const NESTING: Layout = Layout { load: Load::Rust(Mix::Nesting), ..THREE_BANKS };
 const LOANS: Layout = mix(Mix::Loans);
+const GOALS: Layout = mix(Mix::Goals);
+const BOUNDS: Layout = mix(Mix::Bounds);
 const FOUR_BANKS: Layout = Layout { banks: 4, workers: 2, ..LOANS };
 const YEAR: i64 = 365 * 24 * 3_600;
 
