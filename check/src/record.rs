@@ -292,7 +292,7 @@ pub enum Entry {
         from: Time,
         to: Time,
     },
-    /// The write-off of a bank that was lost at `from` has returned.
+    /// The write-off of a bank, which was ordered at `from`, has returned.
     WrittenOff {
         bank: u16,
         from: Time,

@@ -29,7 +29,7 @@ pub struct History<'a> {
     blind_bank: Option<u16>,
 }
 
-/// A bank that was lost at `from`, and whose write-off had returned by `to`.
+/// A bank whose write-off was ordered at `from`, and had returned by `to`.
 #[derive(Clone, Copy)]
 pub struct WriteOff {
     pub bank: u16,

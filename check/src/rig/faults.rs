@@ -347,9 +347,9 @@ impl Strike<'_> {
         let bank = self.cluster.banks - 1;
         let them = [Role::Replica, Role::Worker].map(|role| self.cluster.of_bank(bank, role));
         self.record(&them.concat(), |c| {
-            let from = record::now();
             c.shrink()?;
             c.sleep(time(ms))?;
+            let from = record::now();
             let order = c.order(&format!("write-off bank {bank}"))?;
             c.await_order(order)?;
             record::write(Entry::WrittenOff { bank, from });
