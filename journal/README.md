@@ -101,5 +101,6 @@ Each says what happened, what found it, and what fixed it.
 - [A leader crashed if it was deposed just as it would send a snapshot](bugs/snapshot-from-a-deposed-leader.md).
 - [A split vote left a bank without a leader for over a second](bugs/split-vote.md).
 - [Tasks ran twice in a new cluster, without any fault](bugs/strays-in-a-new-cluster.md).
+- [A borrowed task ran anew, though nothing had failed](bugs/claim-to-a-bank-without-workers.md).
 - [Tasks waited for ever on a worker that was cut off from other workers](bugs/tasks-waited-on-a-half-cut-worker.md).
 - [A worker that was short of cores started a thread for every slot](bugs/threads-for-want-of-cores.md).

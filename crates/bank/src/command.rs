@@ -77,9 +77,10 @@ pub(crate) enum Command<'a> {
     Learn(BankInfo),
     /// The first bank's decisions about removals.
     Membership(Membership),
-    /// Whether keyed tasks should go to `bank`: it can be reached and has workers.
+    /// Whether `bank` can be reached, and whether keyed tasks should go there: it has workers too.
     Route {
         bank: BankId,
+        reachable: bool,
         open: bool,
     },
     /// The task types that the workers of `bank` know.

@@ -21,6 +21,8 @@ pub(crate) struct Directory {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Route {
     pub info: BankInfo,
+    /// Whether it is heard from, and tasks may be exchanged with it. Never so for this bank.
+    pub reachable: bool,
     /// Whether keyed tasks are sent there. Never so for this bank.
     pub open: bool,
     /// Whether they ever were.
@@ -102,14 +104,21 @@ impl Directory {
             Ok(index) => self.routes[index].info = info,
             Err(index) => self.routes.insert(
                 index,
-                Route { info, open: false, has_opened: false, types: TaskTypes::default() },
+                Route {
+                    info,
+                    reachable: false,
+                    open: false,
+                    has_opened: false,
+                    types: TaskTypes::default(),
+                },
             ),
         }
         found.is_err()
     }
 
-    pub(super) fn route(&mut self, bank: BankId, open: bool) {
+    pub(super) fn route(&mut self, bank: BankId, reachable: bool, open: bool) {
         if let Ok(index) = self.find(bank) {
+            self.routes[index].reachable = reachable;
             self.routes[index].open = open;
             self.routes[index].has_opened |= open;
         }

@@ -213,8 +213,8 @@ impl Bank {
                 Command::Vouched { roll_call } => self.vouched_roll_call = roll_call,
                 Command::Learn(info) => self.learn(info),
                 Command::Membership(membership) => self.hear_of(membership),
-                Command::Route { bank, open } => {
-                    self.directory.route(bank, open);
+                Command::Route { bank, reachable, open } => {
+                    self.directory.route(bank, reachable, open);
                     self.matching.note_change();
                 }
                 Command::Types { bank, types } => {

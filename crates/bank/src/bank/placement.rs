@@ -69,14 +69,15 @@ impl Bank {
     pub(super) fn pass_claimed(&mut self, claim: Claim, mut task: Task) {
         let Claim { borrower, serial } = claim;
         let is_wanted = !self.is_cancelled(&task.label());
-        let is_open = self.directory.get(borrower.bank).is_some_and(|route| route.open);
+        // The borrower is running it already, so it matters not whether its bank takes new tasks.
+        let is_reachable = self.directory.get(borrower.bank).is_some_and(|route| route.reachable);
         let identity = self.identities.live.get_mut(&borrower);
         match identity.filter(|identity| identity.absence.is_none() && identity.can_run(&task)) {
             Some(identity) if is_wanted => {
                 task.since = self.events.now();
                 identity.deliver_claimed(task, serial);
             }
-            _ if is_wanted && is_open => {
+            _ if is_wanted && is_reachable => {
                 self.channels.with(borrower.bank).push(Lane::Work, &Item::Claimed(claim, task))
             }
             _ => {

@@ -93,7 +93,7 @@ impl Peer {
         (self.load.width > 0 || self.load.tasks > 0) && self.is_heard(now)
     }
 
-    fn is_heard(&self, now: Time) -> bool {
+    pub fn is_heard(&self, now: Time) -> bool {
         self.dialer.heard_at().is_some_and(|heard_at| now < heard_at + UNREACHABLE)
     }
 

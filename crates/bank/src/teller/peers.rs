@@ -164,8 +164,10 @@ impl Lead {
                 self.proposals.push(&Command::Types { bank: id, types: types.clone() });
             }
             let open = peer.is_open(now) && !doubts;
-            if bank.directory.get(id).is_some_and(|route| route.open != open) {
-                self.proposals.push(&Command::Route { bank: id, open });
+            let reachable = peer.is_heard(now) && !doubts;
+            if bank.directory.get(id).is_some_and(|it| (it.reachable, it.open) != (reachable, open))
+            {
+                self.proposals.push(&Command::Route { bank: id, reachable, open });
             }
             if peer.told_directory.replace(bank.directory.version) != Some(bank.directory.version) {
                 peer.dialer.send(&ToBank::Membership(bank.directory.membership().clone()), now);

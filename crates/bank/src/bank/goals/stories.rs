@@ -18,7 +18,7 @@ fn first_of(banks: u16, rules: Rules) -> Bank {
     bank.found(1, rules);
     for id in (0..banks).map(BankId) {
         bank.learn(BankInfo { id, nonce: 1, version: 0, replicas: Vec::new() });
-        bank.directory.route(id, id != BankId::FIRST);
+        bank.directory.route(id, id != BankId::FIRST, id != BankId::FIRST);
     }
     bank
 }
@@ -92,7 +92,7 @@ fn a_bank_that_owns_no_keys_and_cannot_send_its_goals_holds_up_even_a_swamped_ow
 #[test]
 fn a_bank_that_has_only_just_joined_is_an_owner_and_one_that_has_gone_silent_is_not() {
     let mut bank = first_of(3, Rules::default());
-    bank.directory.route(BankId(2), false);
+    bank.directory.route(BankId(2), false, false);
     bank.learn(BankInfo { id: BankId(3), nonce: 1, version: 0, replicas: Vec::new() });
     let mut parent = start(&mut bank, "job");
     spawn(&mut bank, &mut parent, 0..1, &[]);
