@@ -11,14 +11,18 @@ use allback_protocol::{WorkerId, codec};
 use bytes::Bytes;
 
 use super::{Stage, Worker};
+use crate::Call;
 use crate::borrower::Decision;
 use crate::fleet::Prospect;
 use crate::lender::{Lender, Terms};
 use crate::tasks::{Outlets, is_in};
 
-/// What one loan uses up of the pace. Beyond that rate, the banks' batches are far cheaper.
-const LOAN_INTERVAL: Duration = Duration::from_micros(50);
-const SAVINGS: Duration = Duration::from_millis(10);
+/// What a task that is to be lent uses up of the pace, whether or not it then is. So a worker that keeps
+/// having more of them lends none. Its lines would wait for the banks at most of their hops anyway, and
+/// the banks' batches cost far less of the cores.
+const LOAN_INTERVAL: Duration = Duration::from_micros(150);
+/// How far the pace may be in credit, or in debt.
+const SAVINGS: Duration = Duration::from_millis(30);
 /// While at least this part of the cluster's slots is idle, a task is better off anywhere than in a queue.
 const IDLE_PERCENT: u8 = 15;
 /// A wait that is shorter than so many trips is not worth a loan.
@@ -76,15 +80,21 @@ impl Worker {
         self.fleet.take_datagrams()
     }
 
-    /// Where the children of a task with this `label` may go.
+    /// Where the `children` of a task with this `label` may go.
     ///
     /// A loan saves time only for a task that somebody is waiting for. If every slot in the cluster
     /// is busy and more of its rivals wait here, nobody is.
-    pub(super) fn outlets(&self, label: &Label, now: Time) -> Outlets {
+    pub(super) fn outlets(&mut self, label: &Label, children: &[Call], now: Time) -> Outlets {
         let Outlook { rivals, has_idle_slots, has_room_elsewhere } = self.outlook(label);
         let most = if has_idle_slots { self.long_queue() } else { 0 };
-        let lends = self.may_lend(now)
-            && (rivals <= most || self.tasks.queue.count(label.job, None, most + 1) <= most);
+        let is_awaited =
+            rivals <= most || self.tasks.queue.count(label.job, None, most + 1) <= most;
+        let lends = is_awaited && self.may_lend(now);
+        if is_awaited && (now..now + SAVINGS).contains(&self.loan_pace.ready_at()) && !lends {
+            let keyed =
+                children.iter().filter(|it| matches!(it.place, Place::Key(_) | Place::Away(_)));
+            self.loan_pace.spend((LOAN_INTERVAL * keyed.count() as u32).min(SAVINGS), SAVINGS, now);
+        }
         let room = (self.free_slots() + self.short_queue()).saturating_sub(rivals);
         Outlets { lends, room: if lends && has_room_elsewhere { room } else { usize::MAX } }
     }

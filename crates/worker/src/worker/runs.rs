@@ -99,7 +99,8 @@ impl Worker {
             let outlets = if effects.children.is_empty() {
                 Outlets::NONE
             } else {
-                self.outlets(&self.tasks.held[at].call.label, now)
+                let label = self.tasks.held[at].call.label;
+                self.outlets(&label, &effects.children, now)
             };
             self.tasks.finish_or_stage(at, effects, outlets, now);
         }
