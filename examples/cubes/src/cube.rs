@@ -14,7 +14,11 @@ use crate::split::split;
 /// Splitting throws away what a solver has learned. Some formulas are easy only with that, and nothing
 /// tells them from the others beforehand. So one slot never splits.
 #[derive(Serialize, Deserialize)]
-pub struct Race(pub Cube);
+pub struct Race {
+    pub whole: Cube,
+    /// Leaves out the side that never splits.
+    pub cubes_only: bool,
+}
 
 /// The side that never splits.
 #[derive(Serialize, Deserialize)]
@@ -46,8 +50,10 @@ impl Task for Race {
     const NAME: &str = "race";
 
     fn run(self, cx: &mut Context) -> Result<(), TaskError> {
-        cx.spawn(&Whole(self.0.formula.clone()))?;
-        Ok(cx.scope(&Conclude, |cx| cx.spawn(&self.0))?)
+        if !self.cubes_only {
+            cx.spawn(&Whole(self.whole.formula.clone()))?;
+        }
+        Ok(cx.scope(&Conclude, |cx| cx.spawn(&self.whole))?)
     }
 }
 

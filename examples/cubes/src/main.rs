@@ -27,6 +27,9 @@ enum Command {
         /// Split a cube that takes more conflicts than this
         #[arg(long, default_value_t = 10_000, value_parser = value_parser!(i32).range(1..))]
         conflicts: i32,
+        /// Do not race one solver on the whole formula against the cubes
+        #[arg(long)]
+        cubes_only: bool,
         #[command(flatten)]
         cluster: ClientOptions,
     },
@@ -49,9 +52,9 @@ fn main() -> Result<ExitCode> {
             let cubes = Worker::new().task::<Cube>().task::<Split>().task::<Conclude>();
             cubes.task::<Race>().task::<Whole>().run(*options)?
         }
-        Command::Solve { file, conflicts, cluster } => {
+        Command::Solve { file, conflicts, cubes_only, cluster } => {
             let formula = read(&file).with_context(|| format!("cannot read {}", file.display()))?;
-            return Ok(report(solve(&formula, conflicts, &Client::connect(cluster)?)?));
+            return Ok(report(solve(&formula, conflicts, cubes_only, &Client::connect(cluster)?)?));
         }
         Command::Alone { file } => {
             let (formula, mut solver) = (read(&file)?, <cadical::Solver>::new());
@@ -72,10 +75,15 @@ fn read(file: &Path) -> Result<Formula> {
 }
 
 /// A model, or `None` if there is none.
-fn solve(formula: &Formula, conflicts: i32, client: &Client) -> Result<Option<Vec<Literal>>> {
+fn solve(
+    formula: &Formula,
+    conflicts: i32,
+    cubes_only: bool,
+    client: &Client,
+) -> Result<Option<Vec<Literal>>> {
     let name = format!("cubes-{}", SystemTime::UNIX_EPOCH.elapsed()?.as_micros());
     let whole = Cube { formula: client.put(formula.to_table())?, literals: Vec::new(), conflicts };
-    let job = client.submit(&name, &Race(whole))?;
+    let job = client.submit(&name, &Race { whole, cubes_only })?;
     println!("c job {name}");
 
     // The first answer ends the race.

@@ -52,7 +52,7 @@ fn van_der_waerdens_w_2_5_is_178_even_while_workers_are_killed() {
 #[test]
 fn a_formula_that_only_an_unsplit_solver_finds_easy_is_solved() {
     let cluster = Cluster::start();
-    assert!(finish(cluster.solve("adder 128", 10_000)).model.is_none());
+    assert!(finish(cluster.solve_with("adder 128", "")).model.is_none());
     cluster.expect_nothing_left();
 }
 
@@ -85,12 +85,22 @@ impl Cluster {
         Cluster { up, dir, join, client }
     }
 
+    /// With cubes alone, so that the answer rests on their scope's end.
     fn solve(&self, problem: &str, conflicts: u32) -> Child {
+        self.solve_with(problem, &format!("--cubes-only --conflicts {conflicts}"))
+    }
+
+    fn solve_with(&self, problem: &str, flags: &str) -> Child {
         let file = self.dir.path().join(problem);
         let dimacs = Command::new(CUBES).args(problem.split(' ')).output().unwrap().stdout;
         fs::write(&file, dimacs).unwrap();
-        let flags = format!("solve --conflicts {conflicts} --join {}", self.join);
-        Command::new(CUBES).args(flags.split(' ')).arg(file).stdout(Stdio::piped()).spawn().unwrap()
+        let flags = format!("solve {flags} --join {}", self.join);
+        Command::new(CUBES)
+            .args(flags.split_whitespace())
+            .arg(file)
+            .stdout(Stdio::piped())
+            .spawn()
+            .unwrap()
     }
 
     fn workers(&self) -> Vec<i32> {
