@@ -17,6 +17,9 @@ const HELLO_EVERY: Duration = Duration::from_millis(200);
 const SILENCE: Duration = Duration::from_secs(1);
 /// A new link gets longer, for the round trips of its handshake. TCP tries again within it.
 const FIRST_SILENCE: Duration = Duration::from_millis(1500);
+/// Without a leader, a link is also given up if it answers, but this far behind. An election would
+/// wait for all that is queued on it, and a new link has nothing queued.
+const MAX_LAG: Duration = FIRST_SILENCE;
 /// Answers to a bulk link wait behind its data, so it gets this much longer per queued byte.
 const SILENCE_PER_BYTE: Duration = Duration::from_nanos(500);
 /// The dialer is the one to give up. This only clears away links that it left behind.
@@ -63,6 +66,8 @@ struct Dialed {
     sent: u64,
     received: u64,
     heard_at: Time,
+    /// For each hello that has not been answered, when it was sent and `sent` just after.
+    hellos: VecDeque<(Time, u64)>,
 }
 
 /// A link that another replica dialed.
@@ -175,7 +180,7 @@ impl Peers {
         }
     }
 
-    /// Says hello when it is due, and gives up silent links.
+    /// Says hello when it is due, and gives up links that are silent or lag.
     pub fn tick(&mut self, now: Time) {
         let silent = |_: &LinkId, caller: &mut Caller| now > caller.heard_at + CALLER_SILENCE;
         let closed = self.callers.extract_if(.., silent).map(|(link, _)| LinkCommand::Close(link));
@@ -187,11 +192,12 @@ impl Peers {
         }
         for peer in self.peers.values_mut() {
             let Some(links) = &mut peer.links else { continue };
-            if links.iter().any(|link| link.is_silent(now)) {
+            let is_leaderless = self.me.leader.is_none();
+            if links.iter().any(|link| link.is_silent(now) || is_leaderless && link.lags(now)) {
                 self.commands.extend(peer.hang_up(now));
                 peer.redial_at = now;
             } else if hello_is_due {
-                self.commands.extend(say_hello(links, &self.me.name));
+                self.commands.extend(say_hello(links, &self.me.name, now));
             }
         }
     }
@@ -216,9 +222,9 @@ impl Peers {
             self.links_dialed += 1;
             let id = LinkId::Dialed(self.links_dialed);
             self.commands.push_back(LinkCommand::Dial(id, address.clone()));
-            Dialed { id, sent: 0, received: 0, heard_at: now }
+            Dialed { id, sent: 0, received: 0, heard_at: now, hellos: VecDeque::new() }
         });
-        self.commands.extend(say_hello(&mut links, &self.me.name));
+        self.commands.extend(say_hello(&mut links, &self.me.name, now));
         self.peers.entry(address.clone()).or_default().links = Some(links);
     }
 
@@ -276,6 +282,7 @@ impl Peers {
         match answer {
             Some(Answer::Received(bytes)) => {
                 link.received = bytes.min(link.sent);
+                link.hellos.retain(|&(_, sent)| sent > bytes);
                 return None;
             }
             Some(Answer::Presence(presence)) if presence.is_well_formed() => {
@@ -319,9 +326,68 @@ impl Dialed {
         let silence = if self.received == 0 { FIRST_SILENCE } else { SILENCE };
         now >= self.heard_at + silence + SILENCE_PER_BYTE * self.backlog() as u32
     }
+
+    fn lags(&self, now: Time) -> bool {
+        self.hellos.front().is_some_and(|&(sent_at, _)| now >= sent_at + MAX_LAG)
+    }
+
+    fn say_hello(&mut self, me: &Name, lane: Lane, now: Time) -> LinkCommand {
+        let command = self.send(&Frame::Hello { from: me.clone(), lane });
+        self.hellos.push_back((now, self.sent));
+        command
+    }
 }
 
-fn say_hello([control, bulk]: &mut [Dialed; 2], me: &Name) -> [LinkCommand; 2] {
-    let hello = |lane| Frame::Hello { from: me.clone(), lane };
-    [control.send(&hello(Lane::Control)), bulk.send(&hello(Lane::Bulk))]
+fn say_hello([control, bulk]: &mut [Dialed; 2], me: &Name, now: Time) -> [LinkCommand; 2] {
+    [control.say_hello(me, Lane::Control, now), bulk.say_hello(me, Lane::Bulk, now)]
+}
+
+#[cfg(test)]
+mod tests {
+    use allback_protocol::BankId;
+
+    use super::*;
+
+    /// For how long a replica keeps links that answer one hello in four, if for less than 5 s.
+    fn keeps_lagging_links_for(leader: Option<Address>) -> Option<Duration> {
+        let mut peers = Peers::new(Presence {
+            name: Name { bank: BankId(0), lineage: None, address: "me".into(), id: 1 },
+            domain: String::new(),
+            term: 1,
+            leader,
+            blank: false,
+            last: Default::default(),
+            committed: Default::default(),
+            founding: None,
+            gone: BTreeSet::new(),
+            is_short_of_room: false,
+            is_swamped: false,
+        });
+        peers.keep(["other".into()].into(), Time::ZERO);
+        let (mut unread, mut received) = (VecDeque::new(), BTreeMap::new());
+        for tick in 1..50 {
+            let now = Duration::from_millis(100 * tick);
+            peers.tick(now);
+            while let Some(command) = peers.poll_link() {
+                match command {
+                    LinkCommand::Dial(..) => {}
+                    LinkCommand::Send(link, hello) => unread.push_back((link, hello)),
+                    LinkCommand::Close(_) => return Some(now),
+                }
+            }
+            for (link, hello) in unread.drain(..if tick % 8 == 0 { 2 } else { 0 }) {
+                let bytes = received.entry(link).or_insert(0);
+                *bytes += hello.len() as u64;
+                let answer = codec::encode(&Answer::Received(*bytes));
+                peers.handle_link(LinkEvent::Frame(link, answer), now);
+            }
+        }
+        None
+    }
+
+    #[test]
+    fn a_lagging_link_is_given_up_only_for_want_of_a_leader() {
+        assert_eq!(keeps_lagging_links_for(None), Some(Duration::from_millis(1600)));
+        assert_eq!(keeps_lagging_links_for(Some("other".into())), None);
+    }
 }
