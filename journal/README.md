@@ -99,6 +99,7 @@ Each says what happened, what found it, and what fixed it.
 - [Tasks that each fitted in memory never finished](bugs/readers-livelocked.md).
 - [A second job never started on a busy cluster](bugs/second-job-starved.md).
 - [A leader crashed if it was deposed just as it would send a snapshot](bugs/snapshot-from-a-deposed-leader.md).
+- [An election waited on a link that answered, but seconds late](bugs/election-waited-on-a-lagging-link.md).
 - [A split vote left a bank without a leader for over a second](bugs/split-vote.md).
 - [Tasks ran twice in a new cluster, without any fault](bugs/strays-in-a-new-cluster.md).
 - [A borrowed task ran anew, though nothing had failed](bugs/claim-to-a-bank-without-workers.md).
