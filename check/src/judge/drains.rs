@@ -20,9 +20,10 @@ pub fn judge(history: &History, report: &mut Report) {
             broken(format!("{worker} was drained, and was fenced"));
         }
         for run in history.runs.values().filter(|run| run.worker == worker && run.end.is_none()) {
-            // Nobody waits for a task that a cancel or a failure has abandoned.
+            // Nobody waits for a task that a cancel, a failure or its time limit has abandoned.
             let job = &history.jobs[&run.job];
-            if matches!(job.first_verdict(), Some((_, Verdict::Done))) && !job.may_drop(run.index) {
+            let done = matches!(job.first_verdict(), Some((_, Verdict::Done)));
+            if done && !job.may_drop(run.index) && !run.replaced {
                 broken(format!("{worker} was drained, and cut a task of job {} short", run.job));
             }
         }

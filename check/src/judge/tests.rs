@@ -328,7 +328,15 @@ fn a_drained_worker_is_fenced_or_cuts_a_task_short() {
     let began = Entry::Began { run: 30, job: 1, index: 1, worker: worker() };
     assert_eq!(drained().broken(), []);
     assert_eq!(drained().and(400, fenced).broken(), [Service]);
-    assert_eq!(drained().and(150, began).broken(), [Service]);
+    assert_eq!(drained().and(150, began.clone()).broken(), [Service]);
+    // A time limit excuses that only if it had run out, and the task that it named has run.
+    let &Entry::Began { run, .. } = &began else { unreachable!() };
+    let limited =
+        |allowed| drained().and(150, began.clone()).and(151, Entry::Limited { run, allowed });
+    let replaced = || Entry::Replaces { run: 20, replaced: run };
+    assert_eq!(limited(10_000).broken(), [Service]);
+    assert_eq!(limited(90_000).and(201, replaced()).broken(), [Service]);
+    assert_eq!(limited(10_000).and(201, replaced()).broken(), []);
 }
 
 #[test]
