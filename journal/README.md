@@ -40,6 +40,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [Loans](loans.md): tasks go straight from worker to worker, and the log follows in strides.
 - [Small tables that need no disk](drafts.md): they travel with their tasks, and are saved only if a commit names them.
 - [Stubs](stubs.md): a task is lent at once, though its new table fits in no datagram.
+- [When cores are the limit](when-cores-are-the-limit.md): what a blocking task costs, and twelve attempts to make it less.
 - [Pacing commits](pacing.md), and how large a bank should be.
 - [Stealing against pushing](stealing-and-locality.md), and running tasks where their tables are.
 - [A fair share, and priorities](fair-share.md), on a cluster where no worker is ever idle.

@@ -94,7 +94,7 @@ Loans are not free. On 16 quiet cores, in seconds, three runs each:
 
 A worker lends because slots elsewhere are idle. But where there are more slots than the cores can serve, slots are always idle, and a loan only adds datagrams and
 wake-ups. A slower pace gives up the gain before it removes the cost, so we left it. What is missing is for a worker to tell idle slots from idle cores. We also suspected two scans that
-run in every turn, of the early returns and of the branches. Making them rarer showed no gain, and came out again.
+run in every turn, of the early returns and of the branches. Making them rarer showed no gain, and came out again. [A closer look](when-cores-are-the-limit.md) found other causes.
 
 ## The main job is now bound by its puts
 
@@ -122,3 +122,16 @@ A quarter of `search` hangs from its root, in bushes about 40 deep. While those 
 made 35 levels a second. We found no rule for this, and believe that there is none that does not guess. A chain's step and a bush's root are siblings of the same type and depth, and
 differ only in their futures. Deepest first serves the bush as soon as it has a child. Oldest first, even in one slot of eight, grows the frontier with the work done, and the chain then waits in that.
 The old streaks "solved" it by knowing our benchmark. A program that knows its long line can give it a priority.
+
+That holds only while the line is as shallow as the bushes. Once it is far deeper, its depth tells them apart. It was still slow then, for two reasons. A long queue runs deepest first, so each
+step waited for its siblings' subtrees. And with no slot idle, nothing was lent. Now tasks that are 16 levels and a quarter of the depth behind [do not count](../crates/protocol/src/queue.rs) for either rule.
+On 96 workers of 8 slots, with tasks of 10 ms and every slot busy, twice each in turns:
+
+| depth after | 5 s | 10 s | 15 s | tasks a second |
+|---|---|---|---|---|
+| before | 234, 264 | 472, 482 | 705, 724 | 71 to 75 thousand |
+| after | 321, 369 | 696, 769 | 1,015, 1,128 | 74 to 75 thousand |
+
+That is 46 levels a second against 68 and 75. With tasks of 0.5 ms the extra loans cost 13%, so they are made only for tasks of 2 ms or more. On 32 workers a whole job gained 1%, which is
+within the noise. **This has not run on 4,000 workers,** where the line needed 15 s just to get that far ahead. The rule that would help from the first step is to give each of the top few branches of a job a turn of its own, as
+jobs have. It needs a tag in every task, and we did not build it.
