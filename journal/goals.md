@@ -71,8 +71,12 @@ After that change the same run took 73 s instead of 126, and the largest replica
 | ply 13, four banks, 7 workers and 3 leaders killed, one run: 30,929,111, as published | 688 thousand |
 
 With only the changes for goals, in turns with the commit before them, four runs each: `search` ran at 474 to 576 thousand tasks a second against 448 to 522, and `scatter` at 760 to 960 against 747 to 994.
+With shared results, bounds, time limits and the frontier on disk too (929781b against f8e3b8a), three runs each: 842 to 916 against 869 to 949, and 813 to 907 against 820 to 884.
 
-**Ply 17 was not finished, so its count is unconfirmed.** It ran on 40 four-core VMs with 40 banks, whose speeds vary. Five leaders and seven workers were killed and one replica's disk was wiped. The rate fell
+**Ply 17 gave the published 858,218,743** at 0d33f31, on 40 four-core VMs with 40 banks, while 13 leaders and 12 workers were killed. It took 589 s, at 2.64 million positions a second, falling from 3.9 to 1.5 million.
+The largest replica had 1,488 MB with its mapped marks, and 978 MB without them.
+
+**An earlier attempt was not finished,** and the run above does not explain why, since it lost no machine. It had the same kind of VMs, whose speeds vary. Five leaders and seven workers were killed and one replica's disk was wiped. The rate fell
 steadily from 3.5 to 1.7 million a second. After 550 s, 13 machines were destroyed, each with a replica of three banks and the only worker of one, and it went on at 1.2 million. At 696 s it had 99.8% of its
 1,555,004,926 positions, and then **fell to 6,300 a second** until we had to give the machines up, 10 s later. We do not know why. The first thing to look at is how fast banks without workers hand out what waits there.
 Up to the loss of those machines the largest replica had 1,487 MB with its mapped marks, and at most 726 MB without them. The longest stall in a sample of the last minutes before it was 196 ms.

@@ -48,6 +48,8 @@ The [patch with the knobs](../lab/loans/README.md) has the losers.
 
 ## What is left
 
+These changes may have cost plain `search` with paused tasks, at 5,000 to a level, some 7%: 809 to 883 against 893 to 926 for f8e3b8a, four runs in turns. The commit before them was level with f8e3b8a on another VM.
+
 With blocking tasks we are at about 0.88 of the rate before loans. Only keeping the books off the tasks' threads would change that: one thread that owns them, and a queue each way. It would save at most
 10 µs a task, which matters only for tasks that sleep for under a millisecond. `scatter` is 15% slower too, though it hardly lends. Its profile has no one culprit: banks spend 6 µs on a task where they spent 4.7, after a
 round that added limits, shapes, balances and goals to the path of every task.
