@@ -38,11 +38,14 @@ type Levels<T> = BTreeMap<(i32, u32, Option<ScopeId>), Pile<T>>;
 /// A task is **ahead** of those that are this many levels shallower, and a quarter of its depth.
 const AHEAD_BY: u32 = 16;
 
+/// Which of a job's tasks to take.
 #[derive(Clone, Copy)]
-enum End {
+pub enum End {
+    /// The newest of the deepest of the highest priority.
     Next,
-    /// The shallowest of the highest priority, from this depth on.
+    /// The oldest of the shallowest of the highest priority, from this depth on.
     Last(u32),
+    /// The oldest of the shallowest of the lowest priority.
     Worst,
 }
 
@@ -79,18 +82,19 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
         self.pop(job, End::Next)
     }
 
-    /// Takes the task of `job` that a worker should run next. While at most `short` tasks wait, or are
+    /// Which task of `job` a worker should run next. While at most `short` tasks wait, or are
     /// [ahead](Queue::count_ahead) of the rest, that is the shallowest of them.
     ///
     /// Deepest first keeps the frontier small. But a job takes as long as its longest line, and that is
     /// shallower than its own side branches as soon as it has had to wait once.
-    pub fn pop_to_run(&mut self, job: JobId, short: usize) -> Option<T> {
-        if self.len <= short {
-            return self.pop(job, End::Last(0));
+    pub fn end_to_run(&self, job: JobId, short: usize) -> End {
+        match self.best_of(job).filter(|_| self.len > short) {
+            None => End::Last(0),
+            Some((priority, depth)) => match self.count_ahead(job, priority, depth, short) {
+                Some(_) => End::Last(shallowest_rival(depth)),
+                None => End::Next,
+            },
         }
-        let (priority, depth) = self.best_of(job)?;
-        let are_few = self.count_ahead(job, priority, depth, short).is_some();
-        self.pop(job, if are_few { End::Last(shallowest_rival(depth)) } else { End::Next })
     }
 
     /// Takes the task that is best given away.
@@ -242,7 +246,8 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
         self.turn
     }
 
-    fn pop(&mut self, job: JobId, end: End) -> Option<T> {
+    /// Takes a task of `job`. It finds one if there is one, and it is as deep as `end` asks.
+    pub fn pop(&mut self, job: JobId, end: End) -> Option<T> {
         let levels = self.jobs.get_mut(&job)?;
         let mut level = match end {
             End::Next => levels.last_entry()?,
@@ -307,7 +312,8 @@ mod tests {
         let job = JobId::new(BankId::FIRST, 0);
         let run = |depths: &[u32]| {
             let tasks: Vec<_> = depths.iter().map(|&depth| (0, 0, depth)).collect();
-            queue(&tasks).pop_to_run(job, 3).unwrap().2
+            let mut queue = queue(&tasks);
+            queue.pop(job, queue.end_to_run(job, 3)).unwrap().2
         };
         assert_eq!(run(&[5, 6, 100]), 5);
         assert_eq!(run(&[5, 6, 7, 8]), 8);

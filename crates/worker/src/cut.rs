@@ -10,11 +10,12 @@ use allback_protocol::commit::{Commit, Part};
 use allback_protocol::limits::MAX_COMMIT_BYTES;
 use allback_protocol::link::Time;
 use allback_protocol::{TaskId, codec};
+use allback_sched::Outlets;
 use bytes::Bytes;
 
 use crate::call::{Call, Emitted, Handles};
 use crate::changes::{Changes, Sent, error_bytes};
-use crate::tasks::{Outlets, State, Tasks, Then, ending_bytes};
+use crate::tasks::{State, Tasks, Then, ending_bytes};
 use crate::ticket::Ticket;
 
 /// One commit stages no more after this much.

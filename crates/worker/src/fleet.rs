@@ -8,6 +8,7 @@ use allback_protocol::fleet::{self, BucketChanges, FleetNews, Inbox, Member};
 use allback_protocol::link::Time;
 use allback_protocol::loan::{Datagram, LoanId};
 use allback_protocol::{BankId, WorkerId, codec};
+use allback_sched::Prospect;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
@@ -54,15 +55,6 @@ struct Peer {
 struct Backoff {
     until: Time,
     span: Duration,
-}
-
-/// Whether to lend to a worker now.
-#[derive(PartialEq)]
-pub(crate) enum Prospect {
-    Ready,
-    Busy,
-    /// Only a bank can get a task there.
-    Unreachable,
 }
 
 impl Fleet {

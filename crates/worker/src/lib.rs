@@ -6,7 +6,6 @@
 //!
 //! A client is a worker without slots. A [`Reader`] only asks questions, and needs no identity.
 
-mod appetite;
 mod blanks;
 mod borrower;
 mod bounds;
@@ -28,7 +27,6 @@ mod spread;
 mod stopwatch;
 mod tasks;
 mod ticket;
-mod turns;
 mod uplink;
 mod worker;
 

@@ -5,10 +5,11 @@ use std::collections::{BinaryHeap, VecDeque};
 use allback_protocol::kind::TaskTypes;
 use allback_protocol::link::Time;
 use allback_protocol::loan::LoanId;
-use allback_protocol::queue::Queue;
+use allback_protocol::queue::{End, Queue};
 use allback_protocol::shelf::{MAX_JOBS, Pass};
 use allback_protocol::task::{Delivery, Label, Members, Place, Tally};
 use allback_protocol::{AccountId, JobId, TaskId};
+use allback_sched::{FairShare, Outlets};
 use slab::Slab;
 
 use crate::branch::{BranchNo, Branches};
@@ -20,7 +21,6 @@ use crate::quarantine::Quarantine;
 use crate::speculation::CLAIM_BYTES;
 use crate::stopwatch::Stopwatch;
 use crate::ticket::Ticket;
-use crate::turns::Turns;
 
 /// Effects larger than this are staged at the bank in parts.
 const STAGE_BYTES: usize = 512 << 10;
@@ -45,7 +45,7 @@ pub(crate) struct Tasks {
     pub types: TaskTypes,
     pub quarantine: Quarantine,
     pub stopwatch: Stopwatch,
-    pub turns: Turns,
+    pub turns: FairShare,
     pub habits: Habits,
     pub tables: Tables,
     /// How many slots are taken, and how many of those by abandoned tasks.
@@ -60,19 +60,6 @@ pub(crate) struct Tasks {
     pub emptied: Vec<BranchNo>,
     /// New tasks that are to be lent, if they can be.
     pub placing: Vec<usize>,
-}
-
-/// Where the children of a task may go, besides the queue and the bank.
-#[derive(Clone, Copy)]
-pub(crate) struct Outlets {
-    /// Whether keyed ones may be lent.
-    pub lends: bool,
-    /// How many of the others should wait here. The rest may be lent.
-    pub room: usize,
-}
-
-impl Outlets {
-    pub const NONE: Outlets = Outlets { lends: false, room: usize::MAX };
 }
 
 pub(crate) struct Held {
@@ -129,7 +116,7 @@ impl Tasks {
             types,
             quarantine: Quarantine::default(),
             stopwatch: Stopwatch::default(),
-            turns: Turns::default(),
+            turns: FairShare::default(),
             habits: Habits::default(),
             tables: Tables::new(nonce),
             running: 0,
@@ -179,10 +166,14 @@ impl Tasks {
         its_own.nth(FULL_STAGING - 1).is_some()
     }
 
-    /// Starts the next task. [`Queue::pop_to_run`] says what `short` is for.
-    pub fn start(&mut self, short: usize, now: Time) -> Option<Run> {
+    /// Starts the task that `pick` chooses among those of the job whose turn it is.
+    pub fn start(
+        &mut self,
+        mut pick: impl FnMut(JobId, &Queue<usize>) -> End,
+        now: Time,
+    ) -> Option<Run> {
         let at = loop {
-            let at = self.pop(short)?;
+            let at = self.pop(&mut pick)?;
             if self
                 .branch_of(at)
                 .is_none_or(|it| now < it.halts_at && it.changes.bytes < CLAIM_BYTES)
@@ -197,7 +188,7 @@ impl Tasks {
         Some(Run(at))
     }
 
-    fn pop(&mut self, short: usize) -> Option<usize> {
+    fn pop(&mut self, pick: impl FnOnce(JobId, &Queue<usize>) -> End) -> Option<usize> {
         if self.quarantine.is_on() {
             return self.quarantine.start();
         }
@@ -212,7 +203,7 @@ impl Tasks {
             _ => None,
         };
         let job = turn.or_else(|| self.queue.take_turn())?;
-        self.queue.pop_to_run(job, short)
+        self.queue.pop(job, pick(job, &self.queue))
     }
 
     /// Finishes `held[at]`, and takes on a child that its thread is running already.
@@ -579,7 +570,7 @@ fn a_job_that_outruns_the_commits_waits_and_others_do_not() {
     };
     (0..100).for_each(|n| deliver(&mut tasks, n, greedy));
     while tasks.startable(1) > 0 {
-        let run = tasks.start(0, Time::ZERO).unwrap();
+        let run = tasks.start(|_, _| End::Next, Time::ZERO).unwrap();
         let (at, _) = tasks.stop(run, None).unwrap();
         let emitted =
             vec![Emitted { tables: Default::default(), payload: vec![0; 1 << 20], bound: None }];
@@ -594,6 +585,6 @@ fn a_job_that_outruns_the_commits_waits_and_others_do_not() {
 
     deliver(&mut tasks, 100, modest);
     assert_eq!(tasks.startable(8), 1);
-    let Run(at) = tasks.start(0, Time::ZERO).unwrap();
+    let Run(at) = tasks.start(|_, _| End::Next, Time::ZERO).unwrap();
     assert_eq!(tasks.held[at].call.label.job, modest);
 }

@@ -6,13 +6,13 @@ use allback_protocol::codec;
 use allback_protocol::commit::{Appetite, Commit, Request};
 use allback_protocol::link::Time;
 use allback_protocol::shelf::Shelf;
+use allback_sched::News;
 use bytes::Bytes;
 
 use super::{Stage, Told, Worker};
 use crate::held_cut::HeldCut;
 use crate::tasks::Tasks;
 use crate::ticket::Ticket;
-use crate::uplink::Urgency;
 
 /// How often a commit says what waits here. A shelf should last for two or three such intervals.
 const SHELF_INTERVAL: Duration = Duration::from_millis(50);
@@ -25,53 +25,39 @@ const MAX_WAITING: usize = 16 << 10;
 impl Worker {
     /// When the next commit is due.
     pub fn commit_at(&self) -> Time {
-        let Tasks { changes, staging, queue, tables, .. } = &self.tasks;
-        // The bank can send work, or announce the verdict, only if it knows that we ran dry.
-        let ran_dry = || {
-            let is_heeded = self.tasks.running == 0 || self.was_fed && self.free_slots() > 0;
-            !changes.finished.is_empty() && queue.is_empty() && is_heeded
-        };
-        // And it can ask for work only if it knows that we have some.
-        let has_spare = || !changes.born.is_empty() && !self.told.had_spare && self.spare() > 0;
-        let can_cut = self.held_cut.is_none();
-        let urgency = if self.stage == Stage::Ended {
+        if self.stage == Stage::Ended || !self.uplink.is_ready() {
             return Time::MAX;
-        } else if !self.requests.is_empty()
+        }
+        self.news().map_or(Time::MAX, |news| self.policy.commit_at(&news, &self.situation()))
+    }
+
+    /// What a commit would say now, if anything.
+    fn news(&self) -> Option<News> {
+        let Tasks { changes, staging, queue, tables, .. } = &self.tasks;
+        let can_cut = self.held_cut.is_none();
+        let has_caller = !self.requests.is_empty()
             || tables.wants_any()
             || self.can_leave() && (can_cut || self.is_stuck)
             || self.held_cut.as_ref().is_some_and(HeldCut::is_ready)
-            || can_cut && !(staging.is_empty() && changes.offers.is_empty())
-        {
-            Urgency::Caller
-        } else if can_cut && (changes.is_pressing() || ran_dry() || has_spare()) {
-            Urgency::Tasks { slack: Duration::ZERO }
-        } else if can_cut && changes.is_awaited() {
-            Urgency::Tasks { slack: self.slack() }
-        } else if can_cut && (!changes.is_empty() || self.can_drop || tables.has_unsettled())
+            || can_cut && !(staging.is_empty() && changes.offers.is_empty());
+        let has_any = has_caller
+            || can_cut && (!changes.is_empty() || self.can_drop || tables.has_unsettled())
             || self.blanks.len() != self.told.blanks
             || !self.saved.is_empty()
             || self.cleared > self.told.cleared
             || self.was_welcomed
-            || self.appetite_changed()
-        {
-            Urgency::Nobody
-        } else {
-            return Time::MAX;
-        };
-        self.uplink.ready_at(urgency)
-    }
-
-    /// How long the new tasks that leave can wait for a commit. While the cluster is busy with their job, they
-    /// will wait elsewhere about as long as its tasks do here, and fewer commits leave more of the cores to tasks.
-    fn slack(&self) -> Duration {
-        let Tasks { changes, queue, .. } = &self.tasks;
-        let is_one_job =
-            changes.reports.len() == 1 && queue.jobs().eq(changes.reports.keys().copied());
-        if self.idle_percent == 0 && is_one_job {
-            self.timing.gap() * self.spare() as u32
-        } else {
-            Duration::ZERO
-        }
+            || self.appetite_changed();
+        has_any.then(|| News {
+            has_caller,
+            is_pressing: can_cut && changes.is_pressing(),
+            has_sent: can_cut && changes.is_awaited(),
+            has_finished: can_cut && !changes.finished.is_empty(),
+            has_born: can_cut && !changes.born.is_empty(),
+            is_one_job: changes.reports.len() == 1
+                && queue.jobs().eq(changes.reports.keys().copied()),
+            told_spare: self.told.had_spare,
+            was_fed: self.was_fed,
+        })
     }
 
     pub(super) fn commit(&mut self, now: Time) {
@@ -93,6 +79,9 @@ impl Worker {
         let (commit, flushes) = self.add_cut(commit, room, now);
         self.awaited.flushes = flushes;
         (self.was_fed, self.was_welcomed) = (false, false);
+        let (policy, here) = self.consult();
+        policy.record_commit(&here, now);
+        self.bank_stats.record_commit(now);
         self.uplink.commit(commit, now);
     }
 
@@ -147,7 +136,7 @@ impl Worker {
     }
 
     fn appetite(&self) -> Appetite {
-        self.timing.appetite(self.width(), 2 * self.uplink.lazy_interval())
+        self.timing.appetite(self.width(), self.policy.horizon(&self.situation()))
     }
 
     /// What waits here, if it is time to say so.

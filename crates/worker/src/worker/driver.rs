@@ -49,9 +49,10 @@ impl Worker {
                 self.handle_deliveries(tasks);
             }
             Some(FromBank::Receipt { seq, position, pace_us, idle_percent, replies }) => {
-                let is_awaited = self.uplink.handle_receipt(seq, position, pace_us, now);
+                let is_awaited = self.uplink.handle_receipt(seq, position);
                 if is_awaited {
-                    self.idle_percent = idle_percent;
+                    let interval = Duration::from_micros(pace_us.into());
+                    self.bank_stats.record_receipt(interval, idle_percent, now);
                     self.handle_replies(replies);
                 }
             }

@@ -20,15 +20,14 @@ use allback_protocol::link::{Address, Time};
 use allback_protocol::loan::Epoch;
 use allback_protocol::message::Profile;
 use allback_protocol::nesting::Extent;
-use allback_protocol::pace::Pace;
 use allback_protocol::tables::{Copies, FromCatalog};
 use allback_protocol::task::Kind;
 use allback_protocol::{AccountId, BankId, ClusterId, JobId, TableId, WorkerId};
+use allback_sched::{BankStats, Policy, Situation, Soonest, TaskStats};
 use bytes::Bytes;
 
 use self::waiting::Absent;
 pub use self::waiting::Leave;
-use crate::appetite::Timing;
 use crate::blanks::Blanks;
 use crate::borrower::Borrower;
 use crate::bounds::Bounds;
@@ -46,17 +45,16 @@ use crate::{Handle, Handles, Origin};
 pub struct Worker {
     uplink: Uplink,
     tasks: Tasks,
-    timing: Timing,
+    policy: Box<dyn Policy>,
+    timing: TaskStats,
+    bank_stats: BankStats,
     fleet: Fleet,
     lender: Lender,
     borrower: Borrower,
     /// Whether it takes part in loans at all.
     has_inbox: bool,
-    loan_pace: Pace,
     /// The last epoch that it has cleared.
     cleared: Epoch,
-    /// How many of every hundred slots in the cluster had no task, as of the last receipt.
-    idle_percent: u8,
     /// How many running tasks have stepped off their threads.
     aside: u32,
     absent: Absent,
@@ -177,6 +175,11 @@ struct Told {
 impl Worker {
     /// A worker that has yet to join.
     pub fn new(config: WorkerConfig) -> Self {
+        Worker::with_policy(config, Box::<Soonest>::default())
+    }
+
+    /// The same with another scheduler. It may be slower, but keeps every promise of safety.
+    pub fn with_policy(config: WorkerConfig, policy: Box<dyn Policy>) -> Self {
         let WorkerConfig { bank, replicas, cluster, profile, cores } = config;
         let slots = profile.slots;
         Worker {
@@ -186,12 +189,12 @@ impl Worker {
             lender: Lender::new(first_serial(profile.nonce)),
             borrower: Borrower::default(),
             has_inbox: profile.inbox.is_some(),
-            loan_pace: Pace::default(),
             cleared: 0,
-            idle_percent: 100,
             spread: Spread::new(profile.nonce.rotate_left(32)),
             uplink: Uplink::new(Dialer::new(&replicas, 0), bank, cluster, profile),
-            timing: Timing::new(slots, cores),
+            policy,
+            timing: TaskStats::new(slots, cores),
+            bank_stats: BankStats::default(),
             aside: 0,
             absent: Absent::default(),
             stage: Stage::Working,
@@ -323,6 +326,26 @@ impl Worker {
     /// How many tasks wait with no slot free for them.
     fn spare(&self) -> usize {
         self.tasks.queue.len().saturating_sub(self.free_slots())
+    }
+
+    /// What the scheduler can see.
+    fn situation(&self) -> Situation<'_> {
+        Situation {
+            queue: &self.tasks.queue,
+            tasks: &self.timing,
+            bank: &self.bank_stats,
+            width: self.width() as usize,
+            running: self.tasks.running as usize,
+            free_slots: self.free_slots(),
+            workers: self.fleet.len(),
+        }
+    }
+
+    /// The scheduler and what it can see, for a question that may change it.
+    fn consult(&mut self) -> (&mut dyn Policy, Situation<'_>) {
+        let Situation { width, running, free_slots, workers, .. } = self.situation();
+        let (queue, tasks, bank) = (&self.tasks.queue, &self.timing, &self.bank_stats);
+        (&mut *self.policy, Situation { queue, tasks, bank, width, running, free_slots, workers })
     }
 
     fn ticket(&mut self) -> Ticket {

@@ -47,7 +47,7 @@ impl Worker {
         };
         // Until one has ended, they take at least this long. Waiting for bytes is not being swamped.
         let so_far = (!self.absent.is_fetching() && self.tasks.running > 0)
-            .then(|| now.saturating_sub(self.timing.last_start));
+            .then(|| now.saturating_sub(self.timing.last_start()));
         let Some(run) = self.tasks.habits.run(&label).or(so_far) else { return };
         let tasks = self.tasks.queue.count(label.job, None, self.spare()).min(self.spare());
         let backlog = Backlog { tasks, run, width: self.timing.width(0), table, fetch };

@@ -5,15 +5,12 @@ use std::collections::VecDeque;
 use allback_protocol::limits;
 use allback_protocol::link::Time;
 use allback_protocol::task::Place;
+use allback_sched::{Outlets, Situation};
 
 use super::{Event, Outcome, Stage, Worker};
-use crate::tasks::{Outlets, Staging, State, Then};
+use crate::tasks::{Staging, State, Then};
 use crate::ticket::Ticket;
 use crate::{Call, Effects, Run};
-
-/// A queue this long counts as short however few the slots are. One task's children would otherwise
-/// make a long queue, and the line among them would wait until its siblings' whole subtrees had run.
-const SHORT_QUEUE: usize = 16;
 
 impl Worker {
     /// How many tasks could start now.
@@ -46,16 +43,23 @@ impl Worker {
     /// A task that stepped aside runs on.
     pub fn step_back(&mut self, now: Time) {
         self.aside -= 1;
-        self.timing.last_start = now;
+        self.timing.record_start(now);
     }
 
     /// Starts the next task, if one can start.
     pub fn start(&mut self, now: Time) -> Option<Run> {
-        (self.startable(now) > 0).then(|| self.timing.last_start = now)?;
-        // Tiny tasks get through any subtree quickly, and cost less deepest first.
-        let least =
-            if self.timing.is_tiny() && !self.timing.tasks_wait() { 0 } else { SHORT_QUEUE };
-        self.tasks.start(least.max(2 * self.width() as usize), now)
+        (self.startable(now) > 0).then(|| self.timing.record_start(now))?;
+        let Situation { width, running, free_slots, workers, .. } = self.situation();
+        let (policy, tasks, bank) = (&mut self.policy, &self.timing, &self.bank_stats);
+        self.tasks.start(
+            |job, queue| {
+                policy.pick(
+                    job,
+                    &Situation { queue, tasks, bank, width, running, free_slots, workers },
+                )
+            },
+            now,
+        )
     }
 
     /// What `run` is to run.
@@ -117,7 +121,7 @@ impl Worker {
         let (at, since) = self.tasks.stop(run, Some(now)).expect("it is not abandoned");
         let lasted = now.saturating_sub(since);
         self.timing.record(lasted, lasted, effects.tally.finished);
-        self.timing.last_start = now;
+        self.timing.record_start(now);
         let run = self.tasks.hand_over(at, effects, next, now);
         effects.clear();
         self.settle_loans(now);

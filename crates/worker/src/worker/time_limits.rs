@@ -8,9 +8,10 @@ use std::time::Duration;
 use allback_protocol::link::Time;
 use allback_protocol::message::ToBank;
 use allback_protocol::task::Label;
+use allback_sched::Outlets;
 
 use super::{Stage, Worker};
-use crate::tasks::{Held, Outlets, State, Tasks};
+use crate::tasks::{Held, State, Tasks};
 use crate::{Call, Effects, Handles, Payload, Run};
 
 impl Worker {

@@ -5,20 +5,10 @@ use std::time::Duration;
 use allback_protocol::commit::Appetite;
 use allback_protocol::link::Time;
 
-/// Tasks that hold a thread for less than this cannot be blocking it, so more threads than cores
-/// only hinder.
-const TINY_S: f64 = 25e-6;
-/// No one task counts for more than this toward that: it may just have lost its core.
-const OUTLIER_S: f64 = 500e-6;
-/// If no tiny task starts for this long, they were not so tiny.
-const STALL: Duration = Duration::from_millis(2);
-/// The same, for tasks that wait anyway. Looking more often would cost more than it saves.
-const STALL_WHILE_WAITING: Duration = Duration::from_millis(20);
-/// What was learned of earlier tasks says nothing after this long.
-const MEMORY: Duration = Duration::from_millis(500);
-const MAX_PREFETCH: u32 = 4096;
+use crate::tuning::{MAX_PREFETCH, MEMORY, OUTLIER_S, STALL, STALL_WHILE_WAITING, TINY_S};
 
-pub(crate) struct Timing {
+/// What a worker has learned from the tasks that it has run.
+pub struct TaskStats {
     slots: u32,
     cores: u32,
     /// How long a task has lately held its thread, without outliers.
@@ -27,14 +17,15 @@ pub(crate) struct Timing {
     run_s: Option<f64>,
     /// Rises toward 1 when tasks step off their threads to wait, and falls when they do not.
     waiting: f64,
-    pub last_start: Time,
+    last_start: Time,
     last_stall: Time,
 }
 
-impl Timing {
+impl TaskStats {
+    /// For a worker with so many slots, whose tiny tasks should use so many cores.
     pub fn new(slots: u32, cores: u32) -> Self {
         let (last_start, last_stall) = Default::default();
-        Timing {
+        TaskStats {
             slots,
             cores: cores.max(1),
             task_s: 0.9 * TINY_S,
@@ -53,6 +44,17 @@ impl Timing {
         self.waiting -= self.waiting / 64.0;
     }
 
+    /// A run has begun, or gone on after a wait.
+    pub fn record_start(&mut self, now: Time) {
+        self.last_start = now;
+    }
+
+    /// When that last happened.
+    pub fn last_start(&self) -> Time {
+        self.last_start
+    }
+
+    /// A run has stepped off its thread to wait.
     pub fn record_wait(&mut self) {
         self.waiting += (1.0 - self.waiting) / 16.0;
     }
@@ -60,26 +62,31 @@ impl Timing {
     /// Learns from what has not happened.
     pub fn handle_timeout(&mut self, running: u32, on_threads: u32, now: Time) {
         if running == 0 && now > self.last_start + MEMORY {
-            *self = Timing { last_start: self.last_start, ..Timing::new(self.slots, self.cores) };
+            *self =
+                TaskStats { last_start: self.last_start, ..TaskStats::new(self.slots, self.cores) };
         } else if on_threads > 0 && self.is_tiny() && now >= self.stall_at() {
             self.task_s += TINY_S / 3.0;
             self.last_stall = now;
         }
     }
 
+    /// When tasks that seemed tiny will have proved not to be, unless another starts.
     pub fn stall_at(&self) -> Time {
         self.last_start.max(self.last_stall)
             + if self.tasks_wait() { STALL_WHILE_WAITING } else { STALL }
     }
 
+    /// Whether tasks hold their threads for only microseconds.
     pub fn is_tiny(&self) -> bool {
         self.task_s < TINY_S
     }
 
+    /// How many tasks the worker may run at once.
     pub fn slots(&self) -> u32 {
         self.slots
     }
 
+    /// Whether tasks tend to step off their threads to wait.
     pub fn tasks_wait(&self) -> bool {
         self.waiting > 0.25
     }

@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 ///
 /// Taking turns task by task would give a job as much more as its tasks are longer.
 #[derive(Default)]
-pub(crate) struct Turns {
+pub struct FairShare {
     jobs: FxHashMap<JobId, Use>,
     /// The least time that any rival has had. No job is owed time from before it competed.
     level: Duration,
@@ -26,7 +26,7 @@ struct Use {
     since: u64,
 }
 
-impl Turns {
+impl FairShare {
     /// Whose turn it is.
     pub fn choose(&mut self, rivals: impl Iterator<Item = JobId>) -> Option<JobId> {
         let mut least = Duration::MAX;
@@ -41,13 +41,14 @@ impl Turns {
         Some(job)
     }
 
+    /// A task of `job` has got a slot.
     pub fn start(&mut self, job: JobId) {
         let used = self.jobs.entry(job).or_default();
         self.given += 1;
         (used.slots, used.since) = (used.slots + 1, self.given);
     }
 
-    /// `took` counts only if another job had to wait for it.
+    /// It has left its slot. `took` counts only if another job had to wait for it.
     pub fn stop(&mut self, job: JobId, took: Duration) {
         let used = self.jobs.get_mut(&job).expect("a job with a slot is remembered");
         used.slots -= 1;
@@ -64,7 +65,7 @@ impl Turns {
 #[test]
 fn one_slot_is_shared_by_time_and_a_newcomer_is_owed_nothing() {
     let [short, long, late] = [0, 1, 2].map(|n| JobId::new(allback_protocol::BankId::FIRST, n));
-    let mut turns = Turns::default();
+    let mut turns = FairShare::default();
     let mut run = |rivals: &[JobId], tasks| {
         let mut ms = [0_u64; 3];
         for _ in 0..tasks {
@@ -83,7 +84,7 @@ fn one_slot_is_shared_by_time_and_a_newcomer_is_owed_nothing() {
 #[test]
 fn jobs_that_come_and_go_do_not_keep_a_newer_one_waiting() {
     let [a, b, newer] = [0, 1, 2].map(|n| JobId::new(allback_protocol::BankId::FIRST, n));
-    let mut turns = Turns::default();
+    let mut turns = FairShare::default();
     let mut chosen = [a, b].into_iter().cycle().take(10).map(|visitor| {
         let job = turns.choose([visitor, newer].into_iter()).unwrap();
         turns.start(job);

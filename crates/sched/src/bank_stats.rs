@@ -1,0 +1,56 @@
+//! What a worker has learned of its bank and of the cluster from its commits.
+
+use std::time::Duration;
+
+use allback_protocol::link::Time;
+
+use crate::tuning::{TERMS, TRIPS};
+
+/// How long commits take, and what their receipts have said.
+pub struct BankStats {
+    committed_at: Time,
+    /// How far apart the bank wants this worker's commits to be, on average.
+    pub(crate) interval: Duration,
+    /// How long a commit has lately taken until its receipt, and the least that one ever took.
+    pub(crate) round: Duration,
+    least_round: Option<Duration>,
+    /// How many of every hundred slots in the cluster had no task, as of the last receipt.
+    pub(crate) idle_percent: u8,
+}
+
+impl Default for BankStats {
+    fn default() -> Self {
+        BankStats {
+            committed_at: Time::ZERO,
+            interval: Duration::ZERO,
+            round: Duration::from_millis(2),
+            least_round: None,
+            idle_percent: 100,
+        }
+    }
+}
+
+impl BankStats {
+    /// A commit has been sent.
+    pub fn record_commit(&mut self, now: Time) {
+        self.committed_at = now;
+    }
+
+    /// When the last one was.
+    pub fn committed_at(&self) -> Time {
+        self.committed_at
+    }
+
+    /// Its receipt has come.
+    pub fn record_receipt(&mut self, interval: Duration, idle_percent: u8, now: Time) {
+        (self.interval, self.idle_percent) = (interval, idle_percent);
+        let round = now.saturating_sub(self.committed_at).min(TERMS.1);
+        self.round = (7 * self.round + round) / 8;
+        self.least_round = Some(self.least_round.map_or(round, |least| least.min(round)));
+    }
+
+    /// A guess at a trip to another worker. A commit takes four trips, and a sync.
+    pub fn trip(&self) -> Duration {
+        (self.least_round.unwrap_or_default() / 8).clamp(TRIPS.0, TRIPS.1)
+    }
+}

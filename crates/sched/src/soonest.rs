@@ -1,0 +1,171 @@
+//! The policy that workers use: each task goes where it would start soonest.
+
+use std::time::Duration;
+
+use allback_protocol::JobId;
+use allback_protocol::link::Time;
+use allback_protocol::pace::Pace;
+use allback_protocol::queue::End;
+use allback_protocol::task::Label;
+
+use crate::tuning::*;
+use crate::{Admission, Home, News, Outlets, Policy, Prospect, Route, Situation};
+
+/// The policy that workers use.
+#[derive(Default)]
+pub struct Soonest {
+    loans: Pace,
+    /// The pace of the commits that tasks wait for.
+    commits: Pace,
+    /// Callers are rare, so they have a pace of their own and seldom wait at all.
+    calls: Pace,
+}
+
+/// How the cluster looks to one task. To one that is [far ahead] of the rest of its job, the slots that
+/// the rest has are as good as idle, since it would get the next of them.
+///
+/// [far ahead]: allback_protocol::queue::Queue::count_ahead
+struct Outlook {
+    /// How many of the tasks that wait here it might have to wait for.
+    rivals: usize,
+    has_idle_slots: bool,
+    /// Whether so many are idle that a worker drawn at random will probably have one.
+    has_room_elsewhere: bool,
+}
+
+impl Policy for Soonest {
+    fn pick(&mut self, job: JobId, here: &Situation) -> End {
+        // Tiny tasks get through any subtree quickly, and cost less deepest first.
+        let least = if here.tasks.is_tiny() && !here.tasks.tasks_wait() { 0 } else { SHORT_QUEUE };
+        here.queue.end_to_run(job, least.max(2 * here.width))
+    }
+
+    /// A loan saves time only for a task that somebody is waiting for. If every slot in the cluster
+    /// is busy and more of its rivals wait here, nobody is.
+    fn outlets(&mut self, parent: &Label, keyed: usize, here: &Situation, now: Time) -> Outlets {
+        let Outlook { rivals, has_idle_slots, has_room_elsewhere } = outlook(parent, here);
+        let most = if has_idle_slots { long_queue(here) } else { 0 };
+        let is_awaited = rivals <= most || here.queue.count(parent.job, None, most + 1) <= most;
+        let lends = is_awaited && self.loans.ready_at() <= now;
+        if is_awaited && (now..now + LOAN_SAVINGS).contains(&self.loans.ready_at()) && !lends {
+            self.loans.spend((LOAN_INTERVAL * keyed as u32).min(LOAN_SAVINGS), LOAN_SAVINGS, now);
+        }
+        let room = (here.free_slots + short_queue(here)).saturating_sub(rivals);
+        Outlets { lends, room: if lends && has_room_elsewhere { room } else { usize::MAX } }
+    }
+
+    fn route(&mut self, task: &Label, home: Home, here: &Situation, now: Time) -> Route {
+        let (outlook, lends) = (outlook(task, here), self.loans.ready_at() <= now);
+        match home {
+            Home::Anywhere if lends => Route::LendToAnyone,
+            Home::Anywhere => Route::Stay,
+            Home::Here if !is_swamped(&outlook, here) => Route::Stay,
+            Home::At(worker, Prospect::Ready) if lends => Route::Lend(worker),
+            Home::Here | Home::At(_, Prospect::Busy) if outlook.has_room_elsewhere => {
+                match here.free_slots > here.queue.len() {
+                    true => Route::Stay,
+                    false if lends => Route::LendToAnyone,
+                    false => Route::Bank,
+                }
+            }
+            _ => Route::Bank,
+        }
+    }
+
+    fn record_loan(&mut self, now: Time) {
+        self.loans.spend(LOAN_INTERVAL, LOAN_SAVINGS, now);
+    }
+
+    /// Holds a lender to its fair part of what this worker can run. A hot key's worker would
+    /// otherwise do nothing but read thousands of lenders' datagrams. A worker that is busy only by
+    /// chance loses little, since the same lender seldom has another task for it in that time.
+    fn admit(&mut self, task: &Label, keyed: bool, here: &Situation, now: Time) -> Admission {
+        let outlook = outlook(task, here);
+        if !keyed || !is_swamped(&outlook, here) {
+            return Admission::default();
+        }
+        let part = 2 * here.tasks.gap() * here.workers as u32;
+        let hold = part.max(here.tasks.wait(here.spare(), now)).min(MAX_HOLD);
+        Admission { forwards: outlook.has_room_elsewhere, hold: Some(hold) }
+    }
+
+    /// A line is passed through the banks once a term, so it must be longer than that takes, or the
+    /// log would fall ever further behind.
+    fn term(&self, here: &Situation) -> Duration {
+        (2 * (here.bank.interval + 3 * here.bank.round)).clamp(TERMS.0, TERMS.1)
+    }
+
+    fn commit_at(&self, news: &News, here: &Situation) -> Time {
+        // The bank can send work, or announce the verdict, only if it knows that we ran dry.
+        let is_heeded = here.running == 0 || news.was_fed && here.free_slots > 0;
+        let ran_dry = news.has_finished && here.queue.is_empty() && is_heeded;
+        // And it can ask for work only if it knows that we have some.
+        let has_spare = news.has_born && !news.told_spare && here.spare() > 0;
+        let (last, paced) = (here.bank.committed_at(), self.commits.ready_at());
+        let due_at = last + lazy_interval(here);
+        if news.has_caller {
+            paced.min(self.calls.ready_at()).min(due_at)
+        } else if news.is_pressing || ran_dry || has_spare {
+            paced.min(due_at)
+        } else if news.has_sent {
+            paced.max(last + slack(news, here)).min(due_at)
+        } else {
+            due_at
+        }
+    }
+
+    fn record_commit(&mut self, here: &Situation, now: Time) {
+        // A commit that was due anyway is free, or those would use up the pace of the urgent ones.
+        if now < here.bank.committed_at() + lazy_interval(here) {
+            let pace =
+                if self.commits.ready_at() > now { &mut self.calls } else { &mut self.commits };
+            pace.spend(here.bank.interval, COMMIT_SAVINGS, now);
+        }
+    }
+
+    fn horizon(&self, here: &Situation) -> Duration {
+        2 * lazy_interval(here)
+    }
+}
+
+fn outlook(&Label { job, priority, depth, .. }: &Label, here: &Situation) -> Outlook {
+    let ahead = || here.queue.count_ahead(job, priority, depth, long_queue(here));
+    match (here.tasks.run() >= WORTH_A_BUSY_SLOT).then(ahead).flatten() {
+        Some(rivals) => Outlook { rivals, has_idle_slots: true, has_room_elsewhere: true },
+        None => Outlook {
+            rivals: here.queue.len(),
+            has_idle_slots: here.bank.idle_percent > 0,
+            has_room_elsewhere: here.bank.idle_percent >= IDLE_PERCENT,
+        },
+    }
+}
+
+/// How many tasks can wait here without waiting long: for half a task's time, or a few trips.
+fn short_queue(here: &Situation) -> usize {
+    here.tasks.starts_within(TRIPS_WORTH_WAITING * here.bank.trip()).max(here.width / 2)
+}
+
+/// A worker with more tasks waiting than this is not short of time, but of slots.
+fn long_queue(here: &Situation) -> usize {
+    4 * here.tasks.slots() as usize
+}
+
+/// Whether even a task that is here for its key should rather go elsewhere.
+fn is_swamped(outlook: &Outlook, here: &Situation) -> bool {
+    outlook.rivals > here.free_slots + 2 * short_queue(here)
+}
+
+/// The usual time between commits that nobody waits for.
+fn lazy_interval(here: &Situation) -> Duration {
+    LAZY.max(here.bank.interval)
+}
+
+/// How long the new tasks that leave can wait for a commit. While the cluster is busy with their job, they
+/// will wait elsewhere about as long as its tasks do here, and fewer commits leave more of the cores to tasks.
+fn slack(news: &News, here: &Situation) -> Duration {
+    if here.bank.idle_percent == 0 && news.is_one_job {
+        here.tasks.gap() * here.spare() as u32
+    } else {
+        Duration::ZERO
+    }
+}

@@ -1,0 +1,45 @@
+//! Every constant of a worker's scheduler.
+
+use std::time::Duration;
+
+/// Tasks that hold a thread for less than this cannot be blocking it, so more threads than cores
+/// only hinder.
+pub const TINY_S: f64 = 25e-6;
+/// No one task counts for more than this toward that: it may just have lost its core.
+pub const OUTLIER_S: f64 = 500e-6;
+/// If no tiny task starts for this long, they were not so tiny.
+pub const STALL: Duration = Duration::from_millis(2);
+/// The same, for tasks that wait anyway. Looking more often would cost more than it saves.
+pub const STALL_WHILE_WAITING: Duration = Duration::from_millis(20);
+/// What was learned of earlier tasks says nothing after this long.
+pub const MEMORY: Duration = Duration::from_millis(500);
+/// The most tasks that a worker asks for beyond its slots.
+pub const MAX_PREFETCH: u32 = 4096;
+
+/// A queue this long counts as short however few the slots are. One task's children would otherwise
+/// make a long queue, and the line among them would wait until its siblings' whole subtrees had run.
+pub const SHORT_QUEUE: usize = 16;
+
+/// What a task that is to be lent uses up of the pace, whether or not it then is. So a worker that keeps
+/// having more of them lends none. Its lines would wait for the banks at most of their hops anyway, and
+/// the banks' batches cost far less of the cores.
+pub const LOAN_INTERVAL: Duration = Duration::from_micros(150);
+/// How far the pace of loans may be in credit, or in debt.
+pub const LOAN_SAVINGS: Duration = Duration::from_millis(30);
+/// While at least this part of the cluster's slots is idle, a task is better off anywhere than in a queue.
+pub const IDLE_PERCENT: u8 = 15;
+/// A wait that is shorter than so many trips is not worth a loan.
+pub const TRIPS_WORTH_WAITING: u32 = 4;
+/// A loan to a busy worker takes processor time from its other tasks. That is a trifle beside a task this long.
+pub const WORTH_A_BUSY_SLOT: Duration = Duration::from_millis(2);
+/// A worker that is busy is tried again by each lender at least this often.
+pub const MAX_HOLD: Duration = Duration::from_secs(10);
+/// The bounds on a loan's term.
+pub const TERMS: (Duration, Duration) = (Duration::from_millis(4), Duration::from_millis(250));
+/// The bounds on what a trip between workers is taken to last.
+pub const TRIPS: (Duration, Duration) = (Duration::from_micros(100), Duration::from_millis(25));
+
+/// Changes that nobody waits for are committed this often, unless the bank asks for less.
+pub const LAZY: Duration = Duration::from_millis(20);
+/// After a quiet spell, this much of the pace of commits can be spent at once.
+pub const COMMIT_SAVINGS: Duration = Duration::from_millis(100);
