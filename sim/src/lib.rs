@@ -20,6 +20,7 @@
 
 mod checker;
 mod clock;
+mod dice;
 mod disk;
 mod fault;
 pub mod garbage;
@@ -45,7 +46,7 @@ pub use report::Report;
 pub use search::{GoalNo, Question, Search};
 pub use seeds::{Failure, run_seeds};
 pub use shape::Shape;
-pub use storm::{besiege, dwindle, garble, simulate};
+pub use storm::{besiege, dwindle, gamble, garble, simulate};
 pub use world::World;
 
 /// So many milliseconds.

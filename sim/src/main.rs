@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::process::ExitCode;
 use std::time::Instant;
 
-use allback_sim::{Failure, besiege, dwindle, garble, run_seeds, simulate};
+use allback_sim::{Failure, besiege, dwindle, gamble, garble, run_seeds, simulate};
 use clap::Parser;
 
 /// Runs allback's banks and workers under simulated faults, and checks every promise
@@ -28,6 +28,9 @@ struct Flags {
     /// Have more banks, and retire or write off some in every run
     #[arg(long, conflicts_with_all = ["garble", "hostile"])]
     removals: bool,
+    /// Give the workers a scheduler that chooses at random
+    #[arg(long, conflicts_with_all = ["garble", "hostile", "removals"])]
+    dice: bool,
     /// How many seeds run at once [default: one for each core]
     #[arg(long)]
     threads: Option<usize>,
@@ -42,6 +45,7 @@ fn main() -> ExitCode {
         Flags { garble: true, .. } => garble,
         Flags { hostile: true, .. } => besiege,
         Flags { removals: true, .. } => dwindle,
+        Flags { dice: true, .. } => gamble,
         _ => simulate,
     };
     if let Some(seed) = flags.seed {

@@ -54,6 +54,8 @@ pub struct Shape {
     pub sync_time: Duration,
     /// Until the world is healed, one in so many datagrams is lost, and as many are repeated or late.
     pub datagram_trouble: Option<u32>,
+    /// Whether the workers' scheduler chooses at random.
+    pub has_dice: bool,
     /// Whether to print what happens.
     pub trace: bool,
 }
@@ -83,6 +85,7 @@ impl Default for Shape {
             delay: ms(1),
             sync_time: ms(1),
             datagram_trouble: None,
+            has_dice: false,
             trace: false,
         }
     }
@@ -121,6 +124,7 @@ impl Shape {
             // From a copy of the generator, which leaves the faults of every seed as they are.
             work_per_entry: pick(&mut rng.clone(), &[1, 12, 32_000]),
             spill_above: [None, Some(0), Some(0), Some(4000)][(seed >> 8) as usize % 4],
+            has_dice: false,
             trace: false,
         }
     }

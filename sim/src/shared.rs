@@ -19,6 +19,7 @@ pub(crate) struct Shared {
     pub clock: Rc<Clock>,
     /// What the operator has ordered so far, and whether the first bank has confirmed it.
     pub orders: RefCell<Vec<(Order, bool)>>,
+    pub has_dice: bool,
     rng: RefCell<Rng>,
     checker: RefCell<Checker>,
 }
@@ -31,6 +32,7 @@ impl Shared {
             disks: disks.into(),
             orders: RefCell::default(),
             clock,
+            has_dice: shape.has_dice,
             rng: rng.into(),
             checker: checker.into(),
         }

@@ -19,6 +19,17 @@ pub fn simulate(seed: u64, trace: bool) -> Report {
     storm.world.settle()
 }
 
+/// Like [`simulate`], but the workers' scheduler chooses at random.
+///
+/// # Panics
+/// If a promise is broken.
+pub fn gamble(seed: u64, trace: bool) -> Report {
+    let mut storm = Storm::draw(seed, trace, |shape| shape.has_dice = true);
+    storm.plan_removals(seed, 4);
+    storm.rage();
+    storm.world.settle()
+}
+
 /// Like [`simulate`], but frames to and from workers and readers are damaged on their way.
 ///
 /// # Panics

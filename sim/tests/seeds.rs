@@ -1,6 +1,6 @@
 //! A fixed sample of seeds, sized by the cores present.
 
-use allback_sim::{Report, garbage, garble, run_seeds, simulate};
+use allback_sim::{Report, gamble, garbage, garble, run_seeds, simulate};
 
 #[test]
 fn every_promise_holds_through_random_faults() {
@@ -10,6 +10,12 @@ fn every_promise_holds_through_random_faults() {
     let rare = [restores, fences, cancelled, failed, flushes, hand_overs, report.frees];
     assert!(rare.iter().all(|&times| times > report.seeds / 2), "{report:#?}");
     assert!(elections > 3 * report.seeds && report.halted > 0, "{report:#?}");
+}
+
+#[test]
+fn every_promise_holds_with_a_scheduler_that_chooses_at_random() {
+    let report = run(300, gamble);
+    assert!(report.loans > report.seeds && report.fences > report.seeds / 2, "{report:#?}");
 }
 
 #[test]

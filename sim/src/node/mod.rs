@@ -33,6 +33,7 @@ pub(crate) use self::client::Diary;
 use self::thread::Burst;
 use crate::Machine;
 use crate::checker::Hold;
+use crate::dice::Dice;
 use crate::disk::Disk;
 use crate::network::{Network, Port, address};
 use crate::program::{OUTDATED, kind_of};
@@ -267,7 +268,11 @@ impl Node {
         let (address, secret) = (address(self.machine), self.shared.rng().u128(..).to_le_bytes());
         config.profile.inbox = (slots > 0).then_some(Inbox { address, secret });
         let types = Rc::new(config.profile.types.clone());
-        let mut worker = Worker::new(config);
+        let dice = self.shared.has_dice.then(|| Dice::new(config.profile.nonce));
+        let mut worker = match dice {
+            Some(dice) => Worker::with_policy(config, Box::new(dice)),
+            None => Worker::new(config),
+        };
         worker.set_wary(self.identity.as_ref().is_some_and(|last| last.state().worker.is_wary()));
         let state = State {
             worker,
