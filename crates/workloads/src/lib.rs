@@ -16,6 +16,7 @@ mod positions;
 mod relay;
 mod scatter;
 mod search;
+mod shapes;
 mod tables;
 mod uts;
 
@@ -31,6 +32,7 @@ pub use positions::Positions;
 pub use relay::Relay;
 pub use scatter::Scatter;
 pub use search::Search;
+pub use shapes::{SHAPES_MEMORY_BUDGET, Shapes};
 pub use tables::Tables;
 pub use uts::Uts;
 
@@ -39,6 +41,8 @@ pub use uts::Uts;
 pub enum Workload {
     /// The main job: a deep, irregular search whose tasks pass references to tables
     Search(Search),
+    /// Programs drawn at random, each timed against a bound that no scheduler can beat
+    Shapes(Shapes),
     /// Empty tasks that each go to another node: the runtime's own capacity
     Scatter(Scatter),
     /// One long chain of tasks that passes a table along: the time of a hop
@@ -66,6 +70,7 @@ impl Workload {
     pub fn name(&self) -> &'static str {
         match self {
             Workload::Search(_) => "search",
+            Workload::Shapes(_) => "shapes",
             Workload::Scatter(_) => "scatter",
             Workload::Chain(_) => "chain",
             Workload::Relay(_) => "relay",
@@ -85,6 +90,8 @@ pub fn worker() -> Worker {
     Worker::new()
         .task::<search::Start>()
         .task::<search::Goal>()
+        .task::<shapes::Work>()
+        .task::<shapes::Close>()
         .task::<scatter::Start>()
         .task::<scatter::Range>()
         .task::<chain::Start>()

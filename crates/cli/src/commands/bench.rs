@@ -7,8 +7,9 @@ use std::time::Duration;
 use allback::status::JobStatus;
 use allback::{Client, ClientOptions};
 use allback_workloads::meter::{self, Reading};
-use allback_workloads::{Bench, Observer, Report, Workload};
+use allback_workloads::{Bench, Observer, Report, SHAPES_MEMORY_BUDGET, Workload};
 use anyhow::{Context, Result};
+use bytesize::ByteSize;
 use indicatif::{DecimalBytes, HumanCount};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
@@ -19,6 +20,9 @@ use crate::interrupt::Interrupts;
 use crate::local::{self, Cluster, Owner, Role};
 use crate::output::{self, Output, note};
 use crate::progress::Progress;
+
+/// Each task of `shapes` blocks a thread, as a prover would, so a worker has few slots.
+const SHAPES_SLOTS: u32 = 8;
 
 #[derive(clap::Args)]
 #[command(mut_args = |arg| arg.global(true))]
@@ -57,14 +61,19 @@ pub struct MeterArgs {
 
 pub fn run(args: Args, out: Output) -> Result<Exit> {
     let mut interrupts = Interrupts::catch()?;
-    let options = local::Options { tls: !args.no_tls, ..args.local.clone() };
+    let mut options = local::Options { tls: !args.no_tls, ..args.local.clone() };
+    if let Workload::Shapes(_) = args.workload {
+        options.slots.get_or_insert(SHAPES_SLOTS);
+        options.memory_budget.get_or_insert(ByteSize(SHAPES_MEMORY_BUDGET));
+    }
     let owner =
         args.join.is_empty().then(|| Owner::claim(args.dir.as_deref(), options)).transpose()?;
     let (cluster, workload) = (owner.as_ref().map(Owner::cluster), args.workload.clone());
     let current = Arc::<Mutex<Option<(Client, String)>>>::default();
     let client = Arc::<OnceLock<Client>>::default();
     let shared = (client.clone(), current.clone());
-    let Some(mut report) = interrupts.race(move || measure(args, cluster, &shared.0, &shared.1))?
+    let Some(mut report) =
+        interrupts.race(move || measure(args, out, cluster, &shared.0, &shared.1))?
     else {
         if let (None, Some((client, name))) = (&owner, current.lock().take()) {
             note(format_args!("cancelling job {name}"));
@@ -79,10 +88,28 @@ pub fn run(args: Args, out: Output) -> Result<Exit> {
     match workload {
         Workload::Uts(uts) => uts.compare(&mut report),
         Workload::Positions(positions) => positions.compare(&mut report),
+        Workload::Shapes(_) => {
+            if let Some(Value::String(seed)) = report.figures.get("worst_seed") {
+                report.figure("repeat_worst", command_for_one_shape(seed));
+            }
+        }
         _ => {}
     }
     out.print(&report, describe(&report))?;
     Ok(exit_for(&report))
+}
+
+/// This program's own command line, with another count and seed.
+fn command_for_one_shape(seed: &str) -> String {
+    let (mut words, mut kept) = (std::env::args().skip(1), Vec::new());
+    while let Some(word) = words.next() {
+        match word.split_once('=') {
+            Some(("--count" | "--seed", _)) => {}
+            None if word == "--count" || word == "--seed" => drop(words.next()),
+            _ => kept.push(word),
+        }
+    }
+    format!("allback {} --count 1 --seed {seed}", kept.join(" "))
 }
 
 pub fn meter(MeterArgs { dir }: MeterArgs, out: Output) -> Result<Exit> {
@@ -115,6 +142,7 @@ pub fn new_seed() -> u64 {
 
 fn measure(
     args: Args,
+    out: Output,
     cluster: Option<Cluster>,
     connected: &OnceLock<Client>,
     current: &Mutex<Option<(Client, String)>>,
@@ -133,6 +161,7 @@ fn measure(
         cluster: cluster.as_ref(),
         dir: cluster.as_ref().map(|cluster| cluster.dir.as_path()).or(args.dir.as_deref()),
         faults: args.faults,
+        out,
         current,
         progress: None,
         killers: Vec::new(),
@@ -151,6 +180,7 @@ struct Run<'a> {
     cluster: Option<&'a Cluster>,
     dir: Option<&'a Path>,
     faults: Faults,
+    out: Output,
     /// The job to cancel at Ctrl-C.
     current: &'a Mutex<Option<(Client, String)>>,
     progress: Option<Progress>,
@@ -178,6 +208,13 @@ impl Observer for Run<'_> {
     fn running(&mut self, job: &JobStatus, tasks: u64, tables_live: u64) {
         if let Some(progress) = &mut self.progress {
             progress.update(tasks, details(job, tables_live));
+        }
+    }
+
+    fn say(&mut self, line: &str) {
+        self.progress = None;
+        if self.out.json || self.out.print((), line).is_err() {
+            note(line);
         }
     }
 
@@ -244,6 +281,8 @@ fn describe(report: &Report) -> String {
     let said = ["workload", "verdict", "correct", "problems", "tasks", "seconds", "tasks_per_s"];
     let Value::Object(mut figures) = json!(report) else { unreachable!("a report is a struct") };
     figures.retain(|name, _| !said.contains(&name.as_str()));
+    // These have had lines of their own.
+    figures.retain(|name, _| name != "shapes" && name != "hardware");
     figures.insert("banks".into(), report.banks.len().into());
     figures.insert("seed".into(), report.seed.to_string().into());
     let rows = figures.iter().map(|(name, value)| [format!("  {name}"), readable(name, value)]);

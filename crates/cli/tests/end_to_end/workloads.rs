@@ -54,6 +54,18 @@ fn uts_is_exact_while_workers_and_leaders_are_killed() {
 }
 
 #[test]
+fn shapes_give_the_answers_of_their_walks() {
+    // These seeds have small tables, and between them every kind of scope, of key and of read.
+    let turn = Turn::take();
+    let mut command = allback("bench shapes --count 3 --seed 10 --seconds 0.3 --workers 4 --json");
+    let report = run(command.env("TMPDIR", turn.path(""))).json();
+    assert!(report["correct"] == true && report["tables_live"] == 0, "{report}");
+    assert_eq!(report["shapes"].as_array().unwrap().len(), 3);
+    assert!(number(&report, "tasks") > 0.0 && number(&report, "median_ratio") > 0.0, "{report}");
+    assert!(report["repeat_worst"].as_str().unwrap().contains("--count 1 --seed"));
+}
+
+#[test]
 fn positions_gives_the_published_count() {
     let report = bench("positions --ply 9 --plain");
     assert!(report["positions"] == 558_186 && number(&report, "ratio_to_plain") > 0.0);

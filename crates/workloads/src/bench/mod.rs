@@ -6,7 +6,7 @@ mod watch;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use allback::status::{ClusterStatus, JobStatus, Verdict};
+use allback::status::{ClusterStatus, JobStatus, Verdict, WorkerStatus};
 use allback::{Client, Job, Task};
 use serde_json::Value;
 
@@ -30,6 +30,8 @@ pub trait Observer {
     fn submitting(&mut self, name: &str, tasks: u64);
     /// That job has finished this many tasks so far.
     fn running(&mut self, job: &JobStatus, tasks: u64, tables_live: u64);
+    /// A workload of several parts has a line to show about one of them.
+    fn say(&mut self, _line: &str) {}
     /// The workload's last job has its verdict.
     fn ended(&mut self);
 }
@@ -40,6 +42,9 @@ pub enum BenchError {
     /// No workload has that size.
     #[error("{0}")]
     Size(&'static str),
+    /// A plain measurement of this machine failed.
+    #[error("cannot measure this machine: {0}")]
+    Measuring(#[from] std::io::Error),
     /// The cluster refused something.
     #[error(transparent)]
     Cluster(#[from] allback::Error),
@@ -67,6 +72,7 @@ impl<'a> Bench<'a> {
         let mut bench = Bench { client, observer, watch, report, jobs: Vec::new() };
         match workload {
             Workload::Search(search) => search.run(&mut bench),
+            Workload::Shapes(shapes) => shapes.run(&mut bench),
             Workload::Scatter(scatter) => scatter.run(&mut bench),
             Workload::Chain(chain) => chain.run(&mut bench),
             Workload::Relay(relay) => relay.run(&mut bench),
@@ -105,12 +111,37 @@ impl<'a> Bench<'a> {
         self.time_job(root, expected, |job| Answer { max_depth, ..Answer::of(job) })
     }
 
+    /// The same, but a job that is still running after `patience` is cancelled, and gives `None`.
+    pub(crate) fn run_job_within(
+        &mut self,
+        root: &impl Task,
+        expected: Answer,
+        patience: Duration,
+    ) -> Result<Option<Job>, BenchError> {
+        let max_depth = expected.max_depth;
+        self.time_job_within(root, expected, patience, |job| Answer {
+            max_depth,
+            ..Answer::of(job)
+        })
+    }
+
     fn time_job(
         &mut self,
         root: &impl Task,
         expected: Answer,
         answer: impl Fn(&JobStatus) -> Answer,
     ) -> Result<Job, BenchError> {
+        let job = self.time_job_within(root, expected, Duration::MAX, answer)?;
+        Ok(job.expect("its patience has no end"))
+    }
+
+    fn time_job_within(
+        &mut self,
+        root: &impl Task,
+        expected: Answer,
+        patience: Duration,
+        answer: impl Fn(&JobStatus) -> Answer,
+    ) -> Result<Option<Job>, BenchError> {
         let name = format!("{}-{:012x}", self.report.workload, fastrand::u64(..1 << 48));
         self.observer.submitting(&name, expected.tasks);
         let began = Instant::now();
@@ -121,6 +152,12 @@ impl<'a> Bench<'a> {
             if let Some(verdict) = status.verdict.clone() {
                 break (status, verdict);
             }
+            if began.elapsed() > patience {
+                self.report.add_job(&status, &expected, began.elapsed().as_secs_f64());
+                job.cancel().and_then(|()| job.wait())?;
+                self.jobs.push(job);
+                return Ok(None);
+            }
         };
         self.report.add_job(&status, &expected, began.elapsed().as_secs_f64());
         if verdict == Verdict::Done {
@@ -130,7 +167,30 @@ impl<'a> Bench<'a> {
             self.problem(format!("job {name}: {verdict}"));
         }
         self.jobs.push(job.clone());
-        Ok(job)
+        Ok(Some(job))
+    }
+
+    /// The workers, once each has told its bank about its cache.
+    pub(crate) fn workers_with_usage(&self) -> Result<Vec<WorkerStatus>, BenchError> {
+        let has_told = |worker: &WorkerStatus| worker.usage.budget_bytes > 0;
+        let status = self.wait_until(|status| watch::workers(status).all(has_told))?;
+        match watch::workers(&status).cloned().collect::<Vec<_>>() {
+            workers if workers.is_empty() => Err(BenchError::Size("the cluster has no workers")),
+            workers => Ok(workers),
+        }
+    }
+
+    /// Waits until what is left of the last job's tables is too little to disturb the next job.
+    pub(crate) fn wait_for_large_frees(&self) -> Result<(), BenchError> {
+        let bytes = |status: &ClusterStatus| -> u64 {
+            status.banks.iter().map(|bank| bank.table_bytes + 4096 * bank.tables_live).sum()
+        };
+        let little = bytes(self.watch.start()) + 20_000_000;
+        Ok(self.wait_until(|status| bytes(status) < little).map(drop)?)
+    }
+
+    pub(crate) fn say(&mut self, line: &str) {
+        self.observer.say(line);
     }
 
     pub(crate) fn client(&self) -> &Client {
