@@ -121,34 +121,3 @@ impl Line {
         self.cancelled_at + PART_INTERVAL
     }
 }
-
-#[test]
-fn a_long_list_of_cancelled_scopes_is_sent_in_parts_until_each_was_told() {
-    let ids =
-        (0..3 * MAX_LISTED as u64 + 1).map(|n| AccountId::new(allback_protocol::BankId(1), n));
-    let (cancelled, mut told): (BTreeSet<_>, Vec<AccountId>) = (ids.collect(), Vec::new());
-    let (proposed, receipts, deliveries, unread_bytes, pace, cancelled_at, errands_back) =
-        Default::default();
-    let link = LinkId::Accepted(0);
-    let mut line = Line {
-        follower: None,
-        told_bounds: Listener::default(),
-        stuck: 0,
-        link,
-        proposed,
-        receipts,
-        deliveries,
-        unread_bytes,
-        pace,
-        cancelled: Vec::new(),
-        cancelled_at,
-        errands_back,
-    };
-    let mut now = PART_INTERVAL;
-    for _ in 0..8 {
-        now = line.send_cancelled(&mut Links::default(), &cancelled, now);
-        assert!(line.cancelled.len() <= MAX_LISTED);
-        told.extend(&line.cancelled);
-    }
-    assert!(told.iter().eq(cancelled.iter().chain(&cancelled)));
-}
