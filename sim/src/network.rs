@@ -55,6 +55,8 @@ pub(crate) struct Host {
     pub cut_from: u64,
     /// The most by which what it sends is late.
     pub lag: Duration,
+    /// How many bytes have come on its links.
+    pub received_bytes: usize,
     pub is_listening: bool,
     pub is_dark: bool,
     ends: FxHashMap<(Port, LinkId), usize>,
@@ -213,6 +215,7 @@ impl Network {
                 host.inbox.push_back((end.port, LinkEvent::Closed(end.id)));
                 break;
             };
+            host.received_bytes += frame.len();
             host.inbox.push_back((end.port, LinkEvent::Frame(end.id, frame)));
         }
         self.schedule(index);

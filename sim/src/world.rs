@@ -185,6 +185,11 @@ impl World {
         self.shared.checker().report.clone()
     }
 
+    /// How many bytes have come to a machine on its links.
+    pub fn received_bytes(&self, machine: Machine) -> usize {
+        self.network.hosts[machine].received_bytes
+    }
+
     /// The machines of a bank: its first seats, then its spares.
     pub fn replicas(&self, bank: u16) -> std::ops::Range<Machine> {
         let start = |bank| self.shape.banks[..bank].iter().map(|n| n + self.shape.spares).sum();

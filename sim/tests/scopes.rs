@@ -69,3 +69,48 @@ fn tasks_run_while_a_cancellation_goes_down_thousands_of_scopes() {
     println!("{report:?}");
     assert!(report.done == 1 && report.cancelled_scopes == 1);
 }
+
+#[test]
+fn a_bystander_hears_nothing_of_the_scopes_that_others_cancel() {
+    let heard_by_bystander = |last_step| {
+        let mut world = World::new(Shape { workers: vec![None; 3], ..Shape::default() });
+        world.run(ms(3000));
+        let (here, mut opener) = (Place::Key(0), world.task([]));
+        for _ in 0..300 {
+            let member = world.task([last_step]);
+            let next = world.task([Step::spawn_at(here, opener)]);
+            opener = world.task([Step::scope(next, 1), Step::spawn_at(here, member)]);
+        }
+        world.submit(Mission::new(opener));
+        world.run(ms(10_000));
+        // Continuations go to any worker, so it is the client that has no task at all.
+        let heard = world.received_bytes(world.client(0));
+        (heard, world.settle().cancelled_scopes)
+    };
+    let (calm, _) = heard_by_bystander(Step::Work(ms(0)));
+    let (heard, cancelled) = heard_by_bystander(Step::Cancel);
+    assert_eq!(cancelled, 300);
+    assert!(heard < calm + 100, "{heard} bytes, against {calm} when nothing is cancelled");
+}
+
+/// Its bank has no task of that scope on its books for it, and the scope ends without waiting for it.
+#[test]
+fn a_borrower_soon_hears_that_the_scope_of_its_loan_is_cancelled() {
+    let mut strays = 0;
+    for cancel_after in (0..12).map(ms) {
+        let mut world = World::new(Shape { slots: 1, ..Shape::default() });
+        world.run(ms(3000));
+        let long = world.task([Step::Overrun { lingers: ms(0) }]);
+        let canceller = world.task([Step::Work(cancel_after), Step::Cancel]);
+        let member = world.task([Step::spawn_at(Place::Away(0), long), Step::spawn(canceller)]);
+        let then = world.task([]);
+        let root = world.task([Step::scope(then, 1), Step::spawn(member)]);
+        world.submit(Mission::new(root));
+        world.run(ms(500));
+        let report = world.report();
+        assert_eq!((report.done, report.overruns), (1, report.speculative_runs.min(1)));
+        strays += report.overruns;
+        world.settle();
+    }
+    assert!(strays > 0);
+}

@@ -89,6 +89,9 @@ pub enum ToBank<'a> {
     Bounds(BoundNews),
     /// For the status: so many of a worker's runs were abandoned a while ago, and still have their slots.
     Stuck(u32),
+    /// The jobs and scopes of the tasks that a worker has borrowed, in place of its last such list. Its
+    /// bank does not know of those tasks, and would not tell it that they are cancelled.
+    Watch(Vec<AccountId>),
 }
 
 /// What a bank sends to a caller.
@@ -146,9 +149,11 @@ pub enum FromBank<'a> {
     ShedSuspects,
     /// Another worker has too few tasks of a job, or worse ones.
     Pass(Pass),
-    /// Every job and scope that is ending early and not over yet, in order. If they are too many for
-    /// one message, each has some of them, in turn.
+    /// Jobs and scopes that are ending early, in order. A worker hears only of those that it has
+    /// tasks of, or [watches](ToBank::Watch), and of each once on a link.
     Cancelled(Vec<AccountId>),
+    /// Those of them that have ended, in order. No more of their tasks can come.
+    Ended(Vec<AccountId>),
     /// A request that was put off until [later](Reply::Later) can be answered now.
     AskAgain,
     /// From a catalog.

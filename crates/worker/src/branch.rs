@@ -191,6 +191,10 @@ impl Branches {
         chosen.map(|(no, _)| BranchNo(no as u32)).collect()
     }
 
+    pub fn labels(&self) -> impl Iterator<Item = &Label> {
+        self.open.iter().map(|(_, branch)| &branch.label)
+    }
+
     /// The branches whose time is up. The caller must end them.
     pub fn take_due(&mut self, now: Time) -> Vec<BranchNo> {
         if now < self.first_end {

@@ -28,6 +28,7 @@ mod stopwatch;
 mod tasks;
 mod ticket;
 mod uplink;
+mod watch;
 mod worker;
 
 pub use bounds::BoundsView;

@@ -20,12 +20,19 @@ pub(super) struct Unswept {
     accounts: BTreeSet<AccountId>,
     /// Whether the surplus may have members of cancelled scopes. One search finds those of all.
     has_members: bool,
+    /// Those that were cancelled in this entry, of which workers have yet to hear.
+    #[serde(skip)]
+    news: BTreeSet<AccountId>,
 }
 
 impl Unswept {
     pub fn add(&mut self, account: AccountId) {
         self.accounts.insert(account);
         self.has_members = true;
+    }
+
+    pub fn take_news(&mut self) -> Option<BTreeSet<AccountId>> {
+        (!self.news.is_empty()).then(|| std::mem::take(&mut self.news))
     }
 
     pub fn is_empty(&self) -> bool {
@@ -44,6 +51,7 @@ impl Bank {
     pub(super) fn handle_cancel(&mut self, account: AccountId) {
         self.cancelled.insert(account);
         self.unswept.add(account);
+        self.unswept.news.insert(account);
         self.shared.end(account);
     }
 

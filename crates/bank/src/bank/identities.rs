@@ -1,7 +1,7 @@
 //! The live workers and clients of a bank, and the shares that each of them holds.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
 use allback_credit::{Ledger, Share};
 use allback_protocol::commit::{Appetite, Reply};
@@ -10,7 +10,7 @@ use allback_protocol::kind::TaskTypes;
 use allback_protocol::loan::Epoch;
 use allback_protocol::message::Profile;
 use allback_protocol::shelf::Shelf;
-use allback_protocol::{AccountId, TableId, TaskId, WorkerId};
+use allback_protocol::{AccountId, ScopeId, TableId, TaskId, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use super::arrears::{Arrears, Chore};
@@ -60,6 +60,8 @@ pub(crate) struct Identity {
     /// The last epoch that it has cleared.
     pub(super) cleared: Epoch,
     pub(super) footprints: Footprints,
+    /// How many of `tasks` are in each scope.
+    scopes: BTreeMap<ScopeId, u32>,
     /// How many of `tasks` are here for their key.
     pub(super) keyed: u32,
     pub handles: BTreeMap<TableId, (Share, Stamp)>,
@@ -135,6 +137,7 @@ impl Identities {
             claims: BTreeMap::new(),
             cleared: epoch,
             footprints: Footprints::default(),
+            scopes: BTreeMap::new(),
             keyed: 0,
             handles: BTreeMap::new(),
             blanks: 0,
@@ -188,6 +191,17 @@ impl Identity {
         self.profile.types.contains(task.kind)
     }
 
+    /// Those of `accounts` that are the job or scope of a task that it holds.
+    pub fn accounts_among(&self, accounts: &BTreeSet<AccountId>) -> Vec<AccountId> {
+        let jobs = self.footprints.iter().map(|(job, _)| job).filter(|job| accounts.contains(job));
+        // Either may have tens of thousands, so go through the smaller.
+        if accounts.len() < self.scopes.len() {
+            jobs.chain(accounts.iter().copied().filter(|it| self.scopes.contains_key(it))).collect()
+        } else {
+            jobs.chain(self.scopes.keys().copied().filter(|it| accounts.contains(it))).collect()
+        }
+    }
+
     /// To how many tables it keeps a handle.
     pub fn kept(&self) -> u64 {
         (self.handles.len() as u64).saturating_sub(self.blanks.into())
@@ -208,8 +222,7 @@ impl Identity {
     pub(super) fn deliver(&mut self, mut task: Task, keyed: bool) {
         task.keyed = keyed;
         self.keyed += u32::from(keyed);
-        self.footprints.add(task.footprint());
-        self.tasks.insert(TaskId::delivered(self.delivered), task);
+        self.insert(TaskId::delivered(self.delivered), task);
         self.delivered += 1;
     }
 
@@ -220,15 +233,26 @@ impl Identity {
     }
 
     pub(super) fn log(&mut self, task: Task) {
-        self.footprints.add(task.footprint());
-        self.tasks.insert(TaskId::local(self.logged), task);
+        self.insert(TaskId::local(self.logged), task);
         self.logged += 1;
+    }
+
+    fn insert(&mut self, id: TaskId, task: Task) {
+        self.footprints.add(task.footprint());
+        task.scope().inspect(|&scope| *self.scopes.entry(scope).or_default() += 1);
+        self.tasks.insert(id, task);
     }
 
     pub(super) fn remove(&mut self, id: TaskId) -> Option<Task> {
         let task = self.tasks.remove(&id)?;
         self.claims.remove(&id);
         self.footprints.remove(task.footprint());
+        if let Some(Entry::Occupied(mut members)) = task.scope().map(|it| self.scopes.entry(it)) {
+            *members.get_mut() -= 1;
+            if *members.get() == 0 {
+                members.remove();
+            }
+        }
         self.keyed -= u32::from(task.keyed);
         Some(task)
     }

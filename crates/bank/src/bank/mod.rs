@@ -150,6 +150,8 @@ pub(crate) enum Effect {
     Closed(TableId, Record),
     /// A job's bounds have improved, or a job that has some has ended.
     Bounds(JobId),
+    /// These jobs and scopes have begun to end early.
+    Cancelled(BTreeSet<AccountId>),
 }
 
 impl Bank {
@@ -266,6 +268,7 @@ impl Bank {
             self.seal(lane);
         }
         effects.extend(self.jobs.news.drain(..).map(Effect::Bounds));
+        effects.extend(self.unswept.take_news().map(Effect::Cancelled));
         effects
     }
 

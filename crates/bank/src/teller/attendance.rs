@@ -1,10 +1,8 @@
 //! What the leader keeps for each identity: how long it has been silent, and what it has been sent.
 
 use std::collections::BTreeSet;
-use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
-use allback_protocol::limits::MAX_LISTED;
 use allback_protocol::link::{LinkId, Time};
 use allback_protocol::message::FromBank;
 use allback_protocol::pace::Pace;
@@ -13,6 +11,7 @@ use allback_protocol::{AccountId, TaskId, WorkerId};
 
 use super::board::Listener;
 use super::buckets::Follower;
+use super::cancellations::Watcher;
 use super::links::Links;
 use crate::bank::identities::Identity;
 
@@ -20,8 +19,6 @@ use crate::bank::identities::Identity;
 const FRAME_BYTES: usize = 256 << 10;
 /// No more is delivered while this much is unread.
 const WINDOW_BYTES: usize = 4 << 20;
-/// The time between two parts of a long list of cancelled jobs and scopes.
-const PART_INTERVAL: Duration = Duration::from_millis(50);
 
 /// What the leader has heard from a live identity during this term.
 #[derive(Default)]
@@ -43,8 +40,7 @@ pub(super) struct Line {
     pub deliveries: u64,
     pub unread_bytes: usize,
     pub pace: Pace,
-    pub cancelled: Vec<AccountId>,
-    pub cancelled_at: Time,
+    pub watcher: Watcher,
     pub errands_back: u64,
     /// What it has been told of the other workers, once it has asked, and when it may be told more.
     pub follower: Option<(Follower, Time)>,
@@ -79,7 +75,13 @@ impl Line {
         links.send(self.link, &FromBank::Receipt { seq, position, pace_us, idle_percent, replies });
     }
 
-    pub fn send_deliveries(&mut self, links: &mut Links, worker: WorkerId, identity: &Identity) {
+    pub fn send_deliveries(
+        &mut self,
+        links: &mut Links,
+        worker: WorkerId,
+        identity: &Identity,
+        cancelled: &BTreeSet<AccountId>,
+    ) {
         while self.deliveries < identity.sendable() && self.unread_bytes < WINDOW_BYTES {
             let (first, mut tasks, mut bytes) = (self.deliveries, Vec::new(), 0);
             while self.deliveries < identity.sendable() && bytes < FRAME_BYTES {
@@ -92,32 +94,15 @@ impl Line {
                 tasks.push(task.delivery(worker, identity.claims.get(&id).copied()));
                 self.deliveries += 1;
             }
+            // A task may be handed out before its turn to be dropped comes.
+            let labels = tasks.iter().map(|task| task.label);
+            let accounts = labels.flat_map(|label| label.scope.into_iter().chain([label.job]));
+            self.watcher.tell(
+                links,
+                self.link,
+                accounts.filter(|it| cancelled.contains(it)).collect(),
+            );
             self.unread_bytes += links.send(self.link, &FromBank::Deliveries { first, tasks });
         }
-    }
-
-    /// Tells the worker what is cancelled, if that has changed. If it is too much for one message, the
-    /// worker is told a part at a time, round and round, and this says when the next is due.
-    pub fn send_cancelled(
-        &mut self,
-        links: &mut Links,
-        cancelled: &BTreeSet<AccountId>,
-        now: Time,
-    ) -> Time {
-        if cancelled.len() <= MAX_LISTED {
-            if !self.cancelled.iter().eq(cancelled) {
-                self.cancelled = cancelled.iter().copied().collect();
-                links.send(self.link, &FromBank::Cancelled(self.cancelled.clone()));
-            }
-            return Time::MAX;
-        }
-        if now >= self.cancelled_at + PART_INTERVAL {
-            let told = self.cancelled.last().filter(|&told| Some(told) < cancelled.last());
-            let untold = cancelled.range((told.map_or(Unbounded, Excluded), Unbounded));
-            self.cancelled = untold.take(MAX_LISTED).copied().collect();
-            self.cancelled_at = now;
-            links.send(self.link, &FromBank::Cancelled(self.cancelled.clone()));
-        }
-        self.cancelled_at + PART_INTERVAL
     }
 }

@@ -11,6 +11,7 @@ use allback_protocol::{BankId, WorkerId};
 use super::attendance::Attendance;
 use super::board::Board;
 use super::buckets::Buckets;
+use super::cancellations::RecentCancellations;
 use super::frontier::FrontierWatch;
 use super::lookups::Lookups;
 use super::namesakes::Namesakes;
@@ -33,6 +34,7 @@ pub(super) struct Lead {
     pub balance: Balance,
     pub board: Board,
     pub buckets: Buckets,
+    pub cancellations: RecentCancellations,
     pub readers: Readers,
     /// Only the first bank's is told anything.
     pub planner: Planner,

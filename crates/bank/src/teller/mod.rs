@@ -8,6 +8,7 @@ mod attendance;
 mod balance;
 mod board;
 mod buckets;
+mod cancellations;
 mod doubt;
 mod frontier;
 mod lead;

@@ -32,6 +32,7 @@ impl Lead {
             balance: Balance::default(),
             board: Board::new(bank),
             buckets: Default::default(),
+            cancellations: Default::default(),
             readers: Readers::default(),
             planner: Planner::default(),
             frontier: Default::default(),
@@ -98,6 +99,7 @@ impl Lead {
                 }
                 Effect::Closed(table, record) => self.librarian.handle_closed(table, record, now),
                 Effect::Bounds(job) => self.board.copy(&desk.bank, job),
+                Effect::Cancelled(accounts) => self.tell_cancelled(desk, &accounts, now),
             }
         }
         self.serve_librarian(desk, now);
@@ -116,6 +118,7 @@ impl Lead {
             self.update_roster(desk);
             self.part_twins(desk, now);
             self.update_followers(desk, now);
+            self.tell_ended(desk, now);
             self.resolve_doubt(desk, now);
             self.tend_peers(desk, now);
             spread::tend(&mut self.planner, &mut self.peers, desk, now);

@@ -1,12 +1,13 @@
 //! The leader's side of each worker: its lease, and what it has yet to be told.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use allback_protocol::WorkerId;
-use allback_protocol::limits::MAX_COMMIT_BYTES;
+use allback_protocol::limits::{MAX_COMMIT_BYTES, MAX_LISTED};
 use allback_protocol::link::{LinkId, Time};
 use allback_protocol::message::{FromBank, ToBank};
 use allback_protocol::pace::Pace;
+use allback_protocol::{AccountId, WorkerId};
 
 use super::Desk;
 use super::attendance::Line;
@@ -37,20 +38,21 @@ impl Lead {
         receipts: u64,
         deliveries: u64,
     ) {
-        let line = Line {
+        let mut line = Line {
             link,
             proposed: 0,
             receipts,
             deliveries,
             unread_bytes: 0,
             pace: Pace::default(),
-            cancelled: Vec::new(),
-            cancelled_at: Time::ZERO,
+            watcher: Default::default(),
             errands_back: 0,
             follower: None,
             told_bounds: Default::default(),
             stuck: 0,
         };
+        let held = desk.bank.identities.live[&worker].accounts_among(&desk.bank.cancelled);
+        line.watcher.tell(&mut desk.links, link, held);
         let attendance = self.workers.entry(worker).or_default();
         attendance.silent_for = Duration::ZERO;
         if let Some(old) = attendance.line.replace(line) {
@@ -92,9 +94,15 @@ impl Lead {
             }
             ToBank::Read(bytes) => {
                 line.unread_bytes = line.unread_bytes.saturating_sub(bytes as usize);
-                line.send_deliveries(&mut desk.links, worker, identity);
+                line.send_deliveries(&mut desk.links, worker, identity, &desk.bank.cancelled);
             }
             ToBank::Follow(versions) => line.follower = Some((Follower::new(versions), now)),
+            ToBank::Watch(accounts) if accounts.len() <= MAX_LISTED => {
+                line.watcher.watch(accounts);
+                let cancelled =
+                    line.watcher.watched(|it| self.cancellations.covers(&desk.bank, it));
+                line.watcher.tell(&mut desk.links, link, cancelled);
+            }
             ToBank::Stuck(runs) => line.stuck = runs,
             ToBank::Usage(usage) => attendance.usage = usage,
             ToBank::ForCatalog { home, message } => {
@@ -142,6 +150,28 @@ impl Lead {
         }
     }
 
+    /// Tells those who have tasks of them that these jobs and scopes were just cancelled.
+    pub fn tell_cancelled(&mut self, desk: &mut Desk, accounts: &BTreeSet<AccountId>, now: Time) {
+        self.cancellations.add(accounts, now);
+        for (worker, identity) in &desk.bank.identities.live {
+            let Some(line) = self.workers.get_mut(worker).and_then(|it| it.line.as_mut()) else {
+                continue;
+            };
+            let mut cancelled = identity.accounts_among(accounts);
+            cancelled.extend(line.watcher.watched(|account| accounts.contains(account)));
+            line.watcher.tell(&mut desk.links, line.link, cancelled);
+        }
+    }
+
+    /// Once a tick: lets workers forget the cancelled jobs and scopes that have ended.
+    pub fn tell_ended(&mut self, desk: &mut Desk, now: Time) {
+        self.cancellations.expire(now);
+        for line in self.workers.values_mut().filter_map(|attendance| attendance.line.as_mut()) {
+            let has_ended = |account: &_| !self.cancellations.covers(&desk.bank, account);
+            line.watcher.tell_ended(&mut desk.links, line.link, has_ended);
+        }
+    }
+
     /// Has suspects go where they can run alone at once.
     pub fn move_suspects(&self, desk: &mut Desk) {
         for worker in desk.bank.crowded_suspects() {
@@ -165,16 +195,14 @@ impl Lead {
                     let has_receipt = line.receipts < identity.commits;
                     if line.deliveries < identity.sendable() {
                         if has_receipt {
-                            line.send_deliveries(links, worker, identity);
+                            line.send_deliveries(links, worker, identity, &bank.cancelled);
                         } else if line.pace.ready_at() <= now {
-                            line.send_deliveries(links, worker, identity);
+                            line.send_deliveries(links, worker, identity, &bank.cancelled);
                             line.pace.spend(interval, interval * DELIVERY_BURST, now);
                         } else {
                             self.deliveries_due = self.deliveries_due.min(line.pace.ready_at());
                         }
                     }
-                    let more_at = line.send_cancelled(links, &bank.cancelled, now);
-                    self.deliveries_due = self.deliveries_due.min(more_at);
                     if has_receipt {
                         line.send_receipt(
                             links,

@@ -29,6 +29,7 @@ impl Worker {
         match message.filter(|_| self.stage != Stage::Ended) {
             Some(FromBank::Welcome { cluster, position, worker: Some(worker) }) => {
                 self.cancelled.clear();
+                self.watch.handle_new_link(now);
                 self.was_welcomed = true;
                 self.told_stuck = 0;
                 if self.uplink.handle_welcome(cluster, position, worker, now) {
@@ -73,6 +74,9 @@ impl Worker {
             }
             Some(FromBank::ShedSuspects) if self.tasks.running > 0 => self.tasks.shed_suspects(),
             Some(FromBank::Cancelled(accounts)) => self.handle_cancelled(accounts),
+            Some(FromBank::Ended(accounts)) => {
+                self.cancelled.retain(|account| accounts.binary_search(account).is_err())
+            }
             Some(FromBank::Bounds(news)) => self.bounds.handle_news(news),
             Some(FromBank::Pass(pass)) => {
                 self.tasks.pass(pass);
@@ -112,6 +116,9 @@ impl Worker {
             self.tasks.shed_suspects();
         }
         self.tend_loans(now);
+        if let Some(accounts) = self.watch.poll(self.tasks.branches.labels(), now) {
+            self.uplink.dialer.send(&ToBank::Watch(accounts), now);
+        }
         self.tend_tables(now);
         if self.stage == Stage::Draining {
             let Tasks { held, abandoned, branches, tables, .. } = &self.tasks;
@@ -133,7 +140,7 @@ impl Worker {
         let has_news = self.tasks.tables.drafts.has_saves_to_begin() || !self.events.is_empty();
         let tables_at = if has_news { Time::ZERO } else { self.inquiries.poll_timeout() };
         let first = self.uplink.dialer.poll_timeout().min(self.tasks.stopwatch.poll_timeout());
-        let others = [tables_at, self.commit_at(), self.loans_due_at()];
+        let others = [tables_at, self.commit_at(), self.loans_due_at(), self.watch.poll_timeout()];
         others.into_iter().chain(stall_at).chain(sweep_at).fold(first, Time::min)
     }
 
@@ -235,10 +242,11 @@ impl Worker {
         }
     }
 
-    fn handle_cancelled(&mut self, accounts: Vec<AccountId>) {
-        let is_news = accounts.iter().any(|account| self.cancelled.binary_search(account).is_err());
-        self.cancelled = accounts;
-        let flushes = if is_news { self.tasks.drop_cancelled(&self.cancelled) } else { Vec::new() };
+    fn handle_cancelled(&mut self, mut accounts: Vec<AccountId>) {
+        accounts.sort();
+        let flushes = self.tasks.drop_cancelled(&accounts);
+        self.cancelled.extend(accounts);
+        self.cancelled.sort();
         self.refuse_flushes(flushes);
     }
 

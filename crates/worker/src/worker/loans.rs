@@ -147,6 +147,7 @@ impl Worker {
         let Worker { borrower, tasks, fleet, .. } = self;
         if let Some(at) = borrower.handle_loan(tasks, fleet, loan, decision, now) {
             tasks.enqueue(at, keyed);
+            self.watch.handle_loan(&label, now);
         }
     }
 

@@ -39,6 +39,7 @@ use crate::spread::Spread;
 use crate::tasks::{Tasks, first_serial};
 use crate::ticket::Ticket;
 use crate::uplink::Uplink;
+use crate::watch::Watch;
 use crate::{Handle, Handles, Origin};
 
 /// One identity's books. Once it is [fenced](Event::Fenced), drop it and make another.
@@ -61,7 +62,9 @@ pub struct Worker {
     spread: Spread,
     stage: Stage,
     is_moving: bool,
+    /// The cancelled jobs and scopes that it has been told of, in order.
     cancelled: Vec<AccountId>,
+    watch: Watch,
     bounds: Arc<Bounds>,
     /// How many stuck runs this link has been told of.
     told_stuck: u32,
@@ -200,6 +203,7 @@ impl Worker {
             stage: Stage::Working,
             is_moving: false,
             cancelled: Vec::new(),
+            watch: Watch::default(),
             bounds: Arc::default(),
             told_stuck: 0,
             requests: VecDeque::new(),
