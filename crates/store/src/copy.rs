@@ -12,7 +12,7 @@ use bytes::Bytes;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::blocking::joined;
-use crate::folder::{Draft, SavedCopy};
+use crate::folder::{Draft, Folder, OWN_FILE_BYTES, SavedCopy};
 use crate::given::TableBytes;
 use crate::manifest::Manifest;
 use crate::node::Node;
@@ -30,10 +30,22 @@ pub(crate) enum Original {
 /// How many chunks of a copy have been passed on.
 pub(crate) type Progress = AtomicUsize;
 
-/// Writes a copy to this node's disk. The next chunk arrives while the last is being written.
+/// Writes a copy to this node's disk.
 pub(crate) struct Writer {
-    draft: Arc<Draft>,
+    table: TableId,
     manifest: Arc<Manifest>,
+    target: Target,
+}
+
+enum Target {
+    /// A small copy is gathered in memory, and then saved together with others.
+    Pack(Arc<Folder>, Vec<u8>),
+    File(FileWriter),
+}
+
+/// The next chunk arrives while the last is being written.
+struct FileWriter {
+    draft: Arc<Draft>,
     writing: Option<Pending>,
     syncing: Option<Pending>,
     unsynced: usize,
@@ -100,12 +112,34 @@ impl Writer {
         let ((folder, cluster), len) = (ours.ok_or(Refusal::WrongNode)?, of.len());
         let drive = folder.drive.clone();
         drive.check()?;
-        let draft = move || folder.dedicate(cluster).and_then(|()| folder.draft(table, len));
-        let draft = Arc::new(drive.write(draft).await?);
-        Ok(Writer { draft, manifest: of.clone(), writing: None, syncing: None, unsynced: 0 })
+        folder.dedicate(cluster).await?;
+        let target = if len < OWN_FILE_BYTES {
+            Target::Pack(folder, Vec::with_capacity((len + Manifest::trailer_len(len)) as usize))
+        } else {
+            let draft = Arc::new(drive.write(move || folder.draft(table, len)).await?);
+            Target::File(FileWriter { draft, writing: None, syncing: None, unsynced: 0 })
+        };
+        Ok(Writer { table, manifest: of.clone(), target })
     }
 
     pub async fn append(&mut self, chunk: Bytes) -> Result<(), Failure> {
+        match &mut self.target {
+            Target::Pack(_, bytes) => bytes.extend_from_slice(&chunk),
+            Target::File(file) => file.append(chunk).await?,
+        }
+        Ok(())
+    }
+
+    pub async fn save(self) -> Result<(), Failure> {
+        Ok(match self.target {
+            Target::Pack(folder, bytes) => folder.pack(self.table, &self.manifest, bytes).await,
+            Target::File(file) => file.save(self.manifest).await,
+        }?)
+    }
+}
+
+impl FileWriter {
+    async fn append(&mut self, chunk: Bytes) -> io::Result<()> {
         finish(self.writing.take()).await?;
         if self.unsynced >= SYNC_BYTES {
             finish(self.syncing.take()).await?;
@@ -116,12 +150,11 @@ impl Writer {
         Ok(())
     }
 
-    pub async fn save(mut self) -> Result<(), Failure> {
+    async fn save(mut self, manifest: Arc<Manifest>) -> io::Result<()> {
         finish(self.writing.take()).await?;
         // A file's failure is reported to only one of its syncs.
         finish(self.syncing.take()).await?;
-        let manifest = self.manifest.clone();
-        Ok(finish(Some(self.start(move |draft| draft.save(&manifest)))).await?)
+        finish(Some(self.start(move |draft| draft.save(&manifest)))).await
     }
 
     fn start(&self, work: impl FnOnce(&Draft) -> io::Result<()> + Send + 'static) -> Pending {

@@ -1,6 +1,7 @@
 //! Runs the system calls of one disk, and notices when they hang.
 
 use std::collections::BTreeSet;
+use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -29,7 +30,7 @@ pub(crate) struct Drive {
 type Calls = Arc<Mutex<BTreeSet<(Instant, u64)>>>;
 
 /// Of each kind. The blocking pool has more threads than all kinds together.
-const TURNS: usize = 8;
+pub(crate) const TURNS: usize = 8;
 const DELETION_STINT: Duration = Duration::from_millis(50);
 /// No call moves more than a few tens of megabytes, so a sound disk is far quicker than this.
 pub(crate) const HUNG_AFTER: Duration = Duration::from_secs(2);
@@ -62,6 +63,11 @@ impl Drive {
         self.call(&self.writes, work).await
     }
 
+    /// Does some of the work of giving room back.
+    pub async fn delete<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        self.call(&self.deletions, work).await
+    }
+
     /// Deletes each of `files` in the background. Several threads do so at once, since a disk may take
     /// a millisecond to confirm each, and each thread deletes many before it makes way.
     pub fn delete_each<T: Copy + Send + 'static>(
@@ -84,7 +90,7 @@ impl Drive {
                         }
                         left
                     };
-                    left = drive.call(&drive.deletions, stint).await;
+                    left = drive.delete(stint).await;
                 }
             });
         }
@@ -126,6 +132,16 @@ impl Drive {
         })
         .await
     }
+}
+
+/// Fails unless `bytes` more in `file` leave some room for whatever shares its disk, such as a bank's log.
+pub(crate) fn check_room(file: &File, bytes: u64) -> io::Result<()> {
+    let space = rustix::fs::fstatvfs(file)?;
+    let spare = (space.f_blocks * space.f_frsize / 20).min(1 << 30);
+    if space.f_bavail * space.f_frsize < bytes + spare {
+        return Err(io::Error::new(ErrorKind::StorageFull, "its disk is nearly full"));
+    }
+    Ok(())
 }
 
 fn hung() -> io::Error {

@@ -5,6 +5,7 @@
 //! disk-ID  cluster-ID      empty: a name cannot be half written
 //! tables/0.17              a saved copy: the table's bytes, then its manifest
 //! tables/0.17.draft-N      a copy that is not saved yet
+//! tables/pack-N            many small copies
 //! ```
 
 use std::fs::{self, File, TryLockError};
@@ -20,35 +21,44 @@ use allback_protocol::{ClusterId, Restoration, TableId};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use tokio::sync::OnceCell;
 
 use crate::StoreError;
-use crate::drive::Drive;
+use crate::drive::{Drive, check_room};
 use crate::manifest::Manifest;
+use crate::pack::{damage, is_damage, read_manifest};
+use crate::packs::{Location, Packs};
 
 pub(crate) struct Folder {
     pub id: DiskId,
     pub drive: Drive,
+    pub packs: Arc<Packs>,
     root: PathBuf,
     tables: PathBuf,
     budget: u64,
-    /// The size of each saved copy's file. Never locked during a system call.
+    /// The size of each copy that has a file of its own. Never locked during a system call.
     saved: Mutex<FxHashMap<TableId, u64>>,
     saved_bytes: AtomicU64,
     draft_bytes: AtomicU64,
     /// Locked while a copy's name is given or taken, so that the wrong copy is never deleted.
     names: Mutex<()>,
-    cluster_is_saved: Mutex<bool>,
+    dedicated: OnceCell<()>,
     _lock: File,
 }
 
 /// A copy being written. Unless it is saved, dropping it leaves nothing behind.
 pub(crate) struct Draft {
-    folder: Arc<Folder>,
+    room: Reservation,
     table: TableId,
     path: PathBuf,
     file: File,
-    size: u64,
     is_named: AtomicBool,
+}
+
+/// The part of the disk budget that a copy has taken until it is saved.
+struct Reservation {
+    folder: Arc<Folder>,
+    size: u64,
 }
 
 /// A saved copy, open for reading. One that proves damaged is deleted, and home then replaces it.
@@ -57,10 +67,11 @@ pub(crate) struct SavedCopy {
     folder: Arc<Folder>,
     table: TableId,
     file: File,
+    packed: Option<Location>,
 }
 
-/// A smaller copy fits in the room that is always left.
-const RESERVE_ABOVE: u64 = 1 << 20;
+/// A table of this size has a file of its own. Making and deleting that costs little beside its bytes.
+pub(crate) const OWN_FILE_BYTES: u64 = 1 << 20;
 
 impl Folder {
     /// Opens or makes a data folder, and says which cluster it belongs to.
@@ -75,17 +86,16 @@ impl Folder {
         }
     }
 
-    /// Makes the folder belong to `cluster` for good.
-    pub fn dedicate(&self, cluster: ClusterId) -> io::Result<()> {
-        let mut is_saved = self.cluster_is_saved.lock();
-        if !*is_saved {
-            File::create(self.root.join(format!("cluster-{cluster}")))?;
-            File::open(&self.root)?.sync_all()?;
+    /// Makes the folder belong to `cluster` for good. That must come before its first copy.
+    pub async fn dedicate(self: &Arc<Self>, cluster: ClusterId) -> io::Result<()> {
+        let folder = self.clone();
+        let mark = move || {
+            File::create(folder.root.join(format!("cluster-{cluster}")))?;
+            File::open(&folder.root)?.sync_all()?;
             // The folder itself may be new. Its parent need not be readable.
-            File::open(self.root.join("..")).map_or(Ok(()), |parent| parent.sync_all())?;
-            *is_saved = true;
-        }
-        Ok(())
+            File::open(folder.root.join("..")).map_or(Ok(()), |parent| parent.sync_all())
+        };
+        self.dedicated.get_or_try_init(|| self.drive.write(mark)).await.copied()
     }
 
     pub fn root(&self) -> &Path {
@@ -93,31 +103,41 @@ impl Folder {
     }
 
     pub fn contains(&self, table: TableId) -> bool {
-        self.saved.lock().contains_key(&table)
+        self.has_file(table) || self.packs.find(table).is_some()
     }
 
     pub fn tables(&self) -> Vec<TableId> {
-        self.saved.lock().keys().copied().collect()
+        let mut tables = self.packs.tables();
+        tables.extend(self.saved.lock().keys());
+        tables
     }
 
     pub fn saved_bytes(&self) -> u64 {
-        self.saved_bytes.load(Relaxed)
+        self.saved_bytes.load(Relaxed) + self.packs.saved_bytes()
+    }
+
+    /// Saves a small table's bytes in a pack, if there is room for them.
+    pub async fn pack(
+        self: Arc<Self>,
+        table: TableId,
+        manifest: &Manifest,
+        mut bytes: Vec<u8>,
+    ) -> io::Result<()> {
+        let room = self.reserve(manifest.len())?;
+        bytes.extend(manifest.trailer(table));
+        room.folder.packs.save(table, bytes).await
     }
 
     /// Starts a copy of `len` bytes, if there is room for it.
     pub fn draft(self: Arc<Self>, table: TableId, len: u64) -> io::Result<Draft> {
         let path = self.tables.join(format!("{table}.draft-{:x}", fastrand::u64(..)));
-        let file = File::create_new(&path)?;
-        let size = len + Manifest::trailer_len(len);
-        let drafts = self.draft_bytes.fetch_add(size, Relaxed) + size;
-        let draft = Draft { folder: self, table, path, file, size, is_named: false.into() };
-        if draft.folder.saved_bytes() + drafts > draft.folder.budget {
-            return Err(io::Error::new(ErrorKind::StorageFull, "its disk budget is used up"));
-        }
+        let room = self.reserve(len)?;
+        let (file, size) = (File::create_new(&path)?, room.size);
+        let draft = Draft { room, table, path, file, is_named: false.into() };
         check_room(&draft.file, size)?;
         // Otherwise copies that begin together all count on the same room, and fail half way.
         #[cfg(target_os = "linux")]
-        if size > RESERVE_ABOVE {
+        {
             use rustix::fs::{FallocateFlags, fallocate};
             match fallocate(&draft.file, FallocateFlags::KEEP_SIZE, 0, size) {
                 Ok(()) | Err(rustix::io::Errno::OPNOTSUPP) => {}
@@ -131,16 +151,57 @@ impl Folder {
     pub async fn read(self: Arc<Self>, table: TableId) -> io::Result<Arc<SavedCopy>> {
         let drive = self.drive.clone();
         let open = move || {
-            let file = File::open(self.path(table)).map_err(|e| self.judge(table, None, e))?;
-            let manifest =
-                read_manifest(table, &file).map_err(|e| self.judge(table, Some(&file), e))?;
-            Ok(Arc::new(SavedCopy { manifest: Arc::new(manifest), folder: self, table, file }))
+            let packed = self.packs.find(table);
+            let (file, manifest) = match packed {
+                Some(at) => self.open_packed(at).inspect_err(|e| self.packs.judge(at, e))?,
+                None => self.open_file(table)?,
+            };
+            let manifest = Arc::new(manifest);
+            Ok(Arc::new(SavedCopy { manifest, folder: self, table, file, packed }))
         };
         drive.read(open).await
     }
 
-    /// Deletes the copy of a table that has been freed.
-    pub fn delete(&self, table: TableId) {
+    /// Deletes the copies of tables that have been freed, in the background.
+    pub fn free(self: Arc<Self>, mut tables: Vec<TableId>) {
+        self.packs.free(&tables);
+        // Once a disk that hangs has recovered, the next audit has these freed again.
+        if self.drive.check().is_ok() {
+            tables.retain(|&table| self.has_file(table));
+            self.drive.clone().delete_each(&tables, move |table| self.delete(table));
+        }
+    }
+
+    fn has_file(&self, table: TableId) -> bool {
+        self.saved.lock().contains_key(&table)
+    }
+
+    fn reserve(self: Arc<Self>, len: u64) -> io::Result<Reservation> {
+        let size = len + Manifest::trailer_len(len);
+        let drafts = self.draft_bytes.fetch_add(size, Relaxed) + size;
+        let room = Reservation { folder: self, size };
+        if room.folder.saved_bytes() + drafts > room.folder.budget {
+            return Err(io::Error::new(ErrorKind::StorageFull, "its disk budget is used up"));
+        }
+        Ok(room)
+    }
+
+    fn open_packed(&self, at: Location) -> io::Result<(File, Manifest)> {
+        let file = self.packs.open(at)?;
+        read_manifest(at.record.table, &file, at.record.copy()).map(|manifest| (file, manifest))
+    }
+
+    fn open_file(&self, table: TableId) -> io::Result<(File, Manifest)> {
+        let file = File::open(self.path(table)).map_err(|e| self.judge(table, None, e))?;
+        let manifest = file.metadata().and_then(|it| read_manifest(table, &file, 0..it.len()));
+        manifest.map_err(|e| self.judge(table, Some(&file), e)).map(|manifest| (file, manifest))
+    }
+
+    fn delete(&self, table: TableId) {
+        // An audit repeats the order for those that are still to be deleted.
+        if !self.has_file(table) {
+            return;
+        }
         // The slow part of deleting a large file is the last close, so that comes after the lock.
         let _file = File::open(self.path(table));
         let _names = self.names.lock();
@@ -160,7 +221,9 @@ impl Folder {
             }
         }
         let cluster = find_marker(root, "cluster-")?.map(ClusterId);
-        if !saved.is_empty() {
+        let drive = Drive::new();
+        let packs = Arc::new(Packs::scan(&tables, drive.clone())?);
+        if !saved.is_empty() || packs.saved_bytes() > 0 {
             if cluster.is_none() {
                 return Err(io::Error::other("it has tables, but no longer says of which cluster"));
             }
@@ -171,7 +234,8 @@ impl Folder {
         File::create(root.join(format!("disk-{id}")))?;
         let folder = Folder {
             id,
-            drive: Drive::new(),
+            drive,
+            packs,
             root: root.into(),
             tables,
             budget,
@@ -179,7 +243,7 @@ impl Folder {
             saved: Mutex::new(saved),
             draft_bytes: 0.into(),
             names: Mutex::new(()),
-            cluster_is_saved: Mutex::new(false),
+            dedicated: OnceCell::new(),
             _lock: lock,
         };
         Ok((folder, cluster))
@@ -201,15 +265,12 @@ impl Folder {
         }
     }
 
-    /// Deletes a copy if `error` shows it to be damaged. Running out of files or memory does not.
+    /// Deletes a copy if `error` shows it to be damaged.
     fn judge(&self, table: TableId, file: Option<&File>, error: io::Error) -> io::Error {
-        use ErrorKind::{InvalidData, NotFound, UnexpectedEof};
-        let damaged = matches!(error.kind(), InvalidData | NotFound | UnexpectedEof)
-            || error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error());
         let _names = self.names.lock();
         let read = file.and_then(|file| file.metadata().ok()).map(|file| file.ino());
         let replaced = fs::metadata(self.path(table)).is_ok_and(|now| Some(now.ino()) != read);
-        if damaged && !replaced && self.contains(table) {
+        if is_damage(&error) && !replaced && self.has_file(table) {
             tracing::warn!("dropping the damaged copy of table {table}: {error}");
             self.unlink(table);
         }
@@ -219,7 +280,7 @@ impl Folder {
 
 impl Draft {
     pub fn drive(&self) -> &Drive {
-        &self.folder.drive
+        &self.room.folder.drive
     }
 
     pub fn append(&self, chunk: &[u8]) -> io::Result<()> {
@@ -234,20 +295,20 @@ impl Draft {
     pub fn save(&self, manifest: &Manifest) -> io::Result<()> {
         self.append(&manifest.trailer(self.table))?;
         self.sync()?;
-        let folder = &self.folder;
+        let Reservation { folder, size } = &self.room;
         let names = folder.names.lock();
         fs::rename(&self.path, folder.path(self.table))?;
         drop(names);
         self.is_named.store(true, Relaxed);
         if let Err(error) = File::open(&folder.tables).and_then(|tables| tables.sync_all()) {
             let _names = folder.names.lock();
-            if !folder.contains(self.table) {
+            if !folder.has_file(self.table) {
                 folder.unlink(self.table);
             }
             return Err(error);
         }
-        folder.saved_bytes.fetch_add(self.size, Relaxed);
-        let replaced = folder.saved.lock().insert(self.table, self.size);
+        folder.saved_bytes.fetch_add(*size, Relaxed);
+        let replaced = folder.saved.lock().insert(self.table, *size);
         folder.saved_bytes.fetch_sub(replaced.unwrap_or(0), Relaxed);
         Ok(())
     }
@@ -258,8 +319,13 @@ impl Drop for Draft {
         if !*self.is_named.get_mut() {
             // This may be the store's own thread, which must never wait for a disk.
             let path = std::mem::take(&mut self.path);
-            self.folder.drive.detach(|| drop(fs::remove_file(path)));
+            self.drive().detach(|| drop(fs::remove_file(path)));
         }
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
         self.folder.draft_bytes.fetch_sub(self.size, Relaxed);
     }
 }
@@ -274,23 +340,22 @@ impl SavedCopy {
     fn chunk(&self, index: usize) -> io::Result<Vec<u8>> {
         let range = self.manifest.range(index);
         let mut chunk = vec![0; range.len()];
-        let error = match self.file.read_exact_at(&mut chunk, range.start as u64) {
+        let start = self.packed.map_or(0, |at| at.record.copy().start);
+        let error = match self.file.read_exact_at(&mut chunk, start + range.start as u64) {
             Ok(()) if self.manifest.matches(index, &chunk) => return Ok(chunk),
             Ok(()) => damage("a chunk does not match its hash"),
             Err(error) => error,
         };
-        Err(self.folder.judge(self.table, Some(&self.file), error))
+        Err(self.judge(error))
     }
-}
 
-/// Fails unless `bytes` more in `file` leave some room for whatever shares its disk, such as a bank's log.
-pub(crate) fn check_room(file: &File, bytes: u64) -> io::Result<()> {
-    let space = rustix::fs::fstatvfs(file)?;
-    let spare = (space.f_blocks * space.f_frsize / 20).min(1 << 30);
-    if space.f_bavail * space.f_frsize < bytes + spare {
-        return Err(io::Error::new(ErrorKind::StorageFull, "its disk is nearly full"));
+    fn judge(&self, error: io::Error) -> io::Error {
+        let Some(at) = self.packed else {
+            return self.folder.judge(self.table, Some(&self.file), error);
+        };
+        self.folder.packs.judge(at, &error);
+        error
     }
-    Ok(())
 }
 
 /// Makes a copy of a worker's folder belong to a restored cluster. Says whether it belonged to any.
@@ -299,23 +364,6 @@ pub fn restore_folder(root: &Path, restoration: Restoration) -> io::Result<bool>
     let cluster = find_marker(root, "cluster-")?.map(ClusterId);
     let Some(old) = cluster.filter(|&cluster| marker(cluster).is_file()) else { return Ok(false) };
     fs::rename(marker(old), marker(restoration.cluster(old))).map(|()| true)
-}
-
-fn read_manifest(table: TableId, file: &File) -> io::Result<Manifest> {
-    let size = file.metadata()?.len();
-    let mut len = [0; 8];
-    file.read_exact_at(&mut len, size.saturating_sub(8))?;
-    let len = u64::from_le_bytes(len);
-    if size.checked_sub(len) != Some(Manifest::trailer_len(len)) {
-        return Err(damage("its length is wrong"));
-    }
-    let mut trailer = vec![0; (size - len) as usize];
-    file.read_exact_at(&mut trailer, len)?;
-    Manifest::from_trailer(table, &trailer).ok_or_else(|| damage("its checksum is wrong"))
-}
-
-fn damage(what: &str) -> io::Error {
-    io::Error::new(ErrorKind::InvalidData, what)
 }
 
 fn find_marker(root: &Path, prefix: &str) -> io::Result<Option<u64>> {

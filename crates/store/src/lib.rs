@@ -9,7 +9,8 @@
 //!  put  claim  fetch  serve  upkeep   what a node does
 //!  given  writer  copy                what a put is given, and how one copy is made
 //!  home  outline  peers  wire         whom it talks to, and how
-//!  folder  drive  cache  manifest     where bytes are, and how they are checked
+//!  folder  packs  cache               where bytes are
+//!  drive  pack  manifest              how they get to a disk, lie there, and are checked
 //! ```
 
 mod blocking;
@@ -28,6 +29,8 @@ mod movers;
 mod node;
 mod options;
 mod outline;
+mod pack;
+mod packs;
 mod patience;
 mod peers;
 mod put;

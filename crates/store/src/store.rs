@@ -86,9 +86,8 @@ impl Store {
         self.thread.runtime.spawn(async move { upkeep::audit(&node).await });
         let node = self.node.clone();
         self.thread.runtime.spawn(async move {
-            if let Some(folder) = node.folder.clone()
-                && let Err(error) =
-                    folder.drive.clone().write(move || folder.dedicate(cluster)).await
+            if let Some(folder) = &node.folder
+                && let Err(error) = folder.dedicate(cluster).await
             {
                 tracing::warn!("worker {identity} cannot write to its data folder: {error}");
             }
@@ -288,6 +287,7 @@ async fn open(
         let (address, domain) = (options.address(bound), options.failure_domain());
         disk = Some(Disk { id: folder.id, address, domain });
         node.cluster = cluster.map(Into::into).unwrap_or_default();
+        tokio::spawn(folder.packs.clone().reclaim_for_ever());
         node.folder = Some(Arc::new(folder));
     }
     let node = Arc::new(node);

@@ -148,22 +148,15 @@ pub(crate) async fn scrub(node: Arc<Node>) {
     }
 }
 
-fn free(node: &Node, mut tables: Vec<TableId>) {
+fn free(node: &Node, tables: Vec<TableId>) {
     for &table in &tables {
         node.homes.answer(table, None);
         node.outlines.forget(table);
     }
     let cached = node.cache.remove(&tables);
     start_blocking(move || drop(cached));
-    // Once a disk that hangs has recovered, the next audit has these freed again.
-    if let Some(folder) = node.folder.clone().filter(|folder| folder.drive.check().is_ok()) {
-        tables.retain(|&table| folder.contains(table));
-        folder.drive.clone().delete_each(&tables, move |table| {
-            // An audit repeats the order for those that are still to be deleted.
-            if folder.contains(table) {
-                folder.delete(table);
-            }
-        });
+    if let Some(folder) = node.folder.clone() {
+        folder.free(tables);
     }
 }
 

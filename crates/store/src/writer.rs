@@ -10,8 +10,7 @@ use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
-use crate::drive::Drive;
-use crate::folder::check_room;
+use crate::drive::{Drive, check_room};
 use crate::given::{Place, SPOOL_PATIENCE, Spool, TableBytes};
 use crate::manifest::{CHUNK_BYTES, Manifest};
 
