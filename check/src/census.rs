@@ -1,12 +1,13 @@
 //! The census: what the operating system says that workers hold, on disk and in memory.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 
+use crate::copies::{self, Found};
 use crate::record::{self, Entry};
 
 /// Counts until it is killed. Each worker is `NODE=DIR`, with `DIR` as that worker was given it.
@@ -28,26 +29,34 @@ pub fn run(workers: &[String]) -> Result<()> {
 struct Worker {
     node: String,
     dir: PathBuf,
-    files: BTreeSet<String>,
+    /// What was last seen in each file, at each offset.
+    seen: BTreeMap<(PathBuf, u64), String>,
 }
 
 impl Worker {
     fn parse(text: &str) -> Result<Worker> {
         let (node, dir) = text.split_once('=').context("a worker is given as NODE=DIR")?;
-        Ok(Worker { node: node.into(), dir: dir.into(), files: BTreeSet::new() })
+        Ok(Worker { node: node.into(), dir: dir.into(), seen: BTreeMap::new() })
     }
 
     fn count_files(&mut self) {
-        let paths = record::files_below(&self.dir.join("tables"));
-        let names = paths.iter().filter_map(|path| path.file_name()?.to_str().map(String::from));
-        let files: BTreeSet<String> = names.collect();
-        for file in files.difference(&self.files).cloned() {
-            record::write(Entry::Appeared { node: self.node.clone(), file });
+        let found =
+            record::files_below(&self.dir.join("tables")).into_iter().flat_map(copies::in_file);
+        let name = |Found { name, is_nameless, file, offset }| {
+            // Damage may spoil the name of a record. Its room is then due when its table's would be.
+            let place = (file, offset);
+            let known = self.seen.get(&place).filter(|_| is_nameless).cloned();
+            (place, known.unwrap_or(name))
+        };
+        let seen: BTreeMap<_, _> = found.map(name).collect();
+        let [before, now] = [&self.seen, &seen].map(|it| BTreeSet::from_iter(it.values()));
+        for &file in now.difference(&before) {
+            record::write(Entry::Appeared { node: self.node.clone(), file: file.clone() });
         }
-        for file in self.files.difference(&files).cloned() {
-            record::write(Entry::Vanished { node: self.node.clone(), file });
+        for &file in before.difference(&now) {
+            record::write(Entry::Vanished { node: self.node.clone(), file: file.clone() });
         }
-        self.files = files;
+        self.seen = seen;
     }
 
     fn is_run_with(&self, arguments: &[String]) -> bool {

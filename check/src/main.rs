@@ -4,6 +4,7 @@
 //! meanwhile, or something else does on real machines. Then the `judge` reads the record.
 
 mod census;
+mod copies;
 mod intruder;
 mod judge;
 mod load;

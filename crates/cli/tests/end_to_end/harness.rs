@@ -220,13 +220,13 @@ impl Up {
         signal(leader.unwrap()["pid"].as_u64().unwrap() as u32, libc::SIGKILL);
     }
 
-    /// How many saved copies of tables the workers' disks hold.
+    /// How many saved copies of tables the workers' disks hold, and whatever else takes up room beside them.
     pub fn table_files(&self) -> usize {
         let folders = fs::read_dir(&self.dir).unwrap().map(|entry| entry.unwrap().path());
         folders
             .filter_map(|folder| fs::read_dir(folder.join("tables")).ok())
-            .map(Iterator::count)
-            .sum()
+            .flat_map(|files| files.flatten().flat_map(|file| crate::copies::in_file(file.path())))
+            .count()
     }
 
     /// Waits until no table is live, and the disks show it.

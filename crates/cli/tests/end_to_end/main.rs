@@ -8,6 +8,9 @@ mod bursts;
 mod come_and_go;
 mod commands;
 mod contents;
+#[allow(dead_code, reason = "these tests only count what it finds")]
+#[path = "../../../../check/src/copies.rs"]
+mod copies;
 mod crashes;
 mod docs;
 mod drafts;

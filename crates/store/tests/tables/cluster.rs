@@ -1,6 +1,8 @@
 //! Real stores, disks and sockets around one catalog, on a route that loses, repeats and delays.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -16,6 +18,8 @@ use fastrand::Rng;
 use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::time::sleep;
+
+use crate::copies::{self, Found};
 
 pub const CLUSTER: ClusterId = ClusterId(7);
 
@@ -164,19 +168,28 @@ impl Cluster {
         table
     }
 
-    /// Every saved copy and draft of `table`, as the operating system sees them.
+    /// The file of every saved copy and draft of `table`, as the operating system sees them.
     pub fn files(&self, table: TableId) -> Vec<PathBuf> {
-        let folders = std::fs::read_dir(self.dir.path()).unwrap().flatten();
-        let files = folders.flat_map(|folder| std::fs::read_dir(folder.path().join("tables")));
-        let is_copy = |name: &str| name.split(".draft").next() == Some(&table.to_string());
-        let copies = files.flatten().flatten().filter(|f| is_copy(f.file_name().to_str().unwrap()));
-        copies.map(|file| file.path()).collect()
+        self.copies(table).map(|copy| copy.file).collect()
     }
 
-    /// How many of those files begin with the table's bytes.
+    /// How many disks have a saved copy that begins with the table's bytes.
     pub fn sound_copies(&self, table: &Table) -> usize {
-        let saved = self.files(table.id).into_iter().filter(|f| f.ends_with(table.id.to_string()));
-        saved.flat_map(std::fs::read).filter(|file| file.starts_with(&table.bytes)).count()
+        let is_sound = |copy: &Found| {
+            let mut bytes = vec![0; table.bytes.len()];
+            let read =
+                File::open(&copy.file).and_then(|it| it.read_exact_at(&mut bytes, copy.start()));
+            copy.name == table.id.to_string() && read.is_ok() && bytes == table.bytes
+        };
+        let disks = self.copies(table.id).filter(is_sound).map(|it| it.file.with_file_name(""));
+        BTreeSet::from_iter(disks).len()
+    }
+
+    fn copies(&self, table: TableId) -> impl Iterator<Item = Found> {
+        let folders = std::fs::read_dir(self.dir.path()).unwrap().flatten();
+        let files = folders.flat_map(|folder| std::fs::read_dir(folder.path().join("tables")));
+        let found = files.flatten().flatten().flat_map(|file| copies::in_file(file.path()));
+        found.filter(move |it| it.name.split(".draft").next() == Some(&table.to_string()))
     }
 }
 

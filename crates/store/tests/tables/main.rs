@@ -3,6 +3,9 @@
 mod audit;
 mod cache;
 mod cluster;
+#[allow(dead_code, reason = "these tests look only for tables by name")]
+#[path = "../../../../check/src/copies.rs"]
+mod copies;
 mod faults;
 mod fetching;
 mod relay;
