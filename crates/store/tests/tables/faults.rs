@@ -95,17 +95,22 @@ async fn damaged_copies_are_never_read_and_are_replaced() {
 
 #[tokio::test]
 async fn a_disk_that_comes_back_old_gets_what_it_lacks_and_drops_what_was_freed() {
+    tokio::join!(come_back_old(1000), come_back_old(MB));
+}
+
+async fn come_back_old(len: usize) {
     let cluster = Cluster::new();
     let mut nodes = cluster.workers(3).await;
-    let freed = cluster.put(&nodes[0], 1000).await;
+    let freed = cluster.put(&nodes[0], len).await;
     let folder = cluster.dir.path().join("2/tables");
-    let old_file = fs::read(folder.join(freed.id.to_string())).unwrap();
+    let old_path = cluster.files(freed.id).into_iter().find(|it| it.starts_with(&folder)).unwrap();
+    let old_file = fs::read(&old_path).unwrap();
     cluster.close(freed.id);
-    let newer = cluster.put(&nodes[0], 1000).await;
+    let newer = cluster.put(&nodes[0], len).await;
 
     let options = cluster.kill_and_fence(nodes.remove(2));
-    fs::remove_file(folder.join(newer.id.to_string())).unwrap();
-    fs::write(folder.join(freed.id.to_string()), &old_file).unwrap();
+    fs::remove_dir_all(&folder).and_then(|()| fs::create_dir(&folder)).unwrap();
+    fs::write(old_path, &old_file).unwrap();
     fs::write(folder.join(format!("{}.draft-1", freed.id)), "half").unwrap();
     let unheard_of = TableId::new(BankId::FIRST, 1_000_000);
     fs::write(folder.join(unheard_of.to_string()), &old_file).unwrap();
