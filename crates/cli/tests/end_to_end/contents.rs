@@ -172,7 +172,6 @@ fn deeper_tables_of_two_banks_do_not_pull_a_chain_to_and_fro() {
 }
 
 #[test]
-#[ignore = "it takes minutes, and fails on a disk that deletes under 8,500 files a second"]
 fn a_braid_of_25_000_links_is_freed_within_thirty_seconds() {
     let turn = Turn::take();
     let up = Up::with_test_tasks(&turn, "--banks 2 --workers 2");
