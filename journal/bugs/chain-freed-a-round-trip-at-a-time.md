@@ -32,8 +32,10 @@ run; and homing every deep table at the first bank, which running tasks otherwis
 
 ## At full size, with every sync real
 
-The 25,000 links and their towers are 125,144 tables. They were freed in 3.2 s, on a machine with a load average over 100 (one run of the ignored test in `contents.rs`).
+The 25,000 links and their towers are 125,144 tables. They were freed in 3.2 s, on a machine with a load average over 100 (one run of the test in `contents.rs`).
 
 Their 250,000 files were another matter. An earlier run, with syncs stubbed out, had deleted them in 26.7 s, but files that were never synced have no blocks to free. This disk takes 0.8 to 1.2 ms to
 discard the block of each, and 0.16 to 0.3 ms with eight threads. Each worker deleted one file for each trip to its blocking pool, and the two managed about 2,700 a second. They now delete many on each trip,
-on eight threads that puts do not wait for, and managed about 5,100, which is what the disk gives a plain program. **At that rate these files still take about 50 s, so the test fails on this disk.** Going faster would take many small tables in one file, which is not built.
+on eight threads that puts do not wait for, and managed about 5,100, which is what the disk gives a plain program. At that rate these files still took about 50 s.
+
+Small copies now [share files](../packs.md), and the same 250,000 were gone 2.0 s after the job was deleted. The test runs with all the others.
