@@ -2,8 +2,11 @@
 //!
 //! The job is one chain, as in [the model of loans](crate::loans), with the same network and faults. One
 //! of its runs puts a table in a blank. Each run may pass the table on or drop it, leave a reference
-//! on its worker, or take up one that was left there. The table contains nothing, claims are not
-//! renewed, and all banks are one: the simulator has the rest.
+//! on its worker, or take up one that was left there. The table contains nothing, and all banks are
+//! one: the simulator has the rest.
+//!
+//! A worker's own branch that cannot be committed yet is a hold (journal/holds.md). It may last for any
+//! number of epochs, renew the claims below it, and be given up, which runs the logged task again.
 
 use std::collections::BTreeSet;
 
@@ -27,6 +30,8 @@ pub struct DraftModel {
     pub tasks: u8,
     /// How many loans may be made.
     pub loans: u8,
+    /// How many renewals may be sent.
+    pub renewals: u8,
     /// How many fences and timeouts there may be.
     pub faults: u8,
     /// Whether the table is too large for a datagram.
@@ -58,6 +63,10 @@ pub enum Flaw {
     SaverSavesNothing,
     /// A return leaves the bytes behind too.
     ReturnsAStub,
+    /// A hold is given up, and the table that it has lent is not held back.
+    GivingUpHoldsNothingBack,
+    /// A claim renews the next one in its worker's epoch, and not in its own.
+    RenewsInALaterEpoch,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -130,6 +139,7 @@ struct Branch {
 enum Message {
     Loan { loan: LoanNo, owner: WorkerNo, to: WorkerNo, epoch: u8, task: Task, draft: Draft },
     Return { loan: LoanNo, owner: WorkerNo, epoch: u8, tip: Tip, draft: Draft },
+    Renewal { claim: LoanNo, to: WorkerNo, epoch: u8 },
 }
 
 /// The one task that the bank has logged.
@@ -159,6 +169,7 @@ pub struct State {
     was_kept: bool,
     was_taken_up: bool,
     loans: u8,
+    renewals: u8,
     faults: u8,
 }
 
@@ -194,6 +205,8 @@ pub enum Action {
     Commit(usize),
     /// An owner gives up on a loan, and takes the task back.
     TakeBack(usize),
+    /// A hold or a claim renews the claim that came of it.
+    Renew(usize),
     /// A worker gives up on a branch.
     Drop(usize),
     /// The bank fences a worker, or that leaves.
@@ -344,6 +357,11 @@ impl DraftModel {
                 state.take(awaits);
                 Some(Branch { tip, ..branch })
             }
+            Message::Renewal { claim, to, epoch } => {
+                let branch = state.take(|it| it.worker == to && it.cover == Cover::Claim(claim))?;
+                (branch.hold != Hold::Epoch || state.is_backed(to)).then_some(())?;
+                Some(Branch { epoch: branch.epoch.max(epoch.min(state.epoch_at(to))), ..branch })
+            }
         }
     }
 
@@ -409,6 +427,21 @@ impl DraftModel {
         Some(Branch { tip: Tip::Lent(task, loan), ..branch })
     }
 
+    fn renew(&self, state: &mut State, branch: Branch) -> Option<Branch> {
+        let (Tip::Claimed(task, to, claim), no) = (branch.tip, branch.worker) else { return None };
+        let epoch = match branch.cover {
+            Cover::Claim(_) if !self.has(Flaw::RenewsInALaterEpoch) => branch.epoch,
+            _ => state.epoch_at(no),
+        };
+        let is_covered = branch.hold == Hold::Cover || state.is_backed(no);
+        // Any other renewal changes nothing that the model has.
+        (task.has_table && epoch > 0).then_some(())?;
+        (is_covered && state.renewals < self.renewals).then_some(())?;
+        state.network.insert(Message::Renewal { claim, to, epoch });
+        state.renewals += 1;
+        Some(branch)
+    }
+
     /// Whether a branch can give up its cover: all that outlasts it has a share.
     fn can_end(&self, state: &mut State, branch: Branch) -> bool {
         let Worker { keeps, is_saving, .. } = *state.worker(branch.worker);
@@ -443,11 +476,21 @@ impl DraftModel {
     }
 
     fn drop_branch(&self, state: &mut State, branch: Branch) -> Option<()> {
-        (branch.cover != Cover::Own && self.can_end(state, branch)).then_some(())?;
+        let no = branch.worker;
+        self.can_end(state, branch).then_some(())?;
         let has_lent = branch.tip.has_table() && !matches!(branch.tip, Tip::Here(_));
-        let is_own = branch.hold != Hold::Cover && state.is_backed(branch.worker);
-        if has_lent && is_own && !self.has(Flaw::DropHoldsNothingBack) {
-            state.hold_back_for(branch.worker);
+        let (is_own, flaw) = match branch.cover {
+            Cover::Own => (true, Flaw::GivingUpHoldsNothingBack),
+            _ => (branch.hold != Hold::Cover, Flaw::DropHoldsNothingBack),
+        };
+        if has_lent && is_own && state.is_backed(no) && !self.has(flaw) {
+            state.hold_back_for(no);
+        }
+        if branch.cover == Cover::Own {
+            let is_held = state.worker(no).draft != Draft::None || !state.is_backed(no);
+            (is_held && branch.tip.has_table() && state.worker(no).is_live).then_some(())?;
+            state.worker(no).has_share |= state.is_backed(no) && state.has_handle(no);
+            state.log(state.logged?.task, no, None);
         }
         Some(())
     }
@@ -539,6 +582,7 @@ impl DraftModel {
             Action::Run(_, deed) => self.run(state, branch, deed).map(Some),
             Action::Lend(_, to) => self.lend(state, branch, to).map(Some),
             Action::TakeBack(_) => self.take_back(state, branch).map(Some),
+            Action::Renew(_) => self.renew(state, branch).map(Some),
             Action::Return(_) => self.give_back(state, branch),
             Action::Commit(_) => self.commit(state, branch),
             _ => self.drop_branch(state, branch).map(|()| None),
@@ -575,6 +619,7 @@ impl Model for DraftModel {
                 was_kept: false,
                 was_taken_up: false,
                 loans: 0,
+                renewals: 0,
                 faults: 0,
             }
         };
@@ -589,7 +634,7 @@ impl Model for DraftModel {
             let deeds = [Deed::Pass, Deed::Drop, Deed::Keep, Deed::TakeUp, Deed::Put];
             actions.extend(deeds.map(|deed| Action::Run(n, deed)));
             actions.extend((0..self.workers).map(|to| Action::Lend(n, to)));
-            actions.extend([Action::Return(n), Action::Commit(n)]);
+            actions.extend([Action::Return(n), Action::Renew(n), Action::Commit(n)]);
             actions.extend([Action::TakeBack(n), Action::Drop(n)].into_iter().filter(|_| may_fail));
         }
         for no in 0..self.workers {
@@ -612,6 +657,7 @@ impl Model for DraftModel {
             Action::Run(n, _)
             | Action::Lend(n, _)
             | Action::Return(n)
+            | Action::Renew(n)
             | Action::Commit(n)
             | Action::TakeBack(n)
             | Action::Drop(n) => {

@@ -5,8 +5,15 @@ use allback_models::drafts::{
 };
 use stateright::{Checker, HasDiscoveries, Model};
 
-const SMALL: DraftModel =
-    DraftModel { workers: 3, tasks: 3, loans: 2, faults: 1, is_large: false, flaw: None };
+const SMALL: DraftModel = DraftModel {
+    workers: 3,
+    tasks: 3,
+    loans: 2,
+    renewals: 0,
+    faults: 1,
+    is_large: false,
+    flaw: None,
+};
 
 #[test]
 fn a_draft_is_saved_before_it_counts_and_never_freed_early() {
@@ -16,8 +23,8 @@ fn a_draft_is_saved_before_it_counts_and_never_freed_early() {
 #[test]
 #[ignore = "takes minutes, and gigabytes"]
 fn the_same_holds_in_a_larger_model() {
-    explore(SMALL);
-    explore(DraftModel { workers: 2, faults: 2, ..SMALL });
+    explore(DraftModel { renewals: 1, ..SMALL });
+    explore(DraftModel { workers: 2, faults: 2, renewals: 1, ..SMALL });
 }
 
 #[test]
@@ -33,13 +40,28 @@ fn every_flaw_is_caught() {
         (Flaw::StubIsUnmarked, true, SAVED_IN_TIME),
         (Flaw::SaverSavesNothing, true, NO_ENDLESS_WAIT),
         (Flaw::ReturnsAStub, true, ONLY_STRAYS_LOSE),
+        (Flaw::GivingUpHoldsNothingBack, true, NO_EARLY_FREE),
     ] {
-        let checker = DraftModel { flaw: Some(flaw), is_large, ..SMALL }.checker();
-        let checker =
-            checker.finish_when(HasDiscoveries::AnyOf([promise].into())).spawn_bfs().join();
-        let path = checker.discovery(promise).unwrap_or_else(|| panic!("{flaw:?} is not caught"));
-        println!("{flaw:?} breaks \"{promise}\": {:?}", path.into_actions());
+        catch(DraftModel { flaw: Some(flaw), is_large, ..SMALL }, promise);
     }
+}
+
+/// The first claim must lose its owner and then be dropped, which is two faults.
+#[test]
+#[ignore = "takes over a minute"]
+fn a_renewal_in_too_late_an_epoch_is_caught() {
+    let flaw = Some(Flaw::RenewsInALaterEpoch);
+    catch(
+        DraftModel { workers: 2, faults: 2, renewals: 1, is_large: true, flaw, ..SMALL },
+        NO_EARLY_FREE,
+    );
+}
+
+fn catch(model: DraftModel, promise: &'static str) {
+    let checker = model.checker().finish_when(HasDiscoveries::AnyOf([promise].into()));
+    let (path, flaw) = (checker.spawn_bfs().join().discovery(promise), model.flaw);
+    let path = path.unwrap_or_else(|| panic!("{flaw:?} is not caught"));
+    println!("{flaw:?} breaks \"{promise}\": {:?}", path.into_actions());
 }
 
 /// With a table that travels whole, and with one that travels as a stub.

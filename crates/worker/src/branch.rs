@@ -1,8 +1,9 @@
 //! Branches: work on this worker that its bank does not know of, and that may never count.
 //!
-//! A branch begins with one task that came in a loan, and holds that task's descendants for as long as
-//! they stay here. It keeps its own [`Changes`], so that it can be returned to the loan's owner, merged
-//! into this worker's books, or dropped, each as a whole.
+//! A branch begins with one task that came in a loan, or with the effects of a run that is
+//! [held](crate::holds), and has their descendants for as long as they stay here. It keeps its own
+//! [`Changes`], so that it can be returned to the loan's owner, merged into this worker's books, or
+//! dropped, each as a whole.
 
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ use slab::Slab;
 use crate::call::Handles;
 use crate::changes::{Changes, Sent};
 use crate::handles::Tables;
-use crate::tasks::Staging;
+use crate::holds::Awaited;
 use crate::{Handle, handles};
 
 /// A claim that is not confirmed in this time probably never will be. If it is, its task runs again.
@@ -48,8 +49,8 @@ pub(crate) struct Branch {
     /// At most what the drafts that its return must carry add up to.
     pub drafts_bytes: usize,
     pub changes: Changes,
-    /// Effects that are too large for it, and flushes. They wait until it is confirmed.
-    pub staging: Vec<Staging>,
+    /// What a hold waits for, once it is sealed.
+    pub awaited: Option<Awaited>,
     /// What a branch on loan has lent on.
     pub lent: Vec<(LoanId, WorkerId, Sent)>,
 }
@@ -61,6 +62,8 @@ pub(crate) enum Cover {
     Loan { id: LoanId, owner: WorkerId, breadth: u8 },
     /// Those of the first task itself, which is on its way here under a claim with this serial number.
     Claim(u64),
+    /// This worker's own, through the task in `held[task]`, which stays unfinished meanwhile.
+    Hold { task: usize, since: Time },
 }
 
 /// A branch that has ended without becoming this worker's own.
@@ -86,7 +89,7 @@ pub(crate) struct Branches {
 
 impl Branch {
     pub fn new(cover: Cover, label: Label, borrowed: Handles, epoch: Epoch) -> Branch {
-        let (halts_at, ends_at, first, live, changes, staging, lent) = Default::default();
+        let (halts_at, ends_at, first, live, changes, awaited, lent) = Default::default();
         let (reached, named, drafts_bytes) = Default::default();
         Branch {
             cover,
@@ -101,13 +104,17 @@ impl Branch {
             named,
             drafts_bytes,
             changes,
-            staging,
+            awaited,
             lent,
         }
     }
 
     pub fn is_on_loan(&self) -> bool {
         matches!(self.cover, Cover::Loan { .. })
+    }
+
+    pub fn is_hold(&self) -> bool {
+        matches!(self.cover, Cover::Hold { .. })
     }
 
     pub fn has_borrowed(&self, handle: &Handle) -> bool {
@@ -178,6 +185,14 @@ impl Branches {
         branch
     }
 
+    /// A claim has been confirmed, and goes on under another `cover`.
+    pub fn end_claim(&mut self, no: BranchNo, cover: Cover) {
+        self[no].ends_at = Time::MAX;
+        if let Cover::Claim(serial) = std::mem::replace(&mut self[no].cover, cover) {
+            self.by_claim.remove(&serial);
+        }
+    }
+
     pub fn get(&self, no: BranchNo) -> Option<&Branch> {
         self.open.get(no.0 as usize)
     }
@@ -212,7 +227,8 @@ impl Branches {
     /// The oldest epoch whose covers this worker still relies on.
     pub fn oldest_epoch(&self) -> Option<Epoch> {
         let ended = self.ended.iter().map(|ended| &ended.branch);
-        self.open.iter().map(|(_, branch)| branch).chain(ended).map(|branch| branch.epoch).min()
+        let open = self.open.iter().map(|(_, branch)| branch).filter(|branch| !branch.is_hold());
+        open.chain(ended).map(|branch| branch.epoch).min()
     }
 
     pub fn len(&self) -> usize {

@@ -92,6 +92,13 @@ impl Effects {
         self.children.iter().map(Call::bytes).chain(self.emitted.iter().map(Emitted::bytes)).sum()
     }
 
+    /// The tables that they name, some more than once.
+    #[inline]
+    pub(crate) fn tables(&self) -> impl Iterator<Item = &Handle> {
+        let of_results = self.emitted.iter().flat_map(|result| &result.tables);
+        self.children.iter().flat_map(|child| &child.tables).chain(of_results)
+    }
+
     /// Whether they would change nothing.
     pub fn is_empty(&self) -> bool {
         let has_counted = self.counters.iter().next().is_some();

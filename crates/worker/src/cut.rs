@@ -8,7 +8,6 @@ use std::mem;
 
 use allback_protocol::commit::{Commit, Part};
 use allback_protocol::limits::MAX_COMMIT_BYTES;
-use allback_protocol::link::Time;
 use allback_protocol::{TaskId, codec};
 use allback_sched::Outlets;
 use bytes::Bytes;
@@ -32,8 +31,6 @@ pub(crate) struct Cut {
     pub encoded: Bytes,
     /// The flushes that its receipt will acknowledge.
     pub flushes: Vec<Ticket>,
-    /// Whether it names tables that are not saved or backed yet.
-    pub must_wait: bool,
 }
 
 /// As much of one task's effects as this commit stages.
@@ -44,8 +41,8 @@ struct Taken {
 }
 
 impl Tasks {
-    /// Makes a cut. Unless that must wait, it takes what `commit` says besides.
-    pub fn cut(&mut self, commit: &mut Commit<'static>, now: Time) -> Cut {
+    /// Adds a cut to what `commit` says already. What is not ready for it is in [holds](crate::holds).
+    pub fn cut(&mut self, commit: Commit<'static>) -> Cut {
         self.give_up_cancelled();
         let later = self.changes.split_off_excess(|at| ending_bytes(&self.held[at].call));
         let Changes {
@@ -65,9 +62,7 @@ impl Tasks {
         let erred: Vec<_> = erred.into_iter().map(|(at, error)| (at, self.id(at), error)).collect();
         erred.iter().for_each(|&(at, ..)| self.tables.uncarry(&self.held[at].call.tables));
         let (mut parts, ends) = self.take_parts();
-        let must_wait = self.tables.settle_for_cut(now);
-        let crash = if commit.leaving { self.quarantine.testify(&self.held) } else { None };
-        let commit = if must_wait { Commit::default() } else { mem::take(commit) };
+        let crash = if commit.leaving { self.testify() } else { None };
         let (kept, dropped) = self.tables.cut();
 
         let flushes = ends.iter().filter_map(|(parent, then)| match *then {
@@ -109,7 +104,7 @@ impl Tasks {
                 self.finish(parent, &mut rest, Outlets::NONE);
             }
         }
-        Cut { encoded: encoded.into(), flushes: tickets, must_wait }
+        Cut { encoded: encoded.into(), flushes: tickets }
     }
 
     fn give_up_cancelled(&mut self) {
@@ -129,7 +124,6 @@ impl Tasks {
         task.id = Some(TaskId::local(self.logged));
         self.logged += 1;
         self.tables.carry(&task.call.tables);
-        self.tables.need(&task.call.tables);
         true
     }
 
@@ -216,7 +210,7 @@ fn cancelled_tasks_whose_millions_of_tables_are_still_in_use_are_given_up_in_par
     tasks.drop_cancelled(&[job]);
     let (mut given_up, mut kept) = (0, 0);
     while !tasks.changes.is_empty() {
-        let Cut { encoded, .. } = tasks.cut(&mut Commit::default(), Time::ZERO);
+        let Cut { encoded, .. } = tasks.cut(Commit::default());
         assert!(encoded.len() < MAX_COMMIT_BYTES / 4, "{} bytes", encoded.len());
         let commit: Commit = codec::decode(&encoded).unwrap();
         (given_up, kept) = (given_up + commit.given_up.len(), kept + commit.kept.len());

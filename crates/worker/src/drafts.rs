@@ -280,7 +280,7 @@ impl Drafts {
     }
 
     /// Whether `tables` reach a stub whose bytes will probably never be anywhere.
-    pub fn has_lost_any(&self, tables: &[Handle]) -> bool {
+    pub fn has_lost_any<'a>(&'a self, tables: impl Iterator<Item = &'a Handle>) -> bool {
         self.by_serial.values().any(Draft::is_lost)
             && self.closure(tables).iter().filter_map(|it| self.get(it)).any(Draft::is_lost)
     }

@@ -9,9 +9,11 @@
 //! table's home if a handle outlives the loan, or if a commit is to name the table.
 //!
 //! The same goes for a table that was reached through another, or that came with a return. Outside a
-//! branch such a handle is **loose**: what keeps its table may go with the next cut, so that cut waits.
+//! loan or claim such a handle is **loose**: until it has a share, the worker keeps the tables that it
+//! may be inside, and does not clear the epoch in which another bank may hold it back.
 
 use std::collections::BTreeSet;
+use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
@@ -45,10 +47,6 @@ struct Reach {
     is_asked_for: AtomicBool,
     /// Whether it is new, and its home does not know yet where its bytes are.
     is_unrecorded: AtomicBool,
-    /// Whether it is loose, and inside a table that this worker's own shares keep.
-    is_inside_own: AtomicBool,
-    /// Whether it is among those that the next cut must wait for.
-    is_needed: AtomicBool,
     /// The serial number of its draft, or else zero.
     draft: AtomicU64,
 }
@@ -61,7 +59,7 @@ impl Handle {
 
     fn new(table: TableId, nonce: u64) -> Handle {
         let (carriers, borrowers, is_backed, is_asked_for, is_unrecorded) = Default::default();
-        let (is_inside_own, is_needed, draft) = Default::default();
+        let draft = Default::default();
         let reach = Reach {
             table,
             nonce,
@@ -70,8 +68,6 @@ impl Handle {
             is_backed,
             is_asked_for,
             is_unrecorded,
-            is_inside_own,
-            is_needed,
             draft,
         };
         Handle(Arc::new(reach))
@@ -104,11 +100,6 @@ impl Handle {
         self.is_backed() && !self.may_be_draft()
     }
 
-    /// Whether a share that this worker's bank holds for it keeps the table, at least until the next cut.
-    pub(crate) fn is_inside_own(&self) -> bool {
-        self.0.is_inside_own.load(Relaxed)
-    }
-
     #[inline]
     pub(crate) fn draft(&self) -> Option<u64> {
         Some(self.0.draft.load(Relaxed)).filter(|&serial| serial > 0)
@@ -139,19 +130,16 @@ pub(crate) struct Tables {
     uncarried: Vec<TableId>,
     /// Borrowed tables of which the bank has yet to be asked for a share.
     wanted: Vec<Handle>,
-    /// Borrowed tables and drafts that the next cut names.
-    needed: Vec<Handle>,
-    loose: Loose,
-    /// The same two for the cut that has been made, and waits.
-    awaited: (Vec<Handle>, Loose),
+    loose: FxHashMap<TableId, Loose>,
     pub drafts: Drafts,
 }
 
-/// Borrowed tables outside any branch.
-#[derive(Default)]
+/// A borrowed table outside any loan or claim. Its cover or its epoch keeps it.
 struct Loose {
-    borrowed: Handles,
-    /// The oldest epoch in which another bank held any of them back. This worker must not clear it.
+    handle: Handle,
+    /// Backed tables that it may be inside.
+    cover: Arc<[Handle]>,
+    /// The oldest epoch in which another bank may hold it back. Without one, it is inside its cover.
     epoch: Option<Epoch>,
 }
 
@@ -163,9 +151,7 @@ impl Tables {
             kept: BTreeSet::new(),
             uncarried: Vec::new(),
             wanted: Vec::new(),
-            needed: Vec::new(),
-            loose: Loose::default(),
-            awaited: Default::default(),
+            loose: FxHashMap::default(),
             drafts: Drafts::default(),
         }
     }
@@ -211,26 +197,85 @@ impl Tables {
         reached
     }
 
-    /// Takes over borrowed tables that the shares of the last cut keep, or that a bank holds back
+    /// Takes over `borrowed` tables, each of which is inside one of `outer`, or held back by some bank
     /// until `epoch` is cleared.
-    pub fn loosen(&mut self, borrowed: Handles, epoch: Option<Epoch>) {
-        if !borrowed.is_empty() {
-            self.loose.borrowed.extend(borrowed);
-            self.loose.epoch = self.loose.epoch.into_iter().chain(epoch).min();
+    pub fn loosen<'a>(
+        &mut self,
+        borrowed: Handles,
+        outer: impl Iterator<Item = &'a Handle> + Clone,
+        epoch: Option<Epoch>,
+    ) {
+        if borrowed.is_empty() {
+            return;
+        }
+        let inherited = outer.clone().filter_map(|outer| self.loose(outer)?.epoch);
+        let (epoch, cover) = (inherited.chain(epoch).min(), Arc::<[_]>::from(self.cover_of(outer)));
+        for handle in borrowed {
+            match self.loose.entry(handle.table()) {
+                Entry::Vacant(entry) if !handle.is_backed() => {
+                    entry.insert(Loose { handle, cover: cover.clone(), epoch });
+                    continue;
+                }
+                Entry::Occupied(entry) => entry.into_mut().add_cover(&cover, epoch),
+                Entry::Vacant(_) => {}
+            }
+            handle.0.borrowers.fetch_sub(1, Relaxed);
         }
     }
 
-    /// Loose handles to the tables that are inside one which this worker's own shares keep.
-    pub fn borrow_inside_own(&mut self, tables: &[TableId]) -> Handles {
-        let handles = self.borrow(tables);
-        handles.iter().for_each(|handle| handle.0.is_inside_own.store(true, Relaxed));
-        self.loosen(handles.clone(), None);
-        handles
+    /// Loose handles to the tables in `outer`, unless only a loan or claim keeps that.
+    pub fn borrow_inside(&mut self, outer: &Handle, tables: &[TableId]) -> Option<Handles> {
+        let is_kept = outer.is_backed() || self.loose(outer).is_some();
+        let handles = is_kept.then(|| self.borrow(tables))?;
+        self.loosen(handles.clone(), [outer].into_iter(), None);
+        Some(handles)
+    }
+
+    /// Whether it has no share, but is inside a table that has.
+    pub fn is_inside_own(&self, handle: &Handle) -> bool {
+        self.loose(handle).is_some_and(|loose| loose.epoch.is_none())
+    }
+
+    /// The backed tables that keep `tables`, as far as any do: each itself, or those that it may be inside.
+    pub fn cover_of<'a>(&self, tables: impl Iterator<Item = &'a Handle>) -> Vec<Handle> {
+        let mut cover = Vec::new();
+        for handle in tables {
+            match self.loose(handle) {
+                Some(loose) => cover.extend(loose.cover.iter().cloned()),
+                None => cover.extend(handle.is_backed().then(|| handle.clone())),
+            }
+        }
+        cover.sort_unstable_by_key(Handle::table);
+        cover.dedup_by_key(|handle| handle.table());
+        cover
+    }
+
+    /// The epoch that this worker cannot clear until `handle` has a share, or is gone.
+    pub fn epoch_of(&self, handle: &Handle) -> Option<Epoch> {
+        self.loose(handle)?.epoch
     }
 
     /// The oldest epoch on which loose handles rely.
     pub fn oldest_epoch(&self) -> Option<Epoch> {
-        self.loose.epoch.into_iter().chain(self.awaited.1.epoch).min()
+        self.loose.values().filter_map(|loose| self.epoch_of(&loose.handle)).min()
+    }
+
+    /// Forgets unused drafts and the loose handles that need no cover any more, and asks for shares of the rest.
+    pub fn tidy(&mut self) {
+        self.drafts.forget_unused();
+        for (table, loose) in std::mem::take(&mut self.loose) {
+            let handle = &loose.handle;
+            if !handle.is_backed() && handle.users() > 0 {
+                self.want(handle);
+                self.loose.insert(table, loose);
+            } else if handle.0.borrowers.fetch_sub(1, Relaxed) == 1 && !handle.is_backed() {
+                self.handles.remove(&table);
+            }
+        }
+    }
+
+    fn loose(&self, handle: &Handle) -> Option<&Loose> {
+        self.loose.get(&handle.table()).filter(|_| !handle.is_backed())
     }
 
     /// Takes out of `borrowed` each table that can do without that cover, and asks for shares of the
@@ -259,17 +304,6 @@ impl Tables {
         }
     }
 
-    /// The next cut will name these tables.
-    #[inline]
-    pub fn need(&mut self, handles: &[Handle]) {
-        for handle in handles.iter().filter(|handle| !handle.is_settled()) {
-            std::hint::cold_path();
-            if !handle.0.is_needed.swap(true, Relaxed) {
-                self.needed.push(handle.clone());
-            }
-        }
-    }
-
     /// Has the table saved and backed, as far as it is not.
     pub fn settle(&mut self, handle: &Handle, now: Time) {
         self.want(handle);
@@ -290,11 +324,6 @@ impl Tables {
         }
     }
 
-    /// Whether the last cut waits for a table that will never be saved.
-    pub fn awaits_lost_stub(&self) -> bool {
-        self.drafts.has_lost_any(&self.awaited.0)
-    }
-
     /// Whether this worker's own shares can cover a loan of it, and a borrower can find its bytes.
     pub fn is_lendable(&self, handle: &Handle) -> bool {
         handle.is_backed()
@@ -306,29 +335,8 @@ impl Tables {
         !self.wanted.is_empty()
     }
 
-    pub fn take_wanted(&mut self) -> Vec<Handle> {
-        std::mem::take(&mut self.wanted)
-    }
-
-    /// Whether there is anything that a cut would have to wait for, or to let go of.
-    pub fn has_unsettled(&self) -> bool {
-        !self.needed.is_empty() || !self.loose.borrowed.is_empty()
-    }
-
-    /// How many tables the last cut still waits for.
-    pub fn count_awaited(&mut self) -> usize {
-        let (mut needed, mut loose) = std::mem::take(&mut self.awaited);
-        needed.retain(|handle| !handle.is_settled());
-        if self.give_back(&mut loose.borrowed) {
-            loose.epoch = None;
-        }
-        let count = needed.len() + loose.borrowed.len();
-        self.awaited = (needed, loose);
-        count
-    }
-
-    pub fn is_kept(&self, table: TableId) -> bool {
-        self.kept.contains(&table)
+    pub fn take_wanted(&mut self) -> impl Iterator<Item = TableId> + use<> {
+        std::mem::take(&mut self.wanted).into_iter().map(|handle| handle.table())
     }
 
     pub fn set_recorded(&mut self, table: TableId, is_recorded: bool) {
@@ -362,7 +370,7 @@ impl Tables {
     }
 
     pub fn keeps_any(&self) -> bool {
-        !self.kept.is_empty() || self.drafts.len() > 0
+        !self.kept.is_empty() || self.drafts.len() > 0 || !self.loose.is_empty()
     }
 
     /// Whether a commit would drop a table.
@@ -370,22 +378,9 @@ impl Tables {
         self.kept.iter().any(|table| self.handles[table].is_last())
     }
 
-    /// Begins to settle what a cut names, and what it would leave without a cover. Says whether the cut
-    /// must wait for any of that. The last cut must have been sent.
-    pub fn settle_for_cut(&mut self, now: Time) -> bool {
-        self.drafts.forget_unused();
-        let (needed, loose) = (std::mem::take(&mut self.needed), std::mem::take(&mut self.loose));
-        for handle in &needed {
-            handle.0.is_needed.store(false, Relaxed);
-            self.settle(handle, now);
-        }
-        loose.borrowed.iter().for_each(|handle| handle.0.is_inside_own.store(false, Relaxed));
-        self.awaited = (needed, loose);
-        self.count_awaited() > 0
-    }
-
     /// The tables that a commit must keep, and those that it can drop.
     pub fn cut(&mut self) -> (Vec<TableId>, Vec<TableId>) {
+        self.tidy();
         let droppable = self.kept.extract_if(.., |table| self.handles[table].is_last());
         let dropped: Vec<_> = droppable.take(MAX_DROPPED).collect();
         dropped.iter().for_each(|table| _ = self.handles.remove(table));
@@ -403,6 +398,19 @@ impl Tables {
             }
         }
         (kept, dropped)
+    }
+}
+
+impl Loose {
+    /// The table has come a second way. Strays may rely on either, unless one is known to contain it.
+    fn add_cover(&mut self, cover: &Arc<[Handle]>, epoch: Option<Epoch>) {
+        let is_new = |new: &&Handle| self.cover.iter().all(|old| old.table() != new.table());
+        self.cover = match (self.epoch, epoch) {
+            (None, _) => return,
+            (_, None) => cover.clone(),
+            _ => self.cover.iter().chain(cover.iter().filter(is_new)).cloned().collect(),
+        };
+        self.epoch = self.epoch.min(epoch);
     }
 }
 

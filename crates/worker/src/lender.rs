@@ -78,7 +78,8 @@ impl Lender {
         let (call, branch) = (&tasks.held[at].call, tasks.branch_of(at));
         let is_covered = |handle: &Handle| {
             tasks.tables.is_lendable(handle)
-                || branch.map_or(handle.is_inside_own(), |it| it.has_borrowed(handle))
+                || tasks.is_own(at) && tasks.tables.is_inside_own(handle)
+                || branch.is_some_and(|branch| branch.has_borrowed(handle))
         };
         let (drafts, has_drafts) =
             (&tasks.tables.drafts, call.tables.iter().any(Handle::may_be_draft));
@@ -103,7 +104,7 @@ impl Lender {
         debug_assert!(tasks.held[at].id.is_none());
         let breadth_left = |branch: &Branch| match branch.cover {
             Cover::Loan { breadth, .. } => (usize::from(breadth) / (branch.lent.len() + 1)) as u8,
-            Cover::Claim(_) => BREADTH,
+            Cover::Claim(_) | Cover::Hold { .. } => BREADTH,
         };
         if tasks.branch_of(at).map(breadth_left) == Some(0) {
             tasks.claim(at, now);
@@ -116,10 +117,13 @@ impl Lender {
         let left = |until: Time| until.saturating_sub(now + terms.trip);
         let (owner, epoch, term, lead) = match tasks.branch_of(at) {
             None => (terms.lender, terms.epoch, terms.term, MAX_LEAD),
+            Some(hold) if hold.is_hold() => {
+                (terms.lender, terms.epoch, terms.term, left(hold.halts_at).min(MAX_LEAD))
+            }
             Some(branch) => {
                 let (owner, term) = match branch.cover {
                     Cover::Loan { owner, .. } => (owner, left(branch.ends_at)),
-                    Cover::Claim(_) => (terms.lender, terms.term.min(left(branch.halts_at))),
+                    _ => (terms.lender, terms.term.min(left(branch.halts_at))),
                 };
                 (owner, branch.epoch, term, left(branch.halts_at))
             }

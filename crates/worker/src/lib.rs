@@ -17,7 +17,7 @@ mod drafts;
 mod fleet;
 mod habits;
 mod handles;
-mod held_cut;
+mod holds;
 mod inquiries;
 mod lender;
 mod quarantine;

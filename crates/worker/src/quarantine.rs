@@ -7,14 +7,18 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use allback_protocol::crash::Crash;
+use allback_protocol::link::Time;
 use slab::Slab;
 
 use crate::Run;
-use crate::tasks::{Held, State};
+use crate::tasks::{Held, State, Tasks};
 
 /// How long a crashed process stays to tell its bank.
 /// It keeps its lease meanwhile, so this and a lease together must stay within P5's 5 s.
 pub const CRASH_PATIENCE: Duration = Duration::from_millis(1500);
+
+/// For so much of that time it waits for a hold that a suspect is in.
+const HOLD_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Where in its process a crash came from.
 pub enum Origin<'a> {
@@ -41,6 +45,9 @@ struct Evidence {
     cause: String,
     suspects: Suspects,
     is_proven: bool,
+    since: Time,
+    /// Whether it is too late to wait for holds.
+    is_urgent: bool,
 }
 
 enum Suspects {
@@ -83,14 +90,24 @@ impl Quarantine {
         released
     }
 
-    pub fn record_crash(&mut self, cause: &str, origin: Origin) {
+    pub fn record_crash(&mut self, cause: &str, origin: Origin, since: Time) {
         let (suspects, is_proven) = match (origin, self.running) {
             (Origin::Run(run), _) => (Suspects::One(run.0), self.is_running(run.0)),
             (Origin::NewThread, Some(alone)) => (Suspects::One(alone), true),
             (Origin::NewThread | Origin::OtherThread, _) => (Suspects::AllThatRun, false),
             (Origin::Stranger, _) => (Suspects::Nobody, false),
         };
-        self.evidence.get_or_insert(Evidence { cause: cause.into(), suspects, is_proven });
+        self.evidence.get_or_insert(Evidence {
+            cause: cause.into(),
+            suspects,
+            is_proven,
+            since,
+            is_urgent: false,
+        });
+    }
+
+    pub fn handle_timeout(&mut self, now: Time) {
+        self.evidence.iter_mut().for_each(|it| it.is_urgent = now >= it.since + HOLD_PATIENCE);
     }
 
     /// The running tasks that may have caused the crash, if there was one.
@@ -105,11 +122,28 @@ impl Quarantine {
             })
         })
     }
+}
+
+impl Tasks {
+    /// Whether a commit could name each suspect, or has waited long enough for those in holds.
+    pub fn can_testify(&self) -> bool {
+        let is_urgent = self.quarantine.evidence.as_ref().is_some_and(|it| it.is_urgent);
+        let can_be_named =
+            |at: usize| self.held[at].branch.is_none() || is_urgent && self.is_own(at);
+        self.quarantine.suspects(&self.held).all(can_be_named)
+    }
 
     /// The evidence for the last commit, once that has logged every live task.
-    pub fn testify(&mut self, held: &Slab<Held>) -> Option<Crash> {
-        let suspects: Vec<_> = self.suspects(held).filter_map(|at| held[at].id).collect();
-        let Evidence { cause, is_proven, .. } = self.evidence.take()?;
+    ///
+    /// A suspect in a hold dies with the table that it waits for, and might do so in every run. So its
+    /// held ancestor is named instead. As a suspect, that starts no child before the save.
+    pub fn testify(&mut self) -> Option<Crash> {
+        let held = &self.held;
+        let suspects = self.quarantine.suspects(held).map(|at| self.outside_holds(at));
+        let mut suspects: Vec<_> = suspects.filter_map(|at| held[at].id).collect();
+        suspects.sort_unstable();
+        suspects.dedup();
+        let Evidence { cause, is_proven, .. } = self.quarantine.evidence.take()?;
         let running = held.iter().filter(|(_, task)| matches!(task.state, State::Running { .. }));
         let bystanders =
             running.filter_map(|(_, task)| task.id.filter(|id| !suspects.contains(id)));

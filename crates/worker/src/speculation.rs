@@ -2,14 +2,14 @@
 
 use allback_protocol::link::Time;
 use allback_protocol::loan::{LoanId, MAX_SENT_DRAFTS_BYTES, Return};
-use allback_protocol::task::{Delivery, Spawn, Tally};
+use allback_protocol::task::{Delivery, Place, Spawn, Tally};
 use allback_protocol::{TableId, TaskId, WorkerId};
 use rustc_hash::FxHashMap;
 
 use crate::branch::{Branch, BranchNo, Cover, Ended};
 use crate::call::{self, Call, Effects, Payload};
 use crate::changes::Sent;
-use crate::tasks::{Held, State, Tasks, Then};
+use crate::tasks::{Held, State, Tasks};
 use crate::ticket::Ticket;
 use crate::{Handle, Handles};
 
@@ -34,9 +34,8 @@ impl Tasks {
         let Some(no) = self.held[at].branch.filter(|&no| self.branches[no].is_on_loan()) else {
             return;
         };
-        let children = || effects.children.iter().chain(next);
-        let of_results = effects.emitted.iter().flat_map(|result| &result.tables);
-        let own = self.not_borrowed(no, children().flat_map(|it| &it.tables).chain(of_results));
+        let own =
+            self.not_borrowed(no, effects.tables().chain(next.iter().flat_map(|it| &it.tables)));
         let bytes = effects.bytes() + effects.counters.bytes() + next.map_or(0, Call::bytes);
         let branch = &mut self.branches[no];
         branch.drafts_bytes += self.tables.drafts.size_of(&own);
@@ -55,9 +54,8 @@ impl Tasks {
 
     /// Handles to the `inner` tables of `outer`, if what keeps that will last as long as they need it.
     pub fn follow(&mut self, at: usize, outer: &Handle, inner: &[TableId]) -> Option<Handles> {
-        let Some(no) = self.held[at].branch else {
-            let is_own = outer.is_backed() || outer.is_inside_own();
-            return is_own.then(|| self.tables.borrow_inside_own(inner));
+        let Some(no) = self.held[at].branch.filter(|_| !self.is_own(at)) else {
+            return self.tables.borrow_inside(outer, inner);
         };
         let branch = &mut self.branches[no];
         let handles = branch.has_borrowed(outer).then(|| self.tables.borrow(inner))?;
@@ -97,9 +95,11 @@ impl Tasks {
     /// Ends the loans that have no task left or whose term is over, and gives up on old claims.
     /// Names the flushes that were waiting in those.
     pub fn end_branches(&mut self, now: Time) -> Vec<Ticket> {
-        while let Some(no) = self.emptied.pop() {
-            if self.branches.get(no).is_some_and(|branch| branch.is_on_loan() && branch.live == 0) {
-                self.end_loan(no, now);
+        while let Some(no) = self.touched.pop() {
+            match self.branches.get(no) {
+                Some(branch) if branch.is_on_loan() && branch.live == 0 => self.end_loan(no, now),
+                Some(branch) if branch.is_hold() => self.seal_if_pressing(no, now),
+                _ => {}
             }
         }
         let (loans, claims): (Vec<_>, _) =
@@ -119,47 +119,83 @@ impl Tasks {
     }
 
     /// The task that a branch claimed has been delivered as `id`. All that the branch has done since
-    /// is now this worker's own.
-    pub fn confirm(&mut self, no: BranchNo, id: TaskId) {
-        let live = self.live_in(no);
-        let branch = self.branches.remove(no);
-        let carried: Vec<_> =
-            branch.borrowed.iter().map(|it| self.tables.handle(it.table())).collect();
-        self.tables.carry(&carried);
-        self.tables.need(&branch.named);
-        for at in live {
-            let task = &mut self.held[at];
-            task.branch = None;
-            if branch.first == Some(at) {
-                task.id = Some(id);
-            } else {
-                self.changes.bear(at, task.call.bytes());
-            }
-            if task.state == State::Halted {
-                task.state = State::Waiting;
-                self.queue.push(&task.call.label, at);
-            }
-        }
-        if branch.first.is_none() {
-            self.tables.uncarry(&carried);
-            self.changes.finished.push(id);
-            self.changes.bytes += 8 + 10 * carried.len();
-            let has_finished = branch.changes.reports.values().any(|it| it.tally.finished > 0);
-            self.changes.report(branch.label.job).tally.logged += u64::from(has_finished);
-        }
-        let Branch { changes, staging, mut borrowed, reached, epoch, .. } = branch;
-        self.tables.loosen(reached, Some(epoch));
-        self.changes.absorb(changes);
-        staging.into_iter().for_each(|staging| self.stage(staging));
-        let are_backed = self.tables.give_back(&mut borrowed);
+    /// is now this worker's own, and is held if it names tables that are not settled.
+    pub fn confirm(&mut self, no: BranchNo, id: TaskId, now: Time) {
+        let Branch { borrowed, reached, named, epoch, label, first, .. } = &mut self.branches[no];
+        let (label, first) = (*label, *first);
+        let tables: Handles = borrowed.iter().map(|it| self.tables.handle(it.table())).collect();
+        self.tables.carry(&tables);
+        self.tables.loosen(std::mem::take(reached), tables.iter().chain(&*named), Some(*epoch));
+        let are_backed = self.tables.give_back(borrowed);
         debug_assert!(are_backed, "the delivery brought shares of them");
+        if let Some(first) = first {
+            self.held[first].id = Some(id);
+            return self.merge(no, false);
+        }
+        // Only its bank will ever run this task again, so it needs no payload here.
+        let call = Call { label, place: Place::Anywhere, tables, payload: Payload::new() };
+        let (id, state, (branch, keyed, moved, is_reader)) =
+            (Some(id), State::Ending, Default::default());
+        let task = self.held.insert(Held { call, id, state, branch, keyed, moved, is_reader });
+        if self.tables_in(no).all(Handle::is_settled) {
+            self.retire(task);
+            self.merge(no, true);
+        } else {
+            self.branches.end_claim(no, Cover::Hold { task, since: now });
+            self.begin_hold(no, now);
+        }
     }
 
-    /// Forgets branches that will not count. Names the flushes that were waiting in them.
-    pub fn drop_branches(&mut self, branches: Vec<BranchNo>) -> Vec<Ticket> {
-        let (mut flushes, mut has_queued) = (Vec::new(), false);
-        for no in branches {
+    /// Makes a branch part of the next commit. `ends_logged` says whether that finishes a logged task for it.
+    pub fn merge(&mut self, no: BranchNo, ends_logged: bool) {
+        for at in self.live_in(no) {
+            let task = &mut self.held[at];
+            task.branch = None;
+            if task.id.is_none() {
+                self.changes.bear(at, task.call.bytes());
+            }
+            self.resume(at);
+        }
+        let Branch { changes, label, .. } = self.branches.remove(no);
+        if ends_logged && changes.reports.values().any(|it| it.tally.finished > 0) {
+            self.changes.report(label.job).tally.logged += 1;
+        }
+        self.changes.absorb(changes);
+    }
+
+    /// Lets a branch run until `halts_at`, if that is later than before.
+    pub fn postpone_halt(&mut self, no: BranchNo, halts_at: Time, now: Time) {
+        let branch = &mut self.branches[no];
+        let was_halted = branch.halts_at <= now;
+        branch.halts_at = branch.halts_at.max(halts_at);
+        if was_halted && now < halts_at {
+            self.live_in(no).into_iter().for_each(|at| self.resume(at));
+        }
+    }
+
+    fn resume(&mut self, at: usize) {
+        let task = &mut self.held[at];
+        if task.state == State::Halted {
+            task.state = State::Waiting;
+            self.queue.push(&task.call.label, at);
+        }
+    }
+
+    /// Forgets branches that will not count, and the holds inside them. Names the flushes that were
+    /// waiting in them. The task of a hold is the caller's to deal with.
+    pub fn drop_branches(&mut self, mut branches: Vec<BranchNo>) -> Vec<Ticket> {
+        if branches.is_empty() {
+            return Vec::new();
+        }
+        let mut has_queued = false;
+        while let Some(no) = branches.pop() {
+            if self.branches.get(no).is_none() {
+                continue;
+            }
             for at in self.live_in(no) {
+                if let State::Held(inner) = self.held[at].state {
+                    branches.push(inner);
+                }
                 if let State::Lent(_) = self.held[at].state {
                     self.branches[no].name(&self.held[at].call.tables);
                 }
@@ -170,16 +206,13 @@ impl Tasks {
             // What it lent may be running still. Its cover's loss will see to the borrowed tables.
             // Not to all that it has reached, though: its own may have come back in a return.
             let Branch { named, borrowed, .. } = &self.branches[no];
-            let mut own = self.tables.drafts.closure(named);
-            own.retain(|it| it.is_backed() && borrowed.iter().all(|b| b.table() != it.table()));
+            let mut own = self.tables.cover_of(self.tables.drafts.closure(named).iter());
+            own.retain(|it| borrowed.iter().all(|borrowed| borrowed.table() != it.table()));
             self.changes.hold_back(own.iter().map(Handle::table));
             drop(own);
             let mut branch = self.branches.remove(no);
             branch.named.clear();
-            flushes.extend(branch.staging.drain(..).filter_map(|staging| match staging.then {
-                Then::Flush(_, ticket) => Some(ticket),
-                Then::Finish(_) => None,
-            }));
+            branch.awaited = None;
             self.branches.ended.push(Ended { branch, claimed: None, drafts: Vec::new() });
         }
         if has_queued {
@@ -189,7 +222,7 @@ impl Tasks {
                 }
             });
         }
-        flushes
+        self.forget_dropped_holds()
     }
 
     /// Takes the return of the lent task in `held[at]`, as if that task had done all of it here.
@@ -200,32 +233,34 @@ impl Tasks {
         mut back: Return,
         now: Time,
     ) -> Vec<(LoanId, WorkerId, usize)> {
-        let Held { call, id, branch, .. } = self.retire(at);
-        let is_new = |table: &TableId| call.tables.iter().all(|it| it.table() != *table);
+        let (job, carried) = (self.held[at].call.label.job, self.held[at].call.tables.clone());
+        let is_new = |table: &TableId| carried.iter().all(|it| it.table() != *table);
         let new: Vec<_> = back.tables().filter(is_new).collect();
         let reached = self.tables.unpack(std::mem::take(&mut back.drafts), &new, now);
         let mut handles = FxHashMap::default();
-        handles.extend(call.tables.iter().chain(&reached).map(|it| (it.table(), it.clone())));
-        match branch {
+        handles.extend(carried.iter().chain(&reached).map(|it| (it.table(), it.clone())));
+        match self.held[at].branch.filter(|_| !self.is_own(at)) {
             _ if reached.is_empty() => {}
             Some(no) => {
                 // They may be inside a table of the lent task that this worker put, and would now drop.
-                let own = self.not_borrowed(no, &call.tables);
+                let own = self.not_borrowed(no, &carried);
                 let branch = &mut self.branches[no];
                 branch.name(&own);
                 branch.epoch = branch.epoch.min(back.epoch);
                 branch.reached.extend(reached);
             }
-            None => self.tables.loosen(reached, Some(back.epoch)),
+            None => self.tables.loosen(reached, carried.iter(), Some(back.epoch)),
         }
+        self.hold_for(at, back.tables().map(|table| &handles[&table]), now);
+        let (branch, is_logged) = self.end(at);
         // A task that is lent on keeps its handles. Most end before any cut, and their drafts with them.
         let lent = std::mem::take(&mut back.lent);
         back.tables().for_each(|table| self.name(std::slice::from_ref(&handles[&table]), branch));
 
         let Return { reports, sent, claimed, .. } = back;
         let changes = self.changes_in(branch);
-        if id.is_some() && reports.iter().any(|it| it.tally.finished > 0) {
-            changes.report(call.label.job).tally.logged += 1;
+        if is_logged && reports.iter().any(|it| it.tally.finished > 0) {
+            changes.report(job).tally.logged += 1;
         }
         reports.into_iter().for_each(|report| changes.add_report(report));
         sent.into_iter().for_each(|task| changes.send(task.into()));
@@ -250,13 +285,13 @@ impl Tasks {
 
     /// Whether this worker's own bank has shares of the job of `held[at]`, and of `tables` among its tables.
     pub fn covers(&self, at: usize, tables: &[TableId]) -> bool {
-        let Held { call, branch, .. } = &self.held[at];
+        let call = &self.held[at].call;
         let is_settled =
             |table: &TableId| call.tables.iter().any(|it| it.table() == *table && it.is_settled());
-        branch.is_none() && tables.iter().all(is_settled)
+        self.is_own(at) && tables.iter().all(is_settled)
     }
 
-    /// The loan that `held[at]` is in, or the claim, if the bank does not cover it.
+    /// The loan, claim or hold that `held[at]` is in, if any.
     pub fn branch_of(&self, at: usize) -> Option<&Branch> {
         self.held[at].branch.map(|no| &self.branches[no])
     }
@@ -288,7 +323,7 @@ impl Tasks {
         own
     }
 
-    fn live_in(&self, no: BranchNo) -> Vec<usize> {
+    pub fn live_in(&self, no: BranchNo) -> Vec<usize> {
         let is_in_it = |at: &usize| self.held.get(*at).is_some_and(|it| it.branch == Some(no));
         let branch = &self.branches[no];
         let born = if branch.live == 0 { &[] } else { &branch.changes.born[..] };
@@ -340,10 +375,14 @@ mod tests {
         let mut tasks = Tasks::new(0, TaskTypes::default());
         get_inner_back(&mut tasks, None);
         assert_eq!(tasks.tables.oldest_epoch(), Some(3));
-        assert!(tasks.cut(&mut Default::default(), NOW).must_wait);
+        tasks.end_branches(NOW);
+        tasks.tend_holds(NOW);
+        tasks.cut(Default::default());
+        assert_eq!(tasks.holds.len(), 1);
         assert_eq!(tasks.tables.oldest_epoch(), Some(3));
         tasks.tables.keep(INNER);
-        assert_eq!((tasks.tables.count_awaited(), tasks.tables.oldest_epoch()), (0, None));
+        tasks.tend_holds(NOW);
+        assert_eq!((tasks.holds.len(), tasks.tables.oldest_epoch()), (0, None));
     }
 
     #[test]

@@ -17,6 +17,7 @@ use crate::call::{self, Call, Effects, Emitted, Payload};
 use crate::changes::Changes;
 use crate::habits::{Habits, Use};
 use crate::handles::{Handle, Tables};
+use crate::holds::{Holds, Step};
 use crate::quarantine::Quarantine;
 use crate::speculation::CLAIM_BYTES;
 use crate::stopwatch::Stopwatch;
@@ -56,8 +57,9 @@ pub(crate) struct Tasks {
     pub staging: VecDeque<Staging>,
     pub changes: Changes,
     pub branches: Branches,
-    /// Branches whose last task has ended.
-    pub emptied: Vec<BranchNo>,
+    pub holds: Holds,
+    /// Loans whose last task has ended, and holds that may have to be sealed.
+    pub touched: Vec<BranchNo>,
     /// New tasks that are to be lent, if they can be.
     pub placing: Vec<usize>,
 }
@@ -80,13 +82,15 @@ pub(crate) enum State {
     /// About to be queued, lent or sent.
     Placing,
     Waiting,
-    /// Out of the queue until its branch is confirmed.
+    /// Out of the queue until its branch is confirmed, renewed or released.
     Halted,
     /// With another worker, until the return.
     Lent(LoanId),
     Running {
         since: Time,
     },
+    /// Its run is over, and what came of it is in this [hold](crate::holds).
+    Held(BranchNo),
     /// Its run is over, but the bank must be told more before it is gone.
     Ending,
     /// Its job or scope was cancelled while it ran, or its branch dropped. It will not count, but it still takes up a slot.
@@ -109,7 +113,7 @@ pub(crate) enum Then {
 
 impl Tasks {
     pub fn new(nonce: u64, types: TaskTypes) -> Self {
-        let (held, queue, staging, changes, emptied, placing) = Default::default();
+        let (held, queue, staging, changes, touched, placing) = Default::default();
         Tasks {
             held,
             queue,
@@ -125,7 +129,8 @@ impl Tasks {
             staging,
             changes,
             branches: Branches::new(first_serial(nonce)),
-            emptied,
+            holds: Holds::default(),
+            touched,
             placing,
         }
     }
@@ -153,15 +158,21 @@ impl Tasks {
         if self.changes.is_full() {
             return 0;
         }
-        if self.staging.len() < FULL_STAGING {
+        if self.stagings().nth(FULL_STAGING - 1).is_none() {
             return self.queue.len().min(most);
         }
         let jobs = self.queue.jobs().filter(|&job| !self.is_backed_up(job)).take(most);
         jobs.map(|job| self.queue.count(job, None, most)).sum::<usize>().min(most)
     }
 
+    /// The effects that are on their way to the bank in parts, or wait to be.
+    #[inline]
+    pub fn stagings(&self) -> impl Iterator<Item = &Staging> {
+        self.staging.iter().chain(self.holds.staging())
+    }
+
     fn is_backed_up(&self, job: JobId) -> bool {
-        let finished = self.staging.iter().filter(|it| matches!(it.then, Then::Finish(_)));
+        let finished = self.stagings().filter(|it| matches!(it.then, Then::Finish(_)));
         let mut its_own = finished.filter(|it| self.held[it.parent].call.label.job == job);
         its_own.nth(FULL_STAGING - 1).is_some()
     }
@@ -194,7 +205,7 @@ impl Tasks {
         }
         // Among very many jobs, looking at each would cost more than exact turns are worth.
         let turn = match self.queue.jobs().len() {
-            _ if self.staging.len() >= FULL_STAGING => {
+            _ if self.stagings().nth(FULL_STAGING - 1).is_some() => {
                 let jobs = self.queue.jobs().filter(|&job| !self.is_backed_up(job));
                 let jobs: Vec<_> = jobs.take(MAX_JOBS).collect();
                 self.turns.choose(jobs.into_iter())
@@ -209,9 +220,10 @@ impl Tasks {
     /// Finishes `held[at]`, and takes on a child that its thread is running already.
     pub fn hand_over(&mut self, at: usize, effects: &mut Effects, next: Call, now: Time) -> Run {
         self.make_room_for(at, effects, Some(&next), now);
+        self.hold_for(at, effects.tables().chain(&next.tables), now);
         self.running += 1;
         self.turns.start(next.label.job);
-        let run = Run(self.bear(next, State::Running { since: now }, self.held[at].branch));
+        let run = Run(self.bear(next, State::Running { since: now }, self.branch_after(at)));
         self.finish(at, effects, Outlets::NONE);
         run
     }
@@ -244,31 +256,28 @@ impl Tasks {
             Some(branch) => branch.changes.bytes + effects.bytes() <= CLAIM_BYTES,
             None => effects.bytes() <= STAGE_BYTES && !self.changes.is_full(),
         };
-        if fits {
-            return self.finish(at, effects, to);
+        if fits && !self.holds.has_postponed(at) {
+            self.hold_for(at, effects.tables(), now);
+            self.finish(at, effects, to);
+        } else {
+            self.stage(at, effects, now);
         }
+    }
+
+    /// Finishes a task once its effects have gone to the bank in parts. It must not be on loan.
+    pub fn stage(&mut self, at: usize, effects: &mut Effects, now: Time) {
         let mut rest = std::mem::take(effects);
         let (children, emitted) =
             (std::mem::take(&mut rest.children), std::mem::take(&mut rest.emitted));
         let (children, emitted) = (children.into(), emitted.into());
-        self.stage(Staging { parent: at, children, emitted, then: Then::Finish(rest) });
-    }
-
-    /// Has effects go to the bank in parts. Their parent must not be on loan.
-    pub fn stage(&mut self, staging: Staging) {
-        match self.held[staging.parent].branch {
-            Some(no) => self.branches[no].staging.push(staging),
-            None => {
-                staging.children.iter().for_each(|child| self.tables.need(&child.tables));
-                staging.emitted.iter().for_each(|result| self.tables.need(&result.tables));
-                self.staging.push_back(staging);
-            }
-        }
+        let staging = Staging { parent: at, children, emitted, then: Then::Finish(rest) };
+        self.take_step(at, Step::Stage(staging), now);
     }
 
     /// A task and its effects go into the same commit. That is what makes counts exact.
     pub fn finish(&mut self, at: usize, effects: &mut Effects, mut outlets: Outlets) {
-        let Held { call: Call { label, .. }, id, branch, moved, .. } = self.retire(at);
+        let Held { call: Call { label, .. }, moved, .. } = self.held[at];
+        let (branch, is_logged) = self.end(at);
         // The members of a new scope go to the bank with its continuation: only a bank can open it.
         let mut members = 0_u32;
         for child in effects.children.drain(..) {
@@ -296,7 +305,7 @@ impl Tasks {
         effects.emitted.iter().for_each(|result| self.name(&result.tables, branch));
         let changes = self.changes_in(branch);
         let mut tally = effects.tally;
-        tally.merge(Tally { logged: id.is_some().into(), moved: moved.into(), ..Tally::default() });
+        tally.merge(Tally { logged: is_logged.into(), moved: moved.into(), ..Tally::default() });
         changes.count(label.job, tally, &effects.counters);
         if effects.cancels || !effects.emitted.is_empty() {
             changes.bytes += effects.emitted.iter().map(Emitted::bytes).sum::<usize>();
@@ -304,6 +313,25 @@ impl Tasks {
             report.outputs.extend(effects.emitted.drain(..).map(Emitted::into_output));
             report.cancels |= effects.cancels;
         }
+    }
+
+    /// Adds an offer of the task in `held[at]` to the changes that it belongs to.
+    pub fn add_offer(&mut self, at: usize, offer: Emitted) {
+        let (job, branch) = (self.held[at].call.label.job, self.held[at].branch);
+        self.name(&offer.tables, branch);
+        self.changes_in(branch).offer(job, offer.into_output());
+    }
+
+    /// Ends a task, unless it is held. Says where its effects go, and whether a logged task has ended.
+    #[inline]
+    pub fn end(&mut self, at: usize) -> (Option<BranchNo>, bool) {
+        let branch = self.branch_after(at);
+        (branch, branch == self.held[at].branch && self.retire(at).id.is_some())
+    }
+
+    #[inline]
+    fn branch_after(&self, at: usize) -> Option<BranchNo> {
+        if let State::Held(no) = self.held[at].state { Some(no) } else { self.held[at].branch }
     }
 
     /// Has a task that is neither running nor queued wait its turn here.
@@ -414,7 +442,6 @@ impl Tasks {
                 continue;
             }
             if let State::Lent(_) = task.state {
-                self.tables.need(&task.call.tables);
                 self.changes.hold_back(call::ids(&task.call.tables));
             }
             match task.id.take() {
@@ -424,6 +451,7 @@ impl Tasks {
             }
             self.abandon(at);
         }
+        flushes.extend(self.forget_dropped_holds());
         flushes
     }
 
@@ -436,6 +464,25 @@ impl Tasks {
         } else {
             self.held.remove(at);
         }
+    }
+
+    /// Abandons the run in `held[at]`, but not its task. The run knows its place, so it is the task
+    /// that moves to another, which this gives.
+    pub fn part_from_run(&mut self, at: usize) -> usize {
+        let Held { call: Call { label, place, .. }, state, branch, id, .. } = self.held[at];
+        let call = Call { label, place, tables: Default::default(), payload: Payload::new() };
+        let run = Held { call, id: None, state, branch: None, ..self.held[at] };
+        let task = std::mem::replace(&mut self.held[at], run);
+        self.abandon(at);
+        let moved_to = self.held.insert(Held { state: State::Ending, ..task });
+        self.changes_in(branch).born.extend(id.is_none().then_some(moved_to));
+        self.holds.follow_move(at, moved_to);
+        if let Some(first) = branch.map(|no| &mut self.branches[no].first)
+            && *first == Some(at)
+        {
+            *first = Some(moved_to);
+        }
+        moved_to
     }
 
     /// Takes out a task that has ended for good.
@@ -456,7 +503,8 @@ impl Tasks {
             let branch = &mut self.branches[no];
             branch.first.take_if(|first| *first == at);
             branch.live -= 1;
-            self.emptied.extend((branch.live == 0 && branch.is_on_loan()).then_some(no));
+            let is_emptied = branch.live == 0 && branch.is_on_loan();
+            self.touched.extend((is_emptied || branch.is_hold()).then_some(no));
         }
         task
     }
@@ -491,12 +539,12 @@ impl Tasks {
         self.changes_in(branch).send(call.into());
     }
 
-    /// Changes are about to name these tables by their ids alone. This keeps them until they are settled.
+    /// Changes are about to name these tables by their ids alone. A branch keeps them until a commit can.
     #[inline]
     pub fn name(&mut self, tables: &[Handle], branch: Option<BranchNo>) {
         match branch {
             Some(no) => self.branches[no].name(tables),
-            None => self.tables.need(tables),
+            None => debug_assert!(tables.iter().all(Handle::is_backed)),
         }
     }
 }

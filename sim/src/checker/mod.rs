@@ -54,6 +54,8 @@ pub(crate) struct Checker {
     /// The job that each first task was last submitted as.
     submitted: FxHashMap<TaskNo, JobId>,
     retired: FxHashSet<WorkerId>,
+    /// The identities that have a reason of their own to leave.
+    leavers: FxHashSet<WorkerId>,
     /// The identities whose process a task has crashed, and when.
     crashed: FxHashMap<WorkerId, Time>,
     holds: FxHashMap<TableId, Vec<Weak<Option<WorkerId>>>>,
@@ -93,6 +95,7 @@ impl Checker {
             jobs: FxHashMap::default(),
             submitted: FxHashMap::default(),
             retired: FxHashSet::default(),
+            leavers: FxHashSet::default(),
             crashed: FxHashMap::default(),
             holds: FxHashMap::default(),
             freed: FxHashSet::default(),
@@ -142,10 +145,7 @@ impl Checker {
                 // A bank that was written off may live on for a while, and fence whom it likes.
                 EventKind::Fenced { .. } if self.is_lost(bank) => {}
                 EventKind::Fenced { worker, reason } => self.fenced(worker, &reason),
-                EventKind::Left { worker } => {
-                    self.report.departures += 1;
-                    self.retired.insert(worker);
-                }
+                EventKind::Left { worker } => self.left(worker),
                 EventKind::TableFreed { table } => self.freed(table),
                 EventKind::Verdict { job, name, verdict } => self.announced(job, &name, verdict),
                 _ => {}
@@ -215,6 +215,20 @@ impl Checker {
         let waited = self.since(self.busy_until.max(self.referenced_until));
         self.report.worst_free = self.report.worst_free.max(waited);
         self.demand(waited <= FREE_LIMIT, format_args!("P5: not forgotten in {waited:?}: {left}"));
+    }
+
+    /// A worker is draining.
+    pub fn may_leave(&mut self, worker: Option<WorkerId>) {
+        self.leavers.extend(worker);
+    }
+
+    /// A worker that leaves throws all its runs away. No wait for a bank or a disk is a reason for that.
+    fn left(&mut self, worker: WorkerId) {
+        let may_have_lost_table = !self.retired.is_empty() || self.has_removals();
+        let why = format_args!("P6: {worker} left, though no table can have died with its putter");
+        self.demand(self.leavers.contains(&worker) || may_have_lost_table, why);
+        self.report.departures += 1;
+        self.retired.insert(worker);
     }
 
     fn fenced(&mut self, worker: WorkerId, reason: &str) {

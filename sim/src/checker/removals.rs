@@ -29,6 +29,10 @@ impl Checker {
         self.removals.stages.get(&bank).is_some_and(|stage| stage.is_out())
     }
 
+    pub fn has_removals(&self) -> bool {
+        !self.removals.stages.is_empty()
+    }
+
     pub fn unfinished_removal(&self) -> Option<String> {
         let unfinished = self.removals.stages.iter().find(|(_, stage)| !stage.is_complete());
         unfinished.map(|(bank, stage)| format!("bank {bank} {stage}"))

@@ -186,6 +186,9 @@ impl Node {
             }
             self.run_threads(&identity);
             let mut state = identity.state();
+            if self.is_draining || state.is_stuck || state.worker.is_moving() {
+                self.shared.checker().may_leave(state.id);
+            }
             while let Some(command) = state.worker.poll_link() {
                 network.execute(machine, Port::Worker, command, now);
             }
@@ -269,11 +272,10 @@ impl Node {
         config.profile.inbox = (slots > 0).then_some(Inbox { address, secret });
         let types = Rc::new(config.profile.types.clone());
         let dice = self.shared.has_dice.then(|| Dice::new(config.profile.nonce));
-        let mut worker = match dice {
+        let worker = match dice {
             Some(dice) => Worker::with_policy(config, Box::new(dice)),
             None => Worker::new(config),
         };
-        worker.set_wary(self.identity.as_ref().is_some_and(|last| last.state().worker.is_wary()));
         let state = State {
             worker,
             id: None,

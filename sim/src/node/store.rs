@@ -74,7 +74,6 @@ impl Identity {
         } else {
             self.record(copies).await?;
         }
-        self.state().worker.set_wary(false);
         Ok(())
     }
 

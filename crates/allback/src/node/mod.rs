@@ -33,8 +33,6 @@ pub(crate) struct Node {
     /// The nonce of its first identity. The later ones count on from it.
     first_nonce: u64,
     identities: u64,
-    /// Whether its last identity was [wary](allback_worker::Worker::is_wary).
-    is_wary: bool,
 }
 
 /// Where a node belongs.
@@ -66,15 +64,7 @@ impl Node {
         let store = Store::start(options, security.clone(), role, send).await?;
         let first_nonce =
             getrandom::u64().map_err(|error| std::io::Error::other(error.to_string()))? >> 1;
-        Ok(Node {
-            store,
-            security,
-            datagrams,
-            to_catalogs,
-            first_nonce,
-            identities: 0,
-            is_wary: false,
-        })
+        Ok(Node { store, security, datagrams, to_catalogs, first_nonce, identities: 0 })
     }
 
     /// A new identity, which joins once it is driven. A client's has no crew.
@@ -113,7 +103,6 @@ impl Node {
         let mut hub = Hub::new(Service::Bank, self.security.clone());
         let (mut arrived, mut happened) = (Vec::new(), Vec::new());
         let (mut chores, mut saves) = (Chores::new(), JoinSet::new());
-        identity.with(|state, _| state.worker.set_wary(self.is_wary));
         let mut alarm = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
         loop {
             let wake_at = identity.step(|state, now| {
@@ -139,7 +128,6 @@ impl Node {
                     Event::TurnedAway(reason) => tracing::warn!("turned away: {reason}"),
                     Event::Fenced => {
                         post.replicas = identity.with(|state, _| state.worker.replicas());
-                        self.is_wary = identity.with(|state, _| state.worker.is_wary());
                         return Ok(());
                     }
                 }

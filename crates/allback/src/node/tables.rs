@@ -89,6 +89,9 @@ impl Identity {
             && !matches!(error, StoreError::Lost(_))
         {
             tracing::warn!("{error}; waiting");
+            if let StoreError::Stalled { .. } = error {
+                self.with(|state, _| state.worker.handle_stalled(table));
+            }
             tokio::time::sleep(SAVE_RETRY).await;
         }
         self.with(|state, now| state.worker.handle_saved(table, now));
@@ -132,7 +135,6 @@ impl Identity {
         } else {
             self.with_room(is_wanted, || self.store.record(copies.clone()))?;
         }
-        self.with(|state, _| state.worker.set_wary(false));
         Ok(table)
     }
 

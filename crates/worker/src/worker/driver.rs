@@ -47,7 +47,7 @@ impl Worker {
                 if let LinkEvent::Frame(_, frame) = event {
                     self.uplink.handle_read(frame.len(), now);
                 }
-                self.handle_deliveries(tasks);
+                self.handle_deliveries(tasks, now);
             }
             Some(FromBank::Receipt { seq, position, pace_us, idle_percent, replies }) => {
                 let is_awaited = self.uplink.handle_receipt(seq, position);
@@ -121,9 +121,8 @@ impl Worker {
         }
         self.tend_tables(now);
         if self.stage == Stage::Draining {
-            let Tasks { held, abandoned, branches, tables, .. } = &self.tasks;
-            let is_settled = !tables.has_unsettled() && self.held_cut.is_none();
-            if held.len() == *abandoned as usize && branches.len() == 0 && is_settled {
+            let Tasks { held, abandoned, branches, .. } = &self.tasks;
+            if held.len() == *abandoned as usize && branches.len() == 0 {
                 self.stage = Stage::Leaving;
             }
         }
@@ -140,6 +139,7 @@ impl Worker {
         let has_news = self.tasks.tables.drafts.has_saves_to_begin() || !self.events.is_empty();
         let tables_at = if has_news { Time::ZERO } else { self.inquiries.poll_timeout() };
         let first = self.uplink.dialer.poll_timeout().min(self.tasks.stopwatch.poll_timeout());
+        let tables_at = tables_at.min(self.tasks.holds.poll_timeout());
         let others = [tables_at, self.commit_at(), self.loans_due_at(), self.watch.poll_timeout()];
         others.into_iter().chain(stall_at).chain(sweep_at).fold(first, Time::min)
     }
@@ -188,13 +188,13 @@ impl Worker {
         self.uplink.dialer.send(&ToBank::Usage(usage), now);
     }
 
-    fn handle_deliveries(&mut self, tasks: Vec<Delivery>) {
+    fn handle_deliveries(&mut self, tasks: Vec<Delivery>, now: Time) {
         for task in tasks {
             self.tasks.tables.note_saved(task.tables.iter().copied());
             let id = TaskId::delivered(self.uplink.deliveries);
             self.uplink.deliveries += 1;
             if let Some(branch) = self.tasks.claimant(&task) {
-                self.tasks.confirm(branch, id);
+                self.tasks.confirm(branch, id, now);
                 continue;
             }
             if let Some(serial) = task.claim {

@@ -32,7 +32,6 @@ use crate::blanks::Blanks;
 use crate::borrower::Borrower;
 use crate::bounds::Bounds;
 use crate::fleet::Fleet;
-use crate::held_cut::HeldCut;
 use crate::inquiries::Inquiries;
 use crate::lender::Lender;
 use crate::spread::Spread;
@@ -73,12 +72,8 @@ pub struct Worker {
     put_off: Vec<Asked>,
     /// Requests that name a table which is not saved yet, or of which the bank has no share yet.
     unsettled: Vec<Asked>,
-    held_cut: Option<HeldCut>,
-    /// Whether it has given up waiting for that.
-    is_stuck: bool,
     blanks: Blanks,
     inquiries: Inquiries,
-    is_wary: bool,
     saves_are_quick: bool,
     /// The copies of new tables, for the next commit to record.
     saved: Vec<Copies>,
@@ -209,11 +204,8 @@ impl Worker {
             requests: VecDeque::new(),
             put_off: Vec::new(),
             unsettled: Vec::new(),
-            held_cut: None,
-            is_stuck: false,
             inquiries: Inquiries::default(),
             blanks: Blanks::default(),
-            is_wary: false,
             saves_are_quick: true,
             saved: Vec::new(),
             awaited: Awaited::default(),
@@ -281,7 +273,7 @@ impl Worker {
     /// A bank can blame only a task that it knows. So a suspect that is here on loan is claimed, and
     /// the last commit waits until it has been passed here, or is known to be a stray.
     pub fn crash(&mut self, cause: &str, origin: Origin, now: Time) {
-        self.tasks.quarantine.record_crash(cause, origin);
+        self.tasks.quarantine.record_crash(cause, origin, now);
         self.leave();
         let suspects: Vec<_> = self.tasks.quarantine.suspects(&self.tasks.held).collect();
         suspects.into_iter().for_each(|at| self.tasks.claim(at, now));
@@ -290,16 +282,7 @@ impl Worker {
 
     /// Whether the next commit may be its last.
     fn can_leave(&self) -> bool {
-        let Tasks { quarantine, held, .. } = &self.tasks;
-        self.stage == Stage::Leaving
-            && (self.is_stuck || quarantine.suspects(held).all(|at| held[at].branch.is_none()))
-    }
-
-    /// Leaves at once, since no cut of this identity could ever be sent. The tasks that one would have
-    /// finished run again without blame.
-    fn leave_without_cut(&mut self) {
-        self.is_stuck = true;
-        self.leave();
+        self.stage == Stage::Leaving && self.tasks.can_testify()
     }
 
     fn ask(&mut self, ticket: Ticket, request: Request, tables: Handles) {

@@ -2,12 +2,14 @@
 //!
 //! An offer does not wait for its run to end. It goes into the changes that the run belongs to, ahead
 //! of whatever else the run will make. So if the run counts, its offers have reached the bank.
+//! One that names an unsettled table is postponed, and the end of its run with it.
 
 use allback_protocol::link::Time;
 
 use super::Worker;
+use crate::holds::Step;
 use crate::tasks::State;
-use crate::{BoundsView, Effects, Emitted, Run};
+use crate::{BoundsView, Effects, Emitted, Handle, Run};
 
 impl Worker {
     /// A way for one thread to read bounds.
@@ -25,12 +27,13 @@ impl Worker {
         } else if !tasks.has_room_at(at) {
             return Err(offer);
         }
-        let mut effects = Effects { emitted: vec![offer], ..Effects::default() };
-        tasks.make_room_for(at, &effects, None, now);
-        let (job, branch) = (tasks.held[at].call.label.job, tasks.held[at].branch);
-        for offer in effects.emitted.drain(..) {
-            tasks.name(&offer.tables, branch);
-            tasks.changes_in(branch).offer(job, offer.into_output());
+        if offer.tables.iter().all(Handle::is_settled) {
+            let mut effects = Effects { emitted: vec![offer], ..Effects::default() };
+            tasks.make_room_for(at, &effects, None, now);
+            effects.emitted.drain(..).for_each(|offer| tasks.add_offer(at, offer));
+            tasks.touched.extend(tasks.held[at].branch);
+        } else {
+            tasks.take_step(at, Step::Offer(offer), now);
         }
         // A loan would keep it here until its term is over.
         tasks.claim(at, now);

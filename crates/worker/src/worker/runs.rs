@@ -8,6 +8,7 @@ use allback_protocol::task::Place;
 use allback_sched::{Outlets, Situation};
 
 use super::{Event, Outcome, Stage, Worker};
+use crate::holds::Step;
 use crate::tasks::{Staging, State, Then};
 use crate::ticket::Ticket;
 use crate::{Call, Effects, Run};
@@ -72,8 +73,8 @@ impl Worker {
         self.tasks.quarantine.is_running(run.0)
     }
 
-    /// Whether no bank knows of `run`'s task or of any ancestor that it has here. Such a run may turn
-    /// out to be in vain, if a worker that its line came through has failed.
+    /// Whether `run` is in a loan, a claim or a hold. It may then turn out to be in vain, though its
+    /// worker stays live.
     pub fn is_speculative(&self, run: &Run) -> bool {
         self.tasks.held[run.0].branch.is_some() || self.is_abandoned(run)
     }
@@ -88,6 +89,7 @@ impl Worker {
 
     /// The task ran to completion. This empties `effects`.
     pub fn finish(&mut self, run: Run, effects: &mut Effects, now: Time) {
+        let is_suspect = self.is_suspect(&run);
         if let Some((at, since)) = self.tasks.stop(run, Some(now)) {
             let lasted = now.saturating_sub(since);
             self.timing.record(
@@ -106,7 +108,12 @@ impl Worker {
                 let label = self.tasks.held[at].call.label;
                 self.outlets(&label, &effects.children, now)
             };
-            self.tasks.finish_or_stage(at, effects, outlets, now);
+            if is_suspect && effects.tables().any(|table| !table.is_settled()) {
+                // It may be suspected in place of a child, which can be blamed only once it is logged.
+                self.tasks.stage(at, effects, now);
+            } else {
+                self.tasks.finish_or_stage(at, effects, outlets, now);
+            }
         }
         effects.clear();
         self.settle_loans(now);
@@ -132,8 +139,7 @@ impl Worker {
     pub fn fail(&mut self, run: Run, mut error: String, now: Time) {
         if let Some((at, _)) = self.tasks.stop(run, None) {
             limits::shorten(&mut error);
-            self.tasks.claim(at, now);
-            self.tasks.changes_in(self.tasks.held[at].branch).add_error(at, error);
+            self.tasks.take_step(at, Step::Fail(error), now);
         }
         self.settle_loans(now);
     }
@@ -143,7 +149,7 @@ impl Worker {
     pub fn give_up(&mut self, run: Run, now: Time) {
         if let Some((at, _)) = self.tasks.stop(run, None) {
             self.away_key = self.away_key.wrapping_add(1);
-            self.tasks.pass_to(at, Place::Away(self.away_key));
+            self.tasks.take_step(at, Step::PassTo(Place::Away(self.away_key)), now);
         }
         self.settle_loans(now);
     }
@@ -163,7 +169,8 @@ impl Worker {
         } else {
             let (children, then) = (children.into(), Then::Flush(name, ticket));
             self.tasks.claim(run.0, now);
-            self.tasks.stage(Staging { parent: run.0, children, emitted: VecDeque::new(), then });
+            let staging = Staging { parent: run.0, children, emitted: VecDeque::new(), then };
+            self.tasks.take_step(run.0, Step::Stage(staging), now);
             self.settle_loans(now);
         }
         ticket

@@ -36,8 +36,8 @@ impl Worker {
             _ if self.is_abandoned(run) => self.refuse_flushes(vec![ticket]),
             None => self.answer_readers(vec![ticket]),
             Some((me, is_lost)) => {
-                if is_lost && !self.is_speculative(run) {
-                    self.leave_without_cut();
+                if is_lost && self.tasks.is_own(run.0) {
+                    self.leave();
                 }
                 self.inquire(table, now);
                 self.inquiries.add_reader(table.table(), ticket, &mut self.fleet, me);

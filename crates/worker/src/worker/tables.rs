@@ -8,8 +8,10 @@ use allback_protocol::nesting::{Listing, required_home};
 use allback_protocol::{BankId, TableId};
 use bytes::Bytes;
 
-use super::{Event, Worker};
+use super::{Event, Stage, Worker};
 use crate::drafts::Errand;
+use crate::handles::Tables;
+use crate::holds::Awaited;
 use crate::ticket::Ticket;
 use crate::{Handle, References, Run};
 
@@ -19,8 +21,9 @@ impl Worker {
         let listing: Listing =
             references.iter().map(|(it, extent)| (it.table(), *extent)).collect();
         let home = required_home(&listing).unwrap_or(self.uplink.id?.bank);
-        let is_wise = !self.is_wary && self.saves_are_quick;
-        if !is_wise || !self.tasks.tables.drafts.admit(bytes.len(), references.len(), now) {
+        if !self.saves_are_quick
+            || !self.tasks.tables.drafts.admit(bytes.len(), references.len(), now)
+        {
             return None;
         }
         let blank = self.blanks.take(home);
@@ -58,18 +61,17 @@ impl Worker {
         self.settle_loans(now);
     }
 
-    /// Whether it makes no drafts, because this node once had to leave for one that it could not save.
-    pub fn is_wary(&self) -> bool {
-        self.is_wary
-    }
-
-    /// The next identity of a wary worker must be wary too, until one of its puts has succeeded.
-    pub fn set_wary(&mut self, is_wary: bool) {
-        self.is_wary = is_wary;
+    /// This worker cannot reach the disks for the draft `table`, though others may. The tasks that are
+    /// held for it run again elsewhere. Its save goes on, since borrowers may be waiting for that.
+    pub fn handle_stalled(&mut self, table: TableId) {
+        self.give_up_holds(|tables, awaited| {
+            tables.drafts.closure(awaited.handles()).iter().any(|it| it.table() == table)
+        });
     }
 
     /// Begins the saves that are due, and lets go on what waited for saves or shares.
     pub(super) fn tend_tables(&mut self, now: Time) {
+        self.tasks.tend_holds(now);
         self.tend_inquiries(now);
         for (draft, errand) in self.tasks.tables.drafts.take_errands() {
             let table = draft.table();
@@ -87,12 +89,13 @@ impl Worker {
             _ => tables.iter().all(Handle::is_settled),
         };
         self.requests.extend(self.unsettled.extract_if(.., can_go));
-        self.tend_held_cut(now);
     }
 
     /// What is worth doing only now and then.
     pub(super) fn sweep_tables(&mut self, now: Time) {
+        self.tasks.tables.tidy();
         self.saves_are_quick = self.tasks.tables.drafts.review(now);
+        self.review_holds(now);
         if let Some(me) = self.uplink.id {
             // With no handle left, the next commit drops them.
             let excess = self.blanks.take_excess(me.bank, now);
@@ -101,10 +104,34 @@ impl Worker {
         self.can_drop = self.tasks.tables.can_drop();
     }
 
+    /// Ends the waits that have no end in sight, and that cost more than their own line.
+    fn review_holds(&mut self, now: Time) {
+        self.tasks.quarantine.handle_timeout(now);
+        let awaited = self.tasks.awaited().flat_map(|(_, awaited)| awaited.handles());
+        if self.tasks.tables.drafts.has_lost_any(awaited) {
+            self.leave();
+        }
+        // A table that came in a return, and whose home is down, keeps this worker from clearing an
+        // epoch. That would delay the frees of every job. The task's next run needs no epoch.
+        let (floor, is_draining) = (self.borrower.floor(), self.stage == Stage::Draining);
+        let is_in_the_way = |tables: &Tables, awaited: &Awaited| {
+            let reached = tables.drafts.closure(awaited.handles());
+            is_draining || reached.iter().any(|it| tables.epoch_of(it).is_some_and(|it| it < floor))
+        };
+        if self.has_lease(now) {
+            self.give_up_holds(|tables, it| it.is_overdue(now) && is_in_the_way(tables, it));
+        }
+    }
+
+    fn give_up_holds(&mut self, is_hopeless: impl Fn(&Tables, &Awaited) -> bool) {
+        let flushes = self.tasks.give_up_holds(is_hopeless, &mut self.away_key);
+        self.refuse_flushes(flushes);
+    }
+
     pub(super) fn needs_sweeps(&self) -> bool {
         self.tasks.tables.keeps_any()
             || !self.saves_are_quick
-            || self.held_cut.is_some()
+            || !self.tasks.holds.is_empty()
             || self.uplink.id.is_some_and(|me| self.blanks.has_excess(me.bank))
     }
 

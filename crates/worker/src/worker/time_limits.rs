@@ -11,8 +11,8 @@ use allback_protocol::task::Label;
 use allback_sched::Outlets;
 
 use super::{Stage, Worker};
-use crate::tasks::{Held, State, Tasks};
-use crate::{Call, Effects, Handles, Payload, Run};
+use crate::tasks::Tasks;
+use crate::{Call, Effects, Run};
 
 impl Worker {
     /// If `run` has not ended after `time`, it is abandoned, and `instead` is its task's only child.
@@ -65,10 +65,7 @@ impl Worker {
 impl Tasks {
     /// If not, it is tried again at the next tick.
     fn can_time_out(&self, at: usize) -> bool {
-        let is_flushing = match self.branch_of(at) {
-            Some(branch) => branch.staging.iter().any(|it| it.parent == at),
-            None => self.staging.iter().any(|it| it.parent == at),
-        };
+        let is_flushing = self.stagings().any(|it| it.parent == at);
         // Finishing the task would release the part of a flush that its bank has so far.
         self.has_room_at(at) && !is_flushing
     }
@@ -77,21 +74,7 @@ impl Tasks {
         let (label, mut effects) = (self.held[at].call.label, Effects::default());
         effects.children.extend(self.stopwatch.instead(at).cloned());
         effects.count_task(label.depth);
-        self.make_room_for(at, &effects, None, now);
-
-        // The run knows its place, so it is the task that moves to another.
-        let Held { call: Call { place, .. }, state, .. } = self.held[at];
-        let call = Call { label, place, tables: Handles::new(), payload: Payload::new() };
-        let run = Held { call, id: None, state, branch: None, ..self.held[at] };
-        let task = std::mem::replace(&mut self.held[at], run);
-        self.abandon(at);
-        let (branch, moved_to) =
-            (task.branch, self.held.insert(Held { state: State::Ending, ..task }));
-        if let Some(first) = branch.map(|no| &mut self.branches[no].first)
-            && *first == Some(at)
-        {
-            *first = Some(moved_to);
-        }
-        self.finish(moved_to, &mut effects, Outlets::NONE);
+        let task = self.part_from_run(at);
+        self.finish_or_stage(task, &mut effects, Outlets::NONE, now);
     }
 }

@@ -1,0 +1,344 @@
+//! Holds: how a run that needs an unsettled table is kept out of commits, without holding up any other.
+//!
+//! A commit may name only **settled** tables: those that are saved, and of which the worker's bank has
+//! a share. When a run ends with effects that name any other, its task stays unfinished, and the effects
+//! go into a **hold**. That is a [branch](crate::branch), like a loan from the worker to itself: the
+//! children run and are lent at once, and what comes of them goes into the same hold. Once its tables are
+//! settled, the hold is **released**: its task finishes, and all that is in it goes into the next commit.
+//!
+//! A line that puts a table at every step always has a newer one to wait for. So a hold is soon
+//! **sealed**, which fixes what it waits for. Tables that have died by then are never saved. A later run
+//! in it that needs more begins a hold inside it, so saves overlap and the line is logged in strides.
+//!
+//! What a run cannot leave to a branch, such as a flush, is **postponed** by itself.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use allback_protocol::TableId;
+use allback_protocol::link::Time;
+use allback_protocol::task::{Place, Tally};
+
+use crate::branch::{Branch, BranchNo, Cover};
+use crate::handles::Tables;
+use crate::speculation::CLAIM_BYTES;
+use crate::tasks::{Staging, State, Tasks, Then};
+use crate::ticket::Ticket;
+use crate::{Emitted, Handle, Handles};
+
+/// No task starts that descends from a hold of this age. It bounds the work that dies with a worker.
+pub(crate) const MAX_HOLD: Duration = Duration::from_secs(5);
+/// A hold is sealed at this age, unless something waits for it sooner.
+const SEAL_AFTER: Duration = Duration::from_millis(10);
+
+#[derive(Default)]
+pub(crate) struct Holds {
+    /// Oldest first, so each comes after the one that it is inside.
+    branches: Vec<BranchNo>,
+    /// In the order in which each task must take them.
+    postponed: Vec<Postponed>,
+    /// When one is to be sealed or can be released, for other reasons than that a table is settled.
+    due_at: Option<Time>,
+}
+
+/// Something that a task does outside its branch's changes, or that must come after such a thing.
+pub(crate) enum Step {
+    Offer(Emitted),
+    Stage(Staging),
+    Fail(String),
+    PassTo(Place),
+}
+
+struct Postponed {
+    at: usize,
+    step: Step,
+    awaited: Awaited,
+}
+
+/// The unsettled tables that something waits for.
+pub(crate) struct Awaited {
+    tables: BTreeMap<TableId, Handle>,
+    since: Time,
+}
+
+impl Awaited {
+    /// Begins to settle `handles`, as far as they are not.
+    fn new<'a>(handles: impl Iterator<Item = &'a Handle>, tables: &mut Tables, now: Time) -> Self {
+        let unsettled = handles.filter(|handle| !handle.is_settled());
+        let awaited: BTreeMap<_, _> = unsettled.map(|it| (it.table(), it.clone())).collect();
+        awaited.values().for_each(|handle| tables.settle(handle, now));
+        Awaited { tables: awaited, since: now }
+    }
+
+    pub fn handles(&self) -> impl Iterator<Item = &Handle> {
+        self.tables.values()
+    }
+
+    pub fn is_overdue(&self, now: Time) -> bool {
+        now >= self.since + MAX_HOLD
+    }
+
+    fn is_over(&mut self) -> bool {
+        while let Some(first) = self.tables.first_entry().filter(|it| it.get().is_settled()) {
+            first.remove();
+        }
+        self.tables.is_empty()
+    }
+}
+
+impl Holds {
+    /// How many tasks are unfinished only because they are held.
+    pub fn len(&self) -> usize {
+        self.branches.len() + self.staging().count()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.branches.is_empty() && self.postponed.is_empty()
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        self.due_at.unwrap_or(Time::MAX)
+    }
+
+    /// The flushes and large effects that are postponed.
+    pub fn staging(&self) -> impl Iterator<Item = &Staging> {
+        self.postponed.iter().filter_map(|it| match &it.step {
+            Step::Stage(staging) => Some(staging),
+            _ => None,
+        })
+    }
+
+    #[inline]
+    pub fn has_postponed(&self, at: usize) -> bool {
+        self.postponed.iter().any(|it| it.at == at)
+    }
+
+    /// A task has moved to another place in `Tasks::held`.
+    pub fn follow_move(&mut self, from: usize, to: usize) {
+        self.postponed.iter_mut().filter(|it| it.at == from).for_each(|it| it.at = to);
+    }
+
+    fn wake_at(&mut self, time: Time) {
+        self.due_at = Some(self.poll_timeout().min(time));
+    }
+}
+
+impl Tasks {
+    /// Holds the task in `held[at]`, which is about to end, if its effects name `tables` that would keep
+    /// the commit or the sealed hold that it belongs to waiting.
+    #[inline]
+    pub fn hold_for<'a>(
+        &mut self,
+        at: usize,
+        mut tables: impl Iterator<Item = &'a Handle>,
+        now: Time,
+    ) {
+        let is_awaited_anyway = |table: &Handle| {
+            let awaited = self.branch_of(at).map(|branch| branch.awaited.as_ref());
+            awaited.is_some_and(|it| it.is_none_or(|it| it.tables.contains_key(&table.table())))
+        };
+        if !tables.all(|table| table.is_settled() || is_awaited_anyway(table)) {
+            std::hint::cold_path();
+            let (cover, label) = (Cover::Hold { task: at, since: now }, self.held[at].call.label);
+            let branch = Branch::new(cover, label, Handles::new(), Default::default());
+            let no = self.branches.insert(Branch { ends_at: Time::MAX, ..branch });
+            self.begin_hold(no, now);
+        }
+    }
+
+    /// Takes on a branch whose cover has just become a hold.
+    pub fn begin_hold(&mut self, no: BranchNo, now: Time) {
+        let Cover::Hold { task, .. } = self.branches[no].cover else { return };
+        self.held[task].state = State::Held(no);
+        self.set_halt(no, now);
+        self.holds.branches.push(no);
+        self.holds.wake_at(now + SEAL_AFTER);
+        self.touched.push(no);
+    }
+
+    /// Seals a hold if it is worth no more waiting: tasks cannot run until it is released, or none is left.
+    pub fn seal_if_pressing(&mut self, no: BranchNo, now: Time) {
+        let Branch { live, changes, .. } = &self.branches[no];
+        if *live == 0
+            || changes.is_awaited()
+            || changes.bytes >= CLAIM_BYTES
+            || !changes.offers.is_empty()
+        {
+            self.seal(no, now);
+        }
+    }
+
+    /// Takes a step now if it can, and otherwise once its tables are settled and the task's earlier ones taken.
+    pub fn take_step(&mut self, at: usize, step: Step, now: Time) {
+        let awaited = Awaited::new(step.tables(), &mut self.tables, now);
+        let mut postponed = Postponed { at, step, awaited };
+        if !self.holds.has_postponed(at) && self.can_take(&mut postponed) {
+            self.apply(postponed, now);
+        } else {
+            self.holds.postponed.push(postponed);
+        }
+        self.held.get(at).and_then(|task| task.branch).inspect(|&no| self.seal(no, now));
+    }
+
+    /// Seals the holds that are old enough, releases those that can be, and takes postponed steps.
+    pub fn tend_holds(&mut self, now: Time) {
+        self.holds.due_at = None;
+        for no in std::mem::take(&mut self.holds.branches) {
+            let Cover::Hold { task, since } = self.branches[no].cover else { continue };
+            if now >= since + SEAL_AFTER {
+                self.seal(no, now);
+            }
+            let can_finish = self.held[task].branch.is_none() && !self.changes.is_full();
+            if can_finish && self.branches[no].awaited.as_mut().is_some_and(Awaited::is_over) {
+                self.release(no, task);
+            } else {
+                self.set_halt(no, now);
+                self.holds.branches.push(no);
+            }
+        }
+        let open = self.holds.branches.iter().map(|&no| &self.branches[no]);
+        self.holds.due_at = open.filter(|it| it.awaited.is_none()).find_map(|it| match it.cover {
+            Cover::Hold { since, .. } => Some(since + SEAL_AFTER),
+            _ => None,
+        });
+        for mut postponed in std::mem::take(&mut self.holds.postponed) {
+            match self.can_take(&mut postponed) && !self.holds.has_postponed(postponed.at) {
+                true => self.apply(postponed, now),
+                false => self.holds.postponed.push(postponed),
+            }
+        }
+    }
+
+    /// What this worker's own tasks are held for. A claim may be a stray, so what it waits for is left out.
+    pub fn awaited(&self) -> impl Iterator<Item = (usize, &Awaited)> {
+        let of_holds = self.holds.branches.iter().filter_map(|&no| match &self.branches[no] {
+            Branch { cover: Cover::Hold { task, .. }, awaited: Some(it), .. } => Some((*task, it)),
+            _ => None,
+        });
+        let postponed = self.holds.postponed.iter().filter(|it| self.is_own(it.at));
+        of_holds.chain(postponed.map(|it| (it.at, &it.awaited)))
+    }
+
+    /// Has each task whose wait `is_hopeless` run again, elsewhere if possible and without blame. Names
+    /// the flushes that were waiting.
+    pub fn give_up_holds(
+        &mut self,
+        is_hopeless: impl Fn(&Tables, &Awaited) -> bool,
+        away_key: &mut u64,
+    ) -> Vec<Ticket> {
+        let mut flushes = Vec::new();
+        loop {
+            let hopeless = self.awaited().find(|(_, awaited)| is_hopeless(&self.tables, awaited));
+            let Some((mut at, _)) = hopeless else { return flushes };
+            flushes.extend(self.drop_postponed(|_, of| of == at));
+            match self.held[at].state {
+                State::Held(no) => flushes.extend(self.drop_branches(vec![no])),
+                State::Running { .. } => at = self.part_from_run(at),
+                _ => {}
+            }
+            let (job, branch) = (self.held[at].call.label.job, self.held[at].branch);
+            self.changes_in(branch)
+                .report(job)
+                .tally
+                .merge(Tally { requeued: 1, ..Tally::default() });
+            *away_key = away_key.wrapping_add(1);
+            self.pass_to(at, Place::Away(*away_key));
+        }
+    }
+
+    /// Forgets the holds and postponed steps of tasks that will not count. Names the flushes among those.
+    pub fn forget_dropped_holds(&mut self) -> Vec<Ticket> {
+        self.holds.branches.retain(|&no| self.branches.get(no).is_some());
+        self.drop_postponed(|tasks, at| {
+            tasks.held.get(at).is_none_or(|it| it.state == State::Abandoned)
+        })
+    }
+
+    /// Whether no other worker's fate decides whether the task in `held[at]` counts.
+    pub fn is_own(&self, at: usize) -> bool {
+        self.branch_of(at).is_none_or(Branch::is_hold)
+    }
+
+    /// The task in `held[at]`, or if that is in a hold, the ancestor of it that commits speak of.
+    pub fn outside_holds(&self, mut at: usize) -> usize {
+        while let Some(Cover::Hold { task, .. }) = self.branch_of(at).map(|branch| branch.cover) {
+            at = task;
+        }
+        at
+    }
+
+    /// The tables that a commit would name if it took over this branch now.
+    pub fn tables_in(&self, no: BranchNo) -> impl Iterator<Item = &Handle> {
+        let carried = self.live_in(no).into_iter().flat_map(|at| &self.held[at].call.tables);
+        self.branches[no].named.iter().chain(carried)
+    }
+
+    fn seal(&mut self, no: BranchNo, now: Time) {
+        if self.branches[no].is_hold() && self.branches[no].awaited.is_none() {
+            let unsettled = self.tables_in(no).filter(|table| !table.is_settled());
+            let unsettled: Vec<_> = unsettled.cloned().collect();
+            if unsettled.is_empty() {
+                self.holds.wake_at(now);
+            }
+            self.branches[no].awaited = Some(Awaited::new(unsettled.iter(), &mut self.tables, now));
+        }
+    }
+
+    fn release(&mut self, no: BranchNo, task: usize) {
+        let is_logged = self.retire(task).id.is_some();
+        self.merge(no, is_logged);
+    }
+
+    /// A hold's tasks halt when it is old, or the one that it is inside. They go on once that is released.
+    fn set_halt(&mut self, no: BranchNo, now: Time) {
+        let Cover::Hold { task, since } = self.branches[no].cover else { return };
+        let halts_at = self.branch_of(task).map_or(since + MAX_HOLD, |outer| outer.halts_at);
+        self.postpone_halt(no, halts_at, now);
+    }
+
+    fn can_take(&self, Postponed { at, step, awaited }: &mut Postponed) -> bool {
+        awaited.is_over()
+            && match step {
+                Step::Offer(_) => self.has_room_at(*at),
+                Step::Stage(_) => self.held[*at].branch.is_none(),
+                Step::Fail(_) | Step::PassTo(_) => true,
+            }
+    }
+
+    fn apply(&mut self, Postponed { at, step, .. }: Postponed, now: Time) {
+        match step {
+            Step::Offer(offer) => self.add_offer(at, offer),
+            Step::Stage(staging) => self.staging.push_back(staging),
+            Step::Fail(error) => {
+                self.claim(at, now);
+                self.changes_in(self.held[at].branch).add_error(at, error);
+            }
+            Step::PassTo(place) => self.pass_to(at, place),
+        }
+    }
+
+    fn drop_postponed(&mut self, is_dropped: impl Fn(&Tasks, usize) -> bool) -> Vec<Ticket> {
+        let mut flushes = Vec::new();
+        for postponed in std::mem::take(&mut self.holds.postponed) {
+            match postponed.step {
+                _ if !is_dropped(self, postponed.at) => self.holds.postponed.push(postponed),
+                Step::Stage(Staging { then: Then::Flush(_, ticket), .. }) => flushes.push(ticket),
+                _ => {}
+            }
+        }
+        flushes
+    }
+}
+
+impl Step {
+    fn tables(&self) -> impl Iterator<Item = &Handle> {
+        let (offer, staging) = match self {
+            Step::Offer(offer) => (Some(offer), None),
+            Step::Stage(staging) => (None, Some(staging)),
+            Step::Fail(_) | Step::PassTo(_) => (None, None),
+        };
+        let results = staging.into_iter().flat_map(|it| &it.emitted).chain(offer);
+        let children = staging.into_iter().flat_map(|it| &it.children);
+        children.flat_map(|it| &it.tables).chain(results.flat_map(|it| &it.tables))
+    }
+}

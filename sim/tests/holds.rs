@@ -1,0 +1,122 @@
+//! Runs that are held back because a table of theirs is not saved, or has no share at their bank.
+//!
+//! The checker watches every story, so `settle` holds it against all of the promises.
+
+use allback_protocol::task::Place;
+use allback_sim::{Fault, Mission, Shape, Step, TaskNo, World, ms};
+
+const EMIT: Step = Step::Emit { tables: 1, padding: 0 };
+
+#[test]
+fn a_run_that_waits_for_a_bank_that_is_down_costs_no_other_run() {
+    let shape = Shape {
+        banks: vec![1, 1],
+        first_banks: 2,
+        workers: vec![Some(1), Some(0)],
+        keepers: 2,
+        first_workers: 2,
+        copies: 1,
+        slots: 2,
+        ..Shape::default()
+    };
+    // The inner table is put at the second bank, and the outer at the first.
+    let mut world = World::new(shape);
+    let leaf = world.task([]);
+    let passer = world.task([Step::Work(ms(3000)), Step::References, with_table(leaf), EMIT]);
+    let wrapper = world.task([Step::PutWith, with_table(passer)]);
+    let putter = world.task([Step::Put, away(wrapper)]);
+    let root = world.task([Step::Work(ms(1000)), away(putter)]);
+    world.inject(Fault::PowerOff(world.worker(0)));
+    world.submit(Mission::new(root));
+    world.run_until(|world| world.report().runs == 1);
+    world.inject(Fault::Start(world.worker(0)));
+    world.run_until(|world| world.report().runs == 4);
+    world.run(ms(1000));
+    world.replicas(1).for_each(|replica| world.inject(Fault::Pause(replica)));
+    world.run(ms(3000));
+
+    // The held task must not keep this job from either slot.
+    let long =
+        [(); 2].map(|()| Step::spawn_at(Place::Anywhere, world.task([Step::Work(ms(20_000))])));
+    let other = world.task(long);
+    world.submit(Mission::new(other));
+    world.run(ms(22_000));
+    let report = world.report();
+    assert_eq!((report.done, report.departures, report.runs), (1, 0, 8));
+    assert_eq!(world.settle().done, 2);
+}
+
+#[test]
+fn a_run_whose_table_cannot_be_saved_costs_no_other_run() {
+    let mut world = short_of_disks();
+    let (putter, long) =
+        (world.task([Step::Draft(100), EMIT]), world.task([Step::Work(ms(20_000))]));
+    world.submit(Mission::new(putter));
+    world.submit(Mission::new(long));
+    world.run(ms(25_000));
+    let report = world.report();
+    assert_eq!((report.done, report.departures, report.runs), (1, 0, 2));
+    let report = world.settle();
+    assert_eq!((report.done, report.runs), (2, 2));
+}
+
+#[test]
+fn held_tasks_leave_their_slots_to_those_that_wait_at_the_bank() {
+    let mut world = short_of_disks();
+    let putter = [Step::Work(ms(200)), Step::Draft(100), EMIT];
+    let mut steps = Vec::from_iter((0..8).map(|_| with_table(world.task(putter))));
+    steps.push(Step::Flush);
+    let root = world.task(steps);
+    world.submit(Mission::new(root));
+    world.run(ms(4000));
+    assert_eq!(world.report().runs, 9);
+    world.settle();
+}
+
+#[test]
+fn a_line_runs_only_a_few_seconds_ahead_of_a_save() {
+    let mut world = short_of_disks();
+    let mut line = world.task([]);
+    for _ in 0..200 {
+        line = world.task([Step::Work(ms(100)), with_table(line)]);
+    }
+    let root = world.task([Step::Work(ms(500)), Step::Draft(100), with_table(line)]);
+    world.submit(Mission::new(root));
+    world.run(ms(20_000));
+    assert!((10..=60).contains(&world.report().runs), "{} runs", world.report().runs);
+    assert_eq!(world.settle().runs, 202);
+}
+
+#[test]
+fn a_task_that_always_crashes_before_its_parents_table_is_saved_is_convicted() {
+    let mut world = short_of_disks();
+    let child = world.task([Step::Crash { times: u32::MAX, misleads: false }]);
+    let root = world.task([Step::Work(ms(500)), Step::Draft(100), with_table(child)]);
+    world.submit(Mission::new(root));
+    world.run(ms(20_000));
+    assert_eq!(world.report().crashes, 1, "after that, the child waits for the save");
+    assert_eq!(world.settle().convicted, 1);
+}
+
+/// A table needs both disks, so none is saved until the world is healed.
+fn short_of_disks() -> World {
+    let shape = Shape {
+        workers: vec![None; 2],
+        keepers: 2,
+        first_workers: 2,
+        copies: 2,
+        slots: 2,
+        ..Shape::default()
+    };
+    let mut world = World::new(shape);
+    world.inject(Fault::PowerOff(world.worker(1)));
+    world
+}
+
+fn with_table(child: TaskNo) -> Step {
+    Step::spawn_at(Place::Anywhere, child)
+}
+
+fn away(child: TaskNo) -> Step {
+    Step::spawn_at(Place::Away(0), child)
+}
