@@ -13,6 +13,7 @@ mod missed;
 mod repair;
 mod roster;
 mod shortage;
+mod traffic;
 mod tree;
 
 pub use catalog::{Catalog, Change, Record};

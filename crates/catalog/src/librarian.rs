@@ -13,6 +13,7 @@ use crate::missed::Missed;
 use crate::repair::Repairs;
 use crate::roster::Roster;
 use crate::shortage::Shortage;
+use crate::traffic::Traffic;
 use crate::tree::Tree;
 use crate::{Catalog, Change, Record};
 
@@ -31,6 +32,7 @@ pub struct Librarian {
     /// They are told of the free at once, where others find out at their next audit.
     holders: BTreeMap<TableId, BTreeMap<WorkerId, Time>>,
     trees: BTreeMap<TableId, Tree>,
+    traffic: Traffic,
     /// Who waits to hear that each table's copies are recorded.
     savers: BTreeMap<TableId, WorkerId>,
     /// Frees that leave together at the next timeout.
@@ -83,6 +85,7 @@ impl Librarian {
             short_of_copies: 0,
             holders: BTreeMap::new(),
             trees: BTreeMap::new(),
+            traffic: Traffic::default(),
             savers: BTreeMap::new(),
             frees: BTreeMap::new(),
             sweep: Sweep { starts: now + SWEEP_PAUSE, ..Sweep::default() },
@@ -313,6 +316,7 @@ impl Librarian {
         let mut sources: Vec<_> =
             record.disks.iter().filter_map(|&disk| self.roster.by_disk(disk)).collect();
         self.rng.shuffle(&mut sources);
+        sources.sort_by_key(|(_, disk)| self.traffic.of(disk));
         let mut parent = None;
         // Only a worker with a disk serves chunks, so only it joins the tree.
         if let Some((_, reader)) = self.roster.by_worker(from)
@@ -327,8 +331,17 @@ impl Librarian {
                 .filter(|&it| !sources.contains(&it) || it.1.domain == reader.domain)
                 .map(|(_, disk)| disk.clone());
         }
-        let sources = sources.into_iter().map(|(_, disk)| disk.clone()).collect();
-        self.answer(from, table, Answer::Sources { digest, parent, sources });
+        let sources = sources.into_iter().map(|(_, disk)| disk.clone()).collect::<Vec<_>>();
+        let is_own = |disk: &Disk| self.roster.by_worker(from).is_some_and(|it| it.1.id == disk.id);
+        let at_once = match &parent {
+            _ if !passes_on || sources.iter().any(is_own) => sources.len(),
+            Some(parent) => {
+                self.traffic.spread(std::slice::from_ref(parent), digest.len);
+                sources.len()
+            }
+            None => self.traffic.spread(&sources, digest.len),
+        };
+        self.answer(from, table, Answer::Sources { digest, parent, sources, at_once });
     }
 
     fn audit(
@@ -381,6 +394,7 @@ impl Librarian {
                 self.actions.push_back(Action::Propose(Change::Absent(absences)));
             }
             self.trees.retain(|_, tree| now < tree.last_joined + TREE_MEMORY);
+            self.traffic.fade();
         }
     }
 

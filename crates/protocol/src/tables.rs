@@ -146,8 +146,10 @@ pub enum Answer {
         digest: Digest,
         /// Who is to send all of it, if it can: an earlier reader, or a copy in the same failure domain.
         parent: Option<Disk>,
-        /// The saved copies on live workers, which may all be read at once.
+        /// The saved copies on live workers, those with the least to send first.
         sources: Vec<Disk>,
+        /// How many of them to read at once. The others are busy, and only stand in for these.
+        at_once: usize,
     },
     /// No copy is in reach, and an operator has written off the table, its disks or its home.
     Lost,

@@ -6,15 +6,17 @@ use allback_protocol::TableId;
 use bytes::Bytes;
 
 use crate::StoreError;
-use crate::cache::{Cache, Cached, Piece};
+use crate::cache::{Cache, Cached, Part};
 use crate::manifest::CHUNK_BYTES;
+use crate::proof::BLOCK_BYTES;
 
 /// It is filled from the front, on its reader's own thread, since a copy on disk may make it wait.
 pub(crate) struct Excerpt {
     table: TableId,
-    /// The table is no more than one chunk, so it is not cached a second time as that.
-    is_one_chunk: bool,
+    table_len: usize,
     missing: Range<usize>,
+    /// The length of the cached part that ends where the missing bytes begin.
+    stride: usize,
     bytes: Vec<u8>,
 }
 
@@ -24,37 +26,54 @@ impl Excerpt {
             return Err(StoreError::OutOfRange { table, range, len });
         }
         let missing = range.start as usize..range.end as usize;
-        Ok(Excerpt { table, is_one_chunk: len <= CHUNK_BYTES as u64, missing, bytes: Vec::new() })
+        Ok(Excerpt { table, table_len: len as usize, missing, stride: 0, bytes: Vec::new() })
     }
 
-    /// The pieces that it lacks, in order.
-    pub fn missing(&self) -> impl Iterator<Item = Piece> + use<> {
-        let Excerpt { table, is_one_chunk, .. } = *self;
-        let end = if self.missing.is_empty() { 0 } else { self.missing.end.div_ceil(CHUNK_BYTES) };
-        let chunks = self.missing.start / CHUNK_BYTES..end;
-        chunks.map(move |index| Piece { table, chunk: (!is_one_chunk).then_some(index) })
+    /// The parts to fetch, in order. A reader that goes through a table in small steps would pay a
+    /// round trip for each block, so one that follows on from a part gets twice as much as that had.
+    pub fn missing(&self) -> impl Iterator<Item = Range<usize>> + use<> {
+        let start = self.missing.start - self.missing.start % BLOCK_BYTES;
+        let ahead = (start + 2 * self.stride).min((start + 1).next_multiple_of(CHUNK_BYTES));
+        let end = self.missing.end.max(ahead).next_multiple_of(BLOCK_BYTES).min(self.table_len);
+        let chunks = start / CHUNK_BYTES..end.div_ceil(CHUNK_BYTES);
+        chunks.map(move |index| start.max(index * CHUNK_BYTES)..end.min((index + 1) * CHUNK_BYTES))
     }
 
     /// Takes as much as the cache has at hand, and says whether it is complete.
     pub fn take_cached(&mut self, cache: &Cache) -> bool {
-        let whole = cache.get_whole(Piece::whole(self.table));
-        let chunks = self.missing().map_while(|piece| cache.get_whole(piece));
-        for copy in whole.into_iter().chain(chunks) {
-            self.take(&copy);
+        if let Some(copy) = cache.get_whole(self.table) {
+            self.take_whole(&copy);
+        }
+        self.stride = 0;
+        while !self.missing.is_empty()
+            && let Some(part) = cache.part_up_to(self.table, self.missing.start)
+        {
+            if part.end() <= self.missing.start {
+                let follows_on = self.missing.start - part.end() < BLOCK_BYTES;
+                self.stride = if follows_on { part.bytes.len() } else { 0 };
+                break;
+            }
+            self.take_part(&part);
         }
         self.missing.is_empty()
     }
 
-    /// Takes from a whole copy whatever comes next.
-    pub fn take(&mut self, copy: &Cached) {
-        let first = copy.piece.chunk.unwrap_or(0) * CHUNK_BYTES;
-        let next = self.missing.start.checked_sub(first).and_then(|at| copy.bytes().get(at..));
-        let (next, had) = (next.unwrap_or_default(), self.bytes.len());
-        self.bytes.extend_from_slice(&next[..next.len().min(self.missing.len())]);
-        if copy.is_damaged() {
-            self.bytes.truncate(had);
+    pub fn take_whole(&mut self, copy: &Cached) {
+        let had = self.bytes.len();
+        self.bytes.extend_from_slice(&copy.bytes()[self.missing.clone()]);
+        match copy.is_damaged() {
+            true => self.bytes.truncate(had),
+            false => self.missing.start = self.missing.end,
         }
-        self.missing.start += self.bytes.len() - had;
+    }
+
+    /// Takes from a part whatever comes next.
+    pub fn take_part(&mut self, part: &Part) {
+        let next = self.missing.start.checked_sub(part.start).and_then(|at| part.bytes.get(at..));
+        let next = next.unwrap_or_default();
+        let next = &next[..next.len().min(self.missing.len())];
+        self.bytes.extend_from_slice(next);
+        self.missing.start += next.len();
     }
 
     pub fn into_bytes(self) -> Bytes {

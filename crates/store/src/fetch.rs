@@ -10,13 +10,15 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use allback_net::Connection;
+use allback_net::{Connection, Incoming};
+use allback_protocol::TableId;
 use allback_protocol::codec::encode;
 use allback_protocol::tables::{Disk, DiskId, ToCatalog};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{sleep, timeout};
 
-use crate::cache::{Filler, Piece, Setback, Span};
+use crate::cache::{Cached, Filler, Setback, Span};
+use crate::manifest::Manifest;
 use crate::node::Node;
 use crate::outline::Outline;
 use crate::patience::Patience;
@@ -36,17 +38,49 @@ const ASKS_IN_FLIGHT: usize = 3;
 /// One more source is used for each so many bytes, which is about what a new connection costs.
 const BYTES_PER_SOURCE: u64 = 4 << 20;
 
-/// Fills a piece of a table of `len` bytes, and tells its readers how that went.
-pub(crate) async fn fill(node: Arc<Node>, len: u64, filler: Filler) {
+/// How often a fetch looks whether it is still wanted. It ends at the second look in vain, so that a
+/// task which runs again, or the next one, can take it over.
+const WANT_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The sources that have failed a fetch.
+pub(crate) struct Failures {
+    table: TableId,
+    last: String,
+    stall: Stall,
+    patience: Patience,
+}
+
+/// Fills a copy for as long as anybody wants it, and tells its readers how that went.
+pub(crate) async fn fill(node: Arc<Node>, filler: Filler) {
     let (bytes, fetcher) = (filler.copy().len(), node.clone());
-    let transfer = async move { (fetch(&fetcher, len, &filler).await, filler) };
+    let transfer = async move {
+        let outcome = tokio::select! {
+            outcome = fetch(&fetcher, &filler) => outcome,
+            () = unwanted(&fetcher, filler.copy()) => Err(Setback::Retry("nobody wanted it".into())),
+        };
+        (outcome, filler)
+    };
     let (mut outcome, mut filler) = node.movers.run(bytes, transfer).await;
     if outcome.is_ok() {
         outcome = filler.finish().await.map_err(|error| blame_cache(&node, &error));
     } else {
-        node.outlines.forget(filler.copy().piece.table);
+        node.outlines.forget(filler.copy().table);
     }
     node.cache.settle(filler, outcome).await;
+}
+
+/// Returns once the table is freed, or no reader on this machine waits for it. Those further down
+/// the tree do not count, or a cancel would take a while for each level: they go to the saved copies.
+async fn unwanted(node: &Node, copy: &Arc<Cached>) {
+    let mut was_wanted = true;
+    loop {
+        sleep(WANT_INTERVAL).await;
+        let is_wanted = node.gates.is_awaited(copy.table) || node.cache.is_followed(copy.table);
+        if !node.cache.keeps(copy) || !is_wanted && !was_wanted {
+            return;
+        }
+        was_wanted = is_wanted;
+    }
 }
 
 /// Gives up on this node's own disk as soon as it would on a peer's.
@@ -57,46 +91,57 @@ pub(crate) async fn from_own_disk<T>(
 }
 
 /// Other sources carry on where one has failed.
-async fn fetch(node: &Node, len: u64, filler: &Filler) -> Result<(), Setback> {
-    let piece @ Piece { table, .. } = filler.copy().piece;
-    let (mut patience, mut stall) = (Patience::new(), Stall::default());
+async fn fetch(node: &Node, filler: &Filler) -> Result<(), Setback> {
+    let (table, len) = (filler.copy().table, filler.copy().len());
+    let mut failures = Failures::new(table);
     loop {
-        if read_own_copy(node, len, filler).await? {
+        if read_own_copy(node, filler).await? {
             return Ok(());
         }
-        let outline = locate(node, piece, len).await?;
+        let outline = locate(node, table, len).await?;
         let sources = outline.parent.iter().chain(&outline.sources);
         let mut sources: Vec<_> = sources.filter(|it| !node.owns(it.id)).collect();
-        if piece.chunk.is_some() {
-            fastrand::shuffle(&mut sources);
-        }
         let suspects = node.peers.suspects();
         sources.sort_by_key(|source| suspects.contains(&source.id));
 
-        let mut why = "no other live worker has a saved copy".to_owned();
         while let Some(&first) = sources.first() {
             let sound = sources.iter().filter(|it| !suspects.contains(&it.id)).count();
             let at_once = match outline.parent.as_ref() == Some(first) {
                 true => 1,
-                false => sound.min((filler.copy().len() / BYTES_PER_SOURCE) as usize).max(1),
+                false => sound.min(outline.at_once).min((len / BYTES_PER_SOURCE) as usize).max(1),
             };
-            let failures = fetch_from(node, &sources[..at_once], &outline, filler).await?;
+            let failed = fetch_from(node, &sources[..at_once], &outline, filler).await?;
             if filler.is_full() {
                 return Ok(());
             }
-            for (source, failure) in failures {
+            for (source, failure) in failed {
                 sources.retain(|other| other.id != source.id);
-                why = format!("the worker at {}: {failure}", source.address);
-                if stall.is_hopeless(&failure, filler.written()) {
-                    return Err(Setback::Stalled(why));
-                }
-                tracing::debug!("cannot fetch table {table} from {why}");
+                failures.note(source, &failure, filler.written()).map_err(Setback::Stalled)?;
             }
         }
-        if patience.wears_thin() {
-            tracing::warn!("waiting for a copy of table {table}: {why}");
+        failures.rest(node).await;
+    }
+}
+
+impl Failures {
+    pub fn new(table: TableId) -> Failures {
+        let last = "no other live worker has a saved copy".into();
+        Failures { table, last, stall: Stall::default(), patience: Patience::new() }
+    }
+
+    /// Notes a failure at this `progress`. If it is time to give up, the error says why.
+    pub fn note(&mut self, of: &Disk, failure: &Failure, progress: usize) -> Result<(), String> {
+        self.last = format!("the worker at {}: {failure}", of.address);
+        tracing::debug!("cannot fetch table {} from {}", self.table, self.last);
+        if self.stall.is_hopeless(failure, progress) { Err(self.last.clone()) } else { Ok(()) }
+    }
+
+    /// Every source has failed, so this waits a little before home is asked for others.
+    pub async fn rest(&mut self, node: &Node) {
+        if self.patience.wears_thin() {
+            tracing::warn!("waiting for a copy of table {}: {}", self.table, self.last);
         }
-        node.outlines.forget(table);
+        node.outlines.forget(self.table);
         sleep(RETRY).await;
     }
 }
@@ -127,28 +172,18 @@ async fn fetch_from<'a>(
     Ok(failures)
 }
 
-/// Whom to fetch from. Only a reader of the whole table joins the tree of those who feed each other.
-async fn locate(
-    node: &Node,
-    Piece { table, chunk }: Piece,
-    len: u64,
-) -> Result<Arc<Outline>, Setback> {
-    let ask = async {
-        match chunk {
-            Some(_) => node.outlines.get(&node.homes, table, len).await,
-            None => Outline::ask(&node.homes, table, ToCatalog::Locate(table)).await.map(Arc::new),
-        }
-    };
-    match timeout(HOME_SILENCE, ask).await {
+/// Whom to fetch from. Asking joins the tree of those who feed each other.
+async fn locate(node: &Node, table: TableId, len: u64) -> Result<Outline, Setback> {
+    match timeout(HOME_SILENCE, Outline::ask(&node.homes, table, ToCatalog::Locate(table))).await {
         Ok(Ok(outline)) if outline.digest.len == len && !outline.sources.is_empty() => Ok(outline),
         _ => Err(Setback::Retry("its home names no copy".into())),
     }
 }
 
 /// Says whether that was enough.
-async fn read_own_copy(node: &Node, len: u64, to: &Filler) -> Result<bool, Setback> {
-    let source = from_own_disk(Source::saved(node, to.copy().piece.table)).await.ok();
-    let Some(source) = source.filter(|source| source.manifest.len() == len) else {
+async fn read_own_copy(node: &Node, to: &Filler) -> Result<bool, Setback> {
+    let source = from_own_disk(Source::saved(node, to.copy().table)).await.ok();
+    let Some(source) = source.filter(|source| source.manifest.len() == to.copy().len()) else {
         return Ok(false);
     };
     to.set_manifest(&source.manifest);
@@ -160,6 +195,21 @@ async fn read_own_copy(node: &Node, len: u64, to: &Filler) -> Result<bool, Setba
         }
     }
     Ok(true)
+}
+
+/// Receives a source's reply, and gives the manifest that its bytes must match.
+pub(crate) async fn recv_manifest<'a>(
+    incoming: &mut Incoming,
+    table: TableId,
+    outline: &'a Outline,
+) -> Result<&'a Arc<Manifest>, Failure> {
+    match (recv_reply(incoming).await?, outline.manifest.get()) {
+        (Reply::Sending(_), Some(known)) => Ok(known),
+        (Reply::Sending(Some(sent)), None) if sent.digest(table) == outline.digest => {
+            Ok(outline.manifest.get_or_init(|| sent))
+        }
+        _ => Err(Failure::WrongBytes),
+    }
 }
 
 fn blame_cache(node: &Node, error: &io::Error) -> Setback {
@@ -203,16 +253,10 @@ impl Exchange for Get<'_> {
         let mut asked = Asked { filler, role, spans: VecDeque::new(), total: 0, has_ended: false };
         let (digest, has_manifest) = (outline.digest, outline.manifest.get().is_some());
         let wish = Wish::Get { digest, first: asked.first(), has_manifest };
-        let table = filler.copy().piece.table;
+        let table = filler.copy().table;
         on.send(&encode(&Request { to: node.name(from), table, wish })).await?;
         let (incoming, outgoing) = on.split();
-        let manifest = match (recv_reply(incoming).await?, outline.manifest.get()) {
-            (Reply::Sending(_), Some(known)) => known,
-            (Reply::Sending(Some(sent)), None) if sent.digest(table) == digest => {
-                outline.manifest.get_or_init(|| sent)
-            }
-            _ => return Err(Failure::WrongBytes),
-        };
+        let manifest = recv_manifest(incoming, table, outline).await?;
         filler.set_manifest(manifest);
         loop {
             while !asked.has_ended && asked.spans.len() < ASKS_IN_FLIGHT {

@@ -6,11 +6,11 @@
 //! ```text
 //!  store      the public face; it hands all work to a thread of its own
 //!  movers     more threads, for the bytes of large tables
-//!  put  claim  fetch  serve  upkeep   what a node does
-//!  given  writer  copy                what a put is given, and how one copy is made
-//!  home  outline  peers  wire         whom it talks to, and how
-//!  folder  packs  cache               where bytes are
-//!  drive  pack  manifest              how they get to a disk, lie there, and are checked
+//!  put  claim  fetch  rent  serve  upkeep   what a node does
+//!  given  writer  copy                      what a put is given, and how one copy is made
+//!  home  outline  peers  wire               whom it talks to, and how
+//!  folder  packs  cache                     where bytes are
+//!  drive  pack  manifest  proof             how they get to a disk, lie there, and are checked
 //! ```
 
 mod blocking;
@@ -33,7 +33,9 @@ mod pack;
 mod packs;
 mod patience;
 mod peers;
+mod proof;
 mod put;
+mod rent;
 mod serve;
 mod source;
 mod store;

@@ -6,6 +6,8 @@ use allback_protocol::TableId;
 use allback_protocol::tables::Digest;
 use serde::{Deserialize, Serialize};
 
+use crate::proof;
+
 /// Tables are checked, sent and passed on in pieces of this size.
 pub(crate) const CHUNK_BYTES: usize = 256 << 10;
 
@@ -48,6 +50,13 @@ impl Manifest {
 
     pub fn matches(&self, index: usize, chunk: &[u8]) -> bool {
         chunk.len() == self.range(index).len() && blake3::hash(chunk) == self.hashes[index]
+    }
+
+    /// Whether `proven` is the table's bytes in `range`, and their [proof](crate::proof).
+    pub fn is_proven(&self, range: &Range<usize>, proven: &[u8]) -> bool {
+        let (index, start) = (range.start / CHUNK_BYTES, range.start % CHUNK_BYTES);
+        let root = proof::root(proven, start..start + range.len(), self.range(index).len());
+        root.is_some_and(|root| root == self.hashes[index])
     }
 
     /// What follows the table's bytes in its file: the chunks' hashes, the checksum and the length.

@@ -13,6 +13,8 @@ use crate::home::Homes;
 use crate::movers::Movers;
 use crate::outline::Outlines;
 use crate::peers::Peers;
+use crate::rent::Rentals;
+use crate::serve::Turns;
 
 /// What all of a store's tasks share.
 pub(crate) struct Node {
@@ -20,9 +22,11 @@ pub(crate) struct Node {
     pub folder: Option<Arc<Folder>>,
     pub cache: Cache,
     pub gates: Gates,
+    pub rentals: Rentals,
     pub outlines: Outlines,
     pub homes: Homes,
     pub peers: Peers,
+    pub turns: Turns,
     pub movers: Arc<Movers>,
     pub fetched_bytes: AtomicU64,
 }

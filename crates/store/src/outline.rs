@@ -1,4 +1,4 @@
-//! What a node has lately learned about a table, so that it need not ask for each piece.
+//! What a node has lately learned about a table, so that it need not ask for each read.
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -19,6 +19,7 @@ pub(crate) struct Outline {
     pub digest: Digest,
     pub parent: Option<Disk>,
     pub sources: Vec<Disk>,
+    pub at_once: usize,
     /// It comes with the first chunk.
     pub manifest: OnceLock<Arc<Manifest>>,
     made_at: Instant,
@@ -39,10 +40,11 @@ impl Outline {
         question: ToCatalog,
     ) -> Result<Outline, StoreError> {
         let outline = |answer| match answer {
-            Answer::Sources { digest, parent, sources } => Some(Outline {
+            Answer::Sources { digest, parent, sources, at_once } => Some(Outline {
                 digest,
                 parent,
                 sources,
+                at_once,
                 manifest: OnceLock::new(),
                 made_at: Instant::now(),
             }),

@@ -1,24 +1,42 @@
 //! Answering other nodes.
 
+use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
-use allback_net::{Connection, Incoming, Listener, Service};
+use allback_net::{Connection, Incoming, Listener, Outgoing, Service};
 use allback_protocol::TableId;
 use allback_protocol::codec::{decode, encode};
 use allback_protocol::tables::Digest;
 use tokio::sync::Semaphore;
+use tokio::time::timeout;
 
 use crate::copy::Writer;
-use crate::manifest::Manifest;
+use crate::manifest::{CHUNK_BYTES, Manifest};
 use crate::node::Node;
+use crate::proof::prove;
 use crate::source::Source;
 use crate::wire::{
     Ask, CLIENT_SILENCE, Failure, Refusal, Reply, Request, Wish, busy, recv, recv_chunk, send,
 };
 
+/// Readers take turns, in order, to be sent their chunks. Hundreds of connections that all sent at
+/// once would overrun the link's queue, and the lease would be lost with their packets.
+pub(crate) struct Turns(Semaphore);
+
+const TURNS: usize = 8;
+const CHUNKS_PER_TURN: usize = 16;
+const LONGEST_TURN: Duration = Duration::from_millis(500);
 const MAX_CONNECTIONS: usize = 1024;
 /// With more connections than this, none is kept for reuse.
 const MAX_IDLE: usize = 128;
+
+impl Default for Turns {
+    fn default() -> Turns {
+        Turns(Semaphore::new(TURNS))
+    }
+}
 
 pub(crate) async fn serve(node: Arc<Node>, mut listener: Listener) {
     let room = Arc::new(Semaphore::new(MAX_CONNECTIONS));
@@ -58,7 +76,19 @@ async fn answer(
         _ if !node.owns(to.1) || node.name(to.1) != to => Err(Refusal::WrongNode.into()),
         Wish::Get { digest, first, has_manifest } => {
             match busy(outgoing, find(node, table, digest)).await {
-                Ok(source) => return send_chunks(connection, &source, first, has_manifest).await,
+                Ok(source) => {
+                    announce(outgoing, &source, has_manifest).await?;
+                    return send_chunks(node, connection, &source, first).await;
+                }
+                Err(failure) => Err(failure),
+            }
+        }
+        Wish::Parts { digest, ranges, has_manifest } => {
+            match busy(outgoing, find(node, table, digest)).await {
+                Ok(source) => {
+                    announce(outgoing, &source, has_manifest).await?;
+                    return send_parts(outgoing, &source, ranges).await;
+                }
                 Err(failure) => Err(failure),
             }
         }
@@ -82,27 +112,60 @@ async fn find(node: &Node, table: TableId, digest: Digest) -> Result<Source, Fai
     if source.manifest.digest(table) == digest { Ok(source) } else { Err(Refusal::NoCopy.into()) }
 }
 
+async fn announce(to: &mut Outgoing, source: &Source, has_manifest: bool) -> Result<(), Failure> {
+    let manifest = (!has_manifest).then(|| source.manifest.clone());
+    send(to, &encode(&Reply::Sending(manifest))).await
+}
+
 async fn send_chunks(
+    node: &Node,
     connection: &mut Connection,
     source: &Source,
     mut ask: Ask,
-    has_manifest: bool,
 ) -> Result<(), Failure> {
-    let (from, to) = connection.split();
-    let manifest = (!has_manifest).then(|| source.manifest.clone());
-    send(to, &encode(&Reply::Sending(manifest))).await?;
+    let ((from, to), chunks) = (connection.split(), source.manifest.chunks());
     loop {
-        for index in ask.chunks.start..ask.chunks.end.min(source.manifest.chunks()) {
-            let chunk = busy(to, source.chunk(index)).await?;
-            send(to, &chunk).await?;
-            // One fast reader must not starve the others.
-            tokio::task::yield_now().await;
+        let mut asked = (ask.chunks.start..ask.chunks.end.min(chunks)).peekable();
+        while asked.peek().is_some() {
+            // A table of one chunk is gone sooner than a turn would come.
+            let turn =
+                async { Ok(if chunks > 1 { node.turns.0.acquire().await.ok() } else { None }) };
+            let turn = busy(to, turn).await?;
+            let mut sending = pin!(async {
+                for index in asked.by_ref().take(CHUNKS_PER_TURN) {
+                    let chunk = busy(to, source.chunk(index)).await?;
+                    send(to, &chunk).await?;
+                    tokio::task::yield_now().await;
+                }
+                Ok::<_, Failure>(())
+            });
+            // A reader that is slow or paused must not keep the others waiting.
+            let in_turn = timeout(LONGEST_TURN, &mut sending).await;
+            drop(turn);
+            match in_turn {
+                Ok(outcome) => outcome?,
+                Err(_) => sending.await?,
+            }
         }
         if ask.is_last {
             return Ok(());
         }
         ask = decode(&recv(from, CLIENT_SILENCE).await?)?;
     }
+}
+
+async fn send_parts(
+    to: &mut Outgoing,
+    source: &Source,
+    ranges: Vec<Range<usize>>,
+) -> Result<(), Failure> {
+    for range in ranges {
+        let (index, start) = (range.start / CHUNK_BYTES, range.start % CHUNK_BYTES);
+        (index < source.manifest.chunks()).then_some(()).ok_or(Refusal::NoCopy)?;
+        let chunk = busy(to, source.chunk(index)).await?;
+        send(to, &prove(&chunk, start..start + range.len()).ok_or(Refusal::NoCopy)?).await?;
+    }
+    Ok(())
 }
 
 async fn save(

@@ -7,7 +7,7 @@ use allback_protocol::TableId;
 use bytes::Bytes;
 use tokio::time::timeout;
 
-use crate::cache::{Cached, Piece};
+use crate::cache::Cached;
 use crate::folder::SavedCopy;
 use crate::manifest::Manifest;
 use crate::node::Node;
@@ -43,7 +43,7 @@ impl Source {
     /// only if there is no other, since the chunks that are asked for may be far from its front.
     pub async fn any(node: &Node, table: TableId) -> Result<Source, Failure> {
         let is_saved = node.folder.as_ref().is_some_and(|folder| folder.contains(table));
-        if let Some(copy) = node.cache.get(Piece::whole(table))
+        if let Some(copy) = node.cache.get(table)
             && (copy.is_whole() || !is_saved)
             && let Ok(Some(manifest)) = timeout(STALL, copy.manifest()).await
         {

@@ -18,19 +18,19 @@ use tokio::sync::{mpsc, oneshot};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::blocking::{MAX_BLOCKING_THREADS, joined};
-use crate::cache::{Cache, Piece};
-use crate::claim::{self, Wanted};
+use crate::cache::{Cache, Wanted};
 use crate::drive::Drive;
 use crate::excerpt::Excerpt;
 use crate::folder::Folder;
 use crate::given::Place;
 use crate::home::Homes;
+use crate::manifest::CHUNK_BYTES;
 use crate::movers::Movers;
 use crate::node::Node;
 use crate::peers::Peers;
 use crate::{
-    Counted, Mapped, Options, Reader, Role, SendHome, StoreError, TableBytes, TableWriter, put,
-    serve, upkeep,
+    Counted, Mapped, Options, Reader, Role, SendHome, StoreError, TableBytes, TableWriter, claim,
+    put, rent, serve, upkeep,
 };
 
 /// One node's table bytes. Clones share them, and dropping the last clone stops the store.
@@ -168,10 +168,9 @@ impl Store {
         if let Some(mapped) = self.try_map_for(reader, table) {
             return Ok(mapped);
         }
-        let wanted =
-            Wanted { piece: Piece::whole(table), table_len: len, in_hand: reader.in_hand() };
-        self.node.cache.check_fit(len, wanted.in_hand.bytes)?;
-        Ok(reader.hold(self.thread.run(claim::get(self.node.clone(), wanted)).await?))
+        let (wanted, in_hand) = (Wanted { table, len, job: reader.job() }, reader.in_hand());
+        self.node.cache.check_fit(len, in_hand.bytes)?;
+        Ok(reader.hold(self.thread.run(claim::get(self.node.clone(), wanted, in_hand)).await?))
     }
 
     /// Maps a table if this node has it already.
@@ -181,7 +180,7 @@ impl Store {
 
     /// Like [`Store::try_map`], for a reader that may hold other tables meanwhile.
     pub fn try_map_for(&self, reader: &mut Reader, table: TableId) -> Option<Mapped> {
-        Some(reader.hold(self.node.cache.get_whole(Piece::whole(table))?))
+        Some(reader.hold(self.node.cache.get_whole(table)?))
     }
 
     /// Maps the `bytes` of a table that is not saved yet. It never waits, and makes no file unless
@@ -199,7 +198,7 @@ impl Store {
             .await
     }
 
-    /// Copies `range` out of a saved table of `len` bytes, and fetches only the chunks that it touches.
+    /// Copies `range` out of a saved table of `len` bytes, and fetches only the blocks that it touches.
     ///
     /// It waits and fails as [`Store::map`] does.
     pub async fn read(
@@ -209,22 +208,25 @@ impl Store {
         len: u64,
         range: Range<u64>,
     ) -> Result<Bytes, StoreError> {
-        let mut excerpt = Excerpt::new(table, len, range)?;
-        if excerpt.take_cached(&self.node.cache) {
-            return Ok(excerpt.into_bytes());
-        }
-        // While this holds it, it is in the cache.
-        let _whole = self.thread.run(claim::nearby(self.node.clone(), table, len)).await;
-        let in_hand = reader.in_hand();
+        let (mut excerpt, job) = (Excerpt::new(table, len, range)?, reader.job());
         while !excerpt.take_cached(&self.node.cache) {
-            let start = |piece| {
-                let get = claim::get(self.node.clone(), Wanted { piece, table_len: len, in_hand });
-                AbortOnDropHandle::new(self.thread.runtime.spawn(get))
-            };
-            for get in Vec::from_iter(excerpt.missing().take(CHUNKS_AT_ONCE).map(start)) {
-                let copy = joined(get.await).await?;
-                excerpt.take(&copy);
+            let node = self.node.clone();
+            if len <= CHUNK_BYTES as u64 {
+                // The first read's rent would be about its price.
+                let get = claim::get(node, Wanted { table, len, job }, reader.in_hand());
+                excerpt.take_whole(&*self.thread.run(get).await?);
+                continue;
             }
+            let ranges = excerpt.missing().take(rent::BATCH_PARTS * rent::MAX_BATCHES).collect();
+            let found = self.thread.run(async move {
+                match claim::nearby(&node, table, len).await {
+                    Some(copy) => Ok::<_, StoreError>((Some(copy), Vec::new())),
+                    None => Ok((None, rent::parts(node, (table, len), job, ranges).await?)),
+                }
+            });
+            let (copy, parts) = found.await?;
+            copy.iter().for_each(|copy| excerpt.take_whole(copy));
+            parts.iter().for_each(|part| excerpt.take_part(part));
         }
         Ok(excerpt.into_bytes())
     }
@@ -256,9 +258,6 @@ impl Store {
     }
 }
 
-/// How many chunks of one partial read are fetched at once, each on a connection of its own.
-const CHUNKS_AT_ONCE: usize = 4;
-
 async fn open(
     options: Options,
     security: Security,
@@ -272,9 +271,11 @@ async fn open(
         folder: None,
         cache: Cache::new(&options, role)?,
         gates: Default::default(),
+        rentals: Default::default(),
         outlines: Default::default(),
         homes: Homes::new(send),
         peers: Peers::new(security.clone()),
+        turns: Default::default(),
         movers,
         fetched_bytes: 0.into(),
     };
@@ -294,7 +295,7 @@ async fn open(
     tokio::spawn(upkeep::obey_homes(node.clone(), orders));
     tokio::spawn(upkeep::audit_regularly(node.clone()));
     let tended = node.clone();
-    tokio::spawn(async move { tended.cache.tend().await });
+    tokio::spawn(async move { tokio::join!(tended.cache.tend(), tended.cache.watch_disk()) });
     if let Some(listener) = listener {
         tokio::spawn(serve::serve(node.clone(), listener));
         tokio::spawn(upkeep::watch_disk(node.clone()));

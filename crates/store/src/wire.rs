@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! get:   Request, further Asks  ->      <- Reply::Sending, chunks
+//! parts: Request  ->      <- Reply::Sending, each part with its proof
 //! save:  Request, chunks  ->      <- Reply::Saved
 //! ```
 //!
@@ -35,6 +36,7 @@ pub(crate) struct Request {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Wish {
     Get { digest: Digest, first: Ask, has_manifest: bool },
+    Parts { digest: Digest, ranges: Vec<Range<usize>>, has_manifest: bool },
     Save(Arc<Manifest>),
 }
 
@@ -144,6 +146,7 @@ impl Wish {
                 chunks.len().saturating_mul(CHUNK_BYTES) as u64
             }
             Wish::Get { digest, .. } => digest.len,
+            Wish::Parts { ranges, .. } => ranges.len().saturating_mul(CHUNK_BYTES) as u64,
             Wish::Save(manifest) => manifest.len(),
         }
     }

@@ -42,7 +42,8 @@ impl Context {
         }
     }
 
-    /// A copy of some of a table's bytes. It fetches only the chunks of 256 KiB that they are in.
+    /// A copy of some of a table's bytes. It fetches only the blocks of 1 KiB that they are in,
+    /// until such reads have cost this machine as much as the whole table would.
     ///
     /// It waits and fails as [`Context::map`] does, which is the better choice for a table that
     /// tasks read much of.
@@ -78,6 +79,7 @@ impl Context {
             state.worker.leave_slot(self.max_waiting, now)
         });
         let mut reader = std::mem::take(&mut self.reader);
+        reader.set_job(self.label.job);
         let mut result = transfer(&self.identity, &mut reader, &|| !self.is_cancelled());
         self.reader = reader;
         while let Err(refused) = self.identity.with(|state, now| {

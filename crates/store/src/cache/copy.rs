@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use allback_protocol::TableId;
 use allback_protocol::tables::Digest;
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -18,13 +19,13 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::files::{self, Aside, Backing, OnDisk};
-use super::machine::{Piece, Room};
+use super::machine::Room;
 use crate::blocking::blocking;
 use crate::manifest::{CHUNK_BYTES, Manifest};
 
 /// A copy, which may still be filling. It is not evicted while anyone holds it.
 pub(crate) struct Cached {
-    pub piece: Piece,
+    pub table: TableId,
     backing: Backing,
     /// Only the node that fills a copy has its manifest, and so only that one can serve it.
     manifest: OnceLock<Arc<Manifest>>,
@@ -91,7 +92,7 @@ pub(super) const DISK_PATIENCE: Duration = Duration::from_secs(5);
 impl Cached {
     /// A copy that another process has filled.
     pub(super) fn adopted(room: Arc<Room>, backing: Backing, digest: Digest) -> Arc<Cached> {
-        let Filler { copy, .. } = Filler::new(room.piece, backing, None, Charge::Shared(room));
+        let Filler { copy, .. } = Filler::new(room.table, backing, None, Charge::Shared(room));
         copy.declare_whole(digest);
         copy
     }
@@ -130,15 +131,15 @@ impl Cached {
         self.manifest.get().cloned()
     }
 
-    /// Waits for a chunk of a whole table's copy.
+    /// Waits for a chunk.
     pub async fn chunk(self: &Arc<Self>, index: usize) -> Option<Bytes> {
         let (manifest, copy) = (self.manifest.get()?.clone(), self.clone());
         let range = manifest.range(index);
         self.wait(|progress| progress.bytes >= range.end).await.ok()?;
         match self.is_on_disk() {
-            true => blocking(move || copy.on_disk()?.read(&manifest, 0, index).ok())
-                .await
-                .map(Bytes::from),
+            true => {
+                blocking(move || copy.on_disk()?.read(&manifest, index).ok()).await.map(Bytes::from)
+            }
             false => Some(Bytes::from_owner(Prefix(copy, range.end)).slice(range)),
         }
     }
@@ -180,16 +181,15 @@ impl Cached {
 
 impl Filler {
     pub(super) fn new(
-        piece: Piece,
+        table: TableId,
         backing: Backing,
         writer: Option<File>,
         charge: Charge,
     ) -> Self {
         let (sender, progress) = watch::channel(Progress::default());
         let (manifest, whole) = Default::default();
-        let copy = Arc::new(Cached { piece, backing, manifest, progress, whole, charge });
-        let first = piece.chunk.unwrap_or(0);
-        let chunks = first..first + (copy.len() as usize).div_ceil(CHUNK_BYTES);
+        let copy = Arc::new(Cached { table, backing, manifest, progress, whole, charge });
+        let chunks = 0..(copy.len() as usize).div_ceil(CHUNK_BYTES);
         let writer = writer.map(|file| Arc::new(Aside::new(file)));
         let untaken = Mutex::new(Vec::from_iter((!chunks.is_empty()).then_some(chunks)));
         Filler { copy, progress: sender, writer, untaken }
@@ -232,12 +232,10 @@ impl Filler {
     pub async fn finish(&mut self) -> io::Result<()> {
         if let Some(writer) = self.writer.take() {
             drop(writer);
-            let (copy, first, (manifest, digest)) =
-                (self.copy.clone(), self.first_chunk(), self.contents());
+            let (copy, (manifest, digest)) = (self.copy.clone(), self.contents());
             // It is read once more, from the disk itself if it is larger than memory.
             let patience = DISK_PATIENCE + Duration::from_secs(copy.len() / 10_000_000);
-            let guard =
-                move || copy.on_disk().map_or(Ok(()), |it| it.guard(&manifest, first, digest));
+            let guard = move || copy.on_disk().map_or(Ok(()), |it| it.guard(&manifest, digest));
             on_disk(patience, guard).await?;
         }
         self.publish();
@@ -266,14 +264,9 @@ impl Filler {
         self.progress.send_modify(|_| ());
     }
 
-    /// The manifest, and what tells this piece from any other.
     fn contents(&self) -> (Arc<Manifest>, Digest) {
         let manifest = self.copy.manifest.get().expect("its chunks were checked against one");
-        (manifest.clone(), piece_digest(manifest.digest(self.copy.piece.table), self.copy.piece))
-    }
-
-    fn first_chunk(&self) -> usize {
-        self.copy.piece.chunk.unwrap_or(0)
+        (manifest.clone(), manifest.digest(self.copy.table))
     }
 }
 
@@ -310,7 +303,7 @@ impl Span<'_> {
     }
 
     fn offset(&self) -> usize {
-        (self.chunks.start - self.filler.first_chunk()) * CHUNK_BYTES
+        self.chunks.start * CHUNK_BYTES
     }
 
     fn advance(&mut self) {
@@ -338,12 +331,6 @@ impl Drop for Span<'_> {
             untaken.insert(at, self.chunks());
         }
     }
-}
-
-/// Tells a piece of the table that has `digest` from every other piece of any table.
-pub(super) fn piece_digest(digest: Digest, piece: Piece) -> Digest {
-    let of_chunk = |index: usize| blake3::keyed_hash(&digest.checksum, &index.to_le_bytes()).into();
-    Digest { checksum: piece.chunk.map_or(digest.checksum, of_chunk), ..digest }
 }
 
 /// Does `work` on the blocking pool, but does not wait for a disk that hangs.

@@ -118,15 +118,15 @@ impl OnDisk {
         &self.0.2
     }
 
-    /// Reads and checks the chunk `index`, of a copy that begins with the chunk `first`.
-    pub fn read(&self, manifest: &Manifest, first: usize, index: usize) -> io::Result<Vec<u8>> {
+    /// Reads and checks one chunk.
+    pub fn read(&self, manifest: &Manifest, index: usize) -> io::Result<Vec<u8>> {
         let mut chunk = vec![0; manifest.range(index).len()];
-        self.file().read_exact_at(&mut chunk, ((index - first) * CHUNK_BYTES) as u64)?;
+        self.file().read_exact_at(&mut chunk, (index * CHUNK_BYTES) as u64)?;
         manifest.matches(index, &chunk).then_some(chunk).ok_or_else(damaged)
     }
 
     /// Guards a file whose writer has been closed, and checks that it holds what was written.
-    pub fn guard(&self, manifest: &Manifest, first: usize, digest: Digest) -> io::Result<()> {
+    pub fn guard(&self, manifest: &Manifest, digest: Digest) -> io::Result<()> {
         // The writer takes a moment to close, above all while a child process is being started.
         let is_held_up = || {
             let is_held_up = os::take_lease(self.file()).is_err();
@@ -137,9 +137,7 @@ impl OnDisk {
             return Err(damaged());
         }
         stamp(self.file(), digest)?;
-        let chunks = self.0.1.len().div_ceil(CHUNK_BYTES);
-        (first..first + chunks)
-            .try_for_each(|index| self.read(manifest, first, index).map(drop))?;
+        (0..manifest.chunks()).try_for_each(|index| self.read(manifest, index).map(drop))?;
         self.check(digest)
     }
 
@@ -181,9 +179,14 @@ impl Overflow {
         space(&self.0).map_or(0, |(capacity, _)| capacity)
     }
 
+    /// How much more it could hold now.
+    pub fn free(&self) -> io::Result<u64> {
+        Ok(space(&self.0)?.1)
+    }
+
     /// A file with room for `len` bytes, and its writer.
     pub fn create(&self, len: u64) -> io::Result<(Backing, File)> {
-        if space(&self.0)?.1 < len {
+        if self.free()? < len {
             return Err(io::Error::new(ErrorKind::StorageFull, "the disk is nearly full"));
         }
         let writer = tempfile::tempfile_in(&self.0)?;

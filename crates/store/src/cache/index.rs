@@ -1,18 +1,18 @@
 //! The small file through which a machine's workers tell each other what they have cached.
 //!
-//! It is in memory, so using it never waits for a disk. Anyone may damage or delete it: each member
-//! writes its part again within seconds.
+//! It is in memory, so using it never waits for a disk. Anyone may damage or delete it: the next member
+//! to use it writes back what it last saw there, and each writes its own part again within seconds.
 //!
 //! ```text
-//! /dev/shm/allback-UID/CLUSTER    `crowded_until`, a checksum, and the `Machine`
+//! /dev/shm/allback-UID/CLUSTER    a checksum, and the `Machine` with its length
 //! ```
 
 use std::fs::{self, DirBuilder, File, TryLockError};
-use std::io::{self, Read};
+use std::io::{self, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::Once;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use allback_protocol::codec::{decode, encode};
@@ -26,9 +26,11 @@ use super::machine::{Badge, Machine, Uptime};
 pub(super) struct Index {
     /// Without it this node is alone, and has the whole budget to itself.
     shared: Option<Shared>,
-    /// What stands in for the file when there is none, or it cannot be used.
-    alone: Mutex<Machine>,
+    /// What was last seen in the file. It stands in when there is none, or it cannot be used.
+    latest: Mutex<(Checksum, Arc<Machine>)>,
 }
+
+type Checksum = [u8; 32];
 
 struct Shared {
     path: PathBuf,
@@ -36,11 +38,12 @@ struct Shared {
     _badge_file: File,
 }
 
-/// Nobody needs the lock for this long, so its holder has been paused.
+/// No one member needs the lock for this long, so its holder has been paused.
 const STUCK: Duration = Duration::from_secs(1);
 /// An index that nobody has written for this long was left by workers that were killed.
 const ABANDONED: Duration = Duration::from_secs(600);
-const MAX_BYTES: u64 = 64 << 20;
+const MAX_BYTES: usize = 64 << 20;
+const HEADER_BYTES: usize = 32 + 4;
 
 pub(crate) fn uptime() -> Uptime {
     let now = rustix::time::clock_gettime(rustix::time::ClockId::Monotonic);
@@ -51,42 +54,59 @@ impl Index {
     /// The index that this user's processes know by `name`.
     pub fn join(name: &str) -> Index {
         let shared = Shared::join(name).inspect_err(warn_alone).ok();
-        Index { shared, alone: Mutex::default() }
+        Index { shared, latest: Mutex::default() }
     }
 
     pub fn badge(&self) -> Badge {
         self.shared.as_ref().map(|shared| shared.badge).unwrap_or_default()
     }
 
-    /// Whether somebody wants room now. This costs the same however large the index is.
-    pub fn is_crowded(&self) -> bool {
-        let read = |shared: &Shared| {
-            let mut millis = [0; 8];
-            File::open(&shared.path).ok()?.read_exact_at(&mut millis, 0).ok()?;
-            Some(Uptime::from_millis(u64::from_le_bytes(millis)))
-        };
-        let until = self.shared.as_ref().and_then(read);
-        uptime() < until.unwrap_or_else(|| self.alone.lock().crowded_until)
-    }
-
-    /// Reads it without waiting. It may name members that have died, or be caught half written.
-    pub fn glance(&self) -> Option<Machine> {
-        read(&File::open(&self.shared.as_ref()?.path).ok()?)
+    /// Reads it without waiting, and at little cost if it has not changed. It may name members that
+    /// have died.
+    pub fn glance(&self) -> Arc<Machine> {
+        let file = self.shared.as_ref().and_then(|shared| File::open(&shared.path).ok());
+        self.refresh(file.as_ref())
     }
 
     /// Changes it while nobody else does. Members that have died are left out first.
-    pub async fn update<R>(&self, change: impl FnOnce(&mut Machine) -> R) -> R {
-        let locked = match &self.shared {
-            Some(shared) => shared.lock().await.inspect_err(warn_alone).ok(),
-            None => None,
-        };
-        let Some((file, mut machine)) = locked else { return change(&mut self.alone.lock()) };
-        machine.members.retain(|member| member.badge.is_alive());
-        let result = change(&mut machine);
-        let _ = write(&file, &machine).inspect_err(warn_alone);
-        // A child process that is being started has the file open too, so closing would not do.
-        let _ = file.unlock();
-        result
+    ///
+    /// If this process is paused meanwhile, the others go on without it. Then `change` has acted on
+    /// an old index, so what it gave is dropped and it runs again.
+    pub async fn update<R>(&self, mut change: impl FnMut(&mut Machine) -> R) -> R {
+        loop {
+            let file = match &self.shared {
+                Some(shared) => shared.lock().await.inspect_err(warn_alone).ok(),
+                None => None,
+            };
+            let mut machine = Machine::clone(&self.refresh(file.as_ref()));
+            let Some(file) = file else {
+                machine.members.retain(|member| member.badge == self.badge());
+                let result = change(&mut machine);
+                *self.latest.lock() = (Checksum::default(), Arc::new(machine));
+                return result;
+            };
+            machine.members.retain(|member| member.badge.is_alive());
+            let result = change(&mut machine);
+            let checksum = write(&file, &machine).inspect_err(warn_alone).unwrap_or_default();
+            let was_replaced = file.metadata().is_ok_and(|file| file.nlink() == 0);
+            // A child process that is being started has the file open too, so closing would not do.
+            let _ = file.unlock();
+            if !was_replaced {
+                *self.latest.lock() = (checksum, Arc::new(machine));
+                return result;
+            }
+        }
+    }
+
+    fn refresh(&self, file: Option<&File>) -> Arc<Machine> {
+        let mut latest = self.latest.lock();
+        if let Some(file) = file
+            && read_header(file).is_some_and(|(checksum, _)| checksum != latest.0)
+            && let Some((checksum, machine)) = read(file)
+        {
+            *latest = (checksum, Arc::new(machine));
+        }
+        latest.1.clone()
     }
 }
 
@@ -113,25 +133,33 @@ impl Shared {
         Ok(Shared { path: folder.join(name.replace('/', "-")), badge, _badge_file: file })
     }
 
-    async fn lock(&self) -> io::Result<(File, Machine)> {
-        let (mut began, mut rescued) = (Instant::now(), None);
+    async fn lock(&self) -> io::Result<File> {
+        let (mut seen, mut since) = (None, Instant::now());
         loop {
             let file = open(&self.path)?;
             match file.try_lock() {
-                Ok(()) if file.metadata()?.nlink() == 0 => {}
-                Ok(()) => {
-                    let machine = read(&file).or(rescued).unwrap_or_default();
-                    return Ok((file, machine));
-                }
-                // The paused holder keeps the old file, and the others carry on with a new one.
-                Err(TryLockError::WouldBlock) if began.elapsed() > STUCK => {
-                    (began, rescued) = (Instant::now(), read(&file));
-                    let _ = fs::remove_file(&self.path);
-                }
-                Err(TryLockError::WouldBlock) => sleep(Duration::from_millis(1)).await,
+                Ok(()) if file.metadata()?.nlink() == 0 => continue,
+                Ok(()) => return Ok(file),
+                Err(TryLockError::WouldBlock) => {}
                 Err(TryLockError::Error(error)) => return Err(error),
             }
+            // Each holder writes, so an index that changes has many users and no paused one.
+            let state = Some((file.metadata()?.ino(), read_header(&file)));
+            if std::mem::replace(&mut seen, state) != state {
+                since = Instant::now();
+            } else if since.elapsed() > STUCK {
+                self.replace()?;
+            }
+            sleep(Duration::from_millis(1)).await;
         }
+    }
+
+    /// Leaves a paused holder with the old file. The new one is complete before anybody sees it,
+    /// since whoever found an empty index would take the whole budget to be free.
+    fn replace(&self) -> io::Result<()> {
+        let mut copy = tempfile::NamedTempFile::new_in(self.path.parent().unwrap_or(&self.path))?;
+        copy.write_all(&fs::read(&self.path).unwrap_or_default())?;
+        copy.persist(&self.path).map(drop).map_err(io::Error::from)
     }
 }
 
@@ -141,7 +169,7 @@ impl Drop for Shared {
         let is_other = |badge: Badge| badge != self.badge && badge.is_alive();
         if let Ok(file) = File::open(&self.path)
             && file.try_lock().is_ok()
-            && read(&file).is_none_or(|it| !it.members.iter().any(|it| is_other(it.badge)))
+            && read(&file).is_none_or(|(_, it)| !it.members.iter().any(|it| is_other(it.badge)))
         {
             let _ = fs::remove_file(&self.path);
         }
@@ -162,18 +190,26 @@ fn open(path: &Path) -> io::Result<File> {
     })
 }
 
-fn read(file: &File) -> Option<Machine> {
-    let mut bytes = Vec::with_capacity(16 << 10);
-    file.take(MAX_BYTES).read_to_end(&mut bytes).ok()?;
-    let (checksum, body) = bytes.get(8..)?.split_first_chunk::<32>()?;
-    (blake3::hash(body) == *checksum).then(|| decode(body).ok())?
+fn read_header(file: &File) -> Option<(Checksum, usize)> {
+    let mut header = [0; HEADER_BYTES];
+    file.read_exact_at(&mut header, 0).ok()?;
+    let (checksum, len) = header.split_first_chunk()?;
+    Some((*checksum, u32::from_le_bytes(len.try_into().ok()?) as usize))
 }
 
-fn write(file: &File, machine: &Machine) -> io::Result<()> {
-    let (body, crowded) = (encode(machine), machine.crowded_until.as_millis() as u64);
-    let bytes = [&crowded.to_le_bytes()[..], blake3::hash(&body).as_bytes(), &body].concat();
-    file.write_all_at(&bytes, 0)?;
-    file.set_len(bytes.len() as u64)
+fn read(file: &File) -> Option<(Checksum, Machine)> {
+    let (checksum, len) = read_header(file).filter(|&(_, len)| len <= MAX_BYTES)?;
+    let mut body = vec![0; len];
+    file.read_exact_at(&mut body, HEADER_BYTES as u64).ok()?;
+    (blake3::hash(&body) == checksum).then(|| Some((checksum, decode(&body).ok()?)))?
+}
+
+/// It is one system call, so a member that is paused never leaves the file half written.
+fn write(file: &File, machine: &Machine) -> io::Result<Checksum> {
+    let body = encode(machine);
+    let checksum = *blake3::hash(&body).as_bytes();
+    file.write_all_at(&[&checksum[..], &(body.len() as u32).to_le_bytes(), &body].concat(), 0)?;
+    Ok(checksum)
 }
 
 fn warn_alone(error: &io::Error) {

@@ -5,19 +5,29 @@
 
 use std::time::Duration;
 
-use allback_protocol::{TableId, WorkerId};
-use rustc_hash::FxHashMap;
+use allback_protocol::{JobId, TableId, WorkerId};
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 /// The time since the machine started, on which all its processes agree.
 pub(crate) type Uptime = Duration;
 
-/// What the cache keeps as one copy.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Piece {
+/// A table of which a reader wants a copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Wanted {
     pub table: TableId,
-    /// Only this chunk of it, for a partial read.
-    pub chunk: Option<usize>,
+    pub len: u64,
+    pub job: Option<JobId>,
+}
+
+/// How much a reader needs its copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Need {
+    /// It can rent instead, so the copy goes in memory or nowhere.
+    Optional,
+    /// It can wait for other workers to make room in memory.
+    Soon,
+    Now,
 }
 
 /// Where a copy's bytes are.
@@ -27,13 +37,23 @@ pub(crate) enum Tier {
     Disk,
 }
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Machine {
     pub members: Vec<Member>,
     /// For each tier: members are to drop the idle copies that they have not used since.
     pub evict_until: [Uptime; 2],
     /// Until then somebody wants room, and members are to answer at once.
     pub crowded_until: Uptime,
+    /// The latest last.
+    misses: Vec<Miss>,
+}
+
+/// A table that the machine has paid for doing without: by renting it, or by evicting it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Miss {
+    table: TableId,
+    since: Uptime,
+    rent: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -47,8 +67,8 @@ pub(super) struct Member {
     /// When the oldest of its readers began that holds a table and waits for room for another.
     pub oldest_waiter: Option<Uptime>,
     pub holdings: Vec<Holding>,
-    /// How many bytes it has fetched for partial reads, of the tables that it read so most lately.
-    pub excerpted: Vec<(TableId, u64)>,
+    /// The tables that it waits for another member to fetch.
+    pub follows: Vec<TableId>,
 }
 
 /// Names a member by a file that it keeps open, so that others can tell when it has died.
@@ -72,8 +92,10 @@ pub(super) struct Holding {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Room {
     pub number: u64,
-    pub piece: Piece,
+    pub table: TableId,
     pub len: u64,
+    /// For which it was fetched.
+    pub job: Option<JobId>,
     pub tier: Tier,
 }
 
@@ -98,6 +120,8 @@ pub(crate) struct Offer {
 pub(super) struct Budget {
     pub memory: u64,
     pub disk: u64,
+    /// How many large tables it may fetch at once.
+    pub transfers: u64,
 }
 
 /// Where a new copy can go.
@@ -112,16 +136,11 @@ pub(super) enum Placement {
 
 /// A member that has not written for this long is paused: it will neither fill nor drop anything.
 const AWAKE: Duration = Duration::from_millis(2500);
-/// A copy that was used this recently stays, and the newcomer goes to disk. Otherwise tables that
-/// are all in demand, and do not all fit in memory, would be fetched again and again.
-const WARM: Duration = Duration::from_secs(2);
 const CROWDED: Duration = Duration::from_millis(300);
-
-impl Piece {
-    pub fn whole(table: TableId) -> Piece {
-        Piece { table, chunk: None }
-    }
-}
+/// The most that one fetch has on its way at a time, roughly.
+const WINDOW: u64 = 16 << 20;
+/// Each is a line in the index.
+const MAX_MISSES: usize = 256;
 
 impl Budget {
     /// The part of the memory that is set aside for small copies, so that they need ask nobody.
@@ -140,24 +159,46 @@ impl Machine {
         self.members.push(member);
     }
 
-    pub fn offers(&self, piece: Piece) -> impl Iterator<Item = Offer> {
+    pub fn offers(&self, table: TableId) -> impl Iterator<Item = Offer> {
         self.holdings().filter_map(move |(member, holding)| match holding.state {
-            State::Whole(fd) if holding.room.piece == piece => {
+            State::Whole(fd) if holding.room.table == table => {
                 Some(Offer { room: holding.room, pid: member.badge.pid, fd })
             }
             _ => None,
         })
     }
 
-    /// Who is fetching `piece`, and into which room.
-    pub fn filler(&self, piece: Piece, now: Uptime) -> Option<(Badge, u64)> {
-        let fills = |it: &Holding| it.room.piece == piece && it.state == State::Filling;
+    /// Who is fetching `table`, and into which room.
+    pub fn filler(&self, table: TableId, now: Uptime) -> Option<(Badge, u64)> {
+        let fills = |it: &Holding| it.room.table == table && it.state == State::Filling;
         let mut fillers = self.holdings().filter(|(member, it)| fills(it) && member.is_awake(now));
         fillers.next().map(|(member, holding)| (member.badge, holding.room.number))
     }
 
     pub fn is_filling(&self, now: Uptime) -> bool {
         self.holdings().any(|(member, it)| it.state == State::Filling && member.is_awake(now))
+    }
+
+    pub fn is_followed(&self, table: TableId, now: Uptime) -> bool {
+        self.members.iter().any(|it| it.is_awake(now) && it.follows.contains(&table))
+    }
+
+    pub fn holds(&self, room: &Room) -> bool {
+        self.holdings().any(|(_, it)| it.room == *room)
+    }
+
+    /// Whether one more fetch may begin. The jobs that are fetching share the machine's transfers
+    /// evenly, and each has at least one. No fetch counts for more than the newcomer's own size, so
+    /// a small table does not wait for large ones.
+    pub fn has_turn(&self, wanted: Wanted, budget: Budget, now: Uptime) -> bool {
+        let fills =
+            self.holdings().filter(|(by, it)| it.state == State::Filling && by.is_awake(now));
+        let (mut jobs, mut taken) = (FxHashSet::from_iter([wanted.job]), 0);
+        for (_, Holding { room, .. }) in fills {
+            jobs.insert(room.job);
+            taken += if room.job == wanted.job { room.len.min(wanted.len).min(WINDOW) } else { 0 };
+        }
+        taken < (budget.transfers / jobs.len() as u64).max(1) * WINDOW
     }
 
     pub fn oldest_waiter(&self, now: Uptime) -> Option<Uptime> {
@@ -178,42 +219,73 @@ impl Machine {
             .sum()
     }
 
-    /// How many bytes of `table` all members have fetched for partial reads.
-    pub fn excerpted(&self, table: TableId) -> u64 {
-        let all = self.members.iter().flat_map(|member| &member.excerpted);
-        all.filter(|&&(of, _)| of == table).map(|(_, bytes)| bytes).sum()
+    /// Adds to the rent for `table`, and says whether that has now come to `price`.
+    pub fn pay_rent(&mut self, table: TableId, rent: u64, price: u64, now: Uptime) -> bool {
+        let miss = self.take_miss(table).unwrap_or(Miss { table, since: now, rent: 0 });
+        let (rent, is_paid) = (miss.rent + rent, miss.rent + rent > price);
+        self.note_miss(Miss { rent: if is_paid { 0 } else { rent }, ..miss });
+        is_paid
     }
 
     pub fn small_bytes(&self) -> u64 {
         self.members.iter().map(|member| member.small_bytes).sum()
     }
 
-    /// Finds room for `len` bytes. Only if `is_patient` does it wait for memory when the disk is free.
-    pub fn place(&mut self, len: u64, budget: Budget, is_patient: bool, now: Uptime) -> Placement {
-        let (memory, disk) = (self.memory_limit(budget), budget.disk);
-        let cold = now.saturating_sub(WARM);
-        if self.used(Tier::Memory) + len <= memory {
+    /// Finds room for a copy.
+    ///
+    /// It displaces only copies that have been idle for as long as the machine has missed it. For a
+    /// new table that is any idle copy. But one that was rented, or evicted and is wanted again,
+    /// leaves alone those that were used meanwhile. Otherwise tables that are all in demand, and do
+    /// not all fit in memory, would be fetched again and again.
+    pub fn place(&mut self, wanted: Wanted, need: Need, budget: Budget, now: Uptime) -> Placement {
+        let (Wanted { table, len, .. }, memory) = (wanted, self.memory_limit(budget));
+        let missed = self.misses.iter().find(|it| it.table == table).map_or(now, |it| it.since);
+        let placement = if self.used(Tier::Memory) + len <= memory {
             Placement::In(Tier::Memory)
-        } else if is_patient && self.evict(Tier::Memory, len, memory, cold, now) {
+        } else if need != Need::Now && self.evict(Tier::Memory, len, memory, missed, now) {
             Placement::Soon
-        } else if self.used(Tier::Disk) + len <= disk {
+        } else if need == Need::Optional {
+            Placement::Nowhere
+        } else if self.used(Tier::Disk) + len <= budget.disk {
             Placement::In(Tier::Disk)
         } else if self.evict(Tier::Memory, len, memory, now, now)
-            || self.evict(Tier::Disk, len, disk, now, now)
+            || self.evict(Tier::Disk, len, budget.disk, now, now)
         {
             Placement::Soon
         } else {
             self.crowded_until = now + CROWDED;
             Placement::Nowhere
+        };
+        if placement != Placement::Soon {
+            self.take_miss(table);
         }
+        placement
+    }
+
+    /// Has idle copies on disk make way for saved ones. They may take half of what those leave.
+    pub fn make_way_on_disk(&mut self, free: u64, now: Uptime) {
+        self.make_way(Tier::Disk, (self.used(Tier::Disk) + free) / 2, now);
     }
 
     /// Has idle copies make way for what is being put, whose bytes exist whether or not they fit.
     pub fn make_way_for_puts(&mut self, budget: Budget, now: Uptime) {
-        let limit = self.memory_limit(budget);
-        if self.used(Tier::Memory) > limit && !self.evict(Tier::Memory, 0, limit, now, now) {
-            (self.evict_until[Tier::Memory as usize], self.crowded_until) = (now, now + CROWDED);
+        self.make_way(Tier::Memory, self.memory_limit(budget), now);
+    }
+
+    fn make_way(&mut self, tier: Tier, limit: u64, now: Uptime) {
+        if self.used(tier) > limit && !self.evict(tier, 0, limit, now, now) {
+            (self.evict_until[tier as usize], self.crowded_until) = (now, now + CROWDED);
         }
+    }
+
+    fn take_miss(&mut self, table: TableId) -> Option<Miss> {
+        self.misses.extract_if(.., |miss| miss.table == table).last()
+    }
+
+    fn note_miss(&mut self, miss: Miss) {
+        self.take_miss(miss.table);
+        self.misses.drain(..(self.misses.len() + 1).saturating_sub(MAX_MISSES));
+        self.misses.push(miss);
     }
 
     fn memory_limit(&self, budget: Budget) -> u64 {
@@ -224,22 +296,23 @@ impl Machine {
     /// Asks for the longest idle files to go, if those idle since `latest` make room for `len`.
     fn evict(&mut self, tier: Tier, len: u64, limit: u64, latest: Uptime, now: Uptime) -> bool {
         let files = self.files(tier, now).into_values();
-        let mut idle: Vec<_> = files
-            .filter_map(|file| Some((file.idle_since.filter(|&since| since <= latest)?, file.len)))
-            .collect();
-        idle.sort_unstable();
+        let is_idle = |file: &SharedFile| file.idle_since.is_some_and(|since| since <= latest);
+        let mut idle: Vec<_> = files.filter(is_idle).collect();
+        idle.sort_unstable_by_key(|file| file.idle_since);
         let needed = (self.used(tier) + len).saturating_sub(limit);
-        let (mut freed, mut until) = (0, Uptime::ZERO);
-        // A little more than is needed, so that the next few copies need not wait.
-        for (since, len) in idle {
-            if freed < needed || freed + len <= needed + limit / 16 {
-                (freed, until) = (freed + len, since);
-            } else {
+        let (mut freed, mut victims) = (0, Vec::new());
+        for SharedFile { table, len, idle_since, .. } in idle {
+            // A little more than is needed, so that the next few copies need not wait.
+            if freed >= needed && freed + len > needed + limit / 16 {
                 break;
             }
+            freed += len;
+            victims.extend(idle_since.map(|since| Miss { table, since, rent: 0 }));
         }
         if freed >= needed {
+            let until = victims.last().map_or(Uptime::ZERO, |miss| miss.since);
             (self.evict_until[tier as usize], self.crowded_until) = (until, now + CROWDED);
+            victims.into_iter().for_each(|miss| self.note_miss(miss));
         }
         freed >= needed
     }
@@ -251,8 +324,8 @@ impl Machine {
     fn files(&self, tier: Tier, now: Uptime) -> FxHashMap<u64, SharedFile> {
         let mut files = FxHashMap::default();
         for (member, holding) in self.holdings().filter(|(_, it)| it.room.tier == tier) {
-            let (len, idle_since) = (holding.room.len, Some(Uptime::ZERO));
-            let unheld = SharedFile { len, holders: 0, idle_since };
+            let (Room { table, len, .. }, idle_since) = (holding.room, Some(Uptime::ZERO));
+            let unheld = SharedFile { table, len, holders: 0, idle_since };
             let file = files.entry(holding.room.number).or_insert(unheld);
             let since = holding.idle_since.filter(|_| member.is_awake(now));
             file.idle_since = file.idle_since.zip(since).map(|(ours, theirs)| ours.max(theirs));
@@ -264,6 +337,7 @@ impl Machine {
 
 /// What all the holders of a file say of it together.
 struct SharedFile {
+    table: TableId,
     len: u64,
     holders: u64,
     idle_since: Option<Uptime>,
@@ -283,13 +357,21 @@ mod tests {
 
     const NOW: Uptime = Uptime::from_secs(100);
     /// Seventy bytes of the memory are for shared copies.
-    const BUDGET: Budget = Budget { memory: 80, disk: 40 };
+    const BUDGET: Budget = Budget { memory: 80, disk: 40, transfers: 4 };
+
+    fn table(serial: u64) -> TableId {
+        TableId::new(BankId::FIRST, serial)
+    }
+
+    fn wanted(serial: u64, len: u64) -> Wanted {
+        Wanted { table: table(serial), len, job: None }
+    }
 
     /// A member that holds these files of 30 bytes, each idle since that second.
     fn member(pid: u32, files: &[(u64, Option<u64>)]) -> Member {
         let holding = |&(number, idle_since): &(u64, Option<u64>)| {
-            let piece = Piece::whole(TableId::new(BankId::FIRST, number));
-            let room = Room { number, piece, len: 30, tier: Tier::Memory };
+            let room =
+                Room { number, table: table(number), len: 30, job: None, tier: Tier::Memory };
             Holding { room, state: State::Whole(3), idle_since: idle_since.map(Uptime::from_secs) }
         };
         Member {
@@ -299,14 +381,14 @@ mod tests {
             small_bytes: 0,
             putting_bytes: 0,
             oldest_waiter: None,
-            excerpted: Vec::new(),
+            follows: Vec::new(),
             holdings: files.iter().map(holding).collect(),
         }
     }
 
     fn place(members: Vec<Member>, len: u64) -> (Placement, u64) {
         let mut machine = Machine { members, ..Machine::default() };
-        (machine.place(len, BUDGET, true, NOW), machine.evict_until[0].as_secs())
+        (machine.place(wanted(9, len), Need::Soon, BUDGET, NOW), machine.evict_until[0].as_secs())
     }
 
     #[test]
@@ -320,10 +402,51 @@ mod tests {
     }
 
     #[test]
-    fn warm_copies_go_only_when_the_disk_has_no_room() {
-        let members = || vec![member(1, &[(1, Some(99)), (2, Some(100))])];
-        assert_eq!(place(members(), 40), (Placement::In(Tier::Disk), 0));
-        assert_eq!(place(members(), 41), (Placement::Soon, 100));
+    fn a_table_that_comes_back_displaces_those_used_meanwhile_only_when_the_disk_has_no_room() {
+        let members = vec![member(1, &[(1, Some(98)), (2, Some(99))])];
+        let mut machine = Machine { members, ..Machine::default() };
+        assert_eq!(machine.place(wanted(3, 30), Need::Soon, BUDGET, NOW), Placement::Soon);
+        machine.members = vec![member(1, &[(2, Some(99)), (3, Some(100))])];
+        let place = |len| machine.clone().place(wanted(1, len), Need::Soon, BUDGET, NOW);
+        assert_eq!((place(40), place(41)), (Placement::In(Tier::Disk), Placement::Soon));
+    }
+
+    #[test]
+    fn a_table_is_bought_only_in_place_of_those_that_were_idle_while_it_was_rented() {
+        for (began, placement) in [(49, Placement::Nowhere), (50, Placement::Soon)] {
+            let members = vec![member(1, &[(1, Some(50)), (2, Some(99))])];
+            let mut machine = Machine { members, ..Machine::default() };
+            assert!(!machine.pay_rent(table(3), 30, 30, Uptime::from_secs(began)));
+            assert!(machine.pay_rent(table(3), 1, 30, NOW));
+            assert_eq!(machine.place(wanted(3, 30), Need::Optional, BUDGET, NOW), placement);
+        }
+    }
+
+    #[test]
+    fn copies_on_disk_stay_until_they_take_more_than_is_left_there() {
+        let mut holder = member(1, &[(1, Some(1)), (2, Some(2))]);
+        holder.holdings.iter_mut().for_each(|it| it.room.tier = Tier::Disk);
+        for (free, until) in [(60, 0), (59, 1)] {
+            let mut machine = Machine { members: vec![holder.clone()], ..Machine::default() };
+            machine.make_way_on_disk(free, NOW);
+            assert_eq!(machine.evict_until[Tier::Disk as usize].as_secs(), until);
+        }
+    }
+
+    #[test]
+    fn jobs_share_the_transfers_and_small_tables_do_not_wait_for_large_ones() {
+        let has_turn = |fetching: &[u64], job, len| {
+            let job_of = |job| Some(JobId::new(BankId::FIRST, job));
+            let mut filler = member(1, &vec![(1, None); fetching.len()]);
+            for (it, &job) in filler.holdings.iter_mut().zip(fetching) {
+                (it.state, it.room.len, it.room.job) = (State::Filling, 9 * WINDOW, job_of(job));
+            }
+            let machine = Machine { members: vec![filler], ..Machine::default() };
+            machine.has_turn(Wanted { job: job_of(job), ..wanted(9, len) }, BUDGET, NOW)
+        };
+        assert!(has_turn(&[1, 1, 1], 1, WINDOW) && !has_turn(&[1, 1, 1, 1], 1, WINDOW));
+        assert!(has_turn(&[1, 1, 1, 1, 2], 2, WINDOW) && !has_turn(&[1, 1, 2], 1, WINDOW));
+        assert!(has_turn(&[1, 2, 3, 4, 5], 6, WINDOW) && has_turn(&[1, 1, 1, 1], 1, WINDOW / 2));
     }
 
     #[test]

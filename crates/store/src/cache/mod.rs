@@ -9,7 +9,7 @@
 //!
 //! ```text
 //!  reader          what a task has mapped
-//!  copy            one copy, and filling it
+//!  copy  parts     one copy, and filling it; what partial reads have fetched
 //!  index  machine  what the other workers hold, and where there is room
 //!  files           what is behind a copy, and how it is kept from harm
 //! ```
@@ -19,6 +19,7 @@ mod copy;
 mod files;
 mod index;
 mod machine;
+mod parts;
 mod reader;
 
 use std::io::{self, ErrorKind};
@@ -39,15 +40,18 @@ use tokio::time::{sleep, timeout};
 
 pub use self::copy::Counted;
 pub(crate) use self::copy::{Cached, Filler, Setback, Span};
-use self::copy::{Charge, DISK_PATIENCE, on_disk, piece_digest};
+use self::copy::{Charge, DISK_PATIENCE, on_disk};
 use self::files::{Backing, Overflow};
 use self::index::{Index, uptime};
-pub(crate) use self::machine::Piece;
 use self::machine::{
     Budget, Holding, Machine, Member, Offer, Placement, Room, State, Tier, Uptime,
 };
+pub(crate) use self::machine::{Need, Wanted};
+pub(crate) use self::parts::Part;
+use self::parts::Parts;
 pub(crate) use self::reader::InHand;
 pub use self::reader::{Mapped, Reader};
+use crate::blocking::blocking;
 use crate::manifest::{CHUNK_BYTES, Manifest};
 use crate::{Options, Role, StoreError};
 
@@ -72,14 +76,17 @@ pub(crate) struct Cache {
 struct Own {
     worker: Option<WorkerId>,
     small: Copies,
+    parts: Parts,
     shared: Copies,
     /// The rooms of all its shared copies, even those that are yet to be made or have been retired.
     rooms: Vec<(Weak<Room>, Stage)>,
     /// When each reader began that holds a table and waits for room for another.
     waiters: Vec<Weak<Uptime>>,
     disk_trouble: Option<Trouble>,
-    /// The bytes that partial reads have fetched of each table, since this node last had all of it.
-    excerpted: LruCache<TableId, u64, FxBuildHasher>,
+    /// The tables that it waits for another member to fetch.
+    follows: Vec<Weak<TableId>>,
+    /// The rent for each table that it has yet to add to the index.
+    rents: LruCache<TableId, u64, FxBuildHasher>,
     seen: Seen,
 }
 
@@ -93,7 +100,7 @@ struct Trouble {
 }
 
 /// Each with when it was last used.
-type Copies = LruCache<Piece, (Arc<Cached>, Uptime), FxBuildHasher>;
+type Copies = LruCache<TableId, (Arc<Cached>, Uptime), FxBuildHasher>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
@@ -115,7 +122,7 @@ struct Seen {
     peak_bytes: u64,
 }
 
-/// What a node that wants a piece has to do.
+/// What a node that wants a copy has to do.
 pub(crate) enum Claim {
     /// Wait for this copy, which is whole or being filled.
     Wait(Arc<Cached>),
@@ -123,6 +130,8 @@ pub(crate) enum Claim {
     Fill(Filler),
     /// Ask again when another worker has stopped filling the room of this number.
     Follow(u64),
+    /// Ask again when this machine has fewer transfers.
+    Queue,
     NoRoom(Shortage),
 }
 
@@ -135,6 +144,8 @@ pub(crate) struct Shortage {
     pub is_filling: bool,
     /// Whether the disk is at fault, so that waiting for other readers would not help.
     pub is_hopeless: bool,
+    /// Whether it should be over in a moment.
+    pub is_passing: bool,
 }
 
 /// A reader's place in the line for room.
@@ -146,10 +157,11 @@ const SMALL_BYTES: u64 = CHUNK_BYTES as u64;
 const MAX_SMALL_COPIES: usize = 16_384;
 /// Each shared copy takes a file descriptor, and a line in the index.
 const MAX_SHARED_COPIES: usize = 512;
-/// Each is a line in the index.
-const MAX_EXCERPTED: NonZero<usize> = NonZero::new(32).unwrap();
-/// Copies on disk take room from saved copies, so they do not stay long unused.
-const DISK_IDLE: Duration = Duration::from_secs(15);
+/// Each takes some memory beside its bytes.
+const MAX_PARTS: usize = 65_536;
+const MAX_RENTS: NonZero<usize> = NonZero::new(4096).unwrap();
+/// So many transfers keep a link busy, unless the machine has more cores than twice that.
+const MIN_TRANSFERS: u64 = 4;
 /// How often a node that holds shared copies looks whether another wants their room.
 const TICK: Duration = Duration::from_millis(50);
 /// How often such a node writes to the index anyway, and how often any other does.
@@ -167,19 +179,23 @@ impl Cache {
         files::allow_many();
         let disk = overflow.capacity().min(options.cache_disk_budget.unwrap_or(u64::MAX));
         let copies = || LruCache::unbounded_with_hasher(FxBuildHasher);
-        let (rooms, waiters, disk_trouble, seen) = Default::default();
+        let cores = std::thread::available_parallelism().map_or(1, NonZero::get) as u64;
+        let transfers = MIN_TRANSFERS.max(cores / 2);
+        let (rooms, waiters, follows, disk_trouble, seen) = Default::default();
         let own = Own {
             worker: None,
             small: copies(),
+            parts: Parts::new(),
             shared: copies(),
             rooms,
             waiters,
             disk_trouble,
-            excerpted: LruCache::with_hasher(MAX_EXCERPTED, FxBuildHasher),
+            follows,
+            rents: LruCache::with_hasher(MAX_RENTS, FxBuildHasher),
             seen,
         };
         Ok(Cache {
-            budget: Budget { memory: options.memory_budget, disk },
+            budget: Budget { memory: options.memory_budget, disk, transfers },
             overflow,
             making: Arc::default(),
             as_files: options.as_files,
@@ -201,10 +217,10 @@ impl Cache {
     }
 
     /// This node's copy, which may still be filling.
-    pub fn get(&self, piece: Piece) -> Option<Arc<Cached>> {
+    pub fn get(&self, table: TableId) -> Option<Arc<Cached>> {
         let copy = {
             let Own { small, shared, .. } = &mut *self.own.lock();
-            let (copy, used_at) = small.get_mut(&piece).or_else(|| shared.get_mut(&piece))?;
+            let (copy, used_at) = small.get_mut(&table).or_else(|| shared.get_mut(&table))?;
             *used_at = uptime();
             copy.clone()
         };
@@ -216,30 +232,55 @@ impl Cache {
     }
 
     /// This node's copy, if it can be read now.
-    pub fn get_whole(&self, piece: Piece) -> Option<Arc<Cached>> {
-        self.get(piece).filter(|copy| copy.is_whole())
+    pub fn get_whole(&self, table: TableId) -> Option<Arc<Cached>> {
+        self.get(table).filter(|copy| copy.is_whole())
     }
 
-    /// The tables of which it has any piece.
+    /// Whether it would still give `copy` to a reader.
+    pub fn keeps(&self, copy: &Arc<Cached>) -> bool {
+        let own = self.own.lock();
+        let kept = own.small.peek(&copy.table).or_else(|| own.shared.peek(&copy.table));
+        kept.is_some_and(|(kept, _)| Arc::ptr_eq(kept, copy))
+    }
+
+    /// The last part of `table` that it has, of those that begin at or before byte `at`.
+    pub fn part_up_to(&self, table: TableId, at: usize) -> Option<Part> {
+        self.own.lock().parts.up_to(table, at)
+    }
+
+    /// Keeps a part for later reads, if there is room.
+    pub fn keep_part(&self, table: TableId, part: Part) {
+        let (mut own, len) = (self.own.lock(), part.bytes.len() as u64);
+        if self.make_small_room(&mut own, len) && (own.parts.len() < MAX_PARTS || own.parts.evict())
+        {
+            own.parts.insert(table, part, Counted::new(&self.small_bytes, len));
+            own.seen.raise_peak(self.small_bytes.load(Relaxed));
+        }
+    }
+
+    /// The tables of which it has any bytes.
     pub fn tables(&self) -> Vec<TableId> {
         let own = self.own.lock();
-        let pieces = own.small.iter().chain(&own.shared);
-        Vec::from_iter(pieces.map(|(piece, _)| piece.table).collect::<FxHashSet<_>>())
+        let whole = own.small.iter().chain(&own.shared).map(|(&table, _)| table);
+        Vec::from_iter(whole.chain(own.parts.tables()).collect::<FxHashSet<_>>())
     }
 
-    /// Takes out every piece of these tables. Dropping them may take a while.
+    /// Takes out all that it has of these tables. Dropping the copies may take a while.
     pub fn remove(&self, tables: &[TableId]) -> Vec<Arc<Cached>> {
-        let (tables, mut own) = (FxHashSet::from_iter(tables), self.own.lock());
-        tables.iter().for_each(|&table| _ = own.excerpted.pop(table));
-        let mut removed = take(&mut own.small, |copy, _| tables.contains(&copy.piece.table));
-        removed.extend(take(&mut own.shared, |copy, _| tables.contains(&copy.piece.table)));
+        let (own, mut removed) = (&mut *self.own.lock(), Vec::new());
+        for table in tables {
+            own.rents.pop(table);
+            own.parts.remove(*table);
+            let copies = own.small.pop(table).into_iter().chain(own.shared.pop(table));
+            removed.extend(copies.map(|(copy, _)| copy));
+        }
         removed
     }
 
     /// A copy of a small table that is not saved yet. It counts against the budget, but is not kept:
     /// its home may never hear of it, and so could not say when it is freed.
     pub fn copy_unsaved(&self, table: TableId, bytes: &[u8]) -> io::Result<Arc<Cached>> {
-        let mut filler = self.fill_small(Piece::whole(table), bytes.len() as u64)?;
+        let mut filler = self.fill_small(table, bytes.len() as u64)?;
         filler.set_manifest(&Manifest::of(bytes).into());
         let mut span = filler.take(usize::MAX);
         bytes.chunks(CHUNK_BYTES).for_each(|chunk| span.append_in_memory(chunk));
@@ -248,59 +289,75 @@ impl Cache {
         Ok(filler.copy().clone())
     }
 
-    fn fill_small(&self, piece: Piece, len: u64) -> io::Result<Filler> {
+    fn fill_small(&self, table: TableId, len: u64) -> io::Result<Filler> {
         let backing =
-            if self.as_files { Backing::sealed(piece.table, len) } else { Backing::private(len) };
+            if self.as_files { Backing::sealed(table, len) } else { Backing::private(len) };
         let charge = Charge::Small(Counted::new(&self.small_bytes, len));
-        Ok(Filler::new(piece, backing?, None, charge))
+        Ok(Filler::new(table, backing?, None, charge))
     }
 
     /// Finds or makes a copy that is not shared, if it is small and this node has room for it.
-    pub fn claim_small(&self, piece: Piece, len: u64) -> Option<Claim> {
+    pub fn claim_small(&self, table: TableId, len: u64) -> Option<Claim> {
         let mut own = (len <= SMALL_BYTES).then(|| self.own.lock())?;
-        if let Some((copy, _)) = own.small.get(&piece) {
+        if let Some((copy, _)) = own.small.get(&table) {
             return Some(Claim::Wait(copy.clone()));
         }
-        let limit = self.budget.small() / own.seen.members.max(1);
-        while self.small_bytes.load(Relaxed) + len > limit || own.small.len() >= MAX_SMALL_COPIES {
-            let (&idle, _) = own.small.iter().rev().find(|(_, (copy, _))| is_idle(copy))?;
-            own.small.pop(&idle);
-        }
-        let filler = self.fill_small(piece, len).ok()?;
-        own.small.put(piece, (filler.copy().clone(), uptime()));
+        self.make_small_room(&mut own, len).then_some(())?;
+        let filler = self.fill_small(table, len).ok()?;
+        own.small.put(table, (filler.copy().clone(), uptime()));
         own.seen.raise_peak(self.small_bytes.load(Relaxed));
         Some(Claim::Fill(filler))
     }
 
-    /// Notes that partial reads have fetched so many more `bytes` of a table of `len`. Says whether
-    /// the machine should now fetch all of it: they have cost more than that, and it fits with ease.
-    pub async fn note_excerpt(&self, table: TableId, len: u64, bytes: u64) -> bool {
-        let is_worth_telling = {
-            let Own { excerpted, seen, .. } = &mut *self.own.lock();
-            // Often enough that the members together leave less than half the table untold.
-            let step = (len / (2 * seen.members.max(1))).max(4 * SMALL_BYTES);
-            let total = excerpted.get_or_insert_mut(table, || 0);
-            *total += bytes;
-            *total / step > (*total - bytes) / step
+    /// Makes room for `len` more bytes that are not shared, if it can. Parts go first.
+    fn make_small_room(&self, own: &mut Own, len: u64) -> bool {
+        let limit = self.budget.small() / own.seen.members.max(1);
+        loop {
+            let has_bytes = self.small_bytes.load(Relaxed) + len <= limit;
+            if has_bytes && own.small.len() < MAX_SMALL_COPIES || len > limit {
+                return has_bytes;
+            } else if has_bytes || !own.parts.evict() {
+                let idle = own.small.iter().rev().find(|(_, (copy, _))| is_idle(copy));
+                let Some((&idle, _)) = idle else { return false };
+                own.small.pop(&idle);
+            }
+        }
+    }
+
+    /// Notes that partial reads of a table of `len` bytes have cost so much more `rent`. Says whether
+    /// they have now cost this machine more than a copy would.
+    pub async fn pay_rent(&self, table: TableId, len: u64, rent: u64) -> bool {
+        let untold = {
+            let Own { rents, seen, .. } = &mut *self.own.lock();
+            let untold = rents.get_or_insert_mut(table, || 0);
+            *untold += rent;
+            // Often enough that the members together leave less than a quarter of the price untold.
+            if *untold < (len / (4 * seen.members.max(1))).max(2 * SMALL_BYTES) {
+                return false;
+            }
+            std::mem::take(untold)
         };
-        is_worth_telling
-            && len <= self.budget.shared_memory() / 2
-            && self.update(|machine| machine.excerpted(table)).await
-                > len.next_multiple_of(SMALL_BYTES)
+        let price = len.next_multiple_of(SMALL_BYTES);
+        self.update(|machine| machine.pay_rent(table, untold, price, uptime())).await
     }
 
     /// Whether some worker of this machine seems to have a whole copy.
-    pub fn is_offered(&self, piece: Piece) -> bool {
-        !self.offers(piece).is_empty()
+    pub fn is_offered(&self, table: TableId) -> bool {
+        !self.offers(table).is_empty()
     }
 
-    /// Maps another worker's copy of a piece of the table that has `digest`, if one has a sound one.
-    pub async fn adopt(&self, piece: Piece, digest: Digest) -> Option<Arc<Cached>> {
-        self.accept(self.offers(piece), piece_digest(digest, piece)).await
+    /// Whether another worker of this machine waits for `table` to be fetched.
+    pub fn is_followed(&self, table: TableId) -> bool {
+        self.index().glance().is_followed(table, uptime())
     }
 
-    fn offers(&self, piece: Piece) -> Vec<Offer> {
-        self.index().glance().map_or(Vec::new(), |machine| machine.offers(piece).collect())
+    /// Maps another worker's copy of the table that has `digest`, if one has a sound one.
+    pub async fn adopt(&self, table: TableId, digest: Digest) -> Option<Arc<Cached>> {
+        self.accept(self.offers(table), digest).await
+    }
+
+    fn offers(&self, table: TableId) -> Vec<Offer> {
+        self.index().glance().offers(table).collect()
     }
 
     async fn accept(&self, offers: Vec<Offer>, digest: Digest) -> Option<Arc<Cached>> {
@@ -313,9 +370,11 @@ impl Cache {
             match backing {
                 Ok(backing) if backing.tier() == room.tier => {
                     let copy = Cached::adopted(room.clone(), backing, digest);
-                    self.keep(&room, &copy);
-                    self.update(|_| ()).await;
-                    return Some(copy);
+                    // If its holders have let go meanwhile, its room may be another's by now.
+                    let keep = |it: &mut Machine| it.holds(&room).then(|| self.keep(&room, &copy));
+                    if self.update(keep).await.is_some() {
+                        return Some(copy);
+                    }
                 }
                 Err(error) if error.kind() == ErrorKind::TimedOut => break,
                 _ => {}
@@ -324,19 +383,18 @@ impl Cache {
         None
     }
 
-    /// Finds, or makes room for, the machine's copy of a piece of the table that has `digest`.
-    ///
-    /// A claim that `is_patient` waits for others to drop cold copies, instead of going to disk.
+    /// Finds, or makes room for, the machine's copy of the table that has `digest`.
     pub async fn claim(
         &self,
-        (piece, len): (Piece, u64),
+        wanted: Wanted,
         digest: Digest,
         in_hand: InHand,
-        is_patient: bool,
+        need: Need,
     ) -> Claim {
-        let offers = self.offers(piece);
+        let Wanted { table, len, job } = wanted;
+        let offers = self.offers(table);
         let tried: Vec<_> = offers.iter().map(|offer| offer.room).collect();
-        if let Some(copy) = self.accept(offers, piece_digest(digest, piece)).await {
+        if let Some(copy) = self.accept(offers, digest).await {
             return Claim::Wait(copy);
         }
         let (now, trouble) = (uptime(), self.own.lock().disk_trouble.clone());
@@ -345,11 +403,16 @@ impl Cache {
             |trouble: &Trouble| !trouble.is_full && Arc::strong_count(&self.making) > 1;
         let trouble = trouble.filter(|trouble| now < trouble.until || still_hangs(trouble));
         let decision = self.update(|machine| {
-            if let Some((_, number)) = machine.filler(piece, now) {
+            // The lock may have taken a while.
+            let now = uptime();
+            if let Some((_, number)) = machine.filler(table, now) {
                 return Err(Claim::Follow(number));
             }
-            if machine.offers(piece).any(|offer| !tried.contains(&offer.room)) {
+            if machine.offers(table).any(|offer| !tried.contains(&offer.room)) {
                 return Err(Claim::passing("another worker has just fetched it".into()));
+            }
+            if !machine.has_turn(wanted, self.budget, now) {
+                return Err(Claim::Queue);
             }
             // A disk in trouble takes no more than it has, so only dropping copies makes room there.
             let disk = if trouble.is_some() { machine.used(Tier::Disk) } else { self.budget.disk };
@@ -357,9 +420,9 @@ impl Cache {
                 .oldest_waiter(now)
                 .is_some_and(|oldest| in_hand.since.is_none_or(|since| since > oldest));
             let budget = Budget { disk, ..self.budget };
-            match (!is_behind).then(|| machine.place(len, budget, is_patient, now)) {
+            match (!is_behind).then(|| machine.place(wanted, need, budget, now)) {
                 Some(Placement::In(tier)) => {
-                    let room = Arc::new(Room { number: fastrand::u64(..), piece, len, tier });
+                    let room = Arc::new(Room { number: fastrand::u64(..), table, len, job, tier });
                     self.own.lock().rooms.push((Arc::downgrade(&room), Stage::Reserved));
                     Ok(room)
                 }
@@ -370,9 +433,15 @@ impl Cache {
                     let is_at_fault = |it: &Trouble| !it.is_full || machine.used(Tier::Disk) == 0;
                     let is_hopeless = !is_behind && trouble.as_ref().is_some_and(is_at_fault);
                     let full = "tables in use fill this machine's cache".into();
-                    let reason = trouble.map_or(full, |trouble| trouble.reason);
+                    let reason = trouble.as_ref().map_or(full, |trouble| trouble.reason.clone());
                     let is_filling = machine.is_filling(now);
-                    Err(Claim::NoRoom(Shortage { reason, is_behind, is_filling, is_hopeless }))
+                    Err(Claim::NoRoom(Shortage {
+                        reason,
+                        is_behind,
+                        is_filling,
+                        is_hopeless,
+                        is_passing: false,
+                    }))
                 }
             }
         });
@@ -383,16 +452,33 @@ impl Cache {
     }
 
     /// Waits until the room of this `number` is no longer being filled by a worker that is awake.
-    pub async fn follow(&self, piece: Piece, number: u64) {
+    pub async fn follow(&self, table: TableId, number: u64) {
+        // Its filler goes on for as long as this is in the index.
+        let follow = Arc::new(table);
+        self.own.lock().follows.push(Arc::downgrade(&follow));
+        self.changed.notify_one();
+        self.wait_until(|machine| {
+            let filler = machine.filler(table, uptime());
+            !filler.is_some_and(|(by, room)| room == number && by.is_alive())
+        })
+        .await
+    }
+
+    /// Waits until this machine may begin to fetch a table, or another worker has begun to.
+    pub async fn wait_for_turn(&self, wanted: Wanted) {
+        self.wait_until(|machine| {
+            machine.has_turn(wanted, self.budget, uptime())
+                || machine.offers(wanted.table).next().is_some()
+                || machine.filler(wanted.table, uptime()).is_some()
+        })
+        .await
+    }
+
+    async fn wait_until(&self, holds: impl Fn(&Machine) -> bool) {
         let began = uptime();
-        let is_filling = |machine: Machine| {
-            machine
-                .filler(piece, uptime())
-                .is_some_and(|(by, room)| room == number && by.is_alive())
-        };
         loop {
             sleep(((uptime() - began) / 16).clamp(Duration::from_millis(1), TICK)).await;
-            if !self.index().glance().is_some_and(is_filling) {
+            if holds(&self.index().glance()) {
                 return;
             }
         }
@@ -471,21 +557,36 @@ impl Cache {
 
     /// Keeps this node's part of the index true, and drops what others want the room of.
     pub async fn tend(&self) {
-        let mut written = (0, 0);
+        let mut written = (0, 0, 0);
         loop {
-            let is_busy = written != (0, 0) || !self.own.lock().rooms.is_empty();
+            let is_busy = written != (0, 0, 0) || !self.own.lock().rooms.is_empty();
             let nap = if is_busy { TICK } else { IDLE_REFRESH };
             let has_changed = timeout(nap, self.changed.notified()).await.is_ok();
             let Some(index) = self.index.get() else { continue };
             self.evict([Uptime::ZERO; 2]);
-            let (rooms, at) = {
-                let own = self.own.lock();
-                (own.rooms.iter().filter(|(room, _)| room.strong_count() > 0).count(), own.seen.at)
+            let (state, at) = {
+                let Own { rooms, follows, seen, .. } = &*self.own.lock();
+                let rooms = rooms.iter().filter(|(room, _)| room.strong_count() > 0).count();
+                let follows = follows.iter().filter(|table| table.strong_count() > 0).count();
+                ((rooms, follows, self.putting_bytes.load(Relaxed) / SMALL_BYTES), seen.at)
             };
-            let state = (rooms, self.putting_bytes.load(Relaxed) / SMALL_BYTES);
-            if has_changed || state != written || uptime() > at + REFRESH || index.is_crowded() {
+            let is_asked = || state.0 > 0 && uptime() < index.glance().crowded_until;
+            if has_changed || state != written || uptime() > at + REFRESH || is_asked() {
                 self.update(|machine| machine.make_way_for_puts(self.budget, uptime())).await;
                 written = state;
+            }
+        }
+    }
+
+    /// Has copies on disk make way when that disk is filling up.
+    pub async fn watch_disk(&self) {
+        loop {
+            sleep(REFRESH).await;
+            let overflow = self.overflow.clone();
+            if self.own.lock().seen.shares[Tier::Disk as usize] > 0
+                && let Ok(free) = blocking(move || overflow.free()).await
+            {
+                self.update(|machine| machine.make_way_on_disk(free, uptime())).await;
             }
         }
     }
@@ -495,24 +596,24 @@ impl Cache {
     }
 
     fn over_budget(&self, len: u64) -> StoreError {
-        let Budget { memory, disk } = self.budget;
+        let Budget { memory, disk, .. } = self.budget;
         StoreError::OverBudget { len, memory, disk, folder: self.overflow.0.clone() }
     }
 
     /// Makes the file for a room that has been reserved.
     async fn furnish(&self, room: Arc<Room>) -> Claim {
-        let (Room { piece, len, tier, .. }, overflow) = (*room, self.overflow.clone());
+        let (Room { table, len, tier, .. }, overflow) = (*room, self.overflow.clone());
         let making = self.making.clone();
         let create = move || overflow.create(len).inspect(|_| drop(making));
         let made = match tier {
-            Tier::Memory => Backing::sealed(piece.table, len).map(|backing| (backing, None)),
+            Tier::Memory => Backing::sealed(table, len).map(|backing| (backing, None)),
             Tier::Disk => on_disk(DISK_PATIENCE, create)
                 .await
                 .map(|(backing, writer)| (backing, Some(writer))),
         };
         match made {
             Ok((backing, writer)) => {
-                let filler = Filler::new(piece, backing, writer, Charge::Shared(room.clone()));
+                let filler = Filler::new(table, backing, writer, Charge::Shared(room.clone()));
                 self.keep(&room, filler.copy());
                 Claim::Fill(filler)
             }
@@ -525,10 +626,7 @@ impl Cache {
         let (mut own, room) = (self.own.lock(), Arc::downgrade(room));
         own.rooms.retain(|(other, _)| !other.ptr_eq(&room));
         own.rooms.push((room, Stage::Made));
-        if copy.piece.chunk.is_none() {
-            own.excerpted.pop(&copy.piece.table);
-        }
-        own.shared.put(copy.piece, (copy.clone(), uptime()));
+        own.shared.put(copy.table, (copy.clone(), uptime()));
         self.changed.notify_one();
     }
 
@@ -536,8 +634,8 @@ impl Cache {
     fn retire(&self, copy: &Arc<Cached>) {
         let Own { small, shared, .. } = &mut *self.own.lock();
         for copies in [small, shared] {
-            if copies.peek(&copy.piece).is_some_and(|(kept, _)| Arc::ptr_eq(kept, copy)) {
-                copies.pop(&copy.piece);
+            if copies.peek(&copy.table).is_some_and(|(kept, _)| Arc::ptr_eq(kept, copy)) {
+                copies.pop(&copy.table);
             }
         }
     }
@@ -545,7 +643,6 @@ impl Cache {
     /// Drops the shared copies that are not to be kept, and says whether there were any.
     fn evict(&self, [memory, disk]: [Uptime; 2]) -> bool {
         let (mut own, now) = (self.own.lock(), uptime());
-        let disk = disk.max(now.saturating_sub(DISK_IDLE));
         let mut excess = own.shared.len().saturating_sub(MAX_SHARED_COPIES);
         let victims = take(&mut own.shared, |copy, used_at| {
             if !is_idle(copy) {
@@ -563,7 +660,7 @@ impl Cache {
 
     /// Changes the index, in which this node's part is up to date before and after. Then it drops
     /// the copies that it has been asked to.
-    async fn update<R>(&self, change: impl FnOnce(&mut Machine) -> R) -> R {
+    async fn update<R>(&self, mut change: impl FnMut(&mut Machine) -> R) -> R {
         let (result, evict_until) = (self.index())
             .update(|machine| {
                 machine.write(self.describe());
@@ -583,10 +680,11 @@ impl Cache {
         let mut own = self.own.lock();
         own.rooms.retain(|(room, _)| room.strong_count() > 0);
         own.waiters.retain(|waiter| waiter.strong_count() > 0);
+        own.follows.retain(|table| table.strong_count() > 0);
         let holding = |(room, stage): &(Weak<Room>, Stage)| {
             let room = room.upgrade()?;
             let is_in = |copy: &Cached| matches!(&copy.charge, Charge::Shared(its) if Arc::ptr_eq(its, &room));
-            let (state, idle_since) = match own.shared.peek(&room.piece) {
+            let (state, idle_since) = match own.shared.peek(&room.table) {
                 Some((copy, used_at)) if is_in(copy) && copy.is_whole() => {
                     (State::Whole(copy.file()?.as_raw_fd()), is_idle(copy).then_some(*used_at))
                 }
@@ -608,7 +706,7 @@ impl Cache {
                 .filter_map(|since| since.upgrade())
                 .map(|it| *it)
                 .min(),
-            excerpted: own.excerpted.iter().map(|(&table, &bytes)| (table, bytes)).collect(),
+            follows: own.follows.iter().filter_map(|table| Some(*table.upgrade()?)).collect(),
             holdings: own.rooms.iter().filter_map(holding).collect(),
         }
     }
@@ -637,7 +735,13 @@ impl Cache {
 impl Claim {
     /// A lack of room that should be over in a moment.
     fn passing(reason: String) -> Claim {
-        Claim::NoRoom(Shortage { reason, is_behind: false, is_filling: false, is_hopeless: false })
+        Claim::NoRoom(Shortage {
+            reason,
+            is_behind: false,
+            is_filling: false,
+            is_hopeless: false,
+            is_passing: true,
+        })
     }
 }
 
@@ -657,7 +761,7 @@ fn take(
     mut goes: impl FnMut(&Arc<Cached>, &mut Uptime) -> bool,
 ) -> Vec<Arc<Cached>> {
     let all = copies.iter_mut().rev();
-    let pieces: Vec<_> =
-        all.filter_map(|(&piece, (copy, used_at))| goes(copy, used_at).then_some(piece)).collect();
-    pieces.iter().filter_map(|piece| copies.pop(piece)).map(|(copy, _)| copy).collect()
+    let tables: Vec<_> =
+        all.filter_map(|(&table, (copy, used_at))| goes(copy, used_at).then_some(table)).collect();
+    tables.iter().filter_map(|table| copies.pop(table)).map(|(copy, _)| copy).collect()
 }

@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
-use allback_protocol::TableId;
+use allback_protocol::{JobId, TableId};
 use rustc_hash::FxHashMap;
 
 use super::copy::Cached;
@@ -24,6 +24,7 @@ pub struct Mapped(Arc<Hold>);
 /// Remembers what one run of a task has mapped, so that it never waits for room that it holds itself.
 #[derive(Default)]
 pub struct Reader {
+    job: Option<JobId>,
     /// When it first mapped something. When room is short, the oldest reader goes first.
     since: Option<Uptime>,
     holds: Vec<Weak<Hold>>,
@@ -54,6 +55,11 @@ impl Mapped {
 }
 
 impl Reader {
+    /// Says for which job it reads. A machine's transfers are shared evenly between jobs.
+    pub fn set_job(&mut self, job: JobId) {
+        self.job = Some(job);
+    }
+
     /// Whether it has mapped anything since it was made or cleared.
     #[inline]
     pub fn has_mapped(&self) -> bool {
@@ -88,10 +94,14 @@ impl Reader {
         }
     }
 
+    pub(crate) fn job(&self) -> Option<JobId> {
+        self.job
+    }
+
     pub(crate) fn hold(&mut self, copy: Arc<Cached>) -> Mapped {
         let saw_damage = copy.is_on_disk().then(|| self.saw_damage.get_or_insert_default().clone());
         if self.largest.is_none_or(|(_, len)| len < copy.len()) {
-            self.largest = Some((copy.piece.table, copy.len()));
+            self.largest = Some((copy.table, copy.len()));
         }
         let hold = Arc::new(Hold { copy, saw_damage });
         if self.holds.len() == self.holds.capacity() {
@@ -105,7 +115,7 @@ impl Reader {
 
     pub(crate) fn in_hand(&self) -> InHand {
         let holds = self.holds.iter().filter_map(Weak::upgrade);
-        let lens: FxHashMap<_, _> = holds.map(|hold| (hold.copy.piece, hold.copy.len())).collect();
+        let lens: FxHashMap<_, _> = holds.map(|hold| (hold.copy.table, hold.copy.len())).collect();
         InHand { bytes: lens.values().sum(), since: self.since.filter(|_| !lens.is_empty()) }
     }
 }
