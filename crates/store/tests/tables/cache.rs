@@ -13,6 +13,8 @@ use crate::MB;
 use crate::cluster::{CLUSTER, Cluster, Node, Table, within};
 
 const CHUNK: u64 = 256 << 10;
+/// A block, and the eight hashes that prove it.
+const BLOCK: u64 = 1024 + 8 * 32;
 
 /// Some workers that share a cache, with budgets of so many megabytes in memory and on disk.
 async fn machine(cluster: &Cluster, workers: usize, memory: usize, disk: usize) -> Vec<Node> {
@@ -217,7 +219,7 @@ async fn a_cache_folder_that_has_gone_is_reported_and_tried_again() {
 }
 
 #[tokio::test]
-async fn a_partial_read_fetches_only_the_chunks_that_it_touches() {
+async fn a_partial_read_fetches_only_the_blocks_that_it_touches() {
     let cluster = Cluster::new();
     let (keepers, tables) = library(&cluster, &[8 * MB + 5, 100, 0]).await;
     let nodes = machine(&cluster, 2, 100, 0).await;
@@ -229,9 +231,10 @@ async fn a_partial_read_fetches_only_the_chunks_that_it_touches() {
     };
     let (large, end) = (&tables[0], 8 * MB as u64 + 5);
     assert_eq!(read(&nodes[0], large, 7..7).await.unwrap(), 0);
-    assert_eq!(read(&nodes[0], large, CHUNK..CHUNK + 64).await.unwrap(), CHUNK);
-    assert_eq!(read(&nodes[0], large, CHUNK - 1..2 * CHUNK).await.unwrap(), 2 * CHUNK);
-    assert_eq!(read(&nodes[0], large, end - 1..end).await.unwrap(), 2 * CHUNK + 5);
+    assert_eq!(read(&nodes[0], large, CHUNK..CHUNK + 64).await.unwrap(), BLOCK);
+    assert_eq!(read(&nodes[0], large, CHUNK + 64..CHUNK + 99).await.unwrap(), BLOCK);
+    assert_eq!(read(&nodes[0], large, CHUNK - 1..2 * CHUNK).await.unwrap(), 2 * BLOCK + CHUNK);
+    assert_eq!(read(&nodes[0], large, end - 1..end).await.unwrap(), 2 * BLOCK + CHUNK + 5);
     assert!(matches!(read(&nodes[0], large, 0..end + 1).await, Err(StoreError::OutOfRange { .. })));
 
     // Two of the three saved copies are damaged in the chunk that is read.
