@@ -30,10 +30,12 @@ impl Excerpt {
     }
 
     /// The parts to fetch, in order. A reader that goes through a table in small steps would pay a
-    /// round trip for each block, so one that follows on from a part gets twice as much as that had.
+    /// round trip for each block, so one that follows on from a part gets up to twice as much.
     pub fn missing(&self) -> impl Iterator<Item = Range<usize>> + use<> {
         let start = self.missing.start - self.missing.start % BLOCK_BYTES;
-        let ahead = (start + 2 * self.stride).min((start + 1).next_multiple_of(CHUNK_BYTES));
+        let stride = self.stride.next_power_of_two();
+        let ahead = (start + stride).next_multiple_of(2 * stride);
+        let ahead = ahead.min((start + 1).next_multiple_of(CHUNK_BYTES));
         let end = self.missing.end.max(ahead).next_multiple_of(BLOCK_BYTES).min(self.table_len);
         let chunks = start / CHUNK_BYTES..end.div_ceil(CHUNK_BYTES);
         chunks.map(move |index| start.max(index * CHUNK_BYTES)..end.min((index + 1) * CHUNK_BYTES))

@@ -78,3 +78,29 @@ async fn many_small_reads_cost_a_machine_no_more_than_a_few_times_the_table() {
     read(2000).await;
     assert!(fetched() < 5 * len as u64, "many reads fetched {}", fetched());
 }
+
+/// The reader's memory has room for one of the two tables.
+#[tokio::test]
+async fn a_table_that_would_not_stay_is_rented_and_steps_through_it_grow() {
+    let cluster = Cluster::new();
+    let (keepers, len) = (cluster.workers(3).await, 8 * MB);
+    let (hot, other) = (cluster.put(&keepers[0], len).await, cluster.put(&keepers[0], len).await);
+    let node = cluster.start(Options { memory_budget: 12 * MB as u64, ..Options::default() }).await;
+    let read = async |at: usize| {
+        let (reader, range) = (Reader::default(), at as u64..at as u64 + 64);
+        let bytes = node.store.read(&reader, other.id, len as u64, range).await;
+        assert_eq!(bytes.unwrap(), other.bytes[at..at + 64]);
+        node.store.usage().fetched_bytes as usize - len
+    };
+    let _in_use = hot.map(&node.store).await.unwrap();
+    let mut fetched = 0;
+    for n in 0..1000 {
+        fetched = read(MB + n * 7000).await;
+    }
+    assert!(fetched < 2 * MB && node.store.usage().overflow_bytes == 0, "{fetched}");
+    let mut round_trips = 0;
+    for at in (0..MB).step_by(64) {
+        round_trips += usize::from(std::mem::replace(&mut fetched, read(at).await) != fetched);
+    }
+    assert!(round_trips < 16, "{round_trips}");
+}

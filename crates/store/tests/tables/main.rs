@@ -11,6 +11,7 @@ mod fetching;
 mod relay;
 mod saving;
 mod speed;
+mod transfers;
 
 use std::pin::pin;
 
