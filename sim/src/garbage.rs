@@ -6,7 +6,8 @@ use std::collections::BTreeMap;
 
 use allback_bank::{Role, Settings, Teller, TellerConfig};
 use allback_protocol::commit::{Commit, Request};
-use allback_protocol::fleet::{BucketChanges, FleetNews, Inbox, Member};
+use allback_protocol::feed::{Changes, Fact, News, Version};
+use allback_protocol::fleet::{Inbox, Member};
 use allback_protocol::link::{LinkCommand, LinkEvent, LinkId, Time};
 use allback_protocol::loan::{Datagram, Loan, LoanId, Return};
 use allback_protocol::message::{Caller, FromBank, Hello, Profile, ToBank};
@@ -173,9 +174,10 @@ struct Peers {
 impl Peers {
     fn news() -> FromBank<'static> {
         let member = |n| Member { id: peer(n), inbox: Some(inbox()), takes_tasks: true };
-        let changed = (0..3).map(|n| (n, 1, Some(member(n)))).collect();
-        let changes = vec![BucketChanges { bank: BankId::FIRST, version: 1, buckets: 3, changed }];
-        FromBank::Fleet(FleetNews { banks: vec![(BankId::FIRST, false)], changes, epoch: 0 })
+        let version = Version { origin: 0, change: 1 };
+        let facts = (0..3).map(|n| (version, Fact::Bucket(n, Some(member(n))))).collect();
+        let changes = vec![(BankId::FIRST, Changes { version, facts, ..Changes::default() })];
+        FromBank::News(News { banks: vec![(BankId::FIRST, false)], changes, epoch: 0 })
     }
 
     /// Gives the answer, if there is one at once.

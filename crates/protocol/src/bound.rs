@@ -9,8 +9,6 @@ use std::fmt;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::JobId;
-
 /// The value of a bound. Integers and floats are compared with each other exactly.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(remote = "Self")]
@@ -39,15 +37,6 @@ pub struct Bound {
     pub sense: Sense,
     /// Its value.
     pub score: Score,
-}
-
-/// What has changed among the bounds of running jobs. Home tells the other banks, and each its workers.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub struct BoundNews {
-    /// Jobs whose bounds have improved, each with all of them.
-    pub improved: Vec<(JobId, Vec<Bound>)>,
-    /// Now and then, in order: the running jobs that have bounds. Those of any other can be forgotten.
-    pub running: Option<Vec<JobId>>,
 }
 
 impl Score {

@@ -3,7 +3,6 @@
 use serde::{Deserialize, Serialize};
 
 use crate::link::Address;
-use crate::loan::Epoch;
 use crate::{BankId, WorkerId};
 
 /// Where a worker takes [datagrams](crate::loan::Datagram).
@@ -27,31 +26,7 @@ pub struct Member {
     pub takes_tasks: bool,
 }
 
-/// What has changed among one bank's workers since some earlier version.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct BucketChanges {
-    /// Whose workers they are.
-    pub bank: BankId,
-    /// That bank's log position when they last changed, so it rises even from leader to leader.
-    pub version: u64,
-    /// How many buckets there are now. A worker has the same one for as long as it lives.
-    pub buckets: u32,
-    /// Each bucket that has changed, with the version in which it did.
-    pub changed: Vec<(u32, u64, Option<Member>)>,
-}
-
-/// What a bank tells a worker of the rest of the cluster.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct FleetNews {
-    /// Every bank in order, and whether keyed tasks go there. Never so for the worker's own.
-    pub banks: Vec<(BankId, bool)>,
-    /// What the worker has not heard of their workers.
-    pub changes: Vec<BucketChanges>,
-    /// The bank's epoch.
-    pub epoch: Epoch,
-}
-
-/// The other bank that a key maps to, if tasks can go there. `banks` is as in [`FleetNews`].
+/// The other bank that a key maps to, if tasks can go there. `banks` is as in [`News`](crate::feed::News).
 ///
 /// A task that `must_leave` its own bank, for want of a second worker there, tries every other.
 pub fn bank_for(

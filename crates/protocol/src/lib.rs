@@ -8,6 +8,7 @@ mod counters;
 pub mod crash;
 pub mod dialer;
 pub mod explain;
+pub mod feed;
 pub mod fleet;
 pub mod goal;
 mod ids;

@@ -2,10 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::bound::BoundNews;
 use crate::commit::Reply;
 use crate::explain::Explanation;
-use crate::fleet::{BucketChanges, FleetNews, Inbox};
+use crate::feed::{Changes, News, Version};
+use crate::fleet::Inbox;
 use crate::kind::TaskTypes;
 use crate::link::Address;
 use crate::membership::Membership;
@@ -33,8 +33,8 @@ pub enum ToBank<'a> {
     },
     /// A worker has read so many more bytes of deliveries, which makes room for others.
     Read(u32),
-    /// How far a worker has heard of each bank's workers. It is told the rest from then on.
-    Follow(Vec<(BankId, u64)>),
+    /// How far a worker has heard of each bank's feed. It is told the rest from then on.
+    Follow(Vec<(BankId, Version)>),
     /// A worker's table bytes, for the status.
     Usage(Usage),
     /// From a worker, to be passed on to the catalog of `home`.
@@ -65,8 +65,6 @@ pub enum ToBank<'a> {
     },
     /// How much work another bank has.
     Load(Load),
-    /// The task types that another bank's workers know.
-    Types(TaskTypes),
     /// What waits on some of another bank's workers.
     Shelves(Vec<(WorkerId, Shelf)>),
     /// To the first bank: on which machines another bank's leader runs, and could.
@@ -77,16 +75,12 @@ pub enum ToBank<'a> {
     Directory(Vec<BankInfo>),
     /// What another bank knows of removals.
     Membership(Membership),
-    /// Which of another bank's workers have which keys.
-    Buckets(BucketChanges),
-    /// The disks of another bank's live workers.
-    Roster(Vec<(WorkerId, Disk)>),
+    /// What has changed in another bank's feed.
+    Feed(Changes),
     /// Passed on by another bank, from one of its workers to this catalog.
     FromWorker(WorkerId, ToCatalog),
     /// Passed on by another bank, from its catalog to one of these workers.
     ToWorker(WorkerId, FromCatalog),
-    /// From the first bank: the bounds of its jobs.
-    Bounds(BoundNews),
     /// For the status: so many of a worker's runs were abandoned a while ago, and still have their slots.
     Stuck(u32),
     /// The jobs and scopes of the tasks that a worker has borrowed, in place of its last such list. Its
@@ -141,8 +135,8 @@ pub enum FromBank<'a> {
         #[serde(borrow)]
         tasks: Vec<Delivery<'a>>,
     },
-    /// Workers have come or gone, or an epoch has begun.
-    Fleet(FleetNews),
+    /// Workers have come or gone, a bound has improved, or an epoch has begun.
+    News(News),
     /// Others are short of work: give up about this many tasks.
     Shed(u32),
     /// Another worker is idle: give up the tasks that wait to [run alone](crate::crash).
@@ -172,8 +166,6 @@ pub enum FromBank<'a> {
         /// How many log entries the bank has applied.
         position: u64,
     },
-    /// The bounds of running jobs.
-    Bounds(BoundNews),
     /// The caller's batches since the last `Received` were ignored, and would now be taken.
     SendAgain,
 }

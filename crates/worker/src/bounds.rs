@@ -6,7 +6,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use allback_protocol::JobId;
-use allback_protocol::bound::{Bound, BoundNews};
+use allback_protocol::bound::Bound;
+use allback_protocol::feed::{Changes, Fact, Subject};
 
 /// Only what the jobs' home has said. An offer that is still on its way may yet be lost, and the
 /// work that it had pruned would be lost with it.
@@ -25,12 +26,15 @@ pub struct BoundsView {
 }
 
 impl Bounds {
-    pub fn handle_news(&self, BoundNews { improved, running }: BoundNews) {
+    /// Takes changes in the first bank's feed.
+    pub fn handle_changes(&self, changes: &Changes) {
         let mut by_job = self.lock();
-        for (job, bounds) in improved {
-            Bound::merge(by_job.entry(job).or_default(), bounds);
+        for (_, fact) in &changes.facts {
+            if let Fact::Bounds(job, bounds) = fact {
+                Bound::merge(by_job.entry(*job).or_default(), bounds.clone());
+            }
         }
-        running.inspect(|running| by_job.retain(|job, _| running.binary_search(job).is_ok()));
+        by_job.retain(|&job, _| !changes.withdraws(Subject::Bounds(job)));
         self.version.fetch_add(1, Relaxed);
     }
 

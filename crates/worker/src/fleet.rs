@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use allback_protocol::fleet::{self, BucketChanges, FleetNews, Inbox, Member};
+use allback_protocol::feed::{Changes, Fact, News, Subject, Version};
+use allback_protocol::fleet::{self, Inbox, Member};
 use allback_protocol::link::Time;
 use allback_protocol::loan::{Datagram, LoanId};
 use allback_protocol::{BankId, WorkerId, codec};
@@ -20,6 +21,8 @@ const PING: Duration = Duration::from_millis(20);
 const MAX_PING: Duration = Duration::from_secs(2);
 /// How many workers are drawn in search of one that is not known to be busy.
 const DRAWS: usize = 4;
+/// No bank has so many workers.
+const MAX_BUCKETS: u32 = 1 << 20;
 
 pub(crate) struct Fleet {
     own_bank: BankId,
@@ -37,7 +40,7 @@ pub(crate) struct Fleet {
 
 #[derive(Default)]
 struct Buckets {
-    version: u64,
+    version: Version,
     workers: Vec<Option<WorkerId>>,
 }
 
@@ -73,12 +76,19 @@ impl Fleet {
     }
 
     /// How far it has heard of each bank's workers.
-    pub fn versions(&self) -> Vec<(BankId, u64)> {
+    pub fn versions(&self) -> Vec<(BankId, Version)> {
         self.buckets.iter().map(|(&bank, buckets)| (bank, buckets.version)).collect()
     }
 
-    pub fn handle_news(&mut self, FleetNews { banks, changes, .. }: FleetNews) {
-        changes.into_iter().for_each(|changes| self.change_buckets(changes));
+    pub fn handle_news(&mut self, News { banks, changes, .. }: News) {
+        let mut has_changed = false;
+        for (bank, changes) in changes {
+            has_changed |= self.change_buckets(bank, changes);
+        }
+        // Bounds may improve fifty times a second, and the fleet may have thousands of workers.
+        if !has_changed && banks == self.banks {
+            return;
+        }
         self.buckets.retain(|bank, _| banks.iter().any(|(member, _)| member == bank));
         self.banks = banks;
         self.all = self.buckets.values().flat_map(|it| &it.workers).flatten().copied().collect();
@@ -90,21 +100,31 @@ impl Fleet {
 
     /// Versions only rise, so a worker that has gone never comes back as if it were new. If it did,
     /// its old loans could be taken a second time.
-    fn change_buckets(&mut self, BucketChanges { bank, version, buckets, changed }: BucketChanges) {
-        let known = self.buckets.entry(bank).or_default();
-        if version <= known.version {
-            return;
+    fn change_buckets(&mut self, bank: BankId, changes: Changes) -> bool {
+        let Buckets { version, workers } = self.buckets.entry(bank).or_default();
+        if changes.version < *version {
+            return false;
         }
-        known.version = version;
-        known.workers.resize(buckets.min(1 << 20) as usize, None);
-        for (bucket, _, member) in changed {
-            let Some(worker) = known.workers.get_mut(bucket as usize) else { continue };
-            *worker = member.as_ref().map(|member| member.id);
+        let heard = std::mem::replace(version, changes.version);
+        let mut has_changed = changes.listing.is_some();
+        if has_changed {
+            let buckets = (0..).zip(&mut *workers);
+            buckets
+                .filter(|(n, _)| changes.withdraws(Subject::Bucket(*n)))
+                .for_each(|it| *it.1 = None);
+        }
+        for (_, fact) in changes.facts.into_iter().filter(|(version, _)| *version > heard) {
+            let Fact::Bucket(bucket @ ..MAX_BUCKETS, member) = fact else { continue };
+            workers.resize(workers.len().max(bucket as usize + 1), None);
+            (workers[bucket as usize], has_changed) = (member.as_ref().map(|it| it.id), true);
             if let Some(Member { id, inbox, takes_tasks }) = member {
                 let peer = self.peers.entry(id).or_default();
                 (peer.inbox, peer.takes_tasks) = (inbox.map(Arc::new), takes_tasks);
             }
         }
+        // The bank does the same, and the number of buckets decides where each key goes.
+        while workers.pop_if(|worker| worker.is_none()).is_some() {}
+        has_changed
     }
 
     /// The worker that the banks would give a task with this key, if it is spawned on `me`.

@@ -94,11 +94,6 @@ impl Identities {
         self.live.iter().find(|(_, identity)| identity.profile.nonce == nonce).map(|(&id, _)| id)
     }
 
-    /// Changes whenever someone joins or goes.
-    pub fn version(&self) -> (u32, usize) {
-        (self.joined, self.live.len())
-    }
-
     /// Who is in each bucket.
     pub fn members(&self) -> impl ExactSizeIterator<Item = Option<Member>> {
         self.buckets.iter().map(|bucket| {

@@ -245,7 +245,6 @@ impl Bank {
         };
         job.phase = Phase::Over(verdict.clone());
         self.jobs.running -= 1;
-        self.jobs.news.extend(job.offers.bounds().next().map(|_| id));
         self.events.push(EventKind::Verdict { job: id, name: job.name.clone(), verdict });
     }
 }

@@ -148,7 +148,7 @@ pub struct Halt(pub(crate) String);
 pub(crate) enum Effect {
     Changed(Change),
     Closed(TableId, Record),
-    /// A job's bounds have improved, or a job that has some has ended.
+    /// A job's bounds have improved.
     Bounds(JobId),
     /// These jobs and scopes have begun to end early.
     Cancelled(BTreeSet<AccountId>),

@@ -9,10 +9,9 @@ use allback_protocol::pace::Pace;
 use allback_protocol::tables::{FromCatalog, Usage};
 use allback_protocol::{AccountId, TaskId, WorkerId};
 
-use super::board::Listener;
-use super::buckets::Follower;
 use super::cancellations::Watcher;
 use super::links::Links;
+use super::news::Follower;
 use crate::bank::identities::Identity;
 
 /// A frame of deliveries this large takes no more.
@@ -42,9 +41,8 @@ pub(super) struct Line {
     pub pace: Pace,
     pub watcher: Watcher,
     pub errands_back: u64,
-    /// What it has been told of the other workers, once it has asked, and when it may be told more.
-    pub follower: Option<(Follower, Time)>,
-    pub told_bounds: Listener,
+    /// What it has been told of the feeds. One that takes loans first says how far it has heard.
+    pub follower: Option<Follower>,
     /// How many of its runs do not return.
     pub stuck: u32,
 }

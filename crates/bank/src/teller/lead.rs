@@ -9,12 +9,11 @@ use allback_protocol::tables::Disk;
 use allback_protocol::{BankId, WorkerId};
 
 use super::attendance::Attendance;
-use super::board::Board;
-use super::buckets::Buckets;
 use super::cancellations::RecentCancellations;
 use super::frontier::FrontierWatch;
 use super::lookups::Lookups;
 use super::namesakes::Namesakes;
+use super::news::Feeds;
 use super::peer::Peer;
 use super::planner::Planner;
 use super::proposals::Proposals;
@@ -32,8 +31,7 @@ pub(super) struct Lead {
     /// The last roll call, until the other banks have vouched for what this one took from its disks.
     pub doubted_roll_call: Option<u64>,
     pub balance: Balance,
-    pub board: Board,
-    pub buckets: Buckets,
+    pub feeds: Feeds,
     pub cancellations: RecentCancellations,
     pub readers: Readers,
     /// Only the first bank's is told anything.
@@ -46,8 +44,6 @@ pub(super) struct Lead {
     pub librarian: Librarian,
     /// The disks of every bank's workers, as last heard.
     pub rosters: BTreeMap<BankId, Vec<(WorkerId, Disk)>>,
-    /// The version of the identities that this bank's own roster shows.
-    pub roster_version: Option<(u32, usize)>,
 }
 
 /// When work may next be moved to where it is needed.

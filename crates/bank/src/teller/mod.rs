@@ -6,10 +6,9 @@
 mod admission;
 mod attendance;
 mod balance;
-mod board;
-mod buckets;
 mod cancellations;
 mod doubt;
+mod feed;
 mod frontier;
 mod lead;
 mod links;
@@ -17,6 +16,7 @@ mod lookups;
 mod matching;
 mod mixing;
 mod namesakes;
+mod news;
 mod peer;
 mod peers;
 mod planner;
@@ -176,7 +176,7 @@ impl Teller {
             let gone =
                 lead.workers.keys().filter(|id| !self.desk.bank.identities.live.contains_key(id));
             gone.count()
-                + lead.board.remembered()
+                + lead.feeds.remembered()
                 + lead.readers.waiting.len()
                 + lead.librarian.remembered()
         })

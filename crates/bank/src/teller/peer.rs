@@ -4,12 +4,11 @@ use std::time::Duration;
 
 use allback_protocol::BankId;
 use allback_protocol::dialer::Dialer;
-use allback_protocol::kind::TaskTypes;
 use allback_protocol::link::{Address, LinkId, Time};
 use allback_protocol::message::{FromBank, Lane, Load, PerLane, Prefix, ToBank};
 use allback_protocol::wait::Need;
 
-use super::board::Listener;
+use super::feed::Cursor;
 use super::links::Links;
 use crate::Bank;
 use crate::bank::channel::Channel;
@@ -31,13 +30,8 @@ pub(super) struct Peer {
     pub load: Load,
     /// What it was last told of our load, and when.
     pub told_load: Option<(Load, Time)>,
-    pub has_roster: bool,
-    /// The version of this bank's buckets that it has been sent.
-    pub told_buckets: u64,
-    pub told_bounds: Listener,
-    /// The task types that it was last told our workers know, and those that it says its own do.
-    pub told_types: Option<TaskTypes>,
-    pub types: Option<TaskTypes>,
+    /// How much of this bank's feed it has been sent.
+    pub cursor: Cursor,
     pub told_directory: Option<u64>,
     /// The banks that it knows, once it has said.
     pub knows: Option<Vec<BankId>>,
@@ -72,11 +66,7 @@ impl Peer {
             proposed: received.map(|prefix| prefix.batches),
             load: Load::default(),
             told_load: None,
-            has_roster: false,
-            told_buckets: 0,
-            told_bounds: Listener::default(),
-            told_types: None,
-            types: None,
+            cursor: Cursor::default(),
             told_directory: None,
             knows: None,
             halt: None,

@@ -55,7 +55,6 @@ impl Lead {
                 }
             }
             ToBank::Load(load) => self.handle_load(desk, from, load, now),
-            ToBank::Types(types) => peer.types = Some(types),
             ToBank::Shelves(mut shelves) => self.grant_wishes(desk, &mut shelves),
             ToBank::Directory(banks) => {
                 peer.knows = Some(banks.iter().map(|info| info.id).collect());
@@ -67,9 +66,10 @@ impl Lead {
             ToBank::Hosts(hosts) => self.planner.hear(from, hosts, now),
             ToBank::LeadOn(host) => desk.successors.choose(&host, now),
             ToBank::Membership(membership) => self.handle_membership(desk, membership),
-            ToBank::Buckets(changes) => self.buckets.handle_changes(changes),
-            ToBank::Bounds(news) if from == BankId::FIRST => self.board.handle_news(news),
-            ToBank::Roster(roster) => self.handle_roster(from, roster),
+            ToBank::Feed(changes) => {
+                self.feeds.handle_changes(from, changes);
+                self.update_roster(from);
+            }
             ToBank::FromWorker(worker, message) => {
                 self.pass_to_catalog(desk, worker, desk.bank.id, message, now)
             }
@@ -93,9 +93,7 @@ impl Lead {
         match message {
             FromBank::Welcome { cluster, .. } => {
                 (peer.outgoing, peer.told_load, peer.told_directory) = (None, None, None);
-                (peer.has_roster, peer.told_types) = (false, None);
-                (peer.told_buckets, peer.halt) = (0, None);
-                peer.told_bounds = Default::default();
+                (peer.cursor, peer.halt) = Default::default();
                 if bank.cluster.is_none() {
                     self.proposals.push(&Command::Enroll(cluster));
                 }
@@ -154,11 +152,7 @@ impl Lead {
                     self.proposals.push(&Command::Trim { to: id, batches: replicated });
                 }
             }
-            if peer.told_types.as_ref() != Some(bank.matching.known()) {
-                let types = peer.told_types.insert(bank.matching.known().clone());
-                peer.dialer.send(&ToBank::Types(types.clone()), now);
-            }
-            if let Some((types, route)) = peer.types.as_ref().zip(bank.directory.get(id))
+            if let Some((types, route)) = self.feeds.types(id).zip(bank.directory.get(id))
                 && *types != route.types
             {
                 self.proposals.push(&Command::Types { bank: id, types: types.clone() });
@@ -172,13 +166,6 @@ impl Lead {
             if peer.told_directory.replace(bank.directory.version) != Some(bank.directory.version) {
                 peer.dialer.send(&ToBank::Membership(bank.directory.membership().clone()), now);
                 peer.dialer.send(&ToBank::Directory(bank.directory.infos()), now);
-            }
-            if let Some(changes) = self.buckets.changes(bank.id, &mut peer.told_buckets) {
-                peer.dialer.send(&ToBank::Buckets(changes), now);
-            }
-            if let (false, Some(roster)) = (peer.has_roster, self.rosters.get(&bank.id)) {
-                peer.dialer.send(&ToBank::Roster(roster.clone()), now);
-                peer.has_roster = true;
             }
         }
     }

@@ -23,6 +23,7 @@ impl Lead {
             peer.dialer.links().chain(incoming).for_each(|link| desk.links.close(link));
             self.librarian.handle_roster(bank, Vec::new());
             self.rosters.remove(&bank);
+            self.feeds.remove(bank);
         }
     }
 

@@ -3,7 +3,7 @@
 use allback_catalog::Action;
 use allback_protocol::link::Time;
 use allback_protocol::message::ToBank;
-use allback_protocol::tables::{Disk, FromCatalog, ToCatalog};
+use allback_protocol::tables::{FromCatalog, ToCatalog};
 use allback_protocol::{BankId, WorkerId};
 
 use super::Desk;
@@ -11,22 +11,15 @@ use super::lead::Lead;
 use crate::command::Command;
 
 impl Lead {
-    pub fn update_roster(&mut self, desk: &Desk) {
-        let identities = &desk.bank.identities;
-        if self.roster_version.replace(identities.version()) != Some(identities.version()) {
-            let disks = identities
-                .live
-                .iter()
-                .filter_map(|(&id, identity)| Some((id, identity.profile.disk.clone()?)));
-            let roster: Vec<_> = disks.collect();
-            if self.rosters.get(&desk.bank.id) != Some(&roster) {
-                self.peers.values_mut().for_each(|peer| peer.has_roster = false);
-                self.handle_roster(desk.bank.id, roster);
-            }
+    /// Acts on any change among the disks in that bank's feed.
+    pub fn update_roster(&mut self, bank: BankId) {
+        let Some(disks) = self.feeds.disks(bank) else { return };
+        let known =
+            self.rosters.get(&bank).map(|it| it.iter().map(|(worker, disk)| (*worker, disk)));
+        if known.is_some_and(|known| known.eq(disks.clone())) {
+            return;
         }
-    }
-
-    pub fn handle_roster(&mut self, bank: BankId, roster: Vec<(WorkerId, Disk)>) {
+        let roster: Vec<_> = disks.map(|(worker, disk)| (worker, disk.clone())).collect();
         self.readers.handle_roster(bank, &roster);
         self.librarian.handle_roster(bank, roster.clone());
         self.rosters.insert(bank, roster);

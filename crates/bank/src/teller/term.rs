@@ -4,14 +4,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use allback_catalog::Librarian;
-use allback_protocol::BankId;
 use allback_protocol::link::{LinkId, Time};
 use allback_protocol::message::{BankInfo, FromBank, ToBank};
 
 use super::Desk;
-use super::board::Board;
 use super::lead::{Balance, Lead};
 use super::links::Standing;
+use super::news::Feeds;
 use super::planner::Planner;
 use super::proposals::{Proposals, Waiter};
 use super::readers::Readers;
@@ -30,8 +29,7 @@ impl Lead {
             peers: BTreeMap::new(),
             doubted_roll_call: (roll_call != bank.vouched_roll_call).then_some(roll_call),
             balance: Balance::default(),
-            board: Board::new(bank),
-            buckets: Default::default(),
+            feeds: Feeds::new(bank),
             cancellations: Default::default(),
             readers: Readers::default(),
             planner: Planner::default(),
@@ -42,7 +40,6 @@ impl Lead {
             twins: Default::default(),
             librarian: Librarian::new(bank.id, config.settings.copies, random.u64(..), now),
             rosters: BTreeMap::new(),
-            roster_version: None,
         };
         if bank.nonce.is_none() {
             lead.proposals
@@ -98,7 +95,7 @@ impl Lead {
                     self.librarian.handle_applied(&change, &desk.bank.catalog)
                 }
                 Effect::Closed(table, record) => self.librarian.handle_closed(table, record, now),
-                Effect::Bounds(job) => self.board.copy(&desk.bank, job),
+                Effect::Bounds(job) => self.feeds.publish_bounds(&desk.bank, job),
                 Effect::Cancelled(accounts) => self.tell_cancelled(desk, &accounts, now),
             }
         }
@@ -115,9 +112,9 @@ impl Lead {
             self.count_leases(desk, listened);
             self.move_workers(desk);
             self.frontier.tend(desk, &mut self.proposals);
-            self.update_roster(desk);
+            self.feeds.publish(&desk.bank, now);
+            self.update_roster(desk.bank.id);
             self.part_twins(desk, now);
-            self.update_followers(desk, now);
             self.tell_ended(desk, now);
             self.resolve_doubt(desk, now);
             self.tend_peers(desk, now);
@@ -129,8 +126,8 @@ impl Lead {
             self.serve_librarian(desk, now);
             self.balance.is_stale = true;
         }
-        if listened.is_some() || now >= self.board.poll_timeout() {
-            self.tell_bounds(desk, now);
+        if listened.is_some() || now >= self.feeds.poll_timeout() {
+            self.tell_news(desk, now);
         }
         if now >= self.deliveries_due {
             self.update_workers(desk, now);
@@ -144,24 +141,27 @@ impl Lead {
         let others = [
             self.proposals.poll_timeout(bank),
             self.balance.poll_timeout(),
-            self.board.poll_timeout(),
+            self.feeds.poll_timeout(),
         ];
         dialers.chain(others).fold(self.deliveries_due, Time::min)
     }
 
-    fn tell_bounds(&mut self, desk: &mut Desk, now: Time) {
-        self.board.begin_round(now);
-        for peer in self.peers.values_mut().filter(|_| desk.bank.id == BankId::FIRST) {
-            if let Some(news) = self.board.news_for(&mut peer.told_bounds) {
-                peer.dialer.send(&ToBank::Bounds(news), now);
+    /// Tells the other banks and this one's workers what has changed in the feeds.
+    fn tell_news(&mut self, desk: &mut Desk, now: Time) {
+        self.feeds.begin_round(now);
+        for peer in self.peers.values_mut().filter(|peer| peer.dialer.leader().is_some()) {
+            if let Some(changes) = self.feeds.for_peer(&mut peer.cursor) {
+                peer.dialer.send(&ToBank::Feed(changes), now);
             }
         }
-        for (worker, attendance) in &mut self.workers {
-            if let Some(line) = &mut attendance.line
-                && let Some(news) = self.board.news_for(&mut line.told_bounds)
-                && desk.bank.identities.live.get(worker).is_some_and(|it| !it.profile.is_client())
+        let (Desk { bank, links, .. }, trades) = (desk, !self.doubts());
+        for (worker, identity) in &bank.identities.live {
+            if let Some(line) = self.workers.get_mut(worker).and_then(|it| it.line.as_mut())
+                && let Some(follower) = &mut line.follower
+                && let Some(news) =
+                    self.feeds.for_worker((follower, &identity.profile), bank, trades, now)
             {
-                desk.links.send(line.link, &FromBank::Bounds(news));
+                links.send(line.link, &FromBank::News(news));
             }
         }
     }

@@ -11,8 +11,8 @@ use allback_protocol::{AccountId, WorkerId};
 
 use super::Desk;
 use super::attendance::Line;
-use super::buckets::Follower;
 use super::lead::Lead;
+use super::news::Follower;
 use crate::command::Command;
 
 /// What one commit costs the bank. Its workers are told to pace themselves so that they share it.
@@ -21,8 +21,6 @@ const MAX_PACE_US: u32 = 100_000;
 /// Deliveries that no receipt carries are paced too, since each costs a packet and wakes a worker.
 /// This many may follow each other at once after a quiet spell.
 const DELIVERY_BURST: u32 = 4;
-/// A worker is told of changes among the others at most this often.
-const NEWS_INTERVAL: Duration = Duration::from_millis(140);
 /// A worker that has missed two pings is probably gone, and tasks sent there would wait for its fence.
 pub(super) const ABSENCE: Duration = Duration::from_millis(900);
 /// Once those fenced in one tick held this many tasks, the others wait for the next tick. Taking a
@@ -38,6 +36,8 @@ impl Lead {
         receipts: u64,
         deliveries: u64,
     ) {
+        let identity = &desk.bank.identities.live[&worker];
+        let follows = identity.profile.inbox.is_none() && !identity.profile.is_client();
         let mut line = Line {
             link,
             proposed: 0,
@@ -47,11 +47,10 @@ impl Lead {
             pace: Pace::default(),
             watcher: Default::default(),
             errands_back: 0,
-            follower: None,
-            told_bounds: Default::default(),
+            follower: follows.then(Follower::default),
             stuck: 0,
         };
-        let held = desk.bank.identities.live[&worker].accounts_among(&desk.bank.cancelled);
+        let held = identity.accounts_among(&desk.bank.cancelled);
         line.watcher.tell(&mut desk.links, link, held);
         let attendance = self.workers.entry(worker).or_default();
         attendance.silent_for = Duration::ZERO;
@@ -96,7 +95,7 @@ impl Lead {
                 line.unread_bytes = line.unread_bytes.saturating_sub(bytes as usize);
                 line.send_deliveries(&mut desk.links, worker, identity, &desk.bank.cancelled);
             }
-            ToBank::Follow(versions) => line.follower = Some((Follower::new(versions), now)),
+            ToBank::Follow(versions) => line.follower = Some(Follower::new(versions)),
             ToBank::Watch(accounts) if accounts.len() <= MAX_LISTED => {
                 line.watcher.watch(accounts);
                 let cancelled =
@@ -132,20 +131,6 @@ impl Lead {
                     false => tracing::warn!(%worker, "fencing a worker whose lease ran out"),
                 }
                 self.proposals.push(&Command::Fence(worker));
-            }
-        }
-    }
-
-    /// Tells workers which of the others have come or gone, and of a new epoch.
-    pub fn update_followers(&mut self, desk: &mut Desk, now: Time) {
-        self.buckets.update_own(&desk.bank);
-        let trades = !self.doubts();
-        for line in self.workers.values_mut().filter_map(|attendance| attendance.line.as_mut()) {
-            if let Some((follower, due_at)) = line.follower.as_mut().filter(|(_, at)| *at <= now)
-                && let Some(news) = self.buckets.news_for(follower, &desk.bank, trades)
-            {
-                desk.links.send(line.link, &FromBank::Fleet(news));
-                *due_at = now + NEWS_INTERVAL;
             }
         }
     }

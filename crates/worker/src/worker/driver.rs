@@ -57,9 +57,13 @@ impl Worker {
                     self.handle_replies(replies);
                 }
             }
-            Some(FromBank::Fleet(news)) => {
-                self.borrower.handle_epoch(news.epoch);
-                self.fleet.handle_news(news);
+            Some(FromBank::News(news)) => {
+                let of_first_bank = news.changes.iter().filter(|(bank, _)| *bank == BankId::FIRST);
+                of_first_bank.for_each(|(_, changes)| self.bounds.handle_changes(changes));
+                if self.has_inbox {
+                    self.borrower.handle_epoch(news.epoch);
+                    self.fleet.handle_news(news);
+                }
             }
             Some(FromBank::Shed(tasks)) => {
                 // Moving the only tiny task would cost far more than running it.
@@ -77,7 +81,6 @@ impl Worker {
             Some(FromBank::Ended(accounts)) => {
                 self.cancelled.retain(|account| accounts.binary_search(account).is_err())
             }
-            Some(FromBank::Bounds(news)) => self.bounds.handle_news(news),
             Some(FromBank::Pass(pass)) => {
                 self.tasks.pass(pass);
                 self.shelf_at = now;

@@ -1,0 +1,89 @@
+//! How what one bank knows of its workers and jobs reaches the other banks, and their workers.
+//!
+//! Each bank's leader publishes a *feed* of facts, and each fact carries the version in which it last
+//! changed. So whoever says how far they have heard is sent only the rest, and thousands of workers are
+//! told of a fence in a few bytes each.
+
+use serde::{Deserialize, Serialize};
+
+use crate::bound::Bound;
+use crate::fleet::Member;
+use crate::kind::TaskTypes;
+use crate::loan::Epoch;
+use crate::tables::Disk;
+use crate::{BankId, JobId, WorkerId};
+
+/// Orders the changes of one bank's feed, even from leader to leader.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Version {
+    /// The bank's log position when the leader that made the change began.
+    pub origin: u64,
+    /// How many changes that leader had made.
+    pub change: u64,
+}
+
+/// Something that a bank has made known.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Fact {
+    /// Who has the keys of this bucket. A worker has the same one for as long as it lives.
+    Bucket(u32, Option<Member>),
+    /// Where a live worker saves tables.
+    Disk(WorkerId, Disk),
+    /// The task types that the bank's workers know.
+    Types(TaskTypes),
+    /// All the bounds of a running job.
+    Bounds(JobId, Vec<Bound>),
+}
+
+/// What a [`Fact`] is about. It replaces any earlier one with the same subject.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[expect(missing_docs)]
+pub enum Subject {
+    Bucket(u32),
+    Disk(WorkerId),
+    Types,
+    Bounds(JobId),
+}
+
+/// A page of what has changed in one bank's feed.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Changes {
+    /// How far its receiver has now heard.
+    pub version: Version,
+    /// Each with the version in which it last changed, in that order.
+    pub facts: Vec<(Version, Fact)>,
+    /// Whether that is all that its sender has.
+    pub is_last: bool,
+    /// If some facts may no longer hold: the subjects of all that do, in order.
+    pub listing: Option<Vec<Subject>>,
+}
+
+/// What a bank tells a worker of the rest of the cluster.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct News {
+    /// Every bank in order, and whether keyed tasks go there. Never so for the worker's own.
+    pub banks: Vec<(BankId, bool)>,
+    /// What the worker has not heard of their buckets and bounds.
+    pub changes: Vec<(BankId, Changes)>,
+    /// The bank's epoch.
+    pub epoch: Epoch,
+}
+
+impl Fact {
+    /// What it is about.
+    pub fn subject(&self) -> Subject {
+        match *self {
+            Fact::Bucket(bucket, _) => Subject::Bucket(bucket),
+            Fact::Disk(worker, _) => Subject::Disk(worker),
+            Fact::Types(_) => Subject::Types,
+            Fact::Bounds(job, _) => Subject::Bounds(job),
+        }
+    }
+}
+
+impl Changes {
+    /// Whether an earlier fact about `subject` no longer holds.
+    pub fn withdraws(&self, subject: Subject) -> bool {
+        self.listing.as_ref().is_some_and(|listing| listing.binary_search(&subject).is_err())
+    }
+}
