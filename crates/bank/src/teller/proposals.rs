@@ -1,4 +1,7 @@
 //! Gathers commands into log entries: at once when the log is idle, in batches when it is not.
+//!
+//! An entry wakes three threads and syncs a disk on every replica, which costs as much as applying some
+//! twenty small commits. So while many callers come of their own accord, they are made to share entries.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -17,6 +20,13 @@ const MAX_IN_FLIGHT: usize = 3;
 /// An entry this large takes no more commands. It may hold 30,000 tasks, and the leader serves
 /// nobody while it applies them.
 const ENTRY_BYTES: usize = 512 << 10;
+/// For each commit or batch in an entry besides the first, the next entry waits this long. So a caller
+/// that is alone, and may be waiting for each answer before it goes on, never waits.
+const LINGER: Duration = Duration::from_millis(2);
+/// But only so long for each worker, which is a small part of the time between a worker's commits.
+const LINGER_PER_WORKER: Duration = Duration::from_micros(25);
+/// A timer cannot keep a shorter wait than the first, and the second is felt by those who put tables.
+const LINGER_RANGE: (Duration, Duration) = (Duration::from_millis(1), Duration::from_millis(10));
 /// What each batch to another bank uses up of its lane's pace. Credit can wait longer than work,
 /// and the longer it waits, the more of it adds up.
 const BATCH_INTERVAL: PerLane<Duration> = [Duration::from_millis(4), Duration::from_micros(250)];
@@ -27,6 +37,8 @@ const MAX_DEBT: PerLane<Duration> = [Duration::from_millis(40), Duration::from_m
 pub(super) struct Proposals {
     gathering: VecDeque<Draft>,
     in_flight: VecDeque<Vec<Waiter>>,
+    /// Until then, only an entry that is full or catches up on deferred work is proposed.
+    linger_until: Time,
     paces: PerLane<Pace>,
     /// How many batches each lane had sealed after the last entry.
     sealed: PerLane<u64>,
@@ -35,6 +47,8 @@ pub(super) struct Proposals {
 #[derive(Default)]
 struct Draft {
     commands: Vec<u8>,
+    /// How many of those are commits or batches.
+    callers: u32,
     waiters: Vec<Waiter>,
 }
 
@@ -47,13 +61,16 @@ pub(super) enum Waiter {
 
 impl Proposals {
     pub fn new(bank: &Bank) -> Self {
-        let (gathering, in_flight) = Default::default();
+        let (gathering, in_flight, linger_until) = Default::default();
         let sealed = Lane::ALL.map(|lane| sealed(bank, lane));
-        Proposals { gathering, in_flight, paces: Default::default(), sealed }
+        Proposals { gathering, in_flight, linger_until, paces: Default::default(), sealed }
     }
 
     pub fn push(&mut self, command: &Command) {
-        codec::append(&mut self.draft().commands, command);
+        let draft = self.draft();
+        codec::append(&mut draft.commands, command);
+        draft.callers +=
+            u32::from(matches!(command, Command::Commit { .. } | Command::Batch { .. }));
     }
 
     pub fn wait(&mut self, waiter: Waiter) {
@@ -61,12 +78,14 @@ impl Proposals {
     }
 
     pub fn poll(&mut self, bank: &Bank, unix_ms: u64, now: Time) -> Option<Bytes> {
-        if self.in_flight.len() >= MAX_IN_FLIGHT {
+        if self.poll_timeout(bank) > now {
             return None;
         }
-        let unprompted = || (self.poll_timeout(bank) <= now).then(Draft::default);
-        let mut draft =
-            if self.gathering.is_empty() { unprompted() } else { self.gathering.pop_front() }?;
+        let mut draft = self.gathering.pop_front().unwrap_or_default();
+        let most = (LINGER_PER_WORKER * bank.identities() as u32).min(LINGER_RANGE.1);
+        if most >= LINGER_RANGE.0 {
+            self.linger_until = now + most.min(LINGER * draft.callers.saturating_sub(1));
+        }
         let mut entry = Vec::with_capacity(draft.commands.len() + 16);
         codec::append(&mut entry, &Command::Clock { unix_ms });
         entry.append(&mut draft.commands);
@@ -79,14 +98,20 @@ impl Proposals {
         Some(entry.into())
     }
 
-    /// When the bank needs an entry though nobody has asked for anything.
+    /// When the next entry is due. The bank may need one though nobody has asked for anything.
     pub fn poll_timeout(&self, bank: &Bank) -> Time {
-        if !self.in_flight.is_empty() {
-            return Time::MAX;
+        match self.gathering.front() {
+            _ if self.in_flight.len() >= MAX_IN_FLIGHT => Time::MAX,
+            Some(draft) if draft.commands.len() >= ENTRY_BYTES => Time::ZERO,
+            _ if self.in_flight.is_empty() && bank.is_behind() => Time::ZERO,
+            Some(_) => self.linger_until,
+            None if self.in_flight.is_empty() => {
+                let unsealed = Lane::ALL.into_iter().filter(|&lane| bank.has_unsealed(lane));
+                let seals = unsealed.map(|lane| self.paces[lane as usize].ready_at());
+                seals.min().map_or(Time::MAX, |seal_at| seal_at.max(self.linger_until))
+            }
+            None => Time::MAX,
         }
-        let unsealed = Lane::ALL.into_iter().filter(|&lane| bank.has_unsealed(lane));
-        let seals = unsealed.map(|lane| self.paces[lane as usize].ready_at());
-        seals.chain(bank.is_behind().then_some(Time::ZERO)).min().unwrap_or(Time::MAX)
     }
 
     /// Gives those who waited for the entry that was just applied.
