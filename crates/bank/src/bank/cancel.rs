@@ -103,6 +103,7 @@ impl Bank {
 
     /// The account has closed, so none of its tasks can come any more.
     pub(super) fn forget(&mut self, account: AccountId) {
+        self.unswept.news.remove(&account);
         if self.cancelled.remove(&account) {
             self.broadcast(&Item::Forget(account));
         }
