@@ -2,6 +2,7 @@
 //!
 //! Each comes with deliberately broken variants, which show that the check can fail.
 
+pub mod circles;
 pub mod credit;
 pub mod drafts;
 pub mod loans;

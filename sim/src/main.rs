@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::process::ExitCode;
 use std::time::Instant;
 
-use allback_sim::{Failure, besiege, dwindle, gamble, garble, run_seeds, simulate};
+use allback_sim::{Failure, besiege, dwindle, gamble, garble, outage, run_seeds, simulate};
 use clap::Parser;
 
 /// Runs allback's banks and workers under simulated faults, and checks every promise
@@ -31,6 +31,9 @@ struct Flags {
     /// Give the workers a scheduler that chooses at random
     #[arg(long, conflicts_with_all = ["garble", "hostile", "removals"])]
     dice: bool,
+    /// Keep one bank away for many seconds at a time, while lines of tasks put tables
+    #[arg(long, conflicts_with_all = ["garble", "hostile", "removals", "dice"])]
+    outages: bool,
     /// How many seeds run at once [default: one for each core]
     #[arg(long)]
     threads: Option<usize>,
@@ -46,6 +49,7 @@ fn main() -> ExitCode {
         Flags { hostile: true, .. } => besiege,
         Flags { removals: true, .. } => dwindle,
         Flags { dice: true, .. } => gamble,
+        Flags { outages: true, .. } => outage,
         _ => simulate,
     };
     if let Some(seed) = flags.seed {

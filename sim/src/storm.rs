@@ -78,6 +78,43 @@ pub fn dwindle(seed: u64, trace: bool) -> Report {
     storm.world.settle()
 }
 
+/// Like [`simulate`], but one bank is away for long enough that the others carry on without it, and
+/// lines that put tables run all the while.
+///
+/// # Panics
+/// If a promise is broken.
+pub fn outage(seed: u64, trace: bool) -> Report {
+    let mut storm = Storm::draw(seed, trace, |shape| {
+        shape.banks.resize(3, 1);
+        shape.workers.extend([0, 1, 2].map(Some));
+        (shape.first_banks, shape.first_workers) = (3, usize::MAX);
+    });
+    storm.kinds.retain(|&kind| kind != Kind::LoseBank);
+    let Storm { world, rng, ends, span, mean_gap, .. } = &mut storm;
+    (*span, *mean_gap) = (ms(24_000), ms(pick(rng, &[400, 1500, 6000])));
+    workload::draw_relays(world, rng, *span);
+    let bits = |machines: Range<Machine>| (1 << machines.end) - (1 << machines.start);
+    let mut at = ms(rng.u64(1000..3000));
+    while at < *span {
+        let replicas = world.replicas(rng.u16(..3));
+        let back_at = at + ms(pick(rng, &[4000, 7000, 12_000, 20_000]));
+        if rng.bool() {
+            ends.extend(replicas.clone().map(|machine| (at, Fault::Pause(machine))));
+            ends.extend(replicas.map(|machine| (back_at, Fault::Start(machine))));
+        } else {
+            // Its workers keep their leases, so they take loans and lend on.
+            let (bank, all) = (bits(replicas), bits(0..world.worker(0)));
+            ends.push((at, Fault::CutSets(bank, all & !bank)));
+            ends.push((at, Fault::CutSets(all & !bank, bank)));
+            ends.push((back_at, Fault::Reconnect));
+        }
+        at = back_at + ms(pick(rng, &[50, 500, 4000]));
+    }
+    storm.plan_removals(seed, 6);
+    storm.rage();
+    storm.world.settle()
+}
+
 struct Storm {
     world: World,
     rng: Rng,

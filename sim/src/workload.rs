@@ -89,6 +89,15 @@ pub(crate) fn draw(world: &mut World, rng: &mut Rng, span: Duration, is_heavy: b
     }
 }
 
+/// Gives `world` relays that begin all through `span`.
+pub(crate) fn draw_relays(world: &mut World, rng: &mut Rng, span: Duration) {
+    for _ in 0..40 {
+        let root = Style::draw(rng, span).relay(world, rng);
+        let cancels_after = one_in(rng, 7).then(|| ms(rng.u64(..100)));
+        world.submit(Mission { at: span.mul_f64(rng.f64()), cancels_after, ..Mission::new(root) });
+    }
+}
+
 /// How the tasks of one job behave. Each `*_rarity` is "one in so many".
 struct Style {
     /// The longest that a handle is left on a worker.

@@ -89,9 +89,14 @@ impl Ledger {
         Ledger { bank, inherited, note_units, opened: 0, books, returns, emptied }
     }
 
+    /// The account that would be opened next. Their serial numbers rise.
+    pub fn next_account(&self) -> AccountId {
+        AccountId::new(self.bank, self.opened)
+    }
+
     /// Opens an account at this bank, and hands out its credit but for home's reserve.
     pub fn open(&mut self) -> Share {
-        let account = AccountId::new(self.bank, self.opened);
+        let account = self.next_account();
         self.opened += 1;
         let book = Book { units_out: self.note_units.into(), pledge: None };
         self.books.insert((account, Issuer::Account), book);

@@ -67,6 +67,8 @@ pub struct News {
     pub changes: Vec<(BankId, Changes)>,
     /// The bank's epoch.
     pub epoch: Epoch,
+    /// While some bank is out of reach: the only banks to whose workers a datagram may be sent.
+    pub circle: Option<Vec<BankId>>,
 }
 
 impl Fact {

@@ -33,7 +33,21 @@ pub const PIECE_BYTES: usize = 56 << 10;
 /// When such work is lost track of, some of it may still be running, with references to tables. So the
 /// bank holds those tables back and begins a new epoch. Each worker **clears** an epoch once it has no
 /// such work from before it, and will accept none. When all have, the tables can go.
-pub type Epoch = u32;
+pub type Epoch = u64;
+
+/// Ends an encoded [`Datagram`] with a **stamp**: an epoch of which its receiver must have heard.
+///
+/// While a bank is out of reach, new tables must not leave the [circle](crate::feed::News::circle)
+/// of the others. A worker that was fenced before it heard of the circle would lend them on regardless,
+/// and the sender may not know of that fence. The stamp keeps them from it.
+pub fn stamp(datagram: &[u8], epoch: Epoch) -> Bytes {
+    [datagram, &epoch.to_le_bytes()].concat().into()
+}
+
+/// The epoch that [`stamp`] has added.
+pub fn stamp_of(datagram: &[u8]) -> Option<Epoch> {
+    datagram.last_chunk().copied().map(Epoch::from_le_bytes)
+}
 
 /// Names a loan. A lender's serial numbers rise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

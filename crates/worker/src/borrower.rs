@@ -186,6 +186,7 @@ impl Borrower {
         let Some(epochs) = &mut self.epochs else { return };
         if let Some((_, floor)) = epochs.rise.take_if(|(at, _)| *at <= now) {
             epochs.floor = floor;
+            fleet.note_floor(floor);
         }
         if epochs.floor < epochs.current {
             epochs.rise.get_or_insert((now + EPOCH_GRACE, epochs.current));

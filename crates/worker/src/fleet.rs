@@ -7,7 +7,7 @@ use std::time::Duration;
 use allback_protocol::feed::{Changes, Fact, News, Subject, Version};
 use allback_protocol::fleet::{self, Inbox, Member};
 use allback_protocol::link::Time;
-use allback_protocol::loan::{Datagram, LoanId};
+use allback_protocol::loan::{self, Datagram, Epoch, LoanId};
 use allback_protocol::{BankId, WorkerId, codec};
 use allback_sched::Prospect;
 use bytes::Bytes;
@@ -28,6 +28,10 @@ pub(crate) struct Fleet {
     own_bank: BankId,
     /// Each bank, and whether tasks go there.
     banks: Vec<(BankId, bool)>,
+    /// The only banks to whose workers anything may be sent, if not all, and the epoch in which it heard so.
+    circle: (Epoch, Option<Vec<BankId>>),
+    /// What it [stamps](loan::stamp) its datagrams with.
+    stamp: Epoch,
     buckets: BTreeMap<BankId, Buckets>,
     peers: FxHashMap<WorkerId, Peer>,
     /// Every worker, to draw from.
@@ -66,6 +70,8 @@ impl Fleet {
         Fleet {
             own_bank,
             banks,
+            circle: (0, None),
+            stamp: 0,
             buckets,
             peers,
             all,
@@ -80,7 +86,11 @@ impl Fleet {
         self.buckets.iter().map(|(&bank, buckets)| (bank, buckets.version)).collect()
     }
 
-    pub fn handle_news(&mut self, News { banks, changes, .. }: News) {
+    pub fn handle_news(&mut self, News { banks, changes, epoch, circle }: News) {
+        // A deposed leader may not know of a circle that this worker has since promised to keep to.
+        if epoch >= self.circle.0 {
+            self.circle = (epoch, circle);
+        }
         let mut has_changed = false;
         for (bank, changes) in changes {
             has_changed |= self.change_buckets(bank, changes);
@@ -96,6 +106,24 @@ impl Fleet {
             let mut old = std::mem::take(&mut self.peers);
             self.peers = self.all.iter().filter_map(|id| old.remove_entry(id)).collect();
         }
+    }
+
+    /// This worker may have cleared the epochs before `floor`. In a circle, that tells the banks that
+    /// the tables which they open from now on are safe with it.
+    pub fn note_floor(&mut self, floor: Epoch) {
+        if self.circle.1.is_some() {
+            self.stamp = self.stamp.max(floor);
+        }
+    }
+
+    /// Whether this worker has heard of the datagram's stamp. If so, it passes that stamp on from now on.
+    pub fn admit(&mut self, datagram: &[u8]) -> bool {
+        let stamp = loan::stamp_of(datagram).filter(|&stamp| stamp <= self.circle.0);
+        stamp.inspect(|&stamp| self.stamp = self.stamp.max(stamp)).is_some()
+    }
+
+    fn is_in_circle(&self, bank: BankId) -> bool {
+        self.circle.1.as_ref().is_none_or(|banks| banks.contains(&bank))
     }
 
     /// Versions only rise, so a worker that has gone never comes back as if it were new. If it did,
@@ -165,7 +193,7 @@ impl Fleet {
     /// Whether tasks may go to and from that bank's workers. A bank that may have been rolled back
     /// exchanges none with other banks, and so neither do its workers.
     pub fn trades_with(&self, bank: BankId) -> bool {
-        bank == self.own_bank || self.banks.contains(&(bank, true))
+        bank == self.own_bank || self.banks.contains(&(bank, true)) && self.is_in_circle(bank)
     }
 
     /// The leader is gone, and the next has yet to say with whom it trades.
@@ -225,10 +253,11 @@ impl Fleet {
         self.doubt.filter(|_| self.all.len() > 1).map_or(Time::MAX, |(ping_at, _)| ping_at)
     }
 
-    /// Sends an encoded datagram, if the worker is still there.
+    /// Sends an encoded datagram, if the worker is still there and inside the circle.
     pub fn send(&mut self, to: WorkerId, datagram: Bytes) {
         let inbox = self.peers.get(&to).and_then(|peer| peer.inbox.clone());
-        self.outbox.extend(inbox.map(|inbox| (inbox, datagram)));
+        let inbox = inbox.filter(|_| self.is_in_circle(to.bank));
+        self.outbox.extend(inbox.map(|inbox| (inbox, loan::stamp(&datagram, self.stamp))));
     }
 
     pub fn take_datagrams(&mut self) -> Vec<(Arc<Inbox>, Bytes)> {

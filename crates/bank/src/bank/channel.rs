@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use allback_credit::{Balance, Credit, Recount, Return, Share};
 use allback_protocol::goal::GoalKey;
 use allback_protocol::limits::MAX_BATCH_BYTES;
-use allback_protocol::loan::Claim;
+use allback_protocol::loan::{Claim, Epoch};
 use allback_protocol::message::{Lane, PerLane, Prefix};
 use allback_protocol::task::Place;
 use allback_protocol::{AccountId, BankId, JobId, codec};
@@ -30,8 +30,9 @@ pub(super) const BATCH_BYTES: usize = 512 << 10;
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Item {
     Task(Place, Task),
-    /// A task that a worker of the receiver has borrowed, and asked to keep.
-    Claimed(Claim, Task),
+    /// A task that a worker of the receiver has borrowed, and asked to keep. Its line is of no later
+    /// epoch than this, which is that of the owner's bank.
+    Claimed(Claim, Epoch, Task),
     /// For the owner of its key, or for the first bank, which knows who that is.
     Goal(GoalKey, Task),
     /// From the first bank: the banks among which the job's keys are divided.
@@ -57,7 +58,7 @@ pub(super) enum Item {
 impl Item {
     pub fn credit_held(&self) -> Vec<Credit> {
         match self {
-            Item::Task(_, task) | Item::Claimed(_, task) | Item::Goal(_, task) => {
+            Item::Task(_, task) | Item::Claimed(.., task) | Item::Goal(_, task) => {
                 task.shares().map(Share::credit).collect()
             }
             Item::Parcel(parcel) => parcel.shares().map(Share::credit).collect(),

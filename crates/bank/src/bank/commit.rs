@@ -142,7 +142,8 @@ impl Bank {
             }
             self.place(place, task);
         }
-        claimed.into_iter().for_each(|(claim, task)| self.pass_claimed(claim, task));
+        let epoch = self.epochs.current();
+        claimed.into_iter().for_each(|(claim, task)| self.pass_claimed(claim, epoch, task));
         let mut opening = Opening::default();
         self.place_children(sent, &mut opening);
         opening.end(&mut self.ledger);

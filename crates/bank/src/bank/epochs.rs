@@ -6,32 +6,67 @@
 //! and begins a new epoch. It lets them go when every worker of every bank has cleared that.
 //!
 //! This is epoch-based reclamation, as in lock-free data structures. Many losses share one epoch.
+//!
+//! A bank that is down clears nothing, and its workers are not fenced, so it can never just be skipped.
+//! The others draw a **circle** instead: each logs that neither it nor its workers will send anything
+//! outside. A table that is opened once all of them keep to that is unknown outside the circle, so only
+//! the circle has to clear its epoch. Older tables wait for every bank. `models/src/circles.rs` checks this.
 
 use std::collections::BTreeMap;
 
 use allback_credit::Share;
-use allback_protocol::BankId;
 use allback_protocol::loan::Epoch;
+use allback_protocol::{BankId, TableId};
 use serde::{Deserialize, Serialize};
 
 use super::directory::Directory;
 
+/// Epochs come in rounds of this many, and no round begins before every bank has cleared the last. So
+/// no bank is more than a round ahead of another. Only circles use the epochs within a round.
+const ROUND: Epoch = 1 << 32;
+
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Epochs {
     current: Epoch,
+    circle: Option<Circle>,
     /// Shares, by the epoch that must be cleared before they go.
     held_back: BTreeMap<Epoch, Vec<Share>>,
-    /// What the other banks were last told: the current epoch, and what this bank's workers had cleared.
-    told: (Epoch, Epoch),
-    /// What the workers of each other bank have cleared.
-    cleared: BTreeMap<BankId, Epoch>,
+    /// What the other banks were last told.
+    told: Progress,
+    /// What each of them has last said.
+    heard: BTreeMap<BankId, Progress>,
+}
+
+/// How far a bank has come.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Progress {
+    current: Epoch,
+    /// What all of its workers have cleared.
+    cleared: Epoch,
+    circle: Option<Circle>,
+}
+
+/// The only banks to which a bank sends batches, and to whose workers its own send datagrams.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Circle {
+    /// In order, and itself among them.
+    banks: Vec<BankId>,
+    /// The epoch that began with it. A worker that has heard of this epoch keeps to the circle.
+    since: Epoch,
+    new_tables: Option<NewTables>,
+}
+
+/// A bank's tables from serial number `first` on were opened after its circle had cleared `cleared`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct NewTables {
+    cleared: Epoch,
+    first: u64,
 }
 
 /// What one bank tells the others whenever it changes.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct EpochNews {
-    current: Epoch,
-    cleared: Epoch,
+    progress: Progress,
     /// The banks whose workers its own may have lent to. The receiver may not know them all yet.
     banks: Vec<BankId>,
 }
@@ -42,68 +77,132 @@ impl Epochs {
         self.current
     }
 
+    /// The banks of this one's circle, while it leaves any out.
+    pub fn circle(&self) -> Option<&[BankId]> {
+        self.circle.as_ref().map(|circle| &circle.banks[..])
+    }
+
+    /// Whether nothing may be sent to `bank`. It might learn of a table that will be freed without its word.
+    pub fn shuts_out(&self, bank: BankId) -> bool {
+        self.circle().is_some_and(|banks| !banks.contains(&bank))
+    }
+
+    /// Draws a circle, or opens it. That is safe at any time, but all tables so far then count as old.
+    pub(super) fn set_circle(&mut self, banks: Option<Vec<BankId>>) {
+        if self.circle() != banks.as_deref() {
+            self.current += 1;
+            let since = self.current;
+            self.circle = banks.map(|banks| Circle { banks, since, new_tables: None });
+        }
+    }
+
     /// Keeps shares of tables that this bank, or one of its workers, has lost track of.
     pub(super) fn hold_back(&mut self, shares: impl IntoIterator<Item = Share>) {
-        self.hold_back_until(self.current.saturating_add(1), shares);
+        self.hold_back_past(self.current, shares);
     }
 
-    /// The same for what another bank has lost track of. That may be one epoch ahead, but no more:
-    /// none begins before every bank has cleared the last.
+    /// The same for what another bank has lost track of, in an epoch that is at most a round ahead.
     pub(super) fn hold_back_for_another(&mut self, shares: impl IntoIterator<Item = Share>) {
-        self.hold_back_until(self.current.saturating_add(2), shares);
+        self.hold_back_past(end_of_round(self.current.saturating_add(ROUND)), shares);
     }
 
-    fn hold_back_until(&mut self, epoch: Epoch, shares: impl IntoIterator<Item = Share>) {
+    /// The same for lines that are known to be of no later `epoch` than this.
+    pub(super) fn hold_back_past(&mut self, epoch: Epoch, shares: impl IntoIterator<Item = Share>) {
         let mut shares = shares.into_iter().peekable();
         if shares.peek().is_some() {
-            self.held_back.entry(epoch).or_default().extend(shares);
+            self.held_back.entry(epoch.saturating_add(1)).or_default().extend(shares);
         }
     }
 
     pub(super) fn handle_news(&mut self, from: BankId, news: EpochNews) {
-        self.current = self.current.max(news.current);
-        news.banks.into_iter().for_each(|bank| _ = self.cleared.entry(bank).or_default());
-        self.cleared.insert(from, news.cleared);
+        self.current = self.current.max(news.progress.current);
+        news.banks.into_iter().for_each(|bank| _ = self.heard.entry(bank).or_default());
+        self.heard.insert(from, news.progress);
     }
 
     /// What a bank that is new must hear.
     pub(super) fn news(&self, directory: &Directory) -> Option<EpochNews> {
-        let (current, cleared) = self.told;
-        (current > 0).then(|| EpochNews { current, cleared, banks: directory.ids().collect() })
+        let news = || EpochNews { progress: self.told.clone(), banks: directory.ids().collect() };
+        (self.told.current > 0).then(news)
     }
 
     /// Gives the shares that can go now, and any news for the other banks. `workers` are the epochs
-    /// that the live workers of this bank have cleared.
+    /// that the live workers of this bank have cleared, and `next` is the next table that it would open.
     pub(super) fn advance(
         &mut self,
-        own: BankId,
+        next: TableId,
         workers: impl Iterator<Item = Epoch>,
         directory: &Directory,
     ) -> (Vec<Share>, Option<EpochNews>) {
-        if self.held_back.is_empty() && self.told == (self.current, self.current) {
+        if self.held_back.is_empty() && self.circle.is_none() && self.told.cleared == self.current {
             return Default::default();
         }
-        let cleared_here = workers.fold(self.current, Epoch::min);
+        let (own, cleared_here) = (next.home(), workers.fold(self.current, Epoch::min));
         let is_member = |bank: &BankId| !directory.removal(*bank).is_some_and(|it| it.is_out());
-        let others = directory.ids().chain(self.cleared.keys().copied()).filter(is_member);
-        let cleared_there = |bank| self.cleared.get(&bank).copied().unwrap_or(0);
-        let cleared =
-            others.filter(|&bank| bank != own).map(cleared_there).fold(cleared_here, Epoch::min);
+        let members = directory.ids().chain(self.heard.keys().copied()).filter(is_member);
+        let cleared = self.cleared_by(members.filter(|&bank| bank != own), cleared_here);
 
-        let free = self.held_back.extract_if(..=cleared, |_, _| true);
-        let free = free.flat_map(|(_, shares)| shares).collect();
+        let mut free = self.take_held_back(cleared);
         if cleared == self.current && !self.held_back.is_empty() {
+            self.current = end_of_round(self.current) + 1;
+        } else {
+            free.extend(self.advance_in_circle(next, cleared_here).into_iter().flatten());
+        }
+        let progress =
+            Progress { current: self.current, cleared: cleared_here, circle: self.circle.clone() };
+        let is_news = std::mem::replace(&mut self.told, progress) != self.told;
+        (free, is_news.then(|| self.news(directory)).flatten())
+    }
+
+    /// Gives the shares that can go without a word from outside, if all in the circle have drawn the same.
+    fn advance_in_circle(&mut self, next: TableId, cleared_here: Epoch) -> Option<Vec<Share>> {
+        let (own, circle) = (next.home(), self.circle.as_ref()?);
+        let others = || circle.banks.iter().copied().filter(|&bank| bank != own);
+        let (mut since, mut new_tables) = (circle.since, BTreeMap::new());
+        for bank in others() {
+            let theirs = self.heard.get(&bank)?.circle.as_ref();
+            let theirs = theirs.filter(|theirs| theirs.banks == circle.banks)?;
+            since = since.max(theirs.since);
+            new_tables.insert(bank, theirs.new_tables);
+        }
+        let cleared = self.cleared_by(others(), cleared_here);
+        if cleared < since {
+            return None;
+        }
+        // What was new in another bank's earlier circle may have left it in the meantime.
+        let is_current = |tables: &NewTables| tables.cleared >= since;
+        let ours = &mut self.circle.as_mut()?.new_tables;
+        *ours = ours.filter(is_current).or(Some(NewTables { cleared, first: next.serial() }));
+        new_tables.insert(own, *ours);
+
+        let is_new = |share: &Share| {
+            let (home, serial) = (share.account().home(), share.account().serial());
+            let tables = new_tables.get(&home).copied().flatten();
+            tables.is_some_and(|tables| is_current(&tables) && serial >= tables.first)
+        };
+        let (new, old): (Vec<_>, _) = self.take_held_back(cleared).into_iter().partition(is_new);
+        let last = end_of_round(self.current);
+        self.hold_back_past(last, old);
+        if cleared == self.current && self.held_back.range(..=last).next().is_some() {
             self.current += 1;
         }
-        let state = (self.current, cleared_here);
-        let is_news = std::mem::replace(&mut self.told, state) != state;
-        (free, self.news(directory).filter(|_| is_news))
+        Some(new)
+    }
+
+    /// The last epoch that the workers of these `others`, and those of this bank, have all cleared.
+    fn cleared_by(&self, others: impl Iterator<Item = BankId>, cleared_here: Epoch) -> Epoch {
+        let cleared_there = |bank| self.heard.get(&bank).map_or(0, |it| it.cleared);
+        others.map(cleared_there).fold(cleared_here, Epoch::min)
+    }
+
+    fn take_held_back(&mut self, cleared: Epoch) -> Vec<Share> {
+        self.held_back.extract_if(..=cleared, |_, _| true).flat_map(|(_, shares)| shares).collect()
     }
 
     /// Whether [`Epochs::advance`] has more to do though nothing has happened: with no workers, a bank
     /// clears a new epoch at once.
     pub fn is_behind(&self, mut workers: impl Iterator<Item = Epoch>) -> bool {
-        self.told.1 < self.current && workers.all(|cleared| cleared >= self.current)
+        self.told.cleared < self.current && workers.all(|cleared| cleared >= self.current)
     }
 
     pub(super) fn shares(&self) -> impl Iterator<Item = &Share> {
@@ -119,4 +218,9 @@ impl Epochs {
         }
         share
     }
+}
+
+/// The last epoch of the round that `epoch` is in.
+fn end_of_round(epoch: Epoch) -> Epoch {
+    epoch | (ROUND - 1)
 }

@@ -71,7 +71,7 @@ impl Bank {
     pub(super) fn handle_item(&mut self, from: BankId, lane: Lane, item: Item) {
         match item {
             Item::Task(place, task) => self.place_here(place, task),
-            Item::Claimed(claim, task) => self.pass_claimed(claim, task),
+            Item::Claimed(claim, epoch, task) => self.pass_claimed(claim, epoch, task),
             Item::Goal(key, task) => self.receive_goal(key, task),
             Item::Owners(job, owners) => self.goals.learn_owners(job, owners),
             Item::Swamped(job, is_swamped) => self.goals.note_swamped(job, from, is_swamped),

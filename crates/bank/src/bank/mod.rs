@@ -219,6 +219,7 @@ impl Bank {
                     self.directory.route(bank, reachable, open);
                     self.matching.note_change();
                 }
+                Command::Circle(banks) => self.epochs.set_circle(banks),
                 Command::Types { bank, types } => {
                     self.directory.set_types(bank, types);
                     self.matching.note_change();
@@ -273,9 +274,14 @@ impl Bank {
     }
 
     fn advance_epochs(&mut self) {
-        let (free, news) = self.epochs.advance(self.id, self.identities.cleared(), &self.directory);
+        let (next, cleared) = (self.ledger.next_account(), self.identities.cleared());
+        let (free, news) = self.epochs.advance(next, cleared, &self.directory);
         self.arrears.give_back(free.into_iter());
-        news.into_iter().for_each(|news| self.broadcast(&Item::Epochs(news)));
+        let Some(news) = news.map(Item::Epochs) else { return };
+        // A bank that is shut out needs only the latest, which it gets when the circle is opened.
+        for bank in self.directory.ids().filter(|&it| it != self.id && !self.epochs.shuts_out(it)) {
+            self.channels.with(bank).push(Lane::Credit, &news);
+        }
     }
 
     fn change_catalog(&mut self, change: Change) -> Effect {

@@ -2,7 +2,7 @@
 
 use allback_protocol::commit::Appetite;
 use allback_protocol::fleet::{self, mix};
-use allback_protocol::loan::Claim;
+use allback_protocol::loan::{Claim, Epoch};
 use allback_protocol::message::Lane;
 use allback_protocol::shelf::Pass;
 use allback_protocol::task::{Kind, Place};
@@ -66,7 +66,8 @@ impl Bank {
     }
 
     /// Sends a task on to the worker that has borrowed it. If that would take long, it runs anew.
-    pub(super) fn pass_claimed(&mut self, claim: Claim, mut task: Task) {
+    /// `epoch` was that of the owner's bank when it logged the task.
+    pub(super) fn pass_claimed(&mut self, claim: Claim, epoch: Epoch, mut task: Task) {
         let Claim { borrower, serial } = claim;
         let is_wanted = !self.is_cancelled(&task.label());
         // The borrower is running it already, so it matters not whether its bank takes new tasks.
@@ -78,12 +79,13 @@ impl Bank {
                 identity.deliver_claimed(task, serial);
             }
             _ if is_wanted && is_reachable => {
-                self.channels.with(borrower.bank).push(Lane::Work, &Item::Claimed(claim, task))
+                let item = Item::Claimed(claim, epoch, task);
+                self.channels.with(borrower.bank).push(Lane::Work, &item)
             }
             _ => {
                 let tables = task.tables_mut().map(|share| self.ledger.split(share));
-                // It may be the heir of the bank that the task was sent to.
-                self.epochs.hold_back_for_another(tables);
+                // The owner may have renewed the claim in an epoch of which this bank has yet to hear.
+                self.epochs.hold_back_past(epoch, tables);
                 self.place_here(Place::Anywhere, task);
             }
         }

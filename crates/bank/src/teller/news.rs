@@ -159,7 +159,9 @@ impl Feeds {
         }
         (follower.banks, follower.epoch) = (banks.collect(), Some(epoch));
         follower.due_at = now + NEWS_INTERVAL;
-        Some(News { banks: follower.banks.clone(), changes, epoch })
+        // The circle changes only with the epoch.
+        let circle = bank.epochs.circle().map(Vec::from);
+        Some(News { banks: follower.banks.clone(), changes, epoch, circle })
     }
 
     /// How many jobs it keeps bounds of.

@@ -18,6 +18,10 @@ pub(super) const WINDOW_BYTES: usize = 4 << 20;
 /// Keyed tasks are not sent to a bank that has been quiet for this long.
 const UNREACHABLE: Duration = Duration::from_millis(700);
 
+/// A bank that stays so for this long is left out of the [circle](crate::bank::epochs). It is longer than an
+/// election: whenever the circle changes, the tables so far must wait for any other bank that is down.
+const AWAY: Duration = Duration::from_secs(2);
+
 pub(super) struct Peer {
     pub dialer: Dialer,
     /// The highest position that it has shown.
@@ -37,6 +41,8 @@ pub(super) struct Peer {
     pub knows: Option<Vec<BankId>>,
     /// Its last word, if it has halted. Its replicas exit, so only others can tell an operator.
     pub halt: Option<Need>,
+    /// Since when this leader has found it unreachable.
+    unheard_since: Option<Time>,
 }
 
 #[derive(Clone, Copy)]
@@ -70,6 +76,7 @@ impl Peer {
             told_directory: None,
             knows: None,
             halt: None,
+            unheard_since: None,
         }
     }
 
@@ -85,6 +92,12 @@ impl Peer {
 
     pub fn is_heard(&self, now: Time) -> bool {
         self.dialer.heard_at().is_some_and(|heard_at| now < heard_at + UNREACHABLE)
+    }
+
+    /// Whether it is to be outside the circle. If it `was` so, a new leader leaves it there until it is heard.
+    pub fn is_away(&mut self, was: bool, now: Time) -> bool {
+        self.unheard_since = (!self.is_heard(now)).then(|| self.unheard_since.unwrap_or(now));
+        self.unheard_since.is_some_and(|since| was || now >= since + AWAY)
     }
 
     /// Whether it has only batches that `bank` remembers sending, and knows no bank that `bank` forgot.

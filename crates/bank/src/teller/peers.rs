@@ -106,7 +106,7 @@ impl Lead {
                 let batches = received.map(|prefix| prefix.batches);
                 let channel = bank.channels.by_bank.get(&id);
                 peer.handle_received(channel, batches);
-                if let Some(channel) = channel.filter(|_| !doubts) {
+                if let Some(channel) = channel.filter(|_| !doubts && !bank.epochs.shuts_out(id)) {
                     peer.send_batches(channel, now);
                 }
             }
@@ -130,7 +130,9 @@ impl Lead {
         }
         for (id, peer) in &mut self.peers {
             let Some(channel) = desk.bank.channels.by_bank.get(id) else { continue };
-            peer.send_batches(channel, now);
+            if !desk.bank.epochs.shuts_out(*id) {
+                peer.send_batches(channel, now);
+            }
             if peer.incoming.as_ref().is_some_and(|incoming| incoming.unacked_bytes >= ACK_BYTES) {
                 peer.acknowledge(channel.received, desk.bank.position, &mut desk.links);
             }
@@ -141,6 +143,7 @@ impl Lead {
     pub fn tend_peers(&mut self, desk: &mut Desk, now: Time) {
         self.meet_peers(desk);
         self.namesakes.forget_the_silent(now);
+        self.draw_circle(desk, now);
         let (Desk { bank, links, .. }, doubts) = (desk, self.doubts());
         for (&id, peer) in &mut self.peers {
             if let Some(channel) = bank.channels.by_bank.get(&id) {
@@ -167,6 +170,18 @@ impl Lead {
                 peer.dialer.send(&ToBank::Membership(bank.directory.membership().clone()), now);
                 peer.dialer.send(&ToBank::Directory(bank.directory.infos()), now);
             }
+        }
+    }
+
+    /// Leaves out the banks that are away, so that the rest can free their new tables without them.
+    fn draw_circle(&mut self, Desk { bank, .. }: &Desk, now: Time) {
+        let mut is_away = |id| {
+            self.peers.get_mut(&id).is_some_and(|peer| peer.is_away(bank.epochs.shuts_out(id), now))
+        };
+        let near: Vec<_> = bank.directory.ids().filter(|&id| !is_away(id)).collect();
+        let circle = (near.len() < bank.directory.routes().len()).then_some(near);
+        if circle.as_deref() != bank.epochs.circle() && !self.doubts() {
+            self.proposals.push(&Command::Circle(circle));
         }
     }
 

@@ -63,6 +63,7 @@ impl Worker {
                 if self.has_inbox {
                     self.borrower.handle_epoch(news.epoch);
                     self.fleet.handle_news(news);
+                    self.fleet.note_floor(self.borrower.floor());
                 }
             }
             Some(FromBank::Shed(tasks)) => {

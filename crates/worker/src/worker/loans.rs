@@ -25,6 +25,7 @@ impl Worker {
     pub fn handle_datagram(&mut self, datagram: &Bytes, now: Time) {
         let Some(me) = self.uplink.id.filter(|_| self.stage != Stage::Ended) else { return };
         match codec::decode(datagram) {
+            Ok(_) if !self.fleet.admit(datagram) => {}
             Ok(Datagram::Loan(loan)) => self.handle_loan(loan, me, now),
             Ok(Datagram::Return(back)) => {
                 let floor = self.borrower.floor();

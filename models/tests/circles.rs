@@ -1,0 +1,42 @@
+//! Explores the model of circles, as designed and with each flaw.
+
+use allback_models::circles::{CircleModel, Flaw, NO_EARLY_FREE};
+use stateright::{Checker, HasDiscoveries, Model};
+
+const SMALL: CircleModel = CircleModel { borrowers: 1, changes: [1, 1], flaw: None };
+/// The holder draws its circle, opens it and draws it again.
+const FICKLE_HOLDER: CircleModel = CircleModel { changes: [3, 1], ..SMALL };
+/// The home draws its circle and opens it.
+const FICKLE_HOME: CircleModel = CircleModel { changes: [1, 2], ..SMALL };
+/// A borrower that is fenced can lend to another.
+const CROWDED: CircleModel = CircleModel { borrowers: 2, ..SMALL };
+
+#[test]
+fn no_table_is_freed_early_while_a_bank_is_away() {
+    for model in [SMALL, FICKLE_HOME, FICKLE_HOLDER, CROWDED] {
+        let threads = std::thread::available_parallelism().map_or(1, usize::from).min(4);
+        let checker = model.checker().threads(threads).spawn_dfs().join();
+        println!("{model:?}: {} states", checker.unique_state_count());
+        checker.assert_properties();
+    }
+}
+
+#[test]
+fn every_flaw_is_caught() {
+    for (flaw, model) in [
+        (Flaw::SkipsAfterTimeout, SMALL),
+        (Flaw::FreesOldTables, SMALL),
+        (Flaw::HomeAsksOnlyItsOwn, SMALL),
+        (Flaw::NewInAnEarlierCircle, FICKLE_HOLDER),
+        (Flaw::IgnoresReopening, FICKLE_HOME),
+        (Flaw::IgnoresStamps, SMALL),
+        (Flaw::StampIsNotInherited, CROWDED),
+        (Flaw::BelievesOldNews, SMALL),
+    ] {
+        let checker = CircleModel { flaw: Some(flaw), ..model }.checker();
+        let wanted = HasDiscoveries::AnyOf([NO_EARLY_FREE].into());
+        let path = checker.finish_when(wanted).spawn_bfs().join().discovery(NO_EARLY_FREE);
+        let path = path.unwrap_or_else(|| panic!("{flaw:?} is not caught"));
+        println!("{flaw:?}: {:?}", path.into_actions());
+    }
+}
