@@ -37,6 +37,50 @@ fn the_same_holds_while_that_bank_is_only_cut_from_the_others() {
 }
 
 #[test]
+fn a_table_that_was_lent_to_a_worker_of_that_bank_stays() {
+    let mut strays = 0;
+    for key in 0..8 {
+        let mut world = cluster();
+        let child = world.task([Step::Work(ms(300)), Step::Map]);
+        let root = world.task([Step::Put, Step::spawn_at(Place::Away(key), child)]);
+        world.submit(Mission::new(root));
+        world.run_until(|world| world.report().runs == 2);
+        // Nobody fences the worker, so it keeps the right to go on with its run.
+        world.inject(Fault::Pause(world.replicas(AWAY).start));
+        world.inject(Fault::Pause(world.worker(AWAY.into())));
+        world.run(ms(4000));
+        // These keep the circle's epochs coming.
+        put_along_a_chain(&mut world, 100);
+        world.run(ms(12_000));
+        strays += world.settle().stray_runs;
+    }
+    assert!(strays > 0, "no key had the task lent to that worker");
+}
+
+#[test]
+fn a_bank_frees_nothing_by_itself_while_another_still_trades_with_the_one_that_it_misses() {
+    let mut held = 0;
+    for (first, second) in (0..6).flat_map(|first| (0..6).map(move |second| (first, second))) {
+        let mut world = cluster();
+        let (here, away) = (world.replicas(0).start, world.replicas(AWAY).start);
+        world.inject(Fault::Cut(here, away));
+        world.inject(Fault::Cut(away, here));
+        world.run(ms(6000));
+        // The table goes by way of bank 1's worker to that of the other, which hears of no cancel.
+        let last = world.task([Step::Work(ms(20_000))]);
+        let middle = world.task([Step::spawn_at(Place::Away(second), last)]);
+        let mut steps = [Step::Draft(2 << 20), Step::Work(ms(100))].to_vec();
+        steps.push(Step::spawn_at(Place::Away(first), middle));
+        let root = world.task(steps);
+        world.submit(Mission { cancels_after: Some(ms(500)), ..Mission::new(root) });
+        world.run(ms(15_000));
+        held += u64::from(world.report().frees == 0 && world.report().speculative_runs == 2);
+        world.settle();
+    }
+    assert!(held > 0, "the task was never lent on");
+}
+
+#[test]
 fn every_promise_holds_through_outages_and_other_faults() {
     let cores = std::thread::available_parallelism().map_or(1, usize::from).min(16);
     let (report, failures) = run_seeds(0..15 * cores as u64, cores, 5, outage);

@@ -9,6 +9,7 @@ mod lemmas;
 mod limits;
 mod names;
 mod nesting;
+mod outages;
 pub mod report;
 mod restarts;
 mod scopes;

@@ -29,6 +29,7 @@ pub fn judge(history: &History, report: &mut Report) {
     }
     files_go(history, report, &lives);
     objects_go(history, report, &lives);
+    super::outages::judge(history, report, &lives);
     if let Some(finished) = history.clients_finished.filter(|_| history.is_within_model()) {
         nothing_is_left(history, report, finished);
     }
@@ -36,11 +37,11 @@ pub fn judge(history: &History, report: &mut Report) {
 
 /// Two bounds on when a table's last reference ended.
 #[derive(Default)]
-struct Life {
+pub(super) struct Life {
     /// A live node or a message surely held a reference until then.
     needed: Time,
     /// Nobody held one after then.
-    ended: Time,
+    pub ended: Time,
 }
 
 impl Life {

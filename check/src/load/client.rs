@@ -60,6 +60,8 @@ pub enum Mix {
     Hostile,
     /// Tasks that are not deterministic and hop fast with references, and strays that linger
     Loans,
+    /// Like `Loans`, with lanes that are mostly at rest, so that some go on when a bank stops
+    Outage,
     /// Jobs of a type that the workers have in several editions, beside hops
     Editions,
     /// Tasks that crash their workers, beside innocent ones
@@ -133,6 +135,7 @@ struct Lane {
 #[derive(Clone, Copy)]
 enum Work {
     Jobs(Shape),
+    RareJobs(Shape),
     CancelledJobs(Shape),
     Pins,
     Bundles,
@@ -199,6 +202,7 @@ impl Mix {
                 lanes.extend([Work::CancelledJobs(Hops), Work::Pins]);
                 lanes
             }
+            Mix::Outage => [Mix::Loans.lanes(), vec![Work::RareJobs(Relay); 12]].concat(),
             Mix::Editions => [jobs(&[Short, Hops]), vec![Work::Pins, Work::Editions]].concat(),
             Mix::Crashes => [jobs(&[Short, Bushy, Hops]), vec![Work::Pins, Work::Crashes]].concat(),
             Mix::Library => jobs(&[Library, Library, Short]),
@@ -236,6 +240,7 @@ impl Lane {
                 Work::Jobs(Shape::Short) => (load.submit(Shape::Short, false), 40),
                 Work::Jobs(shape) if shape.is_fickle() => (load.submit(shape, false), 60),
                 Work::Jobs(shape) => (load.submit(shape, false), 600),
+                Work::RareJobs(shape) => (load.submit(shape, false), 2_000),
                 Work::CancelledJobs(shape) => (load.submit(shape, true), 600),
                 Work::Pins => (load.put(&mut Rng::new()).map(|held| load.pin(&held)), 400),
                 Work::Bundles => (load.bundle(), 200),

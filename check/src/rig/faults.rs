@@ -33,6 +33,8 @@ pub enum Fault {
     PowerLoss(Who),
     /// SIGSTOP, then SIGCONT.
     Pause(Who, Ms),
+    /// The last bank's replicas are paused, and its workers are not. The other banks must carry on.
+    Outage(Ms),
     /// They and all others cannot hear each other.
     Cut(Who, Ms),
     /// They hear nobody else, but are heard.
@@ -181,11 +183,8 @@ impl Strike<'_> {
             }
             Fault::Drain(who) => self.hit(who, drain),
             Fault::PowerLoss(who) => self.hit(who, power_loss),
-            Fault::Pause(who, ms) => self.hit(who, |c, them| {
-                signal(c, them, Signal::STOP)?;
-                c.sleep(time(ms))?;
-                signal(c, them, Signal::CONT)
-            }),
+            Fault::Pause(who, ms) => self.pause(who, ms),
+            Fault::Outage(ms) => self.pause(Who::BankNumber(self.cluster.banks - 1), ms),
             Fault::Cut(who, ms) => self.hit(who, |c, them| cut(c, them, Way::Both, ms)),
             Fault::Deaf(who, ms) => self.hit(who, |c, them| cut(c, them, Way::In, ms)),
             Fault::Mute(who, ms) => self.hit(who, |c, them| cut(c, them, Way::Out, ms)),
@@ -273,6 +272,14 @@ impl Strike<'_> {
             }
             Fault::Calm(ms) => self.cluster.sleep(time(ms)),
         }
+    }
+
+    fn pause(&mut self, who: Who, ms: Ms) -> Result<()> {
+        self.hit(who, |c, them| {
+            signal(c, them, Signal::STOP)?;
+            c.sleep(time(ms))?;
+            signal(c, them, Signal::CONT)
+        })
     }
 
     fn kill(&mut self, who: Who) -> Result<()> {

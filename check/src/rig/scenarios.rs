@@ -88,6 +88,10 @@ pub const FULL: &[Scenario] = &[
     scenario("loans-storms", Layout { banks: 3, workers: 3, ..LOANS }, 2, &[
         Storm(8_000), Datagrams(LOSSY, &Storm(8_000)), Flap(Worker, 5_000),
     ]),
+    // Old tables must stay for the strays at that bank's workers, and new ones must go.
+    scenario("loans-outage", Layout { banks: 3, workers: 3, ..mix(Mix::Outage) }, 1, &[
+        Outage(40_000), Calm(3_000), Datagrams(LOSSY, &Split(BankNumber(2), OtherBanks, 15_000)),
+    ]),
     scenario("loans-disks", LOANS, 1, &[
         Disk(Machines(0), Old), PowerLoss(AllWorkers), Disk(Owner, Empty), RestartApart(4_000),
         FullDisk(Worker, 3_000), DeadDisk(Worker, 3_000),

@@ -269,3 +269,50 @@ impl Fleet {
         self.all.get(fleet::mix(self.draws) as usize % self.all.len().max(1)).copied()
     }
 }
+
+/// Timeouts hide these races from the simulator, but no promise may rest on a clock.
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NEAR: WorkerId = WorkerId { bank: BankId::FIRST, serial: 1 };
+    const FAR: WorkerId = WorkerId { bank: BankId(1), serial: 0 };
+
+    /// A fleet that has heard of both workers, and of this epoch and circle.
+    fn hear(fleet: &mut Fleet, epoch: Epoch, circle: Option<Vec<BankId>>) {
+        let changes = [NEAR, FAR].map(|id| {
+            let inbox = Some(Inbox { address: id.to_string(), secret: [0; 16] });
+            let changed = vec![(0, 1, Some(Member { id, inbox, takes_tasks: true }))];
+            BucketChanges { bank: id.bank, version: 1, buckets: 1, changed }
+        });
+        let banks = vec![(NEAR.bank, false), (FAR.bank, true)];
+        fleet.handle_news(FleetNews { banks, changes: changes.into(), epoch, circle });
+    }
+
+    /// The stamp of a datagram to `worker`, if one is sent.
+    fn send(fleet: &mut Fleet, worker: WorkerId) -> Option<Epoch> {
+        fleet.send(worker, codec::encode(&Datagram::Pong));
+        loan::stamp_of(&fleet.take_datagrams().pop()?.1)
+    }
+
+    #[test]
+    fn nothing_leaves_the_circle_until_news_that_is_no_older_opens_it() {
+        let mut fleet = Fleet::new(NEAR.bank, 0);
+        hear(&mut fleet, 5, Some(vec![NEAR.bank]));
+        hear(&mut fleet, 4, None);
+        fleet.note_floor(5);
+        assert_eq!([NEAR, FAR].map(|to| send(&mut fleet, to)), [Some(5), None]);
+        hear(&mut fleet, 6, None);
+        assert!(send(&mut fleet, FAR).is_some());
+    }
+
+    #[test]
+    fn a_stamp_is_admitted_only_once_its_epoch_is_heard_of_and_is_then_passed_on() {
+        let (mut fleet, datagram) = (Fleet::new(NEAR.bank, 0), loan::stamp(&[], 5));
+        hear(&mut fleet, 4, None);
+        assert!(!fleet.admit(&datagram));
+        hear(&mut fleet, 5, Some(vec![NEAR.bank]));
+        assert!(fleet.admit(&datagram));
+        assert_eq!(send(&mut fleet, NEAR), Some(5));
+    }
+}

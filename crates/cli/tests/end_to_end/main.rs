@@ -21,6 +21,7 @@ mod goodbyes;
 mod harness;
 mod limits;
 mod operators;
+mod outages;
 mod pauses;
 mod provers;
 mod reading;

@@ -16,6 +16,7 @@ use crate::drafts::{Handover, Small};
 use crate::goals::Search;
 use crate::harness::{Turn, eventually, signal};
 use crate::limits::Greed;
+use crate::outages::Chains;
 use crate::reading::Reader;
 use crate::scheduling::Chore;
 use crate::scopes::Goal;
@@ -38,6 +39,7 @@ fn worker_program() {
             .task::<Greed>()
             .task::<Growth>()
             .task::<Bid>()
+            .task::<Chains>()
             .task::<Breadth>()
             .task::<Link>()
             .task::<Timed>()

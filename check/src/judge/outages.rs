@@ -1,0 +1,56 @@
+//! While one bank is stopped, the others go on freeing the tables that were put since.
+
+use std::collections::{HashMap, HashSet};
+
+use allback::Verdict;
+
+use super::history::History;
+use super::report::{Promise, Report};
+use super::tables::Life;
+use crate::record::{Entry, Event, Fault, SECOND, Time};
+
+/// What `docs/loans.md` allows the other banks to draw their circle, and then to free a table.
+const WITHIN: Time = 10 * SECOND;
+/// Fewer tables than this would show too little.
+const FEWEST: usize = 200;
+
+pub fn judge(history: &History, report: &mut Report, lives: &HashMap<&str, Life>) {
+    for fault in history.timeline.faults.iter().filter(|fault| fault.kind == "Outage") {
+        let mut left = tables_due(history, fault, lives);
+        let due = left.len();
+        for line in history.lines.iter().filter(|line| line.at < fault.to) {
+            if let Entry::Event { event: Event::TableFreed { table }, .. } = &line.entry {
+                left.remove(table.as_str());
+            }
+        }
+        // A worker may have had a table's id since before the outage, and then that table is an old one.
+        if left.len() > due / 10 {
+            let what = format!("{} of {due} new tables waited for a stopped bank", left.len());
+            report.broken(Promise::Service, fault.to, what);
+        } else if due < FEWEST {
+            let what = format!("only {due} tables came and went while a bank was stopped");
+            report.broken(Promise::Evidence, fault.to, what);
+        }
+    }
+}
+
+/// The tables of the jobs that began well into the outage, whose references ended well before it did.
+fn tables_due<'a>(
+    history: &'a History,
+    fault: &Fault,
+    lives: &HashMap<&str, Life>,
+) -> HashSet<&'a str> {
+    let mut seen = HashSet::new();
+    let first_holds = history.lines.iter().filter_map(|line| match &line.entry {
+        Entry::Holds { run, table } if seen.insert(table) => Some(((*run)?, table.as_str())),
+        _ => None,
+    });
+    let is_due = |(run, table): &(_, &str)| {
+        let job = history.runs.get(run).map(|run| &history.jobs[&run.job]);
+        let is_done = |(at, verdict): (Time, &Verdict)| at < fault.to && *verdict == Verdict::Done;
+        job.is_some_and(|it| {
+            it.since > fault.from + WITHIN && it.first_verdict().is_some_and(is_done)
+        }) && lives.get(table).is_some_and(|life| life.ended + WITHIN < fault.to)
+    };
+    first_holds.filter(is_due).map(|(_, table)| table).collect()
+}
