@@ -1,8 +1,9 @@
 //! Circles: freeing the tables of lost loans while a bank is out of reach (journal/circles.md).
 //!
 //! Banks 0 and 1 hear each other. Bank 2 says nothing, but its worker is live and takes any loan that
-//! it can. Bank 1 opens one table, at any moment. A worker of bank 0 lends a task that has it, the
-//! borrowers lend it on, and bank 0 loses track of them and holds the table back. What [`crate::loans`]
+//! it can. At any moment, bank 1 opens a table, a worker of bank 0 lends it, and bank 0 holds it back.
+//! That is one step: opening it sooner or holding it back later would only keep it for longer. The
+//! borrowers may lend it on. What [`crate::loans`]
 //! shows of returns and claims is left out. A loan stays in the network for ever, a deposed leader
 //! may tell a worker its old news at any time, and a fenced worker carries on.
 
@@ -92,8 +93,6 @@ struct Loan {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Table {
     Unborn,
-    /// The owner's shares keep it.
-    Owned,
     HeldBackUntil(Epoch),
     Freed,
 }
@@ -123,14 +122,10 @@ pub enum Action {
     Clear(usize),
     /// A worker is fenced.
     Fence(usize),
-    /// The home opens the table.
-    Open,
     /// A worker lends the table to another, and keeps no reference of its own.
     Lend(usize, usize),
     /// The loan at this position arrives.
     Receive(usize),
-    /// The holder loses track of the loans.
-    HoldBack,
     /// The holder lets the table go.
     Free,
 }
@@ -216,31 +211,29 @@ impl CircleModel {
                 }
             }
             Action::Fence(n) => workers[n].is_fenced = true,
-            Action::Open => *table = (*table == Table::Unborn).then_some(Table::Owned)?,
             Action::Lend(from, to) => {
                 let worker = &mut workers[from];
                 (from != to && !(to == OUTSIDER && worker.keeps_to_circle)).then_some(())?;
-                let epoch = match from {
-                    OWNER => (*table == Table::Owned && network.is_empty()).then_some(worker.epoch),
-                    _ => worker.line.take(),
-                };
-                network.insert(Loan { to, epoch: epoch?, stamp: worker.stamp });
+                let epoch = if from == OWNER { worker.epoch } else { worker.line.take()? };
+                if from == OWNER {
+                    (*table == Table::Unborn).then_some(())?;
+                    banks[HOLDER].own.current += 1;
+                    *table = Table::HeldBackUntil(banks[HOLDER].own.current);
+                }
+                match to {
+                    // Its bank may have come to any epoch by itself, so no stamp would stop it.
+                    OUTSIDER => workers[to].line = Some(0),
+                    _ => _ = network.insert(Loan { to, epoch, stamp: worker.stamp }),
+                }
             }
             Action::Receive(n) => {
                 let Loan { to, epoch, stamp } = *network.iter().nth(n)?;
                 let worker = &mut workers[to];
-                // The outsider's bank may have come to any epoch by itself.
-                let has_heard = stamp <= worker.epoch || to == OUTSIDER;
-                (has_heard || self.has(Flaw::IgnoresStamps)).then_some(())?;
+                (stamp <= worker.epoch || self.has(Flaw::IgnoresStamps)).then_some(())?;
                 worker.line = Some((epoch >= worker.cleared).then_some(epoch.min(worker.epoch))?);
                 if !self.has(Flaw::StampIsNotInherited) {
                     worker.stamp = worker.stamp.max(stamp);
                 }
-            }
-            Action::HoldBack => {
-                (*table == Table::Owned && !network.is_empty()).then_some(())?;
-                banks[HOLDER].own.current += 1;
-                *table = Table::HeldBackUntil(banks[HOLDER].own.current);
             }
             Action::Free => {
                 let Table::HeldBackUntil(until) = *table else { return None };
@@ -263,7 +256,7 @@ impl Model for CircleModel {
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         let count = state.workers.len();
-        actions.extend([Action::Open, Action::HoldBack, Action::Free]);
+        actions.push(Action::Free);
         actions.extend([HOLDER, HOME].map(Action::Exchange));
         actions.extend([HOLDER, HOME].map(Action::Change));
         actions.extend((0..state.network.len()).map(Action::Receive));
@@ -273,6 +266,10 @@ impl Model for CircleModel {
             // The borrowers are alike, so the line goes from each to the next, or to the outsider.
             let next = Some((n + 1).max(OUTSIDER + 1)).filter(|&next| next < count);
             actions.extend(next.into_iter().chain([OUTSIDER]).map(|to| Action::Lend(n, to)));
+        }
+        // Once the table is freed, all that matters is who can still come by it.
+        if state.table == Table::Freed {
+            actions.retain(|action| matches!(action, Action::Receive(_) | Action::Lend(..)));
         }
     }
 
