@@ -39,6 +39,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [Recognising chains](chains.md), which helped only our own benchmark.
 - [Loans](loans.md): tasks go straight from worker to worker, and the log follows in strides.
 - [Small tables that need no disk](drafts.md): they travel with their tasks, and are saved only if a commit names them.
+- [Circles](circles.md): while a bank is down, the others free the tables that it cannot know of.
 - [Stubs](stubs.md): a task is lent at once, though its new table fits in no datagram.
 - [When cores are the limit](when-cores-are-the-limit.md): what a blocking task costs, and twelve attempts to make it less.
 - [Pacing commits](pacing.md), and how large a bank should be.

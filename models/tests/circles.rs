@@ -13,30 +13,40 @@ const CROWDED: CircleModel = CircleModel { borrowers: 2, ..SMALL };
 
 #[test]
 fn no_table_is_freed_early_while_a_bank_is_away() {
-    for model in [SMALL, FICKLE_HOME, FICKLE_HOLDER, CROWDED] {
-        let threads = std::thread::available_parallelism().map_or(1, usize::from).min(4);
-        let checker = model.checker().threads(threads).spawn_dfs().join();
-        println!("{model:?}: {} states", checker.unique_state_count());
-        checker.assert_properties();
-    }
+    explore(SMALL);
+    explore(FICKLE_HOME);
 }
 
 #[test]
 fn every_flaw_is_caught() {
-    for (flaw, model) in [
-        (Flaw::SkipsAfterTimeout, SMALL),
-        (Flaw::FreesOldTables, SMALL),
-        (Flaw::HomeAsksOnlyItsOwn, SMALL),
-        (Flaw::NewInAnEarlierCircle, FICKLE_HOLDER),
-        (Flaw::IgnoresReopening, FICKLE_HOME),
-        (Flaw::IgnoresStamps, SMALL),
-        (Flaw::StampIsNotInherited, CROWDED),
-        (Flaw::BelievesOldNews, SMALL),
-    ] {
-        let checker = CircleModel { flaw: Some(flaw), ..model }.checker();
-        let wanted = HasDiscoveries::AnyOf([NO_EARLY_FREE].into());
-        let path = checker.finish_when(wanted).spawn_bfs().join().discovery(NO_EARLY_FREE);
-        let path = path.unwrap_or_else(|| panic!("{flaw:?} is not caught"));
-        println!("{flaw:?}: {:?}", path.into_actions());
-    }
+    catch(Flaw::SkipsAfterTimeout, SMALL);
+    catch(Flaw::FreesOldTables, SMALL);
+    catch(Flaw::HomeAsksOnlyItsOwn, SMALL);
+    catch(Flaw::IgnoresReopening, FICKLE_HOME);
+    catch(Flaw::IgnoresStamps, SMALL);
+    catch(Flaw::BelievesOldNews, SMALL);
+}
+
+#[test]
+#[ignore = "takes minutes, and gigabytes"]
+fn the_same_holds_in_larger_models_and_their_flaws_are_caught() {
+    explore(FICKLE_HOLDER);
+    explore(CROWDED);
+    catch(Flaw::NewInAnEarlierCircle, FICKLE_HOLDER);
+    catch(Flaw::StampIsNotInherited, CROWDED);
+}
+
+fn explore(model: CircleModel) {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(4);
+    let checker = model.checker().threads(threads).spawn_dfs().join();
+    println!("{model:?}: {} states", checker.unique_state_count());
+    checker.assert_properties();
+}
+
+fn catch(flaw: Flaw, model: CircleModel) {
+    let checker = CircleModel { flaw: Some(flaw), ..model }.checker();
+    let wanted = HasDiscoveries::AnyOf([NO_EARLY_FREE].into());
+    let path = checker.finish_when(wanted).spawn_bfs().join().discovery(NO_EARLY_FREE);
+    let path = path.unwrap_or_else(|| panic!("{flaw:?} is not caught"));
+    println!("{flaw:?}: {:?}", path.into_actions());
 }

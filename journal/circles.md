@@ -1,0 +1,53 @@
+# Circles: freeing tables while a bank is down
+
+## The problem, and how we knew
+
+A table that a borrower puts and passes on is [held back](loans.md#stray-references) until every worker of every bank has cleared an epoch. A bank that is down clears
+nothing. So with one bank stopped, no such table was freed, even in a job that began later. An outside check found it: twenty keyed chains that put 8 KB a step, with at most 40 tables
+referenced, piled up 74,300, and in a minute the disks were at their budget and the job stood still. Our own tests had asked for frees only after the cluster was healed.
+
+## The designs
+
+Only the last was built, so the others have reasons and no figures.
+
+| design | why not, or why |
+|---|---|
+| **Skip a bank that has been silent for long.** | Nobody has fenced its workers, and one of them may still hold a loan. The model frees a table under it in seven steps. |
+| **Each loan names the banks that it excludes,** and onward loans inherit that. | Sound, and it could free an old table that only new lines have had. But a fence holds back whatever its worker *ever* lent, and a return hands tables to lines that the borrower never hears of. Every branch, loose handle, return and share that is held back would need a set of banks. |
+| **Send such tables through the banks while one is down.** | Nothing would be held back, but every chain would fall to the pace of the log, which is what "other banks carry on" rules out. |
+| **Each bank logs a circle, and tables that are opened afterwards never leave it.** | Chosen. It asks how old a *table* is, and not where a line has been, so it covers every reason for holding one back. A worker needs only a filter on what it sends. |
+
+## How it works
+
+1. A leader that has not heard a bank for 2 s logs a **circle**: the banks that it does hear. That begins an epoch. From then on the bank sends no batch outside the circle, and a worker that has heard of
+   the epoch sends no datagram there.
+2. When every bank in the circle has drawn the same one, and all their workers have cleared all those epochs, each bank notes the serial number of the next table that it will open. Tables from there on are **new**.
+3. Nobody outside can know of a new table. So it goes as soon as the circle has cleared its epoch. Old tables wait for every bank, as before.
+
+The timeout decides only when to try. Opening a circle again needs no agreement: a bank's news says in one breath what its workers have cleared and which circle they have kept to since when, and no line of a
+cleared epoch is left to lend afterwards.
+
+## What we nearly got wrong
+
+- **A fenced worker never hears of the circle.** Its bank stops waiting for it, but a worker of another bank may not know of the fence yet, and lend it a new table, which it would lend on to anyone. So datagrams carry a **stamp**: the
+  epoch that their sender had cleared. A worker ignores one whose stamp it has not heard of, and passes on the highest that it has had. Without a circle stamps do not rise.
+- **Several rules assumed that no bank is more than one epoch ahead of another,** and a circle runs ahead without limit. So an epoch is now a round and a step. Rounds keep the old rule, and only circles take steps.
+- **A claim that could not be passed was held back for two rounds,** in case its owner's bank was ahead. Every cancelled scope would then have left tables waiting for the bank that is down. A claim now carries the epoch of its owner's bank.
+- **A circle is a list of who is in, not of who is out.** Otherwise a bank that had opened its own and was then written off would simply have dropped out of the count.
+
+## The model
+
+[`models/src/circles.rs`](../models/src/circles.rs) was written before the code. It has two banks and a silent third, fenced workers that carry on, old news from deposed leaders, and circles that open and close. It catches eight planted flaws, and
+found none in the design, in 132,978 to 9.6 million states. The first version let workers hear any news that their bank had ever had, and ran out of 8 GB. It leaves out returns, claims and removals, which
+`allback-sim --outages` has. Leases hide the races of fenced workers from the simulator, so stamps are tested only by the model and by unit tests.
+
+## Figures
+
+[The test](../crates/cli/tests/end_to_end/outages.rs) runs twenty keyed chains of 10 ms steps that put 8 KB each, on six workers and three banks, one of which is stopped. On 8 cores of a shared machine
+it ran at 1,789 and then 1,793 tasks a second, with 4,216 and then 4,047 tables live (one run).
+
+## What is left
+
+- Tables that exist when the bank goes down, or are put in the 4 s or so until the circle holds, wait for it if they are held back. So do those whose ids a worker had taken in advance by then.
+- Whenever the circle changes, as when a second bank is away for over 2 s, all tables so far count as old. Each such change strands the tables of some seconds until every bank is back.
+- If two banks cannot hear each other but a third hears both, no two circles agree, and nothing that is held back is freed.
