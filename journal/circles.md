@@ -38,7 +38,7 @@ cleared epoch is left to lend afterwards.
 ## The model
 
 [`models/src/circles.rs`](../models/src/circles.rs) was written before the code. It has two banks and a silent third, fenced workers that carry on, old news from deposed leaders, and circles that open and close. It catches eight planted flaws, and
-found none in the design, in 132,978 to 9.6 million states. The first version let workers hear any news that their bank had ever had, and ran out of 8 GB. It leaves out returns, claims and removals, which
+found none in the design, in 133,000 to 10.9 million states. The first version let workers hear any news that their bank had ever had, and ran out of 8 GB. It leaves out returns, claims and removals, which
 `allback-sim --outages` has. Leases hide the races of fenced workers from the simulator, so stamps are tested only by the model and by unit tests.
 
 ## Figures
