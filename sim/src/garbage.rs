@@ -181,7 +181,12 @@ impl Peers {
         let version = Version { origin: 0, change: 1 };
         let facts = (0..3).map(|n| (version, Fact::Bucket(n, Some(member(n))))).collect();
         let changes = vec![(BankId::FIRST, Changes { version, facts, ..Changes::default() })];
-        FromBank::News(News { banks: vec![(BankId::FIRST, false)], changes, epoch: 0, circle: None })
+        FromBank::News(News {
+            banks: vec![(BankId::FIRST, false)],
+            changes,
+            epoch: 0,
+            circle: None,
+        })
     }
 
     /// Gives the answer, if there is one at once.

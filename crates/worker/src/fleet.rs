@@ -282,11 +282,13 @@ mod tests {
     fn hear(fleet: &mut Fleet, epoch: Epoch, circle: Option<Vec<BankId>>) {
         let changes = [NEAR, FAR].map(|id| {
             let inbox = Some(Inbox { address: id.to_string(), secret: [0; 16] });
-            let changed = vec![(0, 1, Some(Member { id, inbox, takes_tasks: true }))];
-            BucketChanges { bank: id.bank, version: 1, buckets: 1, changed }
+            let version = Version { origin: 0, change: 1 };
+            let facts =
+                vec![(version, Fact::Bucket(0, Some(Member { id, inbox, takes_tasks: true })))];
+            (id.bank, Changes { version, facts, ..Changes::default() })
         });
         let banks = vec![(NEAR.bank, false), (FAR.bank, true)];
-        fleet.handle_news(FleetNews { banks, changes: changes.into(), epoch, circle });
+        fleet.handle_news(News { banks, changes: changes.into(), epoch, circle });
     }
 
     /// The stamp of a datagram to `worker`, if one is sent.
