@@ -202,6 +202,11 @@ impl World {
         self.replicas(bank).filter_map(term).max().map(|(_, machine)| machine)
     }
 
+    /// How many workers and clients a bank's leader has.
+    pub fn identities(&self, bank: u16) -> Option<usize> {
+        Some(self.replica(self.leader(bank)?)?.teller.bank().identities())
+    }
+
     /// Whether a bank has a leader that exchanges batches with the other banks.
     pub fn trades(&self, bank: u16) -> bool {
         self.leader(bank).and_then(|leader| self.replica(leader)).is_some_and(|r| r.teller.trades())

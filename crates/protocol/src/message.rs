@@ -168,6 +168,8 @@ pub enum FromBank<'a> {
     },
     /// The caller's batches since the last `Received` were ignored, and would now be taken.
     SendAgain,
+    /// That bank has fewer workers: go there, if that loses no work and the operator named no bank.
+    MoveTo(BankId),
 }
 
 /// Who is calling, and whom they expect.

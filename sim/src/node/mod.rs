@@ -174,7 +174,9 @@ impl Node {
             if is_fenced || crashed_at.is_some_and(|at| now >= at + CRASH_PATIENCE) {
                 network.hang_up(machine, Port::Worker, now);
                 // A process that has crashed is restarted at once, and begins with a referral.
-                if crashed_at.is_some() || identity.state().worker.is_moving() {
+                let to = identity.state().worker.destination();
+                if crashed_at.is_some() || to.is_some() || identity.state().worker.is_moving() {
+                    to.into_iter().zip(&mut self.config).for_each(|(to, config)| config.bank = to);
                     (self.identity, self.threads) = (None, Vec::new());
                     self.ask_for_referral(network);
                     return Some(now);
@@ -272,10 +274,13 @@ impl Node {
         config.profile.inbox = (slots > 0).then_some(Inbox { address, secret });
         let types = Rc::new(config.profile.types.clone());
         let dice = self.shared.has_dice.then(|| Dice::new(config.profile.nonce));
-        let worker = match dice {
+        let mut worker = match dice {
             Some(dice) => Worker::with_policy(config, Box::new(dice)),
             None => Worker::new(config),
         };
+        if let Duty::Work { wish: None, .. } = self.duty {
+            worker.allow_relocation();
+        }
         let state = State {
             worker,
             id: None,

@@ -154,7 +154,7 @@ impl Worker {
         let security = Security::load(options.cluster.credentials.as_deref())?;
         let mut node = Node::start(options.tables.clone(), security.clone(), Role::Disk).await?;
         let mut post = tokio::select! {
-            post = find_post(&node, &options, &security) => post?,
+            post = find_post(&node, &options, options.bank.map(BankId), &security) => post?,
             () = signals.next() => return Ok(()),
         };
         let cores = options
@@ -166,6 +166,9 @@ impl Worker {
             let max_waiting = options.waiting_tasks.unwrap_or(slots.max(4));
             let crew = ThreadCrew::new(handlers.clone(), slots, max_waiting, self.keeps_threads);
             let identity = node.new_identity(&post, Some(Box::new(crew)), slots, cores);
+            if options.bank.is_none() {
+                identity.with(|state, _| state.worker.allow_relocation());
+            }
             let (mut is_stopping, mut is_restarting) = (false, false);
             let result = tokio::select! {
                 result = node.drive(&identity, &mut post) => result,
@@ -187,10 +190,15 @@ impl Worker {
                 return Err(restart::replace_process(restart).into());
             }
             lookout.note_ended(&identity);
-            if identity.with(|state, _| state.worker.is_moving()) {
-                tracing::info!("bank {} is being removed: joining another", post.bank);
+            let (is_moving, to) =
+                identity.with(|state, _| (state.worker.is_moving(), state.worker.destination()));
+            if is_moving || to.is_some() {
+                match to {
+                    Some(to) => tracing::info!("moving to bank {to}, which has fewer workers"),
+                    None => tracing::info!("bank {} is being removed: joining another", post.bank),
+                }
                 post = tokio::select! {
-                    post = find_post(&node, &options, &security) => post?,
+                    post = find_post(&node, &options, to.or(options.bank.map(BankId)), &security) => post?,
                     () = signals.next() => return Ok(()),
                 };
                 continue;
@@ -206,11 +214,12 @@ impl Worker {
 async fn find_post(
     node: &Node,
     options: &WorkerOptions,
+    wish: Option<BankId>,
     security: &Security,
 ) -> Result<Post, Error> {
     let (queries, cluster) =
         Queries::connect(&options.cluster, node.store.cluster(), security).await?;
-    let (wish, disk) = (options.bank.map(BankId), node.store.disk().map(|disk| disk.id));
+    let disk = node.store.disk().map(|disk| disk.id);
     let mut referral = std::pin::pin!(queries.ask(Query::Referral { wish, disk }));
     let answer = loop {
         match tokio::time::timeout(Duration::from_secs(5), &mut referral).await {

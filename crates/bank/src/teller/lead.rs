@@ -36,6 +36,8 @@ pub(super) struct Lead {
     pub readers: Readers,
     /// Only the first bank's is told anything.
     pub planner: Planner,
+    /// While the banks have uneven numbers of workers: when to ask some to move.
+    pub relocate_at: Option<Time>,
     pub frontier: FrontierWatch,
     pub stalls: Stalls,
     pub lookups: Lookups,

@@ -23,6 +23,7 @@ mod planner;
 mod proposals;
 mod queries;
 mod readers;
+mod relocation;
 mod removals;
 mod spread;
 mod stalls;

@@ -109,6 +109,12 @@ impl Feeds {
         }))
     }
 
+    /// How many workers `bank` has, once it has said.
+    pub fn workers(&self, bank: BankId) -> Option<usize> {
+        let feed = self.by_bank.get(&bank).filter(|feed| feed.is_complete())?;
+        Some(feed.facts().filter(|fact| matches!(fact, Fact::Bucket(_, Some(_)))).count())
+    }
+
     /// When listeners should be told of new bounds, which do not wait for a tick.
     pub fn poll_timeout(&self) -> Time {
         if self.has_new_bounds { self.told_bounds_at + BOUNDS_INTERVAL } else { Time::MAX }

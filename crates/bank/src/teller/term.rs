@@ -33,6 +33,7 @@ impl Lead {
             cancellations: Default::default(),
             readers: Readers::default(),
             planner: Planner::default(),
+            relocate_at: None,
             frontier: Default::default(),
             stalls: Default::default(),
             lookups: Default::default(),
@@ -119,6 +120,7 @@ impl Lead {
             self.resolve_doubt(desk, now);
             self.tend_peers(desk, now);
             spread::tend(&mut self.planner, &mut self.peers, desk, now);
+            self.relocate_workers(desk, now);
             self.mix(desk, now);
             self.move_suspects(desk);
             self.answer_held_back(desk, now);

@@ -73,6 +73,34 @@ fn a_bank_and_workers_are_added_while_a_job_runs() {
 }
 
 #[test]
+fn workers_move_to_a_bank_that_is_added_and_lose_no_work() {
+    let turn = Turn::take();
+    let peers = [(); 3].map(|()| free_address());
+    let join = peers.join(",");
+    let _first_bank = start_bank(&turn, 0, &peers, "--copies 1");
+    let mut command = allback(&format!("worker --count 4 --slots 2 --join {join} --dir"));
+    let _workers = Process::start(command.arg(turn.path("workers")));
+    let client = connect(&join);
+    eventually("they have joined", || total(&client, |bank| bank.workers.len() as u64) == 4);
+
+    let _late = start_bank(
+        &turn,
+        1,
+        &[(); 3].map(|()| free_address()),
+        &format!("--copies 1 --join {join}"),
+    );
+    let bench = format!("bench search --tasks 7000 --depth 100 --task-ms 20 --json --join {join}");
+    let mut bench = Process::capture(&mut allback(&bench));
+    let workers =
+        || client.status().unwrap().banks.iter().map(|it| it.workers.len()).collect::<Vec<_>>();
+    eventually("one has moved", || workers().get(1) > Some(&0));
+    assert!(bench.is_running());
+    eventually("they are even", || workers() == [2, 2]);
+    assert_eq!(bench.finish().json()["tasks"], 7000);
+    assert_eq!(total(&client, |bank| bank.totals.fenced), 0);
+}
+
+#[test]
 fn a_spare_replaces_a_dead_replica_while_a_job_runs() {
     let turn = Turn::take();
     let (peers, spare) = ([(); 3].map(|()| free_address()), free_address());

@@ -98,6 +98,7 @@ impl Worker {
                 self.is_moving = true;
                 self.drain();
             }
+            Some(FromBank::MoveTo(bank)) => self.relocate(bank, now),
             Some(FromBank::Fenced) => {
                 self.stage = Stage::Ended;
                 self.events.push_back(Event::Fenced);
@@ -115,7 +116,8 @@ impl Worker {
             self.sweep_at = now + SWEEP;
         }
         self.enforce_limits(now);
-        if self.stage == Stage::Draining {
+        self.tend_relocation(now);
+        if self.stage.is_draining() {
             self.shed_all();
             self.tasks.shed_suspects();
         }
@@ -124,7 +126,7 @@ impl Worker {
             self.uplink.dialer.send(&ToBank::Watch(accounts), now);
         }
         self.tend_tables(now);
-        if self.stage == Stage::Draining {
+        if self.stage.is_draining() {
             let Tasks { held, abandoned, branches, .. } = &self.tasks;
             if held.len() == *abandoned as usize && branches.len() == 0 {
                 self.stage = Stage::Leaving;
@@ -138,8 +140,7 @@ impl Worker {
     /// When [`Worker::handle_timeout`] should next be called. What runs do can bring this forward.
     pub fn poll_timeout(&self) -> Time {
         let stall_at = self.has_brisk_thread().then(|| self.timing.stall_at());
-        let sweep_at =
-            (self.needs_sweeps() || self.stage == Stage::Draining).then_some(self.sweep_at);
+        let sweep_at = (self.needs_sweeps() || self.stage.is_draining()).then_some(self.sweep_at);
         let has_news = self.tasks.tables.drafts.has_saves_to_begin() || !self.events.is_empty();
         let tables_at = if has_news { Time::ZERO } else { self.inquiries.poll_timeout() };
         let first = self.uplink.dialer.poll_timeout().min(self.tasks.stopwatch.poll_timeout());

@@ -5,6 +5,7 @@ mod driver;
 mod loans;
 mod offers;
 mod readers;
+mod relocation;
 mod runs;
 mod stubs;
 mod tables;
@@ -61,6 +62,7 @@ pub struct Worker {
     spread: Spread,
     stage: Stage,
     is_moving: bool,
+    relocation: relocation::Relocation,
     /// The cancelled jobs and scopes that it has been told of, in order.
     cancelled: Vec<AccountId>,
     watch: Watch,
@@ -145,11 +147,19 @@ pub enum Outcome {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Stage {
     Working,
+    /// Drains in order to join another bank, and may go back to work instead.
+    Relocating,
     /// Starts no more tasks.
     Draining,
     /// Gives up its identity in the next commit.
     Leaving,
     Ended,
+}
+
+impl Stage {
+    fn is_draining(self) -> bool {
+        matches!(self, Stage::Relocating | Stage::Draining)
+    }
 }
 
 /// A request, with the handles that must stay until the bank has answered it.
@@ -197,6 +207,7 @@ impl Worker {
             absent: Absent::default(),
             stage: Stage::Working,
             is_moving: false,
+            relocation: Default::default(),
             cancelled: Vec::new(),
             watch: Watch::default(),
             bounds: Arc::default(),

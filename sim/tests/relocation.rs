@@ -1,0 +1,52 @@
+//! Workers that all joined the first bank, because it was the only one, even out later.
+
+use std::time::Duration;
+
+use allback_sim::{Fault, Mission, Shape, Step, World, ms};
+
+/// Keeps the workers busy with tasks of this length, and gives how many the late bank has in the end.
+fn join_late(workers: Vec<Option<u16>>, task_time: Duration, seconds: u64) -> usize {
+    let chains = 2 * workers.len();
+    let shape = Shape {
+        banks: vec![3, 1],
+        first_banks: 1,
+        keepers: workers.len(),
+        workers,
+        ..Shape::default()
+    };
+    let mut world = World::new(shape);
+    world.run(ms(3000));
+    let mut root = vec![Step::Put];
+    for chain in 0..chains as u32 {
+        let mut next = world.task([Step::Map]);
+        for _ in 0..Duration::from_secs(seconds).div_duration_f64(task_time) as u32 {
+            next = world.task([Step::Work(task_time + chain * task_time / 50), Step::spawn(next)]);
+        }
+        root.push(Step::spawn(next));
+    }
+    let root = world.task(root);
+    world.submit(Mission::new(root));
+    world.run(ms(1000));
+    world.inject(Fault::Start(world.replicas(1).start));
+    world.run(Duration::from_secs(seconds));
+    let moved = world.identities(1).unwrap();
+    let report = world.settle();
+    assert_eq!((report.done, report.fences, report.departures), (1, 0, moved as u64));
+    assert_eq!(report.runs, report.tasks, "no task ran twice");
+    moved
+}
+
+#[test]
+fn half_of_the_busy_workers_move_to_a_bank_that_comes_late() {
+    assert_eq!(join_late(vec![None; 12], ms(200), 30), 6);
+}
+
+#[test]
+fn a_worker_whose_tasks_are_long_moves_without_losing_one() {
+    assert_eq!(join_late(vec![None; 2], ms(7000), 70), 1);
+}
+
+#[test]
+fn workers_whose_operator_named_their_bank_stay() {
+    assert_eq!(join_late(vec![Some(0); 4], ms(200), 20), 0);
+}
