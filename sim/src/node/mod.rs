@@ -188,7 +188,8 @@ impl Node {
             }
             self.run_threads(&identity);
             let mut state = identity.state();
-            if self.is_draining || state.is_stuck || state.worker.is_moving() {
+            let is_moving = state.worker.is_moving() || state.worker.destination().is_some();
+            if self.is_draining || state.is_stuck || is_moving {
                 self.shared.checker().may_leave(state.id);
             }
             while let Some(command) = state.worker.poll_link() {
