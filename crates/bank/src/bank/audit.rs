@@ -3,10 +3,11 @@
 use std::iter::once;
 
 use allback_credit::{Bundle, Credit, Loss, Recount, Share};
+use allback_protocol::bound::Bound;
 use allback_protocol::message::Lane;
 use allback_protocol::pack::Pack;
 use allback_protocol::status::Event;
-use allback_protocol::{BankId, ScopeId, TableId, WorkerId};
+use allback_protocol::{BankId, JobId, ScopeId, TableId, WorkerId};
 
 use super::Bank;
 use super::channel::Item;
@@ -56,6 +57,11 @@ impl Bank {
         self.directory.get(bank).is_some()
     }
 
+    /// The bounds of a job whose home this is, as far as they are committed.
+    pub fn bounds(&self, job: JobId) -> impl Iterator<Item = &Bound> {
+        self.jobs.get(job).into_iter().flat_map(|job| job.offers().bounds())
+    }
+
     /// How many workers and clients are live.
     pub fn identities(&self) -> usize {
         self.identities.live.len()
@@ -67,8 +73,8 @@ impl Bank {
         // An idle worker keeps a few blanks, all of its own bank.
         let blanks: usize = identities().map(|identity| identity.blanks as usize).sum();
         vec![
-            ("jobs", self.jobs.by_id.len() + self.jobs.by_name.len()),
-            ("bytes of jobs", self.jobs.bytes),
+            ("jobs", self.jobs.items()),
+            ("bytes of jobs", self.jobs.bytes()),
             ("tables", self.catalog.len()),
             ("bytes of tables", self.catalog.bytes() as usize),
             ("shares", self.credit_held(|_, _| 0).len().abs_diff(blanks)),
@@ -195,16 +201,12 @@ impl Bank {
             all(&mut scope.results.shares(), Spot::Scope(id), unknown);
         }
         all(&mut self.shared.shares(), Spot::Shared, unknown);
-        for job in self.jobs.by_id.values() {
-            all(
-                &mut job.tables.values().chain(job.offers.shares()),
-                Spot::Result(&job.name),
-                unknown,
-            );
-        }
-        for (name, pin) in &self.pins {
-            all(&mut once(&pin.share), Spot::Pin(name), pin.since);
-        }
+        self.jobs
+            .shares()
+            .for_each(|(job, share)| all(&mut once(share), Spot::Result(job), unknown));
+        self.pins
+            .iter()
+            .for_each(|(name, share, since)| all(&mut once(share), Spot::Pin(name), since));
         for (&id, contents) in &self.contents {
             all(&mut contents.shares(), Spot::Table(id), contents.since);
         }

@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 
 use allback_credit::Share;
-use allback_protocol::AccountId;
+use allback_protocol::status::Verdict;
 use allback_protocol::task::Label;
+use allback_protocol::{AccountId, JobId};
 use serde::{Deserialize, Serialize};
 
 use super::Bank;
@@ -41,6 +42,13 @@ impl Unswept {
 }
 
 impl Bank {
+    /// Has every bank drop the job's tasks, unless it is ending already.
+    pub(super) fn end_early(&mut self, job: JobId, verdict: Verdict) {
+        if self.jobs.end_early(job, verdict) {
+            self.cancel(job);
+        }
+    }
+
     /// Has every bank drop the tasks of an account whose home is here.
     pub(super) fn cancel(&mut self, account: AccountId) {
         self.broadcast(&Item::Cancel(account));

@@ -17,13 +17,8 @@ impl Bank {
     pub(crate) fn is_slow_to_explain(&self) -> bool {
         let handles: usize = self.identities.live.values().map(|it| it.handles.len()).sum();
         let tasks = (self.frontier_bytes() + self.shared.bytes()) / FRONTIER_TASK_BYTES;
-        let jobs = self
-            .jobs
-            .by_id
-            .values()
-            .map(|job| 1 + job.tables.len() + job.offers.bounds().len())
-            .sum::<usize>();
-        tasks + handles + jobs + self.catalog.len() > QUICK_ITEMS || self.arrears.len() > 0
+        tasks + handles + self.jobs.items() + self.catalog.len() > QUICK_ITEMS
+            || self.arrears.len() > 0
     }
 
     pub(crate) fn explain(&self, account: AccountId) -> Explanation {
@@ -64,8 +59,7 @@ impl Bank {
     }
 
     fn open_as(&self, account: AccountId) -> Option<AccountKind> {
-        let is_job = self.jobs.by_id.get(&account).is_some_and(|job| job.verdict().is_none());
-        (is_job.then_some(AccountKind::Job))
+        (self.jobs.is_open(account).then_some(AccountKind::Job))
             .or(self.scopes.contains(account).then_some(AccountKind::Scope))
             .or(self.catalog.contains(account).then_some(AccountKind::Table))
     }

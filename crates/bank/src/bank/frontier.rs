@@ -28,7 +28,7 @@ impl Bank {
     pub fn bytes(&self) -> usize {
         self.frontier_bytes()
             + self.shared.bytes()
-            + self.jobs.bytes
+            + self.jobs.bytes()
             + self.catalog.len() * TABLE_BYTES
     }
 

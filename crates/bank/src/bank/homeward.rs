@@ -4,6 +4,7 @@ use std::collections::btree_map::Entry;
 
 use allback_protocol::limits::MAX_JOB_RESULTS_BYTES;
 use allback_protocol::message::Lane;
+use allback_protocol::status::Verdict;
 
 use super::Bank;
 use super::channel::{BATCH_BYTES, Item};
@@ -40,5 +41,17 @@ impl Bank {
                 parcel.discard(&mut self.ledger);
             }
         }
+    }
+
+    /// Files a parcel's contents, and only then takes its share back.
+    fn file_for_job(&mut self, mut parcel: Parcel) {
+        let job = parcel.share.account();
+        if !self.jobs.contains(job) {
+            return self.file_for_cleanup(parcel);
+        }
+        if let Some(reason) = self.jobs.file(&mut parcel, &self.rules) {
+            self.end_early(job, Verdict::Failed { reason });
+        }
+        parcel.discard(&mut self.ledger);
     }
 }

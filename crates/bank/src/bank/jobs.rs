@@ -1,52 +1,52 @@
 //! The jobs that a bank is home to.
+//!
+//! A job gets one verdict, when its account closes, and that never changes. Until it is deleted it keeps a
+//! share of each table that its results refer to.
 
 use std::collections::BTreeMap;
 
 use allback_credit::Share;
-use allback_protocol::bound::Bound;
-use allback_protocol::commit::{Refusal, Reply};
+use allback_protocol::commit::Refusal;
 use allback_protocol::limits::{
     JOB_ALLOWANCE_BYTES, Limit, MAX_COUNTERS, MAX_PAYLOAD_BYTES, MAX_RUNNING_JOBS,
 };
 use allback_protocol::status::{EventKind, JobStatus, Verdict};
-use allback_protocol::task::{Counters, Kind, Place, Tally};
-use allback_protocol::{JobId, TableId, WorkerId};
+use allback_protocol::task::{Counters, Kind, Tally};
+use allback_protocol::{JobId, TableId};
 use serde::{Deserialize, Serialize};
 
-use super::Bank;
 use super::offers::Offers;
 use super::outputs::Outputs;
 use super::parcel::{Failure, Parcel};
-use super::task::Task;
 use crate::Rules;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Jobs {
-    pub by_id: BTreeMap<JobId, Job>,
-    pub by_name: BTreeMap<String, JobId>,
+    by_id: BTreeMap<JobId, Job>,
+    by_name: BTreeMap<String, JobId>,
     /// Roughly the memory that they and their results take.
-    pub(super) bytes: usize,
+    bytes: usize,
     /// How many have no verdict.
     running: usize,
     /// Those whose bounds this entry has changed. Empty between entries.
     #[serde(skip)]
-    pub(super) news: Vec<JobId>,
+    news: Vec<JobId>,
 }
 
 /// A job, from its submission until it is deleted.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Job {
-    pub(super) name: String,
+    name: String,
     first_task: FirstTask,
     phase: Phase,
     tally: Tally,
     counters: Counters,
-    pub outputs: Outputs,
-    pub offers: Offers,
+    outputs: Outputs,
+    offers: Offers,
     /// What `outputs` count for toward the limits.
     results_bytes: usize,
     /// The tables that `outputs` refer to.
-    pub(super) tables: BTreeMap<TableId, Share>,
+    tables: BTreeMap<TableId, Share>,
 }
 
 /// Enough to tell a repeated submission from a different one.
@@ -71,6 +71,14 @@ impl Job {
             Phase::Over(verdict) => Some(verdict),
             Phase::Running | Phase::Ending(_) => None,
         }
+    }
+
+    pub fn outputs(&self) -> &Outputs {
+        &self.outputs
+    }
+
+    pub fn offers(&self) -> &Offers {
+        &self.offers
     }
 
     pub fn status(&self, id: JobId) -> JobStatus {
@@ -136,115 +144,190 @@ impl Job {
     }
 }
 
-impl Bank {
-    /// The bounds of a job whose home this is, as far as they are committed.
-    pub fn bounds(&self, job: JobId) -> impl Iterator<Item = &Bound> {
-        self.jobs.by_id.get(&job).into_iter().flat_map(|job| job.offers.bounds())
+impl Jobs {
+    pub fn get(&self, id: JobId) -> Option<&Job> {
+        self.by_id.get(&id)
     }
 
-    /// Opens a job's account, and gives all its credit to the first task.
-    pub(super) fn submit(
-        &mut self,
-        client: WorkerId,
-        name: String,
-        first_task: FirstTask,
-        tables: &[TableId],
-    ) -> Result<Reply, Refusal> {
-        if let Some(&id) = self.jobs.by_name.get(&name) {
-            let same = self.jobs.by_id[&id].first_task == first_task;
-            return if same { Ok(Reply::Job(id)) } else { Err(Refusal::NameTaken) };
+    pub fn contains(&self, id: JobId) -> bool {
+        self.by_id.contains_key(&id)
+    }
+
+    pub fn verdict(&self, id: JobId) -> Option<&Verdict> {
+        self.get(id)?.verdict()
+    }
+
+    /// Whether there is such a job, and it has no verdict.
+    pub fn is_open(&self, id: JobId) -> bool {
+        self.contains(id) && self.verdict(id).is_none()
+    }
+
+    pub fn named(&self, name: &str) -> Option<JobId> {
+        self.by_name.get(name).copied()
+    }
+
+    /// The jobs from `first` on, oldest first.
+    pub fn from(&self, first: Option<JobId>) -> impl Iterator<Item = (JobId, &Job)> {
+        first.map_or(self.by_id.range(..), |id| self.by_id.range(id..)).map(|(&id, job)| (id, job))
+    }
+
+    /// Roughly the memory that they and their results take.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// How many jobs, tables and bounds there are to look through.
+    pub(super) fn items(&self) -> usize {
+        let inside = self.by_id.values().map(|job| job.tables.len() + job.offers.bounds().len());
+        self.by_id.len() + self.by_name.len() + inside.sum::<usize>()
+    }
+
+    /// Every share that a result holds, with the name of its job.
+    pub(super) fn shares(&self) -> impl Iterator<Item = (&str, &Share)> {
+        self.by_id.values().flat_map(|job| {
+            job.tables.values().chain(job.offers.shares()).map(|share| (&job.name[..], share))
+        })
+    }
+
+    /// The share of a table that one of a job's results refers to.
+    pub(super) fn share_of(&mut self, id: JobId, table: TableId) -> Result<&mut Share, Refusal> {
+        let job = self.by_id.get_mut(&id).ok_or(Refusal::NoSuchJob)?;
+        job.tables
+            .get_mut(&table)
+            .or_else(|| job.offers.share_of(table))
+            .ok_or(Refusal::NoSuchTable)
+    }
+
+    /// Whether a job whose first task has so many `tables` may be submitted. If it has been, gives its id.
+    pub(super) fn admit(
+        &self,
+        name: &str,
+        first_task: &FirstTask,
+        tables: usize,
+        rules: &Rules,
+    ) -> Result<Option<JobId>, Refusal> {
+        match self.named(name) {
+            Some(id) if self.by_id[&id].first_task == *first_task => Ok(Some(id)),
+            Some(_) => Err(Refusal::NameTaken),
+            None if first_task.payload.len().max(10 * tables) > MAX_PAYLOAD_BYTES => {
+                Err(Refusal::Oversized)
+            }
+            None if self.bytes > rules.jobs_bytes => Err(Refusal::OverLimit(Limit::AllJobs)),
+            None if self.running >= MAX_RUNNING_JOBS => Err(Refusal::OverLimit(Limit::RunningJobs)),
+            None => Ok(None),
         }
-        if first_task.payload.len().max(10 * tables.len()) > MAX_PAYLOAD_BYTES {
-            return Err(Refusal::Oversized);
-        }
-        if self.jobs.bytes > self.rules.jobs_bytes {
-            return Err(Refusal::OverLimit(Limit::AllJobs));
-        }
-        if self.jobs.running >= MAX_RUNNING_JOBS {
-            return Err(Refusal::OverLimit(Limit::RunningJobs));
-        }
-        if !tables
-            .iter()
-            .all(|table| self.identities.committing(client).handles.contains_key(table))
-        {
-            return Err(Refusal::NoSuchTable);
-        }
-        let tables = tables.iter().flat_map(|&table| self.split_handle(client, table)).collect();
-        let task =
-            Task::first(self.ledger.open(), first_task.kind, tables, &first_task.payload, client);
-        let id = task.job();
-        let (tally, counters, outputs, results_bytes, tables) = Default::default();
+    }
+
+    /// Adds a job that was [admitted](Jobs::admit).
+    pub(super) fn open(&mut self, id: JobId, name: String, first_task: FirstTask) {
+        self.by_name.insert(name.clone(), id);
+        let (tally, counters, outputs, offers, results_bytes, tables) = Default::default();
         let phase = Phase::Running;
         let job = Job {
-            name: name.clone(),
+            name,
             first_task,
             phase,
             tally,
             counters,
             outputs,
-            offers: Offers::default(),
+            offers,
             results_bytes,
             tables,
         };
-        self.jobs.bytes += job.bytes();
-        self.jobs.running += 1;
-        self.jobs.by_id.insert(id, job);
-        self.jobs.by_name.insert(name, id);
-        self.totals.tasks_logged += 1;
-        self.place_here(Place::Anywhere, task);
-        Ok(Reply::Job(id))
+        self.bytes += job.bytes();
+        self.running += 1;
+        self.by_id.insert(id, job);
     }
 
-    pub(super) fn delete(&mut self, id: JobId) -> Result<Reply, Refusal> {
-        if self.jobs.by_id.get(&id).is_some_and(|job| job.verdict().is_none()) {
-            return Err(Refusal::StillRunning);
-        }
-        if let Some(job) = self.jobs.by_id.remove(&id) {
-            self.jobs.by_name.remove(&job.name);
-            self.jobs.bytes -= job.bytes();
-            self.arrears.give_back(job.tables.into_values().chain(job.offers.into_shares()));
-        }
-        Ok(Reply::Ok)
-    }
-
-    /// Files a parcel's contents, and only then takes its share back.
-    pub(super) fn file_for_job(&mut self, mut parcel: Parcel) {
+    /// Takes what it keeps out of a parcel, and leaves the shares that are to go back. If the job must
+    /// fail, says why.
+    pub(super) fn file(&mut self, parcel: &mut Parcel, rules: &Rules) -> Option<String> {
         let id = parcel.share.account();
-        let Some(job) = self.jobs.by_id.get_mut(&id) else {
-            return self.file_for_cleanup(parcel);
-        };
-        let (others, before) = (self.jobs.bytes - job.bytes(), job.grown_bytes());
-        let offers = job.offers.file(&mut parcel);
-        let limit = job.take(&mut parcel, others, before, &self.rules);
-        self.jobs.bytes = others + job.bytes();
-        self.jobs.news.extend(offers.has_improved.then_some(id));
+        let job = self.by_id.get_mut(&id)?;
+        let (others, before) = (self.bytes - job.bytes(), job.grown_bytes());
+        let offers = job.offers.file(parcel);
+        let limit = job.take(parcel, others, before, rules);
+        self.bytes = others + job.bytes();
+        self.news.extend(offers.has_improved.then_some(id));
         parcel.tables.extend(offers.spare);
         let failure = parcel.failure.take().map(Failure::into_reason).or(offers.failure);
-        if let Some(reason) = failure.or_else(|| Some(format!("the job went {}", limit?))) {
-            self.end_early(id, Verdict::Failed { reason });
-        }
-        parcel.discard(&mut self.ledger);
+        failure.or_else(|| Some(format!("the job went {}", limit?)))
     }
 
-    /// Has every bank drop the job's tasks, unless it is ending already.
-    pub(super) fn end_early(&mut self, id: JobId, verdict: Verdict) {
-        if let Some(job) = self.jobs.by_id.get_mut(&id).filter(|job| job.phase == Phase::Running) {
-            job.phase = Phase::Ending(verdict);
-            self.cancel(id);
-        }
+    /// Decides what the job's verdict will be. Says no if that has been decided already.
+    pub(super) fn end_early(&mut self, id: JobId, verdict: Verdict) -> bool {
+        let running = self.by_id.get_mut(&id).filter(|job| job.phase == Phase::Running);
+        running.map(|job| job.phase = Phase::Ending(verdict)).is_some()
     }
 
-    /// The job's account has closed.
-    pub(super) fn announce_verdict(&mut self, id: JobId) {
+    /// An account has closed. If it is a job's, gives the announcement of its verdict.
+    pub(super) fn close(&mut self, id: JobId) -> Option<EventKind> {
         // Clean-up tasks make a job that nobody submitted or waits for.
-        let Some(job) = self.jobs.by_id.get_mut(&id) else { return };
+        let job = self.by_id.get_mut(&id)?;
         let verdict = match &job.phase {
             Phase::Running => Verdict::Done,
             Phase::Ending(verdict) => verdict.clone(),
             Phase::Over(_) => unreachable!("job {id} closed twice"),
         };
         job.phase = Phase::Over(verdict.clone());
-        self.jobs.running -= 1;
-        self.events.push(EventKind::Verdict { job: id, name: job.name.clone(), verdict });
+        self.running -= 1;
+        Some(EventKind::Verdict { job: id, name: job.name.clone(), verdict })
+    }
+
+    /// Forgets a job that has its verdict, and gives the shares of its results.
+    pub(super) fn delete(
+        &mut self,
+        id: JobId,
+    ) -> Result<impl Iterator<Item = Share> + use<>, Refusal> {
+        if self.is_open(id) {
+            return Err(Refusal::StillRunning);
+        }
+        let job = self.by_id.remove(&id).inspect(|job| {
+            self.by_name.remove(&job.name);
+            self.bytes -= job.bytes();
+        });
+        Ok(job.into_iter().flat_map(|job| job.tables.into_values().chain(job.offers.into_shares())))
+    }
+
+    /// The jobs whose bounds have improved since the last call.
+    pub(super) fn take_news(&mut self) -> Vec<JobId> {
+        std::mem::take(&mut self.news)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use allback_protocol::BankId;
+
+    use super::*;
+
+    fn first_task(payload: u8) -> FirstTask {
+        FirstTask { type_name: String::new(), kind: Kind(0), payload: vec![payload] }
+    }
+
+    fn one_job() -> (Jobs, JobId) {
+        let (mut jobs, id) = (Jobs::default(), JobId::new(BankId::FIRST, 0));
+        jobs.open(id, "job".into(), first_task(1));
+        (jobs, id)
+    }
+
+    #[test]
+    fn a_repeated_submission_is_the_same_job_and_a_different_one_is_refused() {
+        let (jobs, id) = one_job();
+        let admit = |name, payload| jobs.admit(name, &first_task(payload), 0, &Rules::default());
+        assert_eq!(admit("job", 1), Ok(Some(id)));
+        assert_eq!(admit("job", 2), Err(Refusal::NameTaken));
+        assert_eq!(admit("other", 1), Ok(None));
+    }
+
+    #[test]
+    fn the_first_reason_to_end_early_becomes_the_verdict_once_the_account_closes() {
+        let (mut jobs, id) = one_job();
+        assert!(jobs.end_early(id, Verdict::Cancelled));
+        assert!(!jobs.end_early(id, Verdict::Failed { reason: String::new() }));
+        assert!(jobs.verdict(id).is_none() && jobs.delete(id).is_err());
+        jobs.close(id).unwrap();
+        assert_eq!(jobs.verdict(id), Some(&Verdict::Cancelled));
+        assert!(jobs.delete(id).is_ok() && jobs.items() + jobs.bytes() == 0);
     }
 }

@@ -66,7 +66,7 @@ impl Story {
     fn finish(&mut self, n: u64, job: JobId, bytes: usize) -> Verdict {
         let reports = vec![Report { outputs: vec![output(bytes)], ..Report::empty(job) }];
         self.commit(Commit { finished: vec![TaskId::delivered(n)], reports, ..Commit::default() });
-        self.bank.jobs.by_id[&job].verdict().unwrap().clone()
+        self.bank.jobs.verdict(job).unwrap().clone()
     }
 }
 

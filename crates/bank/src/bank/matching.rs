@@ -202,7 +202,7 @@ impl Bank {
     fn describe_unmatched(&self, job: JobId, kind: Kind, tasks: u64) -> Unmatched {
         let mut named = self.identities.live.values().flat_map(|identity| identity.named.iter());
         let mut name = (named.find(|(other, _)| *other == kind).map(|(_, name)| name))
-            .or_else(|| self.jobs.by_id.get(&job)?.name_of_type(kind));
+            .or_else(|| self.jobs.get(job)?.name_of_type(kind));
         let here = workers(&self.identities).map(|(id, Identity { profile, .. })| {
             (&profile.types, format!("worker {id} (process {} on {})", profile.pid, profile.host))
         });

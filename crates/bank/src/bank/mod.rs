@@ -67,7 +67,7 @@ use self::identities::Identities;
 use self::jobs::Jobs;
 use self::matching::Matching;
 use self::parcel::Parcel;
-use self::pins::Pin;
+use self::pins::Pins;
 use self::removal::Removals;
 use self::scopes::{Opening, Scopes};
 use self::shared::Shared;
@@ -119,7 +119,7 @@ pub struct Bank {
     pub(crate) catalog: Catalog,
     /// Of those tables that hold more than bytes.
     contents: BTreeMap<TableId, Contents>,
-    pub(crate) pins: BTreeMap<String, Pin>,
+    pub(crate) pins: Pins,
 
     pub(crate) epochs: Epochs,
 
@@ -182,7 +182,7 @@ impl Bank {
             shared: Shared::default(),
             catalog: Catalog::default(),
             contents: BTreeMap::new(),
-            pins: BTreeMap::new(),
+            pins: Pins::default(),
             epochs: Epochs::default(),
             directory: Directory::default(),
             channels: Channels::default(),
@@ -268,7 +268,7 @@ impl Bank {
         for lane in Lane::ALL.into_iter().filter(|&lane| seal[lane as usize]) {
             self.seal(lane);
         }
-        effects.extend(self.jobs.news.drain(..).map(Effect::Bounds));
+        effects.extend(self.jobs.take_news().into_iter().map(Effect::Bounds));
         effects.extend(self.unswept.take_news().map(Effect::Cancelled));
         effects
     }
@@ -326,7 +326,7 @@ impl Bank {
         if self.scopes.contains(account) {
             self.queue_continuation(account);
         } else {
-            self.announce_verdict(account);
+            self.jobs.close(account).into_iter().for_each(|verdict| self.events.push(verdict));
             self.close_goals(account);
             self.shared.end(account);
             self.close_for_removal(account);

@@ -5,12 +5,14 @@ use allback_protocol::commit::{Refusal, Reply, Request};
 use allback_protocol::limits::{Limit, MAX_KEPT_TABLES, PAGE_BYTES};
 use allback_protocol::nesting::Extent;
 use allback_protocol::status::Verdict;
-use allback_protocol::{BankId, TableId, WorkerId};
+use allback_protocol::task::Place;
+use allback_protocol::{BankId, JobId, TableId, WorkerId};
 
 use super::Bank;
 use super::errand::Purpose;
 use super::identities::Identity;
 use super::jobs::FirstTask;
+use super::task::Task;
 
 impl Bank {
     pub(super) fn serve(&mut self, worker: WorkerId, requests: Vec<Request>) {
@@ -57,32 +59,64 @@ impl Bank {
                 self.submit(worker, name, FirstTask { type_name, kind, payload }, &tables)
             }
             Request::Cancel(job) => {
-                self.jobs.by_id.get(&job).ok_or(Refusal::NoSuchJob)?;
+                self.jobs.get(job).ok_or(Refusal::NoSuchJob)?;
                 self.end_early(job, Verdict::Cancelled);
                 Ok(Reply::Ok)
             }
             Request::Delete(job) => self.delete(job),
             Request::Remove(order) => self.take_order(order),
-            Request::Pin { name, table, extent } => self.pin(worker, name, table, extent),
-            Request::Unpin { name } => {
-                self.unpin(&name);
+            Request::Pin { name, table, extent } => {
+                self.pins.admit(&name)?;
+                let share = self.split_handle(worker, table)?;
+                self.pins.pin(name, (share, extent, self.events.now()), &mut self.ledger);
                 Ok(Reply::Ok)
             }
-            Request::KeepPinned { name } => self.keep_pinned(worker, &name),
+            Request::Unpin { name } => {
+                self.pins.unpin(&name, &mut self.ledger);
+                Ok(Reply::Ok)
+            }
+            Request::KeepPinned { name } => {
+                let (share, extent) =
+                    self.pins.split(&name, &mut self.ledger).ok_or(Refusal::NoSuchTable)?;
+                Ok(Reply::Table(self.hand_out(worker, share), extent))
+            }
             Request::KeepOutput { job, table } => {
-                let job = self.jobs.by_id.get_mut(&job).ok_or(Refusal::NoSuchJob)?;
-                let held = job.tables.get_mut(&table).or_else(|| job.offers.share_of(table));
-                let share = self.ledger.split(held.ok_or(Refusal::NoSuchTable)?);
+                let share = self.ledger.split(self.jobs.share_of(job, table)?);
                 Ok(Reply::Table(self.hand_out(worker, share), Extent::default()))
             }
         }
     }
 
-    pub(super) fn split_handle(
+    /// Opens a job's account, and gives all its credit to the first task.
+    pub(super) fn submit(
         &mut self,
-        worker: WorkerId,
-        table: TableId,
-    ) -> Result<Share, Refusal> {
+        client: WorkerId,
+        name: String,
+        first_task: FirstTask,
+        tables: &[TableId],
+    ) -> Result<Reply, Refusal> {
+        if let Some(id) = self.jobs.admit(&name, &first_task, tables.len(), &self.rules)? {
+            return Ok(Reply::Job(id));
+        }
+        if !tables.iter().all(|it| self.identities.committing(client).handles.contains_key(it)) {
+            return Err(Refusal::NoSuchTable);
+        }
+        let tables = tables.iter().flat_map(|&table| self.split_handle(client, table)).collect();
+        let task =
+            Task::first(self.ledger.open(), first_task.kind, tables, &first_task.payload, client);
+        let id = task.job();
+        self.jobs.open(id, name, first_task);
+        self.totals.tasks_logged += 1;
+        self.place_here(Place::Anywhere, task);
+        Ok(Reply::Job(id))
+    }
+
+    pub(super) fn delete(&mut self, job: JobId) -> Result<Reply, Refusal> {
+        self.arrears.give_back(self.jobs.delete(job)?);
+        Ok(Reply::Ok)
+    }
+
+    fn split_handle(&mut self, worker: WorkerId, table: TableId) -> Result<Share, Refusal> {
         let handle = self.identities.committing(worker).share_of(table);
         Ok(self.ledger.split(handle.ok_or(Refusal::NoSuchTable)?))
     }

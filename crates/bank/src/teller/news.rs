@@ -43,12 +43,12 @@ impl Feeds {
         let by_bank = [(bank.id, Feed::new(bank.position))].into();
         let (has_new_bounds, told_bounds_at, ended_at) = Default::default();
         let mut feeds = Feeds { own: bank.id, by_bank, has_new_bounds, told_bounds_at, ended_at };
-        bank.jobs.by_id.keys().for_each(|&job| feeds.publish_bounds(bank, job));
+        bank.jobs.from(None).for_each(|(job, _)| feeds.publish_bounds(bank, job));
         feeds
     }
 
     pub fn publish_bounds(&mut self, bank: &Bank, job: JobId) {
-        if is_running(bank, job) && bank.bounds(job).next().is_some() {
+        if bank.jobs.is_open(job) && bank.bounds(job).next().is_some() {
             self.own().publish(Fact::Bounds(job, bank.bounds(job).cloned().collect()));
             self.has_new_bounds = true;
         }
@@ -77,7 +77,7 @@ impl Feeds {
         feed.publish(Fact::Types(bank.matching.known().clone()));
         feed.withdraw(|subject| match subject {
             Subject::Disk(worker) => !live.contains_key(&worker),
-            Subject::Bounds(job) => tells_endings && !is_running(bank, job),
+            Subject::Bounds(job) => tells_endings && !bank.jobs.is_open(job),
             Subject::Bucket(_) | Subject::Types => false,
         });
     }
@@ -187,8 +187,4 @@ impl Follower {
         let cursors = versions.into_iter().map(|(bank, version)| (bank, Cursor::at(version)));
         Follower { cursors: cursors.collect(), ..Follower::default() }
     }
-}
-
-fn is_running(bank: &Bank, job: JobId) -> bool {
-    bank.jobs.by_id.get(&job).is_some_and(|job| job.verdict().is_none())
 }

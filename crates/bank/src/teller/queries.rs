@@ -77,8 +77,8 @@ impl Lead {
 
     fn answer(&mut self, desk: &Desk, query: &Query, now: Time) -> Option<Answer> {
         let bank = &desk.bank;
-        let jobs = &bank.jobs.by_id;
-        let status = |id| jobs.get(id).map(|job| job.status(*id));
+        let jobs = &bank.jobs;
+        let status = |id| jobs.get(id).map(|job| job.status(id));
         Some(match query {
             &Query::Referral { wish, disk } => {
                 let wish = wish.filter(|&wish| bank.removal(wish).is_none());
@@ -90,30 +90,28 @@ impl Lead {
             Query::Membership => Answer::Membership(bank.directory.membership().clone()),
             Query::Status => Answer::Status(Box::new(self.status(desk)), waits::of(self, desk)),
             Query::Jobs { from } => {
-                let rest = from.map_or(jobs.range(..), |from| jobs.range(from..)).take(PAGE_ITEMS);
+                let rest = jobs.from(*from).take(PAGE_ITEMS);
                 let page = page(rest, |(_, job)| job.status_bytes());
-                Answer::Jobs(page.map(|(&id, job)| job.status(id)).collect())
+                Answer::Jobs(page.map(|(id, job)| job.status(id)).collect())
             }
             Query::JobNamed(name) => {
-                Answer::Jobs(bank.jobs.by_name.get(name).and_then(status).into_iter().collect())
+                Answer::Jobs(jobs.named(name).and_then(status).into_iter().collect())
             }
-            Query::Job { job, wait: true }
-                if jobs.get(job).is_some_and(|job| job.verdict().is_none()) =>
-            {
+            Query::Job { job, wait: true } if jobs.is_open(*job) => {
                 return None;
             }
-            Query::Job { job, .. } => Answer::Jobs(status(job).into_iter().collect()),
+            Query::Job { job, .. } => Answer::Jobs(status(*job).into_iter().collect()),
             Query::Outputs { job, from } => {
-                let Some(job) = jobs.get(job) else { return Some(Answer::Jobs(Vec::new())) };
-                if *from >= job.outputs.len() && job.verdict().is_none() {
+                let Some(job) = jobs.get(*job) else { return Some(Answer::Jobs(Vec::new())) };
+                if *from >= job.outputs().len() && job.verdict().is_none() {
                     return None;
                 }
-                let unread = job.outputs.since(*from);
+                let unread = job.outputs().since(*from);
                 let page = page(unread, |it| it.payload.len() + 8 * (1 + it.tables.len()));
                 Answer::Outputs(page.collect())
             }
-            Query::Best { job, name } => match jobs.get(job) {
-                Some(job) => Answer::Outputs(job.offers.best(name).into_iter().collect()),
+            Query::Best { job, name } => match jobs.get(*job) {
+                Some(job) => Answer::Outputs(job.offers().best(name).into_iter().collect()),
                 None => Answer::Jobs(Vec::new()),
             },
             Query::Events { from, wait: true } if bank.events.since(*from).next().is_none() => {
@@ -192,8 +190,8 @@ impl Lead {
             tables_short: self.librarian.short_of_copies(),
             tables_live: bank.catalog.len() as u64,
             table_bytes: bank.catalog.bytes(),
-            pins: bank.pins.keys().take(PAGE_ITEMS).cloned().collect(),
-            pin_count: bank.pins.len() as u64,
+            pins: bank.pins.iter().take(PAGE_ITEMS).map(|(name, ..)| name.into()).collect(),
+            pin_count: bank.pins.iter().len() as u64,
             totals: bank.totals,
             longest_stall: self.stalls.longest(),
             fences: bank.events.fences.clone().into(),

@@ -154,7 +154,7 @@ impl Bank {
     /// The bank that owns a key. Another bank than the first may not have heard yet, and must then go
     /// through the first. The first knows it for every job but one of clean-up tasks.
     pub(super) fn goal_owner(&mut self, job: JobId, key: GoalKey) -> Option<BankId> {
-        if !self.goals.owners.contains_key(&job) && self.jobs.by_id.contains_key(&job) {
+        if !self.goals.owners.contains_key(&job) && self.jobs.contains(job) {
             // In a cluster's first moments no route is open yet, and this bank would get every key.
             let routes = self.directory.routes().iter().filter(|it| it.open || !it.has_opened);
             let is_fit = |&bank: &BankId| bank != self.id && self.removal(bank).is_none();

@@ -27,7 +27,7 @@ fn first_of(banks: u16, rules: Rules) -> Bank {
 fn start(bank: &mut Bank, name: &str) -> Task {
     let first = FirstTask { type_name: name.into(), kind: Kind(0), payload: Vec::new() };
     bank.submit(CLIENT, name.into(), first, &[]).unwrap();
-    let job = bank.jobs.by_name[name];
+    let job = bank.jobs.named(name).unwrap();
     bank.queues_mut().find_map(|tasks| tasks.pop_next_of(job)).unwrap()
 }
 
@@ -125,7 +125,7 @@ fn a_job_with_too_many_goals_fails_and_a_modest_one_beside_it_does_not() {
     let job = greedy.job();
     greedy.discard(&mut bank.ledger);
     catch_up(&mut bank);
-    let reason = bank.jobs.by_id[&job].verdict().and_then(Verdict::reason).unwrap();
+    let reason = bank.jobs.verdict(job).and_then(Verdict::reason).unwrap();
     assert!(reason.contains(&Limit::Goals.to_string()), "{reason}");
     assert!(bank.cancelled.is_empty() && bank.goals.marks.len() == 2);
 }

@@ -154,7 +154,7 @@ impl Bank {
         let account = loss.account();
         let banks = banks.iter().map(BankId::to_string).collect::<Vec<_>>().join(" or ");
         let reason = format!("some of its work was lost with bank {banks}, which was written off");
-        if self.jobs.by_id.contains_key(&account) {
+        if self.jobs.contains(account) {
             self.end_early(account, Verdict::Failed { reason });
         } else if self.scopes.contains(account) {
             self.fail_scope(account, reason);
