@@ -145,7 +145,7 @@ impl Bank {
             || self.shared.has_work()
             || self.matching.has_displaced()
             || self.channels.has_parked(&self.directory)
-            || !self.unswept.is_empty()
+            || self.cancelled.needs_sweeping()
     }
 
     pub(super) fn allowance(&self) -> Allowance {

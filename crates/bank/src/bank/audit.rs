@@ -82,8 +82,8 @@ impl Bank {
             ("open books", self.ledger.credit_out().count().abs_diff(blanks)),
             ("staged tasks", identities().map(|identity| identity.staged.len()).sum()),
             ("keyed tasks", identities().map(|identity| identity.keyed as usize).sum()),
-            ("cancelled jobs and scopes", self.cancelled.len()),
-            ("arrears", self.arrears.len() + usize::from(!self.unswept.is_empty())),
+            ("cancelled jobs and scopes", self.cancelled.accounts().len()),
+            ("arrears", self.arrears.len() + usize::from(self.cancelled.needs_sweeping())),
             ("bytes of the frontier", self.frontier_bytes()),
             ("scopes", self.scopes.remembered()),
             ("goals", self.goals.remembered()),
@@ -193,13 +193,9 @@ impl Bank {
         self.goals.waiting().for_each(|task| all(&mut task.shares(), Spot::Queued, task.since));
         self.arrears.visit_shares(|share| all(&mut once(share), Spot::Queued, unknown));
         all(&mut self.opening.shares(), Spot::Queued, unknown);
-        for (&id, scope) in &self.scopes.open {
-            scope
-                .continuation
-                .iter()
-                .for_each(|task| all(&mut task.shares(), Spot::Scope(id), task.since));
-            all(&mut scope.results.shares(), Spot::Scope(id), unknown);
-        }
+        self.scopes
+            .shares()
+            .for_each(|(id, share, since)| all(&mut once(share), Spot::Scope(id), since));
         all(&mut self.shared.shares(), Spot::Shared, unknown);
         self.jobs
             .shares()

@@ -1,12 +1,9 @@
 //! Drops the tasks of a job or scope that ends early. Their credit comes back as usual.
 
-use std::collections::BTreeSet;
-
 use allback_credit::Share;
 use allback_protocol::status::Verdict;
 use allback_protocol::task::Label;
 use allback_protocol::{AccountId, JobId};
-use serde::{Deserialize, Serialize};
 
 use super::Bank;
 use super::arrears::Allowance;
@@ -14,32 +11,6 @@ use super::channel::Item;
 use super::parcel::Parcel;
 use super::surplus::Surplus;
 use super::task::Task;
-
-/// What may still wait here of the jobs and scopes that were cancelled.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub(super) struct Unswept {
-    accounts: BTreeSet<AccountId>,
-    /// Whether the surplus may have members of cancelled scopes. One search finds those of all.
-    has_members: bool,
-    /// Those that were cancelled in this entry, of which workers have yet to hear.
-    #[serde(skip)]
-    news: BTreeSet<AccountId>,
-}
-
-impl Unswept {
-    pub fn add(&mut self, account: AccountId) {
-        self.accounts.insert(account);
-        self.has_members = true;
-    }
-
-    pub fn take_news(&mut self) -> Option<BTreeSet<AccountId>> {
-        (!self.news.is_empty()).then(|| std::mem::take(&mut self.news))
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.accounts.is_empty() && !self.has_members
-    }
-}
 
 impl Bank {
     /// Has every bank drop the job's tasks, unless it is ending already.
@@ -57,9 +28,7 @@ impl Bank {
 
     /// Drops the account's tasks that come from now on. Workers drop theirs when told.
     pub(super) fn handle_cancel(&mut self, account: AccountId) {
-        self.cancelled.insert(account);
-        self.unswept.add(account);
-        self.unswept.news.insert(account);
+        self.cancelled.add(account);
         self.shared.end(account);
     }
 
@@ -68,7 +37,7 @@ impl Bank {
     /// A task that is handed out before its turn comes is given back by its worker.
     pub(super) fn sweep(&mut self, allowance: &mut Allowance) {
         while !allowance.is_spent()
-            && let Some(account) = self.unswept.accounts.pop_last()
+            && let Some(account) = self.cancelled.next_to_sweep()
         {
             let spills: Vec<_> =
                 self.queues_mut().filter_map(|it| it.take_spill(account)).collect();
@@ -80,9 +49,11 @@ impl Bank {
                 self.drop_task(task);
             }
             self.drop_continuations(account, allowance);
-            self.unswept.accounts.extend(allowance.is_spent().then_some(account));
+            if allowance.is_spent() {
+                self.cancelled.sweep_again(account);
+            }
         }
-        if self.unswept.has_members && !allowance.is_spent() {
+        if self.cancelled.needs_sweeping() && !allowance.is_spent() {
             self.sweep_members(allowance);
         }
     }
@@ -100,7 +71,9 @@ impl Bank {
         // More may be on disk, or have just come from there in the place of these.
         let must_look_again = has_read || has_spills && !members.is_empty();
         allowance.spend(if must_look_again { allowance.left() } else { members.len() }, 0);
-        self.unswept.has_members = allowance.is_spent();
+        if !allowance.is_spent() {
+            self.cancelled.swept_members();
+        }
         members.into_iter().for_each(|task| self.drop_task(task));
     }
 
@@ -111,15 +84,13 @@ impl Bank {
 
     /// The account has closed, so none of its tasks can come any more.
     pub(super) fn forget(&mut self, account: AccountId) {
-        self.unswept.news.remove(&account);
         if self.cancelled.remove(&account) {
             self.broadcast(&Item::Forget(account));
         }
     }
 
     pub(super) fn is_cancelled(&self, label: &Label) -> bool {
-        self.cancelled.contains(&label.job)
-            || label.scope.is_some_and(|scope| self.cancelled.contains(&scope))
+        self.cancelled.covers(label)
     }
 
     /// Ends an accepted task that will never finish.

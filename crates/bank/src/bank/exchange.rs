@@ -24,7 +24,7 @@ impl Bank {
         }
         if self.directory.learn(info) && bank != self.id {
             let is_home = |job: &&AccountId| self.directory.heir(job.home()) == self.id;
-            for &job in self.cancelled.iter().filter(is_home) {
+            for &job in self.cancelled.accounts().iter().filter(is_home) {
                 self.channels.with(bank).push(Lane::Credit, &Item::Cancel(job));
             }
             for owners in self.goals.news().filter(|_| self.id == BankId::FIRST) {

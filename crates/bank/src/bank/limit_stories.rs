@@ -140,7 +140,7 @@ fn a_task_that_flushes_too_many_names_fails_its_job() {
     let (job, task) = (story.submit(0), TaskId::delivered(0));
     let flushed = (0..MAX_FLUSHES as u64).map(|name| (task, name)).collect();
     story.commit(Commit { flushed, ..Commit::default() });
-    assert!(story.bank.cancelled.is_empty());
+    assert!(story.bank.cancelled.accounts().is_empty());
     story.commit(Commit { flushed: vec![(task, u64::MAX)], ..Commit::default() });
     assert!(names(story.finish(0, job, 0), Limit::Flushes));
 }

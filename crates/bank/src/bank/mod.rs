@@ -7,9 +7,11 @@ mod arrears;
 mod audit;
 pub(crate) mod brood;
 mod cancel;
+pub(crate) mod cancelled;
 pub(crate) mod channel;
 mod commit;
 mod contents;
+mod continuations;
 mod crash;
 pub(crate) mod directory;
 pub(crate) mod epochs;
@@ -56,7 +58,7 @@ use serde::{Deserialize, Serialize};
 
 use self::arrears::Arrears;
 use self::brood::Brood;
-use self::cancel::Unswept;
+use self::cancelled::Cancelled;
 use self::channel::{Channels, Item};
 use self::contents::Contents;
 use self::directory::Directory;
@@ -104,9 +106,7 @@ pub struct Bank {
     pub(crate) backlog: VecDeque<Brood>,
     /// The scopes whose members are in the backlog.
     opening: Opening,
-    /// Jobs and scopes that are ending early, wherever their home is.
-    pub(crate) cancelled: BTreeSet<AccountId>,
-    unswept: Unswept,
+    pub(crate) cancelled: Cancelled,
     arrears: Arrears,
     /// Counts on their way home, added up until the credit lane is sealed.
     parcels: BTreeMap<JobId, Parcel>,
@@ -173,7 +173,7 @@ impl Bank {
             spill_above: None,
             backlog: VecDeque::new(),
             opening: Opening::default(),
-            cancelled: BTreeSet::new(),
+            cancelled: Cancelled::default(),
             parcels: BTreeMap::new(),
             jobs: Jobs::default(),
             scopes: Scopes::default(),
@@ -190,7 +190,6 @@ impl Bank {
             events: Events::new(id),
             totals: Totals::default(),
             pool: Pool::default(),
-            unswept: Unswept::default(),
             arrears: Arrears::default(),
             is_credit_urgent: false,
         }
@@ -269,7 +268,7 @@ impl Bank {
             self.seal(lane);
         }
         effects.extend(self.jobs.take_news().into_iter().map(Effect::Bounds));
-        effects.extend(self.unswept.take_news().map(Effect::Cancelled));
+        effects.extend(self.cancelled.take_news().map(Effect::Cancelled));
         effects
     }
 

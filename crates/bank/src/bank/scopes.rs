@@ -2,30 +2,27 @@
 //!
 //! A task in a scope holds a share of it besides its share of the job. So counters, failures, turns
 //! and the verdict are the job's, however deeply scopes nest.
+//!
+//! A continuation runs on all of its scope's results, or is told that the scope was cancelled, or does
+//! not run. It can always be found by its job and by the scope around it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use allback_credit::{Ledger, Share};
 use allback_protocol::limits::{FRONTIER_LEVEL_BYTES, Limit, MAX_RESULTS_BYTES};
 use allback_protocol::scope::Closing;
-use allback_protocol::task::{Members, Place};
 use allback_protocol::{AccountId, BankId, ScopeId};
 use serde::{Deserialize, Serialize};
 
-use super::Bank;
-use super::arrears::Allowance;
+use super::events::Stamp;
 use super::footprints::{Footprint, Footprints};
 use super::parcel::{Ending, Failure, Parcel};
 use super::results::Results;
-use super::shared::Step;
-use super::task::{Placed, Task};
-
-/// Ending a scope takes about as long as dropping this many tasks.
-const SCOPE_UNITS: usize = 4;
+use super::task::Task;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Scopes {
-    pub open: BTreeMap<ScopeId, Scope>,
+    open: BTreeMap<ScopeId, Scope>,
     /// Each scope that has a continuation, under that task's job and under its scope.
     within: BTreeSet<(AccountId, ScopeId)>,
     /// Of the scopes that have a continuation.
@@ -35,11 +32,30 @@ pub(super) struct Scopes {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Scope {
     /// It holds a share of the enclosing scope. It is gone once it is certain not to run.
-    pub continuation: Option<Task>,
-    pub results: Results,
+    continuation: Option<Task>,
+    results: Results,
     ending: Option<Ending>,
     /// Whether its results go to a [graph of waits](super::shared), which has what follows it.
     is_part: bool,
+}
+
+/// What a parcel for a scope calls for.
+pub(super) enum Filed {
+    Nothing,
+    /// The scope's other tasks are to be dropped.
+    Cancel,
+    /// This must go to the home of the scope's job.
+    Failure(Parcel),
+}
+
+/// What follows a scope whose account has closed.
+pub(super) enum Closed {
+    /// Its continuation, which now carries the results.
+    Run(Task),
+    /// Its continuation, which must not run on a part of them.
+    Drop(Task),
+    /// It was a part, whose results go to its graph.
+    Part { job: Share, results: Results, was_cancelled: bool },
 }
 
 /// The scopes whose members are being placed, outermost first, with how many are still to come.
@@ -53,6 +69,11 @@ impl Opening {
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// So many of the next children are members of a scope that has just been opened.
+    pub fn begin(&mut self, scope: Share, members: u32, ledger: &mut Ledger) {
+        if members == 0 { ledger.give_back(scope) } else { self.0.push((scope, members)) }
     }
 
     /// No more members come, whatever their worker said.
@@ -73,9 +94,19 @@ impl Opening {
 }
 
 impl Scope {
-    fn before(continuation: Task) -> Scope {
+    pub fn before(continuation: Task) -> Scope {
         let (results, ending, is_part) = Default::default();
         Scope { continuation: Some(continuation), results, ending, is_part }
+    }
+
+    /// A part that `first` has been put in.
+    pub fn part(first: &mut Task, now: Stamp, ledger: &mut Ledger) -> Scope {
+        Scope { is_part: true, ..Scope::before(stand_in(first, now, ledger)) }
+    }
+
+    /// The job of its continuation, and the scope around that.
+    pub fn enclosing(&self) -> impl Iterator<Item = AccountId> {
+        self.continuation.iter().flat_map(enclosing)
     }
 
     /// The size of its continuation and its results.
@@ -89,6 +120,81 @@ impl Scope {
 }
 
 impl Scopes {
+    pub fn insert(&mut self, id: ScopeId, scope: Scope) {
+        self.within.extend(scope.enclosing().map(|account| (account, id)));
+        if let Some(continuation) = &scope.continuation {
+            self.footprints.add(footprint(continuation, scope.results.bytes()));
+        }
+        self.open.insert(id, scope);
+    }
+
+    /// Files a parcel's contents, and only then takes its share back.
+    pub fn file(&mut self, parcel: Parcel, ledger: &mut Ledger) -> Filed {
+        let scope = self.open.get_mut(&parcel.share.account()).expect("the caller found it");
+        let (Some(continuation), None | Some(Ending::Cancelled)) =
+            (&mut scope.continuation, scope.ending)
+        else {
+            parcel.discard(ledger);
+            return Filed::Nothing;
+        };
+        let results = Results::new(parcel.outputs, parcel.tables);
+        self.footprints.add((continuation.job(), results.bytes()));
+        scope.results.append(results);
+        scope.ending = scope.ending.max(parcel.ending);
+        ledger.give_back(parcel.share);
+
+        if scope.results.bytes() > MAX_RESULTS_BYTES || parcel.has_overflowed {
+            scope.ending = Some(Ending::Abandoned);
+            return Filed::Failure(Parcel::over_limit(continuation, Limit::ScopeResults, ledger));
+        }
+        if parcel.ending == Some(Ending::Cancelled) { Filed::Cancel } else { Filed::Nothing }
+    }
+
+    /// The continuation must not run on the results that the scope has. Gives what fails its job.
+    pub fn fail(&mut self, id: ScopeId, error: String, ledger: &mut Ledger) -> Option<Parcel> {
+        let scope = self.open.get_mut(&id)?;
+        scope.ending = Some(Ending::Abandoned);
+        let job = ledger.split(&mut scope.continuation.as_mut()?.job);
+        Some(Parcel { failure: Some(Failure { errors: 0, error }), ..Parcel::empty(job) })
+    }
+
+    /// The scope's account has closed.
+    pub fn close(&mut self, id: ScopeId, ledger: &mut Ledger) -> Option<Closed> {
+        let Scope { continuation, results, ending, is_part } = self.remove(id)?;
+        let was_cancelled = ending.is_some();
+        match continuation {
+            _ if ending == Some(Ending::Abandoned) || continuation.is_none() => {
+                results.discard(ledger);
+                continuation.map(Closed::Drop)
+            }
+            Some(Task { job, .. }) if is_part => Some(Closed::Part { job, results, was_cancelled }),
+            continuation => continuation.map(|mut task| {
+                results.hand_to(&mut task, Closing { was_cancelled, ..Closing::default() });
+                Closed::Run(task)
+            }),
+        }
+    }
+
+    /// Whether the scope is here, and its continuation may yet run.
+    pub fn may_continue(&self, id: ScopeId) -> bool {
+        self.open.get(&id).is_some_and(|scope| scope.continuation.is_some())
+    }
+
+    /// Takes out a scope that is not a part yet, and gives it as one, and its continuation.
+    pub fn lift(&mut self, id: ScopeId, now: Stamp, ledger: &mut Ledger) -> Option<(Scope, Task)> {
+        self.open.get(&id).filter(|scope| scope.continuation.is_some() && !scope.is_part)?;
+        let mut scope = self.remove(id)?;
+        let mut continuation = scope.continuation.take()?;
+        let stand_in = Some(stand_in(&mut continuation, now, ledger));
+        Some((Scope { continuation: stand_in, is_part: true, ..scope }, continuation))
+    }
+
+    /// Takes out one of the continuations that belong to a job or scope, and says whose it was.
+    pub fn take_within(&mut self, outer: AccountId) -> Option<(ScopeId, Task)> {
+        let id = self.first_within(outer)?;
+        Some((id, self.take_continuation(id)?))
+    }
+
     /// Gives up a scope, with its continuation and results.
     pub fn remove(&mut self, id: ScopeId) -> Option<Scope> {
         let continuation = self.take_continuation(id);
@@ -99,8 +205,20 @@ impl Scopes {
         self.open.contains_key(&scope)
     }
 
+    pub fn len(&self) -> usize {
+        self.open.len()
+    }
+
+    /// Every share that a continuation or a result holds, with its scope and since when.
+    pub fn shares(&self) -> impl Iterator<Item = (ScopeId, &Share, Stamp)> {
+        self.open.iter().flat_map(|(&id, scope)| {
+            let since = scope.continuation.as_ref().map(|task| task.since).unwrap_or_default();
+            scope.shares().map(move |share| (id, share, since))
+        })
+    }
+
     pub fn remembered(&self) -> usize {
-        self.open.len() + self.within.len() + self.footprints.total()
+        self.len() + self.within.len() + self.footprints.total()
     }
 
     pub fn footprints(&self) -> &Footprints {
@@ -136,139 +254,33 @@ fn enclosing(task: &Task) -> impl Iterator<Item = AccountId> + use<> {
     task.scope().into_iter().chain([task.job()])
 }
 
-impl Bank {
-    /// Places children in the order of their spawning, and opens the scopes among them.
-    pub(super) fn place_children(
-        &mut self,
-        children: impl IntoIterator<Item = Placed>,
-        opening: &mut Opening,
-    ) {
-        for (place, mut task) in children {
-            opening.enclose(&mut task, &mut self.ledger);
-            match place {
-                Place::After(Members(0)) => {
-                    let scope = self.open_scope(task);
-                    self.ledger.give_back(scope);
-                }
-                Place::After(Members(members)) => opening.0.push((self.open_scope(task), members)),
-                place => self.place(place, task),
-            }
+/// What a part has in place of a continuation: a task that never runs, and holds a share of the job.
+fn stand_in(of: &mut Task, now: Stamp, ledger: &mut Ledger) -> Task {
+    let first = Task::first(ledger.split(&mut of.job), of.kind, Vec::new(), &[], of.born);
+    Task { depth: of.depth, since: now, ..first }
+}
+
+#[test]
+fn a_continuation_runs_after_a_cancellation_but_never_after_a_task_was_abandoned() {
+    use Ending::{Abandoned, Cancelled};
+    use allback_protocol::WorkerId;
+    use allback_protocol::task::Kind;
+
+    let born = WorkerId { bank: BankId::FIRST, serial: 0 };
+    for endings in [&[][..], &[Cancelled], &[Cancelled, Abandoned], &[Abandoned, Cancelled]] {
+        let (mut scopes, mut ledger) = (Scopes::default(), Ledger::new(BankId::FIRST, 64));
+        let continuation = Task::first(ledger.open(), Kind(0), Vec::new(), &[], born);
+        let mut scope = ledger.open();
+        scopes.insert(scope.account(), Scope::before(continuation));
+        for &ending in endings {
+            let parcel = Parcel { ending: Some(ending), ..Parcel::empty(ledger.split(&mut scope)) };
+            scopes.file(parcel, &mut ledger);
         }
-    }
-
-    fn open_scope(&mut self, mut continuation: Task) -> Share {
-        let share = self.ledger.open();
-        continuation.since = self.events.now();
-        self.keep_scope(share.account(), Scope::before(continuation));
-        share
-    }
-
-    pub(super) fn keep_scope(&mut self, id: ScopeId, scope: Scope) {
-        for account in scope.continuation.iter().flat_map(enclosing) {
-            self.scopes.within.insert((account, id));
-            self.cancelled.get(&account).inspect(|&&account| self.unswept.add(account));
+        match scopes.close(scope.account(), &mut ledger) {
+            Some(Closed::Run(_)) => assert!(!endings.contains(&Abandoned)),
+            Some(Closed::Drop(_)) => assert!(endings.contains(&Abandoned)),
+            _ => panic!("its continuation is missing"),
         }
-        if let Some(continuation) = &scope.continuation {
-            self.scopes.footprints.add(footprint(continuation, scope.results.bytes()));
-        }
-        self.scopes.open.insert(id, scope);
-    }
-
-    /// The continuation must not run on the results that the scope has, so its job fails.
-    pub(super) fn fail_scope(&mut self, id: ScopeId, error: String) {
-        let Some(scope) = self.scopes.open.get_mut(&id) else { return };
-        scope.ending = Some(Ending::Abandoned);
-        if let Some(continuation) = &mut scope.continuation {
-            let failure = Some(Failure { errors: 0, error });
-            let job = self.ledger.split(&mut continuation.job);
-            self.send_home(Parcel { failure, ..Parcel::empty(job) });
-        }
-    }
-
-    /// Files a parcel's contents, and only then takes its share back.
-    pub(super) fn file_for_scope(&mut self, parcel: Parcel) {
-        let id = parcel.share.account();
-        let scope = self.scopes.open.get_mut(&id).expect("the caller found it");
-        let (Some(continuation), None | Some(Ending::Cancelled)) =
-            (&mut scope.continuation, scope.ending)
-        else {
-            return parcel.discard(&mut self.ledger);
-        };
-        let results = Results::new(parcel.outputs, parcel.tables);
-        self.scopes.footprints.add((continuation.job(), results.bytes()));
-        scope.results.append(results);
-        scope.ending = scope.ending.max(parcel.ending);
-        self.ledger.give_back(parcel.share);
-
-        if scope.results.bytes() > MAX_RESULTS_BYTES || parcel.has_overflowed {
-            scope.ending = Some(Ending::Abandoned);
-            let failure = Parcel::over_limit(continuation, Limit::ScopeResults, &mut self.ledger);
-            self.send_home(failure);
-        } else if parcel.ending == Some(Ending::Cancelled) && !self.cancelled.contains(&id) {
-            self.cancel(id);
-        }
-    }
-
-    /// Drops the continuations that wait here and belong to a cancelled job or scope.
-    pub(super) fn drop_continuations(&mut self, cancelled: AccountId, allowance: &mut Allowance) {
-        while !allowance.is_spent()
-            && let Some(id) = self.scopes.first_within(cancelled)
-        {
-            let task = self.scopes.take_continuation(id).expect("it was just found");
-            allowance.spend(SCOPE_UNITS, task.footprint().1);
-            // A job's cancellation reaches its tasks at every depth by itself.
-            if !self.cancelled.contains(&task.job()) && !self.cancelled.contains(&id) {
-                self.cancel(id);
-            }
-            self.drop_task(task);
-        }
-    }
-
-    /// The scope's account has closed: its continuation becomes a task like any other.
-    pub(super) fn queue_continuation(&mut self, id: ScopeId) {
-        let Scope { continuation, results, ending, is_part } =
-            self.scopes.remove(id).expect("the caller found it");
-        let was_cancelled = ending.is_some();
-        match continuation {
-            Some(task) if ending == Some(Ending::Abandoned) => {
-                results.discard(&mut self.ledger);
-                self.drop_task(task);
-            }
-            Some(Task { job, .. }) if is_part => {
-                self.tell_graph(Step::Closed { part: id, job, results, was_cancelled })
-            }
-            Some(mut task) => {
-                results.hand_to(&mut task, Closing { was_cancelled, ..Closing::default() });
-                self.place_here(Place::Anywhere, task);
-            }
-            None => results.discard(&mut self.ledger),
-        }
-    }
-
-    /// Makes a scope a part, unless it is one. Says no if its continuation is certain not to run.
-    pub(super) fn lift(&mut self, id: ScopeId) -> bool {
-        match self.scopes.open.get(&id) {
-            Some(Scope { continuation: Some(_), is_part: false, .. }) => {}
-            scope => return scope.is_some_and(|scope| scope.continuation.is_some()),
-        }
-        let mut scope = self.scopes.remove(id).expect("it was just found");
-        let mut continuation = scope.continuation.take().expect("it was just found");
-        let stand_in = Some(self.stand_in(&mut continuation));
-        self.keep_scope(id, Scope { continuation: stand_in, is_part: true, ..scope });
-        self.shared.route(Step::Lift { scope: id, continuation });
-        true
-    }
-
-    /// Keeps the part that `first` has been put in.
-    pub(super) fn open_part(&mut self, id: ScopeId, first: &mut Task) {
-        let stand_in = self.stand_in(first);
-        self.keep_scope(id, Scope { is_part: true, ..Scope::before(stand_in) });
-    }
-
-    /// What a part has in place of a continuation: a task that never runs, and holds a share of the job.
-    fn stand_in(&mut self, of: &mut Task) -> Task {
-        let job = self.ledger.split(&mut of.job);
-        let first = Task::first(job, of.kind, Vec::new(), &[], of.born);
-        Task { depth: of.depth, since: self.events.now(), ..first }
+        assert_eq!(scopes.remembered(), 0);
     }
 }

@@ -50,7 +50,7 @@ impl Lead {
             follower: follows.then(Follower::default),
             stuck: 0,
         };
-        let held = identity.accounts_among(&desk.bank.cancelled);
+        let held = identity.accounts_among(desk.bank.cancelled.accounts());
         line.watcher.tell(&mut desk.links, link, held);
         let attendance = self.workers.entry(worker).or_default();
         attendance.silent_for = Duration::ZERO;
@@ -93,7 +93,12 @@ impl Lead {
             }
             ToBank::Read(bytes) => {
                 line.unread_bytes = line.unread_bytes.saturating_sub(bytes as usize);
-                line.send_deliveries(&mut desk.links, worker, identity, &desk.bank.cancelled);
+                line.send_deliveries(
+                    &mut desk.links,
+                    worker,
+                    identity,
+                    desk.bank.cancelled.accounts(),
+                );
             }
             ToBank::Follow(versions) => line.follower = Some(Follower::new(versions)),
             ToBank::Watch(accounts) if accounts.len() <= MAX_LISTED => {
@@ -180,9 +185,19 @@ impl Lead {
                     let has_receipt = line.receipts < identity.commits;
                     if line.deliveries < identity.sendable() {
                         if has_receipt {
-                            line.send_deliveries(links, worker, identity, &bank.cancelled);
+                            line.send_deliveries(
+                                links,
+                                worker,
+                                identity,
+                                bank.cancelled.accounts(),
+                            );
                         } else if line.pace.ready_at() <= now {
-                            line.send_deliveries(links, worker, identity, &bank.cancelled);
+                            line.send_deliveries(
+                                links,
+                                worker,
+                                identity,
+                                bank.cancelled.accounts(),
+                            );
                             line.pace.spend(interval, interval * DELIVERY_BURST, now);
                         } else {
                             self.deliveries_due = self.deliveries_due.min(line.pace.ready_at());

@@ -119,7 +119,7 @@ fn a_job_with_too_many_goals_fails_and_a_modest_one_beside_it_does_not() {
     catch_up(&mut bank);
     spawn(&mut bank, &mut modest, 0..2, &[]);
     catch_up(&mut bank);
-    assert!(bank.cancelled.is_empty());
+    assert!(bank.cancelled.accounts().is_empty());
 
     spawn(&mut bank, &mut greedy, 8000..8001, &[]);
     let job = greedy.job();
@@ -127,7 +127,7 @@ fn a_job_with_too_many_goals_fails_and_a_modest_one_beside_it_does_not() {
     catch_up(&mut bank);
     let reason = bank.jobs.verdict(job).and_then(Verdict::reason).unwrap();
     assert!(reason.contains(&Limit::Goals.to_string()), "{reason}");
-    assert!(bank.cancelled.is_empty() && bank.goals.marks.len() == 2);
+    assert!(bank.cancelled.accounts().is_empty() && bank.goals.marks.len() == 2);
 }
 
 #[test]

@@ -157,7 +157,8 @@ impl Bank {
         if self.jobs.contains(account) {
             self.end_early(account, Verdict::Failed { reason });
         } else if self.scopes.contains(account) {
-            self.fail_scope(account, reason);
+            let failure = self.scopes.fail(account, reason, &mut self.ledger);
+            failure.into_iter().for_each(|parcel| self.send_home(parcel));
         } else if self.catalog.contains(account) || self.catalog.is_orphan(account) {
             self.epochs.hold_back_for_another(self.ledger.issue(account));
         } else {

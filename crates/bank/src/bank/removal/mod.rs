@@ -228,7 +228,8 @@ impl Bank {
             // The bank may have closed a cancelled scope, and not told everyone.
             let is_over = |id: &AccountId| id.home() == bank && !self.scopes.contains(*id);
             self.cancelled.retain(|id| !is_over(id) || self.catalog.is_orphan(*id));
-            let scopes = self.cancelled.iter().copied().filter(|id| id.home() == bank).collect();
+            let scopes =
+                self.cancelled.accounts().iter().copied().filter(|id| id.home() == bank).collect();
             self.broadcast(&Notice::Cancelled { home: bank, scopes }.into());
             if stage.is_loss() { self.await_borrowers(bank) } else { self.catalog.inherit(bank) }
         }

@@ -147,9 +147,9 @@ fn time_on_a_core() -> Duration {
 fn a_bank_with_large_books_is_retired_a_part_at_a_time() {
     let mut story = Story::with_large_books();
     let tables = story.banks.iter().map(|bank| bank.catalog.len()).sum::<usize>();
-    let scopes = story.banks[REMOVED].scopes.open.len();
+    let scopes = story.banks[REMOVED].scopes.len();
     story.carry_out(Order::Retire(BankId(REMOVED as u16)), Removal::Retired);
-    assert_eq!((story.banks[0].catalog.len(), story.banks[0].scopes.open.len()), (tables, scopes));
+    assert_eq!((story.banks[0].catalog.len(), story.banks[0].scopes.len()), (tables, scopes));
 }
 
 /// The lost bank's client held the retiring bank's tables, so each of them has a loss to bear.

@@ -1,0 +1,94 @@
+//! Opens [scopes](super::scopes) among new children, and carries out what they call for.
+
+use allback_protocol::task::{Members, Place};
+use allback_protocol::{AccountId, ScopeId};
+
+use super::Bank;
+use super::arrears::Allowance;
+use super::parcel::Parcel;
+use super::scopes::{Closed, Filed, Opening, Scope};
+use super::shared::Step;
+use super::task::{Placed, Task};
+
+/// Ending a scope takes about as long as dropping this many tasks.
+const SCOPE_UNITS: usize = 4;
+
+impl Bank {
+    /// Places children in the order of their spawning, and opens the scopes among them.
+    pub(super) fn place_children(
+        &mut self,
+        children: impl IntoIterator<Item = Placed>,
+        opening: &mut Opening,
+    ) {
+        for (place, mut task) in children {
+            opening.enclose(&mut task, &mut self.ledger);
+            if let Place::After(Members(members)) = place {
+                let share = self.ledger.open();
+                self.keep_scope(
+                    share.account(),
+                    Scope::before(Task { since: self.events.now(), ..task }),
+                );
+                opening.begin(share, members, &mut self.ledger);
+            } else {
+                self.place(place, task);
+            }
+        }
+    }
+
+    pub(super) fn keep_scope(&mut self, id: ScopeId, scope: Scope) {
+        scope.enclosing().for_each(|account| self.cancelled.sweep_again(account));
+        self.scopes.insert(id, scope);
+    }
+
+    pub(super) fn file_for_scope(&mut self, parcel: Parcel) {
+        let id = parcel.share.account();
+        match self.scopes.file(parcel, &mut self.ledger) {
+            Filed::Cancel if !self.cancelled.contains(&id) => self.cancel(id),
+            Filed::Failure(parcel) => self.send_home(parcel),
+            Filed::Cancel | Filed::Nothing => {}
+        }
+    }
+
+    /// Drops the continuations that wait here and belong to a cancelled job or scope.
+    pub(super) fn drop_continuations(&mut self, cancelled: AccountId, allowance: &mut Allowance) {
+        while !allowance.is_spent()
+            && let Some((id, task)) = self.scopes.take_within(cancelled)
+        {
+            allowance.spend(SCOPE_UNITS, task.footprint().1);
+            // A job's cancellation reaches its tasks at every depth by itself.
+            if !self.cancelled.contains(&task.job()) && !self.cancelled.contains(&id) {
+                self.cancel(id);
+            }
+            self.drop_task(task);
+        }
+    }
+
+    /// The scope's account has closed: its continuation becomes a task like any other.
+    pub(super) fn queue_continuation(&mut self, id: ScopeId) {
+        match self.scopes.close(id, &mut self.ledger) {
+            Some(Closed::Run(task)) => self.place_here(Place::Anywhere, task),
+            Some(Closed::Drop(task)) => self.drop_task(task),
+            Some(Closed::Part { job, results, was_cancelled }) => {
+                self.tell_graph(Step::Closed { part: id, job, results, was_cancelled })
+            }
+            None => {}
+        }
+    }
+
+    /// Makes a scope a part, unless it is one. Says no if its continuation is certain not to run.
+    pub(super) fn lift(&mut self, id: ScopeId) -> bool {
+        if let Some((part, continuation)) =
+            self.scopes.lift(id, self.events.now(), &mut self.ledger)
+        {
+            self.keep_scope(id, part);
+            self.shared.route(Step::Lift { scope: id, continuation });
+        }
+        self.scopes.may_continue(id)
+    }
+
+    /// Keeps the part that `first` has been put in.
+    pub(super) fn open_part(&mut self, id: ScopeId, first: &mut Task) {
+        let part = Scope::part(first, self.events.now(), &mut self.ledger);
+        self.keep_scope(id, part);
+    }
+}
