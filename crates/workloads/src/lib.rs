@@ -13,6 +13,7 @@ mod latency;
 mod library;
 pub mod meter;
 mod positions;
+mod prove;
 mod relay;
 mod scatter;
 mod search;
@@ -29,6 +30,7 @@ pub use fanout::Fanout;
 pub use latency::Latency;
 pub use library::Library;
 pub use positions::Positions;
+pub use prove::Prove;
 pub use relay::Relay;
 pub use scatter::Scatter;
 pub use search::Search;
@@ -57,6 +59,8 @@ pub enum Workload {
     Uts(Uts),
     /// The distinct positions of Connect Four, each a goal that runs once
     Positions(Positions),
+    /// A best-first AND/OR search, with shared lemmas or without, against an ideal scheduler
+    Prove(Prove),
     /// The states of Rubik's 2x2x2 cube, each a goal that runs once, in a graph with cycles
     Cube,
     /// One task that spawns all the others
@@ -78,6 +82,7 @@ impl Workload {
             Workload::Library(_) => "library",
             Workload::Uts(_) => "uts",
             Workload::Positions(_) => "positions",
+            Workload::Prove(_) => "prove",
             Workload::Cube => "cube",
             Workload::Fanout(_) => "fanout",
             Workload::Latency(_) => "latency",
@@ -108,6 +113,7 @@ pub fn worker() -> Worker {
         .task::<library::LookUp>()
         .task::<uts::Node>()
         .task::<positions::Position>()
+        .task::<prove::Step>()
         .task::<cube::Start>()
         .task::<cube::State>()
         .task::<fanout::Start>()

@@ -80,6 +80,7 @@ impl<'a> Bench<'a> {
             Workload::Library(library) => library.run(&mut bench),
             Workload::Uts(uts) => uts.run(&mut bench),
             Workload::Positions(positions) => positions.run(&mut bench),
+            Workload::Prove(prove) => prove.run(&mut bench),
             Workload::Cube => crate::cube::run(&mut bench),
             Workload::Fanout(fanout) => fanout.run(&mut bench),
             Workload::Latency(latency) => latency.run(&mut bench),
@@ -99,6 +100,15 @@ impl<'a> Bench<'a> {
         expected: Answer,
     ) -> Result<Job, BenchError> {
         self.time_job(root, expected, Answer::of)
+    }
+
+    /// The same for a search that stops at its answer, so that only the number of its results is known.
+    pub(crate) fn run_job_of_any_size(
+        &mut self,
+        root: &impl Task,
+        expected: Answer,
+    ) -> Result<Job, BenchError> {
+        self.time_job(root, expected, |job| Answer { results: job.results, ..expected })
     }
 
     /// The same for a search of a graph, whose depth depends on which path reaches a goal first.
@@ -199,6 +209,10 @@ impl<'a> Bench<'a> {
 
     pub(crate) fn seed(&self) -> u64 {
         self.report.seed
+    }
+
+    pub(crate) fn slots(&self) -> u64 {
+        self.report.slots
     }
 
     /// The time that the jobs so far have taken.
