@@ -249,6 +249,12 @@ pub enum Entry {
         what: String,
         wrong: Option<String>,
     },
+    /// Such a job had no task running between two times, and no verdict.
+    Idle {
+        what: String,
+        since: Time,
+        until: Time,
+    },
     /// The cluster denies something that it had confirmed.
     Missing {
         what: String,

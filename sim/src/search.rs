@@ -28,6 +28,9 @@ pub struct Search {
     pub has_endless_ways: bool,
     /// A goal whose task always errs.
     pub doomed: Option<GoalNo>,
+    /// Beside the graph there is one ring of so many goals. They wait without scopes of their own, so
+    /// that no task runs while they are told.
+    pub ring: u32,
 }
 
 /// A scope outside the goals that waits for one of them.
@@ -70,6 +73,8 @@ impl Search {
             has_tables: one_in(rng, 3),
             has_endless_ways: has_roles && one_in(rng, 3),
             doomed: one_in(rng, 25).then(|| rng.usize(..count)),
+            // From a copy of the generator, which leaves the rest of every seed as it is.
+            ring: pick(&mut rng.clone(), &[0, 0, 0, 0, 0, 0, 7, 60]),
         }
     }
 

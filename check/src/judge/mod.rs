@@ -79,6 +79,14 @@ fn judge_line(line: &Line, history: &History, report: &mut Report) {
             let Some(wrong) = wrong else { return };
             (Promise::P6, format!("job {what} ended with {wrong}"))
         }
+        Entry::Idle { what, since, until } => {
+            let stall = history.timeline.longest_healed(*since, *until);
+            report.worst_stall.raise(stall, *until, || format!("job {what}"));
+            if stall <= DONE_WITHIN {
+                return;
+            }
+            (Promise::P5, format!("job {what} ran nothing for {} ms, healed", stall / 1000))
+        }
         Entry::Unreadable { table, why } if tolerated || why == "wrong bytes" => {
             (Promise::P3, format!("table {table} was held, but gave: {why}"))
         }

@@ -72,6 +72,13 @@ fn a_stall_between_two_tasks() {
 }
 
 #[test]
+fn a_stall_that_a_large_job_reports_itself() {
+    let idle = |until| Entry::Idle { what: "ring".into(), since: 0, until };
+    assert_eq!(Record::sound().and(900, idle(super::DONE_WITHIN)).broken(), []);
+    assert_eq!(Record::sound().and(900, idle(super::DONE_WITHIN + 1)).broken(), [P5]);
+}
+
+#[test]
 fn a_file_that_outlives_its_table() {
     assert_eq!(Record::sound().delayed(700, 30_000).broken(), [P5]);
 }

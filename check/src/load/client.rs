@@ -19,7 +19,8 @@ use super::table::{Held, Table, everyday_len};
 use super::task::{Outcome, Step};
 use super::tree::Branch;
 use super::{
-    bounds, crash, editions, is_expected, job_name, job_number, lemmas, prover, swarm, timed, tower,
+    bounds, crash, editions, is_expected, job_name, job_number, lemmas, prover, ring, swarm, timed,
+    tower,
 };
 use crate::record::{self, Entry, JobNumber, Reader, Shape, Status};
 
@@ -80,6 +81,8 @@ pub enum Mix {
     Frontier,
     /// Jobs whose goals' marks go to disk, beside short ones
     Marks,
+    /// One huge ring of shared goals, beside short jobs
+    Ring,
     /// Jobs for workers that run `record prover`
     Provers,
 }
@@ -144,6 +147,7 @@ enum Work {
     Editions,
     Crashes,
     Hangs,
+    Ring,
     Swarms(Trial),
 }
 
@@ -220,6 +224,7 @@ impl Mix {
             Mix::Hangs => [jobs(&[Short, Bushy, Hops, Graph]), vec![Work::Hangs]].concat(),
             Mix::Frontier => vec![Work::Jobs(Short), Work::Pins, Work::Swarms(swarm::frontier)],
             Mix::Marks => vec![Work::Jobs(Short), Work::Pins, Work::Swarms(swarm::marks)],
+            Mix::Ring => vec![Work::Jobs(Short), Work::Pins, Work::Ring],
             Mix::Provers => {
                 let mut lanes = jobs(&[Short, Short, Short, Bushy, Pruned, Slow, Doomed]);
                 lanes.extend([Work::CancelledJobs(Pruned), Work::Pins]);
@@ -252,6 +257,10 @@ impl Lane {
                 Work::Crashes => (load.trial("crashes", crash::trial), 12_000),
                 Work::Hangs => (load.submit(Shape::Hung, fastrand::bool()), 10_000),
                 Work::Swarms(swarm) => (load.trial("swarm", swarm), 2_000),
+                Work::Ring => {
+                    load.ring();
+                    (None, 1)
+                }
                 Work::Audits => {
                     load.audit();
                     (None, 1_000)
@@ -421,6 +430,15 @@ impl Load {
         let wrong = allowed(what, run(&self.client, &name, number))?;
         record::write(Entry::Tried { what: name, wrong });
         None
+    }
+
+    /// Runs the one ring, and deletes it only at the end, since the other client reads it too.
+    fn ring(&self) {
+        allowed("the ring", ring::trial(&self.client));
+        while !self.until.exists() {
+            sleep(Duration::from_millis(100));
+        }
+        persist(|| self.client.job(ring::NAME)?.delete()).ok();
     }
 
     /// Lists the jobs, and asks for what must be refused.

@@ -13,6 +13,7 @@ mod library;
 mod loans;
 mod object;
 pub mod prover;
+mod ring;
 mod search;
 mod shelf;
 pub mod swarm;

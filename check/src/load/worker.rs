@@ -7,6 +7,7 @@ use super::crash::Saboteur;
 use super::editions;
 use super::hostile::Greed;
 use super::object::{CleanUp, Unruly};
+use super::ring::Ring;
 use super::search::Seek;
 use super::shelf::clear_shelves;
 use super::swarm::Swarm;
@@ -25,6 +26,7 @@ pub fn run(options: WorkerOptions, edition: Option<usize>) -> Result<()> {
         .task::<Step>()
         .task::<Seek>()
         .task::<Swarm>()
+        .task::<Ring>()
         .task::<CleanUp>()
         .task::<Unruly>()
         .task::<Greed>()

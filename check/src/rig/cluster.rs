@@ -82,6 +82,7 @@ struct Seen {
     /// The highest task of each job that has begun. Reruns do not raise it.
     reach: HashMap<JobNumber, u32>,
     verdicts: u64,
+    trials: usize,
     /// When and where the last task of some job last ended.
     last_task: (Time, String),
     /// For each job that may linger, its last task and the process that ran its first.
@@ -174,6 +175,11 @@ impl Cluster {
             }
         }
         Ok(true)
+    }
+
+    /// Waits until each client has seen the end of a job that takes minutes.
+    pub fn await_trials(&mut self) -> Result<bool> {
+        self.wait(400 * SECOND, |c| c.seen.trials >= CLIENTS)
     }
 
     /// Waits until every seat is filled and every worker has joined.
@@ -478,6 +484,7 @@ impl Seen {
                     .retain(|job, waiter| self.confirmed.contains(job) || !crashed(waiter));
                 self.nodes.insert(process, node);
             }
+            Entry::Tried { .. } => self.trials += 1,
             Entry::Banks { banks } => self.banks = (at, banks),
             Entry::Submitting { job, shape, size, .. } if shape != Shape::Slow => {
                 if shape == Shape::Lingering {

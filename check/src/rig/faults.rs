@@ -98,6 +98,8 @@ pub enum Fault {
     OnDisk(&'static Fault),
     /// Nothing.
     Calm(Ms),
+    /// Nothing happens until the clients' long job has ended.
+    CalmUntilTried,
 }
 
 /// Victims. Those of one bank are of a bank drawn anew for each fault.
@@ -271,6 +273,10 @@ impl Strike<'_> {
                 self.cluster.await_volumes().and_then(|()| fault.inject(self.cluster))
             }
             Fault::Calm(ms) => self.cluster.sleep(time(ms)),
+            Fault::CalmUntilTried => {
+                expect(self.cluster.await_trials()?, "the long job had not ended after 400 s");
+                Ok(())
+            }
         }
     }
 

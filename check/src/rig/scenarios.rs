@@ -51,6 +51,7 @@ pub const FULL: &[Scenario] = &[
     scenario("long-flap-and-pause", USUAL, 1, &[Flap(Machines(0), 65_000), Pause(Machines(0), 65_000)]),
     // No client is harmed, since one that restarts does not take these jobs up again.
     scenario("search-frontier", mix(Mix::Frontier), 3, ON_DISK),
+    scenario("search-ring", mix(Mix::Ring), 1, &[Calm(3_000), Crash(Leader), Crash(Worker), CalmUntilTried]),
     scenario("search-marks", mix(Mix::Marks), 2, ON_DISK),
     scenario("search-hangs", mix(Mix::Hangs), 1, &[
         Calm(70_000), Crash(Leader), Calm(3_000), Split(Bank, OtherBanks, 4_000), Pause(Worker, 4_000),

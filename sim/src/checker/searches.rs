@@ -45,6 +45,12 @@ impl Checker {
         self.judge(search, Some(goal), &premises, (is_proved, search.provable()[goal]), how);
     }
 
+    /// Whoever waits for a ring from outside is not told, and gets what rests on it.
+    pub fn concluded_ring(&mut self, closing: Closing) {
+        let is_right = closing == Closing { is_provisional: true, ..Closing::default() };
+        self.demand(is_right, format_args!("shared: the ring's waiter got {closing:?}"));
+    }
+
     fn judge(
         &mut self,
         search: &Search,
