@@ -7,6 +7,9 @@
 //! Messages overtake each other freely, and the search for rings looks at one node at a time while all
 //! else goes on. A task and its commit are one step: the model of credit shows that crashes cannot
 //! separate them.
+//!
+//! A goal that is wanted is queued, and may be taken back from the queue at any moment until a worker
+//! has it. That covers parking, and whatever priorities may call for.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -59,6 +62,12 @@ pub enum Flaw {
     SharesPartOfResults,
     /// Goals that are set aside are kept when the last scope outside has closed.
     KeepsGoalsAfterTheSearch,
+    /// A goal is taken back though a worker has had its task.
+    TakesBackWhatHasRun,
+    /// The part of a goal that was taken back closes as if its task had run.
+    TakenBackCountsAsRun,
+    /// A goal that has not started counts as blocked, like one that waits for its ring.
+    ParkedCountsAsBlocked,
 }
 
 /// A goal of the program.
@@ -136,6 +145,8 @@ pub enum Action {
     Look(Id),
     /// The second scope outside is cancelled.
     Cancel,
+    /// A goal's task is taken back from the queue.
+    TakeBack(u8),
 }
 
 impl State {
@@ -357,11 +368,32 @@ impl SharedModel {
         })
     }
 
+    /// The task of a goal that can be taken back.
+    fn queued(&self, state: &State, goal: u8) -> Option<Work> {
+        let id @ Id::Goal(_, drops) = state.goal(goal) else { return None };
+        let task = Work::Open(Id::Scope(goal, drops));
+        let has_run = self.has(Flaw::TakesBackWhatHasRun) && state.expanded.contains(&goal);
+        let is_started = state.nodes.get(&id).is_some_and(|node| !node.is_unstarted);
+        (is_started && (state.work.contains(&task) || has_run)).then_some(task)
+    }
+
+    /// The goal's part closes afterwards, in its own time.
+    fn take_back(&self, state: &mut State, goal: u8) {
+        let (id, task) = (state.goal(goal), self.queued(state, goal).expect("it was offered"));
+        if state.work.remove(&task) {
+            state.work.insert(Work::Closed(id, None));
+        }
+        state.node(id).is_unstarted = !self.has(Flaw::TakenBackCountsAsRun);
+    }
+
     /// The search gives up at the first node that is not blocked. It trusts what it saw earlier.
     fn look(&self, state: &mut State, id: Id) {
         if self.is_blocked(state, id) {
             state.seen.insert(id, state.nodes[&id].edges.clone());
-        } else if self.has(Flaw::TellsRingWithAWayOut) {
+        } else if self.has(Flaw::TellsRingWithAWayOut)
+            || self.has(Flaw::ParkedCountsAsBlocked)
+                && state.nodes.get(&id).is_some_and(|node| node.is_unstarted)
+        {
             state.seen.values_mut().for_each(|edges| _ = edges.remove(&id));
         } else {
             state.seen.clear();
@@ -416,6 +448,8 @@ impl Model for SharedModel {
         if state.nodes.get(&Id::Root(1)).is_some_and(|root| !root.is_cancelled) {
             actions.push(Action::Cancel);
         }
+        let queued = (0..self.goals).filter(|&goal| self.queued(state, goal).is_some());
+        actions.extend(queued.map(Action::TakeBack));
         match unseen(state) {
             Some(id) => actions.push(Action::Look(id)),
             None if self.has(Flaw::RingsNotSought) => {}
@@ -436,6 +470,7 @@ impl Model for SharedModel {
                 self.perform(&mut state, work);
             }
             Action::Look(id) => self.look(&mut state, id),
+            Action::TakeBack(goal) => self.take_back(&mut state, goal),
             Action::Cancel => self.cancel(&mut state, Id::Root(1)),
         }
         self.review(&mut state);
