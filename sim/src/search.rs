@@ -31,6 +31,8 @@ pub struct Search {
     /// Beside the graph there is one ring of so many goals. They wait without scopes of their own, so
     /// that no task runs while they are told.
     pub ring: u32,
+    /// Whether its tasks and waits have priorities.
+    pub has_priorities: bool,
 }
 
 /// A scope outside the goals that waits for one of them.
@@ -75,6 +77,7 @@ impl Search {
             doomed: one_in(rng, 25).then(|| rng.usize(..count)),
             // From a copy of the generator, which leaves the rest of every seed as it is.
             ring: pick(&mut rng.clone(), &[0, 0, 0, 0, 0, 0, 7, 60]),
+            has_priorities: rng.clone().u8(..) % 2 == 0,
         }
     }
 

@@ -47,6 +47,8 @@ pub enum End {
     Last(u32),
     /// The oldest of the shallowest of the lowest priority.
     Worst,
+    /// The newest of this priority, depth and scope.
+    Level(i32, u32, Option<ScopeId>),
 }
 
 impl<T> Default for Queue<T> {
@@ -111,6 +113,16 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
     /// Takes the task of `job` that would wait longest: the shallowest of the lowest priority.
     pub fn pop_worst_of(&mut self, job: JobId) -> Option<T> {
         self.pop(job, End::Worst)
+    }
+
+    /// Takes a task of the same job, priority, depth and scope as `label`.
+    pub fn pop_labelled(&mut self, label: &Label) -> Option<T> {
+        self.pop(label.job, End::Level(label.priority, label.depth, label.scope))
+    }
+
+    /// Whether there is such a task.
+    pub fn has(&self, &Label { job, priority, depth, scope, .. }: &Label) -> bool {
+        self.jobs.get(&job).is_some_and(|levels| levels.contains_key(&(priority, depth, scope)))
     }
 
     /// The jobs that have tasks here, in order.
@@ -252,6 +264,10 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
         let mut level = match end {
             End::Next => levels.last_entry()?,
             End::Worst => levels.first_entry()?,
+            End::Level(priority, depth, scope) => match levels.entry((priority, depth, scope)) {
+                Entry::Occupied(level) => level,
+                Entry::Vacant(_) => return None,
+            },
             End::Last(depth) => {
                 let &(best, ..) = levels.last_key_value()?.0;
                 let (&shallowest, _) = levels.range((best, depth, None)..).next()?;
@@ -260,7 +276,7 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
             }
         };
         let task = match end {
-            End::Next => level.get_mut().pop_newest(),
+            End::Next | End::Level(..) => level.get_mut().pop_newest(),
             End::Last(_) | End::Worst => level.get_mut().pop_old(),
         };
         if level.get().is_empty() {

@@ -35,6 +35,11 @@ pub fn rank(priority: f64) -> i32 {
     if priority < 0.0 { -size } else { size }
 }
 
+/// The user's priority that has this [`rank`].
+pub fn unrank(rank: i32) -> f64 {
+    f64::from(f32::from_bits(rank.unsigned_abs())).copysign(rank.into())
+}
+
 impl Label {
     /// The account that gets the task's results: its scope, or else its job.
     pub fn recipient(&self) -> AccountId {

@@ -253,7 +253,7 @@ impl Bank {
         self.sift_goals();
         self.do_chores();
         self.route_steps();
-        let mut for_graphs = self.allowance().at_least(shared::FEWEST_UNITS);
+        let mut for_graphs = self.allowance_for_graphs();
         self.advance_graphs(&mut for_graphs);
         self.settle(&mut effects);
         // A part that has just closed may let a continuation start, which need not wait for an entry.
@@ -262,6 +262,7 @@ impl Bank {
         }
         self.retire_self();
         self.share_surplus();
+        self.refill_windows();
         self.spill();
         seal[Lane::Credit as usize] |= std::mem::take(&mut self.is_credit_urgent);
         for lane in Lane::ALL.into_iter().filter(|&lane| seal[lane as usize]) {

@@ -102,6 +102,16 @@ impl Surplus {
         self.take(Queue::pop_last)
     }
 
+    /// Takes a task with this label, unless an earlier run of it may have left something behind.
+    pub(super) fn take_untried(&mut self, label: &Label) -> Option<Task> {
+        let task = self.take(|queue| queue.pop_labelled(label))?;
+        if task.history.is_some() {
+            self.push(label, task);
+            return None;
+        }
+        Some(task)
+    }
+
     /// Takes at most `most` of the tasks in memory whose scope is one of `scopes`.
     pub(super) fn take_of_scopes(
         &mut self,

@@ -1,0 +1,222 @@
+//! The nodes of a graph, and the edges between them.
+//!
+//! Each edge is in two linked lists, one for each of its ends, so adding or removing it needs no search.
+//! That matters because no task runs while a large ring is found and told, and P5 gives that 5 s.
+
+use std::ops::{Index, IndexMut};
+
+use allback_credit::Ledger;
+use allback_protocol::scope::{Closing, Role};
+use serde::{Deserialize, Serialize};
+
+use super::arena::{Arena, Key};
+use crate::bank::results::Results;
+use crate::bank::task::Task;
+
+pub(super) type NodeId = Key;
+pub(super) type EdgeId = Key;
+pub(super) type GoalId = Key;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Nodes {
+    nodes: Arena<Node>,
+    edges: Arena<Edge>,
+    /// How far [`Nodes::give_up_some`] has come with each of those.
+    given_up: [Option<Key>; 2],
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Node {
+    pub owner: Owner,
+    /// A scope's continuation, or a goal's own task while that is in no queue.
+    pub task: Option<Box<Task>>,
+    pub open_parts: u32,
+    pub results: Results,
+    pub closing: Closing,
+    /// Whether a premise has failed, so that it ends without results.
+    pub is_refuted: bool,
+    /// The priority and depth at which a goal is [ready](super::ready), if it is.
+    pub rank: Option<(i32, u32)>,
+    pub need: Need,
+    pub visit: Visit,
+    /// The newest edge of each of its lists.
+    first: [Option<EdgeId>; 2],
+}
+
+/// Who gets what comes of a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Owner {
+    Job,
+    /// The node that it is nested in. The only edge that leads to it comes from there.
+    Node(NodeId),
+    Waiters(GoalId),
+    /// It is a goal that has finished, and stays only until its waiters have their answers.
+    Finished(GoalId),
+    /// It was dropped, and stays only until its parts have closed.
+    Nobody,
+}
+
+/// What [`Needs`](super::needs::Needs) knows of a node.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Need {
+    pub is_wanted: bool,
+    /// The edge through which it came to be wanted. Following these always leads to a root.
+    pub wanted_by: Option<EdgeId>,
+    pub priority: Option<i32>,
+    /// The edge that gave it that priority.
+    pub priority_from: Option<EdgeId>,
+    /// The priority that the task of its goal was spawned with.
+    pub first_priority: i32,
+}
+
+/// What the [search for rings](super::rings::RingSearch) knows of a node.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Visit {
+    /// The number of the last search that came to it, and where that put it on its stack.
+    pub search: u64,
+    pub position: u32,
+    /// The first edge that this search is not done with.
+    pub next_edge: Option<EdgeId>,
+    /// The number of the last pass during which it became a suspect.
+    pub suspected_in: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Edge {
+    pub from: NodeId,
+    pub to: NodeId,
+    /// An edge to a nested node has none.
+    pub role: Option<Role>,
+    /// The priority of the task that came with the wait.
+    pub priority: i32,
+    previous: [Option<EdgeId>; 2],
+    next: [Option<EdgeId>; 2],
+}
+
+/// One of a node's lists of edges.
+#[derive(Clone, Copy)]
+pub(super) enum Way {
+    Out,
+    In,
+}
+
+impl Node {
+    pub fn new(owner: Owner, task: Option<Task>, need: Need) -> Node {
+        let (open_parts, results, closing, is_refuted, rank, visit, first) = Default::default();
+        let task = task.map(Box::new);
+        Node { owner, task, open_parts, results, closing, is_refuted, rank, need, visit, first }
+    }
+
+    pub fn first(&self, way: Way) -> Option<EdgeId> {
+        self.first[way as usize]
+    }
+
+    /// Whether it takes no more waits, answers or nested nodes.
+    pub fn is_stopped(&self) -> bool {
+        self.closing.was_cancelled || self.owner == Owner::Nobody
+    }
+
+    /// Whether only what it waits for can get it any further. A goal that has not started has no edge,
+    /// so it is never blocked, however long it is parked.
+    pub fn is_blocked(&self) -> bool {
+        self.open_parts == 0 && self.first(Way::Out).is_some()
+    }
+
+    pub fn discard(self, ledger: &mut Ledger) {
+        self.task.into_iter().for_each(|task| task.discard(ledger));
+        self.results.discard(ledger);
+    }
+}
+
+impl Edge {
+    pub fn next(&self, way: Way) -> Option<EdgeId> {
+        self.next[way as usize]
+    }
+}
+
+impl Nodes {
+    /// How many nodes and edges there are.
+    pub fn counts(&self) -> (usize, usize) {
+        (self.nodes.len(), self.edges.len())
+    }
+
+    pub fn insert(&mut self, node: Node) -> NodeId {
+        self.nodes.insert(node)
+    }
+
+    pub fn remove(&mut self, id: NodeId) -> Node {
+        let node = self.nodes.remove(id);
+        assert!(node.first == [None; 2], "a node outlasts its edges");
+        node
+    }
+
+    pub fn get(&self, id: NodeId) -> Option<&Node> {
+        self.nodes.get(id)
+    }
+
+    pub fn get_mut(&mut self, id: NodeId) -> Option<&mut Node> {
+        self.nodes.get_mut(id)
+    }
+
+    pub fn id_after(&self, id: Option<NodeId>) -> Option<NodeId> {
+        self.nodes.key_after(id)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Node> {
+        self.nodes.values()
+    }
+
+    pub fn has_edge(&self, id: EdgeId) -> bool {
+        self.edges.get(id).is_some()
+    }
+
+    pub fn edge(&self, id: EdgeId) -> Edge {
+        self.edges[id]
+    }
+
+    pub fn link(&mut self, from: NodeId, to: NodeId, role: Option<Role>, priority: i32) -> EdgeId {
+        let next = [self[from].first(Way::Out), self[to].first(Way::In)];
+        let id = self.edges.insert(Edge { from, to, role, priority, previous: [None; 2], next });
+        for (way, end) in [from, to].into_iter().enumerate() {
+            if let Some(next) = self[end].first[way].replace(id) {
+                self.edges[next].previous[way] = Some(id);
+            }
+        }
+        id
+    }
+
+    pub fn unlink(&mut self, id: EdgeId) -> Edge {
+        let edge = self.edges.remove(id);
+        for (way, end) in [edge.from, edge.to].into_iter().enumerate() {
+            match edge.previous[way] {
+                Some(previous) => self.edges[previous].next[way] = edge.next[way],
+                None => self[end].first[way] = edge.next[way],
+            }
+            if let Some(next) = edge.next[way] {
+                self.edges[next].previous[way] = edge.previous[way];
+            }
+        }
+        edge
+    }
+
+    /// Takes a node and an edge out of a graph that is ending. Its lists are of no use afterwards.
+    pub fn give_up_some(&mut self) -> Option<Node> {
+        let [node, edge] = &mut self.given_up;
+        self.edges.remove_after(edge);
+        self.nodes.remove_after(node)
+    }
+}
+
+impl Index<NodeId> for Nodes {
+    type Output = Node;
+
+    fn index(&self, id: NodeId) -> &Node {
+        &self.nodes[id]
+    }
+}
+
+impl IndexMut<NodeId> for Nodes {
+    fn index_mut(&mut self, id: NodeId) -> &mut Node {
+        &mut self.nodes[id]
+    }
+}

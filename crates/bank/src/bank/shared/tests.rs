@@ -1,0 +1,145 @@
+//! Needs and rings are kept up to date a step at a time. This holds both against a plain search of
+//! the whole graph, while that changes at random.
+
+use std::collections::BTreeSet;
+
+use allback_protocol::scope::Role;
+use allback_protocol::task::rank;
+use fastrand::Rng;
+
+use super::needs::Needs;
+use super::nodes::{EdgeId, Need, Node, NodeId, Nodes, Owner, Way};
+use super::rings::RingSearch;
+
+/// Every goal's task was spawned with this priority, and no wait has a higher one.
+const FIRST_PRIORITY: f64 = 0.0;
+
+#[derive(Default)]
+struct Trial {
+    nodes: Nodes,
+    needs: Needs,
+    rings: RingSearch,
+    /// The first is the root.
+    ids: Vec<NodeId>,
+    rings_found: usize,
+}
+
+impl Trial {
+    fn edges(&self, id: NodeId, way: Way) -> Vec<EdgeId> {
+        let next = |&edge: &EdgeId| self.nodes.edge(edge).next(way);
+        std::iter::successors(self.nodes[id].first(way), next).collect()
+    }
+
+    fn reach(&self, from: NodeId) -> BTreeSet<NodeId> {
+        let (mut reached, mut next) = (BTreeSet::from([from]), vec![from]);
+        while let Some(id) = next.pop() {
+            let targets = self.edges(id, Way::Out).into_iter().map(|it| self.nodes.edge(it).to);
+            next.extend(targets.filter(|&to| reached.insert(to)));
+        }
+        reached
+    }
+
+    fn closed_ring_of(&self, id: NodeId) -> Option<BTreeSet<NodeId>> {
+        let is_inside = |&it: &NodeId| self.nodes[it].is_blocked() && self.reach(it).contains(&id);
+        Some(self.reach(id)).filter(|ring| ring.iter().all(is_inside))
+    }
+
+    fn review(&mut self, id: NodeId) {
+        if self.nodes[id].is_blocked() {
+            self.rings.suspect(id, &mut self.nodes);
+        }
+    }
+
+    fn unlink(&mut self, id: EdgeId) {
+        let edge = self.nodes.unlink(id);
+        self.needs.note_removed(id, edge, &mut self.nodes);
+        self.rings.note_removed(id, edge, &mut self.nodes);
+        self.review(edge.from);
+    }
+
+    fn change(&mut self, rng: &mut Rng, most_nodes: usize) {
+        let at = rng.usize(..self.ids.len());
+        let (id, other) = (self.ids[at], self.ids[rng.usize(..self.ids.len())]);
+        match rng.u8(..20) {
+            0..3 if self.ids.len() < most_nodes => {
+                let need = Need::unwanted(rank(FIRST_PRIORITY));
+                self.ids.push(self.nodes.insert(Node::new(Owner::Nobody, None, need)));
+            }
+            3..14 if other != self.ids[0] => {
+                self.rings.note_change(id, &self.nodes);
+                let priority = rank(FIRST_PRIORITY - f64::from(rng.u8(..5)));
+                self.needs.note_added(self.nodes.link(id, other, Some(Role::Plain), priority));
+                self.nodes[id].open_parts = (rng.u8(..8) == 0).into();
+                self.review(id);
+            }
+            14..16 => {
+                self.nodes[id].open_parts = 0;
+                self.review(id);
+            }
+            16..18 => {
+                rng.choice(self.edges(id, Way::Out)).into_iter().for_each(|it| self.unlink(it))
+            }
+            18 if at > 0 => {
+                for way in [Way::Out, Way::In] {
+                    self.edges(id, way).into_iter().for_each(|edge| self.unlink(edge));
+                }
+                self.rings.note_change(id, &self.nodes);
+                self.nodes.remove(self.ids.swap_remove(at));
+            }
+            _ => {}
+        }
+    }
+
+    fn search(&mut self) {
+        let Some(ring) = self.rings.step(&mut self.nodes) else { return };
+        assert_eq!(self.closed_ring_of(ring[0]), Some(ring.iter().copied().collect()));
+        self.rings_found += 1;
+        for id in ring {
+            self.edges(id, Way::Out).into_iter().for_each(|edge| self.unlink(edge));
+        }
+    }
+
+    fn expect_right_needs(&mut self) {
+        while !self.needs.is_settled() || self.needs.has_rises() {
+            if self.needs.is_settled() {
+                self.needs.begin_rise();
+            }
+            self.needs.settle_some(&mut self.nodes);
+        }
+        let mut best = std::collections::BTreeMap::from([(self.ids[0], 0.0)]);
+        for &id in self.ids.iter().cycle().take(self.ids.len().pow(2)) {
+            let Some(&own) = best.get(&id) else { continue };
+            for edge in self.edges(id, Way::Out).into_iter().map(|it| self.nodes.edge(it)) {
+                let offered = own + allback_protocol::task::unrank(edge.priority);
+                best.entry(edge.to).and_modify(|it| *it = offered.max(*it)).or_insert(offered);
+            }
+        }
+        for id in &self.ids[1..] {
+            let (need, best) = (&self.nodes[*id].need, best.get(id).copied().map(rank));
+            assert_eq!((need.is_wanted, need.priority), (best.is_some(), best));
+        }
+    }
+}
+
+#[test]
+fn needs_and_rings_are_those_of_a_plain_search() {
+    let mut rings_found = 0;
+    for seed in 0..400 {
+        let (rng, mut trial) = (&mut Rng::with_seed(seed), Trial::default());
+        trial.ids.push(trial.nodes.insert(Node::new(Owner::Job, None, Need::of_root())));
+        let (most_nodes, most_steps) = (rng.usize(3..20), rng.usize(2..30));
+        for _ in 0..20 {
+            for _ in 0..30 {
+                trial.change(rng, most_nodes);
+                (0..rng.usize(..most_steps)).for_each(|_| trial.search());
+            }
+            trial.expect_right_needs();
+            while !trial.rings.is_idle() {
+                trial.search();
+            }
+            assert!(trial.ids.iter().all(|&id| trial.closed_ring_of(id).is_none()), "{seed}");
+        }
+        rings_found += trial.rings_found;
+    }
+    assert!(rings_found > 5000, "{rings_found}");
+}
