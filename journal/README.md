@@ -10,7 +10,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [The collector](collector.md): how an account's home keeps up with the returns of a whole fleet.
 - [Crashes](crashes.md): why workers hold no credit.
 - [Scopes](scopes.md): scopes, nested tables and outside objects as accounts.
-- [Shared results](shared-results.md): one graph of waits for each job, rings, and goals that are set aside.
+- [Shared results](shared-results.md): one graph of waits for each job, rings, parked goals, and priorities that follow need.
 
 ## Banks
 
@@ -103,6 +103,7 @@ Each says what happened, what found it, and what fixed it.
 - [A second job never started on a busy cluster](bugs/second-job-starved.md).
 - [A leader crashed if it was deposed just as it would send a snapshot](bugs/snapshot-from-a-deposed-leader.md).
 - [An election waited on a link that answered, but seconds late](bugs/election-waited-on-a-lagging-link.md).
+- [Nothing ran for seconds while a large ring of shared goals was told](bugs/no-task-while-a-ring-was-told.md).
 - [A split vote left a bank without a leader for over a second](bugs/split-vote.md).
 - [Tasks ran twice in a new cluster, without any fault](bugs/strays-in-a-new-cluster.md).
 - [A borrowed task ran anew, though nothing had failed](bugs/claim-to-a-bank-without-workers.md).
