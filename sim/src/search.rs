@@ -77,7 +77,7 @@ impl Search {
             doomed: one_in(rng, 25).then(|| rng.usize(..count)),
             // From a copy of the generator, which leaves the rest of every seed as it is.
             ring: pick(&mut rng.clone(), &[0, 0, 0, 0, 0, 0, 7, 60]),
-            has_priorities: rng.clone().u8(..) % 2 == 0,
+            has_priorities: rng.clone().u8(..).is_multiple_of(2),
         }
     }
 
