@@ -18,6 +18,7 @@ pub(crate) fn prepare(shape: &mut Shape) {
     shape.job_results_bytes = 6 << 20;
     // One task for each entry would take minutes to drop 20,000.
     shape.work_per_entry = shape.work_per_entry.max(1000);
+    shape.window_bytes = shape.window_bytes.max(256 << 10);
     (shape.snapshot_after_bytes, shape.chunk_bytes) = (16 << 20, 512 << 10);
 }
 

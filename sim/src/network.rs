@@ -33,6 +33,8 @@ pub(crate) struct Network {
     pub garble_rarity: Option<u32>,
     /// One in so many datagrams is lost, and as many are repeated or come seconds late.
     pub datagram_trouble: Option<u32>,
+    /// How many bytes each link carries in a second, each way.
+    pub bandwidth: Option<u32>,
     /// By when they arrive, and then in the order of sending. Each has its sender.
     datagrams: BTreeMap<(Time, u64), (Machine, Inbox, Bytes)>,
     datagrams_sent: u64,
@@ -103,6 +105,7 @@ impl Network {
             hosts,
             garble_rarity: None,
             datagram_trouble: None,
+            bandwidth: None,
             datagrams: BTreeMap::new(),
             datagrams_sent: 0,
             ends: Vec::new(),
@@ -284,7 +287,13 @@ impl Network {
         if self.ends[from ^ 1].state == State::Unanswered {
             delay *= 3;
         }
-        self.ends[from ^ 1].arriving.push_back((now + Duration::from_nanos(delay), frame));
+        let arriving = &mut self.ends[from ^ 1].arriving;
+        let mut at = now + Duration::from_nanos(delay);
+        if let Some((bandwidth, frame)) = self.bandwidth.zip(frame.as_ref()) {
+            let is_free_at = arriving.back().map_or(at, |&(last, _)| last.max(at));
+            at = is_free_at + Duration::from_secs(frame.len() as u64) / bandwidth;
+        }
+        arriving.push_back((at, frame));
         self.schedule(from ^ 1);
     }
 

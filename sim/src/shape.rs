@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use allback_bank::Rules;
 use allback_protocol::limits::MAX_JOB_RESULTS_BYTES;
 use fastrand::Rng;
 
@@ -38,6 +39,8 @@ pub struct Shape {
     pub job_results_bytes: usize,
     /// How much of what earlier entries left is done in one entry.
     pub work_per_entry: u32,
+    /// How much work may be on its way from one bank to another.
+    pub window_bytes: usize,
     /// Once the tasks that wait at a bank count for this many bytes, the worst go to disk.
     pub spill_above: Option<usize>,
     /// How much a log grows before it is replaced by a snapshot.
@@ -50,6 +53,8 @@ pub struct Shape {
     pub keeps_marks: bool,
     /// The longest that a frame takes on a healthy network.
     pub delay: Duration,
+    /// How many bytes a link carries in a second, if there is a limit.
+    pub bandwidth: Option<u32>,
     /// The longest that a write takes on a healthy disk.
     pub sync_time: Duration,
     /// Until the world is healed, one in so many datagrams is lost, and as many are repeated or late.
@@ -77,12 +82,14 @@ impl Default for Shape {
             note_units: 2,
             job_results_bytes: MAX_JOB_RESULTS_BYTES,
             work_per_entry: 32_000,
+            window_bytes: Rules::default().window_bytes,
             spill_above: None,
             snapshot_after_bytes: 8000,
             chunk_bytes: 4000,
             replace_after: ms(3000),
             keeps_marks: false,
             delay: ms(1),
+            bandwidth: None,
             sync_time: ms(1),
             datagram_trouble: None,
             has_dice: false,
@@ -123,6 +130,8 @@ impl Shape {
             datagram_trouble: pick(rng, &[None, None, Some(3), Some(30)]),
             // From a copy of the generator, which leaves the faults of every seed as they are.
             work_per_entry: pick(&mut rng.clone(), &[1, 12, 32_000]),
+            window_bytes: [Rules::default().window_bytes, 300, 3000][(seed >> 16) as usize % 3],
+            bandwidth: None,
             spill_above: [None, Some(0), Some(0), Some(4000)][(seed >> 8) as usize % 4],
             has_dice: false,
             trace: false,

@@ -98,6 +98,7 @@ impl World {
             missions: 0,
         };
         world.network.datagram_trouble = world.shape.datagram_trouble;
+        world.network.bandwidth = world.shape.bandwidth;
         first.into_iter().for_each(|machine| world.start(machine));
         world
     }
@@ -188,6 +189,11 @@ impl World {
     /// How many bytes have come to a machine on its links.
     pub fn received_bytes(&self, machine: Machine) -> usize {
         self.network.hosts[machine].received_bytes
+    }
+
+    /// Whether the job that began with `root` is done.
+    pub fn is_done(&self, root: TaskNo) -> bool {
+        self.shared.checker().is_done(root)
     }
 
     /// The machines of a bank: its first seats, then its spares.
@@ -379,6 +385,7 @@ impl World {
             note_units,
             job_results_bytes: self.shape.job_results_bytes,
             work_per_entry: self.shape.work_per_entry,
+            window_bytes: self.shape.window_bytes,
             run_keys: 2 + (self.shape.seed % 3) as u32 * 7,
             ..Rules::default()
         };

@@ -30,6 +30,8 @@ pub struct Rules {
     pub run_keys: u32,
     /// About how many tasks one entry drops, or results it sends home, of those left by earlier ones.
     pub work_per_entry: u32,
+    /// How much work may be on its way to another bank. The rest waits, and jobs take turns.
+    pub window_bytes: usize,
 }
 
 impl Default for Rules {
@@ -43,6 +45,7 @@ impl Default for Rules {
             marks: MAX_MARKS,
             run_keys: 200_000,
             work_per_entry: 32_000,
+            window_bytes: 4 << 20,
         }
     }
 }

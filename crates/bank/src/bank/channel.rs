@@ -2,6 +2,9 @@
 //!
 //! An item stays in the sender's replicated outbox until the receiver has replicated it, and the
 //! receiver applies each batch number once. So credit in transit is always in some bank's books.
+//!
+//! Only a window of work is on its way at a time, and the rest waits in [a queue for each
+//! job](JobQueues). So the items of one job arrive in order, but may overtake those of another.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -18,6 +21,7 @@ use serde_bytes::ByteBuf;
 use super::directory::Directory;
 use super::epochs::EpochNews;
 use super::errand::Errand;
+use super::job_queues::JobQueues;
 use super::parcel::Parcel;
 use super::removal::Notice;
 use super::shared::Letter;
@@ -25,6 +29,8 @@ use super::task::Task;
 
 /// A batch this large is sealed without waiting.
 pub(super) const BATCH_BYTES: usize = 512 << 10;
+/// A job's turn is about this part of the window.
+const TURNS_PER_WINDOW: usize = 64;
 
 /// What one bank sends to another.
 #[derive(Debug, Serialize, Deserialize)]
@@ -56,6 +62,16 @@ pub(super) enum Item {
 }
 
 impl Item {
+    /// The job in whose turn it travels, if it is work.
+    fn job(&self) -> Option<JobId> {
+        match self {
+            Item::Task(_, task) | Item::Claimed(_, task) | Item::Goal(_, task) => Some(task.job()),
+            Item::Parcel(parcel) => parcel.job,
+            Item::Shared(letter) => letter.job(),
+            _ => None,
+        }
+    }
+
     pub fn credit_held(&self) -> Vec<Credit> {
         match self {
             Item::Task(_, task) | Item::Claimed(.., task) | Item::Goal(_, task) => {
@@ -91,13 +107,14 @@ impl Item {
     }
 }
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Channels {
     pub by_bank: BTreeMap<BankId, Channel>,
     /// What is addressed to a bank that takes no more. It is never sent, but waits for that bank's heir.
     parked: BTreeMap<BankId, Channel>,
     /// Of all that has been sent and received. What is parked has not left yet.
     pub(super) balance: Balance,
+    window_bytes: usize,
 }
 
 /// The way to one bank. All credit that leaves goes through here.
@@ -105,6 +122,7 @@ pub(super) struct Sender<'a> {
     channel: &'a mut Channel,
     /// None while the bank's items are parked.
     balance: Option<&'a mut Balance>,
+    window_bytes: usize,
 }
 
 /// This bank's end of the channel with one other bank.
@@ -128,16 +146,24 @@ pub(crate) struct Outbox {
     /// Their size.
     sealed_bytes: usize,
     unsealed: ByteBuf,
+    /// What has no room in the window yet. Credit never waits here.
+    queued: JobQueues,
 }
 
 impl Channels {
+    pub(super) fn new(window_bytes: usize) -> Channels {
+        let (by_bank, parked, balance) = Default::default();
+        Channels { by_bank, parked, balance, window_bytes }
+    }
+
     /// Where to put what is addressed to `bank`, whether or not it is still a member.
     pub(super) fn with(&mut self, bank: BankId) -> Sender<'_> {
+        let window_bytes = self.window_bytes;
         match self.parked.get_mut(&bank) {
-            Some(channel) => Sender { channel, balance: None },
+            Some(channel) => Sender { channel, balance: None, window_bytes },
             None => {
                 let channel = self.by_bank.entry(bank).or_default();
-                Sender { channel, balance: Some(&mut self.balance) }
+                Sender { channel, balance: Some(&mut self.balance), window_bytes }
             }
         }
     }
@@ -156,10 +182,13 @@ impl Channels {
         self.by_bank.iter().filter(|(_, it)| it.owed > 0).map(|(&bank, _)| bank).collect()
     }
 
-    /// Sends a mark to a member, even if all else for it is parked.
+    /// Sends a mark to a member, even if all else for it is parked. A mark divides what was sent before
+    /// it from what is sent after, whatever the job, so nothing stays queued behind it.
     pub(super) fn push_in_both_lanes(&mut self, bank: BankId, mark: &Item) {
-        let channel = self.by_bank.entry(bank).or_default();
-        Lane::ALL.into_iter().for_each(|lane| channel.push(lane, mark));
+        for outbox in &mut self.by_bank.entry(bank).or_default().outboxes {
+            outbox.fill(usize::MAX);
+            outbox.push(mark, usize::MAX);
+        }
     }
 
     /// From now on, keeps what is addressed to `bank` for its heir.
@@ -195,7 +224,10 @@ impl Channels {
             channel.results.clear();
             channel.outboxes.iter_mut().zip(Lane::ALL)
         });
-        outboxes.filter_map(|(outbox, lane)| Some((lane, outbox.take_oldest()?))).collect()
+        let window_bytes = self.window_bytes;
+        let take =
+            |(outbox, lane): (&mut Outbox, _)| Some((lane, outbox.take_oldest(window_bytes)?));
+        outboxes.filter_map(take).collect()
     }
 
     /// Whether all that was sent is known to have arrived.
@@ -204,12 +236,13 @@ impl Channels {
     }
 
     pub(super) fn trim(&mut self, bank: BankId, batches: PerLane<u64>) {
-        self.by_bank.entry(bank).and_modify(|channel| channel.trim(batches));
+        self.by_bank.entry(bank).and_modify(|channel| channel.trim(batches, self.window_bytes));
     }
 
     /// The size of the tasks and results that `bank` is not known to have replicated.
     pub(super) fn untaken_bytes(&self, bank: BankId) -> usize {
-        self.by_bank.get(&bank).map_or(0, |it| it.outboxes[Lane::Work as usize].sealed_bytes)
+        let work = self.by_bank.get(&bank).map(|channel| &channel.outboxes[Lane::Work as usize]);
+        work.map_or(0, |outbox| outbox.sealed_bytes + outbox.queued.bytes())
     }
 
     /// The batches from `bank` that have been applied.
@@ -245,7 +278,8 @@ impl Sender<'_> {
         if let Some(balance) = &mut self.balance {
             item.visit_credit(*balance, Balance::raise, Balance::lower);
         }
-        self.channel.push(lane, item);
+        let window_bytes = if lane == Lane::Work { self.window_bytes } else { usize::MAX };
+        self.channel.outboxes[lane as usize].push(item, window_bytes);
     }
 
     /// How many spare tasks the bank is still to be sent.
@@ -262,12 +296,9 @@ impl Sender<'_> {
 }
 
 impl Channel {
-    fn push(&mut self, lane: Lane, item: &Item) {
-        let outbox = &mut self.outboxes[lane as usize];
-        codec::append(&mut outbox.unsealed, item);
-        if outbox.unsealed.len() >= BATCH_BYTES {
-            outbox.seal();
-        }
+    /// Whether work waits for room in the window.
+    pub fn has_queued(&self) -> bool {
+        !self.outboxes[Lane::Work as usize].queued.is_empty()
     }
 
     fn items(&self) -> impl Iterator<Item = (Lane, Item)> {
@@ -279,7 +310,7 @@ impl Channel {
         self.outboxes.iter().all(|outbox| outbox.batches.is_empty() && outbox.unsealed.is_empty())
     }
 
-    fn trim(&mut self, batches: PerLane<u64>) {
+    fn trim(&mut self, batches: PerLane<u64>, window_bytes: usize) {
         if batches[Lane::Work as usize] > self.outboxes[Lane::Work as usize].trimmed.batches {
             self.results.clear();
         }
@@ -289,6 +320,7 @@ impl Channel {
                 outbox.sealed_bytes -= batch.len();
                 outbox.trimmed = prefix;
             }
+            outbox.fill(window_bytes);
         }
     }
 
@@ -314,12 +346,42 @@ impl Outbox {
         Some(&self.batches.get(seq.checked_sub(self.trimmed.batches + 1)? as usize)?.1)
     }
 
-    /// The items after batch `seq`, sealed or not.
+    /// The items after batch `seq`, whether sealed, unsealed or queued.
     pub(super) fn items_after(&self, seq: u64) -> impl Iterator<Item = Item> {
         let batches = self.batches.iter().map(|(_, batch)| batch).chain([&self.unsealed]);
         batches
             .skip(seq.saturating_sub(self.trimmed.batches) as usize)
+            .chain(self.queued.iter())
             .flat_map(|batch| codec::decode_each(batch).flatten())
+    }
+
+    fn push(&mut self, item: &Item, window_bytes: usize) {
+        if self.queued.is_empty() && self.has_room(window_bytes) {
+            codec::append(&mut self.unsealed, item);
+            self.seal_if_full();
+        } else {
+            self.queued.push(item.job(), item, window_bytes / TURNS_PER_WINDOW);
+        }
+    }
+
+    /// Lets queued items into the window. Afterwards none is queued, or else the window is full.
+    fn fill(&mut self, window_bytes: usize) {
+        while self.has_room(window_bytes)
+            && let Some(items) = self.queued.pop()
+        {
+            self.unsealed.extend_from_slice(&items);
+            self.seal_if_full();
+        }
+    }
+
+    fn has_room(&self, window_bytes: usize) -> bool {
+        self.sealed_bytes + self.unsealed.len() < window_bytes
+    }
+
+    fn seal_if_full(&mut self) {
+        if self.unsealed.len() >= BATCH_BYTES {
+            self.seal();
+        }
     }
 
     fn seal(&mut self) {
@@ -332,14 +394,16 @@ impl Outbox {
         }
     }
 
-    fn take_oldest(&mut self) -> Option<ByteBuf> {
-        match self.batches.pop_front() {
+    fn take_oldest(&mut self, window_bytes: usize) -> Option<ByteBuf> {
+        let oldest = match self.batches.pop_front() {
             Some((_, batch)) => {
                 self.sealed_bytes -= batch.len();
                 Some(batch)
             }
             None => Some(std::mem::take(&mut self.unsealed)).filter(|batch| !batch.is_empty()),
-        }
+        };
+        self.fill(window_bytes);
+        oldest
     }
 
     fn has_sent(&self, prefix: Prefix) -> bool {

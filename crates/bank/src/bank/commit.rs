@@ -8,6 +8,7 @@ use allback_protocol::loan::Claim;
 use allback_protocol::shelf::MAX_JOBS;
 use allback_protocol::task::{Place, Spawn};
 use allback_protocol::{AccountId, TaskId, WorkerId, codec};
+use rustc_hash::FxHashMap;
 
 use super::arrears::{Arrears, Chore};
 use super::brood::Brood;
@@ -78,9 +79,10 @@ impl Bank {
             let share = ledger.split(identity.lend(lender, account));
             pool.deposit(ledger, share);
         }
-        let mut parcels = Vec::new();
+        let (mut parcels, mut jobs_of_scopes) = (Vec::new(), FxHashMap::default());
         for id in commit.finished {
             let Some(mut task) = identity.remove(id) else { continue };
+            jobs_of_scopes.extend(task.scope().map(|scope| (scope, task.job())));
             // The worker may have dropped children of this task that were never logged.
             if task.is_scoped && cancelled.contains(&task.job()) {
                 let share = task.scope_mut().map(|scope| ledger.split(scope));
@@ -109,8 +111,10 @@ impl Bank {
         let accept = |(claim, spawn): &_| (*claim, Task::accept(spawn, worker, pool, ledger));
         let claimed: Vec<(Claim, _)> = commit.claimed.iter().map(accept).collect();
         epochs.hold_back(commit.held_back.iter().map(|&table| pool.withdraw(ledger, table)));
-        parcels
-            .extend(commit.reports.into_iter().map(|report| Parcel::accept(report, pool, ledger)));
+        for report in commit.reports {
+            let job = jobs_of_scopes.get(&report.account).copied().unwrap_or(report.account);
+            parcels.push(Parcel::accept(report, job, pool, ledger));
+        }
         for table in commit.kept {
             identity.keep(pool.withdraw(ledger, table), now, ledger);
         }
@@ -167,11 +171,12 @@ fn stage(
     ledger: &mut Ledger,
 ) {
     let Part { parent, account, children, outputs } = part;
+    let job = identity.tasks.get(&parent).map_or(account, Task::job);
     let staged = identity.staged.entry(parent).or_default();
     staged.children.push(Brood::accept(&children, born, now, pool, ledger));
     if !outputs.is_empty() {
         let report = Report { outputs, ..Report::empty(account) };
-        staged.parcels.push(Parcel::accept(report, pool, ledger));
+        staged.parcels.push(Parcel::accept(report, job, pool, ledger));
     }
 }
 

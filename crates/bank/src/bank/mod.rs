@@ -25,6 +25,7 @@ mod frontier;
 mod goals;
 mod homeward;
 pub(crate) mod identities;
+mod job_queues;
 mod jobs;
 #[cfg(test)]
 mod limit_stories;
@@ -185,7 +186,7 @@ impl Bank {
             pins: Pins::default(),
             epochs: Epochs::default(),
             directory: Directory::default(),
-            channels: Channels::default(),
+            channels: Channels::new(rules.window_bytes),
             removals: Removals::default(),
             events: Events::new(id),
             totals: Totals::default(),
@@ -345,6 +346,7 @@ impl Bank {
         if self.nonce.is_none() {
             (self.nonce, self.rules) = (Some(nonce), rules);
             self.ledger = Ledger::new(self.id, rules.note_units);
+            self.channels = Channels::new(rules.window_bytes);
             self.cluster = (self.id == BankId::FIRST).then_some(ClusterId(nonce));
         }
     }

@@ -1,6 +1,7 @@
 //! Results, counters and failures on their way to the home of a job or scope.
 
 use allback_credit::{Ledger, Pool, Share};
+use allback_protocol::JobId;
 use allback_protocol::commit::Report;
 use allback_protocol::limits::{Limit, result_bytes};
 use allback_protocol::task::{Counters, Output, Tally};
@@ -12,6 +13,8 @@ use super::task::Task;
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Parcel {
     pub share: Share,
+    /// The job in whose turn it travels. A scope's parcel without results may not know.
+    pub job: Option<JobId>,
     pub tally: Tally,
     pub counters: Counters,
     pub outputs: Vec<Output>,
@@ -52,6 +55,7 @@ impl Parcel {
     pub fn empty(share: Share) -> Parcel {
         let (tally, counters, outputs, tables) = Default::default();
         Parcel {
+            job: Some(share.account()),
             share,
             tally,
             counters,
@@ -65,7 +69,7 @@ impl Parcel {
 
     /// Tells a scope that one of its tasks will never finish.
     pub fn abandoning(scope: Share) -> Parcel {
-        Parcel { ending: Some(Ending::Abandoned), ..Parcel::empty(scope) }
+        Parcel { job: None, ending: Some(Ending::Abandoned), ..Parcel::empty(scope) }
     }
 
     /// Fails the job of a task that has gone over a limit.
@@ -76,13 +80,14 @@ impl Parcel {
     }
 
     /// Gives a report its shares, from `pool`.
-    pub fn accept(report: Report, pool: &mut Pool, ledger: &mut Ledger) -> Parcel {
+    pub fn accept(report: Report, job: JobId, pool: &mut Pool, ledger: &mut Ledger) -> Parcel {
         let Report { account, tally, counters, outputs, cancels } = report;
         let tables = outputs.iter().flat_map(|output| &output.tables);
         let tables = tables.map(|&table| pool.withdraw(ledger, table)).collect();
         let (share, ending) =
             (pool.withdraw(ledger, account), cancels.then_some(Ending::Cancelled));
         Parcel {
+            job: Some(job),
             share,
             tally,
             counters,
@@ -104,7 +109,8 @@ impl Parcel {
         let (mut parts, mut room, mut tables) = (Vec::new(), 0, self.tables.drain(..));
         for output in self.outputs.drain(..) {
             if room == 0 {
-                parts.push(Parcel::empty(ledger.split(&mut self.share)));
+                parts
+                    .push(Parcel { job: self.job, ..Parcel::empty(ledger.split(&mut self.share)) });
                 room = enough_bytes;
             }
             room = room.saturating_sub(output_bytes(&output));

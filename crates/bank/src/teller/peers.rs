@@ -108,6 +108,10 @@ impl Lead {
                 peer.handle_received(channel, batches);
                 if let Some(channel) = channel.filter(|_| !doubts && !bank.epochs.shuts_out(id)) {
                     peer.send_batches(channel, now);
+                    // Only a trim makes room for what is queued, so it must not wait for the tick.
+                    if channel.has_queued() {
+                        self.proposals.push(&Command::Trim { to: id, batches });
+                    }
                 }
             }
             FromBank::SendAgain => {

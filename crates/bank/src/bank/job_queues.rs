@@ -1,0 +1,84 @@
+//! The work that waits for room in a channel, in a queue for each job.
+//!
+//! Batches are numbered when they are sealed, and arrive in that order. If all work were sealed as it
+//! came, a job's last result could find hundreds of megabytes of other jobs ahead of it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound::{Excluded, Unbounded};
+
+use allback_protocol::JobId;
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+/// Encoded items. Jobs take turns, and the items of one job keep their order.
+///
+/// Items that belong to no job, such as errands, share the queue of `None`.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct JobQueues {
+    /// None is empty.
+    queues: BTreeMap<Option<JobId>, Queue>,
+    /// Whose turn it was last.
+    served: Option<JobId>,
+    bytes: usize,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Queue {
+    /// Each holds whole items, and leaves in one turn.
+    turns: VecDeque<ByteBuf>,
+    bytes: usize,
+}
+
+impl JobQueues {
+    /// Adds an item to the job's last turn, or to a new one if that has `turn_bytes` already.
+    pub fn push(&mut self, job: Option<JobId>, item: &impl Serialize, turn_bytes: usize) {
+        let queue = self.queues.entry(job).or_default();
+        if queue.turns.back().is_none_or(|turn| turn.len() >= turn_bytes) {
+            queue.turns.push_back(ByteBuf::new());
+        }
+        let turn = queue.turns.back_mut().expect("one was just made");
+        let before = turn.len();
+        allback_protocol::codec::append(turn, item);
+        queue.bytes += turn.len() - before;
+        self.bytes += turn.len() - before;
+    }
+
+    /// Takes the oldest items of the job whose turn it is.
+    pub fn pop(&mut self) -> Option<ByteBuf> {
+        let later = self.queues.range((Excluded(self.served), Unbounded));
+        self.served = *later.chain(&self.queues).next()?.0;
+        let queue = self.queues.get_mut(&self.served).expect("it was just found");
+        let turn = queue.turns.pop_front().expect("no queue is empty");
+        queue.bytes -= turn.len();
+        self.bytes -= turn.len();
+        if queue.turns.is_empty() {
+            self.queues.remove(&self.served);
+        }
+        Some(turn)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queues.is_empty()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// All that waits, as runs of encoded items.
+    pub fn iter(&self) -> impl Iterator<Item = &ByteBuf> {
+        self.queues.values().flat_map(|queue| &queue.turns)
+    }
+}
+
+#[test]
+fn jobs_take_turns_and_each_keeps_its_order() {
+    let [long, short] = [0, 1].map(|n| Some(JobId::new(allback_protocol::BankId::FIRST, n)));
+    let mut queues = JobQueues::default();
+    (1..=5_u8).for_each(|item| queues.push(long, &item, 2));
+    queues.push(short, &6_u8, 2);
+    queues.push(None, &7_u8, 2);
+    let turns: Vec<_> = std::iter::from_fn(|| queues.pop()).map(ByteBuf::into_vec).collect();
+    assert_eq!(turns, [vec![1, 2], vec![6], vec![7], vec![3, 4], vec![5]]);
+    assert_eq!(queues.bytes(), 0);
+}
