@@ -196,6 +196,11 @@ impl World {
         self.shared.checker().is_done(root)
     }
 
+    /// About how much memory a bank's books take.
+    pub fn bank_bytes(&self, bank: u16) -> usize {
+        self.shared.checker().books.bank(BankId(bank)).bytes()
+    }
+
     /// The machines of a bank: its first seats, then its spares.
     pub fn replicas(&self, bank: u16) -> std::ops::Range<Machine> {
         let start = |bank| self.shape.banks[..bank].iter().map(|n| n + self.shape.spares).sum();

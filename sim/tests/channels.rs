@@ -1,6 +1,7 @@
 //! Jobs that have much to send between banks, beside jobs that have little.
 
-use allback_sim::{Fault, Mission, Shape, Step, World, ms};
+use allback_protocol::task::Place;
+use allback_sim::{Fault, Mission, Shape, Step, TaskNo, World, ms};
 
 /// Two banks of one replica, with all workers at the second. Links carry 4 MB in a second.
 fn narrow_world() -> World {
@@ -30,8 +31,9 @@ fn verdict_after_heal(large: impl Fn(&mut World) -> Vec<Step>) -> std::time::Dur
     let healed_at = world.now();
     world.run_until(|world| world.is_done(small));
     let took = world.now() - healed_at;
-    world.run_until(|world| world.report().done == 4);
-    world.settle();
+    // The large jobs take what the links need for them, to their home and on to their client.
+    world.run(ms(40_000));
+    assert_eq!(world.settle().done, 4);
     took
 }
 
@@ -39,4 +41,40 @@ fn verdict_after_heal(large: impl Fn(&mut World) -> Vec<Step>) -> std::time::Dur
 fn a_verdict_does_not_wait_for_the_results_of_other_jobs() {
     let took = verdict_after_heal(|_| vec![Step::Emit { tables: 0, padding: 100_000 }; 120]);
     assert!(took < ms(2500), "{took:?}");
+}
+
+#[test]
+fn a_verdict_does_not_wait_for_the_goals_of_other_jobs() {
+    let took = verdict_after_heal(|world| {
+        let goal = |n: u64| {
+            let place = Place::Once(allback_protocol::goal::GoalKey::of(&n.to_le_bytes()));
+            Step::Spawn { child: world.task([]), place, priority: 0, tables: 0, padding: 100_000 }
+        };
+        (0..120).map(goal).collect()
+    });
+    assert!(took < ms(2500), "{took:?}");
+}
+
+/// A line of tasks of 10 ms, each of which takes `step` and spawns the next on its own worker.
+fn line(world: &mut World, length: usize, step: Step) -> TaskNo {
+    let last = world.task([]);
+    (0..length).fold(last, |next, _| world.task([Step::Work(ms(10)), step, Step::spawn(next)]))
+}
+
+#[test]
+fn with_the_first_bank_down_a_job_that_fills_the_outbox_waits_and_another_keeps_its_pace() {
+    let mut world = narrow_world();
+    let noisy = line(&mut world, 1000, Step::Emit { tables: 0, padding: 20_000 });
+    let quiet = line(&mut world, 3000, Step::Count { first: 0, end: 100 });
+    [noisy, quiet].into_iter().for_each(|root| world.submit(Mission::new(root)));
+    world.run_until(|world| world.report().runs >= 10);
+    world.inject(Fault::Kill(0));
+    world.run(ms(10_000));
+
+    let (runs, bytes) = (world.report().runs, world.bank_bytes(1));
+    world.run(ms(10_000));
+    assert!(bytes < 4 << 20, "{bytes} bytes");
+    assert!(world.bank_bytes(1) < bytes + 50_000, "{bytes}, then {}", world.bank_bytes(1));
+    assert!(world.report().runs - runs > 950, "{} runs", world.report().runs - runs);
+    assert_eq!(world.settle().done, 2);
 }

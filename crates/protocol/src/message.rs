@@ -170,6 +170,9 @@ pub enum FromBank<'a> {
     SendAgain,
     /// That bank has fewer workers: go there, if that loses no work and the operator named no bank.
     MoveTo(BankId),
+    /// Too much of these jobs waits to go to other banks: hand back their tasks instead of starting
+    /// them. They are in order, and each link begins with none.
+    Throttled(Vec<JobId>),
 }
 
 /// Who is calling, and whom they expect.

@@ -44,6 +44,8 @@ pub(crate) struct Tasks {
     pub queue: Queue<usize>,
     /// What the worker can run. A child of another type goes to the bank.
     pub types: TaskTypes,
+    /// The jobs whose tasks go to the bank too, until it has room for what they make.
+    pub throttled: Vec<JobId>,
     pub quarantine: Quarantine,
     pub stopwatch: Stopwatch,
     pub turns: FairShare,
@@ -118,6 +120,7 @@ impl Tasks {
             held,
             queue,
             types,
+            throttled: Vec::new(),
             quarantine: Quarantine::default(),
             stopwatch: Stopwatch::default(),
             turns: FairShare::default(),
@@ -280,8 +283,9 @@ impl Tasks {
         let (branch, is_logged) = self.end(at);
         // The members of a new scope go to the bank with its continuation: only a bank can open it.
         let mut members = 0_u32;
+        let is_throttled = self.throttled.binary_search(&label.job).is_ok();
         for child in effects.children.drain(..) {
-            let is_free = members == 0 && self.types.contains(child.label.kind);
+            let is_free = members == 0 && !is_throttled && self.types.contains(child.label.kind);
             match child.place {
                 Place::Anywhere if is_free && outlets.room > 0 => {
                     outlets.room -= 1;
@@ -369,6 +373,15 @@ impl Tasks {
     /// Whether a task probably maps a large table that this machine has, and others have not.
     pub fn is_tied(&self, at: usize) -> bool {
         self.held[at].is_reader && self.habits.of(&self.held[at].call.label, 1) != Use::PassOn
+    }
+
+    /// Gives up the waiting tasks of throttled jobs.
+    pub fn shed_throttled(&mut self) {
+        for job in self.throttled.clone() {
+            while let Some(at) = self.queue.pop_worst_of(job) {
+                self.give_up(at);
+            }
+        }
     }
 
     /// Gives up the tasks that wait to run alone.

@@ -91,6 +91,7 @@ impl Bank {
             ("shared goals", self.shared.remembered()),
             ("contents of tables", self.contents.len()),
             ("errands", identities().map(|identity| identity.errands.len()).sum()),
+            ("throttled jobs", self.throttle.jobs().len()),
             ("items for other banks", self.in_transit(|_, _| 0).count()),
         ]
     }

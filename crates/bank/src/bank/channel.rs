@@ -245,6 +245,29 @@ impl Channels {
         work.map_or(0, |outbox| outbox.sealed_bytes + outbox.queued.bytes())
     }
 
+    pub(super) fn window_bytes(&self) -> usize {
+        self.window_bytes
+    }
+
+    /// The size of all the work that has no room in its window.
+    pub(super) fn queued_bytes(&self) -> usize {
+        self.outboxes().map(|outbox| outbox.queued.bytes()).sum()
+    }
+
+    /// What each job has of that, channel by channel.
+    pub(super) fn queued_by_job(&self) -> impl Iterator<Item = (JobId, usize)> {
+        self.outboxes().flat_map(|outbox| outbox.queued.bytes_by_job())
+    }
+
+    /// The size of all that this bank keeps for others.
+    pub(super) fn bytes(&self) -> usize {
+        self.outboxes().map(|it| it.sealed_bytes + it.unsealed.len() + it.queued.bytes()).sum()
+    }
+
+    fn outboxes(&self) -> impl Iterator<Item = &Outbox> {
+        self.by_bank.values().chain(self.parked.values()).flat_map(|channel| &channel.outboxes)
+    }
+
     /// The batches from `bank` that have been applied.
     pub fn received(&self, bank: BankId) -> PerLane<Prefix> {
         self.by_bank.get(&bank).map(|channel| channel.received).unwrap_or_default()
@@ -350,8 +373,8 @@ impl Outbox {
     pub(super) fn items_after(&self, seq: u64) -> impl Iterator<Item = Item> {
         let batches = self.batches.iter().map(|(_, batch)| batch).chain([&self.unsealed]);
         batches
-            .skip(seq.saturating_sub(self.trimmed.batches) as usize)
             .chain(self.queued.iter())
+            .skip(seq.saturating_sub(self.trimmed.batches) as usize)
             .flat_map(|batch| codec::decode_each(batch).flatten())
     }
 

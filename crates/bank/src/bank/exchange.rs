@@ -12,7 +12,18 @@ impl Bank {
     pub(crate) fn has_unsealed(&self, lane: Lane) -> bool {
         self.channels.has_unsealed(lane)
             || lane == Lane::Credit && self.epochs.is_behind(self.identities.cleared())
-            || lane == Lane::Credit && (self.ledger.has_returns() || !self.parcels.is_empty())
+            || lane == Lane::Credit && (self.ledger.has_returns() || self.has_due_counts())
+    }
+
+    fn has_due_counts(&self) -> bool {
+        self.parcels.keys().any(|job| self.takes_counts(job.home()))
+    }
+
+    /// Counts for a home that cannot be reached go on adding up. In its outbox they would come no
+    /// sooner, and pile up for as long as their job runs. A bank that is leaving can keep nothing.
+    fn takes_counts(&self, home: BankId) -> bool {
+        self.directory.get(home).is_none_or(|route| route.reachable)
+            || self.removal(self.id).is_some()
     }
 
     /// A bank that is new must also hear what is being cancelled, who owns goals, and the epoch.
@@ -39,7 +50,11 @@ impl Bank {
     pub(super) fn seal(&mut self, lane: Lane) {
         if lane == Lane::Credit {
             for (job, parcel) in std::mem::take(&mut self.parcels) {
-                self.channels.with(job.home()).push(lane, &Item::Parcel(Box::new(parcel)));
+                if self.takes_counts(job.home()) {
+                    self.channels.with(job.home()).push(lane, &Item::Parcel(Box::new(parcel)));
+                } else {
+                    self.parcels.insert(job, parcel);
+                }
             }
             for (issuer, returns) in self.ledger.take_returns() {
                 let mut channel = self.channels.with(issuer);

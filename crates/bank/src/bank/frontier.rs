@@ -29,6 +29,7 @@ impl Bank {
         self.frontier_bytes()
             + self.shared.bytes()
             + self.jobs.bytes()
+            + self.channels.bytes()
             + self.catalog.len() * TABLE_BYTES
     }
 

@@ -65,6 +65,10 @@ impl JobQueues {
         self.bytes
     }
 
+    pub fn bytes_by_job(&self) -> impl Iterator<Item = (JobId, usize)> {
+        self.queues.iter().filter_map(|(job, queue)| Some(((*job)?, queue.bytes)))
+    }
+
     /// All that waits, as runs of encoded items.
     pub fn iter(&self) -> impl Iterator<Item = &ByteBuf> {
         self.queues.values().flat_map(|queue| &queue.turns)

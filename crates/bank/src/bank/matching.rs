@@ -55,12 +55,7 @@ impl Matching {
         !self.displaced.is_empty()
     }
 
-    /// How many of them some worker of this bank can run.
-    pub fn runnable(&self) -> usize {
-        self.runnable_queues().map(|tasks| tasks.len()).sum()
-    }
-
-    /// The queues that those are in.
+    /// The queues whose tasks some worker of this bank can run.
     pub fn runnable_queues(&self) -> impl Iterator<Item = &Surplus> {
         self.waiting.iter().filter(|(kind, _)| self.known.contains(**kind)).map(|(_, tasks)| tasks)
     }
@@ -137,6 +132,12 @@ fn banks_knowing(directory: &Directory, kind: Kind) -> impl Iterator<Item = Bank
 }
 
 impl Bank {
+    /// About how many tasks wait here that could be handed out now.
+    pub(crate) fn ready_tasks(&self) -> usize {
+        let queues = self.matching.runnable_queues().chain([&self.surplus]);
+        queues.map(|tasks| tasks.ready(&self.throttle)).sum()
+    }
+
     /// Has a task wait for a worker: here, unless only another bank has one that matches.
     pub(super) fn enqueue(&mut self, place: Place, task: Task) {
         let kind = task.kind.without_results();

@@ -45,6 +45,7 @@ mod surplus;
 mod tables;
 mod task;
 mod task_map;
+mod throttle;
 mod vetting;
 pub(crate) mod volumes;
 
@@ -75,6 +76,7 @@ use self::removal::Removals;
 use self::scopes::{Opening, Scopes};
 use self::shared::Shared;
 use self::surplus::Surplus;
+use self::throttle::Throttle;
 use self::vetting::Breach;
 use self::volumes::Volumes;
 use crate::command::{Command, Rules};
@@ -126,6 +128,7 @@ pub struct Bank {
 
     pub(crate) directory: Directory,
     pub(crate) channels: Channels,
+    pub(crate) throttle: Throttle,
     removals: Removals,
     pub(crate) events: Events,
     pub(crate) totals: Totals,
@@ -187,6 +190,7 @@ impl Bank {
             epochs: Epochs::default(),
             directory: Directory::default(),
             channels: Channels::new(rules.window_bytes),
+            throttle: Throttle::default(),
             removals: Removals::default(),
             events: Events::new(id),
             totals: Totals::default(),
@@ -262,6 +266,7 @@ impl Bank {
             self.settle(&mut effects);
         }
         self.retire_self();
+        self.throttle.review(&self.channels);
         self.share_surplus();
         self.refill_windows();
         self.spill();

@@ -15,6 +15,7 @@ use super::identities::{Identities, Identity};
 use super::shared::Step;
 use super::surplus::Surplus;
 use super::task::Task;
+use super::throttle::Throttle;
 
 /// How much of the backlog one entry places, so that no entry takes long.
 const BACKLOG_TASKS_PER_ENTRY: usize = 32_000;
@@ -48,6 +49,7 @@ impl Bank {
         task.since = self.events.now();
         task.is_reader = matches!(place, Place::Reader(_) | Place::Beside(_));
         let worker = match place {
+            _ if self.throttle.holds(task.job()) => None,
             Place::Anywhere if task.is_suspect() => {
                 emptiest(&self.identities, &task).map(|(worker, _)| worker)
             }
@@ -93,6 +95,9 @@ impl Bank {
 
     /// Passes tasks from the surplus to a worker, though it has enough of other jobs or priorities.
     pub(super) fn pass(&mut self, Pass { job, above, tasks, to }: Pass) {
+        if self.throttle.holds(job) {
+            return;
+        }
         let types = match self.identities.live.get(&to) {
             Some(identity) => Some(&identity.profile.types),
             None => self.directory.get(to.bank).map(|route| &route.types),
@@ -148,7 +153,7 @@ impl Bank {
             for bank in self.channels.creditors() {
                 let mut channel = self.channels.with(bank);
                 while *channel.owed() > 0
-                    && let Some(task) = tasks.pop_last()
+                    && let Some(task) = tasks.pop_spare(&self.throttle)
                 {
                     if !self.directory.get(bank).is_some_and(|to| to.types.contains(task.kind)) {
                         // It would only come back, and so would most of those behind it.
@@ -179,7 +184,7 @@ impl Bank {
         queues.rotate_left(first);
         let mut homecoming = Vec::new();
         for (kind, tasks) in queues {
-            homecoming.extend(feed_from(tasks, kind, &mut self.identities, &limit));
+            homecoming.extend(feed_from(tasks, kind, &self.throttle, &mut self.identities, &limit));
         }
         for (n, task) in (self.position..).zip(homecoming) {
             let worker = self
@@ -242,6 +247,7 @@ impl Bank {
 fn feed_from(
     tasks: &mut Surplus,
     kind: Option<Kind>,
+    throttle: &Throttle,
     identities: &mut Identities,
     limit: impl Fn(&Identity) -> u32,
 ) -> Vec<Task> {
@@ -252,12 +258,14 @@ fn feed_from(
     let mut hungry: Vec<_> = identities.live.iter_mut().filter(|(_, it)| is_hungry(it)).collect();
     // Among equals, whoever was given least so far, so that short jobs spread out.
     hungry.sort_by_key(|(_, identity)| (identity.held(), identity.delivered));
-    let mut left =
-        tasks.len() + hungry.iter().map(|(_, identity)| identity.tasks.len()).sum::<usize>();
+    let mut left = tasks.ready(throttle)
+        + hungry.iter().map(|(_, identity)| identity.tasks.len()).sum::<usize>();
     let (mut others, mut homecoming) = (hungry.len(), Vec::new());
     for (&worker, identity) in hungry {
         let level = left.div_ceil(others).min(limit(identity) as usize).max(identity.tasks.len());
-        for task in std::iter::from_fn(|| tasks.pop_next()).take(level - identity.tasks.len()) {
+        for task in
+            std::iter::from_fn(|| tasks.pop_ready(throttle)).take(level - identity.tasks.len())
+        {
             if task.away && task.born == worker {
                 homecoming.push(task);
             } else {

@@ -14,10 +14,13 @@ use super::brood::Brood;
 use super::footprints::{Footprint, Footprints};
 use super::spill::Spill;
 use super::task::Task;
+use super::throttle::Throttle;
 use super::volumes::Volumes;
 
 /// About what one of a spill's sums takes in memory.
 const SUM_BYTES: usize = 64;
+/// Beside a throttled job, the tasks of each other one are counted only so far.
+const PLENTY: usize = 1 << 14;
 
 /// A [`Queue`] that knows how much memory each job takes in it, and can keep the worst tasks on disk.
 ///
@@ -35,6 +38,15 @@ pub(crate) struct Surplus {
 impl Surplus {
     pub fn len(&self) -> usize {
         self.queue.len() + self.spills.values().map(Spill::len).sum::<usize>()
+    }
+
+    /// About how many tasks may be handed out.
+    pub fn ready(&self, throttle: &Throttle) -> usize {
+        if throttle.jobs().all(|job| self.queue.best_of(job).is_none()) {
+            return self.len();
+        }
+        let jobs = self.queue.jobs().filter(|&job| !throttle.holds(job));
+        jobs.map(|job| self.count(job, None, PLENTY)).sum()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -98,8 +110,21 @@ impl Surplus {
         self.take(|queue| queue.pop_next_of(job))
     }
 
-    pub(super) fn pop_last(&mut self) -> Option<Task> {
-        self.take(Queue::pop_last)
+    /// Takes the task that a worker should have next.
+    pub(super) fn pop_ready(&mut self, throttle: &Throttle) -> Option<Task> {
+        let job = self.take_turn(throttle)?;
+        self.pop_next_of(job)
+    }
+
+    /// Takes the task that another bank should have next.
+    pub(super) fn pop_spare(&mut self, throttle: &Throttle) -> Option<Task> {
+        let job = self.take_turn(throttle)?;
+        self.take(|queue| queue.pop_last_of(job))
+    }
+
+    fn take_turn(&mut self, throttle: &Throttle) -> Option<JobId> {
+        let turns = 0..self.queue.jobs().len();
+        turns.filter_map(|_| self.queue.take_turn()).find(|&job| !throttle.holds(job))
     }
 
     /// Takes a task with this label, unless an earlier run of it may have left something behind.

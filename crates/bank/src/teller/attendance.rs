@@ -7,7 +7,7 @@ use allback_protocol::link::{LinkId, Time};
 use allback_protocol::message::FromBank;
 use allback_protocol::pace::Pace;
 use allback_protocol::tables::{FromCatalog, Usage};
-use allback_protocol::{AccountId, TaskId, WorkerId};
+use allback_protocol::{AccountId, JobId, TaskId, WorkerId};
 
 use super::cancellations::Watcher;
 use super::links::Links;
@@ -40,6 +40,8 @@ pub(super) struct Line {
     pub unread_bytes: usize,
     pub pace: Pace,
     pub watcher: Watcher,
+    /// The jobs that it was last told to start no tasks of.
+    pub throttled: Vec<JobId>,
     pub errands_back: u64,
     /// What it has been told of the feeds. One that takes loans first says how far it has heard.
     pub follower: Option<Follower>,

@@ -54,7 +54,8 @@ impl Lead {
         self.balance.idle_percent = survey.idle_percent;
         let owed = self.owe_other_banks(desk, survey.load, now);
         let told = self.tell_load(survey.load, now);
-        let short = (survey.lack + owed).saturating_sub(desk.bank.surplus.len() as u64);
+        let short = (survey.lack + owed)
+            .saturating_sub(desk.bank.surplus.ready(&desk.bank.throttle) as u64);
         self.ask_to_shed(desk, survey.excess, short, now);
 
         let looked = (self.workers.len() + self.peers.len()) as u32;
@@ -64,7 +65,7 @@ impl Lead {
 
     fn survey(&self, desk: &Desk, now: Time) -> Survey {
         let identities = &desk.bank.identities.live;
-        let surplus = (desk.bank.surplus.len() + desk.bank.matching.runnable()) as u64;
+        let surplus = desk.bank.ready_tasks() as u64;
         let width: u64 =
             identities.values().map(|identity| u64::from(identity.appetite.width)).sum();
         let tasks =

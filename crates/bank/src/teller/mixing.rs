@@ -100,6 +100,7 @@ fn offers(bank: &Bank) -> BTreeMap<JobId, Vec<Offer>> {
         .runnable_queues()
         .chain([&bank.surplus])
         .flat_map(|queue| stocks_of_surplus(queue.in_memory()))
+        .filter(|stock| !bank.throttle.holds(stock.job))
     {
         offers.entry(stock.job).or_default().push((None, stock));
     }

@@ -46,6 +46,7 @@ impl Lead {
             unread_bytes: 0,
             pace: Pace::default(),
             watcher: Default::default(),
+            throttled: Vec::new(),
             errands_back: 0,
             follower: follows.then(Follower::default),
             stuck: 0,
@@ -202,6 +203,10 @@ impl Lead {
                         } else {
                             self.deliveries_due = self.deliveries_due.min(line.pace.ready_at());
                         }
+                    }
+                    if !bank.throttle.jobs().eq(line.throttled.iter().copied()) {
+                        line.throttled = bank.throttle.jobs().collect();
+                        links.send(line.link, &FromBank::Throttled(line.throttled.clone()));
                     }
                     if has_receipt {
                         line.send_receipt(

@@ -29,6 +29,7 @@ impl Worker {
         match message.filter(|_| self.stage != Stage::Ended) {
             Some(FromBank::Welcome { cluster, position, worker: Some(worker) }) => {
                 self.cancelled.clear();
+                self.tasks.throttled.clear();
                 self.watch.handle_new_link(now);
                 self.was_welcomed = true;
                 self.told_stuck = 0;
@@ -81,6 +82,10 @@ impl Worker {
             Some(FromBank::Cancelled(accounts)) => self.handle_cancelled(accounts),
             Some(FromBank::Ended(accounts)) => {
                 self.cancelled.retain(|account| accounts.binary_search(account).is_err())
+            }
+            Some(FromBank::Throttled(jobs)) => {
+                self.tasks.throttled = jobs;
+                self.tasks.shed_throttled();
             }
             Some(FromBank::Pass(pass)) => {
                 self.tasks.pass(pass);

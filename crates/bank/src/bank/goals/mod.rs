@@ -30,10 +30,6 @@ use super::footprints::Footprints;
 use super::parcel::{Failure, Parcel};
 use super::task::Task;
 
-/// A bank accepts none of a job's goals while it has this much for one of the job's owners that has
-/// not been taken. Otherwise the search would go on around an owner that is down, and fill the
-/// memory of every other bank with goals for it.
-const MAX_UNTAKEN_BYTES: usize = 16 << 20;
 /// An owner is *swamped* from when it has goals waiting for more entries than the first number, until
 /// it has them for fewer than the second. The others then wait for it likewise.
 const SWAMPED_ENTRIES: (usize, usize) = (8, 2);
@@ -46,8 +42,7 @@ pub(super) struct Goals {
     owners: BTreeMap<JobId, Vec<BankId>>,
     waiting: Waiting,
     marks: Marks,
-    /// The banks that are swamped with a job's goals: an owner with those that it has to look up, and
-    /// another bank with those that it has to send. This bank may be one.
+    /// The owners that are swamped with goals to look up, job by job. This bank may be one.
     swamped: BTreeSet<(JobId, BankId)>,
     /// How many keys one entry looks up, if the leader has found its disk too slow for the usual number.
     lookup_limit: Option<u32>,
@@ -186,7 +181,6 @@ impl Bank {
             }
             self.review_swamping(job);
         }
-        self.review_sending();
         self.goals.marks.tidy(self.rules.run_keys as usize, &mut self.volumes);
     }
 
@@ -210,28 +204,7 @@ impl Bank {
         let was_swamped = self.goals.swamped.contains(&(job, self.id));
         let entries = if was_swamped { SWAMPED_ENTRIES.1 } else { SWAMPED_ENTRIES.0 };
         let is_swamped = self.goals.waiting.len_of(job) > entries * self.allowance().left();
-        self.say_swamped(job, is_swamped);
-    }
-
-    /// A bank that only runs a job's tasks has no goals of its own to hold, so it tells the owners to.
-    fn review_sending(&mut self) {
-        let is_clogged = |&bank: &BankId| self.channels.untaken_bytes(bank) > MAX_UNTAKEN_BYTES;
-        if self.goals.swamped.is_empty() && !self.directory.ids().any(|bank| is_clogged(&bank)) {
-            return;
-        }
-        let Goals { owners, swamped, .. } = &self.goals;
-        let own = swamped.iter().filter(|&&(_, bank)| bank == self.id).map(|(job, _)| job);
-        let review = |&job: &JobId| match owners.get(&job) {
-            Some(owners) if owners.contains(&self.id) => None,
-            Some(owners) => Some((job, owners.iter().any(is_clogged))),
-            None => (self.goals.waiting.len_of(job) == 0).then_some((job, false)),
-        };
-        let news: Vec<_> = owners.keys().chain(own).filter_map(review).collect();
-        news.into_iter().for_each(|(job, is_swamped)| self.say_swamped(job, is_swamped));
-    }
-
-    fn say_swamped(&mut self, job: JobId, is_swamped: bool) {
-        if is_swamped != self.goals.swamped.contains(&(job, self.id)) {
+        if is_swamped != was_swamped {
             self.goals.note_swamped(job, self.id, is_swamped);
             self.broadcast(&Item::Swamped(job, is_swamped));
         }
@@ -253,13 +226,9 @@ impl Bank {
     /// Whether another bank must catch up first. An owner that is swamped itself does not wait for
     /// others that are, or all could wait for ever.
     fn must_hold_goals(&self, job: JobId) -> bool {
-        let Some(owners) = self.goals.owners.get(&job) else { return false };
         let is_swamped = self.goals.swamped.contains(&(job, self.id));
         let mut swamped = self.goals.swamped.range((job, BankId::FIRST)..=(job, BankId(u16::MAX)));
-        let is_clogged = |&owner: &BankId| self.channels.untaken_bytes(owner) > MAX_UNTAKEN_BYTES;
-        !self.cancelled.contains(&job)
-            && (owners.iter().any(is_clogged)
-                || swamped.any(|(_, bank)| !is_swamped || !owners.contains(bank)))
+        !self.cancelled.contains(&job) && !is_swamped && swamped.next().is_some()
     }
 
     /// At the first bank: the job's account has closed, so none of its goals can come any more.
