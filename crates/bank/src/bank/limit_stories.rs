@@ -185,17 +185,19 @@ fn results_for_a_home_that_is_down_pile_up_only_until_their_job_must_fail() {
         other.send_home(Parcel { outputs: vec![output((1 << 20) - 64)], ..parcel });
     }
     other.ledger.give_back(share);
-    Lane::ALL.into_iter().for_each(|lane| other.seal(lane));
 
     let mut piled = 0;
-    for (lane, outbox) in
-        Lane::ALL.into_iter().zip(&other.channels.by_bank[&BankId::FIRST].outboxes)
-    {
-        for seq in 1..=outbox.sealed() {
-            let items = outbox.batch(seq).unwrap();
-            piled += items.len();
-            home.apply(Command::Batch { from: other.id, lane, seq, items });
+    while !other.channels.are_empty() {
+        Lane::ALL.into_iter().for_each(|lane| other.seal(lane));
+        let outboxes = &other.channels.by_bank[&BankId::FIRST].outboxes;
+        for (lane, outbox) in Lane::ALL.into_iter().zip(outboxes) {
+            for seq in outbox.trimmed.batches + 1..=outbox.sealed() {
+                let items = outbox.batch(seq).unwrap();
+                piled += items.len();
+                home.apply(Command::Batch { from: other.id, lane, seq, items });
+            }
         }
+        other.channels.trim(BankId::FIRST, [u64::MAX; 2]);
     }
     assert!(piled <= MAX_JOB_RESULTS_BYTES);
     // What did arrive is just within the limit, so only the news of the rest can have stopped it.

@@ -46,16 +46,23 @@ fn catch_up(bank: &mut Bank) {
     }
 }
 
+/// Has `taker` acknowledge all that waits for it, a window at a time.
+fn take_all(bank: &mut Bank, taker: BankId) {
+    while bank.channels.untaken_bytes(taker) > 0 {
+        bank.channels.trim(taker, [u64::MAX; 2]);
+        bank.apply(&[]);
+    }
+}
+
 #[test]
 fn a_search_waits_for_an_owner_that_takes_nothing_or_is_swamped() {
     let mut bank = first_of(2, Rules::default());
     let mut parent = start(&mut bank, "job");
-    spawn(&mut bank, &mut parent, (1..40).step_by(2).chain([0]), &[0; 1 << 20]);
+    spawn(&mut bank, &mut parent, (1..80).step_by(2).chain([0]), &[0; 1 << 20]);
     catch_up(&mut bank);
-    assert_eq!(bank.goals.marks.len(), 0);
-    bank.channels.trim(OTHER, [u64::MAX; 2]);
-    catch_up(&mut bank);
-    assert_eq!(bank.goals.marks.len(), 1);
+    assert!(bank.throttle.holds(parent.job()) && bank.ready_tasks() == 0);
+    take_all(&mut bank, OTHER);
+    assert_eq!((bank.goals.marks.len(), bank.ready_tasks()), (1, 1));
 
     bank.handle_item(OTHER, Lane::Credit, Item::Swamped(parent.job(), true));
     spawn(&mut bank, &mut parent, [2].into_iter(), &[]);
@@ -67,26 +74,19 @@ fn a_search_waits_for_an_owner_that_takes_nothing_or_is_swamped() {
 }
 
 #[test]
-fn a_bank_that_owns_no_keys_and_cannot_send_its_goals_holds_up_even_a_swamped_owner() {
+fn a_bank_that_owns_no_keys_and_cannot_send_its_goals_runs_no_more_of_their_job() {
     let (mut owner, mut other) = (first_of(1, Rules::default()), Bank::new(OTHER));
     let mut parent = start(&mut owner, "job");
     let job = parent.job();
-    spawn(&mut owner, &mut parent, 0..400_000, &[]);
-    owner.apply(&[]);
-    let accepted = owner.goals.marks.len();
-
     other.learn(BankInfo { id: BankId::FIRST, nonce: 1, version: 0, replicas: Vec::new() });
     other.goals.learn_owners(job, vec![BankId::FIRST]);
-    spawn(&mut other, &mut parent, 0..20, &[0; 1 << 20]);
+    spawn(&mut other, &mut parent, 0..40, &[0; 1 << 20]);
+    other.place_here(Place::Anywhere, parent);
     other.apply(&[]);
-    assert!(other.goals.swamped.contains(&(job, OTHER)));
-    owner.handle_item(OTHER, Lane::Credit, Item::Swamped(job, true));
-    catch_up(&mut owner);
-    assert_eq!(owner.goals.marks.len(), accepted);
+    assert!(other.throttle.holds(job) && other.ready_tasks() == 0);
 
-    other.channels.trim(BankId::FIRST, [u64::MAX; 2]);
-    other.apply(&[]);
-    assert!(other.goals.swamped.is_empty());
+    take_all(&mut other, BankId::FIRST);
+    assert!(!other.throttle.holds(job) && other.ready_tasks() == 1);
 }
 
 #[test]
