@@ -78,3 +78,27 @@ fn with_the_first_bank_down_a_job_that_fills_the_outbox_waits_and_another_keeps_
     assert!(world.report().runs - runs > 950, "{} runs", world.report().runs - runs);
     assert_eq!(world.settle().done, 2);
 }
+
+#[test]
+fn a_bank_that_has_lost_its_workers_hands_out_its_tasks_as_fast_as_they_are_run() {
+    const TASKS: u64 = 40_000;
+    let shape = Shape { banks: vec![1, 1], workers: vec![Some(1), Some(0)], ..Shape::default() };
+    let shape = Shape { snapshot_after_bytes: 1 << 30, note_units: u32::MAX, ..shape };
+    let mut world = World::new(Shape { keepers: 1, copies: 1, ..shape });
+    let (heir, lost) = (world.worker(0), world.worker(1));
+    world.inject(Fault::Kill(heir));
+    let work = Step::Work(std::time::Duration::from_micros(100));
+    let children: Vec<_> = (0..TASKS).map(|_| Step::spawn(world.task([work]))).collect();
+    let root = world.task(children);
+    world.submit(Mission::new(root));
+    world.run_until(|world| world.report().runs > 1000);
+    world.inject(Fault::Kill(lost));
+    world.run(ms(3000));
+
+    // Its two slots need 2 s for them.
+    world.inject(Fault::Start(heir));
+    let began = world.now();
+    world.run_until(|world| world.is_done(root));
+    assert!(world.now() - began < ms(4000), "{:?}", world.now() - began);
+    world.settle();
+}

@@ -70,7 +70,8 @@ impl Lead {
             identities.values().map(|identity| u64::from(identity.appetite.width)).sum();
         let tasks =
             surplus + identities.values().map(|identity| u64::from(identity.held())).sum::<u64>();
-        let others = || self.peers.values().filter(|peer| peer.is_open(now)).map(|peer| peer.load);
+        // A bank without workers counts too, or its tasks would be asked for only as slots fall idle.
+        let others = || self.peers.values().filter(|peer| peer.is_heard(now)).map(|peer| peer.load);
         let fleet_width = width + others().map(|load| u64::from(load.width)).sum::<u64>();
         let fleet_tasks = tasks + others().map(|load| u64::from(load.tasks)).sum::<u64>();
         let queue_per_slot =
@@ -98,10 +99,11 @@ impl Lead {
 
     /// Takes this bank's part in what other banks lack, and says how much it now owes in all.
     fn owe_other_banks(&mut self, desk: &Desk, own: Load, now: Time) -> u64 {
-        let open = || self.peers.values().filter(|peer| peer.is_open(now));
+        let heard = || self.peers.values().filter(|peer| peer.is_heard(now));
         let spare = f64::from(own.spare.max(0));
-        let fleet_spare = spare + open().map(|peer| f64::from(peer.load.spare.max(0))).sum::<f64>();
-        let fleet_lack = open().map(|peer| -f64::from(peer.load.spare.min(0))).sum::<f64>();
+        let fleet_spare =
+            spare + heard().map(|peer| f64::from(peer.load.spare.max(0))).sum::<f64>();
+        let fleet_lack = heard().map(|peer| -f64::from(peer.load.spare.min(0))).sum::<f64>();
         // Each gives in proportion to what it can spare, and keeps half unless it has no workers.
         let kept = if own.width > 0 { 0.5 } else { 0.0 };
         let fraction =
