@@ -20,6 +20,9 @@ const FIRST_SILENCE: Duration = Duration::from_millis(1500);
 /// Without a leader, a link is also given up if it answers, but this far behind. An election would
 /// wait for all that is queued on it, and a new link has nothing queued.
 const MAX_LAG: Duration = FIRST_SILENCE;
+/// The same holds for so long after an election. A leader that was chosen over links that lag would
+/// soon lose its majority, and the next one would have to wait for the workers' leases all over.
+const NEW_LEADER: Duration = MAX_LAG;
 /// Answers to a bulk link wait behind its data, so it gets this much longer per queued byte.
 const SILENCE_PER_BYTE: Duration = Duration::from_nanos(500);
 /// The dialer is the one to give up. This only clears away links that it left behind.
@@ -38,6 +41,8 @@ pub struct Peers {
     commands: VecDeque<LinkCommand>,
     links_dialed: u64,
     hello_at: Time,
+    /// Until when the leader is new.
+    settles_at: Time,
 }
 
 /// What a link event amounts to.
@@ -88,6 +93,7 @@ impl Peers {
             commands: VecDeque::new(),
             links_dialed: 0,
             hello_at: Time::ZERO,
+            settles_at: Time::ZERO,
         }
     }
 
@@ -124,7 +130,10 @@ impl Peers {
     }
 
     /// Sets what we say about ourselves, and says it at once if anyone may be waiting for it.
-    pub fn announce(&mut self, me: Presence) {
+    pub fn announce(&mut self, me: Presence, now: Time) {
+        if me.leader != self.me.leader {
+            self.settles_at = now + NEW_LEADER;
+        }
         let urgent = me != self.me && (me.leader.is_none() || me.leader != self.me.leader);
         self.me = me;
         if urgent {
@@ -192,8 +201,8 @@ impl Peers {
         }
         for peer in self.peers.values_mut() {
             let Some(links) = &mut peer.links else { continue };
-            let is_leaderless = self.me.leader.is_none();
-            if links.iter().any(|link| link.is_silent(now) || is_leaderless && link.lags(now)) {
+            let is_unsettled = self.me.leader.is_none() || now < self.settles_at;
+            if links.iter().any(|link| link.is_silent(now) || is_unsettled && link.lags(now)) {
                 self.commands.extend(peer.hang_up(now));
                 peer.redial_at = now;
             } else if hello_is_due {

@@ -14,7 +14,7 @@ const PING: Duration = Duration::from_millis(400);
 /// A leader that is this quiet may have been replaced, so the other replicas are asked too.
 const DOUBT: Duration = Duration::from_millis(700);
 /// A link that is this quiet is dialed anew: after a cut, TCP's own backoff takes far too long.
-const GIVE_UP: Duration = Duration::from_millis(1500);
+pub const GIVE_UP: Duration = Duration::from_millis(1500);
 /// The wait before a broken link is dialed again.
 const REDIAL: Duration = Duration::from_millis(200);
 

@@ -2,14 +2,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
-use std::time::Duration;
 
+use allback_protocol::dialer::GIVE_UP;
 use allback_protocol::link::{LinkCommand, LinkId, Time};
 use allback_protocol::message::{FromBank, Hello};
 use allback_protocol::{BankId, WorkerId, codec};
-
-/// A caller redials long before this, so such a link is only half open.
-const ABANDONED: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Links {
@@ -37,13 +34,22 @@ pub(super) enum Standing {
     Reader,
 }
 
+impl Link {
+    /// After this much silence, a caller that is alive has dialed anew. What still comes on the old link
+    /// was held up in the network, and may be from a worker that has died since: it must renew no lease.
+    fn is_given_up(&self, now: Time) -> bool {
+        now > self.heard_at + GIVE_UP
+    }
+}
+
 impl Links {
     pub fn open(&mut self, link: LinkId, hello: Hello, now: Time) {
         self.open.insert(link, Link { hello, standing: Standing::Waiting, heard_at: now });
     }
 
+    /// Notes a frame, unless its link has been given up.
     pub fn hear(&mut self, link: LinkId, now: Time) -> Option<Standing> {
-        let link = self.open.get_mut(&link)?;
+        let link = self.open.get_mut(&link).filter(|link| !link.is_given_up(now))?;
         link.heard_at = now;
         Some(link.standing)
     }
@@ -102,9 +108,7 @@ impl Links {
     }
 
     pub fn close_silent(&mut self, now: Time) {
-        self.select(|link| now > link.heard_at + ABANDONED)
-            .into_iter()
-            .for_each(|link| self.close(link));
+        self.select(|link| link.is_given_up(now)).into_iter().for_each(|link| self.close(link));
     }
 
     /// Sets aside link numbers for one dialer, and gives the first.

@@ -37,6 +37,7 @@ use std::time::Duration;
 
 use allback_protocol::BankId;
 use allback_protocol::codec::{self, Malformed};
+use allback_protocol::dialer::GIVE_UP;
 use allback_protocol::limits::{DEFAULT_FRONTIER_DISK_MB, DEFAULT_FRONTIER_MB};
 use allback_protocol::link::{Address, LinkCommand, LinkEvent, LinkId, Time};
 use allback_protocol::membership::Removal;
@@ -56,12 +57,17 @@ use crate::{Bank, Halt, Rules};
 
 /// How often leases are counted and other chores done.
 const TICK: Duration = Duration::from_millis(50);
+/// A new leader leaves every worker this much of its lease. A cut may have ended just now, and a worker
+/// must first give up its old link and dial another.
+const LEAST_GRACE: Duration = GIVE_UP.saturating_add(Duration::from_millis(300));
 
 /// One replica's bank, and its dealings with callers and with the log.
 pub struct Teller {
     desk: Desk,
     lead: Option<Lead>,
     ticked_at: Time,
+    /// Since when it has known of no leader.
+    leaderless_since: Option<Time>,
 }
 
 /// What a teller starts with.
@@ -163,7 +169,7 @@ impl Teller {
         let (links, replicas, leader, need, successors, lineage) = Default::default();
         let desk =
             Desk { config, bank, links, replicas, leader, need, successors, lineage, random };
-        Teller { desk, lead: None, ticked_at: Time::ZERO }
+        Teller { desk, lead: None, ticked_at: Time::ZERO, leaderless_since: None }
     }
 
     /// The books, as of the last entry applied.
@@ -262,6 +268,7 @@ impl Teller {
                 self.step_down();
                 self.desk.leader = leader;
                 if self.desk.leader.is_some() {
+                    self.leaderless_since = None;
                     self.desk.links.broadcast(&FromBank::Replicas(self.desk.addresses()));
                 }
             }
@@ -270,7 +277,12 @@ impl Teller {
             {
                 (self.ticked_at, self.desk.leader) = (now, None);
                 self.desk.lineage = lineage;
-                self.lead = Some(Lead::new(&mut self.desk, roll_call, now));
+                // Workers without a leader call every replica, so this one has been listening already.
+                // To start each lease afresh would add all of it to a slow election.
+                let waited = now - self.leaderless_since.take().unwrap_or(now);
+                let listened =
+                    waited.min(self.desk.config.settings.lease.saturating_sub(LEAST_GRACE));
+                self.lead = Some(Lead::new(&mut self.desk, roll_call, listened, now));
             }
             Role::Leader { .. } => {}
         }
@@ -336,6 +348,8 @@ impl Teller {
         }
         if let Some(lead) = &mut self.lead {
             lead.handle_timeout(&mut self.desk, listened, now);
+        } else if self.desk.leader.is_none() {
+            self.leaderless_since.get_or_insert(now);
         }
     }
 

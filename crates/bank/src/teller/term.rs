@@ -20,7 +20,8 @@ use crate::bank::Effect;
 use crate::command::Command;
 
 impl Lead {
-    pub fn new(desk: &mut Desk, roll_call: u64, now: Time) -> Lead {
+    /// `listened` counts against the lease of every worker that has not called.
+    pub fn new(desk: &mut Desk, roll_call: u64, listened: Duration, now: Time) -> Lead {
         let Desk { bank, config, random, lineage, .. } = desk;
         let mut lead = Lead {
             proposals: Proposals::new(bank),
@@ -52,7 +53,7 @@ impl Lead {
         if lead.doubts() {
             lead.proposals.push(&Command::Doubt);
         }
-        lead.handle_timeout(desk, Some(Duration::ZERO), now);
+        lead.handle_timeout(desk, Some(listened), now);
         lead
     }
 

@@ -284,13 +284,13 @@ impl Consensus {
         // In calm times this runs once a tick, and not for every entry.
         while std::mem::take(&mut self.is_stirred) || self.is_unsettled() {
             self.review_gone();
-            self.peers.announce(self.presence());
+            self.peers.announce(self.presence(), self.clock.now);
             self.keep_links();
             self.check_nothing_is_lost();
             self.tend_hand_over();
             self.seek_leader();
             self.fill_seats();
-            self.peers.announce(self.presence());
+            self.peers.announce(self.presence(), self.clock.now);
             if !self.drain_raft() {
                 break;
             }
