@@ -20,6 +20,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [Restoring a backup](restoring.md): why a restored cluster is another cluster.
 - [Spreading the leaders](spreading-leaders.md) over the banks' machines.
 - [Limits](limits.md): where each is enforced, and every message that a job could make too large.
+- [Sharing a channel](channels.md): jobs take turns, and one that fills an outbox is throttled.
 - [The replica's log](replica-log.md): our own segments, against the libraries.
 - [Removing a bank](removing-banks.md): an heir for its accounts, and a count that finds what was lost.
 - [Getting `scatter` over a million tasks a second](bank-speed.md): the allocator, and how far ahead workers are fed.
@@ -104,6 +105,8 @@ Each says what happened, what found it, and what fixed it.
 - [A leader crashed if it was deposed just as it would send a snapshot](bugs/snapshot-from-a-deposed-leader.md).
 - [An election waited on a link that answered, but seconds late](bugs/election-waited-on-a-lagging-link.md).
 - [Nothing ran for seconds while a large ring of shared goals was told](bugs/no-task-while-a-ring-was-told.md).
+- [A dead worker's tasks waited for late frames, a slow election and a whole lease](bugs/late-fences.md).
+- [A bank without workers handed out its tasks at a trickle](bugs/trickle.md).
 - [A split vote left a bank without a leader for over a second](bugs/split-vote.md).
 - [Tasks ran twice in a new cluster, without any fault](bugs/strays-in-a-new-cluster.md).
 - [A borrowed task ran anew, though nothing had failed](bugs/claim-to-a-bank-without-workers.md).

@@ -1,0 +1,11 @@
+# A bank without workers handed out its tasks at a trickle
+
+**What happened.** Six banks ran 8 million goals at 270,000 a second. Once four had lost their workers, they ran 500 to 2,100. `allback retire` did the same.
+
+**Why.** A worker's target is a task for each slot, and a part of the fleet's average queue. That average left out the banks that have no workers. With all waiting tasks
+at those, the fleet seemed to have none to spare, and a bank asked for one task for each idle slot, and again after a round trip through two logs.
+
+**Found by** an outside check.
+
+**The fix** takes a condition away: every bank that is heard counts, in the average and in what the fleet can spare. In the story in `sim/tests/channels.rs`,
+40,000 tasks that need 2 s were not done after a minute, and now take under 4 s.
