@@ -19,8 +19,8 @@ use super::table::{Held, Table, everyday_len};
 use super::task::{Outcome, Step};
 use super::tree::Branch;
 use super::{
-    bounds, crash, editions, is_expected, job_name, job_number, lemmas, prover, ring, swarm, timed,
-    tower,
+    bounds, crash, editions, flood, is_expected, job_name, job_number, lemmas, prover, ring, swarm,
+    timed, tower,
 };
 use crate::record::{self, Entry, JobNumber, Reader, Shape, Status};
 
@@ -83,6 +83,8 @@ pub enum Mix {
     Marks,
     /// One huge ring of shared goals, beside short jobs
     Ring,
+    /// Jobs that send hundreds of megabytes of results or waits to the first bank, beside short ones
+    Floods,
     /// Jobs for workers that run `record prover`
     Provers,
 }
@@ -149,6 +151,7 @@ enum Work {
     Hangs,
     Ring,
     Swarms(Trial),
+    Floods,
 }
 
 /// Runs a job with this name and number, and says what was wrong with its end.
@@ -225,6 +228,9 @@ impl Mix {
             Mix::Frontier => vec![Work::Jobs(Short), Work::Pins, Work::Swarms(swarm::frontier)],
             Mix::Marks => vec![Work::Jobs(Short), Work::Pins, Work::Swarms(swarm::marks)],
             Mix::Ring => vec![Work::Jobs(Short), Work::Pins, Work::Ring],
+            Mix::Floods => {
+                [jobs(&[Short; 3]), vec![Work::Pins, Work::Floods, Work::Floods]].concat()
+            }
             Mix::Provers => {
                 let mut lanes = jobs(&[Short, Short, Short, Bushy, Pruned, Slow, Doomed]);
                 lanes.extend([Work::CancelledJobs(Pruned), Work::Pins]);
@@ -261,6 +267,7 @@ impl Lane {
                     load.ring();
                     (None, 1)
                 }
+                Work::Floods => (load.trial("flood", flood::trial), 500),
                 Work::Audits => {
                     load.audit();
                     (None, 1_000)

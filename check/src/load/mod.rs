@@ -7,6 +7,7 @@ mod bounds;
 pub mod client;
 pub mod crash;
 pub mod editions;
+mod flood;
 pub mod hostile;
 mod lemmas;
 mod library;

@@ -5,6 +5,7 @@ use anyhow::Result;
 
 use super::crash::Saboteur;
 use super::editions;
+use super::flood::Flood;
 use super::hostile::Greed;
 use super::object::{CleanUp, Unruly};
 use super::ring::Ring;
@@ -30,6 +31,7 @@ pub fn run(options: WorkerOptions, edition: Option<usize>) -> Result<()> {
         .task::<CleanUp>()
         .task::<Unruly>()
         .task::<Greed>()
+        .task::<Flood>()
         .task::<Saboteur>();
     Ok(edition.into_iter().fold(worker, editions::teach).run(options)?)
 }

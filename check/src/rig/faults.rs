@@ -96,6 +96,12 @@ pub enum Fault {
     Grow,
     /// The other fault, once a bank keeps tasks or marks in files.
     OnDisk(&'static Fault),
+    /// From now on, each replica sends at most so many Mbit a second. This is no excuse for a delay.
+    Narrow(u32),
+    /// The first bank is paused. Meanwhile no replica of another may grow by more than so many MiB.
+    Outage(Ms, u64),
+    /// A bank has no leader for so long. A worker dies meanwhile, and its last frames come after the heal.
+    LastWords(Ms),
     /// Nothing.
     Calm(Ms),
     /// Nothing happens until the clients' long job has ended.
@@ -272,6 +278,14 @@ impl Strike<'_> {
             Fault::OnDisk(fault) => {
                 self.cluster.await_volumes().and_then(|()| fault.inject(self.cluster))
             }
+            Fault::Narrow(mbit) => {
+                let replicas = self.cluster.all(Role::Replica);
+                replicas.into_iter().try_for_each(|i| network::narrow(i, mbit))
+            }
+            Fault::Outage(ms, most_mb) => {
+                self.hit(Who::BankNumber(0), |c, them| outage(c, them, ms, most_mb))
+            }
+            Fault::LastWords(ms) => self.last_words(ms),
             Fault::Calm(ms) => self.cluster.sleep(time(ms)),
             Fault::CalmUntilTried => {
                 expect(self.cluster.await_trials()?, "the long job had not ended after 400 s");
@@ -296,6 +310,23 @@ impl Strike<'_> {
             record::write(Entry::Surprise { what: "no spare took the seat within 30 s".into() });
         }
         self.cluster.restart(&them)
+    }
+
+    fn last_words(&mut self, ms: Ms) -> Result<()> {
+        let (seats, worker) = (&self.find(Who::Bank)?, &self.find(Who::Workers(0, 1))?);
+        self.record(&[seats.as_slice(), worker].concat(), |c| {
+            network::cut(&[(seats, seats)])?;
+            // Once its leader has stepped down, the worker calls every replica.
+            c.sleep(2 * SECOND)?;
+            network::cut(&[(worker, seats)])?;
+            c.sleep(SECOND)?;
+            // Paused, it closes no socket, and its kernel goes on resending what was not acknowledged.
+            signal(c, worker, Signal::STOP)?;
+            c.sleep(time(ms.saturating_sub(3_000)))?;
+            network::heal()
+        })?;
+        self.cluster.await_verdicts()?;
+        self.record(worker, |c| c.kill(worker).and_then(|()| c.restart(worker)))
     }
 
     fn twin(&mut self, who: Who, ms: Ms) -> Result<()> {
@@ -510,6 +541,24 @@ fn cut(cluster: &mut Cluster, them: &[usize], way: Way, ms: Ms) -> Result<()> {
     start_cut(cluster, them, way)?;
     cluster.sleep(time(ms))?;
     network::heal()
+}
+
+fn outage(cluster: &mut Cluster, them: &[usize], ms: Ms, most_mb: u64) -> Result<()> {
+    let others =
+        Vec::from_iter(cluster.all(Role::Replica).into_iter().filter(|i| !them.contains(i)));
+    let memory = |c: &Cluster| Vec::from_iter(others.iter().map(|&i| c.nodes[i].memory_mb()));
+    let before = memory(cluster);
+    signal(cluster, them, Signal::STOP)?;
+    cluster.sleep(time(ms))?;
+    let sizes = memory(cluster).into_iter().zip(before);
+    let growth = sizes.filter_map(|(after, before)| Some(after?.saturating_sub(before?))).max();
+    let growth = growth.context("no other bank runs")?;
+    println!("{} a replica grew by {growth} MiB", record::now());
+    expect(
+        growth <= most_mb,
+        &format!("a replica grew by {growth} MiB while the first bank was down"),
+    );
+    signal(cluster, them, Signal::CONT)
 }
 
 fn any_way(cluster: &mut Cluster) -> Way {

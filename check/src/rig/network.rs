@@ -74,6 +74,12 @@ pub fn lose(percent: u8) -> Result<()> {
     nft(&format!("add rule bridge rig cuts numgen random mod 100 < {percent} drop"))
 }
 
+/// Limits what node `i` sends, from now on. [`heal`] leaves this alone.
+pub fn narrow(i: usize, mbit: u32) -> Result<()> {
+    let filter = format!("tbf rate {mbit}mbit burst 256k latency 20ms");
+    system(&format!("nsenter --net={} tc qdisc replace dev eth0 root {filter}", namespace(i)), "")
+}
+
 /// Ends every cut and loss.
 pub fn heal() -> Result<()> {
     nft("flush chain bridge rig cuts")

@@ -75,6 +75,13 @@ impl Node {
         }
     }
 
+    /// How much memory of its own it has, in MiB.
+    pub fn memory_mb(&self) -> Option<u64> {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.pid()?)).ok()?;
+        let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:"))?;
+        Some(line.split_whitespace().next()?.parse::<u64>().ok()? >> 10)
+    }
+
     pub fn is_stopped(&self) -> bool {
         matches!(self.state, State::Stopped)
     }

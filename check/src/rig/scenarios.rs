@@ -53,6 +53,8 @@ pub const FULL: &[Scenario] = &[
     scenario("search-frontier", mix(Mix::Frontier), 3, ON_DISK),
     scenario("search-ring", mix(Mix::Ring), 1, &[Calm(3_000), Crash(Leader), Crash(Worker), CalmUntilTried]),
     scenario("search-marks", mix(Mix::Marks), 2, ON_DISK),
+    // The bank keeps marks until their job is over, and must meanwhile hand its goals to others' workers.
+    scenario("search-marks-retire", Layout { banks: 3, workers: 2, ..mix(Mix::Marks) }, 1, &[Retire(&Calm(0))]),
     scenario("search-hangs", mix(Mix::Hangs), 1, &[
         Calm(70_000), Crash(Leader), Calm(3_000), Split(Bank, OtherBanks, 4_000), Pause(Worker, 4_000),
     ]),
@@ -218,6 +220,9 @@ pub const FULL: &[Scenario] = &[
     scenario("hostile-faults", HOSTILE, 3, &[
         Crash(Worker), Calm(3_000), Crash(Leader), Calm(3_000), Split(Bank, OtherBanks, 4_000), Calm(3_000),
     ]),
+    scenario("floods-cut", mix(Mix::Floods), 2, &[Narrow(500), Split(Bank, OtherBanks, 15_000), Calm(20_000)]),
+    scenario("floods-outage", mix(Mix::Floods), 1, &[Outage(20_000, 150), Calm(10_000)]),
+    scenario("last-words", SHORT, 1, &[LastWords(5_000), LastWords(5_600), LastWords(6_200), LastWords(6_800), LastWords(7_400)]),
     scenario("intruders", USUAL, 1, &[Intruder, Crash(Leader), Intruder]),
     scenario("python-hogs", Layout { load: Load::Python { hogs: true }, ..PYTHON }, 1, &[Calm(20_000)]),
     scenario("calm", USUAL, 1, &[Calm(20_000)]),
