@@ -232,31 +232,41 @@ fn a_task_may_hold_a_lock_while_it_waits_for_bytes() {
 #[test]
 fn another_worker_takes_over_from_one_that_dies_or_pauses_while_it_fills_the_cache() {
     for fault in [libc::SIGKILL, libc::SIGSTOP] {
-        let turn = Turn::take();
-        let cluster = OutOfReach::new(&turn, 200 * MB, 2);
-        let (before, after) = (open_gate(&turn, "before"), open_gate(&turn, "after"));
-        let task = Reader::Between(before.clone(), cluster.table.clone(), after);
-        let job = cluster.client.submit("job", &Reader::Many(vec![task; 10])).unwrap();
-        eventually("both readers wait", || before.arrived().len() == 2);
-        let maps = |pid| fs::read_to_string(format!("/proc/{pid}/maps")).unwrap_or_default();
-        let fills = |pid: &u32| {
-            maps(*pid).lines().any(|it| it.contains("rw-s") && it.contains("memfd:table"))
-        };
-        let workers = || cluster.readers.iter().map(Process::pid).chain(cluster.up.pids("worker"));
-        let workers: Vec<_> = workers().collect();
-        cluster.bring_back();
-        let filler =
-            std::iter::repeat(&workers).find_map(|pids| pids.iter().find(|pid| fills(pid)));
-        signal(*filler.unwrap(), fault);
-        assert_eq!(done(&job).counters["wrong"], 0);
-
-        signal(*filler.unwrap(), libc::SIGCONT);
-        job.delete().unwrap();
-        drop((job, cluster.table));
-        within(30, "no copy is left", || {
-            workers.iter().all(|&pid| !maps(pid).contains("memfd:table"))
-        });
+        // A busy machine may keep this thread off its core for the whole of a fill.
+        assert!((0..5).any(|_| strikes_a_filler(fault)), "no filler was ever seen");
     }
+}
+
+/// Sends `fault` to the worker that fills the cache. Says no if the table was there before that was seen.
+fn strikes_a_filler(fault: i32) -> bool {
+    let turn = Turn::take();
+    let cluster = OutOfReach::new(&turn, 200 * MB, 2);
+    let (before, after) = (open_gate(&turn, "before"), open_gate(&turn, "after"));
+    let task = Reader::Between(before.clone(), cluster.table.clone(), after.clone());
+    let job = cluster.client.submit("job", &Reader::Many(vec![task; 10])).unwrap();
+    eventually("both readers wait", || before.arrived().len() == 2);
+    let maps = |pid| fs::read_to_string(format!("/proc/{pid}/maps")).unwrap_or_default();
+    let fills =
+        |pid: &u32| maps(*pid).lines().any(|it| it.contains("rw-s") && it.contains("memfd:table"));
+    let workers = || cluster.readers.iter().map(Process::pid).chain(cluster.up.pids("worker"));
+    let workers: Vec<_> = workers().collect();
+    cluster.bring_back();
+    let filler = loop {
+        if let Some(&filler) = workers.iter().find(|pid| fills(pid)) {
+            break filler;
+        }
+        if !after.arrived().is_empty() {
+            return false;
+        }
+    };
+    signal(filler, fault);
+    assert_eq!(done(&job).counters["wrong"], 0);
+
+    signal(filler, libc::SIGCONT);
+    job.delete().unwrap();
+    drop((job, cluster.table));
+    within(30, "no copy is left", || workers.iter().all(|&pid| !maps(pid).contains("memfd:table")));
+    true
 }
 
 #[test]

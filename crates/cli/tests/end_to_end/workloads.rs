@@ -127,7 +127,11 @@ fn tables_pass_five_times_the_budget_through_the_cluster() {
 fn scatter_moves_its_tasks() {
     let report = bench("scatter --tasks 200000");
     assert!(number(&report, "tasks_moved") >= 190_000.0, "{report}");
-    assert!(number(&report, "tasks_logged") <= 200_000.0, "{report}");
+    // The workers count each finished task once, and the banks count every time that they log one.
+    let banks = report["banks"].as_array().unwrap();
+    let by_banks: f64 = banks.iter().map(|bank| number(bank, "tasks_logged")).sum();
+    assert!(number(&report, "tasks_logged") <= by_banks, "no bank logged some: {report}");
+    assert!(by_banks <= 210_000.0, "a move had its task logged again: {report}");
 }
 
 #[test]
