@@ -68,7 +68,7 @@ fn a_lease_does_not_start_afresh_after_an_election_of_nearly_three_seconds() {
 
     world.run_until(|world| world.report().runs == 2);
     assert!(world.now() - last_fault_at <= P5, "{:?}", world.now() - last_fault_at);
-    assert_eq!(world.report().fences, 2, "the live worker's first process, and the dead one");
+    assert_eq!(world.report().fences, 1, "only the dead worker");
 }
 
 #[test]
