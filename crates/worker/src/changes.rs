@@ -28,14 +28,22 @@ pub(crate) struct Changes {
     pub erred: Vec<(usize, String)>,
     pub given_up: Vec<TaskId>,
     /// Cancelled tasks that carry tables. A commit that gives one up must list those of its tables
-    /// that are still in use, so each takes only some of them.
-    pub cancelled: VecDeque<(TaskId, Handles)>,
+    /// that are still in use or on loan, so each takes only some of them.
+    pub cancelled: VecDeque<Cancelled>,
     pub passed: Vec<(TaskId, Place)>,
     pub held_back: Vec<TableId>,
     /// Roughly the size of all that must not be left for a later commit, and of the errors.
     pub bytes: usize,
     /// How many of those that were born are alive, and how many were sent or claimed.
     pub spawns: usize,
+}
+
+/// A cancelled task whose shares still cover its tables, since its bank has not been told.
+pub(crate) struct Cancelled {
+    pub id: TaskId,
+    pub tables: Handles,
+    /// If so, it may be running elsewhere, and the bank must hold its tables back.
+    pub was_lent: bool,
 }
 
 /// A task that has left, with its tables' ids in place of handles. The shares of whatever it came

@@ -12,8 +12,8 @@ use allback_protocol::{TaskId, codec};
 use allback_sched::Outlets;
 use bytes::Bytes;
 
-use crate::call::{Call, Emitted, Handles};
-use crate::changes::{Changes, Sent, error_bytes};
+use crate::call::{self, Call, Emitted};
+use crate::changes::{Cancelled, Changes, Sent, error_bytes};
 use crate::tasks::{State, Tasks, Then, ending_bytes};
 use crate::ticket::Ticket;
 
@@ -108,8 +108,12 @@ impl Tasks {
     }
 
     fn give_up_cancelled(&mut self) {
-        let (mut room, bytes) = (CANCELLED_BYTES, |(_, tables): &(_, Handles)| 10 * tables.len());
-        for (id, tables) in take_while_room(&mut self.changes.cancelled, &mut room, bytes) {
+        let (mut room, bytes) = (CANCELLED_BYTES, |task: &Cancelled| 10 * task.tables.len());
+        let tasks = take_while_room(&mut self.changes.cancelled, &mut room, bytes);
+        for Cancelled { id, tables, was_lent } in tasks {
+            if was_lent {
+                self.changes.hold_back(call::ids(&tables));
+            }
             self.tables.uncarry(&tables);
             self.changes.given_up.push(id);
         }
@@ -217,4 +221,37 @@ fn cancelled_tasks_whose_millions_of_tables_are_still_in_use_are_given_up_in_par
         assert_eq!(kept, 100_000 * given_up, "each table is kept as its task goes");
     }
     assert_eq!(given_up, 30);
+}
+
+#[test]
+fn the_millions_of_tables_of_cancelled_loans_are_held_back_in_parts() {
+    use allback_protocol::loan::LoanId;
+    use allback_protocol::task::{Delivery, Kind, Label};
+    use allback_protocol::{BankId, JobId, TableId, WorkerId};
+
+    const EACH: u64 = 1500;
+    let (mut tasks, job) = (Tasks::new(0, Default::default()), JobId::new(BankId::FIRST, 0));
+    for n in 0..4000 {
+        let (scope, depth, priority, keyed, is_reader, moved, is_suspect, claim) =
+            Default::default();
+        let label = Label { job, scope, kind: Kind(0), depth, priority };
+        let tables = (0..EACH).map(|k| TableId::new(BankId::FIRST, (1 << 40) + n * EACH + k));
+        let (tables, payload) = (tables.collect(), &[]);
+        let task = Delivery { label, keyed, is_reader, moved, is_suspect, claim, tables, payload };
+        tasks.deliver(TaskId::delivered(n), task);
+        let at = tasks.queue.pop_next().unwrap();
+        let lender = WorkerId { bank: BankId::FIRST, serial: 0 };
+        tasks.held[at].state = State::Lent(LoanId { lender, serial: n });
+    }
+    tasks.drop_cancelled(&[job]);
+    let (mut given_up, mut held_back) = (0, 0);
+    while !tasks.changes.is_empty() {
+        let Cut { encoded, .. } = tasks.cut(Commit::default());
+        assert!(encoded.len() < MAX_COMMIT_BYTES / 4, "{} bytes", encoded.len());
+        let commit: Commit = codec::decode(&encoded).unwrap();
+        given_up += commit.given_up.len() as u64;
+        held_back += commit.held_back.len() as u64;
+        assert_eq!(held_back, EACH * given_up, "each table is held back as its task goes");
+    }
+    assert_eq!(given_up, 4000);
 }

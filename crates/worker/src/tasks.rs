@@ -14,7 +14,7 @@ use slab::Slab;
 
 use crate::branch::{BranchNo, Branches};
 use crate::call::{self, Call, Effects, Emitted, Payload};
-use crate::changes::Changes;
+use crate::changes::{Cancelled, Changes};
 use crate::habits::{Habits, Use};
 use crate::handles::{Handle, Tables};
 use crate::holds::{Holds, Step};
@@ -454,13 +454,20 @@ impl Tasks {
             if task.state == State::Abandoned {
                 continue;
             }
-            if let State::Lent(_) = task.state {
-                self.changes.hold_back(call::ids(&task.call.tables));
-            }
+            let was_lent = matches!(task.state, State::Lent(_));
             match task.id.take() {
                 Some(id) if task.call.tables.is_empty() => self.changes.given_up.push(id),
-                Some(id) => self.changes.cancelled.push_back((id, task.call.tables.clone())),
-                None => self.changes.unbear(&task.call),
+                Some(id) => {
+                    let tables = task.call.tables.clone();
+                    self.changes.cancelled.push_back(Cancelled { id, tables, was_lent });
+                }
+                // The next commit had room for this task, and so has room for its tables.
+                None => {
+                    self.changes.unbear(&task.call);
+                    if was_lent {
+                        self.changes.hold_back(call::ids(&task.call.tables));
+                    }
+                }
             }
             self.abandon(at);
         }
