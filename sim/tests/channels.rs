@@ -1,7 +1,7 @@
 //! Jobs that have much to send between banks, beside jobs that have little.
 
 use allback_protocol::task::Place;
-use allback_sim::{Fault, Mission, Shape, Step, TaskNo, World, ms};
+use allback_sim::{Fault, Mission, Report, Shape, Step, TaskNo, World, ms};
 
 /// Two banks of one replica, with all workers at the second. Links carry 4 MB in a second.
 fn narrow_world() -> World {
@@ -76,7 +76,16 @@ fn with_the_first_bank_down_a_job_that_fills_the_outbox_waits_and_another_keeps_
     assert!(bytes < 4 << 20, "{bytes} bytes");
     assert!(world.bank_bytes(1) < bytes + 50_000, "{bytes}, then {}", world.bank_bytes(1));
     assert!(world.report().runs - runs > 950, "{} runs", world.report().runs - runs);
-    assert_eq!(world.settle().done, 2);
+
+    world.inject(Fault::Start(0));
+    while world.report().done < 2 {
+        let (Report { runs, done, .. }, limit) = (world.report(), world.now() + ms(5000));
+        world.run_until(|world| world.report().runs > runs || world.report().done > done);
+        assert!(world.now() <= limit, "P5: neither a task nor a verdict");
+    }
+    // The client needs more than 5 s to read 20 MB on its link, which `settle` would hold against P5.
+    world.run(ms(20_000));
+    world.settle();
 }
 
 #[test]
