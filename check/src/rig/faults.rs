@@ -99,7 +99,7 @@ pub enum Fault {
     /// From now on, each replica sends at most so many Mbit a second. This is no excuse for a delay.
     Narrow(u32),
     /// The first bank is paused. Meanwhile no replica of another may grow by more than so many MiB.
-    Outage(Ms, u64),
+    PileUp(Ms, u64),
     /// A bank has no leader for so long. A worker dies meanwhile, and its last frames come after the heal.
     LastWords(Ms),
     /// Nothing.
@@ -282,8 +282,8 @@ impl Strike<'_> {
                 let replicas = self.cluster.all(Role::Replica);
                 replicas.into_iter().try_for_each(|i| network::narrow(i, mbit))
             }
-            Fault::Outage(ms, most_mb) => {
-                self.hit(Who::BankNumber(0), |c, them| outage(c, them, ms, most_mb))
+            Fault::PileUp(ms, most_mb) => {
+                self.hit(Who::BankNumber(0), |c, them| pile_up(c, them, ms, most_mb))
             }
             Fault::LastWords(ms) => self.last_words(ms),
             Fault::Calm(ms) => self.cluster.sleep(time(ms)),
@@ -543,7 +543,7 @@ fn cut(cluster: &mut Cluster, them: &[usize], way: Way, ms: Ms) -> Result<()> {
     network::heal()
 }
 
-fn outage(cluster: &mut Cluster, them: &[usize], ms: Ms, most_mb: u64) -> Result<()> {
+fn pile_up(cluster: &mut Cluster, them: &[usize], ms: Ms, most_mb: u64) -> Result<()> {
     let others =
         Vec::from_iter(cluster.all(Role::Replica).into_iter().filter(|i| !them.contains(i)));
     let memory = |c: &Cluster| Vec::from_iter(others.iter().map(|&i| c.nodes[i].memory_mb()));
