@@ -221,7 +221,7 @@ pub const FULL: &[Scenario] = &[
         Crash(Worker), Calm(3_000), Crash(Leader), Calm(3_000), Split(Bank, OtherBanks, 4_000), Calm(3_000),
     ]),
     scenario("floods-cut", mix(Mix::Floods), 2, &[Narrow(500), Split(Bank, OtherBanks, 15_000), Calm(20_000)]),
-    scenario("floods-outage", mix(Mix::Floods), 1, &[PileUp(20_000, 150), Calm(10_000)]),
+    scenario("floods-outage", mix(Mix::Floods), 1, &[PileUp(20_000, 100), Calm(10_000)]),
     scenario("last-words", SHORT, 1, &[LastWords(5_000), LastWords(5_600), LastWords(6_200), LastWords(6_800), LastWords(7_400)]),
     scenario("intruders", USUAL, 1, &[Intruder, Crash(Leader), Intruder]),
     scenario("python-hogs", Layout { load: Load::Python { hogs: true }, ..PYTHON }, 1, &[Calm(20_000)]),

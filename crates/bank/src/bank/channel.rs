@@ -65,7 +65,7 @@ impl Item {
     /// The job in whose turn it travels, if it is work.
     fn job(&self) -> Option<JobId> {
         match self {
-            Item::Task(_, task) | Item::Claimed(_, task) | Item::Goal(_, task) => Some(task.job()),
+            Item::Task(_, task) | Item::Claimed(.., task) | Item::Goal(_, task) => Some(task.job()),
             Item::Parcel(parcel) => parcel.job,
             Item::Shared(letter) => letter.job(),
             _ => None,
