@@ -103,7 +103,6 @@ Each says what happened, what found it, and what fixed it.
 - [Tasks that each fitted in memory never finished](bugs/readers-livelocked.md).
 - [A second job never started on a busy cluster](bugs/second-job-starved.md).
 - [A leader crashed if it was deposed just as it would send a snapshot](bugs/snapshot-from-a-deposed-leader.md).
-- [An election waited on a link that answered, but seconds late](bugs/election-waited-on-a-lagging-link.md).
 - [Nothing ran for seconds while a large ring of shared goals was told](bugs/no-task-while-a-ring-was-told.md).
 - [A dead worker's tasks waited for late frames, a slow election and a whole lease](bugs/late-fences.md).
 - [A bank without workers handed out its tasks at a trickle](bugs/trickle.md).

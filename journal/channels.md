@@ -1,0 +1,52 @@
+# Sharing a channel: turns and the throttle
+
+**Two problems, found by an outside check.** After a cut between banks, a job of 30 tasks had its verdict 9.8 s after the heal, behind 720 MB of three other
+jobs' results. And with the first bank down, tasks that called `wait_for` grew another bank's replicas by 20 MB a second, without end. They have one cause. An outbox was one
+queue, numbered as it filled, which knew neither whose work it held nor how much.
+
+## Turns
+
+| option | |
+|---|---|
+| A third lane, for results. | It cures that one case. A small job's result would still wait behind large results, and its tasks behind a flood of tasks or goals. Not built. |
+| A lane for each job. | Lanes are numbered, acknowledged, checksummed and marked by a census. All of that would come and go with jobs. Not built. |
+| A lane for the jobs that have much waiting. | A job that changes lanes overtakes itself, and a wait must come before its continuation. Not built. |
+| **Decide the order late.** | Only a window of 4 MiB is sealed into batches. The rest waits in [a queue for each job](../crates/bank/src/bank/job_queues.rs), and each trim lets in 64 KiB of every job in turn. |
+
+The last changes nothing on the wire or at the receiver, and costs nothing while the window has room. A small job waits for one window, which is 70 ms at 500 Mbit/s, and for one
+turn of each other job. A scope's parcel does not name its job, so the bank notes that from the tasks that finish in the same commit. Otherwise a job with 10,000 scopes would have 10,000 turns.
+
+## The throttle
+
+A commit is never refused, so the only way to have less in an outbox is to run fewer of the tasks that fill it. [Past 32 MiB](../crates/bank/src/bank/throttle.rs), a job that has more than an equal
+part is throttled. Its workers hand its waiting tasks to the bank, and its new children too, and the bank hands out none.
+
+- **Why not leave them waiting on the workers?** They would count as held, so the bank would give those workers nothing else to do. In the surplus they can also go to disk.
+- **Why not fail the job,** as the limit on the frontier does? A fault may cost time, but never the verdict.
+- **It replaced a rule for goals alone,** which held back every job's goals once 16 MiB of anyone's work waited for an owner.
+- **Counts** for a home that cannot be reached now go on adding up, instead of making a batch every 4 ms.
+
+## What was measured
+
+In the simulator, on links of 4 MB/s with a window of 256 KiB. "Before" is the same code with a window that never fills.
+
+| [story](../sim/tests/channels.rs) | before | after |
+|---|---|---|
+| a small job's verdict after the heal, behind 36 MB of results | 9.1 s | under 2.5 s |
+| the same behind goals | 9.1 s | under 2.5 s |
+| a bank's books, 10 s after the first bank has died under a line that emits 2 MB/s | 20 MB | under 4 MiB, and 50 KB more at most in the next 10 s |
+
+On real processes, with the black-box check: one run each, on 8 cores of a shared machine.
+
+| scenario | 7fccaff | after |
+|---|---|---|
+| `floods-cut`: a cut of 15 s, links of 500 Mbit/s, four jobs of 160 MiB | short jobs were stuck for 20 s | the slowest verdict took 3.2 s |
+| `floods-outage`: the most that a replica grew in 20 s without the first bank | 153 MiB, which is about all that the jobs had | it had not grown |
+| `hostile-faults`, seed 7301: the slowest verdict | 8.2 s, at 0d33f31 | 0.67 s |
+
+## What is left
+
+- **A job waits for its own work.** One run may emit 256 MiB, and nothing slows a run that has begun. If the links need more than 5 s for what the last runs made, so does that job's verdict.
+  For the same reason a task that flushes without end is not throttled.
+- **A removal's mark** must follow all that was sent before it. So it seals all that is queued, and what comes just after it waits behind that.
+- **Credit is never held back,** so returns and cancellations for a bank that is down still pile up, at some tens of bytes each.
