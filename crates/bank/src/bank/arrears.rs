@@ -1,6 +1,9 @@
 //! Work that is too much for one entry, and is done a part at a time in the entries that follow.
 //!
 //! Whatever waits here still holds its shares, so no account closes before its part is done.
+//!
+//! An entry has one budget for all of it. The kinds of work that are waiting get equal parts of that, so
+//! that an entry takes no longer when many are, and none of them starves another.
 
 use std::collections::VecDeque;
 
@@ -27,6 +30,9 @@ pub(super) struct Arrears {
     /// Jobs and scopes whose credit is all back. They do not wait behind a million tables.
     closing: VecDeque<AccountId>,
     closing_tables: VecDeque<AccountId>,
+    /// How many kinds of work share the budget of the entry that is being applied.
+    #[serde(skip)]
+    busy_kinds: usize,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -139,17 +145,32 @@ impl Bank {
 
     /// Whether credit is still to move here, though nothing new comes.
     pub(super) fn has_arrears(&self) -> bool {
-        !self.backlog.is_empty()
-            || self.arrears.len() > 0
-            || self.can_sift_goals()
-            || self.shared.has_work()
-            || self.matching.has_displaced()
-            || self.channels.has_parked(&self.directory)
-            || self.cancelled.needs_sweeping()
+        self.waiting_work().contains(&true)
     }
 
+    /// Says of each kind of deferred work that moves credit whether any waits.
+    fn waiting_work(&self) -> [bool; 8] {
+        [
+            !self.backlog.is_empty(),
+            !self.arrears.chores.is_empty(),
+            !self.arrears.closing.is_empty() || !self.arrears.closing_tables.is_empty(),
+            self.can_sift_goals(),
+            self.shared.has_work(),
+            self.matching.has_displaced(),
+            self.channels.has_parked(&self.directory),
+            self.cancelled.needs_sweeping(),
+        ]
+    }
+
+    /// Divides this entry's budget among the kinds of work that wait once its commands are applied.
+    pub(super) fn divide_budget(&mut self) {
+        let waiting = self.waiting_work().into_iter().chain([self.can_advance_removals()]);
+        self.arrears.busy_kinds = waiting.filter(|&waits| waits).count();
+    }
+
+    /// One kind's part of this entry's budget.
     pub(super) fn allowance(&self) -> Allowance {
-        Allowance(self.rules.work_per_entry as usize)
+        Allowance((self.rules.work_per_entry as usize).div_ceil(self.arrears.busy_kinds.max(1)))
     }
 
     pub(super) fn do_chores(&mut self) {
@@ -195,9 +216,11 @@ impl Bank {
 
 #[cfg(test)]
 mod tests {
+    use allback_protocol::task::{Kind, Place};
     use allback_protocol::{BankId, WorkerId};
 
     use super::super::contents::Contents;
+    use super::super::task::Task;
     use super::*;
 
     const TABLES: usize = 200_000;
@@ -231,5 +254,23 @@ mod tests {
         });
         bank.arrears.give_back([head].into_iter());
         expect_all_freed_in_parts(bank);
+    }
+
+    #[test]
+    fn two_kinds_of_work_that_wait_get_half_of_an_entry_each() {
+        let mut bank = Bank::new(BankId::FIRST);
+        let (born, mut job) = (WorkerId { bank: BankId::FIRST, serial: 0 }, bank.ledger.open());
+        for _ in 0..TABLES {
+            let task = Task::first(bank.ledger.split(&mut job), Kind(0), Vec::new(), &[], born);
+            bank.place_here(Place::Anywhere, task);
+        }
+        let shares: Vec<_> = (0..TABLES).map(|_| bank.ledger.split(&mut job)).collect();
+        bank.arrears.give_back(shares.into_iter());
+        bank.handle_cancel(job.account());
+        bank.apply(&[]);
+        let (mut shares_left, half) = (0, bank.rules.work_per_entry as usize / 2);
+        bank.arrears.visit_shares(|_| shares_left += 1);
+        assert_eq!(TABLES - shares_left, half.next_multiple_of(SHARES_PER_CHORE));
+        assert_eq!(TABLES - bank.surplus.len(), half);
     }
 }

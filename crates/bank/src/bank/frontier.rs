@@ -82,8 +82,9 @@ impl Bank {
 
     /// Moves one run of tasks to disk, if too many wait in memory.
     pub(super) fn spill(&mut self) {
-        // More than an entry brings, or memory would fill all the same.
-        let (allowance, turn) = (Allowance::new(2 * self.allowance().left()), self.position);
+        // This is outside the budget: it must move more than an entry brings, or memory would fill.
+        let (allowance, turn) =
+            (Allowance::new(2 * self.rules.work_per_entry as usize), self.position);
         match self.next_to_spill() {
             Some((queue, job)) => {
                 self.queues_mut().nth(queue).expect("it was just seen").spill(job, allowance)

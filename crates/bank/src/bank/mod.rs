@@ -250,6 +250,7 @@ impl Bank {
                 Command::Halt(reason) => self.halt = Some(Halt(reason)),
             }
         }
+        self.divide_budget();
         self.advance_removals();
         self.advance_epochs();
         self.rematch();

@@ -17,8 +17,6 @@ use super::surplus::Surplus;
 use super::task::Task;
 use super::throttle::Throttle;
 
-/// How much of the backlog one entry places, so that no entry takes long.
-const BACKLOG_TASKS_PER_ENTRY: usize = 32_000;
 /// How many swamped workers a keyed task passes before it joins the surplus.
 const MAX_SWAMPED: usize = 4;
 
@@ -118,8 +116,8 @@ impl Bank {
     }
 
     pub(super) fn place_backlog(&mut self) {
-        let (mut placed, mut opening) = (0, std::mem::take(&mut self.opening));
-        while placed < BACKLOG_TASKS_PER_ENTRY
+        let (mut allowance, mut opening) = (self.allowance(), std::mem::take(&mut self.opening));
+        while !allowance.is_spent()
             && let Some(brood) = self.backlog.pop_front()
         {
             let alike = brood.alike.filter(|label| self.matching.is_common(label.kind));
@@ -127,7 +125,7 @@ impl Bank {
                 // One by one they would all end up there anyway.
                 Some(label) => self.surplus.push_brood(&label, brood),
                 None => {
-                    placed += brood.len();
+                    allowance.spend(brood.len(), 0);
                     self.place_children(brood.unpack(), &mut opening);
                 }
             }

@@ -177,7 +177,8 @@ impl Bank {
                 let goals = self.goals.waiting.take(job, most).into_iter().flatten();
                 goals.for_each(|(_, task)| self.drop_task(task));
             } else {
-                self.look_up_goals(job, (self.lookups().1 as usize).div_ceil(jobs.len()));
+                let most = self.allowance().left().min(self.lookups().1 as usize);
+                self.look_up_goals(job, most.div_ceil(jobs.len()));
             }
             self.review_swamping(job);
         }
@@ -203,7 +204,8 @@ impl Bank {
     fn review_swamping(&mut self, job: JobId) {
         let was_swamped = self.goals.swamped.contains(&(job, self.id));
         let entries = if was_swamped { SWAMPED_ENTRIES.1 } else { SWAMPED_ENTRIES.0 };
-        let is_swamped = self.goals.waiting.len_of(job) > entries * self.allowance().left();
+        let is_swamped =
+            self.goals.waiting.len_of(job) > entries * self.rules.work_per_entry as usize;
         if is_swamped != was_swamped {
             self.goals.note_swamped(job, self.id, is_swamped);
             self.broadcast(&Item::Swamped(job, is_swamped));
