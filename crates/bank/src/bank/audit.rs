@@ -89,7 +89,7 @@ impl Bank {
             ("goals", self.goals.remembered()),
             ("bytes of volumes", self.volume_bytes() as usize),
             ("shared goals", self.shared.remembered()),
-            ("contents of tables", self.contents.len()),
+            ("contents of tables", self.contents.iter().len()),
             ("errands", identities().map(|identity| identity.errands.len()).sum()),
             ("throttled jobs", self.throttle.jobs().len()),
             ("items for other banks", self.in_transit(|_, _| 0).count()),
@@ -204,7 +204,7 @@ impl Bank {
         self.pins
             .iter()
             .for_each(|(name, share, since)| all(&mut once(share), Spot::Pin(name), since));
-        for (&id, contents) in &self.contents {
+        for (id, contents) in self.contents.iter() {
             all(&mut contents.shares(), Spot::Table(id), contents.since);
         }
         for (job, parcel) in &self.parcels {

@@ -1,17 +1,24 @@
 //! What tables hold besides their bytes: references to other tables, and clean-up tasks.
 //!
-//! Both are shares that the table's home keeps until the table's account closes.
+//! Both are shares that the table's home keeps until the table's account closes. They are fixed once,
+//! before anyone can refer to the table, so tables cannot form a cycle.
 
-use allback_credit::Share;
-use allback_protocol::WorkerId;
+use std::collections::BTreeMap;
+
+use allback_credit::{Ledger, Share};
 use allback_protocol::nesting::Extent;
 use allback_protocol::task::Kind;
+use allback_protocol::{TableId, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use super::events::Stamp;
 
 /// A share of each of some tables, with its extent.
 pub(crate) type References = Vec<(Share, Extent)>;
+
+/// The contents of those tables that hold more than bytes.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Containers(BTreeMap<TableId, Contents>);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Contents {
@@ -29,7 +36,49 @@ pub(super) struct Cleanup {
     pub payload: Vec<u8>,
 }
 
+impl Containers {
+    pub fn get(&self, table: TableId) -> Option<&Contents> {
+        self.0.get(&table)
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (TableId, &Contents)> {
+        self.0.iter().map(|(&table, contents)| (table, contents))
+    }
+
+    /// Gives an open table its contents. If it has some already, these are a repeat, and are given back.
+    pub fn fill(&mut self, table: TableId, mut contents: Contents, ledger: &mut Ledger) {
+        if self.0.contains_key(&table) {
+            return contents.discard(ledger);
+        }
+        // Another bank's note would have to go there and back before the next link could be freed.
+        contents.references.iter_mut().for_each(|(share, _)| ledger.repatriate(share));
+        self.0.insert(table, contents);
+    }
+
+    /// Takes over a table from a bank that retires, without moving any credit.
+    pub fn adopt(&mut self, table: TableId, contents: Contents) {
+        self.0.insert(table, contents);
+    }
+
+    /// Another share of each table that `table` refers to.
+    pub fn split(&mut self, table: TableId, ledger: &mut Ledger) -> References {
+        let references = self.0.get_mut(&table).into_iter().flat_map(|it| &mut it.references);
+        references.map(|(share, extent)| (ledger.split(share), *extent)).collect()
+    }
+
+    pub fn remove(&mut self, table: TableId) -> Option<Contents> {
+        self.0.remove(&table)
+    }
+}
+
 impl Contents {
+    /// Gives back the shares of contents that no table keeps.
+    pub fn discard(self, ledger: &mut Ledger) {
+        let cleanup = self.cleanup.into_iter().flat_map(|cleanup| cleanup.tables);
+        let shares = self.references.into_iter().map(|(share, _)| share).chain(cleanup);
+        shares.for_each(|share| ledger.give_back(share));
+    }
+
     /// Its size, besides its shares.
     pub fn bytes(&self) -> usize {
         self.cleanup.as_ref().map_or(0, |cleanup| cleanup.payload.len())
@@ -39,4 +88,20 @@ impl Contents {
         let cleanup = self.cleanup.iter().flat_map(|cleanup| &cleanup.tables);
         self.references.iter().map(|(share, _)| share).chain(cleanup)
     }
+}
+
+#[test]
+fn a_table_keeps_its_first_contents() {
+    let bank = allback_protocol::BankId::FIRST;
+    let (mut containers, mut ledger) = (Containers::default(), Ledger::new(bank, 64));
+    let outer = ledger.open().account();
+    let [first, second] = [(); 2].map(|()| {
+        let (inner, born) = (ledger.open(), WorkerId { bank, serial: 0 });
+        let (table, references) = (inner.account(), vec![(inner, Extent::default())]);
+        let contents = Contents { references, cleanup: None, born, since: Stamp::default() };
+        containers.fill(outer, contents, &mut ledger);
+        table
+    });
+    assert_eq!(Vec::from_iter(ledger.settle()), [second]);
+    assert_eq!(containers.split(outer, &mut ledger)[0].0.account(), first);
 }

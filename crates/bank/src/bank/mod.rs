@@ -62,7 +62,7 @@ use self::arrears::Arrears;
 use self::brood::Brood;
 use self::cancelled::Cancelled;
 use self::channel::{Channels, Item};
-use self::contents::Contents;
+use self::contents::Containers;
 use self::directory::Directory;
 use self::epochs::Epochs;
 use self::events::Events;
@@ -120,8 +120,7 @@ pub struct Bank {
     pub(crate) volumes: Volumes,
     shared: Shared,
     pub(crate) catalog: Catalog,
-    /// Of those tables that hold more than bytes.
-    contents: BTreeMap<TableId, Contents>,
+    contents: Containers,
     pub(crate) pins: Pins,
 
     pub(crate) epochs: Epochs,
@@ -185,7 +184,7 @@ impl Bank {
             volumes: Volumes::default(),
             shared: Shared::default(),
             catalog: Catalog::default(),
-            contents: BTreeMap::new(),
+            contents: Containers::default(),
             pins: Pins::default(),
             epochs: Epochs::default(),
             directory: Directory::default(),
@@ -311,7 +310,7 @@ impl Bank {
             while !closings.is_spent()
                 && let Some(account) = self.arrears.next_closing()
             {
-                let inside = self.contents.get(&account).map_or(0, |it| it.shares().count());
+                let inside = self.contents.get(account).map_or(0, |it| it.shares().count());
                 closings.spend(CLOSING_UNITS + inside, 0);
                 effects.extend(self.close(account, &mut cleanups));
             }

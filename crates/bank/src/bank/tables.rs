@@ -104,7 +104,7 @@ impl Bank {
         let purpose = Purpose::References(table);
         let references = if table.home() == self.id {
             identity.share_of(table).ok_or(Refusal::NoSuchTable)?;
-            self.split_references(table)
+            self.contents.split(table, &mut self.ledger)
         } else if identity.errands.contains_key(&purpose) {
             let Some(references) = identity.collect(purpose) else { return Ok(Reply::Later) };
             references
@@ -153,7 +153,7 @@ impl Bank {
 
     /// What `table` contains, if that is kept here. It never changes, so even a deposed leader may tell.
     pub(crate) fn list_references(&self, table: TableId) -> Option<Answer> {
-        let references = &self.contents.get(&table)?.references;
+        let references = &self.contents.get(table)?.references;
         let list = || references.iter().map(|(share, extent)| (share.account(), *extent)).collect();
         Some(Answer::References((references.len() <= MAX_LISTED_REFERENCES).then(list)))
     }
@@ -162,7 +162,7 @@ impl Bank {
         match errand {
             Errand::Out { worker, table: share } => {
                 let table = share.account();
-                let references = self.split_references(table);
+                let references = self.contents.split(table, &mut self.ledger);
                 self.answer_errand(worker, Purpose::References(table), references);
                 self.ledger.give_back(share);
             }
@@ -198,7 +198,7 @@ impl Bank {
     ///
     /// The clean-ups of one entry make one `job`, which takes turns with the users' jobs.
     pub(super) fn release(&mut self, table: TableId, job: &mut Option<Share>) {
-        let Some(Contents { references, cleanup, born, .. }) = self.contents.remove(&table) else {
+        let Some(Contents { references, cleanup, born, .. }) = self.contents.remove(table) else {
             return;
         };
         for (share, _) in references {
@@ -233,19 +233,17 @@ impl Bank {
     }
 
     /// Keeps `contents` until `table` is freed, unless it is freed already or has them already.
-    fn keep_contents(&mut self, table: TableId, mut contents: Contents) {
+    fn keep_contents(&mut self, table: TableId, contents: Contents) {
         if self.catalog.is_orphan(table) {
             // A lost table keeps nothing, but whoever was lent it as a draft counts on that.
             return self
                 .epochs
                 .hold_back_for_another(contents.references.into_iter().map(|it| it.0));
         }
-        if !self.catalog.contains(table) || self.contents.contains_key(&table) {
-            return contents.references.into_iter().for_each(|it| self.ledger.give_back(it.0));
+        match self.catalog.contains(table) {
+            true => self.contents.fill(table, contents, &mut self.ledger),
+            false => contents.discard(&mut self.ledger),
         }
-        // Another bank's note would have to go there and back before the next link could be freed.
-        contents.references.iter_mut().for_each(|(share, _)| self.ledger.repatriate(share));
-        self.contents.insert(table, contents);
     }
 
     fn send_errand(&mut self, worker: WorkerId, why: Purpose, to: BankId, errand: Errand) -> Reply {
@@ -262,12 +260,6 @@ impl Bank {
     fn hand_out_all(&mut self, worker: WorkerId, shares: References) -> Reply {
         let keep = |(share, extent)| (self.hand_out(worker, share), extent);
         Reply::Tables(shares.into_iter().map(keep).collect())
-    }
-
-    fn split_references(&mut self, table: TableId) -> References {
-        let references =
-            self.contents.get_mut(&table).into_iter().flat_map(|it| &mut it.references);
-        references.map(|(share, extent)| (self.ledger.split(share), *extent)).collect()
     }
 }
 

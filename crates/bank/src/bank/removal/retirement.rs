@@ -180,7 +180,7 @@ impl Bank {
         while !allowance.is_spent() {
             let Some(books) = self.ledger.bequeath() else { return true };
             let account = books.account();
-            let (record, contents) = (estate.close(account), self.contents.remove(&account));
+            let (record, contents) = (estate.close(account), self.contents.remove(account));
             let bequest = Bequest { books, record, contents, scope: self.scopes.remove(account) };
             let bytes = bequest.scope.as_ref().map_or(0, Scope::bytes)
                 + bequest.contents.as_ref().map_or(0, Contents::bytes);
@@ -216,7 +216,7 @@ impl Bank {
         if record.is_some() {
             self.catalog.adopt(account, record);
         }
-        self.contents.extend(contents.map(|contents| (account, contents)));
+        contents.into_iter().for_each(|contents| self.contents.adopt(account, contents));
         if let Some(scope) = scope {
             self.keep_scope(account, scope);
         }
