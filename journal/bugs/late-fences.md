@@ -1,7 +1,7 @@
 # A dead worker's tasks waited for late frames, a slow election and a whole lease
 
 P5 allows 5 s, and a lease takes 2.5 s of them. One seed of the simulator in 60,000 took 5.23 s, and another nearly did. Neither replayed, so we wrote their
-schedules by hand, in `sim/tests/leases.rs`. Of 6,000 variations on a troubled election, four took 5.2 to 5.6 s. There were three causes.
+schedules by hand, in `sim/tests/leases.rs`. Of 6,000 variations on a troubled election, four took 5.2 to 5.6 s. There were four causes.
 
 **Late frames renewed a lease.** TCP resends ever more seldom during a cut, so a ping can come seconds after the heal, from a worker that has died since. A bank
 kept a silent link for 10 s. But a caller that lives gives its link up after 1.5 s, so the bank now does too, and a frame can be no later than that.
@@ -12,7 +12,10 @@ now counts. It always leaves 1.8 s, because a cut may have ended just now, and a
 **A leader was elected over links that lagged, and lost its majority a second later.** Then the leases began a third time. A replica gave up such a link only while it had no leader. Now it
 also does in a leader's first 1.5 s.
 
-**A wrong guess** was the wait between elections, which doubles up to 4.8 s. Without any doubling, the same four schedules were as slow.
+**A bank sat out a long wait between elections, though the trouble was over.** That wait doubles up to 4.8 s, in case the disks are slow. We first cleared it, wrongly, because
+the same four schedules were as slow without it. Then three of 24,000 took 6.4 to 7.8 s. Now it goes beyond 1.2 s only while some replica says that its disk is writing.
+
+All 24,000 now take at most 4.96 s, and all but five at most 4.65 s. That is little slack. The sweep is the ignored test in that file.
 
 **Not chosen:** leases that are renewed only by echoing the leader's clock. That bounds every late frame, but fences a worker whose deliveries are slow to arrive.
 

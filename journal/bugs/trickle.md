@@ -9,3 +9,6 @@ at those, the fleet seemed to have none to spare, and a bank asked for one task 
 
 **The fix** takes a condition away: every bank that is heard counts, in the average and in what the fleet can spare. In the story in `sim/tests/channels.rs`,
 40,000 tasks that need 2 s were not done after a minute, and now take under 4 s.
+
+On real processes, two of four banks were retired during `bench positions --ply 11`. At 7fccaff the job had not ended after 45 s, in two runs. Now it took 18 and 24 s,
+against 13 s with no retirement (8 cores of a shared machine, and a build with its assertions on).

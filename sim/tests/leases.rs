@@ -120,7 +120,7 @@ fn rerun_after_a_troubled_election(seed: u64) -> Duration {
 
 #[test]
 fn a_troubled_election_leaves_time_for_a_lease() {
-    for seed in (0..300).chain([1917, 3661, 4804, 5917]) {
+    for seed in (0..300).chain([1917, 3661, 4804, 5917, 6712, 9059, 15503]) {
         let took = rerun_after_a_troubled_election(seed);
         assert!(took <= P5, "seed {seed}: {took:?}");
     }

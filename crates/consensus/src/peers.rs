@@ -371,6 +371,7 @@ mod tests {
             gone: BTreeSet::new(),
             is_short_of_room: false,
             is_swamped: false,
+            is_writing: false,
         });
         peers.keep(["other".into()].into(), Time::ZERO);
         let (mut unread, mut received) = (VecDeque::new(), BTreeMap::new());

@@ -91,6 +91,8 @@ pub struct Presence {
     pub is_short_of_room: bool,
     /// Whether a snapshot arrives faster than its disk takes it, so that the sender is to pause.
     pub is_swamped: bool,
+    /// Whether it has no leader and waits for its disk, perhaps in order to vote.
+    pub is_writing: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -262,6 +262,18 @@ fn slow_disks_and_short_pauses_cause_no_election() {
 }
 
 #[test]
+fn disks_that_take_seconds_for_a_vote_still_elect_a_leader() {
+    for seed in 0..20 {
+        let mut cluster = healthy(seed, 3, 0);
+        let leader = cluster.leader().unwrap();
+        cluster.machines.iter_mut().for_each(|machine| machine.sync_time = ms(2000));
+        cluster.machines[leader].paused = true;
+        cluster.run(ms(1000));
+        cluster.expect_progress(ms(60_000));
+    }
+}
+
+#[test]
 fn a_leader_whose_disk_hangs_gives_way() {
     let mut cluster = healthy(1, 3, 0);
     let leader = cluster.leader().unwrap();

@@ -24,6 +24,9 @@ const DISK_PATIENCE: Duration = Duration::from_millis(2500);
 /// How long an election may take. It doubles with each that fails, in case the disks are slow.
 const NEXT_TRY_MS: Range<u64> = 150..300;
 const MAX_DOUBLINGS: u32 = 4;
+/// It doubles only so often unless some disk is writing. Otherwise a bank that had a bad spell would
+/// sit out seconds after the spell was over.
+const IDLE_DOUBLINGS: u32 = 2;
 
 /// How long a bank is without a leader before an operator is told why.
 const FIRST_COMPLAINT: Duration = Duration::from_secs(3);
@@ -53,6 +56,9 @@ pub struct Election {
     leader: Option<Name>,
     /// When to give up on the leader or, without one, to try the next election.
     pub retry_at: Time,
+    /// While a disk is writing, `retry_at` stays `idle_wait` away, but goes no further than `latest_retry_at`.
+    idle_wait: Duration,
+    latest_retry_at: Time,
     /// The term that `retry_at` was set in, and how many have begun since there was a leader.
     term: Term,
     terms_without_leader: u32,
@@ -74,8 +80,7 @@ impl Consensus {
             leader: Some(leader),
             retry_at: self.clock.now + PATIENCE,
             term: self.term(),
-            terms_without_leader: 0,
-            resigned: 0,
+            ..Election::default()
         };
     }
 
@@ -129,6 +134,11 @@ impl Consensus {
             self.election.terms_without_leader += 1;
             self.wait_for_election();
         }
+        // A vote is sent only once it is on disk, so one may still be coming.
+        if !self.disk.is_idle() || self.peers.present().any(|peer| peer.is_writing) {
+            let Election { retry_at, idle_wait, latest_retry_at, .. } = &mut self.election;
+            *retry_at = (now + *idle_wait).min(*latest_retry_at).max(*retry_at);
+        }
         // Raft insists that a candidate's log is on disk.
         if !self.disk.is_idle() {
             return;
@@ -156,7 +166,10 @@ impl Consensus {
 
     fn wait_for_election(&mut self) {
         let doublings = self.election.terms_without_leader.saturating_sub(1).min(MAX_DOUBLINGS);
-        let wait = Duration::from_millis(self.rng.u64(NEXT_TRY_MS) << doublings);
-        self.election.retry_at = self.clock.now + wait;
+        let (now, first_wait) = (self.clock.now, self.rng.u64(NEXT_TRY_MS));
+        let wait = |doublings: u32| Duration::from_millis(first_wait << doublings);
+        self.election.idle_wait = wait(doublings.min(IDLE_DOUBLINGS));
+        self.election.retry_at = now + self.election.idle_wait;
+        self.election.latest_retry_at = now + wait(doublings);
     }
 }

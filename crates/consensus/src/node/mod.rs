@@ -125,6 +125,7 @@ impl Consensus {
                 gone: BTreeSet::new(),
                 is_short_of_room: false,
                 is_swamped: false,
+                is_writing: false,
             }),
             clock: Clock { now: Time::ZERO, outside: now, tick_at: TICK },
             applied,
@@ -334,6 +335,7 @@ impl Consensus {
             gone: self.gone.clone(),
             is_short_of_room: self.is_short_of_room,
             is_swamped: !self.disk.is_idle() && self.snapshots.has_much_unwritten(),
+            is_writing: !self.disk.is_idle() && self.leader_address().is_none(),
         }
     }
 
