@@ -140,7 +140,7 @@ impl Arrears {
 impl Bank {
     /// Whether earlier entries have left work, so that it needs another though nobody asks.
     pub(crate) fn is_behind(&self) -> bool {
-        self.has_arrears() || self.can_advance_removals() || self.must_spill()
+        self.has_arrears() || self.can_advance_removals() || self.queues.must_spill(&self.cancelled)
     }
 
     /// Whether credit is still to move here, though nothing new comes.
@@ -156,7 +156,7 @@ impl Bank {
             !self.arrears.closing.is_empty() || !self.arrears.closing_tables.is_empty(),
             self.can_sift_goals(),
             self.shared.has_work(),
-            self.matching.has_displaced(),
+            self.queues.has_displaced(),
             self.channels.has_parked(&self.directory),
             self.cancelled.needs_sweeping(),
         ]
@@ -271,6 +271,6 @@ mod tests {
         let (mut shares_left, half) = (0, bank.rules.work_per_entry as usize / 2);
         bank.arrears.visit_shares(|_| shares_left += 1);
         assert_eq!(TABLES - shares_left, half.next_multiple_of(SHARES_PER_CHORE));
-        assert_eq!(TABLES - bank.surplus.len(), half);
+        assert_eq!(TABLES - bank.queues.common().len(), half);
     }
 }

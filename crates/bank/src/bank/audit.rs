@@ -163,7 +163,7 @@ impl Bank {
             let broods = identity.staged.values().flat_map(|staged| &staged.children);
             broods.map(move |brood| (&brood.tasks, Spot::Staged(id)))
         });
-        let queued = self.queues().flat_map(|tasks| tasks.in_memory().packs());
+        let queued = self.queues.all().flat_map(|tasks| tasks.in_memory().packs());
         let broods = self.backlog.iter().chain(self.arrears.broods()).map(|brood| &brood.tasks);
         staged.chain(queued.chain(broods).map(|pack| (pack, Spot::Queued)))
     }
@@ -188,7 +188,7 @@ impl Bank {
             let fetched = identity.errands.values().flatten().flatten();
             all(&mut fetched.map(|(share, _)| share), Spot::Handle(id), unknown);
         }
-        for tasks in self.queues().map(Surplus::in_memory) {
+        for tasks in self.queues.all().map(Surplus::in_memory) {
             tasks.loose().for_each(|task| all(&mut task.shares(), Spot::Queued, task.since));
         }
         self.goals.waiting().for_each(|task| all(&mut task.shares(), Spot::Queued, task.since));

@@ -9,7 +9,6 @@ use super::Bank;
 use super::arrears::Allowance;
 use super::channel::Item;
 use super::parcel::Parcel;
-use super::surplus::Surplus;
 use super::task::Task;
 
 impl Bank {
@@ -40,10 +39,10 @@ impl Bank {
             && let Some(account) = self.cancelled.next_to_sweep()
         {
             let spills: Vec<_> =
-                self.queues_mut().filter_map(|it| it.take_spill(account)).collect();
+                self.queues.iter_mut().filter_map(|it| it.take_spill(account)).collect();
             spills.into_iter().for_each(|spill| self.arrears.add(spill.into_chores()));
             while !allowance.is_spent() {
-                let task = self.queues_mut().find_map(|tasks| tasks.pop_next_of(account));
+                let task = self.queues.iter_mut().find_map(|tasks| tasks.pop_next_of(account));
                 let Some(task) = task else { break };
                 allowance.spend(1, task.footprint().1);
                 self.drop_task(task);
@@ -60,9 +59,9 @@ impl Bank {
 
     fn sweep_members(&mut self, allowance: &mut Allowance) {
         let is_cancelled = |scope| self.cancelled.contains(&scope);
-        let has_spills = self.queues().any(|tasks| tasks.spills().next().is_some());
+        let has_spills = self.queues.all().any(|tasks| tasks.spills().next().is_some());
         let (mut members, mut has_read) = (Vec::new(), false);
-        for tasks in self.matching.queues_mut().map(|(_, it)| it).chain([&mut self.surplus]) {
+        for tasks in self.queues.iter_mut() {
             members.extend(tasks.take_of_scopes(is_cancelled, allowance.left() - members.len()));
             if members.is_empty() && !has_read && tasks.recall_members(is_cancelled) {
                 (members, has_read) = (tasks.take_of_scopes(is_cancelled, allowance.left()), true);
@@ -75,11 +74,6 @@ impl Bank {
             self.cancelled.swept_members();
         }
         members.into_iter().for_each(|task| self.drop_task(task));
-    }
-
-    /// Wherever tasks wait for a worker.
-    pub(super) fn queues_mut(&mut self) -> impl Iterator<Item = &mut Surplus> {
-        self.matching.queues_mut().map(|(_, tasks)| tasks).chain([&mut self.surplus])
     }
 
     /// The account has closed, so none of its tasks can come any more.

@@ -54,7 +54,7 @@ impl Bank {
         };
         let held = self.identities.live.values().flat_map(|identity| identity.tasks.values());
         held.for_each(&mut consider);
-        self.queues().for_each(|tasks| tasks.in_memory().visit(&mut consider));
+        self.queues.all().for_each(|tasks| tasks.in_memory().visit(&mut consider));
         likeliest
     }
 

@@ -32,7 +32,7 @@ impl Bank {
             pid: profile.pid,
         });
         self.identities.add(worker, profile, self.epochs.current());
-        self.matching.note_change();
+        self.queues.note_change();
     }
 
     /// Halts if the worker has deliveries that the disks forgot. Other tasks may have their numbers by
@@ -84,7 +84,7 @@ impl Bank {
 
     fn retire(&mut self, worker: WorkerId) {
         let Some(mut identity) = self.identities.remove(worker) else { return };
-        self.matching.note_change();
+        self.queues.note_change();
         // It may have lent any of its tables, and their borrowers may have lent them on.
         let (has_lent, mut held_back) = (identity.profile.inbox.is_some(), BTreeSet::new());
         for id in identity.task_ids() {

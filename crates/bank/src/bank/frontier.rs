@@ -9,7 +9,6 @@ use allback_protocol::limits::MIN_VOLUME_BYTES;
 use allback_protocol::volume::Volume;
 
 use super::Bank;
-use super::arrears::Allowance;
 use super::brood::Brood;
 use super::footprints::{Footprint, Footprints};
 use super::parcel::{Ending, Failure, Parcel};
@@ -20,8 +19,6 @@ use crate::command::Shortage;
 
 /// About what a table takes in the catalog and the ledger.
 const TABLE_BYTES: usize = 256;
-/// A job that has less than this part of what may wait in memory would make only tiny files.
-const SMALLEST_PART: usize = 64;
 
 impl Bank {
     /// Roughly the memory that the books take.
@@ -75,24 +72,6 @@ impl Bank {
         Some(self.largest_job(all, 0).filter(|&(_, bytes)| bytes >= MIN_VOLUME_BYTES)?.0)
     }
 
-    /// Whether [`Bank::spill`] would move tasks to disk.
-    pub(super) fn must_spill(&self) -> bool {
-        self.next_to_spill().is_some()
-    }
-
-    /// Moves one run of tasks to disk, if too many wait in memory.
-    pub(super) fn spill(&mut self) {
-        // This is outside the budget: it must move more than an entry brings, or memory would fill.
-        let (allowance, turn) =
-            (Allowance::new(2 * self.rules.work_per_entry as usize), self.position);
-        match self.next_to_spill() {
-            Some((queue, job)) => {
-                self.queues_mut().nth(queue).expect("it was just seen").spill(job, allowance)
-            }
-            None => self.queues_mut().for_each(|tasks| tasks.recall_worn(turn)),
-        }
-    }
-
     /// What must go with a snapshot that is taken now, in order of id.
     pub(crate) fn all_volumes(&self) -> Vec<Volume> {
         let mut all: Vec<_> = self.volume_stores().flat_map(Volumes::all).collect();
@@ -103,7 +82,7 @@ impl Bank {
 
     /// Takes what came with the snapshot that this was decoded from.
     pub(crate) fn attach(&mut self, volumes: &[Volume]) -> Result<(), MissingVolume> {
-        let queues = self.matching.all_queues_mut().chain([&mut self.surplus]);
+        let queues = self.queues.all_mut();
         let mut stores = queues.flat_map(Surplus::volumes_mut).chain([&mut self.volumes]);
         stores.try_for_each(|store| store.attach(volumes.to_vec()))
     }
@@ -138,37 +117,12 @@ impl Bank {
         self.handle_cancel(job);
     }
 
-    /// Every queue of tasks here, those that are on their way to another included.
-    pub(super) fn queues(&self) -> impl Iterator<Item = &Surplus> {
-        self.matching.queues().chain([&self.surplus])
-    }
-
     pub(super) fn spills(&self) -> impl Iterator<Item = (JobId, &Spill)> {
-        self.queues().flat_map(Surplus::spills)
+        self.queues.all().flat_map(Surplus::spills)
     }
 
     fn volume_stores(&self) -> impl Iterator<Item = &Volumes> {
         self.spills().map(|(_, spill)| &spill.volumes).chain([&self.volumes])
-    }
-
-    /// One of [`Bank::queues_mut`], and the job that has more in it than any has in any.
-    fn next_to_spill(&self) -> Option<(usize, JobId)> {
-        let most = self.spill_above?;
-        let queues = || self.matching.settled_queues().chain([&self.surplus]).enumerate();
-        if queues().map(|(_, tasks)| tasks.most_bytes()).sum::<usize>() <= most {
-            return None;
-        }
-        let (mut total, mut largest) = (0, None);
-        for (queue, tasks) in queues() {
-            for (job, bytes) in tasks.footprints().filter(|(job, _)| !self.cancelled.contains(job))
-            {
-                total += bytes;
-                if bytes >= most / SMALLEST_PART && tasks.in_memory().count(job, None, 2) >= 2 {
-                    largest = largest.max(Some((bytes, queue, job)));
-                }
-            }
-        }
-        largest.filter(|_| total > most).map(|(_, queue, job)| (queue, job))
     }
 
     /// Of the jobs that are not ending, if they exceed `limit` together.
@@ -186,13 +140,13 @@ impl Bank {
     fn other_footprints(&self) -> impl Iterator<Item = Footprint> {
         let staged = self.identities.live.values().flat_map(|identity| identity.staged.values());
         let broods = staged.flat_map(|staged| &staged.children).chain(&self.backlog);
-        let queued = self.queues().flat_map(|it| it.footprints().chain(it.spill_footprints()));
+        let queued = self.queues.all().flat_map(|it| it.footprints().chain(it.spill_footprints()));
         broods.filter_map(Brood::footprint).chain(queued)
     }
 
     /// Splits a share off one of the job's tasks. Any that are only in the backlog soon come out.
     fn share_of_job(&mut self, job: JobId) -> Option<Share> {
-        let waiting = self.queues_mut().find_map(|tasks| tasks.pop_next_of(job));
+        let waiting = self.queues.iter_mut().find_map(|tasks| tasks.pop_next_of(job));
         if let Some(task) = waiting {
             return Some(self.abandon(task));
         }

@@ -35,6 +35,7 @@ mod outputs;
 mod parcel;
 mod pins;
 mod placement;
+mod queues;
 mod removal;
 mod requests;
 mod results;
@@ -58,7 +59,7 @@ use allback_protocol::status::{EventKind, Totals};
 use allback_protocol::{AccountId, BankId, ClusterId, JobId, Restoration, TableId, codec};
 use serde::{Deserialize, Serialize};
 
-use self::arrears::Arrears;
+use self::arrears::{Allowance, Arrears};
 use self::brood::Brood;
 use self::cancelled::Cancelled;
 use self::channel::{Channels, Item};
@@ -69,13 +70,12 @@ use self::events::Events;
 use self::goals::Goals;
 use self::identities::Identities;
 use self::jobs::Jobs;
-use self::matching::Matching;
 use self::parcel::Parcel;
 use self::pins::Pins;
+use self::queues::Queues;
 use self::removal::Removals;
 use self::scopes::{Opening, Scopes};
 use self::shared::Shared;
-use self::surplus::Surplus;
 use self::throttle::Throttle;
 use self::vetting::Breach;
 use self::volumes::Volumes;
@@ -100,11 +100,7 @@ pub struct Bank {
     ledger: Ledger,
 
     pub(crate) identities: Identities,
-    /// Tasks that no worker holds, and that any of them can run.
-    pub(crate) surplus: Surplus,
-    pub(crate) matching: Matching,
-    /// Once the tasks in those two count for this many bytes, the worst go to disk.
-    pub(crate) spill_above: Option<usize>,
+    pub(crate) queues: Queues,
     /// The children of a very wide task, which are placed a part at a time.
     pub(crate) backlog: VecDeque<Brood>,
     /// The scopes whose members are in the backlog.
@@ -171,9 +167,7 @@ impl Bank {
             rules,
             ledger: Ledger::new(id, rules.note_units),
             identities: Identities::default(),
-            surplus: Surplus::default(),
-            matching: Matching::default(),
-            spill_above: None,
+            queues: Queues::default(),
             backlog: VecDeque::new(),
             opening: Opening::default(),
             cancelled: Cancelled::default(),
@@ -220,12 +214,12 @@ impl Bank {
                 Command::Membership(membership) => self.hear_of(membership),
                 Command::Route { bank, reachable, open } => {
                     self.directory.route(bank, reachable, open);
-                    self.matching.note_change();
+                    self.queues.note_change();
                 }
                 Command::Circle(banks) => self.epochs.set_circle(banks),
                 Command::Types { bank, types } => {
                     self.directory.set_types(bank, types);
-                    self.matching.note_change();
+                    self.queues.note_change();
                 }
                 Command::Join(profile) => self.join(profile),
                 Command::Commit { worker, seq, commit } => {
@@ -241,7 +235,7 @@ impl Bank {
                 Command::Trim { to, batches } => self.channels.trim(to, batches),
                 Command::Seal(lane) => seal[lane as usize] = true,
                 Command::Owe { to, tasks } => *self.channels.with(to).owed() = tasks,
-                Command::SpillAbove(bytes) => self.spill_above = bytes,
+                Command::SpillAbove(bytes) => self.queues.set_spill_above(bytes),
                 Command::Overflow { job, shortage } => self.overflow(job, shortage),
                 Command::LimitLookups(limit) => self.goals.limit_lookups(limit),
                 Command::Pass(pass) => self.pass(pass),
@@ -252,7 +246,7 @@ impl Bank {
         self.divide_budget();
         self.advance_removals();
         self.advance_epochs();
-        self.rematch();
+        self.queues.rematch(&self.identities, &self.directory);
         self.place_displaced();
         self.place_backlog();
         self.sift_goals();
@@ -269,7 +263,9 @@ impl Bank {
         self.throttle.review(&self.channels);
         self.share_surplus();
         self.refill_windows();
-        self.spill();
+        // This is outside the budget: it must move more than an entry brings, or memory would fill.
+        let to_spill = Allowance::new(2 * self.rules.work_per_entry as usize);
+        self.queues.spill(&self.cancelled, to_spill, self.position);
         seal[Lane::Credit as usize] |= std::mem::take(&mut self.is_credit_urgent);
         for lane in Lane::ALL.into_iter().filter(|&lane| seal[lane as usize]) {
             self.seal(lane);

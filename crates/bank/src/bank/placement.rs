@@ -101,7 +101,7 @@ impl Bank {
             None => self.directory.get(to.bank).map(|route| &route.types),
         };
         let mut passed = Vec::new();
-        for queue in self.matching.queues_mut().map(|(_, queue)| queue).chain([&mut self.surplus]) {
+        for queue in self.queues.iter_mut() {
             let wanted = tasks as usize - passed.len();
             for _ in 0..queue.count(job, above, wanted).min(wanted) {
                 let task = queue.pop_next_of(job).expect("it was just counted");
@@ -120,10 +120,10 @@ impl Bank {
         while !allowance.is_spent()
             && let Some(brood) = self.backlog.pop_front()
         {
-            let alike = brood.alike.filter(|label| self.matching.is_common(label.kind));
+            let alike = brood.alike.filter(|label| self.queues.is_common(label.kind));
             match alike.filter(|label| opening.is_empty() && !self.is_cancelled(label)) {
                 // One by one they would all end up there anyway.
-                Some(label) => self.surplus.push_brood(&label, brood),
+                Some(label) => self.queues.push_brood(&label, brood),
                 None => {
                     allowance.spend(brood.len(), 0);
                     self.place_children(brood.unpack(), &mut opening);
@@ -145,7 +145,7 @@ impl Bank {
 
     fn pay_owed(&mut self) {
         let has_workers = !self.identities.buckets.is_empty();
-        let queues = self.matching.queues_mut().map(|(_, tasks)| tasks).chain([&mut self.surplus]);
+        let queues = self.queues.iter_mut();
         for tasks in queues.filter(|tasks| !tasks.is_empty()) {
             let mut staying = Vec::new();
             for bank in self.channels.creditors() {
@@ -172,11 +172,8 @@ impl Bank {
 
     /// Fills workers up to `limit`.
     fn feed(&mut self, limit: impl Fn(&Identity) -> u32) {
-        let by_kind = self.matching.queues_mut().map(|(kind, tasks)| (Some(kind), tasks));
-        let mut queues: Vec<_> = by_kind
-            .chain([(None, &mut self.surplus)])
-            .filter(|(_, tasks)| !tasks.is_empty())
-            .collect();
+        let mut queues: Vec<_> =
+            self.queues.by_kind_mut().filter(|(_, it)| !it.is_empty()).collect();
         // They take turns to go first, or one could starve the rest.
         let first = self.position as usize % queues.len().max(1);
         queues.rotate_left(first);
@@ -214,7 +211,7 @@ impl Bank {
             return Some(worker);
         }
         // A hot key spills over everyone, not only over its neighbours.
-        let start = mix(key ^ self.totals.tasks_logged ^ self.surplus.len() as u64) as u32;
+        let start = mix(key ^ self.totals.tasks_logged ^ self.queues.common().len() as u64) as u32;
         let others = || self.workers_from(start as usize, avoid, task).take(MAX_SWAMPED);
         let idle = others().find(|(_, other)| other.held() < other.appetite.width);
         let with_room =

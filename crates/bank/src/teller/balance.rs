@@ -55,7 +55,7 @@ impl Lead {
         let owed = self.owe_other_banks(desk, survey.load, now);
         let told = self.tell_load(survey.load, now);
         let short = (survey.lack + owed)
-            .saturating_sub(desk.bank.surplus.ready(&desk.bank.throttle) as u64);
+            .saturating_sub(desk.bank.queues.common().ready(&desk.bank.throttle) as u64);
         self.ask_to_shed(desk, survey.excess, short, now);
 
         let looked = (self.workers.len() + self.peers.len()) as u32;

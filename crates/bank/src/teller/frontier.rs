@@ -15,7 +15,7 @@ impl FrontierWatch {
     pub fn tend(&mut self, desk: &Desk, proposals: &mut Proposals) {
         let Settings { frontier_mb, frontier_disk_mb, spill_above, .. } = desk.config.settings;
         let bank = &desk.bank;
-        if bank.spill_above != spill_above {
+        if bank.queues.spill_above() != spill_above {
             proposals.push(&Command::SpillAbove(spill_above));
         }
         let mut fail = |job, shortage| proposals.push(&Command::Overflow { job, shortage });

@@ -13,7 +13,7 @@ impl Lead {
     /// Leaves only those among the workers with tasks to spare whose tasks someone else can use.
     /// Otherwise an idle worker of another version would have them shed and take back the same tasks.
     pub fn keep_wanted(&self, bank: &Bank, excess: &mut Vec<(WorkerId, u64)>, now: Time) {
-        if !bank.matching.is_mixed(&bank.directory) {
+        if !bank.queues.is_mixed(&bank.directory) {
             return;
         }
         let live = &bank.identities.live;

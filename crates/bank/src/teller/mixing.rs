@@ -96,16 +96,15 @@ fn offers(bank: &Bank) -> BTreeMap<JobId, Vec<Offer>> {
     const BEST: usize = 16;
     let mut offers = BTreeMap::<_, Vec<Offer>>::new();
     for stock in bank
-        .matching
-        .runnable_queues()
-        .chain([&bank.surplus])
+        .queues
+        .runnable()
         .flat_map(|queue| stocks_of_surplus(queue.in_memory()))
         .filter(|stock| !bank.throttle.holds(stock.job))
     {
         offers.entry(stock.job).or_default().push((None, stock));
     }
     // A shelf does not say of which types its tasks are.
-    let are_alike = !bank.matching.is_mixed(&bank.directory);
+    let are_alike = !bank.queues.is_mixed(&bank.directory);
     for (&worker, identity) in bank.identities.live.iter().filter(|_| are_alike) {
         for stock in identity.shelf.1.stocks.iter().filter(|stock| stock.tasks > 1) {
             offers.entry(stock.job).or_default().push((Some(worker), *stock));

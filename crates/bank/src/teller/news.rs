@@ -74,7 +74,7 @@ impl Feeds {
                 .into_iter()
                 .for_each(|it| feed.publish(Fact::Disk(worker, it)));
         }
-        feed.publish(Fact::Types(bank.matching.known().clone()));
+        feed.publish(Fact::Types(bank.queues.known().clone()));
         feed.withdraw(|subject| match subject {
             Subject::Disk(worker) => !live.contains_key(&worker),
             Subject::Bounds(job) => tells_endings && !bank.jobs.is_open(job),

@@ -175,9 +175,7 @@ impl Lead {
             leader: None,
             replicas: desk.replicas.clone(),
             position: bank.position,
-            tasks_surplus: (bank.surplus.len()
-                + bank.matching.len()
-                + bank.backlog.iter().map(Brood::len).sum::<usize>())
+            tasks_surplus: (bank.queues.len() + bank.backlog.iter().map(Brood::len).sum::<usize>())
                 as u64,
             tasks_staged: bank.identities.live.values().map(|it| it.staged_children() as u64).sum(),
             frontier_bytes: bank.frontier_bytes() as u64,

@@ -13,7 +13,7 @@ pub(super) fn of(lead: &Lead, desk: &Desk) -> Vec<Wait> {
     }
     let wishes = lead.readers.wishes.iter();
     waits.extend(wishes.map(|&wish| Wait::of_bank(desk.bank.id, Need::Bank(wish))));
-    if !desk.bank.surplus.is_empty() && !desk.bank.matching.has_workers() {
+    if !desk.bank.queues.common().is_empty() && !desk.bank.queues.has_workers() {
         waits.push(Wait::of_bank(desk.bank.id, Need::AnyWorker));
     }
     waits.extend(desk.bank.unmatched());

@@ -28,7 +28,7 @@ fn start(bank: &mut Bank, name: &str) -> Task {
     let first = FirstTask { type_name: name.into(), kind: Kind(0), payload: Vec::new() };
     bank.submit(CLIENT, name.into(), first, &[]).unwrap();
     let job = bank.jobs.named(name).unwrap();
-    bank.queues_mut().find_map(|tasks| tasks.pop_next_of(job)).unwrap()
+    bank.queues.iter_mut().find_map(|tasks| tasks.pop_next_of(job)).unwrap()
 }
 
 /// With two owners, the first has the even keys.

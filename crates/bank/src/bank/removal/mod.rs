@@ -198,7 +198,7 @@ impl Bank {
         }
         let own = self.id;
         membership.banks.iter().filter(|it| it.id != own).for_each(|it| self.learn(it.clone()));
-        self.matching.note_change();
+        self.queues.note_change();
         self.catalog.write_off(membership.written_off.clone());
         for (&bank, &stage) in &membership.removals {
             if bank != own && before.removals.get(&bank) != Some(&stage) {

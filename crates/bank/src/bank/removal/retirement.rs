@@ -194,7 +194,7 @@ impl Bank {
     /// The shares that are held back go too.
     fn send_tasks_away(&mut self, allowance: &mut Allowance) {
         let mut heir = self.channels.with(BankId::FIRST);
-        let queues = self.matching.queues_mut().map(|(_, tasks)| tasks).chain([&mut self.surplus]);
+        let queues = self.queues.iter_mut();
         let mut waiting = queues.flat_map(|tasks| std::iter::from_fn(|| tasks.pop_next()));
         while !allowance.is_spent() {
             if let Some(task) = waiting.next() {

@@ -1,0 +1,258 @@
+//! The tasks that wait at a bank for a worker, in memory and on disk.
+//!
+//! The common queue has only tasks that every worker of this bank can run, so nothing that hands it out
+//! needs to ask. The others wait by kind. When all workers are alike, there are none.
+
+use std::collections::BTreeMap;
+
+use allback_protocol::kind::TaskTypes;
+use allback_protocol::task::{Kind, Label};
+use allback_protocol::{BankId, JobId, WorkerId};
+use serde::{Deserialize, Serialize};
+
+use super::arrears::Allowance;
+use super::brood::Brood;
+use super::cancelled::Cancelled;
+use super::directory::{Directory, Route};
+use super::identities::{Identities, Identity};
+use super::surplus::Surplus;
+use super::task::Task;
+
+/// A job that has less than this part of what may wait in memory would make only tiny files.
+const SMALLEST_PART: usize = 64;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Queues {
+    /// The types that some worker of this bank knows.
+    known: TaskTypes,
+    /// Those that all of them know. A bank without workers goes by the other banks, and if
+    /// they have none either, every type is common.
+    common_types: Option<TaskTypes>,
+    common: Surplus,
+    by_kind: BTreeMap<Kind, Surplus>,
+    /// Tasks that have a better place to wait now. They may be millions, and move a part at a time.
+    displaced: Vec<Surplus>,
+    /// Once the tasks in memory count for this many bytes, the worst go to disk.
+    spill_above: Option<usize>,
+    /// Whether a worker or a route has changed in this entry.
+    #[serde(skip)]
+    is_stale: bool,
+}
+
+impl Queues {
+    pub fn known(&self) -> &TaskTypes {
+        &self.known
+    }
+
+    /// Whether the cluster has workers that differ in their types.
+    pub fn is_mixed(&self, directory: &Directory) -> bool {
+        let others = other_banks(directory).map(|route| &route.types);
+        let own = Some(&self.known).filter(|known| !known.is_empty());
+        let mut all = self.common_types.iter().chain(own).chain(others);
+        all.next().is_some_and(|first| all.any(|other| other != first))
+    }
+
+    /// Whether any bank is known to have a worker.
+    pub fn has_workers(&self) -> bool {
+        self.common_types.is_some()
+    }
+
+    pub(super) fn is_common(&self, kind: Kind) -> bool {
+        self.common_types.as_ref().is_none_or(|common| common.contains(kind))
+    }
+
+    /// How many tasks wait here.
+    pub fn len(&self) -> usize {
+        self.all().map(Surplus::len).sum()
+    }
+
+    pub fn common(&self) -> &Surplus {
+        &self.common
+    }
+
+    /// The queues whose tasks some worker of this bank can run.
+    pub fn runnable(&self) -> impl Iterator<Item = &Surplus> {
+        let known = self.by_kind.iter().filter(|(kind, _)| self.known.contains(**kind));
+        known.map(|(_, tasks)| tasks).chain([&self.common])
+    }
+
+    /// The others.
+    pub(super) fn unmatched(&self) -> impl Iterator<Item = (&Kind, &Surplus)> {
+        self.by_kind.iter().filter(|(kind, _)| !self.known.contains(**kind))
+    }
+
+    /// Every queue, those whose tasks are on their way to another included.
+    pub(super) fn all(&self) -> impl Iterator<Item = &Surplus> {
+        self.by_kind.values().chain(&self.displaced).chain([&self.common])
+    }
+
+    pub(super) fn all_mut(&mut self) -> impl Iterator<Item = &mut Surplus> {
+        self.by_kind.values_mut().chain(&mut self.displaced).chain([&mut self.common])
+    }
+
+    /// The queues that tasks are handed out from, each with its kind unless it is the common one.
+    pub(super) fn by_kind_mut(&mut self) -> impl Iterator<Item = (Option<Kind>, &mut Surplus)> {
+        let by_kind = self.by_kind.iter_mut().map(|(&kind, tasks)| (Some(kind), tasks));
+        by_kind.chain([(None, &mut self.common)])
+    }
+
+    pub(super) fn iter_mut(&mut self) -> impl Iterator<Item = &mut Surplus> {
+        self.by_kind_mut().map(|(_, tasks)| tasks)
+    }
+
+    pub(super) fn push(&mut self, task: Task) {
+        let kind = task.kind.without_results();
+        let is_common = self.is_common(kind);
+        let queue =
+            if is_common { &mut self.common } else { self.by_kind.entry(kind).or_default() };
+        queue.push(&task.label(), task);
+    }
+
+    /// Adds children of a common kind that all have this label, without unpacking them.
+    pub(super) fn push_brood(&mut self, label: &Label, brood: Brood) {
+        self.common.push_brood(label, brood);
+    }
+
+    /// A worker has joined or gone, or something has changed at another bank.
+    pub(super) fn note_change(&mut self) {
+        self.is_stale = true;
+    }
+
+    /// Displaces the tasks that have a better place to wait, now that the workers have changed.
+    pub(super) fn rematch(&mut self, identities: &Identities, directory: &Directory) {
+        self.by_kind.retain(|_, tasks| !tasks.is_empty());
+        if !std::mem::take(&mut self.is_stale) {
+            return;
+        }
+        if self.count_types(identities, directory) {
+            self.displaced.push(std::mem::take(&mut self.common));
+        }
+        for (kind, tasks) in std::mem::take(&mut self.by_kind) {
+            let is_elsewhere = banks_knowing(directory, kind).next().is_some();
+            if self.is_common(kind) || is_elsewhere && !self.known.contains(kind) {
+                self.displaced.push(tasks);
+            } else {
+                self.by_kind.insert(kind, tasks);
+            }
+        }
+    }
+
+    pub(super) fn has_displaced(&self) -> bool {
+        !self.displaced.is_empty()
+    }
+
+    pub(super) fn pop_displaced(&mut self) -> Option<Task> {
+        loop {
+            match self.displaced.last_mut()?.pop_next() {
+                Some(task) => return Some(task),
+                None => _ = self.displaced.pop(),
+            }
+        }
+    }
+
+    pub fn spill_above(&self) -> Option<usize> {
+        self.spill_above
+    }
+
+    pub(super) fn set_spill_above(&mut self, bytes: Option<usize>) {
+        self.spill_above = bytes;
+    }
+
+    /// Whether [`Queues::spill`] would move tasks to disk.
+    pub(super) fn must_spill(&self, cancelled: &Cancelled) -> bool {
+        self.next_to_spill(cancelled).is_some()
+    }
+
+    /// Moves one run of tasks to disk, if too many wait in memory.
+    pub(super) fn spill(&mut self, cancelled: &Cancelled, allowance: Allowance, turn: u64) {
+        match self.next_to_spill(cancelled) {
+            Some((queue, job)) => {
+                self.iter_mut().nth(queue).expect("it was just seen").spill(job, allowance)
+            }
+            None => self.iter_mut().for_each(|tasks| tasks.recall_worn(turn)),
+        }
+    }
+
+    /// One of [`Queues::iter_mut`], and the job that has more in it than any has in any.
+    fn next_to_spill(&self, cancelled: &Cancelled) -> Option<(usize, JobId)> {
+        let most = self.spill_above?;
+        let queues = || self.by_kind.values().chain([&self.common]).enumerate();
+        if queues().map(|(_, tasks)| tasks.most_bytes()).sum::<usize>() <= most {
+            return None;
+        }
+        let (mut total, mut largest) = (0, None);
+        for (queue, tasks) in queues() {
+            for (job, bytes) in tasks.footprints().filter(|(job, _)| !cancelled.contains(job)) {
+                total += bytes;
+                if bytes >= most / SMALLEST_PART && tasks.in_memory().count(job, None, 2) >= 2 {
+                    largest = largest.max(Some((bytes, queue, job)));
+                }
+            }
+        }
+        largest.filter(|_| total > most).map(|(_, queue, job)| (queue, job))
+    }
+
+    /// Says whether a type has stopped being common.
+    fn count_types(&mut self, identities: &Identities, directory: &Directory) -> bool {
+        let mut takers: Vec<_> = workers(identities).map(|(_, it)| &it.profile.types).collect();
+        takers.dedup();
+        self.known = takers.iter().flat_map(|types| types.iter()).collect();
+        if takers.is_empty() {
+            takers.extend(other_banks(directory).map(|route| &route.types));
+        }
+        let is_common = |&(kind, _): &(Kind, &str)| takers.iter().all(|types| types.contains(kind));
+        let common = takers.first().map(|types| types.iter().filter(is_common).collect());
+        match std::mem::replace(&mut self.common_types, common) {
+            Some(before) => before.iter().any(|(kind, _)| !self.is_common(kind)),
+            None => self.common_types.is_some(),
+        }
+    }
+}
+
+pub(super) fn workers(identities: &Identities) -> impl Iterator<Item = (&WorkerId, &Identity)> {
+    identities.live.iter().filter(|(_, identity)| identity.profile.slots > 0)
+}
+
+/// The banks that have workers, and can be reached.
+pub(super) fn other_banks(directory: &Directory) -> impl Iterator<Item = &Route> + Clone {
+    directory.routes().iter().filter(|route| route.open && !route.types.is_empty())
+}
+
+pub(super) fn banks_knowing(
+    directory: &Directory,
+    kind: Kind,
+) -> impl Iterator<Item = BankId> + Clone {
+    other_banks(directory)
+        .filter(move |route| route.types.contains(kind))
+        .map(|route| route.info.id)
+}
+
+#[test]
+fn the_common_queue_never_has_a_task_that_some_worker_cannot_run() {
+    use allback_protocol::message::Profile;
+
+    let (mut queues, mut identities) = (Queues::default(), Identities::default());
+    let (bank, kinds) = (BankId::FIRST, [Kind(0), Kind(1 << 32)]);
+    let mut ledger = allback_credit::Ledger::new(bank, 64);
+    for kind in kinds {
+        queues.push(Task::first(
+            ledger.open(),
+            kind,
+            Vec::new(),
+            &[],
+            WorkerId { bank, serial: 0 },
+        ));
+    }
+    for (serial, known, common) in [(0, 2, 2), (1, 1, 1)] {
+        let types = kinds[..known].iter().map(|&kind| (kind, "task")).collect();
+        let (nonce, host, pid, disk, inbox) = Default::default();
+        let profile = Profile { nonce, host, pid, slots: 1, disk, inbox, types };
+        identities.add(WorkerId { bank, serial }, profile, Default::default());
+        queues.note_change();
+        queues.rematch(&identities, &Directory::default());
+        while let Some(task) = queues.pop_displaced() {
+            queues.push(task);
+        }
+        assert_eq!((queues.common().len(), queues.len()), (common, 2));
+    }
+}
