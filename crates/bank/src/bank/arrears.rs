@@ -154,7 +154,7 @@ impl Bank {
             !self.backlog.is_empty(),
             !self.arrears.chores.is_empty(),
             !self.arrears.closing.is_empty() || !self.arrears.closing_tables.is_empty(),
-            self.can_sift_goals(),
+            self.goals.due(self.id, &self.cancelled).next().is_some(),
             self.shared.has_work(),
             self.queues.has_displaced(),
             self.channels.has_parked(&self.directory),

@@ -38,8 +38,8 @@ impl Bank {
             for &job in self.cancelled.accounts().iter().filter(is_home) {
                 self.channels.with(bank).push(Lane::Credit, &Item::Cancel(job));
             }
-            for owners in self.goals.news().filter(|_| self.id == BankId::FIRST) {
-                self.channels.with(bank).push(Lane::Credit, &owners);
+            for (&job, owners) in self.goals.owners().iter().filter(|_| self.id == BankId::FIRST) {
+                self.channels.with(bank).push(Lane::Credit, &Item::Owners(job, owners.clone()));
             }
             if let Some(news) = self.epochs.news(&self.directory) {
                 self.channels.with(bank).push(Lane::Credit, &Item::Epochs(news));
@@ -90,7 +90,7 @@ impl Bank {
             Item::Goal(key, task) => self.receive_goal(key, task),
             Item::Owners(job, owners) => self.goals.learn_owners(job, owners),
             Item::Swamped(job, is_swamped) => self.goals.note_swamped(job, from, is_swamped),
-            Item::ForgetGoals(job) => self.forget_goals(job),
+            Item::ForgetGoals(job) => _ = self.goals.forget(job),
             Item::Epochs(news) => self.epochs.handle_news(from, news),
             Item::HeldBack(share) => self.epochs.hold_back_for_another([share]),
             Item::Parcel(parcel) => self.send_home(*parcel),

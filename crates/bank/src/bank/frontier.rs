@@ -83,7 +83,7 @@ impl Bank {
     /// Takes what came with the snapshot that this was decoded from.
     pub(crate) fn attach(&mut self, volumes: &[Volume]) -> Result<(), MissingVolume> {
         let queues = self.queues.all_mut();
-        let mut stores = queues.flat_map(Surplus::volumes_mut).chain([&mut self.volumes]);
+        let mut stores = queues.flat_map(Surplus::volumes_mut).chain([self.goals.volumes_mut()]);
         stores.try_for_each(|store| store.attach(volumes.to_vec()))
     }
 
@@ -122,7 +122,7 @@ impl Bank {
     }
 
     fn volume_stores(&self) -> impl Iterator<Item = &Volumes> {
-        self.spills().map(|(_, spill)| &spill.volumes).chain([&self.volumes])
+        self.spills().map(|(_, spill)| &spill.volumes).chain([self.goals.volumes()])
     }
 
     /// Of the jobs that are not ending, if they exceed `limit` together.

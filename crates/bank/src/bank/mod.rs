@@ -78,7 +78,6 @@ use self::scopes::{Opening, Scopes};
 use self::shared::Shared;
 use self::throttle::Throttle;
 use self::vetting::Breach;
-use self::volumes::Volumes;
 use crate::command::{Command, Rules};
 
 /// Closing an account takes about as long as dropping this many tasks.
@@ -113,7 +112,6 @@ pub struct Bank {
     pub(crate) jobs: Jobs,
     scopes: Scopes,
     goals: Goals,
-    pub(crate) volumes: Volumes,
     shared: Shared,
     pub(crate) catalog: Catalog,
     contents: Containers,
@@ -175,7 +173,6 @@ impl Bank {
             jobs: Jobs::default(),
             scopes: Scopes::default(),
             goals: Goals::default(),
-            volumes: Volumes::default(),
             shared: Shared::default(),
             catalog: Catalog::default(),
             contents: Containers::default(),

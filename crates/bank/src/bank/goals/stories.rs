@@ -62,15 +62,15 @@ fn a_search_waits_for_an_owner_that_takes_nothing_or_is_swamped() {
     catch_up(&mut bank);
     assert!(bank.throttle.holds(parent.job()) && bank.ready_tasks() == 0);
     take_all(&mut bank, OTHER);
-    assert_eq!((bank.goals.marks.len(), bank.ready_tasks()), (1, 1));
+    assert_eq!((bank.goals.marks(), bank.ready_tasks()), (1, 1));
 
     bank.handle_item(OTHER, Lane::Credit, Item::Swamped(parent.job(), true));
     spawn(&mut bank, &mut parent, [2].into_iter(), &[]);
     catch_up(&mut bank);
-    assert_eq!(bank.goals.marks.len(), 1);
+    assert_eq!(bank.goals.marks(), 1);
     bank.handle_item(OTHER, Lane::Credit, Item::Swamped(parent.job(), false));
     catch_up(&mut bank);
-    assert_eq!(bank.goals.marks.len(), 2);
+    assert_eq!(bank.goals.marks(), 2);
 }
 
 #[test]
@@ -96,7 +96,7 @@ fn a_bank_that_has_only_just_joined_is_an_owner_and_one_that_has_gone_silent_is_
     bank.learn(BankInfo { id: BankId(3), nonce: 1, version: 0, replicas: Vec::new() });
     let mut parent = start(&mut bank, "job");
     spawn(&mut bank, &mut parent, 0..1, &[]);
-    assert_eq!(bank.goals.owners[&parent.job()], [0, 1, 3].map(BankId));
+    assert_eq!(bank.goals.owners()[&parent.job()], [0, 1, 3].map(BankId));
 }
 
 #[test]
@@ -105,10 +105,10 @@ fn no_entry_looks_up_more_than_the_leader_allows() {
     let mut parent = start(&mut bank, "job");
     spawn(&mut bank, &mut parent, 0..100_000, &[]);
     bank.apply(&[]);
-    assert_eq!(bank.goals.marks.len(), 32_000);
+    assert_eq!(bank.goals.marks(), 32_000);
     bank.goals.limit_lookups(100);
     bank.apply(&[]);
-    assert_eq!(bank.goals.marks.len(), 32_100);
+    assert_eq!(bank.goals.marks(), 32_100);
 }
 
 #[test]
@@ -127,7 +127,7 @@ fn a_job_with_too_many_goals_fails_and_a_modest_one_beside_it_does_not() {
     catch_up(&mut bank);
     let reason = bank.jobs.verdict(job).and_then(Verdict::reason).unwrap();
     assert!(reason.contains(&Limit::Goals.to_string()), "{reason}");
-    assert!(bank.cancelled.accounts().is_empty() && bank.goals.marks.len() == 2);
+    assert!(bank.cancelled.accounts().is_empty() && bank.goals.marks() == 2);
 }
 
 #[test]

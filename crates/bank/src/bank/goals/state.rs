@@ -1,0 +1,175 @@
+//! What a bank keeps for goals. Of all that it is given under one key, only one is ever called the first.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use allback_credit::Share;
+use allback_protocol::goal::GoalKey;
+use allback_protocol::{BankId, JobId};
+use serde::{Deserialize, Serialize};
+
+use super::marks::Marks;
+use super::waiting::Waiting;
+use crate::Rules;
+use crate::bank::cancelled::Cancelled;
+use crate::bank::footprints::Footprints;
+use crate::bank::task::Task;
+use crate::bank::volumes::Volumes;
+
+/// An owner is *swamped* from when it has goals waiting for more entries than the first number, until
+/// it has them for fewer than the second. The others then wait for it likewise.
+const SWAMPED_ENTRIES: (usize, usize) = (8, 2);
+/// A job is modest if so many of its size would be within the limit on marks.
+const MODEST_JOBS: u64 = 4000;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(in crate::bank) struct Goals {
+    /// The banks among which each job's keys are divided. The first bank decides, and tells the rest.
+    owners: BTreeMap<JobId, Vec<BankId>>,
+    waiting: Waiting,
+    marks: Marks,
+    /// The older marks.
+    volumes: Volumes,
+    /// The owners that are swamped with goals to look up, job by job. This bank may be one.
+    swamped: BTreeSet<(JobId, BankId)>,
+    /// How many keys one entry looks up, if the leader has found its disk too slow for the usual number.
+    lookup_limit: Option<u32>,
+    lookups: u64,
+}
+
+impl Goals {
+    /// Whether some job that has no verdict yet keeps marks at `bank`.
+    pub fn is_owner(&self, bank: BankId) -> bool {
+        self.owners.values().any(|owners| owners.contains(&bank))
+    }
+
+    /// Each job that has goals, and the banks among which its keys are divided.
+    pub fn owners(&self) -> &BTreeMap<JobId, Vec<BankId>> {
+        &self.owners
+    }
+
+    pub fn owner(&self, job: JobId, key: GoalKey) -> Option<BankId> {
+        self.owners.get(&job).map(|owners| owners[(key.low % owners.len() as u64) as usize])
+    }
+
+    pub fn learn_owners(&mut self, job: JobId, owners: Vec<BankId>) {
+        self.owners.insert(job, owners);
+    }
+
+    pub fn note_swamped(&mut self, job: JobId, bank: BankId, is_swamped: bool) {
+        if is_swamped {
+            self.swamped.insert((job, bank));
+        } else {
+            self.swamped.remove(&(job, bank));
+        }
+    }
+
+    /// Nothing more will be heard from `bank`.
+    pub fn part_from(&mut self, bank: BankId) {
+        self.swamped.retain(|&(_, swamped)| swamped != bank);
+    }
+
+    pub fn limit_lookups(&mut self, limit: u32) {
+        self.lookup_limit = Some(limit);
+    }
+
+    /// How many keys have ever been looked up, and how many one entry may.
+    pub fn lookups(&self, rules: &Rules) -> (u64, u32) {
+        (self.lookups, self.lookup_limit.unwrap_or(u32::MAX).min(rules.work_per_entry))
+    }
+
+    /// Has a goal whose key this bank owns wait for its lookup.
+    pub fn push(&mut self, key: GoalKey, task: Task) {
+        self.waiting.push(key, task);
+    }
+
+    /// The jobs whose waiting goals need not wait for another bank to catch up. An owner that is swamped
+    /// itself does not wait for others that are, or all could wait for ever.
+    pub fn due(&self, own: BankId, cancelled: &Cancelled) -> impl Iterator<Item = JobId> {
+        self.waiting.jobs().filter(move |&job| {
+            let mut swamped = self.swamped.range((job, BankId::FIRST)..=(job, BankId(u16::MAX)));
+            swamped.next().is_none()
+                || self.swamped.contains(&(job, own))
+                || cancelled.contains(&job)
+        })
+    }
+
+    /// Takes waiting goals without marking their keys.
+    pub fn take(&mut self, job: JobId, most: usize) -> impl Iterator<Item = Task> + use<> {
+        self.waiting.take(job, most).into_iter().flatten().map(|(_, task)| task)
+    }
+
+    /// Takes waiting goals and marks their keys. Says of each whether it is the first with its key.
+    pub fn look_up(
+        &mut self,
+        job: JobId,
+        most: usize,
+    ) -> impl Iterator<Item = (Task, bool)> + use<> {
+        let goals = self.waiting.take(job, most);
+        let keys: Vec<_> = goals.iter().flatten().map(|&(key, _)| key).collect();
+        self.lookups += keys.len() as u64;
+        let are_new = self.marks.insert(job, &keys, &self.volumes);
+        goals.into_iter().flatten().map(|(_, task)| task).zip(are_new)
+    }
+
+    /// Whether the job has too many marks. A modest job is never failed for what others have taken.
+    pub fn is_over_limit(&self, job: JobId, rules: &Rules) -> bool {
+        self.marks() > rules.marks && self.marks.len_of(job) > rules.marks / MODEST_JOBS
+    }
+
+    /// Says whether this bank is now swamped with the job's goals, if that has changed.
+    pub fn review(&mut self, job: JobId, own: BankId, rules: &Rules) -> Option<bool> {
+        let was_swamped = self.swamped.contains(&(job, own));
+        let entries = if was_swamped { SWAMPED_ENTRIES.1 } else { SWAMPED_ENTRIES.0 };
+        let is_swamped = self.waiting.len_of(job) > entries * rules.work_per_entry as usize;
+        self.note_swamped(job, own, is_swamped);
+        (is_swamped != was_swamped).then_some(is_swamped)
+    }
+
+    /// Moves some marks into volumes, or from larger volumes into more.
+    pub fn tidy(&mut self, rules: &Rules) {
+        self.marks.tidy(rules.run_keys as usize, &mut self.volumes);
+    }
+
+    /// The job's account has closed, so none of its goals can come any more. Says whether it had any.
+    pub fn forget(&mut self, job: JobId) -> bool {
+        self.marks.forget(job, &mut self.volumes);
+        self.owners.remove(&job).is_some()
+    }
+
+    pub fn marks(&self) -> u64 {
+        self.marks.len()
+    }
+
+    pub fn volumes(&self) -> &Volumes {
+        &self.volumes
+    }
+
+    pub fn volumes_mut(&mut self) -> &mut Volumes {
+        &mut self.volumes
+    }
+
+    pub fn waiting(&self) -> impl Iterator<Item = &Task> {
+        self.waiting.tasks()
+    }
+
+    /// The share of its job that one of the waiting goals holds.
+    pub fn share_of(&mut self, job: JobId) -> Option<&mut Share> {
+        self.waiting.first_of(job).map(|task| &mut task.job)
+    }
+
+    pub fn footprints(&self) -> &Footprints {
+        self.waiting.footprints()
+    }
+
+    /// About what each job's marks take.
+    pub fn disk_footprints(&self) -> impl Iterator<Item = (JobId, usize)> {
+        self.owners.keys().map(|&job| (job, self.marks.len_of(job) as usize * size_of::<GoalKey>()))
+    }
+
+    pub fn remembered(&self) -> usize {
+        self.owners.len()
+            + self.swamped.len()
+            + self.waiting.jobs().len()
+            + self.marks.len() as usize
+    }
+}
