@@ -444,3 +444,45 @@ fn extend(prefix: Prefix, batch: &[u8]) -> Prefix {
     checksum.update(batch);
     Prefix { batches: prefix.batches + 1, checksum: checksum.finalize() }
 }
+
+#[test]
+fn a_wait_comes_before_its_continuation_though_another_job_overtakes_both() {
+    use allback_protocol::WorkerId;
+    use allback_protocol::scope::Role;
+    use allback_protocol::task::Kind;
+
+    use super::shared::Step;
+
+    let (mut ledger, to) = (allback_credit::Ledger::new(BankId(1), u32::MAX), BankId::FIRST);
+    let (mut busy, mut other) = (ledger.open(), ledger.open());
+    let (born, scope) = (WorkerId { bank: BankId(1), serial: 0 }, busy.account());
+    let second = Task::first(ledger.split(&mut other), Kind(0), Vec::new(), &[], born);
+    let mut next = || Task::first(ledger.split(&mut busy), Kind(0), Vec::new(), &[], born);
+    let letter = |step| Item::Shared(Box::new(Letter::ForGraph(step)));
+
+    let mut channels = Channels::new(1);
+    let mut channel = channels.with(to);
+    (0..3).for_each(|_| channel.push(Lane::Work, &Item::Task(Place::Anywhere, next())));
+    let wait = Step::Wait { key: GoalKey::of(b"goal"), role: Role::Plain, task: next() };
+    channel.push(Lane::Work, &letter(wait));
+    channel.push(Lane::Work, &letter(Step::Lift { scope, continuation: next() }));
+    channel.push(Lane::Work, &Item::Goal(GoalKey::of(b"other"), second));
+
+    let mut order = String::new();
+    while !channels.are_empty() {
+        channels.seal(Lane::Work);
+        let outbox = &channels.by_bank[&to].outboxes[Lane::Work as usize];
+        for item in codec::decode_each(outbox.batch(outbox.sealed()).unwrap()).flatten() {
+            order += match item {
+                Item::Shared(letter) if matches!(*letter, Letter::ForGraph(Step::Wait { .. })) => {
+                    "wait "
+                }
+                Item::Shared(_) => "continuation ",
+                Item::Goal(..) => "other ",
+                _ => "task ",
+            };
+        }
+        channels.trim(to, [u64::MAX; 2]);
+    }
+    assert_eq!(order, "task task other task wait continuation ");
+}
