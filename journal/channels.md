@@ -16,6 +16,8 @@ queue, numbered as it filled, which knew neither whose work it held nor how much
 The last changes nothing on the wire or at the receiver, and costs nothing while the window has room. A small job waits for one window, which is 70 ms at 500 Mbit/s, and for one
 turn of each other job. A scope's parcel does not name its job, so the bank notes that from the tasks that finish in the same commit. Otherwise a job with 10,000 scopes would have 10,000 turns.
 
+The order of a wait and its continuation has a test of its own, in `channel.rs`. The seeds do not guard it: with continuations put in another queue, 3,000 of them passed.
+
 ## The throttle
 
 A commit is never refused, so the only way to have less in an outbox is to run fewer of the tasks that fill it. [Past 32 MiB](../crates/bank/src/bank/throttle.rs), a job that has more than an equal
