@@ -96,6 +96,20 @@ pub enum Datagram<'a> {
     Ping(WorkerId),
     /// They do.
     Pong,
+    /// The sender has too many [readers](crate::task::Place::Reader), and asks for a `Waiting`.
+    Poll {
+        /// The sender.
+        dealer: WorkerId,
+        /// Whether the receiver would have to fetch their table.
+        is_new: bool,
+    },
+    /// How many tasks wait on the sender.
+    Waiting {
+        /// The sender.
+        worker: WorkerId,
+        /// Beyond those that can start at once.
+        tasks: u32,
+    },
     /// Asks for a `Piece` of a draft that the receiver is saving.
     Fetch {
         /// Which draft.

@@ -67,6 +67,21 @@ impl Usage {
     }
 }
 
+/// What a run did with a table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Access {
+    /// Which table.
+    pub table: TableId,
+    /// Its size.
+    pub len: u64,
+    /// Whether it needed all of it, or only read parts.
+    pub is_mapped: bool,
+}
+
+/// What fetching a part of a table costs however small it is, in bytes of a whole copy that take as
+/// much processor time.
+pub const LEAST_RENT_BYTES: u64 = 128 << 10;
+
 /// Tells a table's bytes from any others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Digest {

@@ -62,11 +62,11 @@ pub enum Place {
     /// On the worker that it was [passed](crate::shelf::Pass) to.
     #[doc(hidden)]
     With(WorkerId),
-    /// What `Key` becomes for a task that may map a large table. Only the key's worker can tell what
+    /// What `Key` becomes for a task that may read a large table. Only the key's worker can tell what
     /// moving it would cost, so it goes there however much waits.
     #[doc(hidden)]
     Reader(u64),
-    /// A reader, on a worker that shares the cache of the one that had it.
+    /// A reader, on the worker that it was dealt to.
     #[doc(hidden)]
     Beside(WorkerId),
     /// The task's scope waits for the shared goal of this key. The task runs only if that is new.

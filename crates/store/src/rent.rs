@@ -14,7 +14,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use allback_net::Connection;
 use allback_protocol::codec::encode;
-use allback_protocol::tables::DiskId;
+use allback_protocol::tables::{DiskId, LEAST_RENT_BYTES};
 use allback_protocol::{JobId, TableId};
 use bytes::Bytes;
 use futures_util::future::join_all;
@@ -48,9 +48,6 @@ struct Order {
     reader: oneshot::Sender<Part>,
 }
 
-/// What a part costs however small it is, in bytes of a copy that take as much processor time. Its
-/// server reads and hashes a whole chunk for it.
-const LEAST_RENT: usize = CHUNK_BYTES / 2;
 /// The most parts in a batch, and the most batches of one table at once.
 pub(crate) const BATCH_PARTS: usize = 16;
 pub(crate) const MAX_BATCHES: usize = 4;
@@ -62,7 +59,7 @@ pub(crate) async fn parts(
     job: Option<JobId>,
     ranges: Vec<Range<usize>>,
 ) -> Result<Vec<Part>, StoreError> {
-    let rent = ranges.iter().map(|range| range.len().max(LEAST_RENT) as u64).sum();
+    let rent = ranges.iter().map(|range| LEAST_RENT_BYTES.max(range.len() as u64)).sum();
     if node.cache.pay_rent(table, len, rent).await {
         tokio::spawn(claim::buy(node.clone(), (table, len), job));
     }

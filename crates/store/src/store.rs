@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use allback_net::{Listener, Security};
 use allback_protocol::limits::MAX_TABLE_BYTES;
 use allback_protocol::nesting::Listing;
-use allback_protocol::tables::{Answer, Copies, Disk, FromCatalog, ToCatalog, Usage};
+use allback_protocol::tables::{Access, Answer, Copies, Disk, FromCatalog, ToCatalog, Usage};
 use allback_protocol::{ClusterId, TableId, WorkerId};
 use bytes::Bytes;
 use tokio::runtime::{Builder, Handle};
@@ -229,6 +229,14 @@ impl Store {
             parts.iter().for_each(|part| excerpt.take_part(part));
         }
         Ok(excerpt.into_bytes())
+    }
+
+    /// Notes that `reader` reads part of a table. One that this machine could never buy does not
+    /// count, since its readers are as well off anywhere.
+    pub fn note_read(&self, reader: &mut Reader, table: TableId, len: u64) {
+        if self.node.cache.could_buy(len) {
+            reader.note(Access { table, len, is_mapped: false });
+        }
     }
 
     /// Like [`Store::read`], if this node has those bytes already.

@@ -1,65 +1,86 @@
-//! Which tasks map the large tables that they carry, and so cost a fetch to move.
+//! Which tasks read the large tables that they carry, and so cost a fetch to move.
 //!
 //! Most tasks only pass their references on. Nothing but their runs can tell the two apart.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
+use allback_protocol::tables::{Access, LEAST_RENT_BYTES};
 use allback_protocol::task::{Kind, LARGE_TABLE_BYTES, Label};
 use allback_protocol::{JobId, TableId};
 
-/// What lately ran on this worker, by job and type of task. The last to run comes last.
+use crate::Handle;
+
+/// What lately ran on this worker, and what it read. In both lists the latest comes last.
 #[derive(Default)]
-pub(crate) struct Habits(Vec<((JobId, Kind), Habit)>);
+pub(crate) struct Habits {
+    /// By job and type of task.
+    kinds: Vec<((JobId, Kind), Habit)>,
+    tables: Vec<(TableId, Subject)>,
+}
 
 #[derive(Clone, Copy, Default)]
 struct Habit {
     runs: u32,
-    /// What part of the last runs mapped a large table.
-    mapping: f32,
-    /// The last such table, and its size.
-    table: Option<(TableId, u64)>,
-    /// The longest that a run has waited for that table here. Waits for earlier tables fade.
-    waited: Duration,
+    /// What part of the last runs read a large table.
+    reading: f32,
+    /// The last such read.
+    last: Option<Access>,
     /// The logarithm of how many seconds they took, so that a run that lost its core counts for little.
     log_run_s: Option<f32>,
 }
 
-/// What tasks do with their large tables.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) enum Use {
-    Unknown,
-    PassOn,
-    /// With the table that they mapped last, and how long another machine would take to fetch it.
-    Map(TableId, Duration),
+/// A table that runs have read, or that readers have brought.
+#[derive(Clone, Copy, Default)]
+struct Subject {
+    /// Once a run has read it.
+    len: Option<u64>,
+    /// The longest that a run has waited for it here.
+    waited: Duration,
+    /// Of the last reader that came for it.
+    label: Option<Label>,
 }
 
 /// One reader's best pace over a network of a gigabit or more, checked and under TLS.
 const FETCH_BYTES_PER_S: f64 = 150e6;
-const MAX_HABITS: usize = 32;
-/// After so many runs in which it mapped nothing, a type is trusted with any number of tasks.
+/// What a fetch is taken to cost, until a run shows what such tasks read.
+const UNKNOWN_FETCH: Duration = Duration::from_secs(3);
+const MAX_REMEMBERED: usize = 64;
+/// After so many runs in which it read nothing, a type is trusted with any number of tasks.
 pub(crate) const ENOUGH_RUNS: u32 = 8;
 
 impl Habits {
-    /// Notes the largest table that a run has mapped, or is waiting to.
-    pub fn note(&mut self, label: &Label, largest: Option<(TableId, u64)>) {
-        let (habit, large) =
-            (self.entry(label), largest.filter(|&(_, len)| len >= LARGE_TABLE_BYTES));
+    /// Notes the largest table that a run has read, or is waiting to.
+    pub fn note(&mut self, label: &Label, largest: Option<Access>) {
+        let large = largest.filter(|access| access.len >= LARGE_TABLE_BYTES);
+        let habit = touch(&mut self.kinds, (label.job, label.kind));
         habit.runs = habit.runs.saturating_add(1);
-        habit.mapping += (f32::from(large.is_some()) - habit.mapping) / habit.runs.min(16) as f32;
-        if large.is_some() && large != habit.table {
-            (habit.table, habit.waited) = (large, habit.waited / 2);
+        habit.reading += (f32::from(large.is_some()) - habit.reading) / habit.runs.min(16) as f32;
+        if let Some(access) = large {
+            habit.last = large;
+            touch(&mut self.tables, access.table).len = Some(access.len);
         }
     }
 
-    /// Notes how long a run waited for bytes.
-    pub fn time_wait(&mut self, label: &Label, waited: Duration) {
-        let habit = self.entry(label);
-        habit.waited = habit.waited.max(waited);
+    /// Notes that a reader which carries these `tables` has arrived.
+    pub fn note_reader(&mut self, label: &Label, tables: &[Handle]) {
+        if let Some(table) = self.table_of(tables).filter(|_| !self.passes_on(label, 1)) {
+            touch(&mut self.tables, table).label = Some(*label);
+        }
+    }
+
+    /// Notes how long a run that carries these `tables` waited for bytes.
+    pub fn time_wait(&mut self, tables: &[Handle], waited: Duration) {
+        let table = self.table_of(tables);
+        for (_, subject) in self.tables.iter_mut().filter(|(it, _)| Some(*it) == table) {
+            subject.waited = subject.waited.max(waited);
+        }
     }
 
     /// Notes how long a run took, without its wait for bytes.
     pub fn time(&mut self, label: &Label, run: Duration) {
-        let (habit, log) = (self.entry(label), run.as_secs_f32().max(1e-9).ln());
+        let habit = touch(&mut self.kinds, (label.job, label.kind));
+        let log = run.as_secs_f32().max(1e-9).ln();
         habit.log_run_s = Some(habit.log_run_s.map_or(log, |mean| mean + (log - mean) / 16.0));
     }
 
@@ -68,33 +89,68 @@ impl Habits {
         self.get(label).log_run_s.map(|log| Duration::from_secs_f32(log.exp()))
     }
 
-    /// What tasks with this label do. To say that they map nothing takes at least `runs` runs.
-    pub fn of(&self, label: &Label, runs: u32) -> Use {
-        match self.get(label) {
-            Habit { mapping: 0.25.., table: Some((table, len)), waited, .. } => {
-                let least = Duration::from_secs_f64(len as f64 / FETCH_BYTES_PER_S);
-                // A longer wait was for something else than the transfer, such as a worker that was away.
-                Use::Map(table, waited.clamp(least, 10 * least))
-            }
-            habit if habit.runs >= runs.max(1) => Use::PassOn,
-            _ => Use::Unknown,
+    /// Whether tasks with this label only pass their tables on. To say so takes at least `runs` runs.
+    pub fn passes_on(&self, label: &Label, runs: u32) -> bool {
+        let habit = self.get(label);
+        habit.reading < 0.25 && habit.runs >= runs.max(1)
+    }
+
+    /// Which of its `tables` a reader is here for: the largest that runs have read. If there is none,
+    /// it is the one that the fewest tasks carry, which is the slowest to earn a fetch elsewhere.
+    pub fn table_of(&self, tables: &[Handle]) -> Option<TableId> {
+        if let [only] = tables {
+            return Some(only.table());
         }
+        let rank = |it: &&Handle| (self.subject(it.table()).len, Reverse(it.carriers()));
+        tables.iter().take(MAX_REMEMBERED).max_by_key(rank).map(Handle::table)
+    }
+
+    /// The tables for which readers have lately come, each with the label of one.
+    pub fn tables(&self) -> impl Iterator<Item = (Label, TableId)> {
+        self.tables.iter().filter_map(|(table, subject)| Some((subject.label?, *table)))
+    }
+
+    /// How long another machine would take to fetch `table` for tasks with this label.
+    pub fn fetch(&self, label: &Label, table: TableId) -> Duration {
+        let Subject { len, waited, .. } = self.subject(table);
+        let Some(len) = len.or(self.get(label).last.map(|last| last.len)) else {
+            return UNKNOWN_FETCH;
+        };
+        // A longer wait was for something else than the transfer, such as a worker that was away.
+        waited.clamp(transfer_time(len), 10 * transfer_time(len))
+    }
+
+    /// What a task with this label costs a machine that lacks its table, if it reads only parts.
+    pub fn rent(&self, label: &Label) -> Option<Duration> {
+        let rents = self.get(label).last.is_some_and(|last| !last.is_mapped);
+        rents.then(|| transfer_time(LEAST_RENT_BYTES))
     }
 
     fn get(&self, label: &Label) -> Habit {
-        let known = self.0.iter().rev().find(|(key, _)| *key == (label.job, label.kind));
-        known.map(|(_, habit)| *habit).unwrap_or_default()
+        find(&self.kinds, (label.job, label.kind))
     }
 
-    fn entry(&mut self, label: &Label) -> &mut Habit {
-        let key = (label.job, label.kind);
-        match self.0.iter().rposition(|(other, _)| *other == key) {
-            Some(at) => self.0[at..].rotate_left(1),
-            None => {
-                self.0.drain(..usize::from(self.0.len() == MAX_HABITS));
-                self.0.push((key, Habit::default()));
-            }
-        }
-        &mut self.0.last_mut().expect("it was just put there").1
+    fn subject(&self, table: TableId) -> Subject {
+        find(&self.tables, table)
     }
+}
+
+fn transfer_time(bytes: u64) -> Duration {
+    Duration::from_secs_f64(bytes as f64 / FETCH_BYTES_PER_S)
+}
+
+fn find<K: Eq, V: Copy + Default>(list: &[(K, V)], key: K) -> V {
+    list.iter().rev().find(|(other, _)| *other == key).map(|(_, value)| *value).unwrap_or_default()
+}
+
+/// Makes an entry the latest, and forgets the earliest if there are too many.
+fn touch<K: Eq, V: Default>(list: &mut Vec<(K, V)>, key: K) -> &mut V {
+    match list.iter().rposition(|(other, _)| *other == key) {
+        Some(at) => list[at..].rotate_left(1),
+        None => {
+            list.drain(..usize::from(list.len() == MAX_REMEMBERED));
+            list.push((key, V::default()));
+        }
+    }
+    &mut list.last_mut().expect("it was just put there").1
 }

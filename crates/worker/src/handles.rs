@@ -78,6 +78,11 @@ impl Handle {
         self.0.table
     }
 
+    /// How many logged tasks on this worker carry the table.
+    pub(crate) fn carriers(&self) -> u32 {
+        self.0.carriers.load(Relaxed)
+    }
+
     /// The nonce of the identity that it belongs to. Under any other it is worthless.
     pub fn nonce(&self) -> u64 {
         self.0.nonce
@@ -161,6 +166,10 @@ impl Tables {
         let handle = self.reach(table);
         handle.0.is_backed.store(true, Relaxed);
         handle
+    }
+
+    pub fn carriers(&self, table: TableId) -> u32 {
+        self.handles.get(&table).map_or(0, Handle::carriers)
     }
 
     fn reach(&mut self, table: TableId) -> Handle {

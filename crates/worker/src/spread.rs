@@ -1,70 +1,96 @@
-//! How a key's worker shares out tasks that map a large table, once it has too many.
+//! How a worker shares out tasks that read a large table, once it has too many.
 //!
 //! Given back to the bank, each would land on another machine and fetch the table there. So this
-//! worker keeps them, and deals out a ration at a time: to its **neighbours**, which share its
-//! cache, and to **helpers** elsewhere, which stay the same and so fetch the table once. It takes
-//! on another helper only while the work that waits would outlast that fetch.
+//! worker keeps them, and deals a ration to each **taker** that says it is running out: to its
+//! **neighbours**, which share its cache, and to the table's **helpers** elsewhere, which stay the
+//! same and so fetch it once. An idle worker becomes a helper if every machine that has the table
+//! would still have more of its readers to run than that fetch takes.
 
 use std::hash::BuildHasher;
 use std::time::Duration;
 
 use allback_protocol::link::Time;
-use allback_protocol::task::Place;
+use allback_protocol::task::{Label, Place};
 use allback_protocol::{TableId, WorkerId};
-use rustc_hash::FxBuildHasher;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 #[derive(Default)]
 pub(crate) struct Spread {
     pub neighbours: Vec<WorkerId>,
-    /// The helpers are the workers of so many keys, which count on from one that the table gives. So
-    /// all who deal out readers of one table send them to the same machines.
-    helpers: usize,
-    /// Stands in for a table that is not known.
+    helpers: FxHashMap<TableId, Helpers>,
+    /// The workers that it has asked lately, and is not to ask again yet.
+    polled: FxHashMap<WorkerId, Poll>,
+    next_round: Time,
+    /// Until then, the readers of a table that this worker has offered to help with may be on their way.
+    engaged_until: Time,
     seed: u64,
-    /// The table that they have.
-    table: Option<TableId>,
-    last: Option<Deal>,
 }
 
-/// What waits on a worker.
+/// The readers of one table that wait on a worker.
 #[derive(Clone, Copy)]
 pub(crate) struct Backlog {
+    pub label: Label,
+    pub table: TableId,
+    pub readers: usize,
+    /// How many tasks of their job wait, whatever they read.
     pub tasks: usize,
     /// How long one of them runs, and how many run at once.
     pub run: Duration,
     pub width: u32,
-    /// The table that they map, if that is known.
-    pub table: Option<TableId>,
-    /// How long another machine would take to fetch that table.
+    /// How long another machine would take to fetch their table.
     pub fetch: Duration,
+    /// What one of them would cost a machine without it, if they read only parts.
+    pub rent: Option<Duration>,
 }
 
-struct Deal {
-    at: Time,
-    /// When the takers last had their rations. New ones get theirs at once.
-    fed_at: Time,
-    /// If more than this many tasks wait next time, the neighbours are not making a difference.
-    hoped_for: usize,
-    /// When they last did.
-    helped_at: Time,
+#[derive(Default)]
+struct Helpers {
+    workers: Vec<WorkerId>,
+    /// How many others it has asked. They are the workers of keys that count on from one that the
+    /// table gives, so all who deal out its readers try the same machines first.
+    candidates: u64,
 }
 
-/// How often it deals. A ration is what a worker gets through in this long, or in one run.
+struct Poll {
+    again_at: Time,
+    /// What it was asked about, until it has answered.
+    about: Option<(Label, TableId)>,
+}
+
+/// How often it asks its takers at most, and at least.
 const ROUND: Duration = Duration::from_millis(50);
+const LONGEST_PAUSE: Duration = Duration::from_millis(400);
+/// A ration is what a taker gets through in this long, or in one run. It must outlast a trip
+/// through the banks.
+const MEAL: Duration = Duration::from_millis(200);
 /// What passing one task on costs a bank. Tasks that start faster than this are best left where they are.
 const MOVE: Duration = Duration::from_micros(50);
-const MAX_HELPERS: usize = 4096;
+/// More readers than this are shared out however short they are. With twice as many, a worker would
+/// have to give them to its bank, which scatters them.
+const CROWD: usize = 64 << 10;
 
 impl Backlog {
-    /// Whether its tasks would start sooner on another worker that has their table.
-    pub fn is_worth_moving(&self) -> bool {
-        self.gap() >= MOVE
-            && self.gap().as_secs_f64() * self.tasks as f64 > ROUND.as_secs_f64() / 2.0
-    }
-
     /// The time from one start to the next.
     fn gap(&self) -> Duration {
         self.run / self.width.max(1)
+    }
+
+    /// Whether its tasks would start sooner on another worker that has their table.
+    fn is_worth_moving(&self) -> bool {
+        self.tasks > CROWD || self.gap() >= MOVE && self.gap() * self.tasks as u32 > ROUND / 2
+    }
+
+    /// How many helpers its table has earned, if each machine has so many `workers`.
+    fn earned_helpers(&self, workers: usize) -> usize {
+        let gap = self.gap() / workers as u32;
+        match self.rent {
+            // A machine can rent as fast as it runs them, so none needs to fetch the table.
+            Some(rent) if rent < gap => self.readers,
+            _ => {
+                let fetches = (gap * self.readers as u32).div_duration_f64(self.fetch) as usize;
+                fetches.saturating_sub(1).max(self.readers / (CROWD * workers))
+            }
+        }
     }
 }
 
@@ -73,128 +99,191 @@ impl Spread {
         Spread { seed, ..Spread::default() }
     }
 
-    /// One place that is as good as any for all the tasks of a worker that is leaving.
-    pub fn heir(&self) -> Place {
-        self.helper(0)
+    /// One place that is as good as any for all the readers of `table` on a worker that is leaving.
+    pub fn heir(&self, table: Option<TableId>) -> Place {
+        Place::Reader(table.map_or(self.seed, |table| FxBuildHasher.hash_one(table)))
     }
 
-    /// Whether `table` has earned a fetch on as many machines as a cluster of `workers` has. The bank
-    /// may then have its readers, since it knows who is idle.
-    pub fn is_everywhere(&self, table: Option<TableId>, workers: usize) -> bool {
-        let helpers = if self.table == table { self.helpers } else { 0 };
-        (1..=(1 + helpers) * (1 + self.neighbours.len())).contains(&workers)
+    /// Says whether it is time to poll again. It forgets the tables that are no longer `known`.
+    pub fn begin_round(&mut self, known: impl Fn(TableId) -> bool, now: Time) -> bool {
+        if now < self.next_round {
+            return false;
+        }
+        self.next_round = now + ROUND;
+        self.helpers.retain(|&table, _| known(table));
+        self.polled.retain(|_, poll| now < poll.again_at);
+        true
     }
 
-    /// Where to send tasks now, one place for each.
-    pub fn deal(&mut self, backlog: Backlog, now: Time) -> Vec<Place> {
-        let Backlog { tasks, run, table, fetch, .. } = backlog;
-        let (gap, meal) = (backlog.gap(), run.max(ROUND));
-        if !backlog.is_worth_moving()
-            || self.last.as_ref().is_some_and(|last| now < last.at + ROUND)
-        {
+    /// Whom to ask whether they are running out, and for each whether it would be a new helper.
+    ///
+    /// `worker_for` gives the worker of a key, unless that is this one, and `is_live` says which
+    /// workers still take tasks.
+    pub fn poll(
+        &mut self,
+        backlog: &Backlog,
+        worker_for: impl Fn(u64) -> Option<WorkerId>,
+        is_live: impl Fn(WorkerId) -> bool,
+        now: Time,
+    ) -> Vec<(WorkerId, bool)> {
+        if !backlog.is_worth_moving() {
             return Vec::new();
         }
-        if std::mem::replace(&mut self.table, table) != table {
-            self.helpers = 0;
-        }
-        // Neighbours that are as busy as this worker only deal as much back.
-        let recent = self.last.take().filter(|last| now < last.at + meal + 8 * ROUND);
-        let helped_at = recent
-            .as_ref()
-            .filter(|last| tasks > last.hoped_for)
-            .map_or(now, |last| last.helped_at);
-        let near = 1 + if now < helped_at + fetch { self.neighbours.len() } else { 0 };
-        let fetches = (gap.as_secs_f64() * tasks as f64 / fetch.as_secs_f64()) as usize;
+        let Helpers { workers, candidates } = self.helpers.entry(backlog.table).or_default();
+        workers.retain(|&helper| is_live(helper));
         // They no more than double in a round, so that one bad estimate costs few fetches.
-        let (had, most) = (self.helpers, MAX_HELPERS.min(2 * self.helpers + 1));
-        self.helpers = fetches.saturating_sub(near).clamp(had, most);
-
-        // It deals only when it is asked, so a ration is for as long as has really passed.
-        let since_fed = recent.as_ref().map_or(meal, |last| (now - last.fed_at).max(meal));
-        let fed_at = recent.map(|last| last.fed_at).filter(|&fed_at| now < fed_at + meal);
-        let (near, far) = match fed_at {
-            Some(_) => (&[][..], had..self.helpers),
-            None => (&self.neighbours[..], 0..self.helpers),
-        };
-        let helpers = far.map(|n| self.helper(n));
-        let takers: Vec<_> = near.iter().copied().map(Place::Beside).chain(helpers).collect();
-        // It keeps a ration, or an even part if that is more.
-        let ration = since_fed.div_duration_f64(gap).ceil() as usize;
-        let spare = tasks.saturating_sub(ration.max(tasks / (1 + takers.len())));
-        let places: Vec<_> =
-            takers.iter().copied().cycle().take(spare.min(ration * takers.len())).collect();
-        let (fed_at, hoped_for) = (fed_at.unwrap_or(now), tasks - places.len() / 2);
-        self.last = Some(Deal { at: now, fed_at, hoped_for, helped_at });
-        places
+        let earned = backlog.earned_helpers(1 + self.neighbours.len());
+        let more = earned.saturating_sub(workers.len()).min(1 + workers.len()) as u64;
+        let first = FxBuildHasher.hash_one(backlog.table).wrapping_add(*candidates);
+        *candidates += more;
+        let new = (0..more).filter_map(|n| worker_for(first.wrapping_add(n)));
+        let takers = self.neighbours.iter().chain(&*workers).map(|&taker| (taker, false));
+        let mut polls: Vec<_> = takers.chain(new.map(|candidate| (candidate, true))).collect();
+        polls.retain(|&(worker, _)| {
+            let about = Some((backlog.label, backlog.table));
+            let is_due = !self.polled.contains_key(&worker);
+            self.polled.entry(worker).or_insert(Poll { again_at: now + MEAL, about });
+            is_due
+        });
+        polls
     }
 
-    fn helper(&self, number: usize) -> Place {
-        let first = self.table.map_or(self.seed, |table| FxBuildHasher.hash_one(table));
-        Place::Reader(first.wrapping_add(number as u64))
+    /// Whether this worker may offer to help with another table. All who have too many readers find
+    /// an idle worker at about the same time, and it would fetch every one of their tables.
+    pub fn engage(&mut self, now: Time) -> bool {
+        let is_free = now >= self.engaged_until;
+        if is_free {
+            self.engaged_until = now + MEAL;
+        }
+        is_free
+    }
+
+    /// What `worker` was asked about, if its answer is still awaited.
+    pub fn take_poll(&mut self, worker: WorkerId) -> Option<(Label, TableId)> {
+        self.polled.get_mut(&worker)?.about.take()
+    }
+
+    /// How many tasks to give to `worker`, which has answered that so many are `waiting` there. A
+    /// neighbour can have any readers, and a helper only those of its table.
+    pub fn deal(&mut self, backlog: &Backlog, to: WorkerId, waiting: usize, now: Time) -> usize {
+        let (gap, near) = (backlog.gap().max(MOVE), 1 + self.neighbours.len());
+        let helpers = &mut self.helpers.entry(backlog.table).or_default().workers;
+        // A helper deals to its own neighbours, which are taken to be as many as here.
+        let (own, eaters) = match self.neighbours.contains(&to) {
+            true => (backlog.tasks, 1),
+            false => (backlog.readers, near),
+        };
+        let is_new = !self.neighbours.contains(&to) && !helpers.contains(&to);
+        let is_welcome = waiting == 0 || backlog.readers > CROWD;
+        if is_new && !(is_welcome && helpers.len() < backlog.earned_helpers(near)) {
+            self.polled.remove(&to);
+            return 0;
+        }
+        helpers.extend(is_new.then_some(to));
+        let ration = eaters * backlog.run.max(MEAL).div_duration_f64(gap).ceil() as usize;
+        let lacking = ration.saturating_sub(waiting).max(own.saturating_sub(CROWD));
+        let tasks = lacking.min(own.saturating_sub(waiting) / 2);
+        let lasts = gap.mul_f64((waiting + tasks) as f64 / eaters as f64);
+        let again_at = now + (lasts / 2).clamp(ROUND, LONGEST_PAUSE);
+        self.polled.insert(to, Poll { again_at, about: None });
+        tasks
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
-    use allback_protocol::BankId;
+    use allback_protocol::task::Kind;
+    use allback_protocol::{BankId, JobId};
 
     use super::*;
 
+    fn worker(serial: u32) -> WorkerId {
+        WorkerId { bank: BankId::FIRST, serial }
+    }
+
     /// Tasks of 10 ms on one slot, whose table takes a second to fetch.
     fn backlog(tasks: usize) -> Backlog {
+        let (job, table) = (JobId::new(BankId::FIRST, 0), TableId::new(BankId::FIRST, 1));
+        let label = Label { job, scope: None, kind: Kind(0), depth: 0, priority: 0 };
         let (run, fetch) = (Duration::from_millis(10), Duration::from_secs(1));
-        Backlog { tasks, run, width: 1, table: Some(TableId::new(BankId::FIRST, 1)), fetch }
+        Backlog { label, table, readers: tasks, tasks, run, width: 1, fetch, rent: None }
     }
 
     fn spread(neighbours: u32) -> Spread {
-        let neighbours = (0..neighbours).map(|serial| WorkerId { bank: BankId::FIRST, serial });
-        Spread { neighbours: neighbours.collect(), ..Spread::new(0) }
+        Spread { neighbours: (0..neighbours).map(worker).collect(), ..Spread::new(0) }
     }
 
-    /// How many tasks go to neighbours, and how many helpers get any.
-    fn deal(spread: &mut Spread, backlog: Backlog, round: u32) -> (usize, usize) {
-        let places = spread.deal(backlog, round * ROUND);
-        let key = |place: &Place| if let Place::Reader(key) = place { Some(*key) } else { None };
-        let near = places.iter().filter(|place| key(place).is_none()).count();
-        (near, places.iter().filter_map(key).collect::<BTreeSet<_>>().len())
+    /// How many tasks go to neighbours and which helpers get any, if so many are `waiting` at each.
+    fn round(
+        spread: &mut Spread,
+        backlog: Backlog,
+        second: u64,
+        waiting: impl Fn(WorkerId) -> usize,
+    ) -> (usize, Vec<WorkerId>) {
+        let (now, worker_for) = (Time::from_secs(second), |key| Some(worker(key as u32 | 1024)));
+        assert!(spread.begin_round(|_| true, now) && !spread.begin_round(|_| true, now));
+        let (mut near, mut helpers) = (0, Vec::new());
+        for (worker, _) in spread.poll(&backlog, worker_for, |_| true, now) {
+            assert!(spread.take_poll(worker).is_some() && spread.take_poll(worker).is_none());
+            match spread.deal(&backlog, worker, waiting(worker), now) {
+                0 => {}
+                tasks if spread.neighbours.contains(&worker) => near += tasks,
+                _ => helpers.push(worker),
+            }
+        }
+        (near, helpers)
+    }
+
+    fn deal(spread: &mut Spread, backlog: Backlog, second: u64) -> (usize, usize) {
+        let (near, helpers) = round(spread, backlog, second, |_| 0);
+        (near, helpers.len())
     }
 
     #[test]
     fn work_that_is_over_sooner_than_a_fetch_stays_on_the_machine() {
         assert_eq!(deal(&mut spread(0), backlog(150), 0), (0, 0));
-        assert_eq!(deal(&mut spread(3), backlog(450), 0), (15, 0));
+        assert_eq!(deal(&mut spread(3), backlog(750), 0), (60, 0));
     }
 
     #[test]
-    fn more_work_gets_a_helper_for_each_fetch_that_it_outlasts_and_keeps_them() {
+    fn more_work_gets_a_machine_for_each_fetch_that_it_outlasts_and_keeps_them() {
         let mut spread = spread(3);
-        for (round, tasks, helpers) in [(0, 1100, 1), (1, 1080, 3), (2, 1050, 6), (3, 100, 6)] {
-            assert_eq!(deal(&mut spread, backlog(tasks), round), (15, helpers));
-            assert_eq!(deal(&mut spread, backlog(tasks), round), (0, 0));
+        for (second, tasks, helpers) in [(0, 2900, 1), (1, 2900, 3), (2, 2900, 6), (3, 100, 6)] {
+            assert_eq!(deal(&mut spread, backlog(tasks), second), (60, helpers));
         }
-        let other = Backlog { table: Some(TableId::new(BankId::FIRST, 2)), ..backlog(50) };
-        assert_eq!(deal(&mut spread, other, 4), (15, 0));
+        let other = Backlog { table: TableId::new(BankId::FIRST, 2), readers: 50, ..backlog(2900) };
+        assert_eq!(deal(&mut spread, other, 4), (60, 0));
     }
 
     #[test]
-    fn neighbours_that_make_no_difference_are_not_counted_on() {
+    fn only_those_that_are_running_out_get_any_and_only_an_idle_worker_becomes_a_helper() {
         let mut spread = spread(3);
-        assert!((0..20).all(|round| deal(&mut spread, backlog(350), round) == (15, 0)));
-        assert_eq!(deal(&mut spread, backlog(350), 20), (15, 1));
+        assert_eq!(round(&mut spread, backlog(2900), 0, |_| 20), (0, vec![]));
+        assert_eq!(round(&mut spread, backlog(2900), 1, |_| 15), (15, vec![]));
+        let (_, helpers) = round(&mut spread, backlog(2900), 2, |_| 0);
+        assert_eq!(round(&mut spread, backlog(2900), 3, |_| 20), (0, helpers));
     }
 
     #[test]
-    fn long_tasks_find_their_helpers_long_before_one_has_ended() {
-        let (mut spread, long) =
-            (spread(0), Backlog { run: Duration::from_secs(60), ..backlog(100) });
-        let dealt = (0..6).map(|round| spread.deal(long, round * ROUND).len());
-        assert_eq!(Vec::from_iter(dealt), [1, 2, 4, 8, 16, 32]);
+    fn all_who_deal_out_a_table_find_the_same_helpers() {
+        let helpers = |seed| round(&mut Spread::new(seed), backlog(2900), 0, |_| 0).1;
+        assert!(helpers(1) == helpers(2) && helpers(1).len() == 1);
     }
 
     #[test]
-    fn tasks_that_cost_more_to_move_than_to_run_stay() {
-        assert_eq!(deal(&mut spread(3), Backlog { width: 1000, ..backlog(1_000_000) }, 0), (0, 0));
+    fn long_tasks_and_those_that_can_rent_find_their_helpers_at_once() {
+        let long = Backlog { run: Duration::from_secs(60), ..backlog(100) };
+        for backlog in [long, Backlog { rent: Some(Duration::from_millis(1)), ..backlog(100) }] {
+            let mut spread = spread(0);
+            let helpers = (0..6).map(|second| deal(&mut spread, backlog, second).1);
+            assert_eq!(Vec::from_iter(helpers), [1, 3, 7, 15, 31, 63]);
+        }
+    }
+
+    #[test]
+    fn tasks_that_cost_more_to_move_than_to_run_stay_until_they_are_a_crowd() {
+        let tiny = |tasks| Backlog { width: 1000, ..backlog(tasks) };
+        assert_eq!(deal(&mut spread(1), tiny(CROWD), 0), (0, 0));
+        assert_eq!(deal(&mut spread(1), tiny(CROWD + 10_000), 0), (10_000, 0));
     }
 }

@@ -15,7 +15,7 @@ use slab::Slab;
 use crate::branch::{BranchNo, Branches};
 use crate::call::{self, Call, Effects, Emitted, Payload};
 use crate::changes::{Cancelled, Changes};
-use crate::habits::{Habits, Use};
+use crate::habits::Habits;
 use crate::handles::{Handle, Tables};
 use crate::holds::{Holds, Step};
 use crate::quarantine::Quarantine;
@@ -144,6 +144,9 @@ impl Tasks {
         let call =
             Call { label, place: Place::Anywhere, tables, payload: Payload::from_slice(payload) };
         self.tables.carry(&call.tables);
+        if is_reader {
+            self.habits.note_reader(&label, &call.tables);
+        }
         let at = self.held.insert(Held {
             call,
             id: Some(id),
@@ -370,9 +373,9 @@ impl Tasks {
         None
     }
 
-    /// Whether a task probably maps a large table that this machine has, and others have not.
+    /// Whether a task probably reads a large table that this machine has, and others have not.
     pub fn is_tied(&self, at: usize) -> bool {
-        self.held[at].is_reader && self.habits.of(&self.held[at].call.label, 1) != Use::PassOn
+        self.held[at].is_reader && !self.habits.passes_on(&self.held[at].call.label, 1)
     }
 
     /// Gives up the waiting tasks of throttled jobs.

@@ -199,7 +199,13 @@ impl Identity {
     }
 
     /// Copies part of a table, if that needs no wait.
-    pub fn try_read(self: &Arc<Self>, table: &TableRef, range: Range<u64>) -> Option<Bytes> {
+    pub fn try_read(
+        self: &Arc<Self>,
+        reader: &mut Reader,
+        table: &TableRef,
+        range: Range<u64>,
+    ) -> Option<Bytes> {
+        self.store.note_read(reader, table.id(), table.len);
         self.check(std::slice::from_ref(&table.handle)).ok()?;
         match self.draft_bytes(table) {
             Some(bytes) => {

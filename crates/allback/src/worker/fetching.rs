@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use allback_protocol::tables::Access;
 use allback_store::{Mapped, Reader};
 use allback_worker::Handle;
 use bytes::Bytes;
@@ -30,7 +31,7 @@ impl Context {
         match self.identity.try_map(&mut self.reader, table) {
             Some(mapped) => Ok(mapped),
             None => {
-                let wanted = Some((table.id(), table.len()));
+                let wanted = Some(Access { table: table.id(), len: table.len(), is_mapped: true });
                 self.identity.with(|state, _| state.worker.note_mapped(&self.label, wanted));
                 let burst = self.burst.clone();
                 self.out_of_slot(|node, reader, is_wanted| {
@@ -48,13 +49,13 @@ impl Context {
     /// It waits and fails as [`Context::map`] does, which is the better choice for a table that
     /// tasks read much of.
     pub fn read(&mut self, table: &TableRef, range: Range<u64>) -> Result<Bytes, Error> {
-        match self.identity.try_read(table, range.clone()) {
+        match self.identity.try_read(&mut self.reader, table, range.clone()) {
             Some(bytes) => Ok(bytes),
             None => {
                 let burst = self.burst.clone();
                 self.out_of_slot(|node, reader, is_wanted| {
                     fetch_stub(node, &burst, &table.handle)?;
-                    let bytes = node.try_read(table, range.clone());
+                    let bytes = node.try_read(reader, table, range.clone());
                     bytes.map_or_else(|| node.read(reader, table, range, is_wanted), Ok)
                 })
             }

@@ -324,6 +324,11 @@ impl Cache {
         }
     }
 
+    /// Whether a table of `len` bytes fits in memory at all.
+    pub fn could_buy(&self, len: u64) -> bool {
+        len <= self.budget.shared_memory()
+    }
+
     /// Notes that partial reads of a table of `len` bytes have cost so much more `rent`. Says whether
     /// they have now cost this machine more than a copy would.
     pub async fn pay_rent(&self, table: TableId, len: u64, rent: u64) -> bool {

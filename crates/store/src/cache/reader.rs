@@ -7,7 +7,8 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
-use allback_protocol::{JobId, TableId};
+use allback_protocol::JobId;
+use allback_protocol::tables::Access;
 use rustc_hash::FxHashMap;
 
 use super::copy::Cached;
@@ -28,7 +29,7 @@ pub struct Reader {
     /// When it first mapped something. When room is short, the oldest reader goes first.
     since: Option<Uptime>,
     holds: Vec<Weak<Hold>>,
-    largest: Option<(TableId, u64)>,
+    largest: Option<Access>,
     /// Made when it first maps a copy on disk, since no other can be damaged.
     saw_damage: Option<Arc<AtomicBool>>,
 }
@@ -66,8 +67,8 @@ impl Reader {
         self.since.is_some()
     }
 
-    /// The largest table that it has mapped, and its size.
-    pub fn largest(&self) -> Option<(TableId, u64)> {
+    /// The largest table that it has mapped, or has read and its machine could keep.
+    pub fn largest(&self) -> Option<Access> {
         self.largest
     }
 
@@ -88,9 +89,16 @@ impl Reader {
     /// Makes it another reader.
     #[inline]
     pub fn clear(&mut self) {
-        if self.since.take().is_some() {
+        if self.largest.take().is_some() {
             self.holds.clear();
-            (self.largest, self.saw_damage) = (None, None);
+            (self.since, self.saw_damage) = (None, None);
+        }
+    }
+
+    pub(crate) fn note(&mut self, access: Access) {
+        let rank = |access: Access| (access.len, access.is_mapped);
+        if self.largest.is_none_or(|largest| rank(largest) < rank(access)) {
+            self.largest = Some(access);
         }
     }
 
@@ -100,9 +108,7 @@ impl Reader {
 
     pub(crate) fn hold(&mut self, copy: Arc<Cached>) -> Mapped {
         let saw_damage = copy.is_on_disk().then(|| self.saw_damage.get_or_insert_default().clone());
-        if self.largest.is_none_or(|(_, len)| len < copy.len()) {
-            self.largest = Some((copy.table, copy.len()));
-        }
+        self.note(Access { table: copy.table, len: copy.len(), is_mapped: true });
         let hold = Arc::new(Hold { copy, saw_damage });
         if self.holds.len() == self.holds.capacity() {
             self.holds.retain(|hold| hold.strong_count() > 0);

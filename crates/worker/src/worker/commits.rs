@@ -71,6 +71,7 @@ impl Worker {
         self.awaited.saved = commit.saved.iter().map(|copies| copies.table).collect();
         self.add_requests(&mut commit);
         self.tasks.shed_throttled();
+        self.poll_takers(false, now);
         self.tasks.spill(MAX_WAITING.max(4 * commit.appetite.want as usize));
         let Commit { appetite, cleared, blanks, .. } = commit;
         self.told = Told { appetite, had_spare: self.spare() > 0, blanks, cleared };

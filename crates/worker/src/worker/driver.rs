@@ -74,8 +74,8 @@ impl Worker {
                     .saturating_sub((self.timing.is_tiny() && !self.timing.tasks_wait()).into());
                 let is_swamped = self.timing.wait(spare, now) > SWAMPED;
                 let tasks = spare.min(tasks as usize);
-                if let Some(readers) = self.tasks.shed(tasks, is_swamped) {
-                    self.deal_readers(readers, now);
+                if self.tasks.shed(tasks, is_swamped).is_some() {
+                    self.poll_takers(true, now);
                 }
             }
             Some(FromBank::ShedSuspects) if self.tasks.running > 0 => self.tasks.shed_suspects(),

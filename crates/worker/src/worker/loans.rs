@@ -39,6 +39,10 @@ impl Worker {
                 self.fleet.handle_busy(worker, now + Duration::from_micros(hold_us.into()))
             }
             Ok(Datagram::Ping(worker)) => self.fleet.send(worker, codec::encode(&Datagram::Pong)),
+            Ok(Datagram::Poll { dealer, is_new }) => self.handle_poll(dealer, is_new, me, now),
+            Ok(Datagram::Waiting { worker, tasks }) => {
+                self.deal_readers(worker, tasks as usize, now)
+            }
             Ok(Datagram::Pong) => self.fleet.handle_pong(),
             Ok(Datagram::Fetch { table, piece, reader }) => self.send_piece(table, piece, reader),
             Ok(Datagram::Piece { table, piece, bytes }) => {

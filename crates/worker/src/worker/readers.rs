@@ -1,22 +1,24 @@
-//! Keeps tasks that map a large table on the machines that have it.
+//! Keeps tasks that read a large table on the machines that have it.
 
-use std::time::Duration;
+use std::cmp::Reverse;
 
 use allback_protocol::link::Time;
+use allback_protocol::loan::Datagram;
+use allback_protocol::tables::Access;
 use allback_protocol::task::{Label, Place};
-use allback_protocol::{TableId, WorkerId};
+use allback_protocol::{TableId, WorkerId, codec};
 
 use super::Worker;
 use crate::Call;
-use crate::habits::{ENOUGH_RUNS, Use};
+use crate::habits::ENOUGH_RUNS;
 use crate::spread::Backlog;
 
-/// What a fetch is taken to cost, until a run shows which table it maps.
-const UNKNOWN_FETCH: Duration = Duration::from_secs(3);
+/// How many tasks it looks at, at most, for each that it deals out.
+const LOOKS: usize = 16;
 
 impl Worker {
-    /// Notes the largest table that a run has mapped, or is waiting to, with its size.
-    pub fn note_mapped(&mut self, label: &Label, largest: Option<(TableId, u64)>) {
+    /// Notes the largest table that a run has read, or is waiting to.
+    pub fn note_mapped(&mut self, label: &Label, largest: Option<Access>) {
         self.tasks.habits.note(label, largest);
     }
 
@@ -31,41 +33,98 @@ impl Worker {
         let runs = children.len().min(ENOUGH_RUNS as usize) as u32;
         for child in children {
             if let Place::Reader(key) = child.place
-                && self.tasks.habits.of(&child.label, runs) == Use::PassOn
+                && self.tasks.habits.passes_on(&child.label, runs)
             {
                 child.place = Place::Key(key);
             }
         }
     }
 
-    /// Others are short of work, and readers with this `label` wait here. Deals out those that are
-    /// better off elsewhere.
-    pub(super) fn deal_readers(&mut self, label: Label, now: Time) {
-        let (table, fetch) = match self.tasks.habits.of(&label, 1) {
-            Use::Map(table, fetch) => (Some(table), fetch),
-            _ => (None, UNKNOWN_FETCH),
-        };
-        // Until one has ended, they take at least this long. Waiting for bytes is not being swamped.
-        let so_far = (!self.absent.is_fetching() && self.tasks.running > 0)
-            .then(|| now.saturating_sub(self.timing.last_start()));
-        let Some(run) = self.tasks.habits.run(&label).or(so_far) else { return };
-        let tasks = self.tasks.queue.count(label.job, None, self.spare()).min(self.spare());
-        let backlog = Backlog { tasks, run, width: self.timing.width(0), table, fetch };
-        let places = match self.spread.is_everywhere(table, self.fleet.len()) {
-            true if backlog.is_worth_moving() => vec![Place::Anywhere; tasks.div_ceil(2)],
-            _ => self.spread.deal(backlog, now),
-        };
-        for place in places {
-            let Some(at) = self.tasks.queue.pop_last_of(label.job) else { return };
-            self.tasks.pass_to(at, place);
+    /// Asks those who could take the readers that wait here whether they are running out.
+    ///
+    /// If datagrams do not get through, it can only go by its bank's word that others `are_short`.
+    pub(super) fn poll_takers(&mut self, are_short: bool, now: Time) {
+        let (habits, is_blind) = (&self.tasks.habits, !self.fleet.is_in_reach());
+        let Some(me) = self.uplink.id.filter(|_| are_short || !is_blind) else { return };
+        if !self.spread.begin_round(|table| habits.tables().any(|(_, it)| it == table), now) {
+            return;
+        }
+        let backlogs = habits.tables().filter_map(|about| self.backlog(about, now));
+        let mut backlogs: Vec<_> = backlogs.collect();
+        backlogs.sort_by_key(|backlog| Reverse(backlog.readers));
+        for backlog in backlogs {
+            let worker_for = |key| self.fleet.worker_for(key, me, false).filter(|&it| it != me);
+            let is_live = |worker| self.fleet.takes_tasks(worker);
+            for (worker, is_new) in self.spread.poll(&backlog, worker_for, is_live, now) {
+                match is_blind {
+                    true => self.deal_readers(worker, 0, now),
+                    false => {
+                        let poll = Datagram::Poll { dealer: me, is_new };
+                        self.fleet.send(worker, codec::encode(&poll))
+                    }
+                }
+            }
         }
     }
 
-    /// Gives up all that waits here. The readers stay together.
+    /// Tells a `dealer` how many tasks wait here. If it looks for a new helper, only one is answered.
+    pub(super) fn handle_poll(&mut self, dealer: WorkerId, is_new: bool, me: WorkerId, now: Time) {
+        let waiting = self.spare();
+        if self.timing.slots() > 0 && (!is_new || waiting > 0 || self.spread.engage(now)) {
+            let answer = Datagram::Waiting { worker: me, tasks: waiting as u32 };
+            self.fleet.send(dealer, codec::encode(&answer));
+        }
+    }
+
+    /// Gives a worker that was polled its ration, less the tasks that are `waiting` there.
+    pub(super) fn deal_readers(&mut self, to: WorkerId, waiting: usize, now: Time) {
+        let about = self.spread.take_poll(to);
+        let Some(backlog) = about.and_then(|about| self.backlog(about, now)) else { return };
+        let (mut ration, mut kept) = (self.spread.deal(&backlog, to, waiting, now), Vec::new());
+        let is_neighbour = self.spread.neighbours.contains(&to);
+        for _ in 0..LOOKS * ration {
+            let Some(at) = self.tasks.queue.pop_last_of(backlog.label.job) else { break };
+            let table = || self.tasks.habits.table_of(&self.tasks.held[at].call.tables);
+            if self.tasks.is_tied(at) && (is_neighbour || table() == Some(backlog.table)) {
+                self.tasks.pass_to(at, Place::Beside(to));
+                ration -= 1;
+            } else {
+                kept.push(at);
+            }
+            if ration == 0 {
+                break;
+            }
+        }
+        kept.into_iter().for_each(|at| self.tasks.queue.push(&self.tasks.held[at].call.label, at));
+    }
+
+    fn backlog(&self, (label, table): (Label, TableId), now: Time) -> Option<Backlog> {
+        let (habits, carriers) = (&self.tasks.habits, self.tasks.tables.carriers(table));
+        (carriers > 0 && !habits.passes_on(&label, 1)).then_some(())?;
+        // Until one has ended, they take at least this long. Waiting for bytes is not being swamped.
+        let so_far = (!self.absent.is_fetching() && self.tasks.running > 0)
+            .then(|| now.saturating_sub(self.timing.last_start()));
+        let tasks = self.tasks.queue.count(label.job, None, self.spare()).min(self.spare());
+        Some(Backlog {
+            label,
+            table,
+            readers: tasks.min(carriers as usize),
+            tasks,
+            run: habits.run(&label).or(so_far).unwrap_or_default(),
+            width: self.timing.width(0),
+            fetch: habits.fetch(&label, table),
+            rent: habits.rent(&label),
+        })
+    }
+
+    /// Gives up all that waits here. Each table's readers stay together.
     pub(super) fn shed_all(&mut self) {
         while let Some(at) = self.tasks.queue.pop_last() {
             match self.tasks.is_tied(at) {
-                true => self.tasks.pass_to(at, self.spread.heir()),
+                true => {
+                    let table = self.tasks.habits.table_of(&self.tasks.held[at].call.tables);
+                    self.tasks.pass_to(at, self.spread.heir(table))
+                }
                 false => self.tasks.give_up(at),
             }
         }

@@ -63,8 +63,8 @@ impl Worker {
             self.absent.runs -= 1;
             self.absent.returning -= 1;
         }
-        let label = self.call(run).label;
-        self.tasks.habits.time_wait(&label, has_bytes_since.saturating_sub(leave.since));
+        let tables = &self.tasks.held[run.0].call.tables;
+        self.tasks.habits.time_wait(tables, has_bytes_since.saturating_sub(leave.since));
         // The wait says nothing of how long such tasks take, and so of how much work waits here.
         if let State::Running { since } = &mut self.tasks.held[run.0].state {
             *since = now.min(*since + now.saturating_sub(leave.since));
