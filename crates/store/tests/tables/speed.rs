@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use allback_store::{Options, Reader};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
@@ -78,4 +79,36 @@ async fn many_small_tables() {
             if reading { "fetches" } else { "puts" }
         );
     }
+}
+
+#[tokio::test]
+#[ignore = "a measurement"]
+async fn processor_time_of_reads() {
+    let cpu = || rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+    let cpu = || Duration::try_from(cpu()).unwrap();
+    let cluster = Cluster::new();
+    let (nodes, len) = (cluster.workers(3).await, 250_000_000);
+    let table = cluster.put(&nodes[0], len as usize).await;
+    let (before, began) = (cpu(), Instant::now());
+    for _ in 0..12 {
+        let client = cluster.client().await;
+        let mapped = client.store.map(table.id, len).await.unwrap();
+        std::hint::black_box(mapped.iter().step_by(4096).fold(0, |all, byte| all ^ byte));
+        cluster.kill(client);
+    }
+    let (used, took) = ((cpu() - before) / 12, began.elapsed() / 12);
+    println!("a map of 250 MB: {took:.2?}, and {used:.2?} of both sides' processors");
+
+    let client = cluster.start(Options { memory_budget: 4 << 20, ..Options::default() }).await;
+    let (before, began, mut readers) = (cpu(), Instant::now(), JoinSet::new());
+    for store in vec![client.store; 8] {
+        readers.spawn(async move {
+            for at in (0..2000).map(|_| fastrand::u64(..len - 64)) {
+                store.read(&Reader::default(), table.id, len, at..at + 64).await.unwrap();
+            }
+        });
+    }
+    readers.join_all().await;
+    let (used, took) = ((cpu() - before) / 16_000, began.elapsed() / 2000);
+    println!("a read of 64 bytes, 8 at once: {took:.2?}, and {used:.2?} of both sides' processors");
 }
