@@ -91,6 +91,9 @@ pub(crate) async fn dial(
     security: &Security,
 ) -> Result<Connection, NetError> {
     tune(&stream)?;
+    if service == Service::Tables {
+        make_way(&stream);
+    }
     let ours = Hello { version: VERSION, tls: security.has_credentials(), service: service as u8 };
     stream.write_all(&ours.encode()).await?;
     ours.check(Hello::read(&mut stream, peer).await?, peer)?;
@@ -138,6 +141,17 @@ pub(crate) fn tune(stream: &TcpStream) -> io::Result<()> {
     let period = Duration::from_secs(30);
     SockRef::from(stream)
         .set_tcp_keepalive(&TcpKeepalive::new().with_time(period).with_interval(period))
+}
+
+/// Marks a socket as carrying bulk, so that queues which heed that let leases, commits and loans pass.
+pub(crate) fn make_way(stream: &TcpStream) {
+    // Routers know it as AF11, the class for bulk, and Linux puts it in the last of its queues.
+    const BULK: u32 = 0x28;
+    let socket = SockRef::from(stream);
+    let _ = socket.set_tos_v4(BULK);
+    // Otherwise a sender whose turn is over would still have megabytes waiting to leave.
+    #[cfg(target_os = "linux")]
+    let _ = socket.set_tcp_notsent_lowat(512 << 10);
 }
 
 /// Tells a certificate that either side rejected from a connection that merely broke.

@@ -83,7 +83,12 @@ impl Listener {
                     let _inside = runtime.enter();
                     TcpStream::from_std(stream.into_std()?)
                 }
-                _ => Ok(stream),
+                _ => {
+                    if service == Service::Tables {
+                        handshake::make_way(&stream);
+                    }
+                    Ok(stream)
+                }
             };
             let handshake = handshake::answer(stream, &peer, &security, route);
             timeout(handshake::TIMEOUT, handshake).await.map_err(io::Error::from)?

@@ -189,9 +189,13 @@ async fn read_own_copy(node: &Node, to: &Filler) -> Result<bool, Setback> {
     to.set_manifest(&source.manifest);
     while !to.is_all_taken() {
         let mut span = to.take(usize::MAX);
-        for index in span.chunks() {
-            let Ok(chunk) = from_own_disk(source.chunk(index)).await else { return Ok(false) };
-            span.append(chunk).await.map_err(|error| blame_cache(node, &error))?;
+        while !span.chunks().is_empty() {
+            let Ok(chunks) = from_own_disk(source.first_of(span.chunks())).await else {
+                return Ok(false);
+            };
+            for chunk in chunks {
+                span.append(chunk).await.map_err(|error| blame_cache(node, &error))?;
+            }
         }
     }
     Ok(true)

@@ -10,7 +10,8 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -21,13 +22,16 @@ use allback_protocol::{ClusterId, Restoration, TableId};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use rustix::buffer::spare_capacity;
+use rustix::io::{Errno, pread};
 use tokio::sync::OnceCell;
 
 use crate::StoreError;
 use crate::drive::{Drive, check_room};
-use crate::manifest::Manifest;
+use crate::manifest::{CHUNK_BYTES, Manifest};
 use crate::pack::{damage, is_damage, read_manifest};
 use crate::packs::{Location, Packs};
+use crate::proof;
 
 pub(crate) struct Folder {
     pub id: DiskId,
@@ -337,16 +341,49 @@ impl SavedCopy {
         self.folder.drive.read(move || copy.chunk(index).map(Bytes::from)).await
     }
 
-    fn chunk(&self, index: usize) -> io::Result<Vec<u8>> {
-        let range = self.manifest.range(index);
-        let mut chunk = vec![0; range.len()];
-        let start = self.packed.map_or(0, |at| at.record.copy().start);
-        let error = match self.file.read_exact_at(&mut chunk, start + range.start as u64) {
-            Ok(()) if self.manifest.matches(index, &chunk) => return Ok(chunk),
-            Ok(()) => damage("a chunk does not match its hash"),
-            Err(error) => error,
+    /// Reads and checks several chunks for the price of one change of thread.
+    pub async fn read_all(self: &Arc<Self>, chunks: Range<usize>) -> io::Result<Vec<Bytes>> {
+        let copy = self.clone();
+        let read = move || chunks.map(|index| copy.chunk(index).map(Bytes::from)).collect();
+        self.folder.drive.read(read).await
+    }
+
+    /// The bytes of each range with their [proof](crate::proof), unless the disk hangs.
+    pub async fn prove(self: &Arc<Self>, ranges: Vec<Range<usize>>) -> io::Result<Vec<Vec<u8>>> {
+        let copy = self.clone();
+        // Checking the proof checks the whole chunk, so that is hashed only once.
+        let prove = move |range: Range<usize>| {
+            let chunk = copy.unchecked(range.start / CHUNK_BYTES)?;
+            let proven = proof::prove_in(&chunk, &range).ok_or(ErrorKind::InvalidInput)?;
+            copy.check(copy.manifest.is_proven(&range, &proven)).map(|()| proven)
         };
-        Err(self.judge(error))
+        self.folder.drive.read(move || ranges.into_iter().map(prove).collect()).await
+    }
+
+    fn chunk(&self, index: usize) -> io::Result<Vec<u8>> {
+        let chunk = self.unchecked(index)?;
+        self.check(self.manifest.matches(index, &chunk)).map(|()| chunk)
+    }
+
+    fn unchecked(&self, index: usize) -> io::Result<Vec<u8>> {
+        let range = self.manifest.range(index);
+        let start = self.packed.map_or(0, |at| at.record.copy().start) + range.start as u64;
+        // Into spare capacity, since clearing it first would take half as long as the read.
+        let mut chunk = Vec::with_capacity(range.len());
+        while chunk.len() < range.len() {
+            let at = start + chunk.len() as u64;
+            match pread(&self.file, spare_capacity(&mut chunk), at) {
+                Ok(0) => return Err(self.judge(ErrorKind::UnexpectedEof.into())),
+                Ok(_) | Err(Errno::INTR) => {}
+                Err(error) => return Err(self.judge(error.into())),
+            }
+        }
+        chunk.truncate(range.len());
+        Ok(chunk)
+    }
+
+    fn check(&self, matches: bool) -> io::Result<()> {
+        if matches { Ok(()) } else { Err(self.judge(damage("a chunk does not match its hash"))) }
     }
 
     fn judge(&self, error: io::Error) -> io::Error {

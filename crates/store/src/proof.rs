@@ -11,11 +11,18 @@ use blake3::hazmat::{
     ChainingValue, HasherExt, Mode, left_subtree_len, merge_subtrees_non_root, merge_subtrees_root,
 };
 
+use crate::manifest::CHUNK_BYTES;
+
 /// The smallest part that can be proven. Parts begin and end at these, or at their chunk's end.
 pub(crate) const BLOCK_BYTES: usize = blake3::CHUNK_LEN;
 
-/// The bytes of `part` and then its proof, unless it is not made of whole blocks of `chunk`.
-pub(crate) fn prove(chunk: &[u8], part: Range<usize>) -> Option<Vec<u8>> {
+/// The table's bytes in `range` and then their proof, unless they are not whole blocks of `chunk`.
+pub(crate) fn prove_in(chunk: &[u8], range: &Range<usize>) -> Option<Vec<u8>> {
+    let start = range.start % CHUNK_BYTES;
+    prove(chunk, start..start.checked_add(range.len())?)
+}
+
+fn prove(chunk: &[u8], part: Range<usize>) -> Option<Vec<u8>> {
     is_whole_blocks(&part, chunk.len()).then_some(())?;
     let (mut proven, mut nodes) = (chunk[part.clone()].to_vec(), vec![0..chunk.len(); 1]);
     while let Some(node) = nodes.pop() {

@@ -16,7 +16,6 @@ use allback_net::Connection;
 use allback_protocol::codec::encode;
 use allback_protocol::tables::{DiskId, LEAST_RENT_BYTES};
 use allback_protocol::{JobId, TableId};
-use bytes::Bytes;
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -24,7 +23,6 @@ use tokio::sync::oneshot;
 
 use crate::cache::Part;
 use crate::fetch::{Failures, from_own_disk, recv_manifest};
-use crate::manifest::CHUNK_BYTES;
 use crate::node::Node;
 use crate::outline::Outline;
 use crate::peers::Exchange;
@@ -164,11 +162,9 @@ async fn read_own_copy(
 ) -> Option<()> {
     let source = from_own_disk(Source::saved(node, table)).await.ok()?;
     (source.manifest.len() == len).then_some(())?;
-    for range in &ranges[parts.len()..] {
-        let chunk = from_own_disk(source.chunk(range.start / CHUNK_BYTES)).await.ok()?;
-        let bytes = Bytes::copy_from_slice(&chunk[range.start % CHUNK_BYTES..][..range.len()]);
-        parts.push(Part { start: range.start, bytes });
-    }
+    let ranges = &ranges[parts.len()..];
+    let proven = from_own_disk(source.parts(ranges)).await.ok()?;
+    parts.extend(ranges.iter().zip(proven).map(|(range, proven)| Part::new(range, &proven)));
     Some(())
 }
 
@@ -197,9 +193,7 @@ impl Exchange for GetParts<'_> {
                 return Err(Failure::WrongBytes);
             }
             node.fetched_bytes.fetch_add(proven.len() as u64, Relaxed);
-            // A copy, so that keeping it does not keep the connection's buffer.
-            let bytes = Bytes::copy_from_slice(&proven[..range.len()]);
-            self.parts.push(Part { start: range.start, bytes });
+            self.parts.push(Part::new(range, &proven));
         }
         Ok(())
     }

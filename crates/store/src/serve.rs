@@ -13,9 +13,9 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::copy::Writer;
-use crate::manifest::{CHUNK_BYTES, Manifest};
+use crate::manifest::Manifest;
 use crate::node::Node;
-use crate::proof::prove;
+use crate::rent::BATCH_PARTS;
 use crate::source::Source;
 use crate::wire::{
     Ask, CLIENT_SILENCE, Failure, Refusal, Reply, Request, Wish, busy, recv, recv_chunk, send,
@@ -125,20 +125,13 @@ async fn send_chunks(
 ) -> Result<(), Failure> {
     let ((from, to), chunks) = (connection.split(), source.manifest.chunks());
     loop {
-        let mut asked = (ask.chunks.start..ask.chunks.end.min(chunks)).peekable();
-        while asked.peek().is_some() {
+        let end = ask.chunks.end.min(chunks);
+        for first in (ask.chunks.start..end).step_by(CHUNKS_PER_TURN) {
             // A table of one chunk is gone sooner than a turn would come.
             let turn =
                 async { Ok(if chunks > 1 { node.turns.0.acquire().await.ok() } else { None }) };
             let turn = busy(to, turn).await?;
-            let mut sending = pin!(async {
-                for index in asked.by_ref().take(CHUNKS_PER_TURN) {
-                    let chunk = busy(to, source.chunk(index)).await?;
-                    send(to, &chunk).await?;
-                    tokio::task::yield_now().await;
-                }
-                Ok::<_, Failure>(())
-            });
+            let mut sending = pin!(send_range(to, source, first..end.min(first + CHUNKS_PER_TURN)));
             // A reader that is slow or paused must not keep the others waiting.
             let in_turn = timeout(LONGEST_TURN, &mut sending).await;
             drop(turn);
@@ -154,16 +147,30 @@ async fn send_chunks(
     }
 }
 
+async fn send_range(
+    to: &mut Outgoing,
+    source: &Source,
+    mut left: Range<usize>,
+) -> Result<(), Failure> {
+    while !left.is_empty() {
+        for chunk in busy(to, source.first_of(left.clone())).await? {
+            send(to, &chunk).await?;
+            left.start += 1;
+        }
+        // One fast reader must not starve the others.
+        tokio::task::yield_now().await;
+    }
+    Ok(())
+}
+
 async fn send_parts(
     to: &mut Outgoing,
     source: &Source,
     ranges: Vec<Range<usize>>,
 ) -> Result<(), Failure> {
-    for range in ranges {
-        let (index, start) = (range.start / CHUNK_BYTES, range.start % CHUNK_BYTES);
-        (index < source.manifest.chunks()).then_some(()).ok_or(Refusal::NoCopy)?;
-        let chunk = busy(to, source.chunk(index)).await?;
-        send(to, &prove(&chunk, start..start + range.len()).ok_or(Refusal::NoCopy)?).await?;
+    for some in ranges.chunks(BATCH_PARTS) {
+        let parts = busy(to, source.parts(some)).await?;
+        timeout(CLIENT_SILENCE, to.send(&parts)).await??;
     }
     Ok(())
 }

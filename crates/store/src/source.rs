@@ -1,5 +1,6 @@
 //! Reading a table chunk by chunk, wherever on this node it is.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,8 +10,9 @@ use tokio::time::timeout;
 
 use crate::cache::Cached;
 use crate::folder::SavedCopy;
-use crate::manifest::Manifest;
+use crate::manifest::{CHUNK_BYTES, Manifest};
 use crate::node::Node;
+use crate::proof::prove_in;
 use crate::wire::{Failure, Refusal};
 
 /// Somewhere on this node that a table's chunks can be read from.
@@ -29,6 +31,8 @@ enum Place {
 /// How long to wait for a chunk that this node is itself fetching: long enough for it to give up
 /// on one silent peer. It also breaks the circle that the trees of two leaders could form.
 const STALL: Duration = Duration::from_millis(2500);
+/// So many are still in the processor's cache when they are sent.
+const CHUNKS_PER_READ: usize = 4;
 
 impl Source {
     /// This node's saved copy.
@@ -50,6 +54,30 @@ impl Source {
             return Ok(Source { manifest, place: Place::Cached(copy) });
         }
         Source::saved(node, table).await
+    }
+
+    /// The first one or more of `chunks`, which must not be empty.
+    pub async fn first_of(&self, chunks: Range<usize>) -> Result<Vec<Bytes>, Failure> {
+        let few = chunks.start..chunks.end.min(chunks.start + CHUNKS_PER_READ);
+        match &self.place {
+            Place::Saved(copy) => Ok(copy.read_all(few).await?),
+            _ => Ok(vec![self.chunk(chunks.start).await?]),
+        }
+    }
+
+    /// The bytes of each range, and then their proof. Each must be whole blocks of one chunk.
+    pub async fn parts(&self, ranges: &[Range<usize>]) -> Result<Vec<Vec<u8>>, Failure> {
+        let is_inside = |range: &Range<usize>| (range.start as u64) < self.manifest.len();
+        ranges.iter().all(is_inside).then_some(()).ok_or(Refusal::NoCopy)?;
+        if let Place::Saved(copy) = &self.place {
+            return Ok(copy.prove(ranges.to_vec()).await?);
+        }
+        let mut parts = Vec::new();
+        for range in ranges {
+            let chunk = self.chunk(range.start / CHUNK_BYTES).await?;
+            parts.push(prove_in(&chunk, range).ok_or(Refusal::NoCopy)?);
+        }
+        Ok(parts)
     }
 
     /// A chunk that matches the manifest.

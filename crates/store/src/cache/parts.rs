@@ -1,6 +1,7 @@
 //! The parts of tables that a worker has lately fetched for partial reads.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use allback_protocol::TableId;
 use bytes::Bytes;
@@ -24,6 +25,11 @@ pub(super) struct Parts {
 }
 
 impl Part {
+    /// It copies the bytes from before their proof, so that it does not keep a connection's buffer.
+    pub fn new(range: &Range<usize>, proven: &[u8]) -> Part {
+        Part { start: range.start, bytes: Bytes::copy_from_slice(&proven[..range.len()]) }
+    }
+
     pub fn end(&self) -> usize {
         self.start + self.bytes.len()
     }
