@@ -79,7 +79,7 @@ pub(crate) async fn get(
             node.cache.check_sure_fit(in_hand.bytes + len)?;
             return Err(StoreError::TablesFull { table, reason: shortage.reason });
         }
-        sleep(ROOM_RETRY).await;
+        sleep((since.elapsed() / 4).clamp(ROOM_RETRY, node.cache.tick())).await;
     }
 }
 

@@ -54,6 +54,8 @@ pub(crate) struct Tasks {
     /// How many slots are taken, and how many of those by abandoned tasks.
     pub running: u32,
     pub abandoned: u32,
+    /// How many runs have ever been abandoned.
+    pub abandonments: u64,
     /// How many tasks the worker has logged for itself.
     pub logged: u64,
     pub staging: VecDeque<Staging>,
@@ -128,6 +130,7 @@ impl Tasks {
             tables: Tables::new(nonce),
             running: 0,
             abandoned: 0,
+            abandonments: 0,
             logged: 0,
             staging,
             changes,
@@ -483,6 +486,7 @@ impl Tasks {
         if let State::Running { .. } = self.held[at].state {
             self.held[at].state = State::Abandoned;
             self.abandoned += 1;
+            self.abandonments += 1;
             self.stopwatch.abandon(at);
         } else {
             self.held.remove(at);

@@ -34,6 +34,8 @@ pub(crate) struct Identity {
     stir: Notify,
     /// Wakes a task that has its bytes and waits for a slot.
     slot_is_free: Notify,
+    /// Wakes the tasks that wait for bytes, one of which may have been abandoned.
+    abandonment: Notify,
     ended: watch::Sender<bool>,
 }
 
@@ -67,8 +69,6 @@ pub(crate) struct Demand {
 
 /// After so many datagrams, the link to the bank has its turn.
 const DATAGRAMS_PER_TURN: usize = 64;
-/// How often a task that waits for bytes looks whether it has been cancelled.
-const CANCEL_INTERVAL: Duration = Duration::from_millis(50);
 
 impl Identity {
     pub(super) fn new(
@@ -93,6 +93,7 @@ impl Identity {
             saves: Semaphore::new(MAX_SAVES),
             stir: Notify::new(),
             slot_is_free: Notify::new(),
+            abandonment: Notify::new(),
             ended: watch::Sender::new(false),
         })
     }
@@ -102,7 +103,11 @@ impl Identity {
         probe_stack();
         let mut state = self.state.lock();
         let now = self.born.elapsed();
+        let abandonments = state.worker.abandonments();
         let result = work(&mut state, now);
+        if state.worker.abandonments() != abandonments {
+            self.abandonment.notify_waiters();
+        }
         let outgoing = state.worker.take_datagrams();
         let worker = &state.worker;
         let demand = Demand {
@@ -253,8 +258,14 @@ impl Identity {
         is_wanted: &dyn Fn() -> bool,
     ) -> Result<T, Error> {
         let unwanted = async {
-            while is_wanted() {
-                self.store.sleep(CANCEL_INTERVAL).await;
+            // Thousands of tasks may wait on one machine. If each looked now and then, that would
+            // leave no processor for their bytes, or for the lease.
+            loop {
+                let abandonment = self.abandonment.notified();
+                if !is_wanted() {
+                    break;
+                }
+                abandonment.await;
             }
         };
         self.wait_for(async {

@@ -85,7 +85,9 @@ impl Index {
                 *self.latest.lock() = (Checksum::default(), Arc::new(machine));
                 return result;
             };
-            machine.members.retain(|member| member.badge.is_alive());
+            machine
+                .members
+                .retain(|member| member.seems_alive(uptime()) || member.badge.is_alive());
             let result = change(&mut machine);
             let checksum = write(&file, &machine).inspect_err(warn_alone).unwrap_or_default();
             let was_replaced = file.metadata().is_ok_and(|file| file.nlink() == 0);

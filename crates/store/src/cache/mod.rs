@@ -162,7 +162,7 @@ const MAX_PARTS: usize = 65_536;
 const MAX_RENTS: NonZero<usize> = NonZero::new(4096).unwrap();
 /// So many transfers keep a link busy, unless the machine has more cores than twice that.
 const MIN_TRANSFERS: u64 = 4;
-/// How often a node that holds shared copies looks whether another wants their room.
+/// How often a node that holds shared copies looks whether another wants their room, at most.
 const TICK: Duration = Duration::from_millis(50);
 /// How often such a node writes to the index anyway, and how often any other does.
 const REFRESH: Duration = Duration::from_millis(800);
@@ -482,7 +482,7 @@ impl Cache {
     async fn wait_until(&self, holds: impl Fn(&Machine) -> bool) {
         let began = uptime();
         loop {
-            sleep(((uptime() - began) / 16).clamp(Duration::from_millis(1), TICK)).await;
+            sleep(((uptime() - began) / 16).clamp(Duration::from_millis(1), 2 * self.tick())).await;
             if holds(&self.index().glance()) {
                 return;
             }
@@ -565,7 +565,7 @@ impl Cache {
         let mut written = (0, 0, 0);
         loop {
             let is_busy = written != (0, 0, 0) || !self.own.lock().rooms.is_empty();
-            let nap = if is_busy { TICK } else { IDLE_REFRESH };
+            let nap = if is_busy { self.tick() } else { IDLE_REFRESH };
             let has_changed = timeout(nap, self.changed.notified()).await.is_ok();
             let Some(index) = self.index.get() else { continue };
             self.evict([Uptime::ZERO; 2]);
@@ -594,6 +594,12 @@ impl Cache {
                 self.update(|machine| machine.make_way_on_disk(free, uptime())).await;
             }
         }
+    }
+
+    /// How often this node looks whether others want room. Each look costs more the more members
+    /// there are, and all of them look, so those of a crowded machine look less often.
+    pub fn tick(&self) -> Duration {
+        TICK * (self.own.lock().seen.members / 12).clamp(1, 4) as u32
     }
 
     fn index(&self) -> &Index {

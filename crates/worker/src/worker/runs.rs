@@ -159,6 +159,11 @@ impl Worker {
         self.tasks.held[run.0].state == State::Abandoned
     }
 
+    /// A count that rises whenever a run is abandoned, so that those which wait need not keep asking.
+    pub fn abandonments(&self) -> u64 {
+        self.tasks.abandonments
+    }
+
     /// Has the bank accept `children` now, unless an earlier run of the task flushed this `name`.
     ///
     /// The run must wait for the answer.
