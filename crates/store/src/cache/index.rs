@@ -9,6 +9,7 @@
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, Write};
+use std::ops::RangeInclusive;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -42,6 +43,10 @@ struct Shared {
 const STUCK: Duration = Duration::from_secs(1);
 /// An index that nobody has written for this long was left by workers that were killed.
 const ABANDONED: Duration = Duration::from_secs(600);
+/// Those who wait for the lock try less and less often, or they would starve its holder.
+const LOCK_RETRY: RangeInclusive<Duration> = Duration::from_millis(1)..=Duration::from_millis(100);
+/// At how many members an update looks, to see whether they have died.
+const LOOKS: usize = 8;
 const MAX_BYTES: usize = 64 << 20;
 const HEADER_BYTES: usize = 32 + 4;
 
@@ -73,6 +78,7 @@ impl Index {
     /// If this process is paused meanwhile, the others go on without it. Then `change` has acted on
     /// an old index, so what it gave is dropped and it runs again.
     pub async fn update<R>(&self, mut change: impl FnMut(&mut Machine) -> R) -> R {
+        let dead = self.find_dead();
         loop {
             let file = match &self.shared {
                 Some(shared) => shared.lock().await.inspect_err(warn_alone).ok(),
@@ -85,9 +91,7 @@ impl Index {
                 *self.latest.lock() = (Checksum::default(), Arc::new(machine));
                 return result;
             };
-            machine
-                .members
-                .retain(|member| member.seems_alive(uptime()) || member.badge.is_alive());
+            machine.members.retain(|member| !dead.contains(&member.badge));
             let result = change(&mut machine);
             let checksum = write(&file, &machine).inspect_err(warn_alone).unwrap_or_default();
             let was_replaced = file.metadata().is_ok_and(|file| file.nlink() == 0);
@@ -98,6 +102,15 @@ impl Index {
                 return result;
             }
         }
+    }
+
+    /// Each look is a system call, so it is made outside the lock, and only at those that others wait
+    /// for and a few more. If every member looked at every other, that would take a crowded machine's cores.
+    fn find_dead(&self) -> Vec<Badge> {
+        let machine = self.glance();
+        let is_drawn = || fastrand::usize(..machine.members.len()) < LOOKS;
+        let members = machine.members.iter().filter(|member| member.is_awaited() || is_drawn());
+        members.map(|member| member.badge).filter(|badge| !badge.is_alive()).collect()
     }
 
     fn refresh(&self, file: Option<&File>) -> Arc<Machine> {
@@ -136,7 +149,7 @@ impl Shared {
     }
 
     async fn lock(&self) -> io::Result<File> {
-        let (mut seen, mut since) = (None, Instant::now());
+        let (mut seen, mut since, mut pause) = (None, Instant::now(), *LOCK_RETRY.start());
         loop {
             let file = open(&self.path)?;
             match file.try_lock() {
@@ -152,7 +165,8 @@ impl Shared {
             } else if since.elapsed() > STUCK {
                 self.replace()?;
             }
-            sleep(Duration::from_millis(1)).await;
+            sleep(pause.mul_f32(0.5 + fastrand::f32() / 2.0)).await;
+            pause = (2 * pause).min(*LOCK_RETRY.end());
         }
     }
 

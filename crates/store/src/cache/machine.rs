@@ -344,12 +344,9 @@ struct SharedFile {
 }
 
 impl Member {
-    /// Whether it has written so lately that the system call to make sure is not worth it. It always
-    /// is for one that others may be waiting for.
-    pub fn seems_alive(&self, now: Uptime) -> bool {
-        now < self.written_at + AWAKE / 2
-            && self.oldest_waiter.is_none()
-            && self.holdings.iter().all(|it| it.state != State::Filling)
+    /// Whether other members may be waiting for it.
+    pub fn is_awaited(&self) -> bool {
+        self.oldest_waiter.is_some() || self.holdings.iter().any(|it| it.state == State::Filling)
     }
 
     fn is_awake(&self, now: Uptime) -> bool {
