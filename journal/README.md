@@ -68,6 +68,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [A model of credit](credit-model.md), with commits and fencing, on every schedule.
 - [The black-box check](black-box-check.md): the promises from outside, and where the check itself was wrong.
 - [The shape of `search`](search-workload.md), the main benchmark.
+- [A benchmark that cannot be fitted](shapes.md): how `shapes` is scaled and bounded, and its first figures.
 - [The baseline](baseline.md): the first version that ran every workload, and its figures.
 
 ## Bugs
