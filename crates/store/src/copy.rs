@@ -1,23 +1,31 @@
 //! Saving one copy of a table, on this node's disk or on another's.
+//!
+//! Two other disks that save a large table together are partners. Each chunk is sent to whichever is
+//! ready for it first, and that one passes it to the other. So the sender's link and processor carry the
+//! table once instead of twice, and each pair of machines carries half of it.
+//!
+//! No copy depends on that. In the end each disk says which chunks it lacks, and is sent those.
 
-use std::io;
+use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use allback_net::Connection;
+use allback_net::{Connection, Outgoing};
 use allback_protocol::TableId;
 use allback_protocol::codec::encode;
-use allback_protocol::tables::Disk;
+use allback_protocol::tables::{Disk, DiskId};
 use bytes::Bytes;
-use tokio_util::task::AbortOnDropHandle;
+use futures_util::future::{join_all, maybe_done};
+use tokio::time::timeout;
 
-use crate::blocking::joined;
-use crate::folder::{Draft, Folder, OWN_FILE_BYTES, SavedCopy};
+use crate::copy_writer::CopyWriter;
+use crate::folder::SavedCopy;
 use crate::given::TableBytes;
-use crate::manifest::Manifest;
+use crate::manifest::{CHUNK_BYTES, Manifest};
 use crate::node::Node;
 use crate::peers::Exchange;
-use crate::wire::{Failure, Refusal, Reply, Request, Wish, recv_reply};
+use crate::wire::{Failure, Reply, Request, SIGN_OF_LIFE, Save, Step, Wish, recv_reply};
 
 /// What a copy is made from.
 pub(crate) enum Original {
@@ -30,32 +38,18 @@ pub(crate) enum Original {
 /// How many chunks of a copy have been passed on.
 pub(crate) type Progress = AtomicUsize;
 
-/// Writes a copy to this node's disk.
-pub(crate) struct Writer {
-    table: TableId,
-    manifest: Arc<Manifest>,
-    target: Target,
+/// The other disk of a pair.
+pub(crate) struct Partner {
+    disk: Disk,
+    /// How many chunks have been taken, for either of the two.
+    taken: Arc<AtomicUsize>,
 }
 
-enum Target {
-    /// A small copy is gathered in memory, and then saved together with others.
-    Pack(Arc<Folder>, Vec<u8>),
-    File(FileWriter),
-}
-
-/// The next chunk arrives while the last is being written.
-struct FileWriter {
-    draft: Arc<Draft>,
-    writing: Option<Pending>,
-    syncing: Option<Pending>,
-    unsynced: usize,
-}
-
-type Pending = AbortOnDropHandle<io::Result<()>>;
-
-/// Syncing as a copy is written leaves little for the end, and keeps one long fsync from stalling a
-/// bank's log on the same disk.
-const SYNC_BYTES: usize = 8 << 20;
+/// A smaller table has been sent twice by the time that partners have connected to each other.
+const PARTNERS_FROM_BYTES: u64 = 4 << 20;
+/// One TCP stream may carry much less than a link does, but each costs a handshake and a slow start.
+const BYTES_PER_STREAM: usize = 32 << 20;
+const MAX_STREAMS: usize = 3;
 
 impl Original {
     pub fn manifest(&self) -> &Arc<Manifest> {
@@ -72,29 +66,11 @@ impl Original {
         disk: Disk,
         table: TableId,
         progress: Arc<Progress>,
+        partner: Option<Partner>,
     ) -> Result<(), Failure> {
         let (movers, len) = (node.movers.clone(), self.manifest().len());
-        movers.run(len, async move { self.transfer(&node, &disk, table, &progress).await }).await
-    }
-
-    async fn transfer(
-        &self,
-        node: &Node,
-        disk: &Disk,
-        table: TableId,
-        progress: &Progress,
-    ) -> Result<(), Failure> {
-        if node.owns(disk.id) {
-            let mut writer = Writer::new(node, table, self.manifest()).await?;
-            for index in 0..self.manifest().chunks() {
-                writer.append(self.chunk(index).await?).await?;
-                progress.store(index + 1, Relaxed);
-            }
-            return writer.save().await;
-        }
-        let wish = Wish::Save(self.manifest().clone());
-        let request = encode(&Request { to: node.name(disk.id), table, wish });
-        node.peers.call(disk, &mut Push { request, original: self, progress }).await
+        let transfer = Transfer { node, original: self, disk, table, progress };
+        movers.run(len, async move { transfer.run(partner).await }).await
     }
 
     async fn chunk(&self, index: usize) -> Result<Bytes, Failure> {
@@ -106,93 +82,141 @@ impl Original {
     }
 }
 
-impl Writer {
-    pub async fn new(node: &Node, table: TableId, of: &Arc<Manifest>) -> Result<Writer, Failure> {
-        let ours = node.folder.clone().zip(node.cluster.get().copied());
-        let ((folder, cluster), len) = (ours.ok_or(Refusal::WrongNode)?, of.len());
-        let drive = folder.drive.clone();
-        drive.check()?;
-        folder.dedicate(cluster).await?;
-        let target = if len < OWN_FILE_BYTES {
-            Target::Pack(folder, Vec::with_capacity((len + Manifest::trailer_len(len)) as usize))
-        } else {
-            let draft = Arc::new(drive.write(move || folder.draft(table, len)).await?);
-            Target::File(FileWriter { draft, writing: None, syncing: None, unsynced: 0 })
+impl Partner {
+    /// The partners of those of `disks` that get one, when they save a table of `len` bytes.
+    pub fn pair_up(node: &Node, disks: &[Disk], len: u64) -> BTreeMap<DiskId, Partner> {
+        let is_worth_it = len >= PARTNERS_FROM_BYTES;
+        let others = Vec::from_iter(disks.iter().filter(|disk| is_worth_it && !node.owns(disk.id)));
+        let pair = |&[a, b]: &[&Disk; 2]| {
+            let taken = Arc::<AtomicUsize>::default();
+            [(a, b), (b, a)]
+                .map(|(of, is)| (of.id, Partner { disk: is.clone(), taken: taken.clone() }))
         };
-        Ok(Writer { table, manifest: of.clone(), target })
-    }
-
-    pub async fn append(&mut self, chunk: Bytes) -> Result<(), Failure> {
-        match &mut self.target {
-            Target::Pack(_, bytes) => bytes.extend_from_slice(&chunk),
-            Target::File(file) => file.append(chunk).await?,
-        }
-        Ok(())
-    }
-
-    pub async fn save(self) -> Result<(), Failure> {
-        Ok(match self.target {
-            Target::Pack(folder, bytes) => folder.pack(self.table, &self.manifest, bytes).await,
-            Target::File(file) => file.save(self.manifest).await,
-        }?)
+        others.as_chunks().0.iter().flat_map(pair).collect()
     }
 }
 
-impl FileWriter {
-    async fn append(&mut self, chunk: Bytes) -> io::Result<()> {
-        finish(self.writing.take()).await?;
-        if self.unsynced >= SYNC_BYTES {
-            finish(self.syncing.take()).await?;
-            (self.syncing, self.unsynced) = (Some(self.start(Draft::sync)), 0);
-        }
-        self.unsynced += chunk.len();
-        self.writing = Some(self.start(move |draft| draft.append(&chunk)));
-        Ok(())
-    }
-
-    async fn save(mut self, manifest: Arc<Manifest>) -> io::Result<()> {
-        finish(self.writing.take()).await?;
-        // A file's failure is reported to only one of its syncs.
-        finish(self.syncing.take()).await?;
-        finish(Some(self.start(move |draft| draft.save(&manifest)))).await
-    }
-
-    fn start(&self, work: impl FnOnce(&Draft) -> io::Result<()> + Send + 'static) -> Pending {
-        let (draft, drive) = (self.draft.clone(), self.draft.drive().clone());
-        AbortOnDropHandle::new(tokio::spawn(async move { drive.write(move || work(&draft)).await }))
-    }
+struct Transfer {
+    node: Arc<Node>,
+    original: Arc<Original>,
+    disk: Disk,
+    table: TableId,
+    progress: Arc<Progress>,
 }
 
-async fn finish(pending: Option<Pending>) -> io::Result<()> {
-    match pending {
-        Some(pending) => joined(pending.await).await,
-        None => Ok(()),
-    }
+/// Some chunks to be sent, by as many streams as they are worth.
+struct Round<'a> {
+    transfer: &'a Transfer,
+    chunks: Vec<usize>,
+    taken: Arc<AtomicUsize>,
+    partner: Option<Disk>,
 }
 
-struct Push<'a> {
-    request: Bytes,
-    original: &'a Original,
-    progress: &'a Progress,
-}
+/// The stream that lasts until the copy is saved.
+struct Lead<'a>(Round<'a>);
 
-impl Exchange for Push<'_> {
-    async fn run(&mut self, on: &mut Connection) -> Result<(), Failure> {
-        let (incoming, outgoing) = on.split();
-        let send = async {
-            // The request leaves with the first chunk, so a small table is one write.
-            let mut frames = vec![self.request.clone()];
-            for index in 0..self.original.manifest().chunks() {
-                frames.push(self.original.chunk(index).await?);
-                outgoing.send(&frames).await?;
-                frames.clear();
+/// A further stream, for one round.
+struct Help<'a>(&'a Round<'a>);
+
+impl Transfer {
+    async fn run(&self, partner: Option<Partner>) -> Result<(), Failure> {
+        let manifest = self.original.manifest();
+        if self.node.owns(self.disk.id) {
+            let mut writer = CopyWriter::new(&self.node, self.table, manifest).await?;
+            for index in 0..manifest.chunks() {
+                writer.write(index, self.original.chunk(index).await?).await?;
                 self.progress.store(index + 1, Relaxed);
             }
-            Ok(outgoing.send(&frames).await?)
-        };
-        match tokio::try_join!(recv_reply(incoming), send)? {
-            (Reply::Saved, ()) => Ok(()),
-            _ => Err(Failure::WrongBytes),
+            return Ok(writer.save().await?);
         }
+        let (partner, taken) = partner.map(|it| (it.disk, it.taken)).unzip();
+        let (chunks, taken) = (Vec::from_iter(0..manifest.chunks()), taken.unwrap_or_default());
+        let first = Round { transfer: self, chunks, taken, partner };
+        self.node.peers.call(&self.disk, &mut Lead(first)).await
+    }
+}
+
+impl Round<'_> {
+    fn request(&self) -> Bytes {
+        let Transfer { node, original, disk, table, .. } = self.transfer;
+        let (manifest, partner) = (original.manifest().clone(), self.partner.clone());
+        let wish = Wish::Save(Save { manifest, partner, is_from_partner: false });
+        encode(&Request { to: node.name(disk.id), table: *table, wish })
+    }
+
+    /// Sends `frames`, and then chunks until none is left. The last is returned unsent, so that all of a
+    /// small table's save is one write.
+    async fn send(&self, to: &mut Outgoing, mut frames: Vec<Bytes>) -> Result<Vec<Bytes>, Failure> {
+        while let Some(&index) = self.chunks.get(self.taken.fetch_add(1, Relaxed)) {
+            frames
+                .extend([encode(&Step::Chunk(index)), self.transfer.original.chunk(index).await?]);
+            self.transfer.progress.fetch_add(1, Relaxed);
+            if self.taken.load(Relaxed) < self.chunks.len() {
+                to.send(&frames).await?;
+                frames.clear();
+                // The other streams of this task, and the partner's, want their turn.
+                tokio::task::yield_now().await;
+            }
+        }
+        Ok(frames)
+    }
+
+    /// Runs the further streams. What one that fails had taken is sent in the next round.
+    async fn help(&self) {
+        let streams = (self.chunks.len() * CHUNK_BYTES / BYTES_PER_STREAM).min(MAX_STREAMS);
+        let Transfer { node, disk, .. } = self.transfer;
+        join_all((1..streams).map(|_| async { node.peers.call(disk, &mut Help(self)).await }))
+            .await;
+    }
+
+    /// Sends all of this round on the lead stream and beside it.
+    async fn lead(&self, to: &mut Outgoing, frames: Vec<Bytes>) -> Result<(), Failure> {
+        let mut help = pin!(maybe_done(self.help()));
+        let mut frames = {
+            let mut send = pin!(self.send(to, frames));
+            tokio::select! {
+                biased;
+                frames = &mut send => frames?,
+                () = &mut help => send.await?,
+            }
+        };
+        // The others may be held up by a slow disk, which must not take this stream for dead.
+        while timeout(SIGN_OF_LIFE, &mut help).await.is_err() {
+            frames.push(Bytes::new());
+            to.send(&std::mem::take(&mut frames)).await?;
+        }
+        frames.push(encode(&Step::Finish));
+        Ok(to.send(&frames).await?)
+    }
+}
+
+impl Exchange for Lead<'_> {
+    async fn run(&mut self, on: &mut Connection) -> Result<(), Failure> {
+        let ((from, to), Lead(round)) = (on.split(), self);
+        let (transfer, mut frames) = (round.transfer, vec![round.request()]);
+        let all = transfer.original.manifest().chunks();
+        loop {
+            match tokio::try_join!(recv_reply(from), round.lead(to, std::mem::take(&mut frames)))?.0
+            {
+                Reply::Saved => return Ok(()),
+                Reply::Lacking(chunks) if chunks.iter().all(|&index| index < all) => {
+                    transfer.progress.store(all.saturating_sub(chunks.len()), Relaxed);
+                    *round = Round { transfer, chunks, taken: Arc::default(), partner: None };
+                }
+                _ => return Err(Failure::WrongBytes),
+            }
+        }
+    }
+}
+
+impl Exchange for Help<'_> {
+    async fn run(&mut self, on: &mut Connection) -> Result<(), Failure> {
+        let (from, to) = on.split();
+        let send = async {
+            let mut frames = self.0.send(to, vec![self.0.request()]).await?;
+            frames.push(encode(&Step::End));
+            Ok(to.send(&frames).await?)
+        };
+        tokio::try_join!(recv_reply(from), send).map(drop)
     }
 }

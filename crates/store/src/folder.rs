@@ -9,9 +9,9 @@
 //! ```
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -287,8 +287,8 @@ impl Draft {
         &self.room.folder.drive
     }
 
-    pub fn append(&self, chunk: &[u8]) -> io::Result<()> {
-        (&self.file).write_all(chunk)
+    pub fn write(&self, offset: u64, chunk: &[u8]) -> io::Result<()> {
+        self.file.write_all_at(chunk, offset)
     }
 
     pub fn sync(&self) -> io::Result<()> {
@@ -297,7 +297,7 @@ impl Draft {
 
     /// Makes the copy survive a power loss. A failed fsync is never repeated: the draft is dropped.
     pub fn save(&self, manifest: &Manifest) -> io::Result<()> {
-        self.append(&manifest.trailer(self.table))?;
+        self.write(manifest.len(), &manifest.trailer(self.table))?;
         self.sync()?;
         let Reservation { folder, size } = &self.room;
         let names = folder.names.lock();

@@ -7,16 +7,19 @@
 //!  store      the public face; it hands all work to a thread of its own
 //!  movers     more threads, for the bytes of large tables
 //!  put  claim  fetch  rent  serve  upkeep   what a node does
-//!  given  writer  copy                      what a put is given, and how one copy is made
+//!  given  writer                            what a put is given
+//!  copy  arrival  copy_writer               how one copy is sent, received and written
 //!  home  outline  peers  wire               whom it talks to, and how
 //!  folder  packs  cache                     where bytes are
 //!  drive  pack  manifest  proof             how they get to a disk, lie there, and are checked
 //! ```
 
+mod arrival;
 mod blocking;
 mod cache;
 mod claim;
 mod copy;
+mod copy_writer;
 mod drive;
 mod error;
 mod excerpt;

@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use allback_protocol::ClusterId;
 use allback_protocol::tables::DiskId;
 
+use crate::arrival::Arrivals;
 use crate::cache::Cache;
 use crate::claim::Gates;
 use crate::folder::Folder;
@@ -20,6 +21,7 @@ use crate::serve::Turns;
 pub(crate) struct Node {
     pub cluster: OnceLock<ClusterId>,
     pub folder: Option<Arc<Folder>>,
+    pub arrivals: Arrivals,
     pub cache: Cache,
     pub gates: Gates,
     pub rentals: Rentals,

@@ -14,7 +14,7 @@ use tokio::task::{AbortHandle, Id, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::blocking::joined;
-use crate::copy::{Original, Progress};
+use crate::copy::{Original, Partner, Progress};
 use crate::drive::HUNG_AFTER;
 use crate::node::Node;
 use crate::patience::Patience;
@@ -157,7 +157,7 @@ impl Put {
                 attempt.seen = (done, now);
             }
             let taken = now - attempt.began;
-            let left = taken.mul_f64((chunks - done) as f64 / done.max(1) as f64);
+            let left = taken.mul_f64(chunks.saturating_sub(done) as f64 / done.max(1) as f64);
             let is_overtakable = |spare| taken > WORTH_A_SPARE && left > 2 * spare + WORTH_A_SPARE;
             if now - attempt.seen.1 >= HUNG_AFTER {
                 attempt.lag = Some(Trouble::Hung);
@@ -175,7 +175,7 @@ impl Put {
         let (covered, avoid) = (self.covered(), failed.chain(lagging).chain(suspects).collect());
         let table = self.table;
         let question = ToCatalog::Place { table, covered: covered.clone(), avoid };
-        let (disks, copies) = (self.node.homes)
+        let (mut disks, copies) = (self.node.homes)
             .ask(table, question, |answer| match answer {
                 Answer::Placement { disks, copies } => Some((disks, copies)),
                 // Another node that had the bytes has saved them, so no more copies are needed.
@@ -184,22 +184,23 @@ impl Put {
             })
             .await?;
         self.copies = copies;
-        let before = self.running.len();
-        for disk in disks {
-            // The answer may be to an earlier question.
+        // The answer may be to an earlier question.
+        disks.retain(|disk| {
             let mut taken = self.saved.iter().chain(self.running.iter().map(|it| &it.disk));
-            if !covered.contains(&disk.domain) && taken.all(|taken| taken.id != disk.id) {
-                self.start(disk);
-            }
+            !covered.contains(&disk.domain) && taken.all(|taken| taken.id != disk.id)
+        });
+        let mut partners = Partner::pair_up(&self.node, &disks, self.bytes.len());
+        for disk in &disks {
+            self.start(disk.clone(), partners.remove(&disk.id));
         }
-        Ok(self.running.len() > before)
+        Ok(!disks.is_empty())
     }
 
-    fn start(&mut self, disk: Disk) {
+    fn start(&mut self, disk: Disk, partner: Option<Partner>) {
         let (progress, began) = (Arc::<Progress>::default(), Instant::now());
         let (node, original) = (self.node.clone(), self.original.clone());
-        let task =
-            self.tasks.spawn(original.copy_to(node, disk.clone(), self.table, progress.clone()));
+        let copy = original.copy_to(node, disk.clone(), self.table, progress.clone(), partner);
+        let task = self.tasks.spawn(copy);
         self.running.push(Attempt { disk, task, began, progress, seen: (0, began), lag: None });
     }
 

@@ -5,21 +5,18 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use allback_net::{Connection, Incoming, Listener, Outgoing, Service};
+use allback_net::{Connection, Listener, Outgoing, Service};
 use allback_protocol::TableId;
 use allback_protocol::codec::{decode, encode};
 use allback_protocol::tables::Digest;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use crate::copy::Writer;
-use crate::manifest::Manifest;
+use crate::arrival;
 use crate::node::Node;
 use crate::rent::BATCH_PARTS;
 use crate::source::Source;
-use crate::wire::{
-    Ask, CLIENT_SILENCE, Failure, Refusal, Reply, Request, Wish, busy, recv, recv_chunk, send,
-};
+use crate::wire::{Ask, CLIENT_SILENCE, Failure, Refusal, Reply, Request, Wish, busy, recv, send};
 
 /// Readers take turns, in order, to be sent their chunks. Hundreds of connections that all sent at
 /// once would overrun the link's queue, and the lease would be lost with their packets.
@@ -67,7 +64,7 @@ async fn next_request(connection: &mut Connection) -> Result<Request, Failure> {
 }
 
 async fn answer(
-    node: &Node,
+    node: &Arc<Node>,
     connection: &mut Connection,
     Request { to, table, wish }: Request,
 ) -> Result<(), Failure> {
@@ -92,10 +89,10 @@ async fn answer(
                 Err(failure) => Err(failure),
             }
         }
-        Wish::Save(manifest) => busy(outgoing, save(node, table, manifest, incoming)).await,
+        Wish::Save(save) => arrival::receive(node, table, save, incoming, outgoing).await,
     };
     match outcome {
-        Ok(()) => send(outgoing, &encode(&Reply::Saved)).await,
+        Ok(reply) => send(outgoing, &encode(&reply)).await,
         Err(Failure::Refused(refusal)) => {
             send(outgoing, &encode(&Reply::Refused(refusal))).await?;
             // Closing with chunks unread would reset the connection, and could lose the reason.
@@ -173,18 +170,4 @@ async fn send_parts(
         timeout(CLIENT_SILENCE, to.send(&parts)).await??;
     }
     Ok(())
-}
-
-async fn save(
-    node: &Node,
-    table: TableId,
-    manifest: Arc<Manifest>,
-    incoming: &mut Incoming,
-) -> Result<(), Failure> {
-    let mut writer = Writer::new(node, table, &manifest).await?;
-    for index in 0..manifest.chunks() {
-        let chunk = recv_chunk(incoming, &manifest, index, CLIENT_SILENCE).await?;
-        writer.append(chunk).await?;
-    }
-    writer.save().await
 }

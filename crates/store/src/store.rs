@@ -277,6 +277,7 @@ async fn open(
     let mut node = Node {
         cluster: Default::default(),
         folder: None,
+        arrivals: Default::default(),
         cache: Cache::new(&options, role)?,
         gates: Default::default(),
         rentals: Default::default(),

@@ -165,7 +165,7 @@ async fn repair(node: Arc<Node>, table: TableId, to: Disk) {
         let folder = node.folder.clone().ok_or(Refusal::NoCopy)?;
         let original = Arc::new(Original::Saved(folder.read(table).await?));
         let digest = original.manifest().digest(table);
-        original.copy_to(node.clone(), to.clone(), table, Arc::default()).await?;
+        original.copy_to(node.clone(), to.clone(), table, Arc::default(), None).await?;
         Ok::<_, Failure>(Copies { table, digest, disks: vec![to.id] })
     };
     let outcome = attempt.await.map(ToCatalog::Saved).unwrap_or_else(|failure| {

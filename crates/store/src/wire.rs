@@ -3,7 +3,8 @@
 //! ```text
 //! get:   Request, further Asks  ->      <- Reply::Sending, chunks
 //! parts: Request  ->      <- Reply::Sending, each part with its proof
-//! save:  Request, chunks  ->      <- Reply::Saved
+//! save:  Request, chunks, Step::Finish  ->      <- Reply::Saved, or Reply::Lacking and again from the chunks
+//! help:  Request, chunks, Step::End  ->      <- Reply::Received
 //! ```
 //!
 //! Each chunk is a frame of its own. A server that is busy sends empty frames, so a client can
@@ -17,7 +18,7 @@ use std::time::Duration;
 
 use allback_net::{Incoming, NetError, Outgoing};
 use allback_protocol::codec::{Malformed, decode};
-use allback_protocol::tables::{Digest, DiskId, Trouble};
+use allback_protocol::tables::{Digest, Disk, DiskId, Trouble};
 use allback_protocol::{BankId, ClusterId, TableId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -37,7 +38,27 @@ pub(crate) struct Request {
 pub(crate) enum Wish {
     Get { digest: Digest, first: Ask, has_manifest: bool },
     Parts { digest: Digest, ranges: Vec<Range<usize>>, has_manifest: bool },
-    Save(Arc<Manifest>),
+    Save(Save),
+}
+
+/// Begins one of the streams that bring the chunks of a new copy.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Save {
+    pub manifest: Arc<Manifest>,
+    /// A disk that is saving the same table, and is to be passed this stream's chunks.
+    pub partner: Option<Disk>,
+    pub is_from_partner: bool,
+}
+
+/// What comes next on such a stream.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Step {
+    /// The next frame is this chunk.
+    Chunk(usize),
+    /// This stream has only helped another, and has no more.
+    End,
+    /// The sender has no more on any stream, and waits for the copy to be saved.
+    Finish,
 }
 
 /// Some chunks that a reader wants. One that has several sources asks each for a few at a time.
@@ -52,10 +73,13 @@ pub(crate) enum Reply {
     /// With the manifest, unless the client has it.
     Sending(Option<Arc<Manifest>>),
     Saved,
+    Received,
+    /// The chunks that have not come.
+    Lacking(Vec<usize>),
     Refused(Refusal),
 }
 
-#[derive(Debug, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
 pub(crate) enum Refusal {
     #[error("another node answers at its address")]
     WrongNode,
@@ -87,7 +111,7 @@ pub(crate) enum Failure {
 pub(crate) const SERVER_SILENCE: Duration = Duration::from_millis(1500);
 /// How long a server bears with a client, which has no other server's time to waste.
 pub(crate) const CLIENT_SILENCE: Duration = Duration::from_secs(10);
-const SIGN_OF_LIFE: Duration = Duration::from_millis(300);
+pub(crate) const SIGN_OF_LIFE: Duration = Duration::from_millis(300);
 
 /// The next frame that is not empty, unless no byte at all arrives for `silence`.
 pub(crate) async fn recv(incoming: &mut Incoming, silence: Duration) -> Result<Bytes, Failure> {
@@ -147,7 +171,7 @@ impl Wish {
             }
             Wish::Get { digest, .. } => digest.len,
             Wish::Parts { ranges, .. } => ranges.len().saturating_mul(CHUNK_BYTES) as u64,
-            Wish::Save(manifest) => manifest.len(),
+            Wish::Save(save) => save.manifest.len(),
         }
     }
 }
@@ -164,21 +188,27 @@ impl Failure {
 
 impl From<io::Error> for Failure {
     fn from(error: io::Error) -> Failure {
+        Refusal::from(error).into()
+    }
+}
+
+impl From<io::Error> for Refusal {
+    fn from(error: io::Error) -> Refusal {
         let trouble = match error.kind() {
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Trouble::Full,
             io::ErrorKind::TimedOut => Trouble::Hung,
             _ => Trouble::Failing,
         };
-        Refusal::Disk(trouble, error.to_string()).into()
+        Refusal::Disk(trouble, error.to_string())
     }
 }
 
 /// Runs `bytes` through every decoder of what a peer or a disk may say about a table.
 pub fn decode_for_fuzzing(bytes: &[u8]) {
     let table = TableId::new(BankId::FIRST, 0);
-    let _ = decode::<Ask>(bytes);
+    let _ = (decode::<Ask>(bytes), decode::<Step>(bytes));
     let manifest = match (decode(bytes), decode(bytes)) {
-        (Ok(Request { wish: Wish::Save(manifest), .. }), _)
+        (Ok(Request { wish: Wish::Save(Save { manifest, .. }), .. }), _)
         | (_, Ok(Reply::Sending(Some(manifest)))) => Some(manifest),
         _ => Manifest::from_trailer(table, bytes).map(Arc::new),
     };

@@ -8,6 +8,7 @@ mod cluster;
 mod copies;
 mod faults;
 mod fetching;
+mod partners;
 mod relay;
 mod saving;
 mod speed;
