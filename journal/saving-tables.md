@@ -6,6 +6,8 @@ it says otherwise, a figure here is from 16 three-core VMs with one worker each,
 
 ## All copies at once, not a chain
 
+(A large table now [leaves its worker only once](saving-in-parallel.md).)
+
 We expected the sender's link to be the limit, so that two remote copies would take twice as long as one, and meant to pass the bytes
 down a chain as HDFS does. Plain TCP on four VMs ([`plain.py`](../bench/fleet/plain.py), 500 MB, synced) said otherwise:
 
