@@ -78,6 +78,9 @@ impl Worker {
         let cut = self.tasks.cut(commit);
         self.awaited.flushes = cut.flushes;
         (self.was_fed, self.was_welcomed, self.can_drop) = (false, false, false);
+        let (policy, here) = self.consult();
+        policy.record_commit(&here, now);
+        self.bank_stats.record_commit(now);
         self.uplink.commit(cut.encoded, now);
     }
 
