@@ -80,6 +80,7 @@ Each says what happened, what found it, and what fixed it.
 - [A borrowed table was freed when the bank with all its credit was written off](bugs/borrowed-from-a-lost-bank.md).
 - [A task crashed four workers, not three, if it was on loan](bugs/crash-on-loan.md).
 - [A time limit ran out while its worker was crashing](bugs/limit-ran-out-during-a-crash.md).
+- [Loans waited for names to be looked up](bugs/loans-waited-for-names.md).
 - [The newest job lost every tie for a slot](bugs/newest-job-lost-every-tie.md).
 - [A chain of tables across banks was freed a round trip at a time](bugs/chain-freed-a-round-trip-at-a-time.md).
 - [Callers could not find a leader that had been a spare](bugs/followers-kept-the-leader-secret.md).

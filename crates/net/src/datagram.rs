@@ -7,9 +7,8 @@
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
 
 use allback_protocol::fleet::Inbox;
 use allback_protocol::link::Address;
@@ -17,15 +16,11 @@ use allback_protocol::loan::MAX_DATAGRAM_BYTES;
 use bytes::Bytes;
 use ring::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use ring::rand::{SystemRandom, generate};
-use rustc_hash::FxHashMap;
-use socket2::SockRef;
+use socket2::{Domain, SockRef, Socket, Type};
 use tokio::net::UdpSocket;
-use tokio::runtime;
 
 use crate::{NetError, Security};
 
-/// A host's name is looked up again after this long: it may have been given to a new machine.
-const LOOK_UP_AFTER: Duration = Duration::from_secs(30);
 /// A burst of returns must not overflow the socket. The kernel may allow less.
 const BUFFER_BYTES: usize = 4 << 20;
 
@@ -34,12 +29,9 @@ pub struct Datagrams {
     socket: UdpSocket,
     local: SocketAddr,
     security: Security,
-    runtime: runtime::Handle,
     /// Nonces count on from a random start, so no two senders' meet.
     first_nonce: u128,
     sent: AtomicU64,
-    /// Each host's address as far as it is known, and when it was last looked up.
-    hosts: Mutex<FxHashMap<String, (Option<IpAddr>, Instant)>>,
 }
 
 /// Opens the datagrams that were sealed for one [`Inbox`].
@@ -59,9 +51,8 @@ impl Datagrams {
         };
         let (local, socket) =
             bind.await.map_err(|cause| NetError::Listen { address: address.into(), cause })?;
-        let (runtime, first_nonce) = (runtime::Handle::current(), u128::from_le_bytes(random()));
-        let (sent, hosts) = Default::default();
-        Ok(Arc::new(Datagrams { socket, local, security, runtime, first_nonce, sent, hosts }))
+        let (first_nonce, sent) = (u128::from_le_bytes(random()), AtomicU64::new(0));
+        Ok(Arc::new(Datagrams { socket, local, security, first_nonce, sent }))
     }
 
     /// Where it listens.
@@ -70,7 +61,8 @@ impl Datagrams {
     }
 
     /// Sends a message if it can do so at once, and otherwise loses it.
-    pub fn send(self: &Arc<Self>, to: &Inbox, message: &[u8]) {
+    pub fn send(&self, to: &Inbox, message: &[u8]) {
+        let Ok(address) = to.address.parse() else { return };
         let count = self.first_nonce.wrapping_add(self.sent.fetch_add(1, Relaxed).into());
         let nonce = &count.to_le_bytes()[..NONCE_LEN];
         let mut datagram = Vec::with_capacity(NONCE_LEN + message.len() + AES_128_GCM.tag_len());
@@ -80,7 +72,7 @@ impl Datagrams {
         let body = &mut datagram[NONCE_LEN..];
         if let Ok(tag) = key(to).seal_in_place_separate_tag(nonce, Aad::empty(), body) {
             datagram.extend_from_slice(tag.as_ref());
-            self.send_sealed(&to.address, datagram);
+            self.transmit(address, &datagram);
         }
     }
 
@@ -102,24 +94,30 @@ impl Datagrams {
         }
     }
 
-    /// A host's name is looked up in the background, since this is called between two tasks.
-    fn send_sealed(self: &Arc<Self>, address: &str, datagram: Vec<u8>) -> Option<()> {
-        if let Ok(address) = address.parse() {
-            return self.transmit(address, &datagram);
+    /// The address, in numbers, that others should send to. `advertised` may have a name instead, and
+    /// `peers` are some other nodes. A worker looks its own name up once for each identity, so that none of
+    /// the thousands who lend to it ever has to.
+    pub async fn locate(&self, advertised: &str, peers: &[Address]) -> Option<SocketAddr> {
+        if let Ok(address) = advertised.parse() {
+            return Some(address);
         }
-        let (host, port) = address.rsplit_once(':')?;
-        let (known, port) = (self.hosts.lock().ok()?.get(host).copied(), port.parse().ok()?);
-        if let Some((ip, _)) = known.filter(|(_, at)| at.elapsed() < LOOK_UP_AFTER) {
-            return self.transmit(SocketAddr::new(ip?, port), &datagram);
+        let port = advertised.rsplit_once(':')?.1.parse().ok()?;
+        let named: Vec<_> = self.look_up(advertised).await.iter().map(SocketAddr::ip).collect();
+        let mut routed = Vec::new();
+        if !self.local.ip().is_unspecified() {
+            routed.push(self.local.ip());
+        } else if !matches!(named[..], [only] if !only.is_loopback()) {
+            for peer in peers {
+                routed.extend(self.look_up(peer).await.into_iter().filter_map(source_toward));
+            }
         }
-        let (this, host) = (self.clone(), host.to_owned());
-        self.runtime.spawn(async move {
-            let found = this.security.resolve(&format!("{host}:{port}")).await.unwrap_or_default();
-            let found = found.into_iter().find(|found| found.is_ipv4() == this.local.is_ipv4());
-            this.hosts.lock().ok()?.insert(host, (found.map(|it| it.ip()), Instant::now()));
-            this.transmit(found?, &datagram)
-        });
-        Some(())
+        choose(&named, &routed).map(|ip| SocketAddr::new(ip, port))
+    }
+
+    async fn look_up(&self, address: &str) -> Vec<SocketAddr> {
+        let mut found = self.security.resolve(address).await.unwrap_or_default();
+        found.retain(|found| found.is_ipv4() == self.local.is_ipv4());
+        found
     }
 
     fn transmit(&self, to: SocketAddr, datagram: &[u8]) -> Option<()> {
@@ -144,12 +142,38 @@ impl DatagramReader {
     }
 }
 
+/// Chooses among the addresses that a machine's name has, and those from which it reaches its peers. To itself
+/// the name often means the loopback, or every interface that it has, and others can use neither.
+fn choose(named: &[IpAddr], routed: &[IpAddr]) -> Option<IpAddr> {
+    let both = named.iter().filter(|ip| routed.contains(ip));
+    let best_first = both.chain(named).chain(routed).copied();
+    best_first.clone().find(|ip| !ip.is_loopback()).or(best_first.clone().next())
+}
+
+/// The address from which this machine would send to `peer`. Nothing is sent.
+fn source_toward(peer: SocketAddr) -> Option<IpAddr> {
+    let socket = Socket::new(Domain::for_address(peer), Type::DGRAM, None).ok()?;
+    socket.connect(&peer.into()).ok()?;
+    Some(socket.local_addr().ok()?.as_socket()?.ip())
+}
+
 fn key(inbox: &Inbox) -> LessSafeKey {
     LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &inbox.secret).expect("a secret has 128 bits"))
 }
 
 fn random() -> [u8; 16] {
     generate(&SystemRandom::new()).expect("the kernel gives random bytes").expose()
+}
+
+#[test]
+fn others_are_told_an_address_that_they_can_reach() {
+    let [own, bridge, lan, public] =
+        [[127, 0, 1, 1], [172, 17, 0, 1], [10, 0, 0, 5], [192, 0, 2, 1]].map(IpAddr::from);
+    assert_eq!(choose(&[own], &[own, lan]), Some(lan), "the name is the loopback's");
+    assert_eq!(choose(&[bridge, lan], &[lan]), Some(lan), "it is every interface's");
+    assert_eq!(choose(&[public], &[lan]), Some(public), "it is that of a gateway");
+    assert_eq!(choose(&[], &[lan]), Some(lan), "it is unknown");
+    assert_eq!(choose(&[own], &[]), Some(own), "the cluster is on one machine");
 }
 
 #[tokio::test]

@@ -8,7 +8,7 @@ use crate::{BankId, WorkerId};
 /// Where a worker takes [datagrams](crate::loan::Datagram).
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inbox {
-    /// Its UDP port.
+    /// Its UDP port. The host is in numbers, so that no sender waits for a name to be looked up.
     pub address: Address,
     /// What datagrams for it are encrypted with. It is drawn anew for each identity, and travels
     /// only on authenticated links.

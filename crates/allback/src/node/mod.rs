@@ -5,6 +5,7 @@ mod identity;
 mod queries;
 mod tables;
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,11 +25,16 @@ pub(crate) use self::queries::Queries;
 pub(crate) use self::tables::{NewTable, Putting};
 use crate::{Error, TableOptions};
 
+/// A worker that joins anew waits no longer than this for its own name. It keeps its address instead.
+const LOOK_UP_AGAIN: Duration = Duration::from_millis(200);
+
 pub(crate) struct Node {
     pub store: Store,
     security: Security,
-    /// A worker's socket for loans, and how others reach it.
+    /// A worker's socket for loans, and the address that it was told to advertise.
     datagrams: Option<(Arc<Datagrams>, Address)>,
+    /// That address in numbers, as it was last found.
+    inbox_address: Option<SocketAddr>,
     to_catalogs: mpsc::UnboundedReceiver<(BankId, ToCatalog)>,
     /// The nonce of its first identity. The later ones count on from it.
     first_nonce: u64,
@@ -64,7 +70,26 @@ impl Node {
         let store = Store::start(options, security.clone(), role, send).await?;
         let first_nonce =
             getrandom::u64().map_err(|error| std::io::Error::other(error.to_string()))? >> 1;
-        Ok(Node { store, security, datagrams, to_catalogs, first_nonce, identities: 0 })
+        Ok(Node {
+            store,
+            security,
+            datagrams,
+            inbox_address: None,
+            to_catalogs,
+            first_nonce,
+            identities: 0,
+        })
+    }
+
+    /// Finds the address at which the next identity is to take loans. The machine may have a new one.
+    pub async fn locate_inbox(&mut self, post: &Post) {
+        let Some((socket, advertised)) = &self.datagrams else { return };
+        let patience = if self.inbox_address.is_some() { LOOK_UP_AGAIN } else { Duration::MAX };
+        let found = tokio::time::timeout(patience, socket.locate(advertised, &post.replicas)).await;
+        self.inbox_address = found.ok().flatten().or(self.inbox_address);
+        if self.inbox_address.is_none() {
+            tracing::warn!("{advertised} has no address; tasks will come and go through the banks");
+        }
     }
 
     /// A new identity, which joins once it is driven. A client's has no crew.
@@ -80,8 +105,9 @@ impl Node {
         let host = allback_net::host_name();
         let (disk, types) =
             (self.store.disk(), crew.as_ref().map(|crew| crew.types()).unwrap_or_default());
-        let (socket, address) = self.datagrams.clone().unzip();
-        let (inbox, reader) = address.map(DatagramReader::new).unzip();
+        let socket = self.datagrams.as_ref().map(|(socket, _)| socket.clone());
+        let (inbox, reader) =
+            self.inbox_address.map(|address| DatagramReader::new(address.to_string())).unzip();
         let profile = Profile { nonce, host, pid: std::process::id(), slots, disk, inbox, types };
         let Post { cluster, bank, .. } = *post;
         let config = WorkerConfig {

@@ -163,6 +163,10 @@ impl Worker {
         let (slots, handlers) = (options.slots.unwrap_or(cores), Arc::new(self.handlers));
         let (witness, mut lookout) = (Witness::new()?, Lookout::default());
         loop {
+            tokio::select! {
+                () = node.locate_inbox(&post) => {}
+                () = signals.next() => return Ok(()),
+            }
             let max_waiting = options.waiting_tasks.unwrap_or(slots.max(4));
             let crew = ThreadCrew::new(handlers.clone(), slots, max_waiting, self.keeps_threads);
             let identity = node.new_identity(&post, Some(Box::new(crew)), slots, cores);

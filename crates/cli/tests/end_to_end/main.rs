@@ -20,6 +20,7 @@ mod goals;
 mod goodbyes;
 mod harness;
 mod limits;
+mod names;
 mod operators;
 mod outages;
 mod pauses;
