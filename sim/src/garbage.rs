@@ -122,7 +122,7 @@ pub fn pester_worker(script: &[u8]) -> Report {
         while worker.poll_event().is_some() {}
         match (action % 20, runs.pop_if(|_| action % 20 < 4)) {
             (0, Some(run)) => worker.fail(run, String::new(), now),
-            (1, Some(run)) => worker.give_up(run, now),
+            (1, Some(run)) => worker.give_up(run, String::new(), now),
             (_, Some(run)) => {
                 let place = if action < 128 { Place::Anywhere } else { Place::Key(action.into()) };
                 let children = vec![Call { place, ..worker.call(&run).clone() }; 2];
@@ -230,7 +230,17 @@ fn claimed_in(datagram: &[u8]) -> Vec<Delivery<'_>> {
     let deliveries =
         back.claimed.into_iter().map(|(claim, Spawn { label, tables, payload, .. })| {
             let claim = Some(claim.serial);
-            Delivery { label, keyed, is_reader, moved, is_suspect, claim, tables, payload }
+            Delivery {
+                label,
+                keyed,
+                is_reader,
+                moved,
+                is_suspect,
+                hindered: 0,
+                claim,
+                tables,
+                payload,
+            }
         });
     deliveries.collect()
 }

@@ -87,6 +87,8 @@ pub enum Step {
     },
     /// Hands itself back without blame the first time that it comes here.
     GiveUp,
+    /// The same the first so many times, as a prover that is killed again and again does.
+    Hindered(u32),
     /// Offers about this `cost` to one of its job's two bounds. Lower is better.
     Offer {
         /// Which bound.

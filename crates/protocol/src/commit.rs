@@ -41,6 +41,8 @@ pub struct Commit<'a> {
     pub given_up: Vec<TaskId>,
     /// Logged tasks to run in these places.
     pub passed: Vec<(TaskId, Place)>,
+    /// Why the last runs of some of those were stopped.
+    pub hindrances: Vec<Hindrance>,
     /// Tables to which the worker keeps a handle, though none of its tasks carries them.
     pub kept: Vec<TableId>,
     /// Kept tables whose last handle is gone.
@@ -63,6 +65,26 @@ pub struct Commit<'a> {
     pub leaving: bool,
     /// If it is the last because the process is crashing, the evidence.
     pub crash: Option<Crash>,
+}
+
+/// A task that was hindered so often waits between its tries, and people are told of it.
+pub const OFTEN_HINDERED: u8 = 3;
+
+/// What stopped a run through no fault of its task. That never counts toward failing its job.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Hindrance {
+    /// The task.
+    pub task: TaskId,
+    /// The start of the run's error, which names the task.
+    pub reason: String,
+}
+
+impl Hindrance {
+    /// Shortens the reason: a worker may have one for each slot, and a bank for each task.
+    pub fn new(task: TaskId, reason: String) -> Hindrance {
+        let line = reason.lines().next().unwrap_or_default();
+        Hindrance { task, reason: line[..line.floor_char_boundary(200)].into() }
+    }
 }
 
 /// What the tasks of one job or scope counted and emitted. Counts always go to the job.

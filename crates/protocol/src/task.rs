@@ -111,6 +111,8 @@ pub struct Delivery<'a> {
     pub moved: bool,
     /// Whether it may have [crashed](crate::crash) a worker, and so must run alone.
     pub is_suspect: bool,
+    /// How many of its runs were [hindered](crate::commit::Hindrance), up to 255.
+    pub hindered: u8,
     /// The serial number under which the worker has [claimed](crate::loan::Claim) it, if it has.
     pub claim: Option<u64>,
     /// The tables of which it holds a share.

@@ -50,6 +50,13 @@ pub enum Need {
     AnyWorker,
     /// No worker can run these tasks.
     Worker(Unmatched),
+    /// A task's runs are stopped again and again through no fault of its own. It is still being tried.
+    Unhindered {
+        /// How many were.
+        runs: u32,
+        /// Names the task, and what stopped the last.
+        reason: String,
+    },
     /// Readers wait for a table, and no live worker has any of the disks that it is on.
     Copy(TableId, Vec<DiskId>),
     /// A worker is turned away, because its data folder is a copy of another's.
@@ -103,6 +110,7 @@ impl Wait {
             Need::Bank(_) => "bank",
             Need::AnyWorker => "any_worker",
             Need::Worker(_) => "worker",
+            Need::Unhindered { .. } => "hindered",
             Need::Copy(..) => "copy",
             Need::OwnFolder { .. } => "own_folder",
             Need::Domains { .. } => "domains",
@@ -126,6 +134,11 @@ impl Wait {
             Need::Bank(wish) => format!("a worker waits to join bank {wish}, which does not exist"),
             Need::AnyWorker => format!("tasks wait at bank {bank}, and the cluster has no worker"),
             Need::Worker(tasks) => tasks.to_string(),
+            Need::Unhindered { runs, reason } => format!(
+                "a task{} was stopped {runs} times through no fault of its own, and is being tried \
+                 again. The last time, {reason}",
+                self.account.map_or(String::new(), |job| format!(" of job {job}"))
+            ),
             Need::Copy(table, disks) if disks.is_empty() => {
                 format!("readers wait for table {table}, of which no sound copy is known")
             }
@@ -222,6 +235,11 @@ impl Wait {
             ),
             Need::AnyWorker => format!("start one with {WORKER}"),
             Need::Worker(_) => "start a worker that matches, or run `allback cancel JOB`".into(),
+            Need::Unhindered { .. } => {
+                "remove the cause, which for a prover that is killed is often \
+                 a lack of memory, or run `allback cancel JOB`"
+                    .into()
+            }
             Need::Copy(table, disks) if disks.is_empty() => {
                 format!("bring back a disk that had it, or run `allback write-off tables {table}`")
             }

@@ -207,7 +207,17 @@ fn cancelled_tasks_whose_millions_of_tables_are_still_in_use_are_given_up_in_par
         let label = Label { job, scope, kind: Kind(0), depth, priority };
         let tables = (0..100_000).map(|k| TableId::new(BankId::FIRST, 1 + n * 100_000 + k));
         let (tables, payload) = (tables.collect(), &[]);
-        let task = Delivery { label, keyed, is_reader, moved, is_suspect, claim, tables, payload };
+        let task = Delivery {
+            label,
+            keyed,
+            is_reader,
+            moved,
+            is_suspect,
+            hindered: 0,
+            claim,
+            tables,
+            payload,
+        };
         tasks.deliver(TaskId::delivered(n), task);
     }
     let _in_use: Vec<_> = tasks.held.iter().map(|(_, task)| task.call.tables.clone()).collect();
@@ -237,7 +247,17 @@ fn the_millions_of_tables_of_cancelled_loans_are_held_back_in_parts() {
         let label = Label { job, scope, kind: Kind(0), depth, priority };
         let tables = (0..EACH).map(|k| TableId::new(BankId::FIRST, (1 << 40) + n * EACH + k));
         let (tables, payload) = (tables.collect(), &[]);
-        let task = Delivery { label, keyed, is_reader, moved, is_suspect, claim, tables, payload };
+        let task = Delivery {
+            label,
+            keyed,
+            is_reader,
+            moved,
+            is_suspect,
+            hindered: 0,
+            claim,
+            tables,
+            payload,
+        };
         tasks.deliver(TaskId::delivered(n), task);
         let at = tasks.queue.pop_next().unwrap();
         let lender = WorkerId { bank: BankId::FIRST, serial: 0 };

@@ -6,6 +6,7 @@
 //!
 //! A client is a worker without slots. A [`Reader`] only asks questions, and needs no identity.
 
+mod backoff;
 mod blanks;
 mod borrower;
 mod bounds;

@@ -134,9 +134,10 @@ impl Tasks {
         }
         // Only its bank will ever run this task again, so it needs no payload here.
         let call = Call { label, place: Place::Anywhere, tables, payload: Payload::new() };
-        let (id, state, (branch, keyed, moved, is_reader)) =
+        let (id, state, (branch, keyed, moved, is_reader, hindered)) =
             (Some(id), State::Ending, Default::default());
-        let task = self.held.insert(Held { call, id, state, branch, keyed, moved, is_reader });
+        let task =
+            self.held.insert(Held { call, id, state, branch, keyed, moved, is_reader, hindered });
         if self.tables_in(no).all(Handle::is_settled) {
             self.retire(task);
             self.merge(no, true);

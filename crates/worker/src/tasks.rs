@@ -79,6 +79,8 @@ pub(crate) struct Held {
     pub moved: bool,
     /// Whether it came as a [reader](Place::Reader).
     pub is_reader: bool,
+    /// How many of its earlier runs were stopped through no fault of its own.
+    pub hindered: u8,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -158,6 +160,7 @@ impl Tasks {
             keyed,
             is_reader,
             moved,
+            hindered: delivery.hindered,
         });
         if is_suspect { self.quarantine.admit(at) } else { self.queue.push(&label, at) }
     }
@@ -547,6 +550,7 @@ impl Tasks {
             keyed: false,
             is_reader: false,
             moved: false,
+            hindered: 0,
         });
         branch.inspect(|&no| self.branches[no].live += 1);
         self.changes_in(branch).bear(at, bytes);
@@ -610,6 +614,7 @@ fn a_worker_spills_the_worst_tasks_of_its_largest_job() {
                 is_reader: false,
                 moved,
                 is_suspect,
+                hindered: 0,
                 claim,
                 tables,
                 payload: &[],
@@ -637,6 +642,7 @@ fn a_job_that_outruns_the_commits_waits_and_others_do_not() {
                 is_reader: false,
                 moved,
                 is_suspect,
+                hindered: 0,
                 claim,
                 tables,
                 payload: &[],

@@ -201,6 +201,11 @@ impl Identity {
                     self.sleep(ms(5)).await;
                     return Err(Stop::Hindered);
                 }
+                Step::Hindered(times) if self.shared.checker().stumbled(job, task) <= times => {
+                    self.shared.checker().busy_for(job, ms(5));
+                    self.sleep(ms(5)).await;
+                    return Err(Stop::Hindered);
+                }
                 Step::Crash { times, misleads }
                     if self.shared.checker().stumbled(job, task) <= times =>
                 {
@@ -243,7 +248,7 @@ impl Identity {
                     let time = limit.as_ref().map_or(Duration::MAX, |(time, _)| *time);
                     self.overrun(slot, job, time, lingers).await;
                 }
-                Step::Err(_) | Step::GiveUp | Step::Crash { .. } => {}
+                Step::Err(_) | Step::GiveUp | Step::Hindered(_) | Step::Crash { .. } => {}
             }
         }
         effects.count_task(label.depth);
@@ -372,7 +377,7 @@ impl Burst {
                 worker.finish(run, &mut done, now);
             }
             Err(Stop::Erred(error)) => worker.fail(run, error, now),
-            Err(Stop::Hindered) => worker.give_up(run, now),
+            Err(Stop::Hindered) => worker.give_up(run, "it was hindered".into(), now),
         }
     }
 }

@@ -37,7 +37,7 @@ enum End {
     Finished,
     Paused(Pause),
     Erred(String),
-    Hindered,
+    Hindered(String),
 }
 
 impl Runner {
@@ -139,9 +139,9 @@ impl Runner {
                 let run = burst.interrupt(worker, now);
                 worker.fail(run, error, now);
             }
-            End::Hindered => {
+            End::Hindered(reason) => {
                 let run = burst.interrupt(worker, now);
-                worker.give_up(run, now);
+                worker.give_up(run, reason, now);
             }
         }
         effects.clear();
@@ -160,7 +160,7 @@ fn conclude(result: Result<(), String>, cx: &mut Context) -> End {
         (Err(error), _) if cx.was_hindered => {
             tracing::info!("{error}; it will run again");
             std::thread::sleep(BACKOFF);
-            End::Hindered
+            End::Hindered(error)
         }
         (Err(error), _) => End::Erred(error),
     }

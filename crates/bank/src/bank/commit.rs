@@ -128,6 +128,7 @@ impl Bank {
             let task = identity.tasks.get_mut(&parent).filter(|task| task.flushes() > MAX_FLUSHES);
             parcels.extend(task.map(|task| Parcel::over_limit(task, Limit::Flushes, ledger)));
         }
+        commit.hindrances.into_iter().for_each(|hindrance| identity.note_hindrance(hindrance));
         let mut take_back = |id| identity.take_back(id, arrears);
         let given_up: Vec<_> = commit.given_up.into_iter().filter_map(&mut take_back).collect();
         let passed = commit.passed.into_iter().filter_map(|(id, to)| Some((to, take_back(id)?)));

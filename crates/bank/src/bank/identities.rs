@@ -4,13 +4,13 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use allback_credit::{Ledger, Share};
-use allback_protocol::commit::{Appetite, Reply};
+use allback_protocol::commit::{Appetite, Hindrance, OFTEN_HINDERED, Reply};
 use allback_protocol::fleet::Member;
 use allback_protocol::kind::TaskTypes;
 use allback_protocol::loan::Epoch;
 use allback_protocol::message::Profile;
 use allback_protocol::shelf::Shelf;
-use allback_protocol::{AccountId, ScopeId, TableId, TaskId, WorkerId};
+use allback_protocol::{AccountId, JobId, ScopeId, TableId, TaskId, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use super::arrears::{Arrears, Chore};
@@ -20,7 +20,7 @@ use super::errand::Purpose;
 use super::events::Stamp;
 use super::footprints::Footprints;
 use super::parcel::Parcel;
-use super::task::Task;
+use super::task::{History, Task};
 use super::task_map::TaskMap;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -57,6 +57,8 @@ pub(crate) struct Identity {
     pub tasks: TaskMap,
     /// The serial numbers under which it has claimed some of those.
     pub claims: BTreeMap<TaskId, u64>,
+    /// Those of them that were often hindered, so that a status need not look at every task.
+    hindered: BTreeSet<TaskId>,
     /// The last epoch that it has cleared.
     pub(super) cleared: Epoch,
     pub(super) footprints: Footprints,
@@ -92,6 +94,19 @@ pub(super) enum Lender {
 impl Identities {
     pub fn with_nonce(&self, nonce: u64) -> Option<WorkerId> {
         self.live.iter().find(|(_, identity)| identity.profile.nonce == nonce).map(|(&id, _)| id)
+    }
+
+    /// For each job of which a worker holds tasks that were often hindered, the worst case.
+    pub fn hindered(&self) -> BTreeMap<JobId, &(u32, String)> {
+        let mut worst = BTreeMap::new();
+        for identity in self.live.values() {
+            for task in identity.hindered.iter().filter_map(|id| identity.tasks.get(id)) {
+                let Some(History { hindered, .. }) = task.history.as_deref() else { continue };
+                let known = worst.entry(task.job()).or_insert(hindered);
+                *known = hindered.max(known);
+            }
+        }
+        worst
     }
 
     /// Who is in each bucket.
@@ -130,6 +145,7 @@ impl Identities {
             logged: 0,
             tasks: TaskMap::default(),
             claims: BTreeMap::new(),
+            hindered: BTreeSet::new(),
             cleared: epoch,
             footprints: Footprints::default(),
             scopes: BTreeMap::new(),
@@ -235,12 +251,14 @@ impl Identity {
     fn insert(&mut self, id: TaskId, task: Task) {
         self.footprints.add(task.footprint());
         task.scope().inspect(|&scope| *self.scopes.entry(scope).or_default() += 1);
+        self.hindered.extend((task.hindered() >= OFTEN_HINDERED.into()).then_some(id));
         self.tasks.insert(id, task);
     }
 
     pub(super) fn remove(&mut self, id: TaskId) -> Option<Task> {
         let task = self.tasks.remove(&id)?;
         self.claims.remove(&id);
+        self.hindered.remove(&id);
         self.footprints.remove(task.footprint());
         if let Some(Entry::Occupied(mut members)) = task.scope().map(|it| self.scopes.entry(it)) {
             *members.get_mut() -= 1;
@@ -250,6 +268,13 @@ impl Identity {
         }
         self.keyed -= u32::from(task.keyed);
         Some(task)
+    }
+
+    pub(super) fn note_hindrance(&mut self, Hindrance { task, reason }: Hindrance) {
+        if let Some(held) = self.tasks.get_mut(&task) {
+            let (runs, Hindrance { reason, .. }) = (held.hindered(), Hindrance::new(task, reason));
+            held.history.get_or_insert_default().hindered = (runs.saturating_add(1), reason);
+        }
     }
 
     /// Takes a task back unfinished, and undoes what its run staged.

@@ -56,6 +56,8 @@ pub(crate) struct History {
     pub crashes: u32,
     /// How many crashed while it ran, and named another. That never counts toward failing its job.
     pub crashes_beside: u32,
+    /// How many runs were stopped through no fault of its own, and what stopped the last.
+    pub hindered: (u32, String),
     pub flushed: BTreeSet<u64>,
 }
 
@@ -158,6 +160,11 @@ impl Task {
         (fences >= SUSPECT_FENCES).then(|| Suspect { fences, depth: self.depth, job: self.job() })
     }
 
+    /// How many of its runs were stopped through no fault of its own.
+    pub fn hindered(&self) -> u32 {
+        self.history.as_ref().map_or(0, |history| history.hindered.0)
+    }
+
     /// How many names it has flushed, in all of its runs.
     pub fn flushes(&self) -> usize {
         self.history.as_ref().map_or(0, |history| history.flushed.len())
@@ -175,6 +182,7 @@ impl Task {
             is_reader: self.is_reader && self.keyed,
             moved: self.born != to,
             is_suspect: self.is_suspect(),
+            hindered: self.hindered().try_into().unwrap_or(u8::MAX),
             claim,
             tables: self.tables[self.is_scoped.into()..].iter().map(Share::account).collect(),
             payload: &self.payload,

@@ -5,6 +5,9 @@ use allback_protocol::wait::{Need, Wait};
 use super::Desk;
 use super::lead::Lead;
 
+/// A bank names the hindered tasks of so many jobs.
+const MAX_HINDERED: usize = 20;
+
 pub(super) fn of(lead: &Lead, desk: &Desk) -> Vec<Wait> {
     let mut waits = Vec::new();
     let witnesses = lead.missing_witnesses(&desk.bank);
@@ -17,6 +20,10 @@ pub(super) fn of(lead: &Lead, desk: &Desk) -> Vec<Wait> {
         waits.push(Wait::of_bank(desk.bank.id, Need::AnyWorker));
     }
     waits.extend(desk.bank.unmatched());
+    for (job, (runs, reason)) in desk.bank.identities.hindered().into_iter().take(MAX_HINDERED) {
+        let need = Need::Unhindered { runs: *runs, reason: reason.clone() };
+        waits.push(Wait { bank: desk.bank.id, account: Some(job), need });
+    }
     waits.extend(lead.librarian.shortage().map(|need| Wait::of_bank(desk.bank.id, need)));
     for table in lead.librarian.missed() {
         let Some(record) = desk.bank.catalog.get(table) else { continue };

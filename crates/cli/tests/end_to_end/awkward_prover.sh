@@ -3,12 +3,13 @@ notes=$1
 [ -e "$notes/broken" ] && exit 1
 echo allback 1 ring crash crash-once chatter err hang leave orphan pid@2$(cat "$notes/revision" 2>/dev/null) put scribble stray flush spawn-stranger \
     either gather win tally nest unended spawn-older upgrade killed excerpt put-large slow greedy \
-    ask room rings haggle
+    ask room rings haggle doomed
 while read -r _ type tables _ arguments; do
     case $type in
     crash) echo "add lost 1" && echo "about to crash" >&2 && kill -SEGV $$ ;;
     crash-once) echo "add runs 1" && mkdir "$notes/crashed" 2>/dev/null && kill -SEGV $$ ;;
     killed) for n in 1 2 3 4; do mkdir "$notes/killed$n" 2>/dev/null && kill -KILL $$; done ;;
+    doomed) [ -e "$notes/spared" ] || { echo >>"$notes/kills" && kill -KILL $$; } ;;
     slow) printf 'add lost 1\nlimit 0.2 pid :\nscope gather :\n' && sleep 600 ;;
     greedy) [ "$arguments" = 0 ] || echo "limit inf pid :" && echo "add lost 1" && { head -c 300000000 /dev/zero; sleep 600; } | tail -c 300000000 ;;
     haggle)

@@ -138,6 +138,28 @@ fn no_task_is_charged_for_a_prover_that_is_killed() {
 }
 
 #[test]
+fn a_prover_that_is_always_killed_is_tried_ever_less_often_and_named() {
+    let turn = Turn::take();
+    let (up, client) = awkward(&turn);
+    let job = submit(&client, "doomed", "0");
+    let kills = || fs::read(turn.path("kills")).map_or(0, |marks| marks.len());
+    let names_it = |text: &str| text.contains("task `doomed`") && text.contains("SIGKILL");
+    for command in ["status".into(), format!("explain {}", job.name())] {
+        within(30, &format!("`{command}` names the task"), || names_it(&up.run(&command).stdout));
+    }
+    eventually("it has been killed often", || kills() >= 8);
+    let before = kills();
+    // The one slot is free while the task rests.
+    done(&submit(&client, "pid", "0"));
+    std::thread::sleep(Duration::from_secs(3));
+    assert!(kills() - before <= 5, "it was tried {} more times", kills() - before);
+
+    fs::write(turn.path("spared"), "").unwrap();
+    done(&job);
+    assert_eq!(client.status().unwrap().waits, []);
+}
+
+#[test]
 fn an_error_keeps_the_prover() {
     let turn = Turn::take();
     let (_up, client) = awkward(&turn);

@@ -64,6 +64,7 @@ impl Worker {
             shelf: self.shelf(now),
             leaving: self.can_leave(),
             cleared: self.cleared,
+            hindrances: self.backoff.take_hindrances(),
             blanks: self.blanks.len(),
             saved: std::mem::take(&mut self.saved),
             ..Commit::default()
@@ -101,8 +102,9 @@ impl Worker {
     fn appetite(&self) -> Appetite {
         let Appetite { width, want } =
             self.timing.appetite(self.width(), self.policy.horizon(&self.situation()));
-        // The bank takes held tasks for running ones, and would leave their slots empty.
-        let held = if width > 0 { self.tasks.holds.len().min(MAX_HELD) as u32 } else { 0 };
+        // The bank takes held tasks, and those that back off, for running ones, and would leave their slots empty.
+        let held = (self.tasks.holds.len() + self.backoff.len()).min(MAX_HELD) as u32;
+        let held = if width > 0 { held } else { 0 };
         Appetite { width: width + held, want: want + held }
     }
 

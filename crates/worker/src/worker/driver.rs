@@ -121,6 +121,8 @@ impl Worker {
             self.sweep_at = now + SWEEP;
         }
         self.enforce_limits(now);
+        let until = if self.stage == Stage::Working { now } else { Time::MAX };
+        self.backoff.hand_back(&mut self.tasks, until, now);
         self.tend_relocation(now);
         if self.stage.is_draining() {
             self.shed_all();
@@ -149,6 +151,7 @@ impl Worker {
         let has_news = self.tasks.tables.drafts.has_saves_to_begin() || !self.events.is_empty();
         let tables_at = if has_news { Time::ZERO } else { self.inquiries.poll_timeout() };
         let first = self.uplink.dialer.poll_timeout().min(self.tasks.stopwatch.poll_timeout());
+        let first = first.min(self.backoff.poll_timeout());
         let tables_at = tables_at.min(self.tasks.holds.poll_timeout());
         let others = [tables_at, self.commit_at(), self.loans_due_at(), self.watch.poll_timeout()];
         others.into_iter().chain(stall_at).chain(sweep_at).fold(first, Time::min)

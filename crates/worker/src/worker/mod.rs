@@ -29,6 +29,7 @@ use bytes::Bytes;
 
 use self::waiting::Absent;
 pub use self::waiting::Leave;
+use crate::backoff::Backoff;
 use crate::blanks::Blanks;
 use crate::borrower::Borrower;
 use crate::bounds::Bounds;
@@ -75,6 +76,7 @@ pub struct Worker {
     /// Requests that name a table which is not saved yet, or of which the bank has no share yet.
     unsettled: Vec<Asked>,
     blanks: Blanks,
+    backoff: Backoff,
     inquiries: Inquiries,
     saves_are_quick: bool,
     /// The copies of new tables, for the next commit to record.
@@ -193,6 +195,7 @@ impl Worker {
         Worker {
             tasks: Tasks::new(profile.nonce, profile.types.clone()),
             away_key: profile.nonce,
+            backoff: Backoff::new(!profile.nonce),
             fleet: Fleet::new(bank, profile.nonce),
             lender: Lender::new(first_serial(profile.nonce)),
             borrower: Borrower::default(),

@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 
 use allback_protocol::limits;
 use allback_protocol::link::Time;
-use allback_protocol::task::Place;
 use allback_sched::{Outlets, Situation};
 
 use super::{Event, Outcome, Stage, Worker};
@@ -144,12 +143,11 @@ impl Worker {
         self.settle_loans(now);
     }
 
-    /// The task could not run through no fault of its own. It will run again, on another worker if
-    /// there is one: this one is idle and hungry, and may well be what was wrong.
-    pub fn give_up(&mut self, run: Run, now: Time) {
+    /// The task could not run through no fault of its own, for this `reason`. It will run again, on
+    /// another worker if there is one, and after a wait if this keeps happening.
+    pub fn give_up(&mut self, run: Run, reason: String, now: Time) {
         if let Some((at, _)) = self.tasks.stop(run, None) {
-            self.away_key = self.away_key.wrapping_add(1);
-            self.tasks.take_step(at, Step::PassTo(Place::Away(self.away_key)), now);
+            self.backoff.add(&mut self.tasks, at, reason, now);
         }
         self.settle_loans(now);
     }
