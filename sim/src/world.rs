@@ -170,6 +170,7 @@ impl World {
                 self.run(ms(100));
             }
             self.shared.checker().check_objects();
+            self.shared.checker().check_take_backs(self.shape.banks.len());
         } else {
             self.run(Duration::from_secs(8));
         }

@@ -54,6 +54,10 @@ const OF_BANK: &[Figure<BankStatus>] = &[
     (Counter, "fences", "Workers fenced", |b| b.totals.fenced),
     (Counter, "shares_returned", "Shares that tasks and handles gave up", |b| b.totals.shares_returned),
     (Counter, "credit_messages", "Batches of credit from other banks", |b| b.totals.credit_messages),
+    (Counter, "loans_borrower_gone", "Loans taken back from a borrower that had gone", |b| b.totals.loans_taken_back.gone),
+    (Counter, "loans_borrower_silent", "Loans taken back from one that did not answer", |b| b.totals.loans_taken_back.silent),
+    (Counter, "loans_borrower_unready", "Loans taken back from one that waited for a bank", |b| b.totals.loans_taken_back.unready),
+    (Counter, "loans_expired", "Loans whose return came after its epoch", |b| b.totals.loans_taken_back.expired),
 ];
 
 const OF_JOB: &[Figure<JobStatus>] = &[

@@ -8,6 +8,7 @@ use crate::loan::{Claim, Epoch};
 use crate::membership::Order;
 use crate::nesting::Extent;
 use crate::shelf::Shelf;
+use crate::status::TakeBacks;
 use crate::tables::Copies;
 use crate::task::{Counters, Kind, Output, Place, Spawn, TableIds, Tally};
 use crate::{AccountId, BankId, JobId, TableId, TaskId};
@@ -49,6 +50,8 @@ pub struct Commit<'a> {
     pub dropped: Vec<TableId>,
     /// Tables to which runs that will not count may still refer, on any worker.
     pub held_back: Vec<TableId>,
+    /// For the status: the loans that it has given up on since its last commit.
+    pub taken_back: TakeBacks,
     /// The last epoch that the worker has cleared.
     pub cleared: Epoch,
     /// How many of its handles are to blanks that it has not used yet.

@@ -131,6 +131,8 @@ pub enum Datagram<'a> {
     },
     /// The other answer to a `Fetch`: that save is over, and the table's home knows of the copies.
     Saved(TableId),
+    /// Answers a loan that was sent again: the borrower has it, and cannot return it yet.
+    Pending(LoanId),
 }
 
 /// A task for another worker to run.

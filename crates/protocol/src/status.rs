@@ -206,6 +206,30 @@ pub struct Totals {
     pub shares_returned: u64,
     /// Batches of credit received from other banks.
     pub credit_messages: u64,
+    /// Loans that its workers gave up on. Each costs its line up to a second, and the work done on it.
+    pub loans_taken_back: TakeBacks,
+}
+
+/// How many loans were taken back, by cause.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TakeBacks {
+    /// The return was late, and the borrower was fenced, was draining, or was not heard by its bank.
+    pub gone: u64,
+    /// Nothing came from the borrower for a second. Datagrams are lost, or one of the two reads none.
+    pub silent: u64,
+    /// The borrower answered, but was still waiting for a bank to give it a share of a table.
+    pub unready: u64,
+    /// The return came after its epoch was cleared, so nothing kept its new tables any more.
+    pub expired: u64,
+}
+
+impl std::ops::AddAssign for TakeBacks {
+    fn add_assign(&mut self, more: TakeBacks) {
+        self.gone = self.gone.saturating_add(more.gone);
+        self.silent = self.silent.saturating_add(more.silent);
+        self.unready = self.unready.saturating_add(more.unready);
+        self.expired = self.expired.saturating_add(more.expired);
+    }
 }
 
 /// Something that happened at a bank.

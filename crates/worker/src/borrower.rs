@@ -92,7 +92,7 @@ impl Borrower {
         let Loan { id, owner, epoch, .. } = loan;
         if let Some(fate) = self.recent.get(&id) {
             match fate {
-                Fate::Running => {}
+                Fate::Running => fleet.send(owner, codec::encode(&Datagram::Pending(id))),
                 Fate::Returned(owner, back) => fleet.send(*owner, back.clone()),
                 Fate::Forwarded(to) => forward(fleet, *to, loan),
             }

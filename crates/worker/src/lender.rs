@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use allback_protocol::link::Time;
 use allback_protocol::loan::{Datagram, Epoch, Loan, LoanId, Return, SentBytes, SentDraft};
+use allback_protocol::status::TakeBacks;
 use allback_protocol::{WorkerId, codec};
 use bytes::Bytes;
 
@@ -37,6 +38,10 @@ pub(crate) struct Lender {
     owned: BTreeMap<LoanId, Owned>,
     /// Returns that came before the return that tells of their loan, and when they came.
     early: BTreeMap<LoanId, (Time, Bytes)>,
+    /// Returns that came while the next commit was full.
+    put_off: Vec<Bytes>,
+    /// Since the last commit.
+    taken_back: TakeBacks,
     /// No reminder is due before this.
     first_reminder: Time,
     /// The claims to renew, by borrower.
@@ -53,6 +58,17 @@ struct Owned {
     halts_at: Time,
     due_at: Time,
     remind_at: Time,
+    answer: Answer,
+}
+
+/// What has come of a loan so far.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Answer {
+    None,
+    /// Word that the borrower has it.
+    Pending,
+    /// Its return, which waits for room.
+    PutOff,
 }
 
 /// What a loan from this worker's own books would say now.
@@ -68,8 +84,8 @@ pub(crate) struct Terms {
 impl Lender {
     /// Loans are numbered on from `serial`.
     pub fn new(serial: u64) -> Lender {
-        let (owned, early, renewals) = Default::default();
-        Lender { serial, owned, early, first_reminder: Time::MAX, renewals }
+        let (owned, early, put_off, taken_back, renewals) = Default::default();
+        Lender { serial, owned, early, put_off, taken_back, first_reminder: Time::MAX, renewals }
     }
 
     /// Whether the task in `held[at]` can be lent. Each of its tables must be one that a loss of this
@@ -137,7 +153,18 @@ impl Lender {
         fleet.send(borrower, codec::encode(&Datagram::Loan(loan)));
         if tasks.note_lent(at, id, borrower) {
             let (halts_at, due_at) = (now + lead, now + term);
-            self.own(id, Owned { at, borrower, epoch, halts_at, due_at, remind_at: due_at });
+            self.own(
+                id,
+                Owned {
+                    at,
+                    borrower,
+                    epoch,
+                    halts_at,
+                    due_at,
+                    remind_at: due_at,
+                    answer: Answer::None,
+                },
+            );
         }
     }
 
@@ -155,23 +182,58 @@ impl Lender {
             self.early.insert(back.loan, (now, datagram.clone()));
             return;
         }
-        let mut waiting = self.settle(tasks, back, floor, now);
+        let waiting = self.settle(tasks, (back, datagram), floor, now);
+        self.settle_all(tasks, waiting, floor, now);
+    }
+
+    /// Takes the returns that were put off, if there is room by now.
+    pub fn resume(&mut self, tasks: &mut Tasks, floor: Epoch, now: Time) {
+        if !self.put_off.is_empty() && !tasks.changes.is_full() {
+            let waiting = std::mem::take(&mut self.put_off);
+            self.settle_all(tasks, waiting, floor, now);
+        }
+    }
+
+    pub fn handle_pending(&mut self, loan: LoanId) {
+        self.owned.entry(loan).and_modify(|owned| owned.answer = owned.answer.max(Answer::Pending));
+    }
+
+    /// How many loans it has taken back since this was last called.
+    pub fn take_counts(&mut self) -> TakeBacks {
+        std::mem::take(&mut self.taken_back)
+    }
+
+    fn settle_all(&mut self, tasks: &mut Tasks, mut waiting: Vec<Bytes>, floor: Epoch, now: Time) {
         while let Some(datagram) = waiting.pop() {
             if let Ok(Datagram::Return(back)) = codec::decode(&datagram) {
-                waiting.extend(self.settle(tasks, back, floor, now));
+                waiting.extend(self.settle(tasks, (back, &datagram), floor, now));
             }
         }
     }
 
-    /// Gives the returns that can be taken next. One that is not taken will be asked for again.
-    fn settle(&mut self, tasks: &mut Tasks, back: Return, floor: Epoch, now: Time) -> Vec<Bytes> {
+    /// Gives the returns that can be taken next.
+    fn settle(
+        &mut self,
+        tasks: &mut Tasks,
+        (back, datagram): (Return, &Bytes),
+        floor: Epoch,
+        now: Time,
+    ) -> Vec<Bytes> {
         let loan = back.loan;
         let owned = self.owned.get(&loan).copied().filter(|owned| is_out(tasks, loan, owned));
         let Some(owned @ Owned { at, halts_at, due_at, .. }) = owned else { return Vec::new() };
-        if tasks.changes.is_full() || !stays_within(&back, &tasks.held[at].call, floor) {
+        if tasks.changes.is_full() {
+            self.owned.insert(loan, Owned { answer: Answer::PutOff, ..owned });
+            self.put_off.push(datagram.clone());
             return Vec::new();
         }
         self.owned.remove(&loan);
+        if !stays_within(&back, &tasks.held[at].call, floor) {
+            // A loan has only one return, so asking again would not help, and the borrower did no wrong.
+            self.taken_back.expired += 1;
+            tasks.take_back(at);
+            return Vec::new();
+        }
         let claims = back.claimed.iter().filter(|(_, task)| tasks.covers(at, &task.tables));
         if halts_at < now + MAX_LEAD - RENEW_AFTER
             && let Some((claim, _)) = claims.clone().next()
@@ -209,16 +271,23 @@ impl Lender {
             return;
         }
         self.owned.retain(|&id, owned| {
-            let Owned { at, borrower, epoch, due_at, remind_at, .. } = *owned;
+            let Owned { at, borrower, epoch, due_at, remind_at, answer, .. } = *owned;
             if !is_out(tasks, id, owned) {
                 return false;
             }
-            if now < remind_at {
+            if now < remind_at || answer == Answer::PutOff {
                 return true;
             }
             // A worker that was paused itself must ask at least once before it blames another.
             if remind_at >= due_at + GIVE_UP || !fleet.takes_tasks(borrower) {
-                fleet.handle_silence(borrower, now);
+                if !fleet.takes_tasks(borrower) {
+                    self.taken_back.gone += 1;
+                } else if answer == Answer::Pending {
+                    self.taken_back.unready += 1;
+                } else {
+                    self.taken_back.silent += 1;
+                    fleet.handle_silence(borrower, now);
+                }
                 tasks.take_back(at);
                 return false;
             }
@@ -249,12 +318,12 @@ impl Lender {
     }
 
     pub fn remembered(&self) -> usize {
-        self.owned.len() + self.early.len()
+        self.owned.len() + self.early.len() + self.put_off.len()
     }
 
     fn own(&mut self, loan: LoanId, owned: Owned) {
         let remind_at = owned.due_at + REMIND;
-        self.owned.insert(loan, Owned { remind_at, ..owned });
+        self.owned.insert(loan, Owned { remind_at, answer: Answer::None, ..owned });
         self.first_reminder = self.first_reminder.min(remind_at);
     }
 }
@@ -293,4 +362,92 @@ fn a_return_with_other_tables_is_refused_once_its_epoch_is_cleared() {
     let loan = LoanId { lender: WorkerId { bank: BankId::FIRST, serial: 0 }, serial: 0 };
     let back = Return::refusing(loan, 3, Spawn { tables: vec![table].into(), ..task.spawn() });
     assert!(stays_within(&back, &task, 3) && !stays_within(&back, &task, 4));
+}
+
+/// Seeds meet these too seldom, and would show them only as a second that is lost.
+#[cfg(test)]
+mod tests {
+    use allback_protocol::feed::{Changes, Fact, News, Version};
+    use allback_protocol::fleet::{Inbox, Member};
+    use allback_protocol::task::{Kind, Label, Place, Spawn};
+    use allback_protocol::{AccountId, BankId};
+    use allback_sched::Prospect;
+
+    use super::*;
+
+    const ME: WorkerId = WorkerId { bank: BankId::FIRST, serial: 0 };
+    const BORROWER: WorkerId = WorkerId { bank: BankId::FIRST, serial: 1 };
+    const LOAN: LoanId = LoanId { lender: ME, serial: 1 };
+
+    /// A worker that has lent one task in epoch 3.
+    struct Owner(Lender, Tasks, Fleet);
+
+    fn call() -> Call {
+        let job = AccountId::new(BankId::FIRST, 0);
+        let label = Label { job, scope: None, kind: Kind(0), depth: 0, priority: 0 };
+        let (tables, payload) = Default::default();
+        Call { label, place: Place::Anywhere, tables, payload }
+    }
+
+    impl Owner {
+        fn new() -> Owner {
+            let (mut tasks, mut fleet) =
+                (Tasks::new(0, Default::default()), Fleet::new(ME.bank, 0));
+            let inbox = Some(Inbox { address: String::new(), secret: [0; 16] });
+            let version = Version { origin: 0, change: 1 };
+            let member = Fact::Bucket(0, Some(Member { id: BORROWER, inbox, takes_tasks: true }));
+            let changes = Changes { version, facts: vec![(version, member)], ..Changes::default() };
+            let (banks, changes) = (vec![(ME.bank, false)], vec![(ME.bank, changes)]);
+            fleet.handle_news(News { banks, changes, epoch: 3, circle: None });
+            let (mut lender, at) = (Lender::new(0), tasks.bear(call(), State::Placing, None));
+            let terms = Terms { lender: ME, epoch: 3, term: Duration::ZERO, trip: Duration::ZERO };
+            lender.lend(&mut tasks, &mut fleet, (at, BORROWER, false), terms, Time::ZERO);
+            Owner(lender, tasks, fleet)
+        }
+
+        /// The return comes, with a child that has these tables.
+        fn get_back(&mut self, tables: Vec<AccountId>, floor: Epoch) {
+            let child = call();
+            let back = || {
+                Return::refusing(LOAN, 3, Spawn { tables: tables.clone().into(), ..child.spawn() })
+            };
+            let datagram = codec::encode(&Datagram::Return(back()));
+            self.0.handle_return(&mut self.1, back(), &datagram, floor, Time::ZERO);
+        }
+
+        /// Lets twice its patience pass. Says what it took back, and whether it still trusts the borrower.
+        fn wait(&mut self) -> (TakeBacks, bool) {
+            let Owner(lender, tasks, fleet) = self;
+            (0..40).for_each(|n| lender.handle_timeout(tasks, fleet, ME, REMIND * n));
+            (lender.take_counts(), fleet.prospect(BORROWER, 2 * GIVE_UP) == Prospect::Ready)
+        }
+    }
+
+    #[test]
+    fn only_a_borrower_that_says_nothing_is_shunned() {
+        assert_eq!(Owner::new().wait(), (TakeBacks { silent: 1, ..TakeBacks::default() }, false));
+        let mut owner = Owner::new();
+        owner.0.handle_pending(LOAN);
+        assert_eq!(owner.wait(), (TakeBacks { unready: 1, ..TakeBacks::default() }, true));
+    }
+
+    #[test]
+    fn a_return_from_a_cleared_epoch_has_its_task_placed_again_at_once() {
+        let mut owner = Owner::new();
+        owner.get_back(vec![AccountId::new(BankId::FIRST, 1)], 4);
+        assert_eq!((owner.1.held.len(), owner.1.changes.sent.len()), (0, 1));
+        assert_eq!(owner.wait(), (TakeBacks { expired: 1, ..TakeBacks::default() }, true));
+    }
+
+    #[test]
+    fn a_return_waits_for_as_long_as_the_next_commit_is_full() {
+        const FULL: usize = 1 << 30;
+        let mut owner = Owner::new();
+        owner.1.changes.bytes += FULL;
+        owner.get_back(Vec::new(), 3);
+        assert_eq!(owner.wait(), (TakeBacks::default(), true));
+        owner.1.changes.bytes -= FULL;
+        owner.0.resume(&mut owner.1, 3, 2 * GIVE_UP);
+        assert_eq!((owner.0.remembered(), owner.1.changes.sent.len()), (0, 1));
+    }
 }

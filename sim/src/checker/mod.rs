@@ -231,6 +231,17 @@ impl Checker {
         self.retired.insert(worker);
     }
 
+    /// Checks that no loan was given up on, if nothing went wrong.
+    pub fn check_take_backs(&self, banks: usize) {
+        let is_calm = self.report.faults + self.report.crashes == 0 && !self.loses_datagrams;
+        for bank in (0..banks as u16).map(BankId).filter(|_| is_calm) {
+            let loans = self.books.bank(bank).totals().loans_taken_back;
+            // A worker may drain without a fault, to get rid of a run that does not return.
+            let count = loans.silent + loans.unready + loans.expired;
+            assert_eq!(count, 0, "loans were taken back though nothing was wrong: {loans:?}");
+        }
+    }
+
     fn fenced(&mut self, worker: WorkerId, reason: &str) {
         self.report.fences += 1;
         assert!(self.retired.insert(worker), "P4: {worker} was fenced twice");

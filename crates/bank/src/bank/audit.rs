@@ -37,6 +37,11 @@ pub(super) enum Spot<'a> {
 }
 
 impl Bank {
+    /// What it has done since it was created.
+    pub fn totals(&self) -> allback_protocol::status::Totals {
+        self.totals
+    }
+
     /// How many log entries have been applied.
     pub fn position(&self) -> u64 {
         self.position

@@ -72,6 +72,7 @@ impl Bank {
         }
         identity.blanks = commit.blanks;
         totals.commits += 1;
+        totals.loans_taken_back += commit.taken_back;
         totals.tasks_logged += spawns(&commit).count() as u64;
 
         // Credit in.

@@ -104,6 +104,16 @@ fn banks_table(cluster: &ClusterStatus) -> String {
     if let short @ 1.. = cluster.banks.iter().map(|bank| bank.tables_short).sum() {
         text += &format!("\nTables that are short of copies: {}.", count(short));
     }
+    let mut loans = allback::status::TakeBacks::default();
+    cluster.banks.iter().for_each(|bank| loans += bank.totals.loans_taken_back);
+    if loans != Default::default() {
+        let [gone, silent, unready, expired] =
+            [loans.gone, loans.silent, loans.unready, loans.expired].map(count);
+        text += &format!(
+            "\nLoans taken back: {gone} from borrowers that had gone, {silent} from silent ones, \
+             {unready} from unready ones, and {expired} that had expired."
+        );
+    }
     let workers = cluster.banks.iter().flat_map(|bank| &bank.workers);
     if let stuck @ 1.. = workers.map(|worker| u64::from(worker.stuck)).sum() {
         text += &format!("\nSlots of tasks that were stopped and do not return: {}.", count(stuck));

@@ -64,6 +64,7 @@ impl Worker {
             shelf: self.shelf(now),
             leaving: self.can_leave(),
             cleared: self.cleared,
+            taken_back: self.lender.take_counts(),
             hindrances: self.backoff.take_hindrances(),
             blanks: self.blanks.len(),
             saved: std::mem::take(&mut self.saved),

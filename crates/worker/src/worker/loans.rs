@@ -43,6 +43,7 @@ impl Worker {
             Ok(Datagram::Waiting { worker, tasks }) => {
                 self.deal_readers(worker, tasks as usize, now)
             }
+            Ok(Datagram::Pending(loan)) => self.lender.handle_pending(loan),
             Ok(Datagram::Pong) => self.fleet.handle_pong(),
             Ok(Datagram::Fetch { table, piece, reader }) => self.send_piece(table, piece, reader),
             Ok(Datagram::Piece { table, piece, bytes }) => {
@@ -86,6 +87,7 @@ impl Worker {
     pub(super) fn tend_loans(&mut self, now: Time) {
         let Some(me) = self.uplink.id else { return };
         self.fleet.handle_timeout(me, now);
+        self.lender.resume(&mut self.tasks, self.borrower.floor(), now);
         self.lender.handle_timeout(&mut self.tasks, &mut self.fleet, me, now);
         self.borrower.handle_timeout(&mut self.fleet, now);
         self.settle_loans(now);
