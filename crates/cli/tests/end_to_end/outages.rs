@@ -60,6 +60,11 @@ fn chains_that_put_a_table_a_step_keep_their_pace_and_room_while_a_bank_is_stopp
     let turn = Turn::take();
     let up = Up::with_test_tasks(&turn, "--banks 3 --workers 6 --slots 8");
     let client = up.client();
+    // A bank that has just started trades with none until it has heard from all.
+    eventually("the banks have all met", || {
+        let status = client.status().unwrap();
+        status.banks.len() == 3 && status.waits.is_empty()
+    });
     let is_stopped = |it: &serde_json::Value| it["role"] == "bank" && it["bank"] == 2;
     let stopped = up.processes().into_iter().filter(is_stopped);
     let stopped: Vec<_> = stopped.map(|it| it["pid"].as_u64().unwrap() as u32).collect();
