@@ -63,6 +63,8 @@ pub enum Mix {
     Loans,
     /// Like `Loans`, with lanes that are mostly at rest, so that some go on when a bank stops
     Outage,
+    /// Like `Loans`, beside a task that is hindered again and again. There must be no faults
+    Hindered,
     /// Jobs of a type that the workers have in several editions, beside hops
     Editions,
     /// Tasks that crash their workers, beside innocent ones
@@ -147,6 +149,7 @@ enum Work {
     Audits,
     Attacks,
     Editions,
+    Hindered,
     Crashes,
     Hangs,
     Ring,
@@ -210,6 +213,7 @@ impl Mix {
                 lanes
             }
             Mix::Outage => [Mix::Loans.lanes(), vec![Work::RareJobs(Relay); 12]].concat(),
+            Mix::Hindered => [Mix::Loans.lanes(), vec![Work::Hindered]].concat(),
             Mix::Editions => [jobs(&[Short, Hops]), vec![Work::Pins, Work::Editions]].concat(),
             Mix::Crashes => [jobs(&[Short, Bushy, Hops]), vec![Work::Pins, Work::Crashes]].concat(),
             Mix::Library => jobs(&[Library, Library, Short]),
@@ -260,6 +264,7 @@ impl Lane {
                     (None, 100)
                 }
                 Work::Editions => (load.trial("editions", editions::trial), 100),
+                Work::Hindered => (load.trial("hindered", super::hindered::trial), 100),
                 Work::Crashes => (load.trial("crashes", crash::trial), 12_000),
                 Work::Hangs => (load.submit(Shape::Hung, fastrand::bool()), 10_000),
                 Work::Swarms(swarm) => (load.trial("swarm", swarm), 2_000),

@@ -8,6 +8,7 @@ pub mod client;
 pub mod crash;
 pub mod editions;
 mod flood;
+mod hindered;
 pub mod hostile;
 mod lemmas;
 mod library;

@@ -6,6 +6,7 @@ use anyhow::Result;
 use super::crash::Saboteur;
 use super::editions;
 use super::flood::Flood;
+use super::hindered::Unlucky;
 use super::hostile::Greed;
 use super::object::{CleanUp, Unruly};
 use super::ring::Ring;
@@ -31,6 +32,7 @@ pub fn run(options: WorkerOptions, edition: Option<usize>) -> Result<()> {
         .task::<CleanUp>()
         .task::<Unruly>()
         .task::<Greed>()
+        .task::<Unlucky>()
         .task::<Flood>()
         .task::<Saboteur>();
     Ok(edition.into_iter().fold(worker, editions::teach).run(options)?)

@@ -225,6 +225,7 @@ pub const FULL: &[Scenario] = &[
     scenario("last-words", SHORT, 1, &[LastWords(5_000), LastWords(5_600), LastWords(6_200), LastWords(6_800), LastWords(7_400)]),
     scenario("intruders", USUAL, 1, &[Intruder, Crash(Leader), Intruder]),
     scenario("python-hogs", Layout { load: Load::Python { hogs: true }, ..PYTHON }, 1, &[Calm(20_000)]),
+    scenario("loans-calm", mix(Mix::Hindered), 1, &[Calm(20_000)]),
     scenario("calm", USUAL, 1, &[Calm(20_000)]),
     scenario("beyond-all-old", USUAL, 1, &[Beyond(BankNumber(0), Old)]),
     scenario("beyond-all-empty", USUAL, 1, &[Beyond(BankNumber(0), Empty)]),
