@@ -1,0 +1,27 @@
+# The parts of a bank
+
+## The problem
+
+`Bank` had 203 methods in 23 files, and any of them could touch any field. So an invariant such as "a continuation can always be found by its job" could be checked only by reading all of them.
+
+## What we did
+
+A part is a type in a file that does not name `Bank`. Its fields are private, its first lines say what it keeps true, it is handed the ledger if it needs one, and it returns what must happen elsewhere.
+
+| type | keeps | returns |
+|---|---|---|
+| `Jobs` | names, results, limits, one verdict each | why a job must fail; the verdict to announce |
+| `Scopes` | continuations and results | `Filed`, `Closed` |
+| `Cancelled` | what is ending early, and what is left to sweep | news for workers |
+| `Pins`, `Containers` | the shares under names, and inside tables | shares |
+| `Goals` | owners, marks and their volumes, who is swamped | whether each goal is the first |
+| `Queues` | the tasks that wait, by kind, in memory and on disk | tasks |
+
+What is left in `Bank` carries effects from one part to another. That is still about 190 methods, and the crate is longer for the accessors and tests. The ledger, identities and channels are not yet behind one type,
+and the removal of banks still reaches into every part.
+
+## One budget
+
+Each kind of deferred work had a whole entry's budget to itself, so an entry could take as many times as long as there were kinds waiting. Now those that wait when an entry's commands have been applied get equal parts.
+Handing each what the last had left would be tighter, but the first could starve the rest, and closings come last. A kind that first gets work in the middle of an entry gets a part on top.
+Spilling stays outside: it must move more than an entry brings.
