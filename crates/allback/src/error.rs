@@ -65,9 +65,10 @@ pub enum Error {
     Table(#[from] StoreError),
     /// No leader of the first bank answered in time.
     #[error(
-        "no allback cluster answered at {} within {timeout:.0?}{}",
+        "no allback cluster answered at {} within {timeout:.0?}{}{}",
         addresses.join(","),
-        wait.as_ref().map_or(String::new(), |wait| format!(": {wait}"))
+        wait.as_ref().map_or(String::new(), |wait| format!(": {wait}")),
+        causes.iter().map(|cause| format!("\n  {cause}")).collect::<String>()
     )]
     Unreachable {
         /// The addresses that were tried.
@@ -76,6 +77,8 @@ pub enum Error {
         timeout: Duration,
         /// Why the bank has no leader, if a replica said so.
         wait: Option<Box<Wait>>,
+        /// What is wrong with each address that cannot be dialed.
+        causes: Vec<String>,
     },
     /// The addresses lead to another bank or cluster than was meant, or the cluster has been
     /// restored from a backup since this client connected.

@@ -67,4 +67,4 @@ pub use logging::{LogFormat, LogOptions};
 pub use options::{ClientOptions, WorkerFlags, WorkerOptions};
 pub use table::TableRef;
 pub use task::{Task, TaskError};
-pub use worker::{Context, DynamicTask, PendingTable, Prioritized, Worker, report_exit};
+pub use worker::{Context, DynamicTask, Logger, PendingTable, Prioritized, Worker, report_exit};

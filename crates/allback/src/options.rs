@@ -15,7 +15,8 @@ pub struct ClientOptions {
     /// The folder with the cluster's credentials. Without it, only loopback addresses work
     #[arg(long, env = "ALLBACK_CREDENTIALS", value_name = "DIR")]
     pub credentials: Option<PathBuf>,
-    /// How long to try at first. Once connected, a node waits out any outage
+    /// How long to try at first. Once connected, a node waits out any outage. With the default, a client
+    /// gives up sooner if every address is unknown or refuses it
     #[arg(long, env = "ALLBACK_CONNECT_TIMEOUT", value_name = "TIME")]
     #[arg(value_parser = humantime::parse_duration, default_value = "15s")]
     pub connect_timeout: Duration,
@@ -69,10 +70,12 @@ pub struct WorkerFlags {
 }
 
 impl ClientOptions {
+    pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(15);
+
     /// The defaults, for the cluster whose first bank is at `join`.
     pub fn new(join: impl IntoIterator<Item = impl Into<String>>) -> Self {
         let join = join.into_iter().map(Into::into).collect();
-        ClientOptions { join, credentials: None, connect_timeout: Duration::from_secs(15) }
+        ClientOptions { join, credentials: None, connect_timeout: Self::CONNECT_TIMEOUT }
     }
 }
 

@@ -55,6 +55,8 @@ enum Command {
     Submit(job::SubmitArgs),
     /// Print a job's results, and wait for its verdict
     Wait(job::WaitArgs),
+    /// Print what a job's tasks have printed, and their errors, from every worker
+    Logs(job::LogsArgs),
     /// End a job early
     Cancel(job::Name),
     /// Forget a finished job and its results
@@ -107,6 +109,7 @@ fn run(command: Command, out: Output, logging: &LogOptions) -> Result<Exit> {
         Command::Worker(args) => worker::run(args),
         Command::Submit(args) => job::submit(args, out),
         Command::Wait(args) => job::wait(args, out),
+        Command::Logs(args) => job::logs(args, out),
         Command::Cancel(name) => job::cancel(name, out),
         Command::Delete(name) => job::delete(name, out),
         Command::Status(args) => cluster::status(args, out),

@@ -15,8 +15,11 @@ pub struct Progress {
 }
 
 impl Progress {
-    pub fn new() -> Progress {
-        Progress { bar: ProgressBar::no_length(), last_line: Instant::now(), tasks_then: 0 }
+    /// For a job that had finished so many tasks before anyone looked. They are no part of its rate.
+    pub fn after(tasks: u64) -> Progress {
+        let bar = ProgressBar::no_length().with_position(tasks);
+        bar.reset_eta();
+        Progress { bar, last_line: Instant::now(), tasks_then: tasks }
             .styled("{spinner} {elapsed} {human_pos} tasks, {msg}")
     }
 

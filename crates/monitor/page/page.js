@@ -1,7 +1,7 @@
 // Fetches `view.json` (see ../src/view.rs) every second, and redraws when it has a new sample.
 
 import { chart, last, levels, plot, rates } from "./chart.js";
-import { brief, bytes, clock, duration, el, exact, plural, styled, sum, table, withTip } from "./format.js";
+import { brief, bytes, clock, duration, el, elapsed, exact, plural, styled, sum, table, withTip } from "./format.js";
 
 const STALE_MS = 10_000;
 /** With more workers than this, their squares shrink. */
@@ -10,6 +10,7 @@ const MOST_ACROSS = 125;
 
 const $ = (selector) => document.querySelector(selector);
 const show = (selector, ...children) => $(selector).replaceChildren(...children);
+const meter = (part) => el("span.meter", styled(el("i"), "width", `${100 * part}%`));
 const pill = (kind, text) => el(`span.pill.${kind}`, text);
 
 let view = null;
@@ -42,6 +43,7 @@ function draw() {
   drawTiles(workers);
   drawJobs();
   drawBanks(workers);
+  drawMachines(workers);
   drawFences();
   drawTables(workers);
   $("main").hidden = false;
@@ -100,13 +102,15 @@ function drawJobs() {
   const chosen = view.jobs.find((job) => `#${job.id}` === location.hash) ?? view.jobs[0];
   if (!chosen) {
     show("#jobs", el("p.empty", "No jobs. Start one with allback submit."));
-    return show("#job");
+    delete $("#logs").dataset.shown;
+    return ["#job", "#figures", "#logs"].forEach((selector) => show(selector));
   }
   const now = (job, series, format) => (job.state === "running" && series.length ? format(last(series)) : "–");
   const name = (job) => [Object.assign(el("a", job.name), { href: `#${job.id}` }), " ", el("small", job.id)];
   const columns = [
     ["Job", "wide", name],
     ["State", "", (job) => pill(job.state, job.state)],
+    ["Elapsed", "number", (job) => elapsed(job.elapsed_ms)],
     ["Tasks finished", "number", (job) => exact(job.tally.finished)],
     ["A second", "number", (job) => now(job, rates(job.points, "finished"), brief)],
     ["Frontier", "number", (job) => now(job, levels(job.points, "frontier"), exact)],
@@ -128,6 +132,54 @@ function drawJobs() {
     el("div", el("h3", "Frontier"), chart(levels(chosen.points, "frontier"), "amber", brief, fences)),
     el("div.credit", creditOf(chosen)),
   );
+  drawFigures(chosen);
+  drawLogs(chosen);
+}
+
+function drawFigures({ counters, counters_in_all, bounds, slot_ms }) {
+  const list = (id, title, note, rows, none) => {
+    const body = rows.length ? el("div.rows", rows) : el("p.quiet", none);
+    return Object.assign(el("div", el("h3", title, " ", el("small", note)), body), { id });
+  };
+  const row = (name, ...rest) => el("p", el("span.name", name), ...rest);
+  const figure = ([name, value]) => row(name, el("b.number", /^\d+$/.test(value) ? exact(BigInt(value)) : value));
+  const times = Object.entries(slot_ms).sort(([, a], [, b]) => b - a);
+  const all = sum(times, ([, ms]) => ms);
+  const time = ([task, ms]) => row(task, meter(ms / all), el("b.number", `${exact((100 * ms) / all)}%`), el("small.number", elapsed(ms)));
+  const more = counters_in_all - counters.length;
+  redraw(
+    "#figures",
+    ".rows",
+    list("counters", "Counters", more ? `${exact(more)} more are not shown` : "", counters.map(figure), "None."),
+    list("bounds", "Bounds", "", bounds.map(figure), "None."),
+    list("types", "Time by task type", "in slots, sampled", times.map(time), "No task has been seen running."),
+  );
+}
+
+function drawLogs({ id, name, errors, output }) {
+  // Redrawing would undo the selection of someone who is copying a traceback.
+  const text = JSON.stringify([id, errors, output]);
+  if (text === $("#logs").dataset.shown) return;
+  $("#logs").dataset.shown = text;
+  const line = ({ unix_ms, tag, text }) => el("p", el("span.quiet", `${clock(unix_ms)} ${tag} `), text);
+  const log = (id, title, note, lines) => {
+    const body = lines.length ? el("div.lines", lines.toReversed().map(line)) : el("p.quiet", "None.");
+    return Object.assign(el("div", el("h3", title, " ", el("small", note)), body), { id });
+  };
+  redraw(
+    "#logs",
+    ".lines",
+    log("errors", "Recent errors", "newest first", errors),
+    log("output", "Recent output", `newest first; for more: allback logs ${name}`, output),
+  );
+}
+
+/** Like `show`, but the parts that match `scrolling` stay scrolled as they were. */
+function redraw(selector, scrolling, ...children) {
+  const parts = () => [...$(selector).querySelectorAll(scrolling)];
+  const tops = parts().map((part) => part.scrollTop);
+  show(selector, ...children);
+  parts().forEach((part, at) => (part.scrollTop = tops[at] ?? 0));
 }
 
 function creditOf({ state, reason, credit, name }) {
@@ -200,6 +252,22 @@ const describe = ({ id, host, pid, slots, tasks, memory, budget, saved }) =>
   ${plural(tasks, "task")} for ${plural(slots, "slot")}
   Tables: ${bytes(memory)} of ${bytes(budget)} in memory, ${bytes(saved)} on disk`;
 
+function drawMachines(workers) {
+  const hosts = Map.groupBy(workers, (worker) => worker.host);
+  const machines = Object.entries(view.machines).filter(([host]) => hosts.has(host));
+  const columns = [
+    ["Host", "", ([host]) => el("b", host)],
+    ["Workers", "number", ([host]) => exact(hosts.get(host).length)],
+    ["Slots", "number", ([host]) => exact(sum(hosts.get(host), (worker) => worker.slots))],
+    ["CPU", "half", ([, { cpu_percent }]) => meter(cpu_percent / 100)],
+    ["", "number", ([, { cpu_percent, cores }]) => `${cpu_percent}% of ${plural(cores, "core")}`],
+    ["Memory", "half", ([, { used_bytes, memory_bytes }]) => meter(used_bytes / memory_bytes)],
+    ["", "number", ([, { used_bytes, memory_bytes }]) => `${bytes(used_bytes)} of ${bytes(memory_bytes)}`],
+  ];
+  show("#machines-note", machines.length ? "with all that runs on them" : "");
+  show("#machines", machines.length ? table(machines, columns) : el("p.empty", "No worker has reported yet."));
+}
+
 function drawFences() {
   const fenced = sum(view.banks, (bank) => bank.totals.fenced);
   show("#fences-note", fenced ? `${exact(fenced)} in all` : "");
@@ -221,7 +289,7 @@ function drawTables(workers) {
   const fullest = workers.filter((worker) => worker.memory).sort((a, b) => b.fullness - a.fullness);
   const columns = [
     ["Fullest worker", "", (worker) => el("b", worker.id)],
-    ["Memory budget", "wide", (worker) => el("span.meter", styled(el("i"), "width", `${100 * worker.fullness}%`))],
+    ["Memory budget", "wide", (worker) => meter(worker.fullness)],
     ["In memory", "number", (worker) => bytes(worker.memory)],
     ["On disk", "number", (worker) => bytes(worker.saved)],
   ];

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use allback::status::{BankStatus, Explanation, HolderKind, JobStatus, Wait};
+use allback::status::{Activity, BankStatus, Explanation, HolderKind, JobStatus, Wait};
 use allback::{BankId, JobId};
 use serde::Serialize;
 
@@ -19,6 +19,8 @@ pub(crate) struct History {
     /// Each bank's last answer, which stands in while it gives none.
     pub banks: BTreeMap<BankId, Bank>,
     pub jobs: BTreeMap<JobId, Job>,
+    /// What the tasks of the jobs that are shown have been doing.
+    pub activity: BTreeMap<JobId, Activity>,
     /// Why banks have no leader. It may be newer than the latest sample.
     pub leaderless: Vec<Wait>,
 }

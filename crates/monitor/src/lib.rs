@@ -119,7 +119,13 @@ impl Monitor {
             let mut sampler = Sampler::default();
             loop {
                 match sampler.sample(client) {
-                    Ok(sample) => self.record(sample),
+                    Ok(sample) => {
+                        let shown: Vec<_> = sample.shown().map(|job| job.id).collect();
+                        if let Ok(activity) = client.activity(&shown) {
+                            self.history.lock().activity = activity;
+                        }
+                        self.record(sample);
+                    }
                     Err(error @ allback::Error::TurnedAway(_)) => return error,
                     Err(error) => tracing::warn!(%error, "cannot sample the cluster"),
                 }

@@ -1,13 +1,15 @@
 //! The history as `page/page.js` reads it.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
-use allback::status::{Explanation, Fence, JobStatus, Verdict, Wait, WorkerStatus};
+use allback::status::{Explanation, Fence, JobStatus, Line, Verdict, Wait, WorkerStatus};
 use serde_json::{Value, json};
 
-use crate::history::{Bank, History, Job};
+use crate::history::{Bank, History};
 
 const FENCES_SHOWN: usize = 8;
+const COUNTERS_SHOWN: usize = 100;
 
 /// Waits for an operator, as the page and every `--json` show them.
 pub fn waits_json<'a>(waits: impl IntoIterator<Item = &'a Wait>) -> Value {
@@ -31,6 +33,8 @@ pub(crate) fn of(history: &History, now_ms: u64) -> Value {
     };
     let mut fences: Vec<_> = history.banks.values().flat_map(|bank| &bank.status.fences).collect();
     fences.sort_by_key(|fence| Reverse(fence.unix_ms));
+    let machines: BTreeMap<_, _> =
+        history.banks.values().flat_map(|bank| &bank.status.machines).collect();
     json!({
         "now_ms": now_ms,
         "waits": waits,
@@ -38,7 +42,8 @@ pub(crate) fn of(history: &History, now_ms: u64) -> Value {
         "points": history.cluster,
         "unreachable": latest.cluster.unreachable,
         "banks": Value::from_iter(history.banks.values().map(bank)),
-        "jobs": Value::from_iter(latest.shown().map(|status| job(status, &history.jobs[&status.id]))),
+        "machines": machines,
+        "jobs": Value::from_iter(latest.shown().map(|status| job(status, history))),
         "jobs_running": latest.running().count(),
         "jobs_in_all": latest.jobs.len(),
         "fences": Value::from_iter(fences.into_iter().take(FENCES_SHOWN).map(fence)),
@@ -65,8 +70,12 @@ fn worker(WorkerStatus { id, host, pid, slots, tasks, usage, .. }: &WorkerStatus
     json!([id.to_string(), host, pid, slots, tasks, memory, budget, saved])
 }
 
-fn job(status: &JobStatus, job: &Job) -> Value {
-    let verdict = status.verdict.as_ref();
+fn job(status: &JobStatus, history: &History) -> Value {
+    let (verdict, job) = (status.verdict.as_ref(), &history.jobs[&status.id]);
+    let activity = history.activity.get(&status.id).cloned().unwrap_or_default();
+    // As text, since a browser's numbers have only 53 bits.
+    let counters = status.counters.iter().map(|(name, value)| [name.clone(), value.to_string()]);
+    let bounds = status.bounds.iter().map(|(name, best)| [name.clone(), best.to_string()]);
     json!({
         "id": status.id.to_string(),
         "name": status.name,
@@ -74,6 +83,13 @@ fn job(status: &JobStatus, job: &Job) -> Value {
         "reason": verdict.and_then(Verdict::reason),
         "tally": status.tally,
         "results": status.results,
+        "elapsed_ms": status.elapsed_ms,
+        "counters": Vec::from_iter(counters.take(COUNTERS_SHOWN)),
+        "counters_in_all": status.counters.len(),
+        "bounds": Vec::from_iter(bounds),
+        "slot_ms": activity.slot_ms,
+        "errors": Value::from_iter(activity.errors.iter().map(line)),
+        "output": Value::from_iter(activity.output.iter().map(line)),
         "points": job.points,
         "credit": job.credit.as_ref().map(|(unix_ms, explanation)| credit(*unix_ms, explanation)),
     })
@@ -86,6 +102,10 @@ fn credit(unix_ms: u64, Explanation { holdings, unreachable, .. }: &Explanation)
         json
     });
     json!({ "unix_ms": unix_ms, "holdings": Value::from_iter(holdings), "unreachable": unreachable })
+}
+
+fn line(Line { unix_ms, task, worker, host, text, .. }: &Line) -> Value {
+    json!({ "unix_ms": unix_ms, "tag": format!("{task} {worker} {host}"), "text": text })
 }
 
 fn fence(fence: &Fence) -> Value {

@@ -32,7 +32,15 @@ pub enum NetError {
         /// What the operating system said.
         cause: io::Error,
     },
-    /// The peer is down or cut off, or its name is unknown.
+    /// The host's name is misspelled, or the name server is away.
+    #[error("the name in {address} does not resolve: {cause}")]
+    UnknownHost {
+        /// What was dialed.
+        address: Address,
+        /// What the operating system said.
+        cause: io::Error,
+    },
+    /// The peer is down or cut off.
     #[error("cannot reach {address}: {cause}")]
     Unreachable {
         /// What was dialed.
@@ -75,6 +83,14 @@ impl NetError {
     /// Whether the same attempt will fail again until someone changes a setting.
     pub fn is_refusal(&self) -> bool {
         use NetError::*;
-        !matches!(self, Listen { .. } | Unreachable { .. } | FrameTooLarge(_) | Closed | Io(_))
+        !matches!(
+            self,
+            Listen { .. }
+                | UnknownHost { .. }
+                | Unreachable { .. }
+                | FrameTooLarge(_)
+                | Closed
+                | Io(_)
+        )
     }
 }

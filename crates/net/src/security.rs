@@ -50,7 +50,7 @@ impl Security {
     pub(crate) async fn resolve(&self, address: &str) -> Result<Vec<SocketAddr>, NetError> {
         let found = tokio::net::lookup_host(address).await.map_err(|cause| match cause.kind() {
             io::ErrorKind::InvalidInput => NetError::BadAddress(address.into()),
-            _ => NetError::Unreachable { address: address.into(), cause },
+            _ => NetError::UnknownHost { address: address.into(), cause },
         })?;
         let mut allowed: Vec<_> =
             found.filter(|found| self.has_credentials() || found.ip().is_loopback()).collect();

@@ -5,6 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::activity::{LONG_RUNS, LongRun};
 use crate::count::Count;
 use crate::wait::Wait;
 use crate::{AccountId, BankId, JobId};
@@ -28,6 +29,8 @@ pub struct Explanation {
     pub unreachable: Vec<BankId>,
     /// Of the tasks that hold a share, the likeliest to be crashing its workers.
     pub suspect: Option<Suspect>,
+    /// Of a job's tasks that are running, those that began first, as of a few seconds ago.
+    pub long_runs: Vec<LongRun>,
     /// What waits for an operator, and may be holding it up.
     pub waits: Vec<Wait>,
 }
@@ -115,8 +118,8 @@ pub struct Holder {
 impl Explanation {
     /// No holders yet.
     pub fn new(account: AccountId) -> Self {
-        let (open_as, holdings, unreachable, suspect, waits) = Default::default();
-        Explanation { account, open_as, holdings, unreachable, suspect, waits }
+        let (open_as, holdings, unreachable, suspect, long_runs, waits) = Default::default();
+        Explanation { account, open_as, holdings, unreachable, suspect, long_runs, waits }
     }
 
     /// Counts one more holder.
@@ -129,6 +132,9 @@ impl Explanation {
         self.open_as = self.open_as.or(other.open_as);
         self.suspect = self.suspect.max(other.suspect);
         self.waits.extend(other.waits);
+        self.long_runs.extend(other.long_runs);
+        self.long_runs.sort_by_key(|run| Reverse(run.seconds));
+        self.long_runs.truncate(LONG_RUNS);
         other.holdings.into_iter().for_each(|holding| self.add_all(holding));
     }
 
@@ -175,11 +181,23 @@ impl fmt::Display for Explanation {
                 write!(f, "\n    and {} more", holders - longest.len() as u64)?;
             }
         }
+        if !self.long_runs.is_empty() {
+            f.write_str("\n  the tasks that have run longest")?;
+        }
+        self.long_runs.iter().try_for_each(|run| write!(f, "\n    {run}"))?;
         self.suspect.map_or(Ok(()), |suspect| write!(f, "\n  {suspect}"))?;
         for bank in &self.unreachable {
             write!(f, "\n  bank {bank} did not answer, and may hold more")?;
         }
         self.waits.iter().try_for_each(|wait| write!(f, "\n  waiting for an operator: {wait}"))
+    }
+}
+
+impl fmt::Display for LongRun {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let LongRun { seconds, task, depth, arguments, worker, host, .. } = self;
+        write!(f, "{}: `{task}` at depth {depth}, by {worker} on {host}", Age(*seconds))?;
+        arguments.as_ref().map_or(Ok(()), |arguments| write!(f, ", with {arguments}"))
     }
 }
 

@@ -1,5 +1,6 @@
 //! The ids and messages that allback's nodes exchange, and how they are encoded.
 
+pub mod activity;
 pub mod bound;
 pub mod codec;
 pub mod commit;

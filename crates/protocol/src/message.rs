@@ -2,11 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::activity::{Activity, Cursor, Line, Report};
 use crate::commit::Reply;
 use crate::explain::Explanation;
 use crate::feed::{Changes, News, Version};
 use crate::fleet::Inbox;
-use crate::kind::TaskTypes;
+use crate::kind::{Kind, TaskTypes};
 use crate::link::Address;
 use crate::membership::Membership;
 use crate::shelf::{Pass, Shelf};
@@ -37,6 +38,8 @@ pub enum ToBank<'a> {
     Follow(Vec<(BankId, Version)>),
     /// A worker's table bytes, for the status.
     Usage(Usage),
+    /// What a worker's tasks have printed and done, for people to read.
+    Report(Report),
     /// From a worker, to be passed on to the catalog of `home`.
     ForCatalog {
         /// The home of the tables that it is about.
@@ -347,6 +350,17 @@ pub enum Query {
         /// Whether to wait for one.
         wait: bool,
     },
+    /// What a job's tasks have printed on this bank's workers.
+    Lines {
+        /// Which job.
+        job: JobId,
+        /// How far they have been read.
+        after: Cursor,
+    },
+    /// What these jobs' tasks have been doing on this bank's workers.
+    Activity(Vec<JobId>),
+    /// Whether one of this bank's workers knows a task type.
+    CanRun(Kind),
     /// Who at this bank holds an account's credit.
     Explain(AccountId),
     /// The best offer so far to one of a job's bounds, as a page of one result or none.
@@ -373,6 +387,12 @@ pub enum Answer {
     Outputs(Vec<Output>),
     /// Events, in order.
     Events(Vec<Event>),
+    /// Lines, in order, and the cursor after them.
+    Lines(Vec<Line>, Cursor),
+    /// One for each job that was asked about.
+    Activity(Vec<Activity>),
+    /// Whether a worker knows the type.
+    CanRun(bool),
     /// This bank's part of an explanation.
     Explanation(Explanation),
 }

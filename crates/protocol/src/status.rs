@@ -5,6 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+pub use crate::activity::{Activity, Line, LongRun, Machine};
 use crate::bound::Score;
 use crate::count::Count;
 pub use crate::explain::{AccountKind, Explanation, Holder, HolderKind, Holding, Suspect};
@@ -59,6 +60,10 @@ pub struct JobStatus {
     pub name: String,
     /// How it ended, once it has.
     pub verdict: Option<Verdict>,
+    /// When it was submitted, by the clock of its home's leader.
+    pub submitted_unix_ms: u64,
+    /// How long it has been running, or how long it took until its verdict.
+    pub elapsed_ms: u64,
     /// The runtime's counts.
     pub tally: Tally,
     /// The tasks' own counts.
@@ -93,6 +98,8 @@ pub struct BankStatus {
     pub position: u64,
     /// Its live workers, without clients.
     pub workers: Vec<WorkerStatus>,
+    /// How their machines are, by name, as far as they have reported lately.
+    pub machines: BTreeMap<String, Machine>,
     /// Tasks that wait for a worker.
     pub tasks_surplus: u64,
     /// Children that it has been told of, and that wait for their parent to finish or flush.

@@ -2,6 +2,7 @@
 
 mod background;
 mod job;
+mod logs;
 mod removal;
 mod succession;
 mod watch;
@@ -59,7 +60,9 @@ impl Client {
         let background = Background::start()?;
         let (first_bank, cluster) = background.run({
             let (options, security) = (options.clone(), security.clone());
-            async move { Queries::connect(&options, None, &security).await }
+            // Whoever asks for another timeout knows best how long a cluster may be away.
+            let is_hasty = options.connect_timeout == ClientOptions::CONNECT_TIMEOUT;
+            async move { Queries::connect(&options, None, &security, is_hasty).await }
         })?;
         let (succession, has_left, other_banks) = Default::default();
         Ok(Client(Arc::new(Shared {
@@ -102,6 +105,12 @@ impl Client {
             json.as_bytes(),
             Handles::new(),
         )
+    }
+
+    /// Whether some live worker could run `task` now: one that has its type, in this shape.
+    pub fn can_run<T: Task>(&self, task: &T) -> Result<bool, Error> {
+        let answers = self.query_every_bank(Query::CanRun(shape::type_of(task)?.1))?;
+        Ok(answers.iter().any(|(_, answer)| matches!(answer, Some(Answer::CanRun(true)))))
     }
 
     /// The job that was submitted under `name`, by any client.

@@ -20,7 +20,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 impl Client {
     /// How every bank and worker is. It waits for the first bank, but not long for the others.
     pub fn status(&self) -> Result<ClusterStatus, Error> {
-        let answers = self.ask_every_bank(|bank| async move { bank.ask(Query::Status).await })?;
+        let answers = self.query_every_bank(Query::Status)?;
         let mut status =
             ClusterStatus { banks: Vec::new(), unreachable: Vec::new(), waits: self.leaderless() };
         for (bank, answer) in answers {
@@ -46,13 +46,16 @@ impl Client {
     /// # Ok(()) }
     /// ```
     pub fn explain(&self, account: AccountId) -> Result<Explanation, Error> {
-        let ask = |bank: Queries| async move { bank.ask(Query::Explain(account)).await };
         let mut whole = Explanation::new(account);
-        for (bank, answer) in self.ask_every_bank(ask)? {
+        for (bank, answer) in self.query_every_bank(Query::Explain(account))? {
             match answer {
                 Some(Answer::Explanation(part)) => whole.merge(part),
                 _ => whole.unreachable.push(bank),
             }
+        }
+        // What workers have reported may be some seconds older than the verdict.
+        if whole.open_as.is_none() && whole.holdings.is_empty() {
+            whole.long_runs.clear();
         }
         whole.waits.extend(self.leaderless());
         wait::tidy(&mut whole.waits);
@@ -73,7 +76,7 @@ impl Client {
         if follow {
             return Box::new(self.follow_events());
         }
-        let remembered = self.ask_every_bank(|bank| async move {
+        let remembered = self.ask_every_bank(|_, bank| async move {
             let mut events = Vec::new();
             while let Some(page) = next_events(&bank, events.last(), false).await {
                 events.extend(page);
@@ -124,10 +127,20 @@ impl Client {
         pages.flatten()
     }
 
-    /// Each bank's answer, unless it fell silent.
-    fn ask_every_bank<T, F>(
+    pub(super) fn query_every_bank(
         &self,
-        ask: impl Fn(Queries) -> F,
+        query: Query,
+    ) -> Result<Vec<(BankId, Option<Answer>)>, Error> {
+        self.ask_every_bank(|_, bank| {
+            let query = query.clone();
+            async move { bank.ask(query).await }
+        })
+    }
+
+    /// Each bank's answer, unless it fell silent.
+    pub(super) fn ask_every_bank<T, F>(
+        &self,
+        ask: impl Fn(BankId, Queries) -> F,
     ) -> Result<Vec<(BankId, Option<T>)>, Error>
     where
         T: Send + 'static,
@@ -135,7 +148,7 @@ impl Client {
     {
         let mut asked = Vec::new();
         for (id, bank) in self.banks()? {
-            let answer = ask(bank.clone());
+            let answer = ask(id, bank.clone());
             let in_time = async move {
                 tokio::select! {
                     answer = answer => Some(answer),

@@ -1,19 +1,26 @@
 //! Asks one bank questions, through restarts and changes of leader.
 
+use std::io::ErrorKind;
 use std::time::{Duration, Instant};
 
-use allback_net::{Hub, Security, Service};
+use allback_net::{Hub, NetError, Security, Service};
 use allback_protocol::link::Address;
 use allback_protocol::message::{Answer, Query};
 use allback_protocol::wait::{Need, Wait};
 use allback_protocol::{BankId, ClusterId};
 use allback_worker::Reader;
+use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::JoinSet;
 
 use crate::{ClientOptions, Error};
 
 /// However patient a node is told to be at its start, it says this often that it waits.
 const WARN_EVERY: Duration = Duration::from_secs(10);
+/// How often a node that has no answer yet looks for the reason.
+const PROBE_EVERY: Duration = Duration::from_millis(900);
+/// A replica that was just started may refuse connections for this long.
+const REFUSALS: Duration = Duration::from_millis(2500);
 
 /// A line to one bank. It closes when the last clone is dropped.
 #[derive(Clone)]
@@ -57,41 +64,55 @@ impl Queries {
 
     /// Starts a line to the first bank, and makes sure that it works.
     ///
-    /// A node that has been in `cluster` before knows that its addresses are right, so it waits.
+    /// A node that has been in `cluster` before knows that its addresses are right, so it waits. One that
+    /// `is_hasty` gives up early if every address is unknown or refuses it.
     pub async fn connect(
         options: &ClientOptions,
         cluster: Option<ClusterId>,
         security: &Security,
+        is_hasty: bool,
     ) -> Result<(Queries, ClusterId), Error> {
         let queries = Queries::start(BankId::FIRST, &options.join, cluster, security);
-        let (asker, mut greeting) = oneshot::channel();
+        let (asker, greeting) = oneshot::channel();
         let _ = queries.orders.send(Order::Greet(asker));
-        let (began, timeout) = (Instant::now(), options.connect_timeout);
+        let (began, causes) = (Instant::now(), Mutex::new(Vec::new()));
         let unreachable = |timeout| {
             // Silence is as likely to mean wrong addresses, which the error names anyway.
             let wait = queries.wait().filter(|wait| !matches!(wait.need, Need::AnyReplica(_)));
-            Error::Unreachable {
-                addresses: options.join.clone(),
-                timeout,
-                wait: wait.map(Box::new),
-            }
+            let (addresses, causes) = (options.join.clone(), causes.lock().clone());
+            Error::Unreachable { addresses, timeout, wait: wait.map(Box::new), causes }
         };
-        let greeted = async {
+        let investigate = async {
+            let mut warn_at = REFUSALS;
             loop {
-                match tokio::time::timeout(WARN_EVERY, &mut greeting).await {
-                    Ok(greeting) => return greeting.map_err(|_| Error::Protocol)?,
-                    Err(_) => {
-                        let waited = Duration::from_secs(began.elapsed().as_secs());
-                        tracing::warn!("{}; still trying", unreachable(waited));
+                tokio::time::sleep(PROBE_EVERY).await;
+                let errors = probe(&options.join, security).await;
+                *causes.lock() = errors.iter().map(NetError::to_string).collect();
+                let waited = began.elapsed();
+                let is_hopeless = |error: &NetError| match error {
+                    NetError::Unreachable { cause, .. } => {
+                        cause.kind() == ErrorKind::ConnectionRefused && waited >= REFUSALS
                     }
+                    error => matches!(error, NetError::UnknownHost { .. }),
+                };
+                let error = unreachable(Duration::from_secs_f64(waited.as_secs_f64().ceil()));
+                if is_hasty
+                    && errors.iter().filter(|it| is_hopeless(it)).count() == options.join.len()
+                {
+                    return error;
+                }
+                if waited >= warn_at && (!errors.is_empty() || waited >= WARN_EVERY) {
+                    warn_at = waited + WARN_EVERY;
+                    tracing::warn!("still trying: {error}");
                 }
             }
         };
-        let cluster = match cluster {
-            Some(_) => greeted.await,
-            None => {
-                tokio::time::timeout(timeout, greeted).await.map_err(|_| unreachable(timeout))?
-            }
+        let timeout = options.connect_timeout;
+        let cluster = tokio::select! {
+            biased;
+            greeting = greeting => greeting.map_err(|_| Error::Protocol)?,
+            error = investigate => Err(error),
+            () = tokio::time::sleep(timeout), if cluster.is_none() => Err(unreachable(timeout)),
         };
         Ok((queries, cluster?))
     }
@@ -138,6 +159,15 @@ impl Queries {
     pub fn learn_replicas(&self, replicas: Vec<Address>) {
         let _ = self.orders.send(Order::Learn(replicas));
     }
+}
+
+/// Dials each address once, and gives the errors.
+async fn probe(addresses: &[Address], security: &Security) -> Vec<NetError> {
+    let dial = |address: &Address| {
+        let (address, security) = (address.clone(), security.clone());
+        async move { allback_net::connect(&address, Service::Bank, &security).await.err() }
+    };
+    JoinSet::from_iter(addresses.iter().map(dial)).join_all().await.into_iter().flatten().collect()
 }
 
 async fn serve(

@@ -1,4 +1,4 @@
-//! The API of a running task. `scope`, `pause`, `fetching`, `putting`, `bounds` and `time_limit` add to it.
+//! The API of a running task. `scope`, `pause`, `fetching`, `putting`, `bounds`, `log` and `time_limit` add to it.
 
 use std::any::{Any, TypeId};
 use std::pin::Pin;
@@ -299,9 +299,7 @@ impl Context {
     /// Table references belong here and not in a `static`: this starts afresh when the worker is
     /// fenced, which is when they become void.
     pub fn kept<T: Default + Send + Sync + 'static>(&self) -> Arc<T> {
-        let mut kept = self.kept.0.lock();
-        let value = kept.entry(TypeId::of::<T>()).or_insert_with(|| Arc::<T>::default()).clone();
-        value.downcast().expect("it is filed under its type")
+        self.kept.get()
     }
 
     /// Whether nothing that this run does can count any more, because its job or scope is ending early,
@@ -441,3 +439,11 @@ pub(super) struct Gathered {
 /// What the tasks of one identity [keep](Context::kept) between them: one value of each type.
 #[derive(Default)]
 pub(super) struct Kept(Mutex<FxHashMap<TypeId, Arc<dyn Any + Send + Sync>>>);
+
+impl Kept {
+    pub fn get<T: Default + Send + Sync + 'static>(&self) -> Arc<T> {
+        let mut kept = self.0.lock();
+        let value = kept.entry(TypeId::of::<T>()).or_insert_with(|| Arc::<T>::default()).clone();
+        value.downcast().expect("it is filed under its type")
+    }
+}

@@ -27,7 +27,7 @@ const FAN_OUT: usize = 2;
 /// next identity has its own.
 pub(super) struct ThreadCrew {
     handlers: Arc<Handlers>,
-    kept: Arc<Kept>,
+    pub kept: Arc<Kept>,
     idlers: Arc<Idlers>,
     max_waiting: u32,
     /// One for each thread.

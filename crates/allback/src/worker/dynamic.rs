@@ -41,6 +41,11 @@ impl Task for DynamicTask {
 }
 
 impl DynamicTask {
+    /// The name and arguments in an encoded one.
+    pub(super) fn peek(payload: &[u8]) -> Option<(&str, &[u8])> {
+        postcard::from_bytes(payload).ok()
+    }
+
     /// The same task, with a [float](Task::float_priority) in place of its priority.
     pub fn with_priority(self, priority: f64) -> Prioritized {
         Prioritized { task: self, priority }

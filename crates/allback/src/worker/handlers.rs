@@ -1,9 +1,9 @@
 //! The task types that a worker knows.
 
-use std::any::Any;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
+use allback_protocol::activity::{MAX_ARGUMENTS_BYTES, cut};
 use allback_protocol::codec;
 use allback_protocol::kind::TaskTypes;
 use allback_protocol::scope::Continuation;
@@ -13,8 +13,9 @@ use rustc_hash::FxHashMap;
 
 use super::context::{Gathered, Then};
 use super::dynamic::DynamicTask;
+use super::failure::Failure;
 use crate::payload::Strict;
-use crate::table::OpenPassage;
+use crate::table::{OpenPassage, with_tables};
 use crate::{Context, Task, TaskError, payload, shape};
 
 #[derive(Default)]
@@ -27,6 +28,16 @@ pub(super) struct Handlers {
 pub(super) struct Handler {
     name: &'static str,
     run: Box<Run>,
+    form: Form,
+}
+
+/// How people are shown a payload.
+#[derive(Clone, Copy)]
+enum Form {
+    /// A Rust type's, which this turns into JSON.
+    Typed(fn(&[u8], &mut Handles) -> Option<String>),
+    Dynamic,
+    Json,
 }
 
 type Run = dyn Fn(&[u8], &mut Handles, &mut Context) -> Result<(), TaskError> + Send + Sync;
@@ -37,6 +48,7 @@ impl Handlers {
         self.insert(
             T::NAME,
             shape,
+            Form::Typed(to_json::<T>),
             Box::new(|payload, tables, cx| decode_and(payload, tables, |task: T| task.run(cx))),
             Box::new(|json, _, cx| serde_json::from_slice::<Strict<T>>(json)?.0.run(cx)),
         );
@@ -54,6 +66,7 @@ impl Handlers {
         self.insert(
             name,
             shape.into(),
+            Form::Dynamic,
             Box::new(move |payload, tables, cx| decode_and(payload, tables, |task| run(task, cx))),
             Box::new(move |json, _, cx| {
                 let task =
@@ -72,6 +85,36 @@ impl Handlers {
         self.by_kind.get(&kind.without_results()).map(|handler| handler.name)
     }
 
+    /// The name by which people know a task. A dynamic one has its own.
+    pub fn name_of<'a>(&self, kind: Kind, payload: &'a [u8]) -> &'a str {
+        let Some((handler, payload)) = self.open(kind, payload) else { return "?" };
+        let own = matches!(handler.form, Form::Dynamic).then(|| DynamicTask::peek(payload));
+        own.flatten().map_or(handler.name, |(name, _)| name)
+    }
+
+    /// The start of a task's arguments, if they can be shown as text.
+    pub fn arguments(&self, kind: Kind, payload: &[u8], tables: &mut Handles) -> Option<String> {
+        let (handler, payload) = self.open(kind, payload)?;
+        let mut text = match handler.form {
+            // The user's own decoding may be what panicked.
+            Form::Typed(to_json) => {
+                catch_unwind(AssertUnwindSafe(|| to_json(payload, tables))).ok()??
+            }
+            Form::Dynamic => str::from_utf8(DynamicTask::peek(payload)?.1).ok()?.into(),
+            Form::Json => str::from_utf8(payload).ok()?.into(),
+        };
+        cut(&mut text, MAX_ARGUMENTS_BYTES);
+        (!text.is_empty()).then_some(text)
+    }
+
+    /// A task's handler, and its payload without any results of its scope.
+    fn open<'a>(&self, kind: Kind, mut payload: &'a [u8]) -> Option<(&Handler, &'a [u8])> {
+        if kind.has_results() {
+            payload = codec::decode::<Continuation>(payload).ok()?.task.payload;
+        }
+        Some((self.by_kind.get(&kind.without_results())?, payload))
+    }
+
     /// Lets people see how two fingerprints in a status differ.
     pub fn log(&self) {
         for (name, shape) in &self.shapes {
@@ -79,9 +122,17 @@ impl Handlers {
         }
     }
 
-    fn insert(&mut self, name: &'static str, shape: String, run: Box<Run>, run_json: Box<Run>) {
-        for (kind, run) in [(Kind::new(name, &shape), run), (Kind::of_json(name), run_json)] {
-            if let Some(other) = self.by_kind.insert(kind, Handler { name, run }) {
+    fn insert(
+        &mut self,
+        name: &'static str,
+        shape: String,
+        form: Form,
+        run: Box<Run>,
+        run_json: Box<Run>,
+    ) {
+        let json = (Kind::of_json(name), run_json, Form::Json);
+        for (kind, run, form) in [(Kind::new(name, &shape), run, form), json] {
+            if let Some(other) = self.by_kind.insert(kind, Handler { name, run, form }) {
                 panic!(
                     "the task types `{name}` and `{}` cannot be told apart: rename one",
                     other.name
@@ -103,7 +154,7 @@ impl Handlers {
         tables: &mut Handles,
         cx: &mut Context,
     ) -> Result<(), String> {
-        let Handler { name, run } = match *last {
+        let Handler { name, run, .. } = match *last {
             Some((same, handler)) if same == kind => handler,
             _ => match self.by_kind.get(&kind) {
                 Some(handler) => last.insert((kind, handler)).1,
@@ -111,7 +162,21 @@ impl Handlers {
             },
         };
         cx.name = name;
-        blame(cx, |cx| run(payload, tables, cx))
+        attempt(cx, |cx| run(payload, tables, cx))
+            .map_err(|failure| self.explain(failure, kind, payload, tables, cx))
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn explain(
+        &self,
+        failure: Failure,
+        kind: Kind,
+        payload: &[u8],
+        tables: &mut Handles,
+        cx: &Context,
+    ) -> String {
+        failure.explain(self.name_of(kind, payload), self.arguments(kind, payload, tables), cx)
     }
 
     /// Runs a continuation, with its scope's results at hand.
@@ -158,32 +223,24 @@ fn decode_and<T: Task>(
 
 /// Runs the rest of a task that paused.
 pub(super) fn run_rest(then: Then, cx: &mut Context) -> Result<(), String> {
-    let result = blame(cx, then);
+    let result = attempt(cx, then).map_err(|failure| failure.explain(cx.name, None, cx));
     cx.gathered = None;
     result
 }
 
-/// Runs the user's code, and puts the task's name on whatever goes wrong.
+/// Runs the user's code.
 #[inline]
-fn blame(
+fn attempt(
     cx: &mut Context,
     code: impl FnOnce(&mut Context) -> Result<(), TaskError>,
-) -> Result<(), String> {
+) -> Result<(), Failure> {
     match catch_unwind(AssertUnwindSafe(|| code(cx))) {
-        Ok(Ok(())) => Ok(()),
-        Ok(Err(error)) => Err(describe_error(cx.name, cx.depth(), error)),
-        Err(panic) => Err(describe_panic(cx.name, cx.depth(), panic)),
+        Ok(result) => result.map_err(Failure::Error),
+        Err(panic) => Err(Failure::Panic(panic)),
     }
 }
 
-#[cold]
-fn describe_error(name: &str, depth: u32, error: TaskError) -> String {
-    format!("task `{name}` at depth {depth}: {error}")
-}
-
-#[cold]
-fn describe_panic(name: &str, depth: u32, panic: Box<dyn Any + Send>) -> String {
-    let text = panic.downcast_ref::<String>().map(String::as_str);
-    let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("(no message)");
-    format!("task `{name}` at depth {depth} panicked: {text}")
+fn to_json<T: Task>(payload: &[u8], tables: &mut Handles) -> Option<String> {
+    let task: T = with_tables(tables, || postcard::from_bytes(payload)).ok()?;
+    with_tables(&mut Handles::new(), || serde_json::to_string(&task)).ok()
 }

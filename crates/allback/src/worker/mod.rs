@@ -10,12 +10,15 @@ mod context;
 mod crash;
 mod crew;
 mod dynamic;
+mod failure;
 mod fetching;
 mod handlers;
 mod idlers;
 mod kinds;
+mod log;
 mod pause;
 mod putting;
+mod reporter;
 mod restart;
 mod runner;
 mod scope;
@@ -42,7 +45,9 @@ pub use self::crash::report_exit;
 use self::crew::ThreadCrew;
 pub use self::dynamic::{DynamicTask, Prioritized};
 use self::handlers::Handlers;
+pub use self::log::Logger;
 pub use self::putting::PendingTable;
+use self::reporter::Reporter;
 use self::restart::Lookout;
 use crate::node::{Identity, Node, Post, Queries};
 use crate::{Error, Task, TaskError, WorkerFlags, WorkerOptions};
@@ -125,6 +130,7 @@ impl Worker {
     /// worker drains, kills the processes that this one has started, and executes its program anew.
     pub fn run(mut self, options: WorkerOptions) -> Result<(), Error> {
         restart::restore_name();
+        failure::locate_panics();
         let command = self.restart.take().unwrap_or_else(restart::own_command);
         tokio::runtime::Builder::new_current_thread()
             .enable_all()
@@ -169,7 +175,11 @@ impl Worker {
             }
             let max_waiting = options.waiting_tasks.unwrap_or(slots.max(4));
             let crew = ThreadCrew::new(handlers.clone(), slots, max_waiting, self.keeps_threads);
+            let (log, store) = (crew.kept.get(), node.store.clone());
             let identity = node.new_identity(&post, Some(Box::new(crew)), slots, cores);
+            let reporter = Reporter { identity: identity.clone(), handlers: handlers.clone(), log };
+            let reporting =
+                tokio::spawn(async move { reporter.run(|| store.neighbours().len()).await });
             if options.bank.is_none() {
                 identity.with(|state, _| state.worker.allow_relocation());
             }
@@ -186,6 +196,7 @@ impl Worker {
                 () = witness.testify(&identity) => Ok(()),
             };
             witness.stand_down();
+            reporting.abort();
             identity.end();
             if is_stopping || result.is_err() {
                 return result;
@@ -222,7 +233,7 @@ async fn find_post(
     security: &Security,
 ) -> Result<Post, Error> {
     let (queries, cluster) =
-        Queries::connect(&options.cluster, node.store.cluster(), security).await?;
+        Queries::connect(&options.cluster, node.store.cluster(), security, false).await?;
     let disk = node.store.disk().map(|disk| disk.id);
     let mut referral = std::pin::pin!(queries.ask(Query::Referral { wish, disk }));
     let answer = loop {

@@ -13,7 +13,7 @@ const FENCES_REMEMBERED: usize = 8;
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Events {
     bank: BankId,
-    pub(super) unix_ms: u64,
+    pub unix_ms: u64,
     forgotten: u64,
     latest: VecDeque<Event>,
     /// Kept apart, so that a status can tell them however many tables were freed since.

@@ -39,6 +39,8 @@ pub(crate) struct Job {
     name: String,
     first_task: FirstTask,
     phase: Phase,
+    /// When it was submitted, and when it got its verdict. Nothing depends on them.
+    unix_ms: (u64, Option<u64>),
     tally: Tally,
     counters: Counters,
     outputs: Outputs,
@@ -81,11 +83,14 @@ impl Job {
         &self.offers
     }
 
-    pub fn status(&self, id: JobId) -> JobStatus {
+    pub fn status(&self, id: JobId, unix_ms: u64) -> JobStatus {
+        let (submitted_unix_ms, ended) = self.unix_ms;
         JobStatus {
             id,
             name: self.name.clone(),
             verdict: self.verdict().cloned(),
+            submitted_unix_ms,
+            elapsed_ms: ended.unwrap_or(unix_ms).saturating_sub(submitted_unix_ms),
             tally: self.tally,
             counters: self.counters.iter().map(|(name, value)| (name.into(), value)).collect(),
             bounds: self.offers.bounds().map(|it| (it.name.clone(), it.score)).collect(),
@@ -219,7 +224,7 @@ impl Jobs {
     }
 
     /// Adds a job that was [admitted](Jobs::admit).
-    pub(super) fn open(&mut self, id: JobId, name: String, first_task: FirstTask) {
+    pub(super) fn open(&mut self, id: JobId, name: String, first_task: FirstTask, unix_ms: u64) {
         self.by_name.insert(name.clone(), id);
         let (tally, counters, outputs, offers, results_bytes, tables) = Default::default();
         let phase = Phase::Running;
@@ -227,6 +232,7 @@ impl Jobs {
             name,
             first_task,
             phase,
+            unix_ms: (unix_ms, None),
             tally,
             counters,
             outputs,
@@ -261,7 +267,7 @@ impl Jobs {
     }
 
     /// An account has closed. If it is a job's, gives the announcement of its verdict.
-    pub(super) fn close(&mut self, id: JobId) -> Option<EventKind> {
+    pub(super) fn close(&mut self, id: JobId, unix_ms: u64) -> Option<EventKind> {
         // Clean-up tasks make a job that nobody submitted or waits for.
         let job = self.by_id.get_mut(&id)?;
         let verdict = match &job.phase {
@@ -269,7 +275,7 @@ impl Jobs {
             Phase::Ending(verdict) => verdict.clone(),
             Phase::Over(_) => unreachable!("job {id} closed twice"),
         };
-        job.phase = Phase::Over(verdict.clone());
+        (job.phase, job.unix_ms.1) = (Phase::Over(verdict.clone()), Some(unix_ms));
         self.running -= 1;
         Some(EventKind::Verdict { job: id, name: job.name.clone(), verdict })
     }
@@ -307,7 +313,7 @@ mod tests {
 
     fn one_job() -> (Jobs, JobId) {
         let (mut jobs, id) = (Jobs::default(), JobId::new(BankId::FIRST, 0));
-        jobs.open(id, "job".into(), first_task(1));
+        jobs.open(id, "job".into(), first_task(1), 0);
         (jobs, id)
     }
 
@@ -326,7 +332,7 @@ mod tests {
         assert!(jobs.end_early(id, Verdict::Cancelled));
         assert!(!jobs.end_early(id, Verdict::Failed { reason: String::new() }));
         assert!(jobs.verdict(id).is_none() && jobs.delete(id).is_err());
-        jobs.close(id).unwrap();
+        jobs.close(id, 0).unwrap();
         assert_eq!(jobs.verdict(id), Some(&Verdict::Cancelled));
         assert!(jobs.delete(id).is_ok() && jobs.items() + jobs.bytes() == 0);
     }

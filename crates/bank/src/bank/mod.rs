@@ -325,7 +325,8 @@ impl Bank {
         if self.scopes.contains(account) {
             self.queue_continuation(account);
         } else {
-            self.jobs.close(account).into_iter().for_each(|verdict| self.events.push(verdict));
+            let verdict = self.jobs.close(account, self.events.unix_ms);
+            verdict.into_iter().for_each(|verdict| self.events.push(verdict));
             self.close_goals(account);
             self.shared.end(account);
             self.close_for_removal(account);

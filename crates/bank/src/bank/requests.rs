@@ -105,7 +105,7 @@ impl Bank {
         let task =
             Task::first(self.ledger.open(), first_task.kind, tables, &first_task.payload, client);
         let id = task.job();
-        self.jobs.open(id, name, first_task);
+        self.jobs.open(id, name, first_task, self.events.unix_ms);
         self.totals.tasks_logged += 1;
         self.place_here(Place::Anywhere, task);
         Ok(Reply::Job(id))

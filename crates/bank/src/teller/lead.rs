@@ -8,6 +8,7 @@ use allback_protocol::pace::Pace;
 use allback_protocol::tables::Disk;
 use allback_protocol::{BankId, WorkerId};
 
+use super::activity::Reports;
 use super::attendance::Attendance;
 use super::cancellations::RecentCancellations;
 use super::frontier::FrontierWatch;
@@ -34,6 +35,7 @@ pub(super) struct Lead {
     pub feeds: Feeds,
     pub cancellations: RecentCancellations,
     pub readers: Readers,
+    pub reports: Reports,
     /// Only the first bank's is told anything.
     pub planner: Planner,
     /// While the banks have uneven numbers of workers: when to ask some to move.

@@ -3,6 +3,7 @@
 //! A leader's state is in `lead`, which is made of `attendance`, `peer`, `readers` and `proposals`.
 //! The other modules each add one duty to it, and `term` calls them.
 
+mod activity;
 mod admission;
 mod attendance;
 mod balance;

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use allback_protocol::BankId;
+use allback_protocol::activity::MAX_JOBS_ASKED;
 use allback_protocol::limits::{PAGE_BYTES, PAGE_ITEMS};
 use allback_protocol::link::Time;
 use allback_protocol::message::{Answer, FromBank, Query};
@@ -70,6 +71,8 @@ impl Lead {
 
     /// Adds what only the leader knows to what the books say.
     pub fn complete(&self, desk: &Desk, mut explanation: Explanation) -> Answer {
+        let is_live = |worker: &_| desk.bank.identities.live.contains_key(worker);
+        explanation.long_runs = self.reports.long_runs(explanation.account, is_live);
         explanation.waits = waits::of(self, desk);
         explanation.waits.retain(|wait| wait.may_hold_up(explanation.account));
         Answer::Explanation(explanation)
@@ -77,8 +80,8 @@ impl Lead {
 
     fn answer(&mut self, desk: &Desk, query: &Query, now: Time) -> Option<Answer> {
         let bank = &desk.bank;
-        let jobs = &bank.jobs;
-        let status = |id| jobs.get(id).map(|job| job.status(id));
+        let (jobs, unix_ms) = (&bank.jobs, bank.events.unix_ms);
+        let status = |id| jobs.get(id).map(|job| job.status(id, unix_ms));
         Some(match query {
             &Query::Referral { wish, disk } => {
                 let wish = wish.filter(|&wish| bank.removal(wish).is_none());
@@ -86,13 +89,23 @@ impl Lead {
                 Answer::Banks(vec![bank.directory.get(referred)?.info.clone()])
             }
             &Query::Explain(account) => self.complete(desk, bank.explain(account)),
+            &Query::Lines { job, after } => {
+                let (lines, cursor) = self.reports.lines(job, after);
+                Answer::Lines(lines, cursor)
+            }
+            Query::Activity(jobs) => Answer::Activity(
+                jobs.iter().take(MAX_JOBS_ASKED).map(|&job| self.reports.activity(job)).collect(),
+            ),
+            &Query::CanRun(kind) => Answer::CanRun(
+                bank.identities.live.values().any(|it| it.profile.types.contains(kind)),
+            ),
             Query::Directory => Answer::Banks(bank.directory.infos()),
             Query::Membership => Answer::Membership(bank.directory.membership().clone()),
             Query::Status => Answer::Status(Box::new(self.status(desk)), waits::of(self, desk)),
             Query::Jobs { from } => {
                 let rest = jobs.from(*from).take(PAGE_ITEMS);
                 let page = page(rest, |(_, job)| job.status_bytes());
-                Answer::Jobs(page.map(|(id, job)| job.status(id)).collect())
+                Answer::Jobs(page.map(|(id, job)| job.status(id, unix_ms)).collect())
             }
             Query::JobNamed(name) => {
                 Answer::Jobs(jobs.named(name).and_then(status).into_iter().collect())
@@ -185,6 +198,7 @@ impl Lead {
             frontier_disk_limit_bytes: u64::from(desk.config.settings.frontier_disk_mb) << 20,
             tasks_held: workers.iter().map(|worker| worker.tasks).sum(),
             workers,
+            machines: self.reports.machines(),
             tables_short: self.librarian.short_of_copies(),
             tables_live: bank.catalog.len() as u64,
             table_bytes: bank.catalog.bytes(),

@@ -33,6 +33,7 @@ impl Lead {
             feeds: Feeds::new(bank),
             cancellations: Default::default(),
             readers: Readers::default(),
+            reports: Default::default(),
             planner: Planner::default(),
             relocate_at: None,
             frontier: Default::default(),
@@ -124,6 +125,7 @@ impl Lead {
             self.relocate_workers(desk, now);
             self.mix(desk, now);
             self.move_suspects(desk);
+            self.reports.expire(now);
             self.answer_held_back(desk, now);
             self.librarian.handle_timeout(&desk.bank.catalog, now);
             self.serve_librarian(desk, now);

@@ -108,6 +108,9 @@ impl Lead {
                     line.watcher.watched(|it| self.cancellations.covers(&desk.bank, it));
                 line.watcher.tell(&mut desk.links, link, cancelled);
             }
+            ToBank::Report(report) => {
+                self.reports.add(worker, &identity.profile.host, report, desk.bank.position, now)
+            }
             ToBank::Stuck(runs) => line.stuck = runs,
             ToBank::Usage(usage) => attendance.usage = usage,
             ToBank::ForCatalog { home, message } => {

@@ -28,6 +28,10 @@ pub fn run(Args { subject, client }: Args, out: Output) -> Result<Exit> {
     let mut json = json!(explanation);
     json["account"] = account.to_string().into();
     json["suspect"] = explanation.suspect.map(suspect_json).into();
+    for (at, run) in explanation.long_runs.iter().enumerate() {
+        json["long_runs"][at]["job"] = run.job.to_string().into();
+        json["long_runs"][at]["worker"] = run.worker.to_string().into();
+    }
     json["waits"] = allback_monitor::waits_json(&explanation.waits);
     out.print(json, explanation)?;
     Ok(Exit::Success)

@@ -1,8 +1,8 @@
-//! `allback submit`, `wait`, `cancel` and `delete`.
+//! `allback submit`, `wait`, `logs`, `cancel` and `delete`.
 
 use std::sync::mpsc;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use allback::status::{JobStatus, Verdict, Wait};
 use allback::{Client, ClientOptions, Job};
@@ -47,6 +47,15 @@ pub struct WaitArgs {
     timeout: Option<Duration>,
 }
 
+#[derive(clap::Args)]
+pub struct LogsArgs {
+    #[command(flatten)]
+    job: Name,
+    /// Keep printing until the job has ended
+    #[arg(long, short)]
+    follow: bool,
+}
+
 pub fn submit(args: SubmitArgs, out: Output) -> Result<Exit> {
     with_client(args.job.client, move |client| {
         let job = client.submit_json(&args.job.name, &args.task, &args.payload)?;
@@ -63,6 +72,25 @@ pub fn submit(args: SubmitArgs, out: Output) -> Result<Exit> {
 pub fn wait(args: WaitArgs, out: Output) -> Result<Exit> {
     let client = Client::connect(args.job.client)?;
     follow(&client, &find(&client, &args.job.name)?, args.timeout, out)
+}
+
+pub fn logs(LogsArgs { job, follow }: LogsArgs, out: Output) -> Result<Exit> {
+    let job = find(&Client::connect(job.client)?, &job.name)?;
+    let mut has_shown_error = false;
+    for line in job.logs(follow) {
+        let line = line?;
+        has_shown_error |= line.is_error;
+        let mut json = json!(line);
+        (json["job"], json["worker"]) = (job.name().into(), line.worker.to_string().into());
+        let time = UNIX_EPOCH + Duration::from_millis(line.unix_ms);
+        out.print(json, format_args!("{} {line}", humantime::format_rfc3339_millis(time)))?;
+    }
+    // Lines may be lost, and some failures are no task's error. The verdict is saved.
+    if let Some(verdict @ Verdict::Failed { .. }) = job.status()?.verdict {
+        let verdict = if has_shown_error { verdict.word().into() } else { verdict.to_string() };
+        output::note(format_args!("job {}: {verdict}", job.name()));
+    }
+    Ok(Exit::Success)
 }
 
 pub fn cancel(Name { name, client }: Name, out: Output) -> Result<Exit> {
@@ -165,7 +193,7 @@ fn follow(client: &Client, job: &Job, timeout: Option<Duration>, out: Output) ->
         }
     });
 
-    let mut progress = Progress::new();
+    let mut progress = Progress::after(latest.tally.finished);
     loop {
         let left = match deadline {
             Some(deadline) if latest.verdict.is_none() => {

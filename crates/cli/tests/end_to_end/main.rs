@@ -23,6 +23,7 @@ mod limits;
 mod names;
 mod operators;
 mod outages;
+mod output;
 mod pauses;
 mod provers;
 mod reading;

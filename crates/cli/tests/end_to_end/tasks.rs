@@ -17,6 +17,7 @@ use crate::goals::Search;
 use crate::harness::{Turn, eventually, signal};
 use crate::limits::Greed;
 use crate::outages::Chains;
+use crate::output::Talk;
 use crate::reading::Reader;
 use crate::scheduling::Chore;
 use crate::scopes::Goal;
@@ -44,6 +45,7 @@ fn worker_program() {
             .task::<Link>()
             .task::<Timed>()
             .task::<Chore>()
+            .task::<Talk>()
             .task::<Reader>(),
     );
 }

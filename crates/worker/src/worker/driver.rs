@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use allback_protocol::activity::Report;
 use allback_protocol::commit::Reply;
 use allback_protocol::link::{Address, LinkCommand, LinkEvent, Time};
 use allback_protocol::message::{FromBank, ToBank};
@@ -199,6 +200,11 @@ impl Worker {
     /// Tells the bank how many table bytes this node holds. It may be lost.
     pub fn send_usage(&mut self, usage: Usage, now: Time) {
         self.uplink.dialer.send(&ToBank::Usage(usage), now);
+    }
+
+    /// Tells the bank what tasks have printed and done. It may be lost.
+    pub fn send_report(&mut self, report: Report, now: Time) {
+        self.uplink.dialer.send(&ToBank::Report(report), now);
     }
 
     fn handle_deliveries(&mut self, tasks: Vec<Delivery>, now: Time) {

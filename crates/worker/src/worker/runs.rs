@@ -67,6 +67,15 @@ impl Worker {
         &self.tasks.held[run.0].call
     }
 
+    /// What is running, and since when. It may read all of the worker's tasks.
+    pub fn runs(&self) -> impl Iterator<Item = (&Call, Time)> {
+        let runs = self.tasks.held.iter().filter_map(|(_, held)| match held.state {
+            State::Running { since } => Some((&held.call, since)),
+            _ => None,
+        });
+        runs.take((self.tasks.running - self.tasks.abandoned) as usize)
+    }
+
     /// Whether `run` runs alone, because its task may have crashed a worker before.
     pub fn is_suspect(&self, run: &Run) -> bool {
         self.tasks.quarantine.is_running(run.0)

@@ -1,0 +1,62 @@
+//! Puts into words why a run failed, so that nobody has to look for its worker's log.
+
+use std::any::Any;
+use std::cell::Cell;
+use std::fmt::Write;
+use std::sync::Once;
+
+use allback_protocol::limits;
+
+use crate::{Context, TaskError};
+
+/// How the user's code failed.
+pub(super) enum Failure {
+    Error(TaskError),
+    Panic(Box<dyn Any + Send>),
+}
+
+thread_local! {
+    /// The file and line of this thread's last panic, which `catch_unwind` does not give.
+    static PANICKED_AT: Cell<Option<String>> = const { Cell::new(None) };
+}
+
+/// Has panics leave word of where they happened. They are still printed as before.
+pub(super) fn locate_panics() {
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| {
+        let print = std::panic::take_hook();
+        std::panic::set_hook(Box::new(move |panic| {
+            _ = PANICKED_AT.try_with(|at| at.set(panic.location().map(ToString::to_string)));
+            print(panic);
+        }));
+    });
+}
+
+impl Failure {
+    /// The text for the verdict. It goes into the job's log too, unless the run is not to blame.
+    #[cold]
+    pub fn explain(self, task: &str, arguments: Option<String>, cx: &Context) -> String {
+        let mut text = format!("task `{task}` at depth {}", cx.depth());
+        match self {
+            Failure::Error(error) => _ = write!(text, ": {error}"),
+            Failure::Panic(panic) => {
+                let message = panic.downcast_ref::<String>().map(String::as_str);
+                let message = message.or(panic.downcast_ref::<&str>().copied());
+                _ = write!(text, " panicked: {}", message.unwrap_or("(no message)"));
+                PANICKED_AT.take().inspect(|at| _ = write!(text, "\n  at {at}"));
+            }
+        }
+        if cx.was_hindered {
+            return text;
+        }
+        arguments.inspect(|arguments| _ = write!(text, "\n  with the arguments {arguments}"));
+        let (worker, pid, host) = (cx.worker(), std::process::id(), allback_net::host_name());
+        _ = write!(text, "\n  on worker {worker}, process {pid} on {host}");
+        limits::shorten(&mut text);
+        // A cancelled task that returns an error has done as it should.
+        if !cx.is_cancelled() {
+            cx.logger(task).add(text.clone(), true);
+        }
+        text
+    }
+}
