@@ -68,7 +68,7 @@ pub enum Error {
         "no allback cluster answered at {} within {timeout:.0?}{}{}",
         addresses.join(","),
         wait.as_ref().map_or(String::new(), |wait| format!(": {wait}")),
-        causes.iter().map(|cause| format!("\n  {cause}")).collect::<String>()
+        causes.iter().map(|cause| format!("; {cause}")).collect::<String>()
     )]
     Unreachable {
         /// The addresses that were tried.

@@ -103,7 +103,7 @@ impl Queries {
                 }
                 if waited >= warn_at && (!errors.is_empty() || waited >= WARN_EVERY) {
                     warn_at = waited + WARN_EVERY;
-                    tracing::warn!("still trying: {error}");
+                    tracing::warn!("{error}; still trying");
                 }
             }
         };
