@@ -5,11 +5,12 @@ use std::sync::LazyLock;
 
 use allback_net::{Hello, Security, answer, make_credentials};
 use allback_protocol::VERSION;
+use allback_protocol::credential::Role;
 
 static CREDENTIALS: LazyLock<Security> = LazyLock::new(|| {
     let dir = tempfile::tempdir().unwrap();
     make_credentials(dir.path()).unwrap();
-    Security::load(Some(dir.path())).unwrap()
+    Security::load(Some(dir.path()), &[Role::Replica]).unwrap()
 });
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {

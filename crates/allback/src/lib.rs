@@ -58,7 +58,7 @@ pub use allback_protocol::status::{JobStatus, Verdict};
 pub use allback_protocol::tables::DiskId;
 pub use allback_protocol::task::Place;
 pub use allback_protocol::{AccountId, BankId, JobId, TableId, WorkerId};
-pub use allback_protocol::{membership, status};
+pub use allback_protocol::{credential, membership, status};
 pub use allback_store::{Mapped, Options as TableOptions, StoreError, TableBytes, TableWriter};
 pub use bytes::Bytes;
 pub use client::{Best, Client, Job};

@@ -1,6 +1,7 @@
 //! What goes into a bank's log. An entry is a run of commands.
 
 use allback_catalog::Change;
+use allback_protocol::credential::Role;
 use allback_protocol::kind::TaskTypes;
 use allback_protocol::limits::{
     MAX_JOB_RESULTS_BYTES, MAX_JOBS_BYTES, MAX_MARKS, MAX_SHARED_BYTES,
@@ -96,6 +97,8 @@ pub(crate) enum Command<'a> {
     Join(Profile),
     Commit {
         worker: WorkerId,
+        /// That of the link on which it came. The leader does not decode it, so this is checked later.
+        role: Role,
         seq: u64,
         #[serde(with = "serde_bytes")]
         commit: &'a [u8],

@@ -13,7 +13,9 @@ use allback::{LogFormat, LogOptions};
 use anyhow::Result;
 use clap::{CommandFactory, Parser};
 
-use crate::commands::{bench, cluster, demo, explain, job, node, removal, restore, up, worker};
+use crate::commands::{
+    bench, cluster, credentials, demo, explain, job, node, removal, restore, up, worker,
+};
 use crate::exit::Exit;
 use crate::output::Output;
 
@@ -76,8 +78,10 @@ enum Command {
     Monitor(node::MonitorArgs),
     /// Put data folders back from a backup
     Restore(restore::Args),
-    /// Make a new cluster's credentials
-    Credentials(node::CredentialsArgs),
+    /// Make a new cluster's credentials, or one more for it
+    Credentials(credentials::MakeArgs),
+    /// Turn away the holders of a credential for good, while jobs run
+    Revoke(credentials::RevokeArgs),
     /// Add up how often the benchmarks' tasks ran on the workers in a folder
     Meter(bench::MeterArgs),
     /// Print completions for a shell
@@ -119,7 +123,8 @@ fn run(command: Command, out: Output, logging: &LogOptions) -> Result<Exit> {
         Command::WriteOff(what) => removal::write_off(what, out),
         Command::Monitor(args) => node::monitor(args, out),
         Command::Restore(args) => restore::run(args, out),
-        Command::Credentials(args) => node::credentials(args, out),
+        Command::Credentials(args) => credentials::make(args, out),
+        Command::Revoke(args) => credentials::revoke(args, out),
         Command::Meter(args) => bench::meter(args, out),
         Command::Completions { shell } => {
             clap_complete::generate(shell, &mut Cli::command(), "allback", &mut std::io::stdout());

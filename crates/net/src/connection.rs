@@ -3,6 +3,7 @@
 use std::io;
 use std::time::Duration;
 
+use allback_protocol::credential::Credential;
 use allback_protocol::link::Address;
 use bytes::Bytes;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -16,6 +17,7 @@ pub struct Connection {
     pub(crate) incoming: Incoming,
     pub(crate) outgoing: Outgoing,
     peer: Address,
+    credential: Credential,
 }
 
 /// The receiving half of a [`Connection`].
@@ -54,6 +56,11 @@ impl Connection {
         &self.peer
     }
 
+    /// What the other side has proved to be.
+    pub fn credential(&self) -> Credential {
+        self.credential
+    }
+
     /// Sends a frame. If this is cancelled, the connection must be dropped.
     pub async fn send(&mut self, frame: &[u8]) -> Result<(), NetError> {
         self.outgoing.send(&[frame]).await
@@ -69,15 +76,21 @@ impl Connection {
         self.incoming.recv().await
     }
 
+    pub(crate) fn plain(stream: impl AsyncRead + AsyncWrite + Send + 'static, peer: &str) -> Self {
+        Connection::new(stream, peer, Credential::PLAIN_TEXT)
+    }
+
     pub(crate) fn new(
         stream: impl AsyncRead + AsyncWrite + Send + 'static,
         peer: &str,
+        credential: Credential,
     ) -> Connection {
         let (reader, writer) = tokio::io::split(stream);
         Connection {
             incoming: Incoming::new(Box::new(reader)),
             outgoing: Outgoing::new(Box::new(writer)),
             peer: peer.into(),
+            credential,
         }
     }
 }

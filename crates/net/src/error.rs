@@ -4,6 +4,7 @@ use std::io;
 use std::path::PathBuf;
 
 use allback_protocol::VERSION;
+use allback_protocol::credential::Credential;
 use allback_protocol::limits::MAX_FRAME_BYTES;
 use allback_protocol::link::Address;
 
@@ -68,6 +69,25 @@ pub enum NetError {
     /// One side did not trust the other's certificate.
     #[error("{0} has the credentials of another cluster")]
     OtherCluster(Address),
+    /// The peer may not use, or offer, the service that was dialed.
+    #[error("{peer} has {credential}, which is the wrong role for this connection")]
+    WrongRole {
+        /// Its address.
+        peer: Address,
+        /// What it showed.
+        credential: Credential,
+    },
+    /// An operator has revoked the peer's credential.
+    #[error("{peer} has {credential}, which is revoked")]
+    PeerRevoked {
+        /// Its address.
+        peer: Address,
+        /// What it showed.
+        credential: Credential,
+    },
+    /// An operator has revoked this node's credential.
+    #[error("these credentials have been revoked: ask the cluster's operator for new ones")]
+    Revoked,
     /// A frame that was to be sent or received is too long.
     #[error("a frame of {0} bytes is over the limit of {MAX_FRAME_BYTES}")]
     FrameTooLarge(usize),

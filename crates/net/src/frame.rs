@@ -24,6 +24,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
     pub async fn recv(&mut self) -> Result<Bytes, NetError> {
         loop {
             let wanted = match self.buffer.first_chunk() {
+                Some(&REVOKED) => return Err(NetError::Revoked),
                 Some(&header) => HEADER_BYTES + check_len(u32::from_le_bytes(header) as usize)?,
                 None => HEADER_BYTES,
             };
@@ -100,6 +101,9 @@ impl<W: AsyncWrite + Unpin> FrameWriter<W> {
         let _ = self.0.shutdown().await;
     }
 }
+
+/// In place of a length, which is never so large: the receiver's credential is revoked.
+pub(crate) const REVOKED: [u8; HEADER_BYTES] = *b"gone";
 
 const HEADER_BYTES: usize = 4;
 const MIN_ROOM: usize = 2 << 10;

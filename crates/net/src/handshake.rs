@@ -2,18 +2,22 @@
 //!
 //! Both sides first say [`Hello`] in plain text, so that each can explain a mismatch that TLS would
 //! report as garbage. TLS follows, and the dialer repeats its hello inside it, where nobody can
-//! have altered it.
+//! have altered it. Each side then looks at the role in the other's certificate.
 
 use std::io;
 use std::time::Duration;
 
 use allback_protocol::VERSION;
+use allback_protocol::credential::{Credential, Role};
+use rustls::CommonState;
 use rustls::pki_types::ServerName;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 
-use crate::security::NODE_NAME;
+use crate::credentials::{NODE_NAME, identify};
+use crate::frame::REVOKED;
+use crate::revocation::Revocable;
 use crate::{Connection, NetError, Security};
 
 /// What a connection is for.
@@ -25,6 +29,22 @@ pub enum Service {
     Bank,
     /// Table bytes, between workers.
     Tables,
+}
+
+impl Service {
+    /// Who may answer. A worker that could pose as a bank would be told all that a bank is.
+    pub(crate) fn server(self) -> Role {
+        if self == Service::Tables { Role::Worker } else { Role::Replica }
+    }
+
+    /// Whether `role` may dial. A bank looks at the role again for each message.
+    fn admits(self, role: Role) -> bool {
+        match self {
+            Service::Consensus => role == Role::Replica,
+            Service::Bank => true,
+            Service::Tables => role != Role::Watcher,
+        }
+    }
 }
 
 /// The first bytes that each side sends. Its layout must stay the same in every version.
@@ -97,14 +117,15 @@ pub(crate) async fn dial(
     let ours = Hello { version: VERSION, tls: security.has_credentials(), service: service as u8 };
     stream.write_all(&ours.encode()).await?;
     ours.check(Hello::read(&mut stream, peer).await?, peer)?;
-    let Some(tls) = &security.tls else { return Ok(Connection::new(stream, peer)) };
+    let Some(tls) = &security.tls else { return Ok(Connection::plain(stream, peer)) };
 
     let name = ServerName::try_from(NODE_NAME).expect("the name is valid");
     let stream = BufReader::with_capacity(TLS_READ_BYTES, stream);
     let mut stream = tls.connector.connect(name, stream).await.map_err(|e| explain(e, peer))?;
+    let credential = shown_by(stream.get_ref().1, peer, |role| role == service.server())?;
     stream.write_all(&ours.encode()).await?;
     stream.flush().await?;
-    Ok(Connection::new(stream, peer))
+    Ok(Connection::new(Revocable::new(stream, credential, &tls.revoked), peer, credential))
 }
 
 /// The listening side of the handshake. A [`Listener`](crate::Listener) does this for each peer.
@@ -125,14 +146,37 @@ pub async fn answer<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
         .find(|&service| service as u8 == theirs.service)
         .ok_or_else(|| NetError::NotAllback(peer.into()))?;
     let stream = route(service, stream)?;
-    let Some(tls) = &security.tls else { return Ok((service, Connection::new(stream, peer))) };
+    let Some(tls) = &security.tls else { return Ok((service, Connection::plain(stream, peer))) };
 
     let stream = BufReader::with_capacity(TLS_READ_BYTES, stream);
     let mut stream = tls.acceptor.accept(stream).await.map_err(|e| explain(e, peer))?;
     if Hello::read(&mut stream, peer).await? != theirs {
         return Err(NetError::NotAllback(peer.into()));
     }
-    Ok((service, Connection::new(stream, peer)))
+    let credential = shown_by(stream.get_ref().1, peer, |role| service.admits(role))?;
+    if tls.revoked.borrow().contains(&credential) {
+        // The dialer does not wait to be accepted, so it hears this in place of its first frame.
+        stream.write_all(&REVOKED).await?;
+        stream.shutdown().await?;
+        // Closing with bytes unread would reset the connection, and could lose the reason.
+        let _ = tokio::io::copy(&mut stream, &mut tokio::io::sink()).await;
+        return Err(NetError::PeerRevoked { peer: peer.into(), credential });
+    }
+    let stream = Revocable::new(stream, credential, &tls.revoked);
+    Ok((service, Connection::new(stream, peer, credential)))
+}
+
+/// The peer's credential, which TLS has verified, if its role `fits`.
+fn shown_by(
+    session: &CommonState,
+    peer: &str,
+    fits: impl Fn(Role) -> bool,
+) -> Result<Credential, NetError> {
+    match session.peer_certificates().and_then(<[_]>::first).and_then(identify) {
+        Some(credential) if fits(credential.role) => Ok(credential),
+        Some(credential) => Err(NetError::WrongRole { peer: peer.into(), credential }),
+        None => Err(NetError::PeerLacksCredentials(peer.into())),
+    }
 }
 
 pub(crate) fn tune(stream: &TcpStream) -> io::Result<()> {

@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use allback_protocol::credential::Role;
 use allback_protocol::limits::MAX_FRAME_BYTES;
 use allback_protocol::link::{LinkCommand, LinkEvent, LinkId};
 use bytes::Bytes;
@@ -45,6 +46,7 @@ impl Hub {
                 // Boxed, so that the handshake's memory goes once it is over.
                 self.start(
                     id,
+                    service.server(),
                     Box::pin(async move { connect(&address, service, &security).await }),
                 );
             }
@@ -65,7 +67,9 @@ impl Hub {
     /// Takes over a connection that a [`Listener`](crate::Listener) accepted.
     pub fn adopt(&mut self, connection: Connection) {
         self.accepted += 1;
-        self.start(LinkId::Accepted(self.accepted), async { Ok(connection) });
+        self.start(LinkId::Accepted(self.accepted), connection.credential().role, async {
+            Ok(connection)
+        });
     }
 
     /// Waits for the next event. Cancel-safe. A link that the core closed has no more events.
@@ -88,6 +92,13 @@ impl Hub {
         }
     }
 
+    /// The role of the peer that `event` is from, which must be the last event taken.
+    pub fn role(&self, event: &LinkEvent) -> Role {
+        let (LinkEvent::Frame(id, _) | LinkEvent::Closed(id)) = event;
+        // A link that has closed says nothing more, so the least of the roles will do.
+        self.links.get(id).map_or(Role::Watcher, |link| link.role)
+    }
+
     /// Why a dial was last turned away for good, if one was since the last call.
     pub fn take_refusal(&mut self) -> Option<NetError> {
         self.refusal.take()
@@ -96,6 +107,7 @@ impl Hub {
     fn start(
         &mut self,
         id: LinkId,
+        role: Role,
         connecting: impl Future<Output = Result<Connection, NetError>> + Send + 'static,
     ) {
         let (frames, queue) = mpsc::unbounded_channel();
@@ -115,7 +127,8 @@ impl Hub {
             }
         });
         let known = matches!(id, LinkId::Dialed(_));
-        self.links.insert(id, Link { frames, unsent, known, task: task.abort_handle(), _open });
+        self.links
+            .insert(id, Link { frames, unsent, known, role, task: task.abort_handle(), _open });
     }
 
     fn accept(&mut self, report: Report) -> Option<LinkEvent> {
@@ -155,6 +168,7 @@ struct Link {
     unsent: Arc<AtomicUsize>,
     /// Whether the core has heard of it.
     known: bool,
+    role: Role,
     task: AbortHandle,
     _open: oneshot::Sender<()>,
 }

@@ -4,6 +4,7 @@
 //! I/O-free core on them. Workers write to each other in [`Datagrams`].
 
 mod connection;
+mod credentials;
 mod datagram;
 mod error;
 mod frame;
@@ -11,9 +12,11 @@ mod handshake;
 mod host;
 mod hub;
 mod listener;
+mod revocation;
 mod security;
 
 pub use connection::{Connection, Incoming, Outgoing, connect};
+pub use credentials::{add_credential, make_credentials, read_credential};
 pub use datagram::{DatagramReader, Datagrams};
 pub use error::NetError;
 pub use frame::{FrameReader, FrameWriter};
@@ -21,4 +24,4 @@ pub use handshake::{Hello, Service, answer};
 pub use host::host_name;
 pub use hub::Hub;
 pub use listener::Listener;
-pub use security::{Security, make_credentials};
+pub use security::Security;

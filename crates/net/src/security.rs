@@ -1,26 +1,21 @@
-//! A cluster's credentials, and TLS with them.
+//! A node's credential, and TLS with it.
 
-use std::fmt::{self, Display};
-use std::fs::{self, OpenOptions};
-use std::io::{self, Write};
 use std::net::SocketAddr;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::{fmt, io};
 
-use rcgen::{
-    BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
-    KeyPair, PKCS_ED25519,
-};
+use allback_protocol::credential::{Credential, Role};
 use rustls::client::Resumption;
-use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::NetError;
+use crate::credentials::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, read_pem, unusable};
+use crate::revocation::Revoked;
+use crate::{NetError, read_credential};
 
 /// How a node proves that it belongs to its cluster. The default is plain text, on loopback only.
 #[derive(Clone, Default)]
@@ -29,16 +24,37 @@ pub struct Security {
 }
 
 impl Security {
-    /// Reads what [`make_credentials`] wrote. Without a folder: plain text, on loopback only.
-    pub fn load(dir: Option<&Path>) -> Result<Security, NetError> {
+    /// Reads a credential that has one of `roles`. `dir` is its own folder, or else a whole cluster's,
+    /// from which the first of those roles is taken. Without a folder: plain text, on loopback only.
+    pub fn load(dir: Option<&Path>, roles: &[Role]) -> Result<Security, NetError> {
         let Some(dir) = dir else { return Ok(Security::default()) };
         tracing::info!(dir = %dir.display(), "reading the credentials");
-        let tls = Tls::new(
-            read_pem(&dir.join(AUTHORITY_FILE))?,
-            read_pem(&dir.join(CERTIFICATE_FILE))?,
-            read_pem(&dir.join(KEY_FILE))?,
-        );
+        let mut of_roles = roles.iter().map(|role| dir.join(role.name()));
+        let dir = &of_roles.find(|dir| dir.exists()).unwrap_or_else(|| dir.into());
+        let authority = read_pem(&dir.join(AUTHORITY_FILE))?;
+        let own = read_credential(dir)?;
+        if !roles.contains(&own.role) {
+            let (has, needs) = (own.role, roles[0]);
+            return Err(unusable(dir, format!("their role is {has}, and this needs {needs}")));
+        }
+        let certificate = read_pem(&dir.join(CERTIFICATE_FILE))?;
+        let tls = Tls::new(own, authority, certificate, read_pem(&dir.join(KEY_FILE))?);
         Ok(Security { tls: Some(tls.map_err(|error| unusable(dir, error))?) })
+    }
+
+    /// What this node shows its peers.
+    pub fn credential(&self) -> Credential {
+        self.tls.as_ref().map_or(Credential::PLAIN_TEXT, |tls| tls.own)
+    }
+
+    /// Turns away whoever has one of these from now on, and breaks off the connections to them.
+    pub fn revoke(&self, credentials: impl IntoIterator<Item = Credential>) {
+        let Some(tls) = &self.tls else { return };
+        tls.revoked.send_if_modified(|revoked| {
+            let before = revoked.len();
+            revoked.extend(credentials);
+            revoked.len() > before
+        });
     }
 
     /// Whether connections are authenticated and encrypted.
@@ -62,40 +78,17 @@ impl Security {
     }
 }
 
-/// Makes a new cluster's credentials in `dir`, to be copied to each of its machines.
-///
-/// It never overwrites credentials. The authority's own key is not kept, so nothing else can
-/// ever be signed with it.
-pub fn make_credentials(dir: &Path) -> Result<(), NetError> {
-    let files = generate().map_err(|error| unusable(dir, error))?;
-    if let Some((name, _)) = files.iter().find(|(name, _)| dir.join(name).exists()) {
-        return Err(unusable(&dir.join(name), "it exists already, and is never overwritten"));
-    }
-    fs::create_dir_all(dir).map_err(|error| unusable(dir, error))?;
-    for (name, pem) in files {
-        let path = dir.join(name);
-        let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&path);
-        file.and_then(|mut file| file.write_all(pem.as_bytes()).and_then(|()| file.sync_all()))
-            .map_err(|error| unusable(&path, error))?;
-    }
-    Ok(())
-}
-
-/// The name in every node's certificate: it is the authority that tells clusters apart.
-pub(crate) const NODE_NAME: &str = "node.allback";
-
-const AUTHORITY_FILE: &str = "ca.pem";
-const CERTIFICATE_FILE: &str = "node.pem";
-const KEY_FILE: &str = "node.key";
-
 #[derive(Clone)]
 pub(crate) struct Tls {
     pub connector: TlsConnector,
     pub acceptor: TlsAcceptor,
+    pub own: Credential,
+    pub revoked: Revoked,
 }
 
 impl Tls {
     fn new(
+        own: Credential,
         authority: CertificateDer<'static>,
         certificate: CertificateDer<'static>,
         key: PrivateKeyDer<'static>,
@@ -125,36 +118,9 @@ impl Tls {
             .with_single_cert(vec![certificate], key)?;
         server.send_tls13_tickets = 0;
 
-        Ok(Tls { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
+        let (connector, acceptor) = (Arc::new(client).into(), Arc::new(server).into());
+        Ok(Tls { connector, acceptor, own, revoked: Revoked::default() })
     }
-}
-
-/// The certificates are valid from 1975 to 4096, so that a wrong clock locks no node out.
-fn generate() -> Result<[(&'static str, String); 3], rcgen::Error> {
-    let mut params = CertificateParams::default();
-    params.distinguished_name.push(DnType::CommonName, "allback cluster");
-    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-    let authority = CertifiedIssuer::self_signed(params, KeyPair::generate_for(&PKCS_ED25519)?)?;
-
-    let mut params = CertificateParams::new([NODE_NAME.to_owned()])?;
-    params.distinguished_name.push(DnType::CommonName, NODE_NAME);
-    params.extended_key_usages =
-        vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-    let key = KeyPair::generate_for(&PKCS_ED25519)?;
-    let certificate = params.signed_by(&key, &authority)?;
-    Ok([
-        (AUTHORITY_FILE, authority.pem()),
-        (CERTIFICATE_FILE, certificate.pem()),
-        (KEY_FILE, key.serialize_pem()),
-    ])
-}
-
-fn read_pem<T: PemObject>(path: &Path) -> Result<T, NetError> {
-    T::from_pem_file(path).map_err(|error| unusable(path, error))
-}
-
-fn unusable(path: &Path, reason: impl Display) -> NetError {
-    NetError::Credentials { path: path.into(), reason: reason.to_string() }
 }
 
 impl fmt::Debug for Security {

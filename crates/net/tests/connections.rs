@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use allback_net::*;
 use allback_protocol::VERSION;
+use allback_protocol::credential::Role;
 use allback_protocol::limits::MAX_FRAME_BYTES;
 use allback_protocol::link::{LinkCommand, LinkEvent, LinkId};
 use bytes::Bytes;
@@ -17,7 +18,7 @@ fn new_cluster() -> Security {
     let dir = tempfile::tempdir().unwrap();
     make_credentials(dir.path()).unwrap();
     assert!(make_credentials(dir.path()).is_err(), "credentials are never overwritten");
-    Security::load(Some(dir.path())).unwrap()
+    Security::load(Some(dir.path()), &[Role::Replica]).unwrap()
 }
 
 /// Starts a node that echoes frames, and closes a link after echoing "bye".

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::crash::Crash;
+use crate::credential::Role;
 use crate::limits::Limit;
 use crate::loan::{Claim, Epoch};
 use crate::membership::Order;
@@ -209,7 +210,7 @@ pub enum Request {
         /// The table.
         table: TableId,
     },
-    /// Starts to remove a bank, or writes off table bytes.
+    /// Starts to remove a bank, writes off table bytes, or revokes a credential.
     Remove(Order),
 }
 
@@ -295,6 +296,9 @@ pub enum Refusal {
     #[error("the first bank cannot be removed: move its replicas, or restore it from a backup")]
     FirstBankStays,
     /// Every bank keeps the list for good, so it has a limit.
-    #[error("no more than 100,000 disks and tables can be written off")]
+    #[error("no more than 100,000 disks, tables and credentials can be written off or revoked")]
     TooMuchWrittenOff,
+    /// It takes credentials of another role.
+    #[error("credentials of the role {0} do not allow that")]
+    NotAllowed(Role),
 }

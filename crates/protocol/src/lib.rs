@@ -7,6 +7,7 @@ pub mod commit;
 mod count;
 mod counters;
 pub mod crash;
+pub mod credential;
 pub mod dialer;
 pub mod explain;
 pub mod feed;

@@ -5,6 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::credential::Credential;
 use crate::message::BankInfo;
 use crate::tables::DiskId;
 use crate::{BankId, TableId};
@@ -23,6 +24,8 @@ pub struct Membership {
     pub removals: BTreeMap<BankId, Removal>,
     /// The disks and tables that nobody is to wait for.
     pub written_off: WrittenOff,
+    /// The credentials that nobody is to accept.
+    pub revoked: BTreeSet<Credential>,
 }
 
 /// How far the removal of a bank has come.
@@ -59,6 +62,8 @@ pub enum Order {
     WriteOffBank(BankId),
     /// Stop waiting for these disks or tables.
     WriteOffBytes(WrittenOff),
+    /// Turn away whoever has this credential, for good.
+    Revoke(Credential),
 }
 
 impl Removal {

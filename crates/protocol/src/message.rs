@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::activity::{Activity, Cursor, Line, Report};
 use crate::commit::Reply;
+use crate::credential::Credential;
 use crate::explain::Explanation;
 use crate::feed::{Changes, News, Version};
 use crate::fleet::Inbox;
@@ -176,6 +177,8 @@ pub enum FromBank<'a> {
     /// Too much of these jobs waits to go to other banks: hand back their tasks instead of starting
     /// them. They are in order, and each link begins with none.
     Throttled(Vec<JobId>),
+    /// All the credentials that are revoked. It follows each welcome, and again whenever it grows.
+    Revoked(Vec<Credential>),
 }
 
 /// Who is calling, and whom they expect.
@@ -243,6 +246,12 @@ impl Profile {
     /// Whether it runs no tasks.
     pub fn is_client(&self) -> bool {
         self.slots == 0
+    }
+
+    /// Whether it asks for no tasks, no copies of tables and no loans.
+    pub fn offers_nothing(&self) -> bool {
+        let has_types = self.types != TaskTypes::default();
+        self.is_client() && !has_types && self.disk.is_none() && self.inbox.is_none()
     }
 }
 

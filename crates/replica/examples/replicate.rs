@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use allback_consensus::{Output, Term};
 use allback_net::{Security, make_credentials};
+use allback_protocol::credential::Role;
 use allback_replica::{CreateOptions, Options, Replication, Request, create};
 use bytes::Bytes;
 use clap::{Args, FromArgMatches};
@@ -85,7 +86,10 @@ impl Bank {
         Ok(Bank {
             replicas: [None, None, None],
             options,
-            security: Security::load(tls.then(|| dir.join("credentials")).as_deref())?,
+            security: Security::load(
+                tls.then(|| dir.join("credentials")).as_deref(),
+                &[Role::Replica],
+            )?,
             state: vec![1; snapshot_mb << 20].into(),
             leader: None,
             healthy: 0,

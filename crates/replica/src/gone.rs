@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use allback_consensus::{Declaration, Seat};
 use allback_net::{Hub, Security, Service};
 use allback_protocol::BankId;
+use allback_protocol::credential::Role;
 use allback_protocol::link::{LinkCommand, LinkEvent, LinkId};
 use allback_protocol::wait::{Need, Wait};
 
@@ -28,7 +29,7 @@ pub enum Succession {
 
 /// Declares a replica's disk gone, and waits until the bank goes on without it.
 pub fn declare_gone(options: &GoneOptions) -> Result<Succession, Error> {
-    let security = Security::load(options.credentials.as_deref())?;
+    let security = Security::load(options.credentials.as_deref(), &[Role::Replica])?;
     turns::runtime()?.block_on(async {
         let mut hub = Hub::new(Service::Consensus, security);
         let (bank, address) = (BankId(options.bank), &options.address);

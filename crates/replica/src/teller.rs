@@ -6,6 +6,7 @@ use allback_bank::{Settings, Teller, TellerConfig};
 use allback_consensus::Output;
 use allback_net::{Hub, Security, Service};
 use allback_protocol::BankId;
+use allback_protocol::credential::Role;
 use allback_protocol::membership::Removal;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -23,19 +24,20 @@ const WARN_EVERY: Duration = Duration::from_secs(10);
 pub(crate) async fn serve(options: Options) -> Result<(), Error> {
     let mut terminate = signal(SignalKind::terminate()).map_err(Error::System)?;
     let mut interrupt = signal(SignalKind::interrupt()).map_err(Error::System)?;
-    let security = Security::load(options.credentials.as_deref())?;
+    let security = Security::load(options.credentials.as_deref(), &[Role::Replica])?;
     let (mut teller, started) = (new_teller(&options)?, Instant::now());
     let mut replication = Replication::start(&options, security.clone()).await?;
     tracing::info!(bank = options.bank, address = options.listen, "a replica listens");
-    let mut hub = Hub::new(Service::Bank, security);
+    let mut hub = Hub::new(Service::Bank, security.clone());
     let (mut bridge, mut alarm, mut warn_at) = (Bridge::default(), Alarm::new(started), started);
     let (mut surveys, mut faults) = (Surveys::default(), PageFaults::default());
     let mut room = Room::watch(options.dir.clone())?;
+    let mut revoked = 0;
     loop {
         let mut next_output = None;
         tokio::select! {
             output = replication.outputs.next() => next_output = Some(output),
-            event = hub.next() => teller.handle_link(event, started.elapsed()),
+            event = hub.next() => teller.handle_link_of(hub.role(&event), event, started.elapsed()),
             Some(connection) = replication.callers.recv() => hub.adopt(connection),
             Some(survey) = surveys.next() => {
                 surveys.finish(survey, &mut teller).into_iter().for_each(|it| replication.request(it));
@@ -56,10 +58,13 @@ pub(crate) async fn serve(options: Options) -> Result<(), Error> {
                 replication.request(answer);
             }
         }
+        if std::mem::replace(&mut revoked, teller.bank().revoked().len()) != revoked {
+            security.revoke(teller.bank().revoked().iter().copied());
+        }
         // Frames come before timeouts: what has arrived may be what a timeout was waiting for.
         let now = started.elapsed();
         while let Some(event) = hub.try_next() {
-            teller.handle_link(event, now);
+            teller.handle_link_of(hub.role(&event), event, now);
         }
         if now >= teller.poll_timeout() {
             teller.handle_timeout(now);

@@ -15,6 +15,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use allback_net::Security;
 use allback_protocol::commit::{Refusal, Request};
+use allback_protocol::credential::Role;
 use allback_protocol::message::{Answer, Query};
 use allback_protocol::status::JobStatus;
 use allback_protocol::task::Kind;
@@ -56,7 +57,7 @@ struct Shared {
 impl Client {
     /// Connects, or says why it cannot.
     pub fn connect(options: ClientOptions) -> Result<Client, Error> {
-        let security = Security::load(options.credentials.as_deref())?;
+        let security = Security::load(options.credentials.as_deref(), &Role::ALL)?;
         let background = Background::start()?;
         let (first_bank, cluster) = background.run({
             let (options, security) = (options.clone(), security.clone());
@@ -263,6 +264,9 @@ impl Client {
 
     fn identity(&self) -> Result<Arc<Identity>, Error> {
         self.0.first_bank.check()?;
+        if self.0.security.credential().role == Role::Watcher {
+            return Err(Refusal::NotAllowed(Role::Watcher).into());
+        }
         let mut succession = self.0.succession.lock();
         match &*succession {
             _ if self.0.has_left.load(Relaxed) => Err(Error::Fenced),

@@ -1,9 +1,10 @@
-//! What an operator does about banks and disks that are to go, or are gone.
+//! What an operator does about banks, disks and credentials that are to go, or are gone.
 
 use std::time::Duration;
 
 use allback_protocol::BankId;
 use allback_protocol::commit::Request;
+use allback_protocol::credential::Credential;
 use allback_protocol::membership::{Membership, Order, Removal, WrittenOff};
 use allback_protocol::message::{Answer, Query};
 use allback_worker::Handles;
@@ -38,7 +39,14 @@ impl Client {
         self.order(Order::WriteOffBytes(lost))
     }
 
-    /// Which banks are being removed or were, and which disks and tables were written off.
+    /// Has every node turn away the holders of a credential, while jobs run. **This cannot be undone.**
+    ///
+    /// Their workers are fenced, and their tasks run again elsewhere. Their jobs carry on.
+    pub fn revoke(&self, credential: Credential) -> Result<(), Error> {
+        self.order(Order::Revoke(credential))
+    }
+
+    /// Which banks are being removed or were, and what was written off or revoked.
     pub fn membership(&self) -> Result<Membership, Error> {
         match self.ask(Query::Membership)? {
             Answer::Membership(membership) => Ok(membership),

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
 
+use allback_net::NetError;
 use allback_protocol::BankId;
 use allback_store::Role;
 use parking_lot::Mutex;
@@ -45,8 +46,14 @@ impl Succession {
                     // Calls that wait then fail, and learn why when they ask for the next identity.
                     _ = first_bank.estranged() => return identity.end(),
                 };
-                if let Err(error) = driven {
-                    tracing::error!("{error}");
+                match driven {
+                    // A new identity would fare no better, and the line for queries hears the same.
+                    Err(Error::Net(NetError::Revoked)) => {
+                        first_bank.estranged().await;
+                        return identity.end();
+                    }
+                    Err(error) => tracing::error!("{error}"),
+                    Ok(()) => {}
                 }
                 let mut current = current.lock();
                 let Some(current) = current.as_mut() else { return drop(leaving) };

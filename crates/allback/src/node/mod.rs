@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use allback_net::{DatagramReader, Datagrams, Hub, Security, Service};
+use allback_net::{DatagramReader, Datagrams, Hub, NetError, Security, Service};
 use allback_protocol::link::Address;
 use allback_protocol::message::Profile;
 use allback_protocol::tables::ToCatalog;
@@ -152,14 +152,17 @@ impl Node {
                     }
                     Event::Catalog(message) => self.store.handle(message),
                     Event::TurnedAway(reason) => tracing::warn!("turned away: {reason}"),
+                    Event::Revoked(credentials) => self.security.revoke(credentials),
                     Event::Fenced => {
                         post.replicas = identity.with(|state, _| state.worker.replicas());
                         return Ok(());
                     }
                 }
             }
-            if let Some(refusal) = hub.take_refusal() {
-                tracing::warn!("{refusal}");
+            match hub.take_refusal() {
+                Some(NetError::Revoked) => return Err(NetError::Revoked.into()),
+                Some(refusal) => tracing::warn!("{refusal}"),
+                None => {}
             }
             chores.run(self, identity, post);
 

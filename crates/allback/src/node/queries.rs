@@ -177,11 +177,12 @@ async fn serve(
     report: watch::Sender<News>,
 ) {
     let (born, mut greeter) = (Instant::now(), None::<oneshot::Sender<_>>);
+    let mut revoked = None;
     loop {
         let now = born.elapsed();
         reader.withdraw(oneshot::Sender::is_closed, now);
         reader.handle_timeout(now);
-        let estrangement = reader.estrangement().map(Into::into);
+        let estrangement = revoked.clone().or(reader.estrangement().map(Into::into));
         let news = News { wait: reader.wait(now), estrangement };
         if *report.borrow() != news {
             let is_telling = |wait: &&Wait| !matches!(wait.need, Need::AnyReplica(_));
@@ -211,9 +212,12 @@ async fn serve(
             .take_refusal()
             .map(Error::from)
             .or(reader.take_turned_away().map(Error::TurnedAway));
+        if let Some(error @ Error::Net(NetError::Revoked)) = &refusal {
+            revoked = Some(error.to_string());
+        }
         match (refusal.map(Err).or(reader.cluster().map(Ok)), greeter.take()) {
             (Some(greeting), Some(asker)) => _ = asker.send(greeting),
-            (Some(Err(error)), None) => tracing::warn!("{error}"),
+            (Some(Err(error)), None) if revoked.is_none() => tracing::warn!("{error}"),
             (_, waiting) => greeter = waiting,
         }
     }

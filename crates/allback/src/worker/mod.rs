@@ -33,8 +33,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use allback_net::Security;
-use allback_protocol::BankId;
 use allback_protocol::message::{Answer, Query};
+use allback_protocol::{BankId, credential};
 use allback_store::Role;
 use clap::Parser;
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -157,7 +157,8 @@ impl Worker {
         self.handlers.log();
         let mut signals =
             Signals([signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?]);
-        let security = Security::load(options.cluster.credentials.as_deref())?;
+        let credentials = options.cluster.credentials.as_deref();
+        let security = Security::load(credentials, &[credential::Role::Worker])?;
         let mut node = Node::start(options.tables.clone(), security.clone(), Role::Disk).await?;
         let mut post = tokio::select! {
             post = find_post(&node, &options, options.bank.map(BankId), &security) => post?,
@@ -210,7 +211,9 @@ impl Worker {
             if is_moving || to.is_some() {
                 match to {
                     Some(to) => tracing::info!("moving to bank {to}, which has fewer workers"),
-                    None => tracing::info!("bank {} is being removed: joining another", post.bank),
+                    None => {
+                        tracing::info!("joining anew: a bank is removed, or a credential revoked")
+                    }
                 }
                 post = tokio::select! {
                     post = find_post(&node, &options, to.or(options.bank.map(BankId)), &security) => post?,

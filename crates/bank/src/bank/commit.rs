@@ -3,6 +3,7 @@
 use allback_catalog::Change;
 use allback_credit::{Ledger, Pool};
 use allback_protocol::commit::{Commit, Part, Report};
+use allback_protocol::credential::Role;
 use allback_protocol::limits::{Limit, MAX_FLUSHES};
 use allback_protocol::loan::Claim;
 use allback_protocol::shelf::MAX_JOBS;
@@ -25,6 +26,7 @@ impl Bank {
     pub(super) fn commit(
         &mut self,
         worker: WorkerId,
+        role: Role,
         seq: u64,
         commit: &[u8],
         effects: &mut Vec<Effect>,
@@ -33,7 +35,7 @@ impl Bank {
             return;
         }
         let checked = codec::decode(commit).map_err(Breach::from).and_then(|commit| {
-            let lenders = vet(&self.identities.live[&worker], &commit, &mut self.pool)?;
+            let lenders = vet(&self.identities.live[&worker], role, &commit, &mut self.pool)?;
             Ok((commit, lenders))
         });
         match checked {
@@ -41,7 +43,7 @@ impl Bank {
                 effects.extend(
                     commit.saved.drain(..).map(|copies| self.change_catalog(Change::Saved(copies))),
                 );
-                self.apply_commit(worker, commit, lenders);
+                self.apply_commit(worker, role, commit, lenders);
             }
             Err(breach) => self.refuse(worker, breach),
         }
@@ -56,6 +58,7 @@ impl Bank {
     fn apply_commit(
         &mut self,
         worker: WorkerId,
+        role: Role,
         mut commit: Commit,
         lenders: Vec<(AccountId, Lender)>,
     ) {
@@ -155,7 +158,7 @@ impl Bank {
         opening.end(&mut self.ledger);
         parcels.into_iter().for_each(|parcel| self.send_home(parcel));
 
-        self.serve(worker, commit.requests);
+        self.serve(worker, role, commit.requests);
         if let Some(crash) = commit.crash {
             self.handle_crash(worker, crash);
         } else if commit.leaving {

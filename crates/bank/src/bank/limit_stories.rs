@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use allback_protocol::commit::{Appetite, Commit, Contents, Refusal, Reply, Report, Request};
+use allback_protocol::credential::Credential;
 use allback_protocol::limits::*;
 use allback_protocol::message::{Lane, Profile};
 use allback_protocol::status::Verdict;
@@ -43,7 +44,7 @@ impl Story {
         let (worker, appetite) = (self.worker, Appetite { width: 8, want: 8 });
         let seq = self.bank.identities.live[&worker].commits + 1;
         let commit = &codec::encode(&Commit { appetite, ..commit });
-        self.apply(Command::Commit { worker, seq, commit });
+        self.apply(Command::Commit { worker, role: Credential::PLAIN_TEXT.role, seq, commit });
         self.bank.identities.live[&worker].replies.clone()
     }
 

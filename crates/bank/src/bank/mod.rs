@@ -219,8 +219,8 @@ impl Bank {
                     self.queues.note_change();
                 }
                 Command::Join(profile) => self.join(profile),
-                Command::Commit { worker, seq, commit } => {
-                    self.commit(worker, seq, commit, &mut effects)
+                Command::Commit { worker, role, seq, commit } => {
+                    self.commit(worker, role, seq, commit, &mut effects)
                 }
                 Command::Attend { worker, is_absent } => self.identities.attend(worker, is_absent),
                 Command::Fence(worker) => self.fence(worker, "it missed its lease".into()),

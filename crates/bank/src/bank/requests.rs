@@ -2,6 +2,7 @@
 
 use allback_credit::Share;
 use allback_protocol::commit::{Refusal, Reply, Request};
+use allback_protocol::credential::Role;
 use allback_protocol::limits::{Limit, MAX_KEPT_TABLES, PAGE_BYTES};
 use allback_protocol::nesting::Extent;
 use allback_protocol::status::Verdict;
@@ -15,13 +16,15 @@ use super::jobs::FirstTask;
 use super::task::Task;
 
 impl Bank {
-    pub(super) fn serve(&mut self, worker: WorkerId, requests: Vec<Request>) {
+    pub(super) fn serve(&mut self, worker: WorkerId, role: Role, requests: Vec<Request>) {
         let (mut replies, mut room) = (Vec::new(), PAGE_BYTES);
         for request in requests {
             let reply = if room == 0 {
                 // Each reply can list 100,000 tables. The teller has the worker ask again at once.
                 self.identities.committing(worker).errands_back += 1;
                 Reply::Later
+            } else if !role.may_request(&request) {
+                Reply::Refused(Refusal::NotAllowed(role))
             } else if keeps_too_many(self.identities.committing(worker), &request) {
                 Reply::Refused(Refusal::OverLimit(Limit::KeptTables))
             } else {

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use allback_credit::Pool;
 use allback_protocol::commit::Commit;
+use allback_protocol::credential::Role;
 use allback_protocol::limits::{MAX_COMMIT_BYTES, MAX_PAYLOAD_BYTES};
 use allback_protocol::task::{Output, Spawn};
 use allback_protocol::{AccountId, TaskId, codec};
@@ -15,6 +16,8 @@ use super::identities::{Identity, Lender};
 pub(super) enum Breach {
     #[error(transparent)]
     Malformed(#[from] codec::Malformed),
+    #[error("credentials of the role {0} do not allow it to make tasks or results")]
+    NotAllowed(Role),
     #[error("it spoke for a task that it does not hold")]
     UnknownTask,
     #[error("it named account {0}, of which it holds no share")]
@@ -28,9 +31,13 @@ pub(super) enum Breach {
 /// Tells `pool` what the commit wants, and finds a source for all of it. It moves no credit.
 pub(super) fn vet(
     identity: &Identity,
+    role: Role,
     commit: &Commit,
     pool: &mut Pool,
 ) -> Result<Vec<(AccountId, Lender)>, Breach> {
+    if !role.may_commit(commit) {
+        return Err(Breach::NotAllowed(role));
+    }
     want_shares(commit, pool)?;
     cover_with_what_ended(identity, commit, pool)?;
     find_lenders(identity, pool)

@@ -47,11 +47,13 @@ impl Lead {
             Caller::Bank { info, .. } if info.id != bank.id && bank.directory.is_news(info) => {
                 self.proposals.push(&Command::Learn(info.clone()));
             }
-            &Caller::Returning { worker, deliveries, .. } => {
+            &Caller::Returning { worker, deliveries, .. } if !is_impostor(desk, link) => {
                 self.renew_lease(worker);
-                self.proposals.push(&Command::Returning { worker, deliveries });
+                if desk.links.role(link).is_trusted() {
+                    self.proposals.push(&Command::Returning { worker, deliveries });
+                }
             }
-            Caller::Bank { .. } | Caller::Reader => {}
+            Caller::Bank { .. } | Caller::Returning { .. } | Caller::Reader => {}
         }
         self.proposals.wait(Waiter::Hello(link));
         desk.links.promote(link, Standing::Considered);
@@ -75,6 +77,7 @@ impl Lead {
         }
         let Some(hello) = desk.links.hello(link) else { return };
         let standing = match judge(&desk.bank, hello) {
+            Ok(_) if is_impostor(desk, link) => return desk.links.dismiss(link, &FromBank::Fenced),
             Ok(standing) => standing,
             Err(Denial::Stranger(reason)) => {
                 return desk.links.dismiss(link, &FromBank::TurnedAway(reason));
@@ -85,7 +88,14 @@ impl Lead {
                 return desk.links.dismiss(link, &FromBank::TurnedAway(reason));
             }
             Err(Denial::Fenced) => return desk.links.dismiss(link, &FromBank::Fenced),
-            Err(Denial::Amnesia(proof)) => return self.halt_for_amnesia(&proof),
+            Err(Denial::Amnesia(proof)) if desk.links.role(link).is_trusted() => {
+                return self.halt_for_amnesia(&proof);
+            }
+            // Anyone can claim to remember. If a client is right, a worker will soon say the same.
+            Err(Denial::Amnesia(proof)) => {
+                tracing::warn!("a client says that this bank has forgotten something: {proof}");
+                return desk.links.dismiss(link, &FromBank::Fenced);
+            }
         };
         let (commits, deliveries) = match hello.caller {
             Caller::Returning { commits, deliveries, .. } => (commits, deliveries),
@@ -103,6 +113,18 @@ impl Lead {
             _ => {}
         }
     }
+}
+
+/// Whether a caller that may only be a client names an identity that is a worker's, or not its own.
+fn is_impostor(Desk { bank, links, .. }: &Desk, link: LinkId) -> bool {
+    let (named, nonce) = match links.hello(link).map(|hello| &hello.caller) {
+        _ if links.role(link).is_trusted() => return false,
+        Some(Caller::Joining(it)) => (bank.identities.with_nonce(it.nonce), it.nonce),
+        Some(&Caller::Returning { worker, nonce, .. }) => (Some(worker), nonce),
+        _ => return false,
+    };
+    let profile = named.and_then(|id| bank.identities.live.get(&id)).map(|it| &it.profile);
+    !profile.is_some_and(|profile| profile.nonce == nonce && profile.offers_nothing())
 }
 
 fn wrong_address(bank: BankId, cluster: ClusterId, hello: &Hello) -> Option<String> {

@@ -47,6 +47,8 @@ pub(super) struct Line {
     pub follower: Option<Follower>,
     /// How many of its runs do not return.
     pub stuck: u32,
+    /// How many revoked credentials it has been told of.
+    pub revoked: Option<usize>,
 }
 
 impl Attendance {

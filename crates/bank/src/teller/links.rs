@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
 
+use allback_protocol::credential::Role;
 use allback_protocol::dialer::GIVE_UP;
 use allback_protocol::link::{LinkCommand, LinkId, Time};
 use allback_protocol::message::{FromBank, Hello};
@@ -18,6 +19,7 @@ pub(super) struct Links {
 
 struct Link {
     hello: Hello,
+    role: Role,
     standing: Standing,
     heard_at: Time,
 }
@@ -43,8 +45,8 @@ impl Link {
 }
 
 impl Links {
-    pub fn open(&mut self, link: LinkId, hello: Hello, now: Time) {
-        self.open.insert(link, Link { hello, standing: Standing::Waiting, heard_at: now });
+    pub fn open(&mut self, link: LinkId, hello: Hello, role: Role, now: Time) {
+        self.open.insert(link, Link { hello, role, standing: Standing::Waiting, heard_at: now });
     }
 
     /// Notes a frame, unless its link has been given up.
@@ -56,6 +58,10 @@ impl Links {
 
     pub fn hello(&self, link: LinkId) -> Option<&Hello> {
         self.open.get(&link).map(|link| &link.hello)
+    }
+
+    pub fn role(&self, link: LinkId) -> Role {
+        self.open.get(&link).map_or(Role::Watcher, |link| link.role)
     }
 
     pub fn is_open(&self, link: LinkId) -> bool {

@@ -38,6 +38,8 @@ use std::time::Duration;
 
 use allback_protocol::BankId;
 use allback_protocol::codec::{self, Malformed};
+use allback_protocol::commit::Refusal;
+use allback_protocol::credential::{self, Credential};
 use allback_protocol::dialer::GIVE_UP;
 use allback_protocol::limits::{DEFAULT_FRONTIER_DISK_MB, DEFAULT_FRONTIER_MB};
 use allback_protocol::link::{Address, LinkCommand, LinkEvent, LinkId, Time};
@@ -303,11 +305,16 @@ impl Teller {
         self.desk.need = need;
     }
 
-    /// Takes what happened on a link.
+    /// Takes what happened on a link, in a cluster without credentials.
     pub fn handle_link(&mut self, event: LinkEvent, now: Time) {
+        self.handle_link_of(Credential::PLAIN_TEXT.role, event, now);
+    }
+
+    /// Takes what happened on a link whose other end has proved to have `role`.
+    pub fn handle_link_of(&mut self, role: credential::Role, event: LinkEvent, now: Time) {
         match (&event, &mut self.lead) {
             (LinkEvent::Frame(link @ LinkId::Accepted(_), frame), _) => {
-                self.handle_frame(*link, frame, now)
+                self.handle_frame(*link, role, frame, now)
             }
             (LinkEvent::Closed(link @ LinkId::Accepted(_)), _) => self.desk.links.close(*link),
             (_, Some(lead)) => lead.handle_dialed(&mut self.desk, &event, now),
@@ -315,11 +322,18 @@ impl Teller {
         }
     }
 
-    fn handle_frame(&mut self, link: LinkId, frame: &[u8], now: Time) {
+    fn handle_frame(&mut self, link: LinkId, role: credential::Role, frame: &[u8], now: Time) {
         let desk = &mut self.desk;
         match (desk.links.hear(link, now), codec::decode(frame), &mut self.lead) {
+            (None, Ok(ToBank::Hello(hello)), _) if !role.may_call_as(&hello.caller) => {
+                let reason = Refusal::NotAllowed(role).to_string();
+                desk.links.dismiss(link, &FromBank::TurnedAway(reason));
+            }
+            (_, Ok(message), _) if !role.may_send(&message) => {
+                desk.links.refuse(link, format_args!("a message that is not for the role {role}"));
+            }
             (None, Ok(ToBank::Hello(hello)), lead) => {
-                desk.links.open(link, hello, now);
+                desk.links.open(link, hello, role, now);
                 desk.links.send(link, &FromBank::Replicas(desk.addresses()));
                 if let Some(lead) = lead {
                     lead.consider(desk, link, now);

@@ -50,6 +50,7 @@ impl Lead {
             errands_back: 0,
             follower: follows.then(Follower::default),
             stuck: 0,
+            revoked: None,
         };
         let held = identity.accounts_among(desk.bank.cancelled.accounts());
         line.watcher.tell(&mut desk.links, link, held);
@@ -89,7 +90,8 @@ impl Lead {
             ToBank::Commit { seq, commit } => {
                 if seq == identity.commits + 1 && seq > line.proposed {
                     line.proposed = seq;
-                    self.proposals.push(&Command::Commit { worker, seq, commit });
+                    let role = desk.links.role(link);
+                    self.proposals.push(&Command::Commit { worker, role, seq, commit });
                 }
             }
             ToBank::Read(bytes) => {
@@ -186,6 +188,10 @@ impl Lead {
             let identity = bank.identities.live.get(&worker);
             match (identity, &mut attendance.line) {
                 (Some(identity), Some(line)) => {
+                    let revoked = bank.revoked();
+                    if line.revoked.replace(revoked.len()) != Some(revoked.len()) {
+                        links.send(line.link, &FromBank::Revoked(Vec::from_iter(revoked.clone())));
+                    }
                     let has_receipt = line.receipts < identity.commits;
                     if line.deliveries < identity.sendable() {
                         if has_receipt {

@@ -2,6 +2,7 @@
 
 pub mod bench;
 pub mod cluster;
+pub mod credentials;
 pub mod demo;
 pub mod explain;
 mod faults;

@@ -1,6 +1,4 @@
-//! `allback bank`, `monitor` and `credentials`: what a cluster needs besides its workers.
-
-use std::path::PathBuf;
+//! `allback bank` and `monitor`: what a cluster needs besides its workers.
 
 use allback::ClientOptions;
 use allback_monitor::Monitor;
@@ -62,12 +60,6 @@ pub struct MonitorArgs {
     monitor: allback_monitor::Options,
 }
 
-#[derive(clap::Args)]
-pub struct CredentialsArgs {
-    /// The folder to write. Copy it to each machine, and name it with --credentials
-    dir: PathBuf,
-}
-
 pub fn bank(args: BankArgs, out: Output) -> Result<Exit> {
     match args {
         BankArgs::Create(options) => {
@@ -105,13 +97,4 @@ pub fn monitor(args: MonitorArgs, out: Output) -> Result<Exit> {
     let url = monitor.url();
     out.print(json!({ "status_page": url }), format_args!("The status page is at {url}"))?;
     monitor.watch(&monitor.connect(&args.client)?)
-}
-
-pub fn credentials(CredentialsArgs { dir }: CredentialsArgs, out: Output) -> Result<Exit> {
-    allback_net::make_credentials(&dir)?;
-    out.print(
-        json!({ "credentials": dir }),
-        format_args!("Wrote credentials to {}.", dir.display()),
-    )?;
-    Ok(Exit::Success)
 }

@@ -29,6 +29,7 @@ mod provers;
 mod reading;
 mod removals;
 mod replicas;
+mod roles;
 mod saving;
 mod scheduling;
 mod scopes;

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use allback_catalog::{Action, Catalog, Change, Librarian};
 use allback_net::{Security, make_credentials};
+use allback_protocol::credential;
 use allback_protocol::link::Time;
 use allback_protocol::tables::{Disk, FromCatalog, ToCatalog};
 use allback_protocol::{BankId, ClusterId, TableId, WorkerId};
@@ -78,7 +79,11 @@ impl Cluster {
                 sleep(Duration::from_millis(1)).await;
             }
         });
-        Cluster { security: Security::load(Some(dir.path())).unwrap(), dir, home }
+        Cluster {
+            security: Security::load(Some(dir.path()), &[credential::Role::Worker]).unwrap(),
+            dir,
+            home,
+        }
     }
 
     /// The options of a worker with a folder and a failure domain of its own.

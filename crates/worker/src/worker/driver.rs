@@ -100,6 +100,15 @@ impl Worker {
                 self.events.push_back(Event::Catalog(message));
             }
             Some(FromBank::TurnedAway(reason)) => self.events.push_back(Event::TurnedAway(reason)),
+            Some(FromBank::Revoked(credentials)) => {
+                // Their holders know the secret of this identity's inbox, so it is time for another.
+                let trusted = credentials.iter().filter(|it| it.role.is_trusted()).count();
+                if *self.revoked.get_or_insert(trusted) < trusted && self.has_inbox {
+                    self.is_moving = true;
+                    self.drain();
+                }
+                self.events.push_back(Event::Revoked(credentials));
+            }
             Some(FromBank::Move) => {
                 self.is_moving = true;
                 self.drain();

@@ -16,6 +16,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use allback_protocol::commit::{Appetite, Refusal, Request};
+use allback_protocol::credential::Credential;
 use allback_protocol::dialer::Dialer;
 use allback_protocol::link::{Address, Time};
 use allback_protocol::loan::Epoch;
@@ -63,6 +64,8 @@ pub struct Worker {
     spread: Spread,
     stage: Stage,
     is_moving: bool,
+    /// How many credentials of workers and replicas it has heard to be revoked.
+    revoked: Option<usize>,
     relocation: relocation::Relocation,
     /// The cancelled jobs and scopes that it has been told of, in order.
     cancelled: Vec<AccountId>,
@@ -127,6 +130,8 @@ pub enum Event {
     Fenced,
     /// A replica said that this worker does not belong there.
     TurnedAway(String),
+    /// All the credentials that are revoked.
+    Revoked(Vec<Credential>),
 }
 
 /// How a flush or a request went.
@@ -210,6 +215,7 @@ impl Worker {
             absent: Absent::default(),
             stage: Stage::Working,
             is_moving: false,
+            revoked: None,
             relocation: Default::default(),
             cancelled: Vec::new(),
             watch: Watch::default(),

@@ -9,10 +9,11 @@ mod retirement;
 #[cfg(test)]
 mod stories;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use allback_credit::{Credit, Loss, Recount};
 use allback_protocol::commit::{Refusal, Reply};
+use allback_protocol::credential::Credential;
 use allback_protocol::membership::{Membership, Order, Removal};
 use allback_protocol::message::Lane;
 use allback_protocol::status::EventKind;
@@ -104,6 +105,11 @@ impl Bank {
         self.directory.removal(bank)
     }
 
+    /// The credentials that are revoked, as far as this bank knows.
+    pub fn revoked(&self) -> &BTreeSet<Credential> {
+        &self.directory.membership().revoked
+    }
+
     /// Takes an operator's order, at the first bank.
     pub(super) fn take_order(&mut self, order: Order) -> Result<Reply, Refusal> {
         match &order {
@@ -116,15 +122,18 @@ impl Bank {
                 }
             }
             Order::WriteOffBytes(more) => {
-                let both = [more, &self.directory.membership().written_off];
-                let count: usize = both.iter().map(|it| it.disks.len() + it.tables.len()).sum();
-                if count > MAX_WRITTEN_OFF {
-                    return Err(Refusal::TooMuchWrittenOff);
-                }
+                self.has_room_for(more.disks.len() + more.tables.len())?
             }
+            Order::Revoke(_) => self.has_room_for(1)?,
         }
         self.removals.orders.push(order);
         Ok(Reply::Ok)
+    }
+
+    fn has_room_for(&self, more: usize) -> Result<(), Refusal> {
+        let Membership { written_off, revoked, .. } = self.directory.membership();
+        let count = written_off.disks.len() + written_off.tables.len() + revoked.len() + more;
+        if count > MAX_WRITTEN_OFF { Err(Refusal::TooMuchWrittenOff) } else { Ok(()) }
     }
 
     /// Whether a removal needs another entry, and waits for nothing else.
@@ -159,6 +168,11 @@ impl Bank {
                 let mut membership = self.directory.next_membership();
                 membership.written_off.disks.extend(more.disks);
                 membership.written_off.tables.extend(more.tables);
+                self.adopt(membership);
+            }
+            Order::Revoke(credential) => {
+                let mut membership = self.directory.next_membership();
+                membership.revoked.insert(credential);
                 self.adopt(membership);
             }
             Order::Retire(_) | Order::WriteOffBank(_) => {}

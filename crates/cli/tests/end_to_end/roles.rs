@@ -1,0 +1,100 @@
+//! What each role's credentials allow, and their revocation. The black-box check forges the messages.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use allback::status::EventKind;
+use allback::{Client, ClientOptions};
+
+use crate::api::expect_tree;
+use crate::harness::*;
+use crate::tasks::{Do, Gate};
+
+fn folder(up: &Up, name: &str) -> PathBuf {
+    up.dir.join("credentials").join(name)
+}
+
+fn run_as(up: &Up, name: &str, args: &str) -> Ran {
+    run(up.command(args).arg("--credentials").arg(folder(up, name)))
+}
+
+fn add(up: &Up, name: &str, role: &str) -> PathBuf {
+    run(allback(&format!("credentials --json --add {name} --role {role}")).arg(folder(up, "")))
+        .json();
+    folder(up, name)
+}
+
+fn revoke(up: &Up, name: &str) -> Ran {
+    run_as(up, "", &format!("revoke --json {}", folder(up, name).display()))
+}
+
+fn client(up: &Up, credentials: &Path) -> Client {
+    let credentials = Some(credentials.into());
+    Client::connect(ClientOptions { credentials, ..ClientOptions::new(up.join.split(',')) })
+        .unwrap()
+}
+
+#[test]
+fn each_command_needs_its_role() {
+    let turn = Turn::take();
+    let up = Up::new(&turn, "--banks 2 --workers 2 --tls");
+    let submit = r#"submit job fanout {"seed":1,"tasks":9,"keyed":false} --wait --json"#;
+    for role in ["watcher", "worker"] {
+        run_as(&up, role, submit).assert_error(&format!("the role {role} do not allow"));
+    }
+    run_as(&up, "client", submit).json();
+    run_as(&up, "watcher", "status job --json").json();
+    run_as(&up, "client", "retire 1").assert_error("the role client do not allow");
+    run_as(&up, "client", "worker").assert_error("their role is client, and this needs worker");
+    let replica = format!("bank --dir {}", turn.path("replica").display());
+    run_as(&up, "worker", &replica).assert_error("their role is worker, and this needs replica");
+    revoke(&up, "replica").assert_error("stop it, or restart it with another");
+    revoke(&up, "operator").assert_error("another operator");
+    run_as(&up, "operator", "retire 1 --json").json();
+}
+
+#[test]
+fn a_worker_and_a_client_are_revoked_while_a_job_runs_and_stay_so_after_a_restart() {
+    let turn = Turn::take();
+    let flags = "--banks 2 --workers 4 --slots 2 --tls";
+    let (up, gate) = (Up::with_test_tasks(&turn, flags), Gate::new(&turn, "gate"));
+    let (operator, alice) =
+        (client(&up, &folder(&up, "")), client(&up, &add(&up, "alice", "client")));
+    let mut stolen = Command::new(std::env::current_exe().unwrap());
+    stolen.args(["--exact", "tasks::worker_program", "--ignored", "--nocapture"]);
+    stolen.envs([("ALLBACK_JOIN", &*up.join), ("ALLBACK_BANK", "1"), ("ALLBACK_SLOTS", "8")]);
+    let mut stolen =
+        Process::capture(stolen.env("ALLBACK_CREDENTIALS", add(&up, "stolen", "worker")));
+    let workers = || operator.status().unwrap().banks.into_iter().flat_map(|bank| bank.workers);
+    eventually("it has joined", || workers().any(|worker| worker.pid == stolen.pid()));
+    let before: Vec<_> = workers().map(|worker| worker.id).collect();
+
+    let tree = alice.submit("tree", &Do::tree(12, 20)).unwrap();
+    eventually("it works", || workers().any(|it| it.pid == stolen.pid() && it.tasks > 0));
+    revoke(&up, "stolen").json();
+    within(10, "it has stopped", || !stolen.is_running());
+    let last_words = stolen.finish().stderr;
+    assert!(last_words.contains("Revoked"), "{last_words}");
+    // It knew the secrets of their datagrams.
+    eventually("the others have new identities", || {
+        workers().filter(|worker| !before.contains(&worker.id)).count() == 4
+    });
+
+    let waiting = alice.submit("waiting", &Do::Wait(gate.clone())).unwrap();
+    revoke(&up, "alice").json();
+    let is_revoked = |error: allback::Error| error.to_string().contains("have been revoked");
+    assert!(waiting.wait().is_err_and(is_revoked));
+    assert!(alice.submit("more", &Do::tree(1, 0)).is_err_and(is_revoked));
+    gate.open();
+    done(&operator.job("waiting").unwrap());
+    expect_tree(&operator.job(tree.name()).unwrap(), 12);
+    let fences = operator.events(false).filter(|it| {
+        matches!(it.as_ref().unwrap().kind, EventKind::Fenced { worker, .. } if before.contains(&worker))
+    });
+    assert_eq!(fences.count(), 1);
+
+    drop((operator, up));
+    let up = Up::with_test_tasks(&turn, flags);
+    run_as(&up, "alice", "status").assert_error("have been revoked");
+    run_as(&up, "client", "status --json").json();
+}
