@@ -290,12 +290,15 @@ impl Cluster {
     pub fn intrude(&mut self) -> Result<()> {
         fs::remove_dir_all("foreign").ok();
         self.allback(&["credentials", "foreign"])?;
+        fs::remove_dir_all("credentials/stolen").ok();
+        self.allback(&["credentials", "credentials", "--add", "stolen", "--role", "client"])?;
         let ports = [self.all(Role::Replica), self.all(Role::Worker)].concat();
         let mut intruder = Command::new("nsenter")
             .arg(format!("--net={}", network::namespace(self.nodes.len())))
             .arg(self.bin.join("allback-check"))
             .args("record --record record --node intruder intruder".split(' '))
             .args("--credentials credentials --foreign foreign".split(' '))
+            .args(["--revocable", "credentials/stolen"])
             .args(ports.into_iter().map(address))
             .spawn()?;
         for _ in 0..600 {

@@ -1,4 +1,7 @@
-//! The intruder: garbage and foreign credentials, on every port that it is given.
+//! The intruder: garbage and foreign credentials on every port that it is given, and the cluster's own
+//! credentials in the wrong `roles`.
+
+mod roles;
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
@@ -22,6 +25,9 @@ pub struct Options {
     /// Another cluster's credentials
     #[arg(long)]
     foreign: PathBuf,
+    /// A client's credential that it may revoke
+    #[arg(long)]
+    revocable: PathBuf,
     /// Where replicas and workers listen
     #[arg(required = true)]
     addresses: Vec<String>,
@@ -33,7 +39,8 @@ pub fn run(options: &Options) -> Result<()> {
         let attacks = options.addresses.iter().map(|address| {
             scope.spawn(move || attack(options, address).with_context(|| format!("at {address}")))
         });
-        let attacks: Vec<_> = attacks.collect();
+        let mut attacks: Vec<_> = attacks.collect();
+        attacks.push(scope.spawn(|| roles::attack(options)));
         attacks.into_iter().try_for_each(|attack| attack.join().expect("an attack panicked"))
     })
 }
@@ -62,7 +69,8 @@ fn attack(options: &Options, address: &str) -> Result<()> {
     let datagrams = std::net::UdpSocket::bind("0.0.0.0:0")?;
     (0..600).for_each(|round| _ = datagrams.send_to(&garbage(round), address));
 
-    let (ours, foreign) = (&*options.credentials, &*options.foreign);
+    let (ours, foreign) =
+        (&*options.credentials.join("replica"), &*options.foreign.join("replica"));
     for (how, identity) in [("a foreign certificate", Some(foreign)), ("no certificate", None)] {
         tried(how, is_let_in(secure(address, &greeting, ours, identity)?));
     }
