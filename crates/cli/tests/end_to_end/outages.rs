@@ -1,10 +1,14 @@
 //! While one bank is stopped, the work of the others keeps its pace and its disks' room.
 
+use std::fs;
+use std::io::Write;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use allback::status::BankStatus;
 use allback::{Client, Context, Place, TableRef, Task, TaskError};
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 
 use crate::harness::*;
 use crate::tasks::pattern;
@@ -25,13 +29,17 @@ impl Task for Chains {
         let Chains::Step(key, last) = self else {
             return Ok((0..CHAINS).try_for_each(|n| cx.spawn(&Chains::Step(n << 32, None)))?);
         };
-        if let Some(last) = last {
-            assert_eq!(cx.map(&last)?.len(), 8000);
-        }
-        std::thread::sleep(Duration::from_millis(10));
-        let table = cx.put(pattern(8000))?;
+        let table = step(cx, last)?;
         Ok(cx.spawn_at(Place::Key(key), &Chains::Step(key + 1, Some(table)))?)
     }
+}
+
+fn step(cx: &mut Context, last: Option<TableRef>) -> Result<TableRef, TaskError> {
+    if let Some(last) = last {
+        assert_eq!(cx.map(&last)?.len(), 8000);
+    }
+    std::thread::sleep(Duration::from_millis(10));
+    Ok(cx.put(pattern(8000))?)
 }
 
 /// What the first two banks have counted.
@@ -101,4 +109,110 @@ fn chains_that_put_a_table_a_step_keep_their_pace_and_room_while_a_bank_is_stopp
     job.cancel().unwrap();
     job.wait_timeout(Duration::from_secs(120)).unwrap().verdict.unwrap();
     up.expect_no_tables(&client);
+}
+
+/// The same chains, for when nobody can be asked about them. They begin once their folder has a file
+/// `go`, and each step adds a byte to `steps`.
+#[derive(Serialize, Deserialize)]
+pub enum Unattended {
+    Spread(PathBuf),
+    Await(PathBuf, u64),
+    Step(PathBuf, u64, Option<TableRef>),
+}
+
+impl Task for Unattended {
+    const NAME: &'static str = "unattended";
+
+    fn run(self, cx: &mut Context) -> Result<(), TaskError> {
+        let (key, next) = match self {
+            Unattended::Spread(folder) => {
+                let mut start =
+                    |n| cx.spawn_at(Place::Key(n), &Unattended::Await(folder.clone(), n));
+                return Ok((0..CHAINS).try_for_each(&mut start)?);
+            }
+            Unattended::Await(folder, n) if folder.join("go").exists() => {
+                (n << 32, Unattended::Step(folder, n << 32, None))
+            }
+            // A key finds its own bank only once the first has heard that the others have workers.
+            Unattended::Await(folder, n) => {
+                std::thread::sleep(Duration::from_millis(300));
+                (n, Unattended::Await(folder, n))
+            }
+            Unattended::Step(folder, key, last) => {
+                let steps =
+                    fs::File::options().create(true).append(true).open(folder.join("steps"));
+                steps?.write_all(b".")?;
+                (key + 1, Unattended::Step(folder, key + 1, Some(step(cx, last)?)))
+            }
+        };
+        Ok(cx.spawn_at(Place::Key(key), &next)?)
+    }
+}
+
+#[test]
+fn a_job_that_has_begun_keeps_its_pace_memory_and_room_without_the_first_bank() {
+    carry_on_without(0);
+}
+
+#[test]
+fn a_job_that_has_begun_keeps_its_pace_memory_and_room_without_another_bank() {
+    carry_on_without(1);
+}
+
+fn carry_on_without(bank: u16) {
+    let periods = std::env::var("OUTAGE_SECONDS").map_or(20, |it| it.parse().unwrap()) / 10;
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 3 --workers 6 --slots 20");
+    let client = up.client();
+    client.submit("chains", &Unattended::Spread(turn.path(""))).unwrap();
+    // A task that has only been lent is still in the first bank's books, and so needs that bank.
+    eventually("each is in the books of its worker's bank", || {
+        let banks = client.status().unwrap().banks;
+        let held: Vec<u64> =
+            banks.iter().map(|bank| bank.workers.iter().map(|it| it.tasks).sum()).collect();
+        held.len() == 3 && held.iter().sum::<u64>() == CHAINS && !held.contains(&0)
+    });
+
+    let pid = |process: &Value| process["pid"].as_u64().unwrap() as u32;
+    let replicas = up.processes().into_iter().filter(|it| it["role"] == "bank");
+    let (stopped, others): (Vec<_>, _) = replicas.partition(|it| it["bank"] == bank);
+    stopped.iter().for_each(|replica| signal(pid(replica), libc::SIGSTOP));
+    // A task that went to that bank would wait for it, so let the others notice first.
+    std::thread::sleep(Duration::from_secs(3));
+    fs::write(turn.path("go"), "").unwrap();
+
+    let watched: Vec<_> = others.iter().map(pid).chain(up.pids("worker")).collect();
+    let steps = || fs::metadata(turn.path("steps")).map_or(0, |file| file.len());
+    let sample = |n: u64| {
+        let before = steps();
+        std::thread::sleep(Duration::from_secs(10));
+        let (pace, files) = ((steps() - before) / 10, up.table_files() as u64);
+        let memory: Vec<_> = watched.iter().map(|&pid| resident_mb(pid)).collect();
+        println!("without bank {bank}, {}0 s: {pace} tasks/s, {files} files, MB {memory:?}", n + 1);
+        (pace, files, memory)
+    };
+    let (first_pace, _, first_memory) = sample(0);
+    let later: Vec<_> = (1..periods).map(sample).collect();
+    assert!(first_pace > 50, "only {first_pace} tasks a second");
+    let fastest = later.iter().map(|(pace, ..)| *pace).fold(first_pace, u64::max);
+    for (pace, files, memory) in later {
+        assert!(pace > first_pace / 3, "the pace fell from {first_pace} to {pace} tasks a second");
+        // Three copies of each table, for the seconds that it is held back.
+        assert!(files < 3 * 12 * fastest, "{files} files, at up to {fastest} tasks a second");
+        let grown = memory.iter().zip(&first_memory).map(|(now, then)| now.saturating_sub(*then));
+        assert!(grown.max() < Some(64), "memory grew from {first_memory:?} to {memory:?} MB");
+    }
+
+    stopped.iter().for_each(|replica| signal(pid(replica), libc::SIGCONT));
+    let client = up.client();
+    let job = client.job("chains").unwrap();
+    job.cancel().unwrap();
+    job.wait_timeout(Duration::from_secs(120)).unwrap().verdict.unwrap();
+    up.expect_no_tables(&client);
+}
+
+fn resident_mb(pid: u32) -> u64 {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:")).unwrap();
+    line.trim_end_matches("kB").trim().parse::<u64>().unwrap() >> 10
 }

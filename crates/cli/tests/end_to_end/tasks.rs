@@ -16,7 +16,7 @@ use crate::drafts::{Handover, Small};
 use crate::goals::Search;
 use crate::harness::{Turn, eventually, signal};
 use crate::limits::Greed;
-use crate::outages::Chains;
+use crate::outages::{Chains, Unattended};
 use crate::output::Talk;
 use crate::reading::Reader;
 use crate::scheduling::Chore;
@@ -41,6 +41,7 @@ fn worker_program() {
             .task::<Growth>()
             .task::<Bid>()
             .task::<Chains>()
+            .task::<Unattended>()
             .task::<Breadth>()
             .task::<Link>()
             .task::<Timed>()
