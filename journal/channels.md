@@ -26,7 +26,7 @@ part is throttled. Its workers hand its waiting tasks to the bank, and its new c
 - **Why not leave them waiting on the workers?** They would count as held, so the bank would give those workers nothing else to do. In the surplus they can also go to disk.
 - **Why not fail the job,** as the limit on the frontier does? A fault may cost time, but never the verdict.
 - **It replaced a rule for goals alone,** which held back every job's goals once 16 MiB of anyone's work waited for an owner.
-- **Counts** for a home that cannot be reached now go on adding up, instead of making a batch every 4 ms.
+- **Counts and returned credit** for a bank that cannot be reached [go on adding up](../crates/bank/src/bank/sums.rs), instead of making a batch every 4 ms.
 
 ## What was measured
 
@@ -51,4 +51,4 @@ On real processes, with the black-box check: one run each, on 8 cores of a share
 - **A job waits for its own work.** One run may emit 256 MiB, and nothing slows a run that has begun. If the links need more than 5 s for what the last runs made, so does that job's verdict.
   For the same reason a task that flushes without end is not throttled.
 - **A removal's mark** must follow all that was sent before it. So it seals all that is queued, and what comes just after it waits behind that.
-- **Credit is never held back,** so returns and cancellations for a bank that is down still pile up, at some tens of bytes each.
+- **Cancellations** for a bank that is down still pile up, at some tens of bytes each.

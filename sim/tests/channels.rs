@@ -89,6 +89,30 @@ fn with_the_first_bank_down_a_job_that_fills_the_outbox_waits_and_another_keeps_
 }
 
 #[test]
+fn credit_for_a_bank_that_is_down_adds_up_instead_of_piling_up() {
+    let shape =
+        Shape { banks: vec![1, 1], workers: vec![Some(1); 2], slots: 4, ..Shape::default() };
+    let mut world = World::new(Shape { note_units: u32::MAX, ..shape });
+    // A tree so shallow that no share runs out of units, so that every leaf owes the first bank a return.
+    let mut level: Vec<_> = (0..1 << 13).map(|_| world.task([Step::Work(ms(50))])).collect();
+    while level.len() > 1 {
+        let parent = |pair: &[TaskNo]| world.task(pair.iter().map(|&child| Step::spawn(child)));
+        level = level.chunks(2).map(parent).collect();
+    }
+    world.submit(Mission::new(level[0]));
+    world.run_until(|world| world.report().runs >= 100);
+    world.inject(Fault::Kill(0));
+    world.run(ms(5000));
+    let (runs, bytes) = (world.report().runs, world.bank_bytes(1));
+    world.run(ms(30_000));
+    assert!(world.report().runs - runs > 5000, "{} runs", world.report().runs - runs);
+    assert!(world.bank_bytes(1) < bytes + 10_000, "{bytes}, then {}", world.bank_bytes(1));
+    world.inject(Fault::Start(0));
+    world.run_until(|world| world.report().done == 1);
+    world.settle();
+}
+
+#[test]
 fn a_bank_that_has_lost_its_workers_hands_out_its_tasks_as_fast_as_they_are_run() {
     const TASKS: u64 = 40_000;
     let shape = Shape { banks: vec![1, 1], workers: vec![Some(1), Some(0)], ..Shape::default() };

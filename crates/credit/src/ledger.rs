@@ -79,6 +79,12 @@ impl Return {
     pub fn credit(&self) -> Credit {
         (self.account, self.issuer, self.units)
     }
+
+    /// Adds more of the same account and issuer.
+    pub fn add(&mut self, more: Return) {
+        assert_eq!((self.account, self.issuer), (more.account, more.issuer), "other credit");
+        self.units += more.units;
+    }
 }
 
 impl Ledger {

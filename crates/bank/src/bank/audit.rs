@@ -212,10 +212,8 @@ impl Bank {
         for (id, contents) in self.contents.iter() {
             all(&mut contents.shares(), Spot::Table(id), contents.since);
         }
-        for (job, parcel) in &self.parcels {
-            all(&mut parcel.shares(), Spot::InTransit(job.home()), unknown);
-        }
 
+        self.sums.credit().for_each(|(bank, sum)| visit(sum, Spot::InTransit(bank), unknown));
         self.bundles().flat_map(Bundle::credit).for_each(|sum| visit(sum, Spot::Spilled, unknown));
         self.epochs.shares().for_each(|share| visit(share.credit(), Spot::HeldBack, unknown));
         self.ledger.pledges().for_each(|share| visit(share.credit(), Spot::Pledge, unknown));

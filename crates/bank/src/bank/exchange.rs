@@ -12,17 +12,17 @@ impl Bank {
     pub(crate) fn has_unsealed(&self, lane: Lane) -> bool {
         self.channels.has_unsealed(lane)
             || lane == Lane::Credit && self.epochs.is_behind(self.identities.cleared())
-            || lane == Lane::Credit && (self.ledger.has_returns() || self.has_due_counts())
+            || lane == Lane::Credit
+                && (self.ledger.has_returns() || self.due_sums().next().is_some())
     }
 
-    fn has_due_counts(&self) -> bool {
-        self.parcels.keys().any(|job| self.takes_counts(job.home()))
+    fn due_sums(&self) -> impl Iterator<Item = BankId> {
+        self.sums.banks().filter(|&bank| self.sends_sums_to(bank))
     }
 
-    /// Counts for a home that cannot be reached go on adding up. In its outbox they would come no
-    /// sooner, and pile up for as long as their job runs. A bank that is leaving can keep nothing.
-    fn takes_counts(&self, home: BankId) -> bool {
-        self.directory.get(home).is_none_or(|route| route.reachable)
+    /// [Sums](super::sums) wait for a bank that cannot be reached. One that is leaving can keep nothing.
+    fn sends_sums_to(&self, bank: BankId) -> bool {
+        self.directory.get(bank).is_none_or(|route| route.reachable)
             || self.removal(self.id).is_some()
     }
 
@@ -49,16 +49,17 @@ impl Bank {
 
     pub(super) fn seal(&mut self, lane: Lane) {
         if lane == Lane::Credit {
-            for (job, parcel) in std::mem::take(&mut self.parcels) {
-                if self.takes_counts(job.home()) {
-                    self.channels.with(job.home()).push(lane, &Item::Parcel(Box::new(parcel)));
-                } else {
-                    self.parcels.insert(job, parcel);
-                }
+            for bank in Vec::from_iter(self.due_sums()) {
+                let mut channel = self.channels.with(bank);
+                self.sums.take(bank).for_each(|item| channel.push(lane, &item));
             }
             for (issuer, returns) in self.ledger.take_returns() {
-                let mut channel = self.channels.with(issuer);
-                returns.into_iter().for_each(|credit| channel.push(lane, &Item::Return(credit)));
+                if self.sends_sums_to(issuer) {
+                    let mut channel = self.channels.with(issuer);
+                    returns.into_iter().for_each(|it| channel.push(lane, &Item::Return(it)));
+                } else {
+                    returns.into_iter().for_each(|it| self.sums.add_return(it));
+                }
             }
         }
         self.channels.seal(lane);

@@ -1,7 +1,5 @@
 //! Takes a parcel to the home of its job or scope.
 
-use std::collections::btree_map::Entry;
-
 use allback_protocol::limits::MAX_JOB_RESULTS_BYTES;
 use allback_protocol::message::Lane;
 use allback_protocol::status::Verdict;
@@ -32,15 +30,7 @@ impl Bank {
             return channel.push(Lane::Work, &Item::Parcel(Box::new(parcel)));
         }
         // Mere counts can wait, and add up meanwhile.
-        match self.parcels.entry(account) {
-            Entry::Vacant(entry) => _ = entry.insert(parcel),
-            Entry::Occupied(mut waiting) => {
-                waiting.get_mut().tally.merge(parcel.tally);
-                waiting.get_mut().counters.merge(&parcel.counters);
-                waiting.get_mut().has_overflowed |= parcel.has_overflowed;
-                parcel.discard(&mut self.ledger);
-            }
-        }
+        self.sums.add_counts(parcel, &mut self.ledger);
     }
 
     /// Files a parcel's contents, and only then takes its share back.

@@ -42,6 +42,7 @@ mod results;
 mod scopes;
 mod shared;
 mod spill;
+mod sums;
 mod surplus;
 mod tables;
 mod task;
@@ -50,7 +51,7 @@ mod throttle;
 mod vetting;
 pub(crate) mod volumes;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 
 use allback_catalog::{Catalog, Change, Record};
 use allback_credit::{Ledger, Pool, Share};
@@ -70,12 +71,12 @@ use self::events::Events;
 use self::goals::Goals;
 use self::identities::Identities;
 use self::jobs::Jobs;
-use self::parcel::Parcel;
 use self::pins::Pins;
 use self::queues::Queues;
 use self::removal::Removals;
 use self::scopes::{Opening, Scopes};
 use self::shared::Shared;
+use self::sums::Sums;
 use self::throttle::Throttle;
 use self::vetting::Breach;
 use crate::command::{Command, Rules};
@@ -106,8 +107,7 @@ pub struct Bank {
     opening: Opening,
     pub(crate) cancelled: Cancelled,
     arrears: Arrears,
-    /// Counts on their way home, added up until the credit lane is sealed.
-    parcels: BTreeMap<JobId, Parcel>,
+    sums: Sums,
 
     pub(crate) jobs: Jobs,
     scopes: Scopes,
@@ -169,7 +169,7 @@ impl Bank {
             backlog: VecDeque::new(),
             opening: Opening::default(),
             cancelled: Cancelled::default(),
-            parcels: BTreeMap::new(),
+            sums: Sums::default(),
             jobs: Jobs::default(),
             scopes: Scopes::default(),
             goals: Goals::default(),
