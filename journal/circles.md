@@ -46,6 +46,12 @@ found none in the design, in 133,000 to 10.9 million states. The first version l
 [The test](../crates/cli/tests/end_to_end/outages.rs) runs twenty keyed chains of 10 ms steps that put 8 KB each, on six workers and three banks, one of which is stopped. On 8 cores of a shared machine
 it ran at 1,789 and then 1,793 tasks a second, with 4,216 and then 4,047 tables live (one run).
 
+## What five minutes showed
+
+That test was short, and allowed half of the tables to stay. With the bank down for five minutes, at about 1,050 tasks a second, the disks went from 9,000 copies to 80,000, though the banks had only 2,600 tables.
+The stopped bank's workers are not fenced, so their disks were still listed and got copies. But a free reaches a worker only through its own bank. Such disks are now a last resort.
+A bank with fewer than three failure domains of its own saves at the others', so this hit small banks only.
+
 ## What is left
 
 - Tables that exist when the bank goes down, or are put in the 4 s or so until the circle holds, wait for it if they are held back. So do those whose ids a worker had taken in advance by then.

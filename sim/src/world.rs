@@ -197,6 +197,11 @@ impl World {
         self.shared.checker().is_done(root)
     }
 
+    /// How many copies of tables a machine's disk has.
+    pub fn copies(&self, machine: Machine) -> usize {
+        self.shared.disks.borrow().get(&machine).map_or(0, |disk| disk.tables.len())
+    }
+
     /// About how much memory a bank's books take.
     pub fn bank_bytes(&self, bank: u16) -> usize {
         self.shared.checker().books.bank(BankId(bank)).bytes()

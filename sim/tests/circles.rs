@@ -37,6 +37,21 @@ fn the_same_holds_while_that_bank_is_only_cut_from_the_others() {
 }
 
 #[test]
+fn the_disks_of_its_workers_get_no_copies_since_they_would_hear_of_no_free() {
+    let workers = vec![Some(0), Some(1), Some(AWAY)];
+    let shape = Shape { banks: vec![1; 3], workers, keepers: 3, copies: 2, ..Shape::default() };
+    let mut world = World::new(shape);
+    world.run(ms(1500));
+    world.inject(Fault::PowerOff(world.replicas(AWAY).start));
+    world.run(ms(6000));
+    put_along_a_chain(&mut world, 400);
+    world.run_until(|world| world.report().done == 1);
+    assert!(world.report().saved_drafts > 100, "{:#?}", world.report());
+    assert_eq!(world.copies(world.worker(AWAY.into())), 0);
+    world.settle();
+}
+
+#[test]
 fn a_table_that_was_lent_to_a_worker_of_that_bank_stays() {
     let mut strays = 0;
     for key in 0..8 {

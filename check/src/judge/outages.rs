@@ -16,6 +16,7 @@ const FEWEST: usize = 200;
 
 pub fn judge(history: &History, report: &mut Report, lives: &HashMap<&str, Life>) {
     for fault in history.timeline.faults.iter().filter(|fault| fault.kind == "Outage") {
+        judge_disks(history, report, fault);
         let mut left = tables_due(history, fault, lives);
         let due = left.len();
         for line in history.lines.iter().filter(|line| line.at < fault.to) {
@@ -31,6 +32,20 @@ pub fn judge(history: &History, report: &mut Report, lives: &HashMap<&str, Life>
             let what = format!("only {due} tables came and went while a bank was stopped");
             report.broken(Promise::Evidence, fault.to, what);
         }
+    }
+}
+
+/// Nobody can tell that bank's workers of a free, so every copy that they are given stays.
+fn judge_disks(history: &History, report: &mut Report, fault: &Fault) {
+    // Nodes are named `bank-2-0` and `worker-2-1`.
+    let bank = |node: &'_ str| node.split('-').nth(1).map(String::from);
+    let stopped = fault.nodes.first().and_then(|node| bank(node));
+    let during = history.lines.iter().filter(|it| (fault.from + WITHIN..fault.to).contains(&it.at));
+    let is_there =
+        |entry: &Entry| matches!(entry, Entry::Appeared { node, .. } if bank(node) == stopped);
+    if let copies @ 1.. = during.filter(|line| is_there(&line.entry)).count() {
+        let what = format!("{copies} copies were saved at the workers of a stopped bank");
+        report.broken(Promise::Service, fault.to, what);
     }
 }
 

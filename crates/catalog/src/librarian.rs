@@ -158,6 +158,11 @@ impl Librarian {
         self.roster.replace(bank, workers);
     }
 
+    /// Learns which banks are away. Their workers are still live, but get new copies only for want of others.
+    pub fn handle_away(&mut self, banks: impl IntoIterator<Item = BankId>) {
+        self.roster.set_away(banks.into_iter().collect());
+    }
+
     /// Learns that `change` has been applied to `catalog`.
     pub fn handle_applied(&mut self, change: &Change, catalog: &Catalog) {
         let changed = match change {

@@ -16,6 +16,8 @@ pub(crate) struct Roster {
     disks: BTreeMap<DiskId, BTreeSet<WorkerId>>,
     /// The disks with which a transfer has just failed, and until when each is a last resort.
     shunned: BTreeMap<DiskId, Time>,
+    /// The banks that are away. Their workers would hear of no free, so their disks are a last resort too.
+    away: BTreeSet<BankId>,
     turnover: Vec<Turnover>,
 }
 
@@ -70,6 +72,11 @@ impl Roster {
 
     pub fn is_shunned(&self, disk: DiskId) -> bool {
         self.shunned.contains_key(&disk)
+            || self.by_disk(disk).is_some_and(|(worker, _)| self.away.contains(&worker.bank))
+    }
+
+    pub fn set_away(&mut self, banks: BTreeSet<BankId>) {
+        self.away = banks;
     }
 
     /// Gives the disks that have been shunned for long enough another chance.
@@ -98,11 +105,7 @@ impl Roster {
         suits: impl Fn(&Disk) -> bool,
     ) -> Option<&Keeper> {
         let sound = self.draw_any(near, rng, |disk| !self.is_shunned(disk.id) && suits(disk));
-        if sound.is_some() || self.shunned.is_empty() {
-            sound
-        } else {
-            self.draw_any(near, rng, suits)
-        }
+        sound.or_else(|| self.draw_any(near, rng, suits))
     }
 
     fn draw_any(

@@ -149,6 +149,7 @@ impl Lead {
         self.namesakes.forget_the_silent(now);
         self.draw_circle(desk, now);
         let (Desk { bank, links, .. }, doubts) = (desk, self.doubts());
+        self.librarian.handle_away(bank.directory.ids().filter(|&id| bank.epochs.shuts_out(id)));
         for (&id, peer) in &mut self.peers {
             if let Some(channel) = bank.channels.by_bank.get(&id) {
                 peer.acknowledge(channel.received, bank.position, links);

@@ -222,11 +222,7 @@ impl Up {
 
     /// How many saved copies of tables the workers' disks hold, and whatever else takes up room beside them.
     pub fn table_files(&self) -> usize {
-        let folders = fs::read_dir(&self.dir).unwrap().map(|entry| entry.unwrap().path());
-        folders
-            .filter_map(|folder| fs::read_dir(folder.join("tables")).ok())
-            .flat_map(|files| files.flatten().flat_map(|file| crate::copies::in_file(file.path())))
-            .count()
+        fs::read_dir(&self.dir).unwrap().map(|entry| table_files_in(&entry.unwrap().path())).sum()
     }
 
     /// Waits until no table is live, and the disks show it.
@@ -236,6 +232,12 @@ impl Up {
             total(client, |b| b.tables_live) == 0 && self.table_files() == 0
         });
     }
+}
+
+/// The same as [`Up::table_files`], for one data folder.
+pub fn table_files_in(folder: &Path) -> usize {
+    let files = fs::read_dir(folder.join("tables")).into_iter().flatten().flatten();
+    files.flat_map(|file| crate::copies::in_file(file.path())).count()
 }
 
 pub fn connect(join: &str) -> Client {
