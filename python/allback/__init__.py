@@ -16,7 +16,7 @@ A task may run more than once, because its worker may fail. Its children, result
 effect exactly once all the same. What it does to `cx.kept` or to the outside world does not.
 """
 
-from ._client import Best, Client, Job, JobStatus, Outcome
+from ._client import Best, Client, Job, JobStatus, Lemma, Nested, Outcome
 from ._context import Context
 from ._local import LocalCluster
 from ._native import PendingTable, TableRef
@@ -46,7 +46,9 @@ __all__ = [
     "JobCancelled",
     "JobFailed",
     "JobStatus",
+    "Lemma",
     "LocalCluster",
+    "Nested",
     "NotFound",
     "Outcome",
     "PendingTable",

@@ -17,7 +17,7 @@ from typing import TYPE_CHECKING, Any, Literal, NamedTuple, Self
 from . import _modules, _native
 from ._native import TableRef
 from ._tables import Tables
-from ._task import P, Task
+from ._task import GoalKey, P, Task, goal_key
 from .errors import AllbackError, JobCancelled, JobFailed
 
 if TYPE_CHECKING:
@@ -71,7 +71,13 @@ class Client(Tables):
         Repeating it is harmless: while a job of this name exists, you get that job, or `Refused`
         if it began with a different task.
         """
-        return Job(self._native, self._native.submit(name, task._call(args, kwargs)), name)
+        return Job(self._native, self._native.submit(name, task._call(args, kwargs), False), name)
+
+    def submit_keeping_lemmas(
+        self, name: str, task: Task[P], /, *args: P.args, **kwargs: P.kwargs
+    ) -> Job:
+        """Like `submit`, but each shared goal that finishes is kept until the job is deleted."""
+        return Job(self._native, self._native.submit(name, task._call(args, kwargs), True), name)
 
     def submit_json(self, name: str, task: str, arguments: object) -> Job:
         """Like `submit`, for a task that is written in Rust or run by a prover."""
@@ -84,6 +90,10 @@ class Client(Tables):
     def jobs(self) -> list[JobStatus]:
         """Every job that has not been deleted, oldest first."""
         return [JobStatus._of(status) for status in json.loads(self._native.jobs())]
+
+    def read_nested(self, table: TableRef) -> list[Nested]:
+        """Reads a table and all that it contains: each table once, and the outermost first."""
+        return [Nested(*inner) for inner in self._native.read_nested(table)]
 
     def pin(self, name: str, table: TableRef) -> None:
         """Keeps a table under a name until it is unpinned, in place of any other of that name."""
@@ -151,6 +161,15 @@ class Job:
         offer = self._client.best(self._job, name)
         return Best(*offer) if offer else None
 
+    def lemma(self, statement: GoalKey) -> Lemma | None:
+        """The shared goal with this statement, if it has finished and the job keeps its lemmas."""
+        found = self._client.lemmas(self._job, goal_key(statement))
+        return Lemma(*found[0]) if found else None
+
+    def lemmas(self) -> list[Lemma]:
+        """All of those, in the order in which they finished. It waits until the job has ended."""
+        return [Lemma(*lemma) for lemma in self._client.lemmas(self._job, None)]
+
     def explain(self) -> str:
         """Why it has no verdict yet: who holds its credit. This is for people, not for polling."""
         return self._client.explain(self._job)
@@ -191,6 +210,10 @@ class JobStatus:
     result_count: int
     bounds: dict[str, float] = field(default_factory=dict)
     """The best value that its tasks have offered under each name."""
+    shared: dict[str, int] = field(default_factory=dict)
+    """Its shared `goals`, `hits`, and goals that `finished` or were `dropped`."""
+    replaced: int = 0
+    """The runs that went over their time limit."""
 
     @staticmethod
     def _of(status: dict[str, Any]) -> JobStatus:
@@ -201,7 +224,22 @@ class JobStatus:
         # JSON has no infinities, so those come as text.
         bounds = {k: float(v) if isinstance(v, str) else v for k, v in status["bounds"].items()}
         counters = Counter(status["counters"])
-        return JobStatus(status["name"], verdict, reason, counters, *counts, bounds)
+        waste = status["shared"], tally["replaced"]
+        return JobStatus(status["name"], verdict, reason, counters, *counts, bounds, *waste)
+
+
+class Lemma(NamedTuple):
+    """A shared goal that has finished. One without a proof has no results."""
+
+    results: list[Any]
+    is_provisional: bool
+
+
+class Nested(NamedTuple):
+    """One table of a nested structure, with the positions there of those that it contains."""
+
+    data: bytes
+    references: list[int]
 
 
 class Best(NamedTuple):

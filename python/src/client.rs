@@ -76,9 +76,14 @@ impl Client {
         py.detach(|| drop(client.inspect(allback::Client::leave)));
     }
 
-    fn submit(&self, py: Python, name: String, call: Call) -> PyResult<Job> {
+    fn submit(&self, py: Python, name: String, call: Call, keeps_lemmas: bool) -> PyResult<Job> {
         let task = call.into_task();
-        self.call(py, move |client| Ok(Job(client.submit(&name, &task)?.id())))
+        let submit = if keeps_lemmas {
+            allback::Client::submit_keeping_lemmas
+        } else {
+            allback::Client::submit
+        };
+        self.call(py, move |client| Ok(Job(submit(client, &name, &task)?.id())))
     }
 
     fn submit_json(&self, py: Python, name: String, task: String, json: String) -> PyResult<Job> {
@@ -116,6 +121,15 @@ impl Client {
 
     fn references(&self, py: Python, table: TableRef) -> PyResult<Vec<TableRef>> {
         self.call(py, move |client| client.references(&table.0)).map(table::wrap)
+    }
+
+    fn read_nested<'py>(
+        &self,
+        py: Python<'py>,
+        table: TableRef,
+    ) -> PyResult<Vec<(Bound<'py, PyBytes>, Vec<usize>)>> {
+        let tables = self.call(py, move |client| client.read_nested(&table.0))?;
+        Ok(tables.into_iter().map(|it| (PyBytes::new(py, &it.bytes), it.references)).collect())
     }
 
     fn read<'py>(
@@ -171,6 +185,23 @@ impl Client {
     ) -> PyResult<Option<(Score, Bound<'py, PyAny>)>> {
         let best = self.call(py, move |client| client.job_with_id(job.0)?.best::<Output>(&name))?;
         best.map(|best| Ok((Score(best.value), best.result.decode(py)?))).transpose()
+    }
+
+    /// The lemma of `key` if there is one, or else all that the job has once it has ended.
+    fn lemmas<'py>(
+        &self,
+        py: Python<'py>,
+        job: Job,
+        key: Option<Vec<u8>>,
+    ) -> PyResult<Vec<(Vec<Bound<'py, PyAny>>, bool)>> {
+        let lemmas: Vec<allback::Lemma<Output>> = self.call(py, move |client| {
+            let job = client.job_with_id(job.0)?;
+            key.map_or_else(|| job.lemmas().collect(), |key| job.lemma(key).map(Vec::from_iter))
+        })?;
+        let decode = |results: Vec<Output>| {
+            results.into_iter().map(|it| it.decode(py)).collect::<PyResult<_>>()
+        };
+        lemmas.into_iter().map(|it| Ok((decode(it.results)?, it.is_provisional))).collect()
     }
 
     fn results(&self, py: Python, job: Job) -> PyResult<Results> {

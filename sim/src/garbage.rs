@@ -68,6 +68,7 @@ pub fn pester_teller(script: &[u8]) -> u64 {
             kind: Kind(0),
             tables: tables.into(),
             payload,
+            keeps_lemmas: true,
         }
     };
     let pin = Request::Pin { name: String::new(), table, extent: Default::default() };

@@ -59,9 +59,11 @@ pub use allback_protocol::tables::DiskId;
 pub use allback_protocol::task::Place;
 pub use allback_protocol::{AccountId, BankId, JobId, TableId, WorkerId};
 pub use allback_protocol::{credential, membership, status};
-pub use allback_store::{Mapped, Options as TableOptions, StoreError, TableBytes, TableWriter};
+pub use allback_store::{
+    Mapped, Nested, Options as TableOptions, StoreError, TableBytes, TableWriter,
+};
 pub use bytes::Bytes;
-pub use client::{Best, Client, Job};
+pub use client::{Best, Client, Job, Lemma};
 pub use error::Error;
 pub use logging::{LogFormat, LogOptions};
 pub use options::{ClientOptions, WorkerFlags, WorkerOptions};

@@ -4,7 +4,7 @@ use allback_catalog::Change;
 use allback_protocol::credential::Role;
 use allback_protocol::kind::TaskTypes;
 use allback_protocol::limits::{
-    MAX_JOB_RESULTS_BYTES, MAX_JOBS_BYTES, MAX_MARKS, MAX_SHARED_BYTES,
+    MAX_JOB_RESULTS_BYTES, MAX_JOBS_BYTES, MAX_LEMMA_BYTES, MAX_MARKS, MAX_SHARED_BYTES,
 };
 use allback_protocol::membership::Membership;
 use allback_protocol::message::{BankInfo, Lane, PerLane, Profile};
@@ -25,9 +25,11 @@ pub struct Rules {
     pub jobs_bytes: usize,
     /// The same for their shared goals.
     pub shared_bytes: usize,
+    /// The same for those that have finished.
+    pub lemma_bytes: usize,
     /// The same for the marks of goals.
     pub marks: u64,
-    /// How many marks are kept in memory before they are moved to a volume.
+    /// How many marks or lemmas are kept in memory before they are moved to a volume.
     pub run_keys: u32,
     /// About how many tasks one entry drops, or results it sends home, of those left by earlier ones.
     pub work_per_entry: u32,
@@ -43,6 +45,7 @@ impl Default for Rules {
             job_results_bytes: MAX_JOB_RESULTS_BYTES,
             jobs_bytes: MAX_JOBS_BYTES,
             shared_bytes: MAX_SHARED_BYTES,
+            lemma_bytes: MAX_LEMMA_BYTES,
             marks: MAX_MARKS,
             run_keys: 200_000,
             work_per_entry: 32_000,

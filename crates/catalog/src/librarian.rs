@@ -108,6 +108,7 @@ impl Librarian {
             | ToCatalog::Locate(table)
             | ToCatalog::Find(table)
             | ToCatalog::References(table)
+            | ToCatalog::Contents { table, .. }
                 if catalog.is_orphan(table) =>
             {
                 self.answer(from, table, Answer::Lost);
@@ -141,7 +142,9 @@ impl Librarian {
                 }
             }
             // The teller answers this itself if it can, since only the bank has the list.
-            ToCatalog::References(table) => _ = self.look_up(from, table, catalog),
+            ToCatalog::References(table) | ToCatalog::Contents { table, .. } => {
+                _ = self.look_up(from, table, catalog)
+            }
             ToCatalog::Audit { saved, cached } => self.audit(from, saved, cached, catalog, now),
             ToCatalog::RepairFailed(table, to) => self.repairs.fail(table, to),
             ToCatalog::Lost(disk, mut tables) => {

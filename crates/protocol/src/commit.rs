@@ -179,6 +179,8 @@ pub enum Request {
         tables: TableIds,
         /// The task, encoded.
         payload: Vec<u8>,
+        /// Whether its shared goals that finish are kept until it is deleted.
+        keeps_lemmas: bool,
     },
     /// Ends a job early.
     Cancel(JobId),

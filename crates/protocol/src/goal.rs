@@ -2,6 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::limits::result_bytes;
+use crate::task::Output;
+
 /// 128 bits of the BLAKE3 hash of a goal's key. Among 10^12 keys, the chance that any two have the
 /// same is about 10^-15.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -12,6 +15,25 @@ pub struct GoalKey {
     /// Chooses the bank.
     #[serde(with = "postcard::fixint::le")]
     pub low: u64,
+}
+
+/// A shared goal that has finished.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Lemma {
+    /// What it was waited for under.
+    pub key: GoalKey,
+    /// What every wait for it got.
+    pub results: Vec<Output>,
+    /// Whether those rest on an unresolved wait.
+    pub is_provisional: bool,
+}
+
+impl Lemma {
+    /// Roughly the most that it takes up in a message.
+    pub fn bytes(&self) -> usize {
+        let results = self.results.iter().map(|it| result_bytes(&it.payload, it.tables.len()));
+        size_of::<Lemma>() + results.sum::<usize>()
+    }
 }
 
 impl GoalKey {

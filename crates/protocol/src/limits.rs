@@ -60,16 +60,20 @@ pub const FRONTIER_SHARE_BYTES: usize = 24;
 /// What an open scope counts, and each mix of priority, depth and scope that waits at the bank.
 pub const FRONTIER_LEVEL_BYTES: usize = 512;
 
-/// The most that the shared goals of all running jobs may count for, with their tasks and results.
+/// The most that the unfinished shared goals of all running jobs may count for, with their tasks and results.
 pub const MAX_SHARED_BYTES: usize = 2 << 30;
-/// What a shared goal counts toward that until its job ends.
+/// What a shared goal counts toward that.
 pub const SHARED_GOAL_BYTES: usize = 160;
-/// What it counts besides until it has finished, and so does each scope that waits.
+/// What it counts besides, and so does each scope that waits.
 pub const SHARED_NODE_BYTES: usize = 448;
 /// What a wait counts until it is answered.
 pub const SHARED_WAIT_BYTES: usize = 112;
 /// What a result counts, besides what it does in a scope.
 pub const SHARED_RESULT_BYTES: usize = 64;
+/// What each table counts that the results of a job's finished goals refer to.
+pub const LEMMA_TABLE_BYTES: usize = 64;
+/// The most that the finished shared goals of all jobs may take on each disk of the first bank.
+pub const MAX_LEMMA_BYTES: usize = 128 << 30;
 
 /// The largest frame that a link carries. It holds a log entry with a commit or batch of any size.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
@@ -101,6 +105,8 @@ pub enum Limit {
     JobResults,
     /// See [`MAX_SHARED_BYTES`].
     SharedGoals,
+    /// See [`MAX_LEMMA_BYTES`].
+    Lemmas,
     /// See [`MAX_JOBS_BYTES`].
     AllJobs,
     /// See [`MAX_RUNNING_JOBS`].
@@ -145,8 +151,13 @@ impl Limit {
             }
             Limit::SharedGoals => (
                 Bytes(MAX_SHARED_BYTES),
-                "for the shared goals of all running jobs",
+                "for the unfinished shared goals of all running jobs",
                 "share fewer and larger goals, or put their results in tables",
+            ),
+            Limit::Lemmas => (
+                Bytes(MAX_LEMMA_BYTES),
+                "for the lemmas of all jobs",
+                "delete jobs that keep theirs, or put large results in tables",
             ),
             Limit::AllJobs => {
                 (Bytes(MAX_JOBS_BYTES), "for all jobs with their results", "delete finished jobs")

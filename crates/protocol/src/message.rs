@@ -8,6 +8,7 @@ use crate::credential::Credential;
 use crate::explain::Explanation;
 use crate::feed::{Changes, News, Version};
 use crate::fleet::Inbox;
+use crate::goal::{GoalKey, Lemma};
 use crate::kind::{Kind, TaskTypes};
 use crate::link::Address;
 use crate::membership::Membership;
@@ -379,6 +380,15 @@ pub enum Query {
         /// Which of its bounds.
         name: String,
     },
+    /// A page of a job's lemmas, once there is one or the job has a verdict.
+    Lemmas {
+        /// Which job.
+        job: JobId,
+        /// How many of them have been read.
+        from: u64,
+    },
+    /// The lemma of this key, as a page of one or none.
+    Lemma(JobId, GoalKey),
 }
 
 /// The answer to a [`Query`].
@@ -404,4 +414,6 @@ pub enum Answer {
     CanRun(bool),
     /// This bank's part of an explanation.
     Explanation(Explanation),
+    /// Lemmas, in the order in which they finished.
+    Lemmas(Vec<Lemma>),
 }

@@ -72,6 +72,31 @@ pub struct JobStatus {
     pub bounds: BTreeMap<String, Score>,
     /// How many results can be read.
     pub results: u64,
+    /// What has come of its shared goals.
+    pub shared: SharedTally,
+}
+
+/// What the runtime counts of a job's shared goals.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SharedTally {
+    /// Waits for a goal that was new.
+    pub goals: u64,
+    /// Waits for one that had been asked for before, and so needed no run of their own.
+    pub hits: u64,
+    /// Goals that have finished.
+    pub finished: u64,
+    /// Goals that were handed out to run and then dropped unfinished, since the search or the job had ended.
+    pub dropped: u64,
+}
+
+impl SharedTally {
+    /// Adds `other` to this.
+    pub fn merge(&mut self, other: SharedTally) {
+        self.goals += other.goals;
+        self.hits += other.hits;
+        self.finished += other.finished;
+        self.dropped += other.dropped;
+    }
 }
 
 /// Every bank of a cluster.

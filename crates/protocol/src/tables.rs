@@ -108,10 +108,17 @@ pub enum ToCatalog {
     Saved(Copies),
     /// Asks where to fetch a table from. Answered by [`Answer::Sources`].
     Locate(TableId),
-    /// Asks what a table contains, which must be something. Answered by [`Answer::References`].
-    References(TableId),
     /// The same, from a node that will not pass the table on, and so joins no tree of readers.
     Find(TableId),
+    /// Asks what a table contains, which must be something. Answered by [`Answer::References`].
+    References(TableId),
+    /// The same for a reader of all that is inside it. Answered by [`Answer::Contents`].
+    Contents {
+        /// The outermost table.
+        table: TableId,
+        /// How many references in all may be listed for the sake of the inner ones.
+        ahead: usize,
+    },
     /// Lists what the sender holds of this home's tables. Answered by [`FromCatalog::Free`], if any
     /// of them has closed.
     Audit {
@@ -155,6 +162,8 @@ pub enum Answer {
     Recorded,
     /// What the table contains, unless that is more than [`MAX_LISTED_REFERENCES`].
     References(Option<Listing>),
+    /// What the table contains, and what some of those with the same home do, outer ones first.
+    Contents(Vec<(TableId, Listing)>),
     /// Where to fetch from.
     Sources {
         /// What the bytes must match.

@@ -145,6 +145,8 @@ pub struct Tally {
     pub moved: u64,
     /// How often a task was taken back from a fenced worker, or retried after an error.
     pub requeued: u64,
+    /// Runs that went over their time limit, and were replaced.
+    pub replaced: u32,
     /// The depth of the deepest finished task. The first task has depth 0.
     pub max_depth: u32,
 }
@@ -157,6 +159,7 @@ impl Tally {
         self.logged = self.logged.saturating_add(other.logged);
         self.moved = self.moved.saturating_add(other.moved);
         self.requeued = self.requeued.saturating_add(other.requeued);
+        self.replaced = self.replaced.saturating_add(other.replaced);
         self.max_depth = self.max_depth.max(other.max_depth);
     }
 }

@@ -29,6 +29,7 @@ mod given;
 mod home;
 mod manifest;
 mod movers;
+mod nested;
 mod node;
 mod options;
 mod outline;
@@ -51,6 +52,7 @@ pub use error::StoreError;
 pub use folder::restore_folder;
 pub use given::TableBytes;
 pub use home::SendHome;
+pub use nested::Nested;
 pub use options::{Options, Role};
 pub use store::{Saving, Store};
 #[doc(hidden)]

@@ -191,11 +191,18 @@ impl Store {
 
     /// Asks the home of a saved table what it contains. It is not told of a very long list.
     pub async fn references(&self, table: TableId) -> Result<Option<Listing>, StoreError> {
-        let node = self.node.clone();
         let pick = |answer| if let Answer::References(list) = answer { Some(list) } else { None };
-        self.thread
-            .run(async move { node.homes.ask(table, ToCatalog::References(table), pick).await })
-            .await
+        self.ask_home(table, ToCatalog::References(table), pick).await
+    }
+
+    pub(crate) async fn ask_home<T: Send + 'static>(
+        &self,
+        table: TableId,
+        question: ToCatalog,
+        pick: fn(Answer) -> Option<T>,
+    ) -> Result<T, StoreError> {
+        let node = self.node.clone();
+        self.thread.run(async move { node.homes.ask(table, question, pick).await }).await
     }
 
     /// Copies `range` out of a saved table of `len` bytes, and fetches only the blocks that it touches.

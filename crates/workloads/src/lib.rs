@@ -10,6 +10,7 @@ mod content;
 mod cube;
 mod fanout;
 mod latency;
+mod lemmas;
 mod library;
 pub mod meter;
 mod positions;
@@ -28,6 +29,7 @@ pub use chain::Chain;
 pub use content::ByteRange;
 pub use fanout::Fanout;
 pub use latency::Latency;
+pub use lemmas::Lemmas;
 pub use library::Library;
 pub use positions::Positions;
 pub use prove::Prove;
@@ -61,6 +63,8 @@ pub enum Workload {
     Positions(Positions),
     /// A best-first AND/OR search, with shared lemmas or without, against an ideal scheduler
     Prove(Prove),
+    /// Empty shared goals, some of which need lemmas that finished long ago
+    Lemmas(Lemmas),
     /// The states of Rubik's 2x2x2 cube, each a goal that runs once, in a graph with cycles
     Cube,
     /// One task that spawns all the others
@@ -83,6 +87,7 @@ impl Workload {
             Workload::Uts(_) => "uts",
             Workload::Positions(_) => "positions",
             Workload::Prove(_) => "prove",
+            Workload::Lemmas(_) => "lemmas",
             Workload::Cube => "cube",
             Workload::Fanout(_) => "fanout",
             Workload::Latency(_) => "latency",
@@ -114,6 +119,7 @@ pub fn worker() -> Worker {
         .task::<uts::Node>()
         .task::<positions::Position>()
         .task::<prove::Step>()
+        .task::<lemmas::Step>()
         .task::<cube::Start>()
         .task::<cube::State>()
         .task::<fanout::Start>()

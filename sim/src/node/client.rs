@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use allback_protocol::commit::Request;
+use allback_protocol::goal::Lemma;
 use allback_protocol::membership::Order;
 use allback_protocol::message::{Answer, Query};
 use allback_protocol::status::JobStatus;
@@ -123,6 +124,11 @@ impl Identity {
             self.shared.checker().read_best(mission.root, &status, is_max, best.as_ref());
             outputs.splice(..0, best);
         }
+        if let Some(search) = self.search_of(mission.root) {
+            let lemmas = self.lemmas(job).await?;
+            self.check_lemmas(&search, &status, &lemmas);
+            outputs.extend(lemmas.into_iter().flat_map(|lemma| lemma.results));
+        }
         for &table in outputs.iter().flat_map(|output| &output.tables).take(3) {
             let kept = self.request_table(Request::KeepOutput { job, table }).await;
             _ = self.map(&self.unless_deleted(job, kept)?).await;
@@ -145,6 +151,7 @@ impl Identity {
             kind: kind_of(mission.root),
             tables: tables.iter().map(|table| table.handle.table()).collect(),
             payload: codec::encode(&mission.root).into(),
+            keeps_lemmas: self.search_of(mission.root).is_some(),
         };
         match self.request(request, tables).await {
             Outcome::Job(job) => {
@@ -171,6 +178,17 @@ impl Identity {
             match self.ask(Query::Outputs { job, from: outputs.len() as u64 }).await {
                 Answer::Outputs(page) if page.is_empty() => return Some(outputs),
                 Answer::Outputs(page) => outputs.extend(page),
+                _ => return self.unless_deleted(job, None),
+            }
+        }
+    }
+
+    async fn lemmas(&self, job: JobId) -> Option<Vec<Lemma>> {
+        let mut lemmas = Vec::new();
+        loop {
+            match self.ask(Query::Lemmas { job, from: lemmas.len() as u64 }).await {
+                Answer::Lemmas(page) if page.is_empty() => return Some(lemmas),
+                Answer::Lemmas(page) => lemmas.extend(page),
                 _ => return self.unless_deleted(job, None),
             }
         }

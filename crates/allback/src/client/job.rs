@@ -5,6 +5,7 @@ use std::time::Duration;
 use allback_protocol::JobId;
 use allback_protocol::bound::Score;
 use allback_protocol::commit::{Refusal, Request};
+use allback_protocol::goal::{self, GoalKey};
 use allback_protocol::message::{Answer, Query};
 use allback_protocol::status::JobStatus;
 use allback_protocol::task::Output;
@@ -29,6 +30,23 @@ pub struct Best<T> {
     pub value: Score,
     /// The result that came with it.
     pub result: T,
+}
+
+/// A shared goal that has finished, in a job that [keeps those](Client::submit_keeping_lemmas).
+#[derive(Clone, Debug, PartialEq)]
+pub struct Lemma<T> {
+    /// What every wait for it got. A goal without a proof has none.
+    pub results: Vec<T>,
+    /// Whether those rest on an [unresolved](crate::Context::unresolved) wait.
+    pub is_provisional: bool,
+    key: GoalKey,
+}
+
+impl<T> Lemma<T> {
+    /// Whether it was waited for under `key`. Only a hash of that is kept.
+    pub fn has_key(&self, key: impl AsRef<[u8]>) -> bool {
+        self.key == GoalKey::of(key.as_ref())
+    }
 }
 
 impl Job {
@@ -85,6 +103,30 @@ impl Job {
         self.outputs().map(|output| to_json(&output?))
     }
 
+    /// Its lemmas in the order in which they finished, as they do. The stream ends when the job has.
+    ///
+    /// There are none unless it was [submitted to keep them](Client::submit_keeping_lemmas).
+    pub fn lemmas<T: DeserializeOwned>(
+        &self,
+    ) -> impl Iterator<Item = Result<Lemma<T>, Error>> + use<T> {
+        let (job, id) = (self.clone(), self.id);
+        let open = |answer| if let Answer::Lemmas(page) = answer { Some(page) } else { None };
+        let lemmas =
+            read_pages(self.client.clone(), move |from| Query::Lemmas { job: id, from }, open);
+        lemmas.map(move |lemma| job.decode_lemma(lemma?))
+    }
+
+    /// The one of [those](Job::lemmas) that has this key, if its goal has finished by now.
+    pub fn lemma<T: DeserializeOwned>(
+        &self,
+        key: impl AsRef<[u8]>,
+    ) -> Result<Option<Lemma<T>>, Error> {
+        match self.client.ask(Query::Lemma(self.id, GoalKey::of(key.as_ref())))? {
+            Answer::Lemmas(mut page) => page.pop().map(|it| self.decode_lemma(it)).transpose(),
+            _ => Err(Refusal::NoSuchJob.into()),
+        }
+    }
+
     /// The best that its tasks have [offered](crate::Context::offer_min) under `name` so far. It is final
     /// once there is a verdict.
     pub fn best<T: DeserializeOwned>(&self, name: &str) -> Result<Option<Best<T>>, Error> {
@@ -129,21 +171,37 @@ impl Job {
         payload::decode_result(payload, handles)
     }
 
-    fn outputs(&self) -> impl Iterator<Item = Result<Output, Error>> + use<> {
-        let (client, job, mut read) = (self.client.clone(), self.id, Some(0));
-        let pages = std::iter::from_fn(move || {
-            let from = read.take()?;
-            match client.ask(Query::Outputs { job, from }) {
-                Ok(Answer::Outputs(page)) if page.is_empty() => None,
-                Ok(Answer::Outputs(page)) => {
-                    read = Some(from + page.len() as u64);
-                    Some(page.into_iter().map(Ok).collect())
-                }
-                other => Some(vec![Err(other.err().unwrap_or(Refusal::NoSuchJob.into()))]),
-            }
-        });
-        pages.flatten()
+    fn decode_lemma<T: DeserializeOwned>(&self, lemma: goal::Lemma) -> Result<Lemma<T>, Error> {
+        let results = lemma.results.iter().map(|it| self.decode(it)).collect::<Result<_, _>>()?;
+        Ok(Lemma { results, is_provisional: lemma.is_provisional, key: lemma.key })
     }
+
+    fn outputs(&self) -> impl Iterator<Item = Result<Output, Error>> + use<> {
+        let job = self.id;
+        let open = |answer| if let Answer::Outputs(page) = answer { Some(page) } else { None };
+        read_pages(self.client.clone(), move |from| Query::Outputs { job, from }, open)
+    }
+}
+
+/// Asks for what follows the items that it has read, until it gets an empty page or an error.
+fn read_pages<T>(
+    client: Client,
+    query: impl Fn(u64) -> Query,
+    open: fn(Answer) -> Option<Vec<T>>,
+) -> impl Iterator<Item = Result<T, Error>> {
+    let mut read = Some(0);
+    let pages = std::iter::from_fn(move || {
+        let from = read.take()?;
+        match client.ask(query(from)).map(open) {
+            Ok(Some(page)) if page.is_empty() => None,
+            Ok(Some(page)) => {
+                read = Some(from + page.len() as u64);
+                Some(page.into_iter().map(Ok).collect())
+            }
+            other => Some(vec![Err(other.err().unwrap_or(Refusal::NoSuchJob.into()))]),
+        }
+    });
+    pages.flatten()
 }
 
 fn to_json(output: &Output) -> Result<serde_json::Value, Error> {

@@ -20,13 +20,13 @@ use allback_protocol::message::{Answer, Query};
 use allback_protocol::status::JobStatus;
 use allback_protocol::task::Kind;
 use allback_protocol::{BankId, ClusterId, JobId};
-use allback_store::{Mapped, Reader};
+use allback_store::{Mapped, Nested, Reader};
 use allback_worker::{Handle, Handles, Outcome};
 use bytes::Bytes;
 use parking_lot::Mutex;
 
 use self::background::Background;
-pub use self::job::{Best, Job};
+pub use self::job::{Best, Job, Lemma};
 use self::succession::Succession;
 use crate::error::check_name;
 use crate::node::{Identity, NewTable, Queries};
@@ -89,10 +89,13 @@ impl Client {
     /// Repeating it is harmless: while a job of this name exists, you get that job, or an error if
     /// it began with a different task.
     pub fn submit<T: Task>(&self, name: &str, task: &T) -> Result<Job, Error> {
-        let (mut payload, mut tables) = (Vec::new(), Handles::new());
-        payload::encode_task(task, &mut payload, &mut tables)?;
-        let (type_name, kind) = shape::type_of(task)?;
-        self.submit_encoded(name, type_name, kind, &payload, tables)
+        self.submit_task(name, task, false)
+    }
+
+    /// Like [`Client::submit`], but each [shared goal](crate::Context::wait_for) that finishes is kept
+    /// as a [lemma](Job::lemmas) until the job is deleted, however the job ends.
+    pub fn submit_keeping_lemmas<T: Task>(&self, name: &str, task: &T) -> Result<Job, Error> {
+        self.submit_task(name, task, true)
     }
 
     /// Like [`Client::submit`], for a task type that this program knows only by name.
@@ -105,6 +108,7 @@ impl Client {
             Kind::of_json(type_name),
             json.as_bytes(),
             Handles::new(),
+            false,
         )
     }
 
@@ -178,6 +182,14 @@ impl Client {
         self.identity()?.references(table)
     }
 
+    /// Reads a table and all that it contains, however indirectly, such as a proof with a table for each
+    /// step. Each table comes once, and the outermost first.
+    ///
+    /// This is far faster than [`Client::references`] for each, but all the bytes must fit in memory.
+    pub fn read_nested(&self, table: &TableRef) -> Result<Vec<Nested>, Error> {
+        self.identity()?.read_nested(table)
+    }
+
     /// A table's bytes, fetched if need be.
     pub fn map(&self, table: &TableRef) -> Result<Mapped, Error> {
         self.identity()?.map(&mut Reader::default(), table, &|| true)
@@ -220,6 +232,13 @@ impl Client {
         *succession = None;
     }
 
+    fn submit_task(&self, name: &str, task: &impl Task, keeps_lemmas: bool) -> Result<Job, Error> {
+        let (mut payload, mut tables) = (Vec::new(), Handles::new());
+        payload::encode_task(task, &mut payload, &mut tables)?;
+        let (type_name, kind) = shape::type_of(task)?;
+        self.submit_encoded(name, type_name, kind, &payload, tables, keeps_lemmas)
+    }
+
     fn submit_encoded(
         &self,
         name: &str,
@@ -227,12 +246,20 @@ impl Client {
         kind: Kind,
         payload: &[u8],
         tables: Handles,
+        keeps_lemmas: bool,
     ) -> Result<Job, Error> {
         check_name(name).and(check_name(type_name))?;
         let (type_name, payload) = (type_name.into(), payload.into());
         let ids = tables.iter().map(Handle::table).collect();
         match self.request(
-            Request::Submit { name: name.into(), type_name, kind, tables: ids, payload },
+            Request::Submit {
+                name: name.into(),
+                type_name,
+                kind,
+                tables: ids,
+                payload,
+                keeps_lemmas,
+            },
             tables,
         )? {
             Outcome::Job(id) => Ok(Job { client: self.clone(), id, name: name.into() }),

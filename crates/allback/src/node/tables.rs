@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use allback_protocol::TableId;
 use allback_protocol::commit::{Cleanup, Contents, Request};
 use allback_protocol::nesting::{Extent, Listing, required_home};
-use allback_store::{Counted, Mapped, Reader, Saving, StoreError, TableBytes, TableWriter};
+use allback_store::{Counted, Mapped, Nested, Reader, Saving, StoreError, TableBytes, TableWriter};
 use allback_worker::{Handle, Handles, MAX_DRAFT_BYTES, Outcome, References, Worker};
 use bytes::Bytes;
 
@@ -187,6 +187,14 @@ impl Identity {
             Outcome::Tables(inner) => Ok(table_refs(inner)),
             _ => Err(Error::Protocol),
         }
+    }
+
+    /// For a client, whose tables are all saved.
+    pub fn read_nested(self: &Arc<Self>, table: &TableRef) -> Result<Vec<Nested>, Error> {
+        self.check(std::slice::from_ref(&table.handle))?;
+        self.fetch(false, &|| true, async || {
+            self.store.read_nested(table.id(), table.extent()).await
+        })
     }
 
     /// Maps a table, if that needs no wait.

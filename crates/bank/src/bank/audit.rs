@@ -94,6 +94,7 @@ impl Bank {
             ("goals", self.goals.remembered()),
             ("bytes of volumes", self.volume_bytes() as usize),
             ("shared goals", self.shared.remembered()),
+            ("lemmas", self.lemmas.remembered()),
             ("contents of tables", self.contents.iter().len()),
             ("errands", identities().map(|identity| identity.errands.len()).sum()),
             ("throttled jobs", self.throttle.jobs().len()),
@@ -202,7 +203,7 @@ impl Bank {
         self.scopes
             .shares()
             .for_each(|(id, share, since)| all(&mut once(share), Spot::Scope(id), since));
-        all(&mut self.shared.shares(), Spot::Shared, unknown);
+        all(&mut self.shared.shares().chain(self.lemmas.shares()), Spot::Shared, unknown);
         self.jobs
             .shares()
             .for_each(|(job, share)| all(&mut once(share), Spot::Result(job), unknown));

@@ -3,10 +3,10 @@
 //! Both are shares that the table's home keeps until the table's account closes. They are fixed once,
 //! before anyone can refer to the table, so tables cannot form a cycle.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use allback_credit::{Ledger, Share};
-use allback_protocol::nesting::Extent;
+use allback_protocol::nesting::{Extent, Listing};
 use allback_protocol::task::Kind;
 use allback_protocol::{TableId, WorkerId};
 use serde::{Deserialize, Serialize};
@@ -45,6 +45,25 @@ impl Containers {
         self.0.iter().map(|(&table, contents)| (table, contents))
     }
 
+    /// Lists `table`, and then those inside it that are here, breadth first, until that has taken `ahead`
+    /// references.
+    pub fn list_within(&self, table: TableId, mut ahead: usize) -> Option<Vec<(TableId, Listing)>> {
+        let mut listings = vec![(table, self.get(table)?.listing())];
+        let inner = |listing: &Listing| Vec::from_iter(listing.iter().map(|&(inner, _)| inner));
+        let (mut next, mut seen) = (VecDeque::from(inner(&listings[0].1)), BTreeSet::new());
+        next.truncate(ahead);
+        while let Some(table) = next.pop_front() {
+            let fits = |it: &&Contents| it.references.len() <= ahead && seen.insert(table);
+            let Some(listing) = self.get(table).filter(fits).map(Contents::listing) else {
+                continue;
+            };
+            ahead -= listing.len();
+            next.extend(inner(&listing));
+            listings.push((table, listing));
+        }
+        Some(listings)
+    }
+
     /// Gives an open table its contents. If it has some already, these are a repeat, and are given back.
     pub fn fill(&mut self, table: TableId, mut contents: Contents, ledger: &mut Ledger) {
         if self.0.contains_key(&table) {
@@ -77,6 +96,10 @@ impl Contents {
         let cleanup = self.cleanup.into_iter().flat_map(|cleanup| cleanup.tables);
         let shares = self.references.into_iter().map(|(share, _)| share).chain(cleanup);
         shares.for_each(|share| ledger.give_back(share));
+    }
+
+    pub fn listing(&self) -> Listing {
+        self.references.iter().map(|(share, extent)| (share.account(), *extent)).collect()
     }
 
     /// Its size, besides its shares.

@@ -66,9 +66,10 @@ impl Bank {
         Some(self.largest_job(self.disk_footprints(), limit)?.0)
     }
 
-    /// The job that has the most on disk, as tasks and as marks, unless that is next to nothing.
+    /// The job that has the most on disk, as tasks, marks and lemmas, unless that is next to nothing.
     pub(crate) fn job_that_fills_the_disk(&self) -> Option<JobId> {
-        let all = self.disk_footprints().chain(self.goals.disk_footprints());
+        let lemmas = self.lemmas.disk_footprints().filter(|&(job, _)| self.jobs.is_open(job));
+        let all = self.disk_footprints().chain(self.goals.disk_footprints()).chain(lemmas);
         Some(self.largest_job(all, 0).filter(|&(_, bytes)| bytes >= MIN_VOLUME_BYTES)?.0)
     }
 
@@ -83,7 +84,9 @@ impl Bank {
     /// Takes what came with the snapshot that this was decoded from.
     pub(crate) fn attach(&mut self, volumes: &[Volume]) -> Result<(), MissingVolume> {
         let queues = self.queues.all_mut();
-        let mut stores = queues.flat_map(Surplus::volumes_mut).chain([self.goals.volumes_mut()]);
+        let mut stores = queues
+            .flat_map(Surplus::volumes_mut)
+            .chain([self.goals.volumes_mut(), self.lemmas.volumes_mut()]);
         stores.try_for_each(|store| store.attach(volumes.to_vec()))
     }
 
@@ -122,7 +125,9 @@ impl Bank {
     }
 
     fn volume_stores(&self) -> impl Iterator<Item = &Volumes> {
-        self.spills().map(|(_, spill)| &spill.volumes).chain([self.goals.volumes()])
+        self.spills()
+            .map(|(_, spill)| &spill.volumes)
+            .chain([self.goals.volumes(), self.lemmas.volumes()])
     }
 
     /// Of the jobs that are not ending, if they exceed `limit` together.

@@ -10,7 +10,7 @@ use allback_protocol::commit::Refusal;
 use allback_protocol::limits::{
     JOB_ALLOWANCE_BYTES, Limit, MAX_COUNTERS, MAX_PAYLOAD_BYTES, MAX_RUNNING_JOBS,
 };
-use allback_protocol::status::{EventKind, JobStatus, Verdict};
+use allback_protocol::status::{EventKind, JobStatus, SharedTally, Verdict};
 use allback_protocol::task::{Counters, Kind, Tally};
 use allback_protocol::{JobId, TableId};
 use serde::{Deserialize, Serialize};
@@ -45,6 +45,7 @@ pub(crate) struct Job {
     counters: Counters,
     outputs: Outputs,
     offers: Offers,
+    shared: SharedTally,
     /// What `outputs` count for toward the limits.
     results_bytes: usize,
     /// The tables that `outputs` refer to.
@@ -57,6 +58,7 @@ pub(super) struct FirstTask {
     pub type_name: String,
     pub kind: Kind,
     pub payload: Vec<u8>,
+    pub keeps_lemmas: bool,
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,6 +81,10 @@ impl Job {
         &self.outputs
     }
 
+    pub fn keeps_lemmas(&self) -> bool {
+        self.first_task.keeps_lemmas
+    }
+
     pub fn offers(&self) -> &Offers {
         &self.offers
     }
@@ -95,6 +101,7 @@ impl Job {
             counters: self.counters.iter().map(|(name, value)| (name.into(), value)).collect(),
             bounds: self.offers.bounds().map(|it| (it.name.clone(), it.score)).collect(),
             results: self.outputs.len(),
+            shared: self.shared,
         }
     }
 
@@ -226,7 +233,7 @@ impl Jobs {
     /// Adds a job that was [admitted](Jobs::admit).
     pub(super) fn open(&mut self, id: JobId, name: String, first_task: FirstTask, unix_ms: u64) {
         self.by_name.insert(name.clone(), id);
-        let (tally, counters, outputs, offers, results_bytes, tables) = Default::default();
+        let (tally, counters, outputs, offers, shared, results_bytes, tables) = Default::default();
         let phase = Phase::Running;
         let job = Job {
             name,
@@ -237,6 +244,7 @@ impl Jobs {
             counters,
             outputs,
             offers,
+            shared,
             results_bytes,
             tables,
         };
@@ -258,6 +266,17 @@ impl Jobs {
         parcel.tables.extend(offers.spare);
         let failure = parcel.failure.take().map(Failure::into_reason).or(offers.failure);
         failure.or_else(|| Some(format!("the job went {}", limit?)))
+    }
+
+    pub(super) fn count_shared(&mut self, id: JobId, more: SharedTally) {
+        self.by_id.entry(id).and_modify(|job| job.shared.merge(more));
+    }
+
+    /// Counts memory that is kept elsewhere for a job, until it is deleted.
+    pub(super) fn charge(&mut self, id: JobId, bytes: usize) {
+        if let Some(job) = self.by_id.get_mut(&id) {
+            (job.results_bytes, self.bytes) = (job.results_bytes + bytes, self.bytes + bytes);
+        }
     }
 
     /// Decides what the job's verdict will be. Says no if that has been decided already.
@@ -308,7 +327,12 @@ mod tests {
     use super::*;
 
     fn first_task(payload: u8) -> FirstTask {
-        FirstTask { type_name: String::new(), kind: Kind(0), payload: vec![payload] }
+        FirstTask {
+            type_name: String::new(),
+            kind: Kind(0),
+            payload: vec![payload],
+            keeps_lemmas: false,
+        }
     }
 
     fn one_job() -> (Jobs, JobId) {

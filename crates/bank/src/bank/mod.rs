@@ -25,8 +25,10 @@ mod frontier;
 mod goals;
 mod homeward;
 pub(crate) mod identities;
+mod index;
 mod job_queues;
 mod jobs;
+mod lemmas;
 #[cfg(test)]
 mod limit_stories;
 mod matching;
@@ -71,6 +73,7 @@ use self::events::Events;
 use self::goals::Goals;
 use self::identities::Identities;
 use self::jobs::Jobs;
+use self::lemmas::Lemmas;
 use self::pins::Pins;
 use self::queues::Queues;
 use self::removal::Removals;
@@ -113,6 +116,7 @@ pub struct Bank {
     scopes: Scopes,
     goals: Goals,
     shared: Shared,
+    pub(crate) lemmas: Lemmas,
     pub(crate) catalog: Catalog,
     contents: Containers,
     pub(crate) pins: Pins,
@@ -174,6 +178,7 @@ impl Bank {
             scopes: Scopes::default(),
             goals: Goals::default(),
             shared: Shared::default(),
+            lemmas: Lemmas::default(),
             catalog: Catalog::default(),
             contents: Containers::default(),
             pins: Pins::default(),
@@ -249,13 +254,14 @@ impl Bank {
         self.sift_goals();
         self.do_chores();
         self.route_steps();
-        let mut for_graphs = self.allowance_for_graphs();
+        let mut for_graphs = self.turn_of_graphs();
         self.advance_graphs(&mut for_graphs);
         self.settle(&mut effects);
         // A part that has just closed may let a continuation start, which need not wait for an entry.
         if self.advance_graphs(&mut for_graphs) {
             self.settle(&mut effects);
         }
+        self.lemmas.tidy(&self.rules);
         self.retire_self();
         self.throttle.review(&self.channels);
         self.share_surplus();
@@ -328,7 +334,7 @@ impl Bank {
             let verdict = self.jobs.close(account, self.events.unix_ms);
             verdict.into_iter().for_each(|verdict| self.events.push(verdict));
             self.close_goals(account);
-            self.shared.end(account);
+            self.close_graph(account);
             self.close_for_removal(account);
         }
         self.forget(account);

@@ -58,9 +58,13 @@ impl Bank {
                 Ok(Reply::Ok)
             }
             _ if self.id != BankId::FIRST => Err(Refusal::NotFirstBank),
-            Request::Submit { name, type_name, kind, tables, payload } => {
-                self.submit(worker, name, FirstTask { type_name, kind, payload }, &tables)
-            }
+            Request::Submit { name, type_name, kind, tables, payload, keeps_lemmas } => self
+                .submit(
+                    worker,
+                    name,
+                    FirstTask { type_name, kind, payload, keeps_lemmas },
+                    &tables,
+                ),
             Request::Cancel(job) => {
                 self.jobs.get(job).ok_or(Refusal::NoSuchJob)?;
                 self.end_early(job, Verdict::Cancelled);
@@ -84,7 +88,9 @@ impl Bank {
                 Ok(Reply::Table(self.hand_out(worker, share), extent))
             }
             Request::KeepOutput { job, table } => {
-                let share = self.ledger.split(self.jobs.share_of(job, table)?);
+                let of_lemma = self.lemmas.share_of(job, table);
+                let share =
+                    self.ledger.split(of_lemma.map_or_else(|| self.jobs.share_of(job, table), Ok)?);
                 Ok(Reply::Table(self.hand_out(worker, share), Extent::default()))
             }
         }
@@ -115,7 +121,7 @@ impl Bank {
     }
 
     pub(super) fn delete(&mut self, job: JobId) -> Result<Reply, Refusal> {
-        self.arrears.give_back(self.jobs.delete(job)?);
+        self.arrears.give_back(self.jobs.delete(job)?.chain(self.lemmas.forget(job)));
         Ok(Reply::Ok)
     }
 

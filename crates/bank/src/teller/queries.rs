@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use allback_protocol::BankId;
 use allback_protocol::activity::MAX_JOBS_ASKED;
+use allback_protocol::goal::Lemma;
 use allback_protocol::limits::{PAGE_BYTES, PAGE_ITEMS};
 use allback_protocol::link::Time;
 use allback_protocol::message::{Answer, FromBank, Query};
@@ -122,6 +123,19 @@ impl Lead {
                 let unread = job.outputs().since(*from);
                 let page = page(unread, |it| it.payload.len() + 8 * (1 + it.tables.len()));
                 Answer::Outputs(page.collect())
+            }
+            &Query::Lemmas { job, .. } | &Query::Lemma(job, _) if !jobs.contains(job) => {
+                Answer::Jobs(Vec::new())
+            }
+            &Query::Lemmas { job, from } => {
+                if from >= desk.bank.lemmas.len_of(job) && jobs.is_open(job) {
+                    return None;
+                }
+                let read = |rest: &mut dyn Iterator<Item = _>| page(rest, Lemma::bytes).collect();
+                Answer::Lemmas(desk.bank.lemmas.read(job, from, read))
+            }
+            &Query::Lemma(job, key) => {
+                Answer::Lemmas(Vec::from_iter(desk.bank.lemmas.get(job, key)))
             }
             Query::Best { job, name } => match jobs.get(*job) {
                 Some(job) => Answer::Outputs(job.offers().best(name).into_iter().collect()),

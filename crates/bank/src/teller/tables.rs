@@ -36,9 +36,7 @@ impl Lead {
         now: Time,
     ) {
         let home = desk.bank.directory.heir(home);
-        if let ToCatalog::References(table) = message
-            && let Some(answer) = desk.bank.list_references(table)
-        {
+        if let Some((table, answer)) = desk.bank.list_references(&message) {
             self.pass_to_worker(desk, from, FromCatalog::Answer(table, answer), now);
         } else if home == desk.bank.id {
             self.librarian.handle_message(from, message, &desk.bank.catalog, now);

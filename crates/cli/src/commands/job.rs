@@ -129,12 +129,20 @@ pub fn to_text(job: &JobStatus) -> String {
         ("max depth", tally.max_depth.into()),
         ("results", job.results),
     ];
+    let if_any = [
+        ("runs replaced", tally.replaced.into()),
+        ("shared goals", job.shared.goals),
+        ("shared hits", job.shared.hits),
+        ("shared finished", job.shared.finished),
+        ("shared dropped", job.shared.dropped),
+    ];
+    let counts = counts.into_iter().chain(if_any.into_iter().filter(|&(_, n)| n > 0));
     let counts = counts.map(|(name, n)| [format!("  {name}"), HumanCount(n).to_string()]);
     let counters =
         job.counters.iter().map(|(name, n)| [format!("  counter {name}"), n.to_string()]);
     let bounds =
         job.bounds.iter().map(|(name, best)| [format!("  bound {name}"), best.to_string()]);
-    let rows = output::table(counts.into_iter().chain(counters).chain(bounds));
+    let rows = output::table(counts.chain(counters).chain(bounds));
     format!("job {}: {}\n{rows}", job.name, state(job))
 }
 

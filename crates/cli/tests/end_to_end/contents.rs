@@ -35,6 +35,9 @@ pub enum Link {
         links: u32,
         last: Option<TableRef>,
     },
+    /// Emits a binary tree with a table for each of these numbers, which has that number as text.
+    Tree(std::ops::Range<usize>),
+    Join(usize),
     /// Reads each table of a chain on another worker, and counts `links`. It passes each gate at its depth.
     Walk(TableRef, Vec<(u32, Gate)>),
     /// Makes a file in the folder, passes the gate, and emits a table that contains the file.
@@ -77,6 +80,16 @@ impl Task for Link {
                 let inner = last.map(|last| vec![last; 40]).unwrap_or_default();
                 let last = Some(cx.put_with("a link", &inner)?);
                 cx.spawn_at(elsewhere, &Link::Thicken { links: links - 1, last })?;
+            }
+            Link::Tree(numbers) if numbers.is_empty() => {}
+            Link::Tree(numbers) => cx.scope(&Link::Join(numbers.start), |cx| {
+                let middle = (numbers.start + 1).midpoint(numbers.end);
+                cx.spawn_at(Place::Key(middle as u64), &Link::Tree(numbers.start + 1..middle))?;
+                cx.spawn(&Link::Tree(middle..numbers.end))
+            })?,
+            Link::Join(number) => {
+                let table = cx.put_with(number.to_string(), &cx.results()?)?;
+                cx.emit(&table)?;
             }
             Link::Walk(table, gates) => {
                 gates.iter().filter(|(depth, _)| *depth == cx.depth()).for_each(|it| it.1.pass());
@@ -233,6 +246,48 @@ fn a_chain_is_freed_behind_its_reader_while_workers_and_leaders_are_killed() {
     gates[2].1.open();
     assert_eq!(done(&walk).counters["links"], 600);
     up.expect_no_tables(&client);
+}
+
+/// `TABLES=100000` measures it.
+#[test]
+fn a_chain_a_tree_and_a_wide_table_are_read_at_once_though_a_leader_is_killed() {
+    let tables = std::env::var("TABLES").map_or(2000, |tables| tables.parse().unwrap());
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, TWO_BANKS);
+    let client = up.client();
+    let read = |name: &str, table: &TableRef| {
+        let (began, all) = (Instant::now(), client.read_nested(table).unwrap());
+        println!("the {} tables of the {name} were read in {:.1?}", all.len(), began.elapsed());
+        all
+    };
+    let chain = Link::Grow { links: tables as u32, last: None, away: true };
+    let [chain, tree] = [("chain", chain), ("tree", Link::Tree(0..tables))].map(|(name, task)| {
+        let job = client.submit(name, &task).unwrap();
+        job.results::<TableRef>().last().unwrap().unwrap()
+    });
+
+    let links = read("chain", &chain);
+    assert_eq!(links.len(), tables);
+    for (at, link) in links.iter().enumerate() {
+        assert_eq!(link.bytes, pattern((at + 1) % 100));
+        assert_eq!(link.references, Vec::from_iter((at + 1..tables).take(1)));
+    }
+    let nodes = read("tree", &tree);
+    let number = |at: usize| str::from_utf8(&nodes[at].bytes).unwrap().parse::<usize>().unwrap();
+    let mut numbers = Vec::from_iter((0..nodes.len()).map(number));
+    assert!((0..tables).all(|at| nodes[at].references.iter().all(|&it| number(it) > number(at))));
+    numbers.sort_unstable();
+    assert!(numbers.into_iter().eq(0..tables));
+
+    let wide = client.put_with("", &[vec![tree; 1500], vec![chain]].concat()).unwrap();
+    let all = thread::scope(|threads| {
+        threads.spawn(|| up.kill_worker_and_leader(&client, 0, 1));
+        read("whole", &wide)
+    });
+    assert_eq!(
+        (all.len(), &all[0].references),
+        (1 + 2 * tables, &[vec![1; 1500], vec![2]].concat())
+    );
 }
 
 #[test]

@@ -74,6 +74,7 @@ impl Tasks {
         let (label, mut effects) = (self.held[at].call.label, Effects::default());
         effects.children.extend(self.stopwatch.instead(at).cloned());
         effects.count_task(label.depth);
+        effects.tally.replaced = 1;
         let task = self.part_from_run(at);
         self.finish_or_stage(task, &mut effects, Outlets::NONE, now);
     }

@@ -81,6 +81,7 @@ impl<'a> Bench<'a> {
             Workload::Uts(uts) => uts.run(&mut bench),
             Workload::Positions(positions) => positions.run(&mut bench),
             Workload::Prove(prove) => prove.run(&mut bench),
+            Workload::Lemmas(lemmas) => lemmas.run(&mut bench),
             Workload::Cube => crate::cube::run(&mut bench),
             Workload::Fanout(fanout) => fanout.run(&mut bench),
             Workload::Latency(latency) => latency.run(&mut bench),

@@ -5,8 +5,6 @@
 //! task with that key. Marks never move: a bank is not retired while it is an owner, and a job fails
 //! if one of its owners is written off. `journal/goals.md` has the reasons.
 
-mod marks;
-mod run;
 mod state;
 #[cfg(test)]
 mod stories;
@@ -103,7 +101,8 @@ impl Bank {
 
     /// How many keys have ever been looked up, and how many one entry may.
     pub(crate) fn lookups(&self) -> (u64, u32) {
-        self.goals.lookups(&self.rules)
+        let (made, limit) = self.goals.lookups(&self.rules);
+        (made + self.lemmas.lookups(), limit)
     }
 
     fn accept_goal(&mut self, mut task: Task) {

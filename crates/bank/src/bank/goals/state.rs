@@ -7,11 +7,11 @@ use allback_protocol::goal::GoalKey;
 use allback_protocol::{BankId, JobId};
 use serde::{Deserialize, Serialize};
 
-use super::marks::Marks;
 use super::waiting::Waiting;
 use crate::Rules;
 use crate::bank::cancelled::Cancelled;
 use crate::bank::footprints::Footprints;
+use crate::bank::index::Index;
 use crate::bank::task::Task;
 use crate::bank::volumes::Volumes;
 
@@ -26,7 +26,7 @@ pub(in crate::bank) struct Goals {
     /// The banks among which each job's keys are divided. The first bank decides, and tells the rest.
     owners: BTreeMap<JobId, Vec<BankId>>,
     waiting: Waiting,
-    marks: Marks,
+    marks: Index<()>,
     /// The older marks.
     volumes: Volumes,
     /// The owners that are swamped with goals to look up, job by job. This bank may be one.

@@ -25,7 +25,12 @@ fn first_of(banks: u16, rules: Rules) -> Bank {
 
 /// Submits a job, and takes its first task.
 fn start(bank: &mut Bank, name: &str) -> Task {
-    let first = FirstTask { type_name: name.into(), kind: Kind(0), payload: Vec::new() };
+    let first = FirstTask {
+        type_name: name.into(),
+        kind: Kind(0),
+        payload: Vec::new(),
+        keeps_lemmas: false,
+    };
     bank.submit(CLIENT, name.into(), first, &[]).unwrap();
     let job = bank.jobs.named(name).unwrap();
     bank.queues.iter_mut().find_map(|tasks| tasks.pop_next_of(job)).unwrap()

@@ -6,6 +6,7 @@
 use std::ops::{Index, IndexMut};
 
 use allback_credit::Ledger;
+use allback_protocol::goal::GoalKey;
 use allback_protocol::scope::{Closing, Role};
 use serde::{Deserialize, Serialize};
 
@@ -13,9 +14,10 @@ use super::arena::{Arena, Key};
 use crate::bank::results::Results;
 use crate::bank::task::Task;
 
+const PREFETCHED_EDGES: usize = 256;
+
 pub(super) type NodeId = Key;
 pub(super) type EdgeId = Key;
-pub(super) type GoalId = Key;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Nodes {
@@ -49,9 +51,9 @@ pub(super) enum Owner {
     Job,
     /// The node that it is nested in. The only edge that leads to it comes from there.
     Node(NodeId),
-    Waiters(GoalId),
+    Waiters(GoalKey),
     /// It is a goal that has finished, and stays only until its waiters have their answers.
-    Finished(GoalId),
+    Finished,
     /// It was dropped, and stays only until its parts have closed.
     Nobody,
 }
@@ -122,6 +124,11 @@ impl Node {
         self.open_parts == 0 && self.first(Way::Out).is_some()
     }
 
+    /// A copy of its results, and whether they are provisional.
+    pub fn outcome(&mut self, ledger: &mut Ledger) -> (Results, bool) {
+        (self.results.copy(ledger), self.closing.is_provisional)
+    }
+
     pub fn discard(self, ledger: &mut Ledger) {
         self.task.into_iter().for_each(|task| task.discard(ledger));
         self.results.discard(ledger);
@@ -172,6 +179,19 @@ impl Nodes {
 
     pub fn edge(&self, id: EdgeId) -> Edge {
         self.edges[id]
+    }
+
+    /// Reads what following or removing a node's edges will touch. In this loop the processor waits for
+    /// all of that memory at once, and otherwise it would for one edge after another.
+    pub fn prefetch(&self, id: NodeId) {
+        let next = |edge: &&Edge| Some(&self.edges[edge.next(Way::Out)?]);
+        let first = self[id].first(Way::Out).map(|edge| &self.edges[edge]);
+        for edge in std::iter::successors(first, next).take(PREFETCHED_EDGES) {
+            let to = &self[edge.to];
+            let beside =
+                [edge.previous, edge.next].map(|it| Some(self.edges[it[Way::In as usize]?].to));
+            std::hint::black_box((to.need.wanted_by, to.visit.search, to.first, beside));
+        }
     }
 
     pub fn link(&mut self, from: NodeId, to: NodeId, role: Option<Role>, priority: i32) -> EdgeId {

@@ -1,9 +1,11 @@
-//! The keys of the goals that a bank has accepted: the latest in memory, and the rest in volumes.
+//! Keys of goals, job by job, each with a small value: the latest in memory, and the rest in volumes.
 //!
 //! The volumes of one job form an LSM-trie (Wu and others, USENIX ATC 2015). Recent keys are sorted
 //! into a [run](Run) at the root. Four runs at one node are merged, and split by the next two bits of
 //! their keys into one run for each of four children. So all runs have about the same size, no step
 //! takes longer as the set grows, and a key is written once for each level.
+
+mod run;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,8 +15,8 @@ use allback_protocol::volume::VolumeId;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::run::Run;
-use crate::bank::volumes::Volumes;
+use self::run::{Run, Value};
+use super::volumes::Volumes;
 
 const BITS_PER_LEVEL: u32 = 2;
 const FAN_OUT: usize = 1 << BITS_PER_LEVEL;
@@ -25,8 +27,8 @@ const LEVELS: usize = 12;
 const RECENT_RUNS: usize = 10;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(super) struct Marks {
-    by_job: BTreeMap<JobId, Trie>,
+pub(super) struct Index<V> {
+    by_job: BTreeMap<JobId, Trie<V>>,
     len: u64,
     /// How many are in no run yet.
     recent: usize,
@@ -35,9 +37,8 @@ pub(super) struct Marks {
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
-struct Trie {
-    /// A map, so that the simulator knows that its order means nothing.
-    recent: FxHashMap<GoalKey, ()>,
+struct Trie<V> {
+    recent: FxHashMap<GoalKey, V>,
     /// The runs of each node that has any, oldest first.
     runs: FxHashMap<Node, Vec<VolumeId>>,
     /// The nodes that have enough runs to be split.
@@ -54,15 +55,7 @@ struct Node {
     prefix: u64,
 }
 
-impl Marks {
-    pub fn len(&self) -> u64 {
-        self.len
-    }
-
-    pub fn len_of(&self, job: JobId) -> u64 {
-        self.by_job.get(&job).map_or(0, |trie| trie.len)
-    }
-
+impl Index<()> {
     /// Marks keys, and says of each in turn whether it had no mark.
     pub fn insert(&mut self, job: JobId, keys: &[GoalKey], volumes: &Volumes) -> Vec<bool> {
         let trie = self.by_job.entry(job).or_default();
@@ -74,6 +67,33 @@ impl Marks {
         trie.len += new as u64;
         (self.len, self.recent) = (self.len + new as u64, self.recent + new);
         are_new
+    }
+}
+
+impl<V: Value> Index<V> {
+    pub fn len(&self) -> u64 {
+        self.len
+    }
+
+    pub fn len_of(&self, job: JobId) -> u64 {
+        self.by_job.get(&job).map_or(0, |trie| trie.len)
+    }
+
+    /// Adds a key that is not here.
+    pub fn put(&mut self, job: JobId, key: GoalKey, value: V) {
+        let trie = self.by_job.entry(job).or_default();
+        trie.recent.insert(key, value);
+        (trie.len, self.len, self.recent) = (trie.len + 1, self.len + 1, self.recent + 1);
+    }
+
+    pub fn get(&self, job: JobId, key: GoalKey, volumes: &Volumes) -> Option<V> {
+        let trie = self.by_job.get(&job)?;
+        let in_node = |node: Node| {
+            let mut runs = trie.runs.get(&node)?.iter();
+            runs.find_map(|&run| node.run(&volumes.consult(run)).get(key))
+        };
+        let in_runs = || (0..=trie.depth).find_map(|level| in_node(Node::of(key, level)));
+        trie.recent.get(&key).copied().or_else(in_runs)
     }
 
     /// Moves recent keys into runs of `run_keys`, or else splits about one node of such runs.
@@ -105,7 +125,7 @@ impl Marks {
     }
 }
 
-impl Trie {
+impl<V: Value> Trie<V> {
     /// Looks level by level, from the root, so that a key that came lately touches no old volume.
     fn find_in_runs(&self, keys: &[GoalKey], volumes: &Volumes) -> Vec<bool> {
         let mut are_found = vec![false; keys.len()];
@@ -120,7 +140,7 @@ impl Trie {
                 let keys: Vec<_> = group.iter().map(|&at| keys[at]).collect();
                 let mut are_here = vec![false; keys.len()];
                 for &run in runs {
-                    node.run(&volumes.consult(run)).find(&keys, &mut are_here);
+                    node.run::<V>(&volumes.consult(run)).find(&keys, &mut are_here);
                 }
                 group.iter().zip(are_here).for_each(|(&at, is_here)| are_found[at] = is_here);
             }
@@ -131,8 +151,8 @@ impl Trie {
 
     /// Says how many keys it has moved.
     fn make_run(&mut self, volumes: &mut Volumes) -> usize {
-        let mut keys: Vec<_> = std::mem::take(&mut self.recent).into_keys().collect();
-        keys.sort_unstable();
+        let mut keys: Vec<_> = std::mem::take(&mut self.recent).into_iter().collect();
+        keys.sort_unstable_by_key(|&(key, _)| key);
         self.add_run(0, &keys, volumes);
         keys.len()
     }
@@ -144,7 +164,7 @@ impl Trie {
         let runs = self.runs.get_mut(&node).expect("it is full");
         let mut keys = Vec::new();
         for run in runs.drain(..FAN_OUT) {
-            keys.extend(node.run(&volumes.read(run)).keys());
+            keys.extend(node.run::<V>(&volumes.read(run)).entries());
             volumes.remove(run);
         }
         match runs.len() {
@@ -153,17 +173,17 @@ impl Trie {
             _ => {}
         }
         // This kind of sort finds the sorted stretches, and only merges them.
-        keys.sort();
+        keys.sort_by_key(|&(key, _)| key);
         // Runs that were made small, among many jobs, grow first. Each takes a file and a mapping.
         let level = node.level + u32::from(keys.len() >= 2 * run_keys);
-        for keys in keys.chunk_by(|&a, &b| Node::of(a, level) == Node::of(b, level)) {
+        for keys in keys.chunk_by(|a, b| Node::of(a.0, level) == Node::of(b.0, level)) {
             self.add_run(level, keys, volumes);
         }
         Some(keys.len())
     }
 
-    fn add_run(&mut self, level: u32, sorted: &[GoalKey], volumes: &mut Volumes) {
-        let node = Node::of(sorted[0], level);
+    fn add_run(&mut self, level: u32, sorted: &[(GoalKey, V)], volumes: &mut Volumes) {
+        let node = Node::of(sorted[0].0, level);
         let runs = self.runs.entry(node).or_default();
         runs.push(volumes.add(Run::encode(sorted, node.bits())));
         if runs.len() >= FAN_OUT {
@@ -182,7 +202,7 @@ impl Node {
         self.level * BITS_PER_LEVEL
     }
 
-    fn run(self, bytes: &[u8]) -> Run<'_> {
+    fn run<V: Value>(self, bytes: &[u8]) -> Run<'_, V> {
         Run::new(bytes, self.bits())
     }
 }
@@ -202,7 +222,7 @@ mod tests {
     #[test]
     fn marks_agree_with_a_plain_set_and_leave_nothing_behind() {
         for run_keys in [2, 7, 64, 1000] {
-            let (mut marks, mut volumes) = (Marks::default(), Volumes::default());
+            let (mut marks, mut volumes) = (Index::default(), Volumes::default());
             let (mut rng, mut plain) = (fastrand::Rng::with_seed(run_keys as u64), HashSet::new());
             let jobs = [0, 1].map(|serial| JobId::new(BankId::FIRST, serial));
             for _ in 0..40_000 {
@@ -225,7 +245,7 @@ mod tests {
     #[test]
     fn many_jobs_at_once_take_neither_much_memory_nor_many_volumes() {
         const RUN_KEYS: usize = 500;
-        let (mut marks, mut volumes) = (Marks::default(), Volumes::default());
+        let (mut marks, mut volumes) = (Index::default(), Volumes::default());
         for n in 0..400_000_u64 {
             let job = JobId::new(BankId::FIRST, n % 100);
             assert_eq!(marks.insert(job, &[key(n)], &volumes), [true]);
@@ -239,7 +259,7 @@ mod tests {
 
     #[test]
     fn keys_that_differ_in_any_one_bit_are_different() {
-        let (mut marks, mut volumes) = (Marks::default(), Volumes::default());
+        let (mut marks, mut volumes) = (Index::default(), Volumes::default());
         let job = JobId::new(BankId::FIRST, 0);
         for is_new in [true, false] {
             for bit in 0..128 {

@@ -1,9 +1,10 @@
-//! A run: sorted keys in one volume, behind a Bloom filter.
+//! A run: sorted keys and their values in one volume, behind a Bloom filter.
 //!
 //! Keys are hashes, so they are spread evenly, and where one must be can be worked out. A lookup
 //! touches one word of the filter and, if the key may be there, about one page of keys.
 
 use std::cmp::Ordering;
+use std::marker::PhantomData;
 
 use allback_protocol::goal::GoalKey;
 
@@ -14,35 +15,73 @@ const KEYS_PER_WORD: usize = 5;
 /// After so many steps of interpolation, a guess is mostly within a few keys.
 const ROUGH_STEPS: usize = 3;
 
-pub(super) struct Run<'a> {
-    filter: &'a [[u8; WORD_BYTES]],
-    keys: &'a [[u8; KEY_BYTES]],
-    /// How many leading bits all of its keys have in common.
-    shared_bits: u32,
+/// What is kept with each key.
+pub(in crate::bank) trait Value: Copy + Default {
+    const BYTES: usize;
+    fn write(self, bytes: &mut Vec<u8>);
+    fn read(bytes: &[u8]) -> Self;
 }
 
-impl<'a> Run<'a> {
-    pub fn encode(sorted: &[GoalKey], shared_bits: u32) -> Vec<u8> {
+impl Value for () {
+    const BYTES: usize = 0;
+    fn write(self, _: &mut Vec<u8>) {}
+    fn read(_: &[u8]) {}
+}
+
+impl Value for u64 {
+    const BYTES: usize = 8;
+
+    fn write(self, bytes: &mut Vec<u8>) {
+        bytes.extend(self.to_le_bytes());
+    }
+
+    fn read(bytes: &[u8]) -> u64 {
+        u64::from_le_bytes(*bytes.first_chunk().expect("a run has a value for each key"))
+    }
+}
+
+pub(super) struct Run<'a, V> {
+    filter: &'a [[u8; WORD_BYTES]],
+    keys: &'a [[u8; KEY_BYTES]],
+    values: &'a [u8],
+    /// How many leading bits all of its keys have in common.
+    shared_bits: u32,
+    value: PhantomData<V>,
+}
+
+impl<'a, V: Value> Run<'a, V> {
+    const ENTRY_BYTES: usize = KEY_BYTES + V::BYTES;
+
+    pub fn encode(sorted: &[(GoalKey, V)], shared_bits: u32) -> Vec<u8> {
         let mut filter = vec![0_u64; sorted.len().div_ceil(KEYS_PER_WORD)];
-        let mut bytes = Vec::with_capacity(filter.len() * WORD_BYTES + sorted.len() * KEY_BYTES);
-        for &key in sorted {
+        let len = filter.len() * WORD_BYTES + sorted.len() * Self::ENTRY_BYTES;
+        let mut bytes = Vec::with_capacity(len);
+        for &(key, _) in sorted {
             let word = scale(key, shared_bits, filter.len());
             filter[word] |= filter_bits(key);
             bytes.extend(key.to_bytes());
         }
+        sorted.iter().for_each(|(_, value)| value.write(&mut bytes));
         filter.iter().for_each(|word| bytes.extend(word.to_le_bytes()));
         bytes
     }
 
     #[inline]
-    pub fn new(bytes: &'a [u8], shared_bits: u32) -> Run<'a> {
-        let words = bytes.len().div_ceil(WORD_BYTES + KEYS_PER_WORD * KEY_BYTES);
-        let (keys, filter) = bytes.split_at(bytes.len() - words * WORD_BYTES);
-        Run { filter: filter.as_chunks().0, keys: keys.as_chunks().0, shared_bits }
+    pub fn new(bytes: &'a [u8], shared_bits: u32) -> Self {
+        let words = bytes.len().div_ceil(WORD_BYTES + KEYS_PER_WORD * Self::ENTRY_BYTES);
+        let (entries, filter) = bytes.split_at(bytes.len() - words * WORD_BYTES);
+        let (keys, values) = entries.split_at(entries.len() / Self::ENTRY_BYTES * KEY_BYTES);
+        let (filter, keys) = (filter.as_chunks().0, keys.as_chunks().0);
+        Run { filter, keys, values, shared_bits, value: PhantomData }
     }
 
-    pub fn keys(&self) -> impl Iterator<Item = GoalKey> + use<'a> {
-        self.keys.iter().map(GoalKey::from_bytes)
+    pub fn entries(&self) -> impl Iterator<Item = (GoalKey, V)> {
+        (0..self.keys.len()).map(|at| (GoalKey::from_bytes(&self.keys[at]), self.value(at)))
+    }
+
+    pub fn get(&self, key: GoalKey) -> Option<V> {
+        let at = self.may_have(key).then(|| self.search(key, self.expected(key)))??;
+        Some(self.value(at))
     }
 
     /// Sets `is_found` for those of the `keys` that are here.
@@ -52,9 +91,8 @@ impl<'a> Run<'a> {
     pub fn find(&self, keys: &[GoalKey], is_found: &mut [bool]) {
         let (mut suspects, mut count) = (vec![(0, 0); keys.len()], 0);
         for (at, &key) in keys.iter().enumerate() {
-            let word = self.filter[scale(key, self.shared_bits, self.filter.len())];
             suspects[count] = (at, self.expected(key));
-            count += usize::from(u64::from_le_bytes(word) & filter_bits(key) == filter_bits(key));
+            count += usize::from(self.may_have(key));
         }
         suspects.truncate(count);
         for _ in 0..ROUGH_STEPS {
@@ -65,8 +103,18 @@ impl<'a> Run<'a> {
             }
         }
         for (at, guess) in suspects {
-            is_found[at] |= self.search(keys[at], guess);
+            is_found[at] |= self.search(keys[at], guess).is_some();
         }
+    }
+
+    #[inline]
+    fn may_have(&self, key: GoalKey) -> bool {
+        let word = self.filter[scale(key, self.shared_bits, self.filter.len())];
+        u64::from_le_bytes(word) & filter_bits(key) == filter_bits(key)
+    }
+
+    fn value(&self, at: usize) -> V {
+        V::read(&self.values[at * V::BYTES..])
     }
 
     #[inline]
@@ -75,19 +123,19 @@ impl<'a> Run<'a> {
     }
 
     /// Interpolation search.
-    fn search(&self, key: GoalKey, mut guess: isize) -> bool {
+    fn search(&self, key: GoalKey, mut guess: isize) -> Option<usize> {
         let (mut start, mut end) = (0, self.keys.len() as isize);
         while start < end {
             let at = guess.clamp(start, end - 1);
             let found = GoalKey::from_bytes(&self.keys[at as usize]);
             match found.cmp(&key) {
-                Ordering::Equal => return true,
+                Ordering::Equal => return Some(at as usize),
                 Ordering::Less => start = at + 1,
                 Ordering::Greater => end = at,
             }
             guess = at + self.expected(key) - self.expected(found);
         }
-        false
+        None
     }
 }
 

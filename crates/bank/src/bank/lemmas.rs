@@ -1,0 +1,212 @@
+//! Lemmas: the shared goals that have finished, with their results.
+//!
+//! A lemma never changes, so it need not stay in memory. A job's lemmas are a log in the order in which
+//! they finished, whose full pages are volumes, and an [index](super::index) says where each key's is.
+//! Only a share of each table that they refer to is always in memory.
+
+use std::collections::BTreeMap;
+
+use allback_credit::{Ledger, Share};
+use allback_protocol::goal::{GoalKey, Lemma};
+use allback_protocol::limits::{LEMMA_TABLE_BYTES, MIN_VOLUME_BYTES};
+use allback_protocol::volume::VolumeId;
+use allback_protocol::{JobId, TableId, codec};
+use serde::{Deserialize, Serialize};
+
+use super::footprints::Footprint;
+use super::index::Index;
+use super::results::Results;
+use super::volumes::Volumes;
+use crate::Rules;
+
+/// About what a key takes in the index. A full page is as large as a run of those.
+const INDEX_BYTES: usize = 26;
+/// The last pages of all jobs together may be as large as so many full ones.
+const OPEN_PAGES: usize = 10;
+/// A job is modest if so many of its size would be within the limit.
+const MODEST_JOBS: usize = 4000;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Lemmas {
+    logs: BTreeMap<JobId, Log>,
+    /// Gives the number of a lemma's page in the upper half, and where it begins there in the lower.
+    index: Index<u64>,
+    volumes: Volumes,
+    /// The size of the pages that are in no volume yet.
+    open_bytes: usize,
+    /// What all logs count against their limit.
+    disk_bytes: usize,
+    lookups: u64,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Log {
+    /// Each with the number of the first lemma after it.
+    pages: Vec<(VolumeId, u64)>,
+    #[serde(with = "serde_bytes")]
+    open_page: Vec<u8>,
+    disk_bytes: usize,
+    tables: BTreeMap<TableId, Share>,
+}
+
+impl Lemmas {
+    pub fn len_of(&self, job: JobId) -> u64 {
+        self.index.len_of(job)
+    }
+
+    pub fn get(&self, job: JobId, key: GoalKey) -> Option<Lemma> {
+        let (place, log) = (self.index.get(job, key, &self.volumes)?, &self.logs[&job]);
+        let page = log.pages.get((place >> 32) as usize).map(|&(id, _)| self.volumes.consult(id));
+        let bytes = &page.as_deref().unwrap_or(&log.open_page)[place as u32 as usize..];
+        Some(codec::decode_first(bytes).expect("it was encoded here").0)
+    }
+
+    /// Has `read` go through the job's lemmas from number `from` to the end of that one's page.
+    pub fn read<T>(
+        &self,
+        job: JobId,
+        from: u64,
+        read: impl FnOnce(&mut dyn Iterator<Item = Lemma>) -> T,
+    ) -> T {
+        let Some(log) = self.logs.get(&job) else { return read(&mut std::iter::empty()) };
+        let at = log.pages.partition_point(|&(_, end)| end <= from);
+        let first = log.pages[..at].last().map_or(0, |&(_, end)| end);
+        let page = log.pages.get(at).map(|&(id, _)| self.volumes.read(id));
+        let lemmas = codec::decode_each(page.as_deref().unwrap_or(&log.open_page));
+        read(&mut lemmas.skip((from - first) as usize).map(|it| it.expect("it was encoded here")))
+    }
+
+    /// Adds a goal that has just finished, and has no lemma.
+    pub(super) fn add(
+        &mut self,
+        job: JobId,
+        key: GoalKey,
+        (results, is_provisional): (Results, bool),
+        ledger: &mut Ledger,
+    ) {
+        let (log, (results, tables)) = (self.logs.entry(job).or_default(), results.into_parts());
+        let start = log.open_page.len();
+        self.index.put(job, key, (log.pages.len() as u64) << 32 | start as u64);
+        codec::append(&mut log.open_page, &Lemma { key, results, is_provisional });
+        log.disk_bytes += INDEX_BYTES;
+        self.open_bytes += log.open_page.len() - start;
+        self.disk_bytes += INDEX_BYTES;
+        // One share of each table is enough.
+        let spare = tables.into_iter().flat_map(|share| log.tables.insert(share.account(), share));
+        spare.for_each(|share| ledger.give_back(share));
+    }
+
+    /// A goal's results with shares of their own, and whether they are provisional, if it has finished.
+    pub(super) fn look_up(
+        &mut self,
+        job: JobId,
+        key: GoalKey,
+        ledger: &mut Ledger,
+    ) -> Option<(Results, bool)> {
+        self.lookups += u64::from(self.volumes.bytes() > 0);
+        let Lemma { results, is_provisional, .. } = self.get(job, key)?;
+        let tables = results.iter().flat_map(|output| &output.tables);
+        let mut split = |table| ledger.split(self.share_of(job, table).expect("it was kept"));
+        let tables = tables.map(|&table| split(table)).collect();
+        Some((Results::new(results, tables), is_provisional))
+    }
+
+    /// How many lookups there have ever been that might have read the disk.
+    pub(super) fn lookups(&self) -> u64 {
+        self.lookups
+    }
+
+    pub(super) fn share_of(&mut self, job: JobId, table: TableId) -> Option<&mut Share> {
+        self.logs.get_mut(&job)?.tables.get_mut(&table)
+    }
+
+    /// Moves some of what is in memory into volumes.
+    pub(super) fn tidy(&mut self, rules: &Rules) {
+        self.index.tidy(rules.run_keys as usize, &mut self.volumes);
+        let full = rules.run_keys as usize * INDEX_BYTES;
+        while self.open_bytes >= full
+            && let Some((&job, log)) =
+                self.logs.iter_mut().max_by_key(|(_, log)| log.open_page.len())
+            && (log.open_page.len() >= full || self.open_bytes >= OPEN_PAGES * full)
+        {
+            let page = std::mem::take(&mut log.open_page);
+            let counted = page.len().max(MIN_VOLUME_BYTES.min(full));
+            self.open_bytes -= page.len();
+            self.disk_bytes += counted;
+            log.disk_bytes += counted;
+            log.pages.push((self.volumes.add(page), self.index.len_of(job)));
+        }
+    }
+
+    /// Gives the shares of the job's lemmas.
+    pub(super) fn forget(&mut self, job: JobId) -> impl Iterator<Item = Share> + use<> {
+        let log = self.logs.remove(&job).unwrap_or_default();
+        self.index.forget(job, &mut self.volumes);
+        log.pages.into_iter().for_each(|(page, _)| self.volumes.remove(page));
+        self.open_bytes -= log.open_page.len();
+        self.disk_bytes -= log.disk_bytes;
+        log.tables.into_values()
+    }
+
+    /// Whether the job has too many. A modest job is never failed for what others have taken.
+    pub(super) fn is_over_limit(&self, job: JobId, rules: &Rules) -> bool {
+        let is_large = |log: &Log| log.disk_bytes > rules.lemma_bytes / MODEST_JOBS;
+        self.disk_bytes > rules.lemma_bytes && self.logs.get(&job).is_some_and(is_large)
+    }
+
+    /// What the shares of the job's lemmas count in memory.
+    pub(super) fn memory_of(&self, job: JobId) -> usize {
+        self.logs.get(&job).map_or(0, |log| log.tables.len() * LEMMA_TABLE_BYTES)
+    }
+
+    pub(super) fn disk_footprints(&self) -> impl Iterator<Item = Footprint> {
+        self.logs.iter().map(|(&job, log)| (job, log.disk_bytes))
+    }
+
+    pub(super) fn shares(&self) -> impl Iterator<Item = &Share> {
+        self.logs.values().flat_map(|log| log.tables.values())
+    }
+
+    pub(super) fn volumes(&self) -> &Volumes {
+        &self.volumes
+    }
+
+    pub(super) fn volumes_mut(&mut self) -> &mut Volumes {
+        &mut self.volumes
+    }
+
+    pub(super) fn remembered(&self) -> usize {
+        self.logs.len() + self.index.len() as usize + self.open_bytes + self.disk_bytes
+    }
+}
+
+#[test]
+fn lemmas_are_found_and_listed_wherever_they_are_and_leave_nothing_behind() {
+    use allback_protocol::BankId;
+    use allback_protocol::task::Output;
+
+    const COUNT: u64 = 20_000;
+    let (mut lemmas, mut ledger) = (Lemmas::default(), Ledger::new(BankId::FIRST, 64));
+    let rules = Rules { run_keys: 50, ..Rules::default() };
+    let job = |n: u64| JobId::new(BankId::FIRST, n % 2);
+    let key = |n: u64| GoalKey::of(&n.to_le_bytes());
+    let payloads = |n: u64| vec![vec![n as u8; n as usize % 40]; n as usize % 3];
+    for n in 0..COUNT {
+        let output = |payload| Output { tables: Default::default(), payload, bound: None };
+        let results = Results::new(payloads(n).into_iter().map(output).collect(), Vec::new());
+        lemmas.add(job(n), key(n), (results, n % 5 == 0), &mut ledger);
+        lemmas.tidy(&rules);
+        assert!(lemmas.open_bytes < 2 * 50 * INDEX_BYTES);
+    }
+    for n in 0..COUNT {
+        let listed = lemmas.read(job(n), n / 2, |rest| rest.next());
+        for lemma in [lemmas.get(job(n), key(n)).unwrap(), listed.unwrap()] {
+            assert!(lemma.key == key(n) && lemma.is_provisional == (n % 5 == 0));
+            assert!(lemma.results.into_iter().map(|it| it.payload).eq(payloads(n)));
+        }
+        assert!(lemmas.get(job(n + 1), key(n)).is_none());
+    }
+    assert_eq!(lemmas.read(job(0), COUNT / 2, |rest| rest.count()), 0);
+    (0..2).for_each(|n| _ = lemmas.forget(job(n)));
+    assert_eq!((lemmas.remembered(), lemmas.volumes.bytes()), (0, 0));
+}

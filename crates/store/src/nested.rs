@@ -1,0 +1,91 @@
+//! Reads a table together with all that it contains, however indirectly.
+//!
+//! The caller's share of the outermost keeps them all, so none needs a share of its own, and no step
+//! waits for a log.
+
+use std::collections::VecDeque;
+
+use allback_protocol::TableId;
+use allback_protocol::nesting::{Extent, Listing};
+use allback_protocol::tables::{Answer, MAX_LISTED_REFERENCES, ToCatalog};
+use bytes::Bytes;
+use futures_util::stream::{self, FuturesUnordered, StreamExt, TryStreamExt};
+use rustc_hash::FxHashMap;
+
+use crate::{Reader, Store, StoreError};
+
+/// How many questions, or reads, are under way at once.
+const AT_ONCE: usize = 64;
+
+/// One table of a nested structure.
+#[derive(Clone, Debug)]
+pub struct Nested {
+    /// All of its bytes.
+    pub bytes: Bytes,
+    /// The tables that it contains, in order, each by its position in the structure.
+    pub references: Vec<usize>,
+}
+
+/// What is known of a structure so far.
+#[derive(Default)]
+struct Shape {
+    tables: Vec<(TableId, Extent, Vec<usize>)>,
+    positions: FxHashMap<TableId, usize>,
+    /// Those that contain something, and may not have been listed.
+    unlisted: VecDeque<usize>,
+}
+
+impl Store {
+    /// Reads a saved table that the caller holds a share of, and each table inside it once. The outermost
+    /// comes first. It waits and fails as [`Store::map`] does.
+    pub async fn read_nested(
+        &self,
+        table: TableId,
+        extent: Extent,
+    ) -> Result<Vec<Nested>, StoreError> {
+        let (mut shape, mut asks) = (Shape::default(), FuturesUnordered::new());
+        shape.position(table, extent);
+        loop {
+            while asks.len() < AT_ONCE
+                && let Some(table) = shape.next_unlisted()
+            {
+                // Where the structure is narrow, a round trip for each level would be most of the time.
+                // Where it is wide, answers that look far ahead would repeat each other.
+                let ahead = MAX_LISTED_REFERENCES / (1 + asks.len() + shape.unlisted.len());
+                let pick =
+                    |answer| if let Answer::Contents(all) = answer { Some(all) } else { None };
+                asks.push(self.ask_home(table, ToCatalog::Contents { table, ahead }, pick));
+            }
+            let Some(listings) = asks.try_next().await? else { break };
+            listings.into_iter().for_each(|(table, listing)| shape.list(table, listing));
+        }
+        let read = async |(table, Extent { len, .. }, references)| {
+            let bytes = self.read(&Reader::default(), table, len, 0..len).await?;
+            Ok(Nested { bytes, references })
+        };
+        stream::iter(shape.tables).map(read).buffered(AT_ONCE).try_collect().await
+    }
+}
+
+impl Shape {
+    fn position(&mut self, table: TableId, extent: Extent) -> usize {
+        *self.positions.entry(table).or_insert_with(|| {
+            self.unlisted.extend((extent.nesting > 0).then_some(self.tables.len()));
+            self.tables.push((table, extent, Vec::new()));
+            self.tables.len() - 1
+        })
+    }
+
+    /// Home lists a table only after one that contains it.
+    fn list(&mut self, table: TableId, listing: Listing) {
+        let references = listing.into_iter().map(|(inner, extent)| self.position(inner, extent));
+        let references = references.collect();
+        self.tables[self.positions[&table]].2 = references;
+    }
+
+    fn next_unlisted(&mut self) -> Option<TableId> {
+        let mut tables =
+            std::iter::from_fn(|| self.unlisted.pop_front()).map(|at| &self.tables[at]);
+        tables.find(|(.., references)| references.is_empty()).map(|&(table, ..)| table)
+    }
+}
