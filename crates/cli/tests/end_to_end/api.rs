@@ -129,6 +129,7 @@ fn a_table_stays_readable_after_its_creator_is_killed() {
     let client = up.client();
     let job = client.submit("job", &task).unwrap();
     reader.first_arrival();
+    eventually("the creator's task counts", || job.status().unwrap().tally.finished > 0);
 
     // Its disk goes with it, so the bytes can only come from another worker.
     let pid = creator.first_arrival();
