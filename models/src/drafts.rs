@@ -18,7 +18,8 @@ pub const NO_EARLY_FREE: &str = "no early free";
 pub const SAVED_IN_TIME: &str = "saved before it counts";
 /// Whoever holds a stub will see the table saved, or else its saver gone.
 pub const NO_ENDLESS_WAIT: &str = "no endless wait";
-/// A worker's own tasks wait for another's save only if one has taken up a reference that was left.
+/// A worker's own tasks wait for another's save only in a hold that came of a return, and so can be
+/// given up, or if one has taken up a reference that was left.
 pub const ONLY_STRAYS_LOSE: &str = "only strays lose a table";
 
 /// The size of the model.
@@ -61,8 +62,8 @@ pub enum Flaw {
     StubIsUnmarked,
     /// A lender leaves the bytes behind, and does not save them.
     SaverSavesNothing,
-    /// A return leaves the bytes behind too.
-    ReturnsAStub,
+    /// A return leaves the bytes behind, and does not say so.
+    ReturnedStubIsUnmarked,
     /// A hold is given up, and the table that it has lent is not held back.
     GivingUpHoldsNothingBack,
     /// A claim renews the next one in its worker's epoch, and not in its own.
@@ -213,10 +214,8 @@ pub enum Action {
     Fence(WorkerNo),
     /// A worker clears the bank's epoch.
     Clear(WorkerNo),
-    /// A worker's save ends, or it hears from home that another's has.
+    /// A worker's save ends, or it hears that another's has.
     Save(WorkerNo),
-    /// A worker gets the bytes of its stub from the saver.
-    Fetch(WorkerNo),
     /// A worker gets a share from the table's home.
     GetShare(WorkerNo),
     /// A worker that has no handle gives up its share.
@@ -291,7 +290,7 @@ impl State {
     fn unpack(&mut self, no: WorkerNo, sent: Draft) {
         let is_in_use = self.has_handle(no);
         let draft = &mut self.worker(no).draft;
-        if !is_in_use || matches!((*draft, sent), (Draft::Stub(_), Draft::None | Draft::Whole)) {
+        if !is_in_use || matches!((*draft, sent), (Draft::Stub(_), Draft::None)) {
             *draft = sent;
         }
     }
@@ -386,12 +385,8 @@ impl DraftModel {
         };
         // Effects that a return could not carry wait until their task has been claimed.
         if has_table && branch.hold == Hold::Nothing && matches!(branch.cover, Cover::Loan(..)) {
-            let fits = match state.worker(no).draft {
-                Draft::None => true,
-                Draft::Whole => !self.is_large || self.has(Flaw::ReturnsAStub),
-                Draft::Stub(_) => false,
-            };
-            (fits && state.is_backed(no)).then_some(())?;
+            let is_stub = matches!(state.worker(no).draft, Draft::Stub(_));
+            (!is_stub && state.is_backed(no)).then_some(())?;
         }
         let child = Task { depth: task.depth + 1, has_table };
         Some(Branch {
@@ -470,6 +465,9 @@ impl DraftModel {
                 state.hold_back_for(no);
             }
             draft = self.pack(state, no);
+            if self.has(Flaw::ReturnedStubIsUnmarked) {
+                draft = Draft::None;
+            }
         }
         state.network.insert(Message::Return { loan, owner, epoch: branch.epoch, tip, draft });
         Some(claim)
@@ -564,9 +562,6 @@ impl DraftModel {
             (Action::Save(_), Draft::Stub(_)) if state.is_saved => {
                 state.worker(no).draft = Draft::None
             }
-            (Action::Fetch(_), Draft::Stub(saver)) if state.worker(saver).draft == Draft::Whole => {
-                state.worker(no).draft = Draft::Whole
-            }
             (Action::GetShare(_), _) if has_handle => state.worker(no).has_share = true,
             (Action::DropShare(_), _) if !has_handle && state.blank.is_none() => {
                 state.worker(no).has_share = false
@@ -638,7 +633,7 @@ impl Model for DraftModel {
             actions.extend([Action::TakeBack(n), Action::Drop(n)].into_iter().filter(|_| may_fail));
         }
         for no in 0..self.workers {
-            let chores = [Action::Save, Action::Fetch, Action::GetShare, Action::DropShare];
+            let chores = [Action::Save, Action::GetShare, Action::DropShare];
             actions.extend(chores.map(|chore| chore(no)));
             // Clearing earlier would only refuse more.
             actions.extend((!state.has_shares()).then_some(Action::Clear(no)));
@@ -666,7 +661,7 @@ impl Model for DraftModel {
             }
             Action::Fence(no) => self.fence(state, no).map(|()| None)?,
             Action::Clear(no) => self.clear(state, no).map(|()| None)?,
-            Action::Save(no) | Action::Fetch(no) | Action::GetShare(no) | Action::DropShare(no) => {
+            Action::Save(no) | Action::GetShare(no) | Action::DropShare(no) => {
                 self.tend_table(state, no, action).map(|()| None)?
             }
         };
@@ -697,7 +692,9 @@ impl Model for DraftModel {
             }),
             Property::<Self>::always(ONLY_STRAYS_LOSE, |_, state| {
                 let waits = |(no, worker): (_, &Worker)| {
-                    let is_own = |it: &Branch| it.cover == Cover::Own && it.tip.has_table();
+                    let is_own = |it: &Branch| {
+                        it.cover == Cover::Own && it.hold != Hold::Epoch && it.tip.has_table()
+                    };
                     matches!(worker.draft, Draft::Stub(_))
                         && state.branches.iter().any(|it| it.worker == no && is_own(it))
                 };

@@ -1,8 +1,6 @@
 //! Explores the model of drafts, as designed and with each flaw.
 
-use allback_models::drafts::{
-    DraftModel, Flaw, NO_EARLY_FREE, NO_ENDLESS_WAIT, ONLY_STRAYS_LOSE, SAVED_IN_TIME,
-};
+use allback_models::drafts::{DraftModel, Flaw, NO_EARLY_FREE, NO_ENDLESS_WAIT, SAVED_IN_TIME};
 use stateright::{Checker, HasDiscoveries, Model};
 
 const SMALL: DraftModel = DraftModel {
@@ -39,7 +37,7 @@ fn every_flaw_is_caught() {
         (Flaw::KeptWithoutShare, true, NO_EARLY_FREE),
         (Flaw::StubIsUnmarked, true, SAVED_IN_TIME),
         (Flaw::SaverSavesNothing, true, NO_ENDLESS_WAIT),
-        (Flaw::ReturnsAStub, true, ONLY_STRAYS_LOSE),
+        (Flaw::ReturnedStubIsUnmarked, true, SAVED_IN_TIME),
         (Flaw::GivingUpHoldsNothingBack, true, NO_EARLY_FREE),
     ] {
         catch(DraftModel { flaw: Some(flaw), is_large, ..SMALL }, promise);
