@@ -12,6 +12,7 @@ mod fanout;
 mod latency;
 mod lemmas;
 mod library;
+mod line;
 pub mod meter;
 mod positions;
 mod prove;
@@ -31,6 +32,7 @@ pub use fanout::Fanout;
 pub use latency::Latency;
 pub use lemmas::Lemmas;
 pub use library::Library;
+pub use line::Line;
 pub use positions::Positions;
 pub use prove::Prove;
 pub use relay::Relay;
@@ -53,6 +55,8 @@ pub enum Workload {
     Chain(Chain),
     /// A chain whose every step reads a small table, follows a reference in it, and puts another
     Relay(Relay),
+    /// A keyed chain whose every step puts a table, which may contain the one before
+    Line(Line),
     /// Full-size tables under a memory budget, then one table that every node reads at once
     Tables(Tables),
     /// Short tasks, keyed by their table, that each look up a few bytes in a large one
@@ -82,6 +86,7 @@ impl Workload {
             Workload::Scatter(_) => "scatter",
             Workload::Chain(_) => "chain",
             Workload::Relay(_) => "relay",
+            Workload::Line(_) => "line",
             Workload::Tables(_) => "tables",
             Workload::Library(_) => "library",
             Workload::Uts(_) => "uts",
@@ -109,6 +114,7 @@ pub fn worker() -> Worker {
         .task::<chain::Leaf>()
         .task::<relay::Start>()
         .task::<relay::Step>()
+        .task::<line::Step>()
         .task::<tables::Start>()
         .task::<tables::Create>()
         .task::<tables::Read>()

@@ -76,6 +76,7 @@ impl<'a> Bench<'a> {
             Workload::Scatter(scatter) => scatter.run(&mut bench),
             Workload::Chain(chain) => chain.run(&mut bench),
             Workload::Relay(relay) => relay.run(&mut bench),
+            Workload::Line(line) => line.run(&mut bench),
             Workload::Tables(tables) => tables.run(&mut bench),
             Workload::Library(library) => library.run(&mut bench),
             Workload::Uts(uts) => uts.run(&mut bench),
