@@ -4,17 +4,22 @@
 //! UDP socket and one secret, and whoever has been told that secret by a bank can write to it without a
 //! handshake. A datagram is a nonce, and then the message sealed with AES-128-GCM. It may be lost,
 //! late or repeated, by the network or by an eavesdropper, and its reader must cope with that.
+//!
+//! A large datagram crosses most networks in fragments, and is lost if any one of them is. So it is
+//! followed by a **trailer**: an empty message with the next nonce. A reader that gets the trailer without
+//! the datagram sends that nonce back, and gets both again. That takes one round trip and no timer.
 
+use std::collections::VecDeque;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 
 use allback_protocol::fleet::Inbox;
 use allback_protocol::link::Address;
 use allback_protocol::loan::MAX_DATAGRAM_BYTES;
 use bytes::Bytes;
-use ring::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use ring::aead::{AES_128_GCM, Aad, LessSafeKey, MAX_TAG_LEN, NONCE_LEN, Nonce, UnboundKey};
 use ring::rand::{SystemRandom, generate};
 use socket2::{Domain, SockRef, Socket, Type};
 use tokio::net::UdpSocket;
@@ -23,6 +28,13 @@ use crate::{NetError, Security};
 
 /// A burst of returns must not overflow the socket. The kernel may allow less.
 const BUFFER_BYTES: usize = 4 << 20;
+/// A datagram of this size crosses any usual network in one piece.
+const PACKET_BYTES: usize = 1400;
+/// How many large datagrams a sender keeps, and a reader remembers.
+const RECENT: usize = 32;
+/// An eavesdropper can ask for a datagram too, so it is sent again only so often.
+const MAX_RESENDS: u8 = 3;
+const TRAILER_BYTES: usize = NONCE_LEN + MAX_TAG_LEN;
 
 /// A worker's UDP socket. Any thread may send on it.
 pub struct Datagrams {
@@ -32,12 +44,23 @@ pub struct Datagrams {
     /// Nonces count on from a random start, so no two senders' meet.
     first_nonce: u128,
     sent: AtomicU64,
+    /// The last large datagrams that it has sent.
+    recent: Mutex<VecDeque<Sent>>,
+}
+
+struct Sent {
+    to: SocketAddr,
+    datagram: Vec<u8>,
+    trailer: Vec<u8>,
+    resends: u8,
 }
 
 /// Opens the datagrams that were sealed for one [`Inbox`].
 pub struct DatagramReader {
     key: LessSafeKey,
     buffer: Box<[u8]>,
+    /// The nonces of the last large datagrams that it has read.
+    recent: VecDeque<u128>,
 }
 
 impl Datagrams {
@@ -51,8 +74,8 @@ impl Datagrams {
         };
         let (local, socket) =
             bind.await.map_err(|cause| NetError::Listen { address: address.into(), cause })?;
-        let (first_nonce, sent) = (u128::from_le_bytes(random()), AtomicU64::new(0));
-        Ok(Arc::new(Datagrams { socket, local, security, first_nonce, sent }))
+        let (first_nonce, (sent, recent)) = (u128::from_le_bytes(random()), Default::default());
+        Ok(Arc::new(Datagrams { socket, local, security, first_nonce, sent, recent }))
     }
 
     /// Where it listens.
@@ -62,17 +85,18 @@ impl Datagrams {
 
     /// Sends a message if it can do so at once, and otherwise loses it.
     pub fn send(&self, to: &Inbox, message: &[u8]) {
-        let Ok(address) = to.address.parse() else { return };
-        let count = self.first_nonce.wrapping_add(self.sent.fetch_add(1, Relaxed).into());
-        let nonce = &count.to_le_bytes()[..NONCE_LEN];
-        let mut datagram = Vec::with_capacity(NONCE_LEN + message.len() + AES_128_GCM.tag_len());
-        datagram.extend_from_slice(nonce);
-        datagram.extend_from_slice(message);
-        let nonce = Nonce::try_assume_unique_for_key(nonce).expect("it was cut to length");
-        let body = &mut datagram[NONCE_LEN..];
-        if let Ok(tag) = key(to).seal_in_place_separate_tag(nonce, Aad::empty(), body) {
-            datagram.extend_from_slice(tag.as_ref());
-            self.transmit(address, &datagram);
+        let (Ok(to), key) = (to.address.parse(), key(to)) else { return };
+        // Even, so that its trailer's differs only in the last bit.
+        let nonce = self.first_nonce.wrapping_add(self.sent.fetch_add(1, Relaxed).into()) << 1;
+        let datagram = seal(&key, nonce, message);
+        self.transmit(to, &datagram);
+        if datagram.len() > PACKET_BYTES
+            && let Ok(mut recent) = self.recent.lock()
+        {
+            let trailer = seal(&key, nonce | 1, &[]);
+            self.transmit(to, &trailer);
+            recent.truncate(RECENT - 1);
+            recent.push_front(Sent { to, datagram, trailer, resends: 0 });
         }
     }
 
@@ -85,8 +109,14 @@ impl Datagrams {
     ) {
         let _ = self.socket.readable().await;
         for _ in 0..most {
-            match self.socket.try_recv(&mut reader.buffer) {
-                Ok(len) => messages.extend(reader.open(len)),
+            match self.socket.try_recv_from(&mut reader.buffer) {
+                Ok((NONCE_LEN, _)) => _ = self.resend(&reader.buffer[..NONCE_LEN]),
+                Ok((TRAILER_BYTES, from)) => {
+                    if reader.open(TRAILER_BYTES).is_some() && reader.has_missed() {
+                        self.transmit(from, &reader.buffer[..NONCE_LEN]);
+                    }
+                }
+                Ok((len, _)) => messages.extend(reader.open(len)),
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => return,
                 // Such as the news that an earlier datagram found nobody.
                 Err(_) => {}
@@ -120,6 +150,15 @@ impl Datagrams {
         found
     }
 
+    /// Sends again the datagram whose trailer has this `nonce`.
+    fn resend(&self, nonce: &[u8]) -> Option<()> {
+        let mut recent = self.recent.lock().ok()?;
+        let sent = recent.iter_mut().find(|sent| sent.trailer.starts_with(nonce))?;
+        (sent.resends < MAX_RESENDS).then(|| sent.resends += 1)?;
+        self.transmit(sent.to, &sent.datagram)?;
+        self.transmit(sent.to, &sent.trailer)
+    }
+
     fn transmit(&self, to: SocketAddr, datagram: &[u8]) -> Option<()> {
         (self.security.has_credentials() || to.ip().is_loopback()).then_some(())?;
         SockRef::from(&self.socket).send_to(datagram, &to.into()).ok().map(drop)
@@ -131,14 +170,25 @@ impl DatagramReader {
     pub fn new(address: Address) -> (Inbox, DatagramReader) {
         let inbox = Inbox { address, secret: random() };
         let buffer = vec![0; NONCE_LEN + MAX_DATAGRAM_BYTES + AES_128_GCM.tag_len()].into();
-        let reader = DatagramReader { key: key(&inbox), buffer };
+        let reader = DatagramReader { key: key(&inbox), buffer, recent: VecDeque::new() };
         (inbox, reader)
+    }
+
+    /// Whether the datagram has not come whose trailer is in the buffer.
+    fn has_missed(&self) -> bool {
+        !self.recent.contains(&(nonce_of(&self.buffer) ^ 1))
     }
 
     fn open(&mut self, len: usize) -> Option<Bytes> {
         let (nonce, sealed) = self.buffer[..len].split_at_mut_checked(NONCE_LEN)?;
         let nonce = Nonce::try_assume_unique_for_key(nonce).ok()?;
-        Some(Bytes::copy_from_slice(self.key.open_in_place(nonce, Aad::empty(), sealed).ok()?))
+        let message = self.key.open_in_place(nonce, Aad::empty(), sealed).ok()?;
+        let message = Bytes::copy_from_slice(message);
+        if len > PACKET_BYTES {
+            self.recent.truncate(RECENT - 1);
+            self.recent.push_front(nonce_of(&self.buffer));
+        }
+        Some(message)
     }
 }
 
@@ -155,6 +205,23 @@ fn source_toward(peer: SocketAddr) -> Option<IpAddr> {
     let socket = Socket::new(Domain::for_address(peer), Type::DGRAM, None).ok()?;
     socket.connect(&peer.into()).ok()?;
     Some(socket.local_addr().ok()?.as_socket()?.ip())
+}
+
+fn seal(key: &LessSafeKey, nonce: u128, message: &[u8]) -> Vec<u8> {
+    let nonce = *nonce.to_le_bytes().first_chunk().expect("a nonce has 96 bits");
+    let mut datagram = Vec::with_capacity(NONCE_LEN + message.len() + MAX_TAG_LEN);
+    datagram.extend_from_slice(&nonce);
+    datagram.extend_from_slice(message);
+    let (nonce, body) = (Nonce::assume_unique_for_key(nonce), &mut datagram[NONCE_LEN..]);
+    let tag = key.seal_in_place_separate_tag(nonce, Aad::empty(), body);
+    datagram.extend_from_slice(tag.expect("it is far below AES-GCM's limit").as_ref());
+    datagram
+}
+
+fn nonce_of(datagram: &[u8]) -> u128 {
+    let mut nonce = [0; 16];
+    nonce[..NONCE_LEN].copy_from_slice(&datagram[..NONCE_LEN]);
+    u128::from_le_bytes(nonce)
 }
 
 fn key(inbox: &Inbox) -> LessSafeKey {
@@ -192,4 +259,31 @@ async fn only_a_datagram_that_was_sealed_for_the_reader_is_read() {
         receiver.receive(&mut reader, &mut messages, 16).await;
     }
     assert_eq!(messages, ["sound"]);
+}
+
+#[tokio::test]
+async fn a_large_datagram_that_is_lost_is_sent_again_and_one_that_came_is_not() {
+    let bind = || Datagrams::bind("127.0.0.1:0", Security::default());
+    let (sender, receiver) = (bind().await.unwrap(), bind().await.unwrap());
+    let (inbox, mut reader) = DatagramReader::new(receiver.local_addr().to_string());
+    let (_, mut senders_reader) = DatagramReader::new(sender.local_addr().to_string());
+
+    sender.send(&inbox, &[1; 12_000]);
+    receiver.socket.recv(&mut reader.buffer).await.unwrap();
+    sender.send(&inbox, &[2; 12_000]);
+    let (mut messages, mut none) = (Vec::new(), Vec::new());
+    while !messages.contains(&Bytes::from_static(&[1; 12_000])) {
+        let either = async {
+            tokio::select! {
+                () = receiver.receive(&mut reader, &mut messages, 16) => {}
+                () = sender.receive(&mut senders_reader, &mut none, 16) => {}
+            }
+        };
+        tokio::time::timeout(std::time::Duration::from_secs(10), either)
+            .await
+            .expect("the first is sent again");
+    }
+    assert_eq!(messages, [&[2; 12_000][..], &[1; 12_000]]);
+    let resends = Vec::from_iter(sender.recent.lock().unwrap().iter().map(|it| it.resends));
+    assert_eq!(resends, [0, 1]);
 }
