@@ -51,7 +51,7 @@ class Tables:
     _native: _native.Client | _native.Context
 
     def put(self, data: TableData, references: Iterable[TableRef] = ()) -> TableRef:
-        """Makes a table of some bytes, or of an array's. It returns once they are saved.
+        """Makes a table of some bytes, or of an array's. A task does not wait for the save, and a client does.
 
         They need not fit in memory: `data` may be a file's `pathlib.Path`, or a `writer`.
         The table keeps those in `references` for as long as it lasts.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use allback_protocol::loan::{Datagram, SentBytes, SentDraft};
+use allback_protocol::loan::{Datagram, SentContents, SentDraft};
 use allback_protocol::{WorkerId, codec};
 
 /// Declares [`Report`] and how two of them add up, so that the two cannot drift apart.
@@ -95,8 +95,12 @@ report! {
         drafts,
         /// Drafts that went in a loan without their bytes.
         stubs,
-        /// Pieces of those bytes that were sent afterwards.
-        pieces,
+        /// Times that a task read one from its saver's memory.
+        unsaved_reads,
+        /// Drafts that went in a return without their bytes.
+        returned_stubs,
+        /// Drafts whose files failed.
+        unreadable_drafts,
         /// Saves of drafts that were begun.
         saved_drafts,
         /// Lists of references that were followed without shares.
@@ -149,17 +153,19 @@ report! {
 impl Report {
     pub(crate) fn count_datagram(&mut self, sender: Option<WorkerId>, datagram: &[u8]) {
         self.datagrams += 1;
+        let is_stub = |draft: &&SentDraft| matches!(draft.contents, SentContents::Stub(..));
         match codec::decode(datagram) {
             Ok(Datagram::Loan(loan)) => {
                 self.loans += 1;
-                let is_stub = |draft: &&SentDraft| matches!(draft.bytes, SentBytes::With(_));
                 self.stubs += loan.drafts.iter().filter(is_stub).count() as u64;
                 self.forwards +=
                     u64::from(![Some(loan.id.lender), Some(loan.owner)].contains(&sender));
             }
-            Ok(Datagram::Piece { .. }) => self.pieces += 1,
             Ok(Datagram::Renewal { .. }) => self.renewals += 1,
-            Ok(Datagram::Return(_)) => self.returns += 1,
+            Ok(Datagram::Return(back)) => {
+                self.returns += 1;
+                self.returned_stubs += back.drafts.iter().filter(is_stub).count() as u64;
+            }
             _ => {}
         }
     }

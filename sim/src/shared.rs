@@ -3,10 +3,12 @@
 use std::cell::{RefCell, RefMut};
 use std::collections::BTreeMap;
 use std::fmt;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 
+use allback_protocol::TableId;
 use allback_protocol::link::Time;
 use allback_protocol::membership::Order;
+use allback_protocol::tables::DiskId;
 use fastrand::Rng;
 
 use crate::checker::Checker;
@@ -16,6 +18,8 @@ use crate::{Machine, Shape};
 
 pub(crate) struct Shared {
     pub disks: RefCell<BTreeMap<Machine, Disk>>,
+    /// The drafts that each disk's worker serves from memory, for as long as its process is saving them.
+    pub unsaved: RefCell<BTreeMap<(DiskId, TableId), Weak<()>>>,
     pub clock: Rc<Clock>,
     /// What the operator has ordered so far, and whether the first bank has confirmed it.
     pub orders: RefCell<Vec<(Order, bool)>>,
@@ -30,6 +34,7 @@ impl Shared {
         let checker = Checker::new(shape, clock.clone());
         Shared {
             disks: disks.into(),
+            unsaved: RefCell::default(),
             orders: RefCell::default(),
             clock,
             has_dice: shape.has_dice,

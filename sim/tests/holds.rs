@@ -88,6 +88,23 @@ fn a_line_runs_only_a_few_seconds_ahead_of_a_save() {
 }
 
 #[test]
+fn a_line_through_other_workers_does_not_wait_for_a_save_of_seconds() {
+    let shape = Shape { workers: vec![None; 4], keepers: 4, copies: 4, ..Shape::default() };
+    let mut world = World::new(shape);
+    world.inject(Fault::PowerOff(world.worker(3)));
+    let mut line = world.task([]);
+    for step in 0..100 {
+        line = world.task([Step::Work(ms(40)), Step::spawn_at(Place::Away(step), line)]);
+    }
+    let root = world.task([Step::Work(ms(1000)), Step::Draft(5 << 20), away(line)]);
+    world.submit(Mission::new(root));
+    world.run_until(|world| world.report().runs == 2);
+    world.run(ms(3000));
+    assert!(world.report().runs >= 70, "{} runs", world.report().runs);
+    assert_eq!(world.settle().runs, 102);
+}
+
+#[test]
 fn a_task_that_always_crashes_before_its_parents_table_is_saved_is_convicted() {
     let mut world = short_of_disks();
     let child = world.task([Step::Crash { times: u32::MAX, misleads: false }]);

@@ -20,7 +20,7 @@ fn a_borrower_reads_a_table_that_no_disk_has_and_counts_only_once_it_is_saved() 
     world.run(ms(3000));
     let report = world.report();
     assert_eq!((report.tasks, report.stubs, report.done), (2, 1, 0));
-    assert_eq!(report.pieces, 7);
+    assert_eq!(report.unsaved_reads, 1);
     let report = world.settle();
     assert_eq!((report.runs, report.done, report.departures), (2, 1, 0));
 }
@@ -58,6 +58,18 @@ fn no_worker_leaves_for_a_stray_whose_table_died_with_its_putter() {
         let report = world.settle();
         assert_eq!((report.done, report.departures), (1, 0), "{uses:?}");
     }
+}
+
+#[test]
+fn a_hold_whose_table_died_with_its_borrower_is_given_up() {
+    let mut world = cluster();
+    let child = world.task([PUT, EMIT]);
+    let root = world.task([WARM_UP, away(child)]);
+    begin(&mut world, root);
+    world.run_until(|world| world.report().returned_stubs == 1);
+    world.inject(Fault::Kill(world.worker(1)));
+    let report = world.settle();
+    assert_eq!((report.done, report.runs, report.departures), (1, 3, 0));
 }
 
 /// Kills the first worker as soon as its child has started.

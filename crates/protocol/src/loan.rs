@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::commit::Report;
 use crate::nesting::Listing;
+use crate::tables::Disk;
 use crate::task::Spawn;
 use crate::{TableId, WorkerId};
 
@@ -24,9 +25,6 @@ pub const MAX_DATAGRAM_BYTES: usize = 60_000;
 
 /// The most that the drafts in one datagram add up to. A loan leaves further bytes behind.
 pub const MAX_SENT_DRAFTS_BYTES: usize = 17 << 10;
-
-/// The bytes that stayed behind are fetched in pieces of this size.
-pub const PIECE_BYTES: usize = 56 << 10;
 
 /// Dates work that no bank knows of yet.
 ///
@@ -77,14 +75,8 @@ pub enum Datagram<'a> {
     Loan(#[serde(borrow)] Loan<'a>),
     /// What became of a loan.
     Return(#[serde(borrow)] Return<'a>),
-    /// The owner's own shares cover these claims of the receiver's, so their lines are not far ahead
-    /// of the log after all. Without this word, a line that never rests would never learn that.
-    Renewal {
-        /// The serial numbers of the claims.
-        claims: Vec<u64>,
-        /// The owner's epoch.
-        epoch: Epoch,
-    },
+    /// Some claims of the receiver's may go on.
+    Renewal(Renewal),
     /// The sender has more tasks than it can start, so that more are better off elsewhere.
     Busy {
         /// The sender.
@@ -110,29 +102,35 @@ pub enum Datagram<'a> {
         /// Beyond those that can start at once.
         tasks: u32,
     },
-    /// Asks for a `Piece` of a draft that the receiver is saving.
-    Fetch {
-        /// Which draft.
+    /// Asks the saver of a stub to say when it is saved. It is repeated until then.
+    Inquiry {
+        /// Which table.
         table: TableId,
-        /// Which piece.
-        piece: u8,
+        /// As in [`Saver::serial`].
+        serial: u64,
         /// The sender.
-        reader: WorkerId,
+        asker: WorkerId,
     },
-    /// Some of a draft's bytes. The last piece is the one that is shorter than [`PIECE_BYTES`].
-    Piece {
-        /// Which draft.
-        table: TableId,
-        /// Which piece.
-        piece: u8,
-        /// Its bytes.
-        #[serde(with = "serde_bytes")]
-        bytes: &'a [u8],
-    },
-    /// The other answer to a `Fetch`: that save is over, and the table's home knows of the copies.
+    /// The table is saved, with all that it contains.
     Saved(TableId),
+    /// The other answer to an `Inquiry`: it contains a table that has probably died with its saver.
+    Lost(TableId),
     /// Answers a loan that was sent again: the borrower has it, and cannot return it yet.
     Pending(LoanId),
+}
+
+/// Says that the line of some claims is still sound. Without this word, one that never rests would
+/// never learn that, and would halt for being too far ahead of the log.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Renewal {
+    /// The serial numbers of the claims.
+    pub claims: Vec<u64>,
+    /// The latest epoch in which the sender knows their tables to be covered.
+    pub epoch: Epoch,
+    /// For how much longer their lines may run ahead of the log.
+    pub lead_us: u32,
+    /// It is passed on to the claims that the log can reach within this time of reaching these.
+    pub catch_up_us: u32,
 }
 
 /// A task for another worker to run.
@@ -159,31 +157,33 @@ pub struct Loan<'a> {
     pub drafts: Vec<SentDraft>,
 }
 
-/// A small table that is not saved yet. In a list, it comes after those that it contains.
+/// A table that is not saved yet. In a list, it comes after those that it contains.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SentDraft {
     /// Its account, which its putter's bank keeps open.
     pub table: TableId,
-    /// Its bytes, or where they are.
-    pub bytes: SentBytes,
-    /// The tables that it contains.
-    pub references: Listing,
+    /// As much of it as fits.
+    pub contents: SentContents,
 }
 
-/// The bytes of a [`SentDraft`].
+/// What a datagram has of a [`SentDraft`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum SentBytes {
-    /// All of them.
-    Whole(Bytes),
-    /// They did not fit. This worker has them, and is saving them.
-    With(WorkerId),
+pub enum SentContents {
+    /// Its bytes and its references.
+    Whole(Bytes, Listing),
+    /// Who has its bytes, and perhaps its references.
+    Stub(Saver, Option<Listing>),
 }
 
-impl SentDraft {
-    /// The most that one with so many bytes and references takes up in a datagram.
-    pub fn size(bytes: usize, references: usize) -> usize {
-        24 + bytes + 25 * references
-    }
+/// A worker that has a draft whole, and has promised to save it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Saver {
+    /// Its identity.
+    pub worker: WorkerId,
+    /// The number under which it has the draft.
+    pub serial: u64,
+    /// Where it serves the bytes meanwhile, if it has a data folder.
+    pub disk: Option<Disk>,
 }
 
 /// All that became of a lent task. A loan has only one.
@@ -206,7 +206,7 @@ pub struct Return<'a> {
     /// Tasks that it has lent on, and to whom.
     #[serde(borrow)]
     pub lent: Vec<(LoanId, WorkerId, Spawn<'a>)>,
-    /// The drafts that it names, and that did not come with the loan.
+    /// The drafts that it names, but for the lent task's own.
     pub drafts: Vec<SentDraft>,
 }
 

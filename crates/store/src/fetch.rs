@@ -173,9 +173,14 @@ async fn fetch_from<'a>(
 }
 
 /// Whom to fetch from. Asking joins the tree of those who feed each other.
-async fn locate(node: &Node, table: TableId, len: u64) -> Result<Outline, Setback> {
+async fn locate(node: &Node, table: TableId, len: u64) -> Result<Arc<Outline>, Setback> {
+    if let Some(outline) = node.outlines.of_unsaved(table).filter(|it| it.digest.len == len) {
+        return Ok(outline);
+    }
     match timeout(HOME_SILENCE, Outline::ask(&node.homes, table, ToCatalog::Locate(table))).await {
-        Ok(Ok(outline)) if outline.digest.len == len && !outline.sources.is_empty() => Ok(outline),
+        Ok(Ok(outline)) if outline.digest.len == len && !outline.sources.is_empty() => {
+            Ok(outline.into())
+        }
         _ => Err(Setback::Retry("its home names no copy".into())),
     }
 }

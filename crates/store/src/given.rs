@@ -1,7 +1,7 @@
 //! The bytes that a put is given: in memory, or in a file that need not fit there.
 
 use std::fs::File;
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::StoreError;
 use crate::blocking::{blocking, joined, start_blocking};
 use crate::drive::Drive;
 use crate::manifest::{CHUNK_BYTES, Manifest};
+use crate::{StoreError, TableWriter};
 
 /// The bytes of a table that is about to be put. Clones share them.
 ///
@@ -38,6 +38,8 @@ pub(crate) struct Spool {
     pub manifest: Arc<Manifest>,
 }
 
+/// A larger file is saved from where it is. Its put would have to wait for most of that anyway.
+const MAX_COPIED_BYTES: u64 = 512 << 20;
 /// All that was written is lost when a spool's disk is given up, so this is longer than others wait.
 pub(crate) const SPOOL_PATIENCE: Duration = Duration::from_secs(10);
 /// No copy can begin before all is hashed, so a large table is hashed on this many threads.
@@ -79,18 +81,22 @@ impl TableBytes {
         if let Place::Memory(bytes) = &self.0 { Some(bytes) } else { None }
     }
 
-    /// A copy of the bytes, if they are at most `most` and can be had without a wait for the store.
-    ///
-    /// Even bytes in memory are copied, since they may be a small part of a large buffer.
-    pub fn at_hand(&self, most: usize) -> Option<Bytes> {
+    /// The same bytes where their giver can no longer change them. For a file that takes a `writer`.
+    pub(crate) fn snapshot(&self, writer: impl FnOnce() -> TableWriter) -> Option<TableBytes> {
         match &self.0 {
-            _ if self.len() > most as u64 => None,
-            Place::Memory(bytes) => Some(Bytes::copy_from_slice(bytes)),
-            Place::File(file, len) => {
-                let mut bytes = vec![0; *len as usize];
-                file.read_exact_at(&mut bytes, 0).ok().map(|()| bytes.into())
+            // A few bytes may be part of a large buffer, which they must not keep.
+            Place::Memory(bytes) if bytes.len() <= CHUNK_BYTES => {
+                Some(Bytes::copy_from_slice(bytes).into())
             }
-            Place::Spool(_) | Place::Spilled(_) => None,
+            Place::Memory(_) | Place::Spool(_) => Some(self.clone()),
+            Place::File(_, len) if *len <= MAX_COPIED_BYTES => {
+                let mut writer = writer();
+                for index in 0..len.div_ceil(CHUNK_BYTES as u64) as usize {
+                    writer.write_all(&self.read(index).ok()?).ok()?;
+                }
+                Some(TableBytes::from(writer)).filter(|it| !matches!(it.0, Place::Spilled(_)))
+            }
+            Place::File(..) | Place::Spilled(_) => None,
         }
     }
 

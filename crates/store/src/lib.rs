@@ -10,7 +10,7 @@
 //!  given  writer                            what a put is given
 //!  copy  arrival  copy_writer               how one copy is sent, received and written
 //!  home  outline  peers  wire               whom it talks to, and how
-//!  folder  packs  cache                     where bytes are
+//!  folder  packs  cache  unsaved            where bytes are
 //!  drive  pack  manifest  proof             how they get to a disk, lie there, and are checked
 //! ```
 
@@ -43,6 +43,7 @@ mod rent;
 mod serve;
 mod source;
 mod store;
+mod unsaved;
 mod upkeep;
 mod wire;
 mod writer;
@@ -55,6 +56,7 @@ pub use home::SendHome;
 pub use nested::Nested;
 pub use options::{Options, Role};
 pub use store::{Saving, Store};
+pub use unsaved::Unsaved;
 #[doc(hidden)]
 pub use wire::decode_for_fuzzing;
 pub use writer::TableWriter;

@@ -16,6 +16,7 @@ use crate::outline::Outlines;
 use crate::peers::Peers;
 use crate::rent::Rentals;
 use crate::serve::Turns;
+use crate::unsaved::Offers;
 
 /// What all of a store's tasks share.
 pub(crate) struct Node {
@@ -25,6 +26,7 @@ pub(crate) struct Node {
     pub cache: Cache,
     pub gates: Gates,
     pub rentals: Rentals,
+    pub offers: Offers,
     pub outlines: Outlines,
     pub homes: Homes,
     pub peers: Peers,

@@ -22,6 +22,8 @@ pub(crate) struct Outline {
     pub at_once: usize,
     /// It comes with the first chunk.
     pub manifest: OnceLock<Arc<Manifest>>,
+    /// Whether it comes from the node that is saving the table, and not from home.
+    is_unsaved: bool,
     made_at: Instant,
 }
 
@@ -30,6 +32,8 @@ pub(crate) struct Outlines(Mutex<FxHashMap<TableId, Arc<Outline>>>);
 
 /// How long an outline is used. A source that dies meanwhile costs one failed call.
 const LIFETIME: Duration = Duration::from_secs(20);
+/// By then the table has been saved, and there are better sources.
+const UNSAVED_LIFETIME: Duration = Duration::from_secs(5);
 const RETRY: Duration = Duration::from_millis(200);
 
 impl Outline {
@@ -46,6 +50,7 @@ impl Outline {
                 sources,
                 at_once,
                 manifest: OnceLock::new(),
+                is_unsaved: false,
                 made_at: Instant::now(),
             }),
             _ => None,
@@ -54,7 +59,7 @@ impl Outline {
     }
 
     fn is_fresh(&self) -> bool {
-        self.made_at.elapsed() < LIFETIME
+        self.made_at.elapsed() < if self.is_unsaved { UNSAVED_LIFETIME } else { LIFETIME }
     }
 }
 
@@ -85,6 +90,24 @@ impl Outlines {
             }
             sleep(RETRY).await;
         }
+    }
+
+    /// Has readers go to the `saver` of a table that its home does not know of yet.
+    pub fn add_unsaved(&self, table: TableId, manifest: Arc<Manifest>, saver: Disk) {
+        let outline = Outline {
+            digest: manifest.digest(table),
+            parent: None,
+            sources: vec![saver],
+            at_once: 1,
+            manifest: manifest.into(),
+            is_unsaved: true,
+            made_at: Instant::now(),
+        };
+        self.0.lock().insert(table, outline.into());
+    }
+
+    pub fn of_unsaved(&self, table: TableId) -> Option<Arc<Outline>> {
+        self.0.lock().get(&table).filter(|it| it.is_unsaved && it.is_fresh()).cloned()
     }
 
     pub fn forget(&self, table: TableId) {

@@ -89,6 +89,7 @@ async fn answer(
                 Err(failure) => Err(failure),
             }
         }
+        Wish::Unsaved => busy(outgoing, node.offers.admit(table)).await.map(Reply::Sending),
         Wish::Save(save) => arrival::receive(node, table, save, incoming, outgoing).await,
     };
     match outcome {

@@ -13,6 +13,7 @@ use crate::folder::SavedCopy;
 use crate::manifest::{CHUNK_BYTES, Manifest};
 use crate::node::Node;
 use crate::proof::prove_in;
+use crate::unsaved::Unsaved;
 use crate::wire::{Failure, Refusal};
 
 /// Somewhere on this node that a table's chunks can be read from.
@@ -25,6 +26,7 @@ pub(crate) struct Source {
 #[derive(Clone)]
 enum Place {
     Saved(Arc<SavedCopy>),
+    Unsaved(Unsaved),
     Cached(Arc<Cached>),
 }
 
@@ -35,8 +37,14 @@ const STALL: Duration = Duration::from_millis(2500);
 const CHUNKS_PER_READ: usize = 4;
 
 impl Source {
-    /// This node's saved copy.
+    /// This node's saved copy, or the bytes that it is saving.
     pub async fn saved(node: &Node, table: TableId) -> Result<Source, Failure> {
+        if let Some(unsaved) = node.offers.get(table) {
+            return Ok(Source {
+                manifest: unsaved.manifest().await?,
+                place: Place::Unsaved(unsaved),
+            });
+        }
         let folder = node.folder.clone().filter(|folder| folder.contains(table));
         let folder = folder.ok_or(Refusal::NoCopy)?;
         let copy = folder.read(table).await?;
@@ -84,6 +92,7 @@ impl Source {
     pub async fn chunk(&self, index: usize) -> Result<Bytes, Failure> {
         Ok(match self.place.clone() {
             Place::Saved(copy) => copy.read(index).await?,
+            Place::Unsaved(unsaved) => unsaved.bytes().chunk(&self.manifest, index).await?,
             Place::Cached(copy) => {
                 timeout(STALL, copy.chunk(index)).await?.ok_or(Refusal::NoCopy)?
             }

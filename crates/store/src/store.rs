@@ -28,6 +28,7 @@ use crate::manifest::CHUNK_BYTES;
 use crate::movers::Movers;
 use crate::node::Node;
 use crate::peers::Peers;
+use crate::unsaved::{self, Unsaved};
 use crate::{
     Counted, Mapped, Options, Reader, Role, SendHome, StoreError, TableBytes, TableWriter, claim,
     put, rent, serve, upkeep,
@@ -103,6 +104,36 @@ impl Store {
     /// Counts bytes that the caller holds in order to put them, so that cached copies make way.
     pub fn count_put(&self, bytes: u64) -> Counted {
         self.node.cache.count_put(bytes)
+    }
+
+    /// Whether `bytes` may stay here after their put has returned. Those that wait in memory to be saved
+    /// take half of this node's part of the budget, and one table more.
+    pub fn has_room_for_unsaved(&self, bytes: &TableBytes) -> bool {
+        self.node.cache.has_room_for_unsaved(bytes.in_memory().map_or(0, |_| bytes.len()))
+    }
+
+    /// Takes `bytes` over, so that their put can return. That may block, to copy a file.
+    pub fn take_over(&self, bytes: &TableBytes) -> Option<Unsaved> {
+        self.check(bytes).ok()?;
+        Some(Unsaved::new(&self.node, bytes.snapshot(|| self.writer())?))
+    }
+
+    /// Serves `unsaved` as `table` for as long as it lives, to this node's readers and to others.
+    pub fn offer(&self, table: TableId, unsaved: &Unsaved) {
+        self.node.offers.add(table, unsaved);
+    }
+
+    /// The same for the `bytes` of a table that may be on offer already.
+    pub fn keep_on_offer(&self, table: TableId, bytes: TableBytes) -> Unsaved {
+        let unsaved =
+            self.node.offers.get(table).unwrap_or_else(|| Unsaved::new(&self.node, bytes));
+        self.offer(table, &unsaved);
+        unsaved
+    }
+
+    /// Asks the node that is saving `table` to serve it. If it will, the table can be read like a saved one.
+    pub async fn find_unsaved(&self, table: TableId, saver: Disk) -> bool {
+        self.thread.run(unsaved::find(self.node.clone(), table, saver)).await
     }
 
     /// Refuses bytes that can never be saved, so that no account is opened for them.
@@ -183,9 +214,10 @@ impl Store {
         Some(reader.hold(self.node.cache.get_whole(table)?))
     }
 
-    /// Maps the `bytes` of a table that is not saved yet. It never waits, and makes no file unless
-    /// [`Options::as_files`] says so.
+    /// Maps the `bytes` of a table that is not saved yet, if a private copy costs less than a shared one.
+    /// It never waits, and makes no file unless [`Options::as_files`] says so.
     pub fn map_unsaved(&self, reader: &mut Reader, table: TableId, bytes: &[u8]) -> Option<Mapped> {
+        (bytes.len() <= CHUNK_BYTES).then_some(())?;
         Some(reader.hold(self.node.cache.copy_unsaved(table, bytes).ok()?))
     }
 
@@ -288,6 +320,7 @@ async fn open(
         cache: Cache::new(&options, role)?,
         gates: Default::default(),
         rentals: Default::default(),
+        offers: Default::default(),
         outlines: Default::default(),
         homes: Homes::new(send),
         peers: Peers::new(security.clone()),

@@ -39,6 +39,8 @@ pub(crate) enum Wish {
     Get { digest: Digest, first: Ask, has_manifest: bool },
     Parts { digest: Digest, ranges: Vec<Range<usize>>, has_manifest: bool },
     Save(Save),
+    /// The manifest of an [unsaved](crate::unsaved) table. Without one in the reply, it is not served.
+    Unsaved,
 }
 
 /// Begins one of the streams that bring the chunks of a new copy.
@@ -172,6 +174,7 @@ impl Wish {
             Wish::Get { digest, .. } => digest.len,
             Wish::Parts { ranges, .. } => ranges.len().saturating_mul(CHUNK_BYTES) as u64,
             Wish::Save(save) => save.manifest.len(),
+            Wish::Unsaved => 0,
         }
     }
 }

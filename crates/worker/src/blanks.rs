@@ -53,6 +53,10 @@ impl Blanks {
         stock.is_awaited = false;
     }
 
+    pub fn is_awaited(&self, home: BankId) -> bool {
+        self.by_home.get(&home).is_some_and(|stock| stock.is_awaited)
+    }
+
     pub fn len(&self) -> u32 {
         self.by_home.values().map(|stock| stock.tables.len() as u32).sum()
     }

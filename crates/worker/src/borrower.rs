@@ -14,7 +14,6 @@ use crate::branch::{Branch, Cover, Ended};
 use crate::call::{Call, Payload};
 use crate::changes::Sent;
 use crate::fleet::Fleet;
-use crate::lender::MAX_LEAD;
 use crate::tasks::Tasks;
 
 /// A loan and its return are remembered for as long as its owner may ask again.
@@ -129,19 +128,6 @@ impl Borrower {
         let after = |us: u32| now + Duration::from_micros(us.into()).min(MEMORY / 2);
         (branch.ends_at, branch.halts_at) = (after(term_us), after(lead_us));
         Some(tasks.borrow(branch, call, keyed))
-    }
-
-    /// An owner says that its own shares, in this `epoch`, cover these claims.
-    pub fn handle_renewal(&self, tasks: &mut Tasks, claims: Vec<u64>, epoch: Epoch, now: Time) {
-        let Some(epochs) = &self.epochs else { return };
-        for serial in claims {
-            let Some(no) = tasks.branches.claimed_as(serial) else { continue };
-            let branch = &mut tasks.branches[no];
-            if branch.is_renewable() {
-                branch.epoch = branch.epoch.max(epoch.min(epochs.current));
-                branch.halts_at = now + MAX_LEAD;
-            }
-        }
     }
 
     /// Lets go of the branches that have ended, and returns those that were on loan.

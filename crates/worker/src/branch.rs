@@ -21,7 +21,7 @@ use crate::holds::Awaited;
 use crate::{Handle, handles};
 
 /// A claim that is not confirmed in this time probably never will be. If it is, its task runs again.
-const CLAIM_PATIENCE: Duration = Duration::from_secs(4);
+pub(crate) const CLAIM_PATIENCE: Duration = Duration::from_secs(4);
 
 /// Names a branch for as long as it lasts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,7 +46,7 @@ pub(crate) struct Branch {
     pub reached: Handles,
     /// The tables that its changes name.
     pub named: Vec<Handle>,
-    /// At most what the drafts that its return must carry add up to.
+    /// At most what the drafts that its return names add up to, as stubs.
     pub drafts_bytes: usize,
     pub changes: Changes,
     /// What a hold waits for, once it is sealed.
@@ -121,11 +121,11 @@ impl Branch {
         self.borrowed.iter().chain(&self.reached).any(|borrowed| borrowed.table() == handle.table())
     }
 
-    /// Whether its cover keeps all that it has reached, so that its epoch can be renewed. Only the epoch
+    /// Whether its cover or a share keeps all that it has reached, so that its epoch can be renewed. Only the epoch
     /// keeps a table that came in a return, or one that is inside a table whose home is written off.
     pub fn is_renewable(&self) -> bool {
         let is_covered = |it: &Handle| self.borrowed.iter().any(|own| own.table() == it.table());
-        self.reached.iter().all(is_covered)
+        self.reached.iter().all(|table| table.is_backed() || is_covered(table))
     }
 
     /// Keeps the tables that one of its changes names.

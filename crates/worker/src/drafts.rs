@@ -1,72 +1,94 @@
-//! Drafts: small tables that are in use, though no disk has them yet.
+//! Drafts: tables that are in use, though they are not saved yet.
 //!
-//! A task's small put takes a [blank](crate::blanks) and keeps the bytes here. A draft leaves a worker
-//! with its references and the drafts among those, and with its bytes if they fit. So whoever holds one
-//! can read it, and can save it without its putter. That is done when a commit is to name it, or when it
-//! has lived long. Most drafts are dropped before either, and never reach a disk.
+//! A task's put takes a [blank](crate::blanks) and keeps the bytes here, whatever their size. The draft is
+//! saved when a [hold](crate::holds) waits for it, or when it has lived long. Most are dropped before
+//! either, and never reach a disk. A table is **saved** once home has its copies and its references on
+//! record, and all that it contains is saved. A handle without a draft is one to such a table.
 //!
-//! A draft whose bytes do not fit in a loan goes as a **stub**, and its lender, the **saver**, begins to
-//! save them at once. The borrower's work counts only after the saver's does, and so after that save.
-//! Whoever needs the bytes sooner makes an [inquiry](crate::inquiries).
-//!
-//! A handle without a draft is therefore one to a table that is saved, with all that it contains.
+//! A datagram that names a draft carries it whole if it fits, and the receiver can then read and save it
+//! by itself. Otherwise it carries a **stub**, which names the **saver**: a worker that has the draft
+//! whole, has begun to save it, and keeps it and its references until that is done. Others read the bytes
+//! from the saver's store, and ask the saver when the table is saved.
 
+use std::any::Any;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use allback_protocol::WorkerId;
 use allback_protocol::link::Time;
-use allback_protocol::loan::{MAX_SENT_DRAFTS_BYTES, SentBytes, SentDraft};
+use allback_protocol::loan::{MAX_SENT_DRAFTS_BYTES, Saver, SentContents, SentDraft};
 use allback_protocol::nesting::{Extent, Listing};
+use allback_protocol::tables::Disk;
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
 
+use crate::backlog::Backlog;
 use crate::{Handle, Handles};
 
-/// The largest table that can be a draft.
-pub const MAX_DRAFT_BYTES: usize = 1 << 20;
-/// The most that a worker puts without saving it. A commit may have to wait for all of that.
-const UNSAVED_BYTES: usize = 4 << 20;
-/// What a draft counts for besides its bytes. A save takes a while, however small the table.
-const SAVE_BYTES: usize = 4 << 10;
-/// What a stub counts for in a loan. No news of a save catches up with a fast line, so without this, a
-/// line of tables that each contain the last would carry hundreds of stubs.
-const STUB_BYTES: usize = 1 << 10;
+/// The most that a stub takes up in a datagram, with an address of the usual length.
+pub(crate) const STUB_BYTES: usize = 128;
+const REFERENCE_BYTES: usize = 25;
+/// A datagram lists references through so many levels of drafts. Without a limit, a line of tables that
+/// each contain the last would carry all that are unsaved on every hop.
+const LISTED_LEVELS: usize = 2;
 /// A draft that is still in use after this long is saved, to make room and to show in the status.
 const MAX_AGE: Duration = Duration::from_millis(250);
-/// While a save has taken this long, puts wait for their own. Then only their tasks are held up.
-const SLOW_SAVE: Duration = Duration::from_secs(1);
-/// A stub is lost once its saver is gone, and then so many inquiries about it have come to nothing.
+/// A stub is lost once its saver is gone, and then so many reviews have brought no word from its home.
 const SILENCES: u8 = 10;
 
 /// The references in a table, as a worker holds them.
 pub type References = Vec<(Handle, Extent)>;
+
+/// The bytes of a draft.
+#[derive(Clone, Debug)]
+pub enum Body {
+    /// They can go in a datagram, if they fit.
+    Memory(Bytes),
+    /// So many of them are in a file, which lasts as long as the driver's object does.
+    File(usize, Arc<dyn Any + Send + Sync>),
+}
 
 #[derive(Default)]
 pub(crate) struct Drafts {
     /// By the serial numbers that their handles know. A draft's is above those of the drafts in it.
     by_serial: BTreeMap<u64, Draft>,
     serial: u64,
-    bytes: usize,
+    /// This worker, and where it serves bytes.
+    pub me: Option<(WorkerId, Option<Disk>)>,
+    pub backlog: Backlog,
     /// Those whose saving has yet to be begun.
     to_save: Vec<u64>,
+    /// The last that it promised to save, and dropped because a table in it was lost.
+    last_broken: u64,
+    /// What to tell the workers that have asked.
+    answers: Vec<(Vec<WorkerId>, Handle, Fate)>,
 }
 
 pub(crate) struct Draft {
     pub handle: Handle,
-    /// A stub has none.
-    pub bytes: Option<Bytes>,
-    pub references: References,
-    /// Who is saving its bytes, if it came as a stub.
-    pub saver: Option<WorkerId>,
+    /// A stub may have come without them.
+    pub references: Option<References>,
+    form: Form,
     /// When it came, or when it was found to need saving.
     since: Time,
     needs_saving: bool,
+    /// Whether it, or a table in it, will probably never be saved. No promise rests on that guess.
+    is_lost: bool,
+}
+
+enum Form {
+    Whole(Whole),
+    Stub { saver: Box<Saver>, silences: u8, came_in_return: bool },
+}
+
+struct Whole {
+    body: Body,
     /// The two parts of a save: the copies of its bytes, and the list of its references.
     copies: Progress,
     listing: Progress,
-    /// How many inquiries have come to nothing since its saver went.
-    silences: u8,
+    /// Once others have stubs that name this worker: those of them that have asked.
+    promised_to: Option<Vec<WorkerId>>,
 }
 
 /// How far a part of a draft is from being known to its home.
@@ -77,137 +99,168 @@ enum Progress {
     Done,
 }
 
+/// What became of a draft.
+#[derive(Clone, Copy)]
+pub(crate) enum Fate {
+    Saved,
+    Lost,
+}
+
 /// One of the things that make a draft a saved table.
 pub(crate) enum Errand {
-    SaveBytes(Bytes),
-    /// Ask home whether the saver has saved them.
-    Inquire,
+    SaveBytes(Body),
     SendListing(Listing, Handles),
+    /// Ask its saver to say when it is saved.
+    Inquire(Saver),
+}
+
+/// How some tables are to travel in a datagram.
+#[derive(Default)]
+pub(crate) struct Packing {
+    /// Every table that the datagram will name, each once.
+    pub named: Handles,
+    /// The drafts among those, and whether each goes with its references, and with its bytes.
+    drafts: BTreeMap<u64, (bool, bool)>,
 }
 
 impl Drafts {
-    pub fn insert(&mut self, handle: Handle, bytes: SentBytes, references: References, now: Time) {
-        self.serial += 1;
-        handle.set_draft(Some(self.serial));
-        let (bytes, saver) = match bytes {
-            SentBytes::Whole(bytes) => (Some(bytes), None),
-            SentBytes::With(saver) => (None, Some(saver)),
-        };
-        let draft = Draft {
-            handle,
-            bytes,
-            saver,
-            since: now,
-            needs_saving: false,
-            copies: Progress::NotBegun,
-            listing: if references.is_empty() { Progress::Done } else { Progress::NotBegun },
-            references,
-            silences: 0,
-        };
-        self.bytes += SAVE_BYTES + draft.size();
-        self.by_serial.insert(self.serial, draft);
+    pub fn insert(&mut self, handle: Handle, body: Body, references: References, now: Time) {
+        self.backlog.add(body.size());
+        let listing = if references.is_empty() { Progress::Done } else { Progress::NotBegun };
+        let whole = Whole { body, copies: Progress::NotBegun, listing, promised_to: None };
+        self.add(handle, Form::Whole(whole), Some(references), now);
     }
 
-    /// Gives `table` its bytes, if it is a stub.
-    pub fn complete(&mut self, table: &Handle, bytes: Bytes) {
-        let Some((serial, stub)) = self.stub_mut(table) else { return };
-        let (len, needs_saving) = (bytes.len(), stub.needs_saving);
-        stub.bytes = Some(bytes);
-        self.bytes += len;
-        self.to_save.extend(needs_saving.then_some(serial));
+    pub fn insert_stub(
+        &mut self,
+        handle: Handle,
+        saver: Saver,
+        references: Option<References>,
+        now: Time,
+    ) {
+        let stub = Form::Stub { saver: saver.into(), silences: 0, came_in_return: false };
+        self.add(handle, stub, references, now);
     }
 
     pub fn get(&self, handle: &Handle) -> Option<&Draft> {
         self.by_serial.get(&handle.draft()?)
     }
 
-    /// The stub of `table`, unless home is known to have its copies.
-    pub fn stub(&self, table: &Handle) -> Option<&Draft> {
-        self.get(table).filter(|draft| draft.is_stub())
+    /// Who is saving `table`, if it is a stub.
+    pub fn saver(&self, table: &Handle) -> Option<&Saver> {
+        match &self.get(table)?.form {
+            Form::Stub { saver, .. } => Some(saver),
+            Form::Whole(_) => None,
+        }
     }
 
     pub fn len(&self) -> usize {
         self.by_serial.len()
     }
 
-    /// Whether a new table of this size may be a draft. If there is no room, it starts to make some.
-    pub fn admit(&mut self, bytes: usize, references: usize, now: Time) -> bool {
-        let size = SentDraft::size(bytes, references);
-        if bytes > MAX_DRAFT_BYTES || SentDraft::size(0, references) > MAX_DRAFT_BYTES / 4 {
-            return false;
-        }
-        if self.bytes + size > UNSAVED_BYTES {
-            self.forget_unused();
-        }
-        let has_room = self.bytes + size <= UNSAVED_BYTES;
-        if !has_room {
-            self.save_older_than(Duration::ZERO, now);
-        }
-        has_room
-    }
-
-    /// Each of `tables` once, and all that they reach through drafts.
+    /// Each of `tables` once, and all that they are known to reach through drafts.
     pub fn closure<'a>(&'a self, tables: impl IntoIterator<Item = &'a Handle>) -> Handles {
         let (mut closure, mut seen) = (Handles::new(), FxHashSet::default());
         let mut next: Vec<_> = tables.into_iter().collect();
         while let Some(handle) = next.pop() {
             if seen.insert(handle.table()) {
-                let references = self.get(handle).into_iter().flat_map(|it| &it.references);
-                next.extend(references.map(|(inner, _)| inner));
+                next.extend(self.get(handle).into_iter().flat_map(Draft::inner));
                 closure.push(handle.clone());
             }
         }
         closure
     }
 
-    /// What the drafts among `tables` take up in a datagram, with their bytes.
-    pub fn size_of<'a>(&self, tables: impl IntoIterator<Item = &'a Handle>) -> usize {
-        tables.into_iter().filter_map(|handle| self.get(handle)).map(Draft::size).sum()
+    /// The tables that the whole drafts among `tables` contain.
+    pub fn kept_by(&self, tables: &[Handle]) -> Handles {
+        let whole = tables.iter().filter_map(|it| self.get(it)).filter(|it| it.body().is_some());
+        let inner = whole.flat_map(Draft::inner);
+        self.closure(inner)
     }
 
-    /// What a loan has left for bytes, if each of the drafts among `tables` goes as a stub.
-    pub fn room_beside(&self, tables: &[Handle]) -> Option<usize> {
-        let drafts = tables.iter().filter_map(|handle| self.get(handle));
-        MAX_SENT_DRAFTS_BYTES.checked_sub(drafts.map(Draft::least_size).sum())
-    }
-
-    /// The drafts among `tables`, for a return. Each comes after those that it contains.
-    pub fn pack(&self, tables: &[Handle]) -> Vec<SentDraft> {
-        serials(tables).iter().map(|serial| self.by_serial[serial].pack(None)).collect()
-    }
-
-    /// The same for a loan from `me`. The newest go whole as far as there is room, and the rest as stubs.
-    pub fn pack_for_loan(&mut self, tables: &[Handle], me: WorkerId, now: Time) -> Vec<SentDraft> {
-        let (mut room, mut packed) = (self.room_beside(tables).unwrap_or(0), Vec::new());
-        for serial in serials(tables).into_iter().rev() {
-            let draft = &self.by_serial[&serial];
-            let left = room.checked_sub(draft.size().saturating_sub(draft.least_size()));
-            room = left.unwrap_or(room);
-            packed.push(draft.pack(left.is_none().then_some(me)));
-            if left.is_none() && draft.saver.is_none() {
-                self.save(&draft.handle.clone(), now);
+    /// Decides how `tables` go to a worker that has those of `known` already. The references in a draft
+    /// are listed only if each `is_covered` for that worker.
+    pub fn plan<'a>(
+        &'a self,
+        tables: impl IntoIterator<Item = &'a Handle>,
+        known: &[Handle],
+        is_covered: impl Fn(&Handle) -> bool,
+    ) -> Packing {
+        let mut seen: FxHashSet<_> = known.iter().map(Handle::table).collect();
+        let mut level: Vec<_> = tables.into_iter().filter(|it| seen.insert(it.table())).collect();
+        let stubs = |tables: &mut dyn Iterator<Item = &Handle>| {
+            STUB_BYTES * tables.filter(|it| it.may_be_draft()).count()
+        };
+        let mut room = MAX_SENT_DRAFTS_BYTES.saturating_sub(stubs(&mut level.iter().copied()));
+        let mut packing = Packing::default();
+        for depth in 0..=LISTED_LEVELS {
+            for handle in std::mem::take(&mut level) {
+                packing.named.push(handle.clone());
+                let Some((serial, draft)) = handle.draft().zip(self.get(handle)) else { continue };
+                let list = draft.references.as_ref().map(|it| REFERENCE_BYTES * it.len());
+                let list = list.filter(|&list| list == 0 || list <= room && depth < LISTED_LEVELS);
+                let list = list
+                    .filter(|_| draft.inner().all(&is_covered))
+                    .map(|it| it + stubs(&mut draft.inner()));
+                let whole = list.zip(draft.in_memory()).map(|(list, bytes)| list + bytes.len());
+                let whole = whole.filter(|&whole| whole <= room);
+                let size = whole.or(list.filter(|&list| list == 0 || list <= room && depth == 0));
+                if let Some(size) = size {
+                    room -= size;
+                    level.extend(draft.inner().filter(|it| seen.insert(it.table())));
+                }
+                packing.drafts.insert(serial, (size.is_some(), whole.is_some()));
             }
         }
-        packed.reverse();
-        packed
+        packing
+    }
+
+    /// The drafts for a datagram, each after those that it contains. This worker becomes the saver of
+    /// those whose bytes it keeps back, and gives their handles too.
+    pub fn pack(&mut self, packing: &Packing, now: Time) -> (Vec<SentDraft>, Handles) {
+        let (mut sent, mut promised) = (Vec::new(), Handles::new());
+        for (&serial, &(is_listed, is_whole)) in &packing.drafts {
+            let draft = self.by_serial.get_mut(&serial).expect("the packing has its handle");
+            let listing = is_listed.then(|| draft.listing());
+            let contents = match &mut draft.form {
+                Form::Stub { saver, .. } => SentContents::Stub(Saver::clone(saver), listing),
+                Form::Whole(Whole { body: Body::Memory(bytes), .. }) if is_whole => {
+                    SentContents::Whole(bytes.clone(), listing.unwrap_or_default())
+                }
+                Form::Whole(whole) => {
+                    promised.extend(whole.promised_to.is_none().then(|| draft.handle.clone()));
+                    whole.promised_to.get_or_insert_default();
+                    let (worker, disk) =
+                        self.me.clone().expect("only a worker that has joined lends");
+                    SentContents::Stub(Saver { worker, serial, disk }, listing)
+                }
+            };
+            sent.push(SentDraft { table: draft.handle.table(), contents });
+        }
+        promised.iter().for_each(|table| self.save(table, now));
+        (sent, promised)
     }
 
     /// Drops the drafts to which nobody has a reference any more, and those that only they contained.
     pub fn forget_unused(&mut self) {
         let mut end = u64::MAX;
-        while let Some((&serial, _)) = self.by_serial.range(..end).rfind(|(_, it)| it.is_unused()) {
+        while let Some((&serial, draft)) =
+            self.by_serial.range(..end).rfind(|(_, it)| it.is_unused())
+        {
+            if draft.is_promised() {
+                self.last_broken = self.last_broken.max(serial);
+            }
             self.remove(serial);
             end = serial;
         }
     }
 
     /// Somebody has shown that `table` is saved, with all that it contains. That settles their stubs.
-    /// A draft with bytes stays, since it is cheaper to read than a saved table.
+    /// A whole draft stays, since it is cheaper to read than a saved table.
     pub fn forget_stubs_in(&mut self, table: &Handle) {
         for handle in self.closure([table]) {
-            if let Some(draft) = self.get(&handle).filter(|it| it.bytes.is_none() && !it.is_busy())
-            {
-                self.remove_with_saved(draft.handle.draft().expect("it has a draft"));
+            if let Some(serial) = self.saver(&handle).and(handle.draft()) {
+                self.remove_saved(serial);
             }
         }
     }
@@ -219,25 +272,57 @@ impl Drafts {
             let draft = self.by_serial.get_mut(&serial).expect("its handle says so");
             if !draft.needs_saving {
                 (draft.needs_saving, draft.since) = (true, now);
-                next.extend(draft.references.iter().filter_map(|(inner, _)| inner.draft()));
+                // The saver of a stub sees to what is in it.
+                next.extend(
+                    draft.body().into_iter().flat_map(|_| draft.inner()).filter_map(Handle::draft),
+                );
                 self.to_save.push(serial);
             }
         }
     }
 
-    /// Forgets the unused, saves the old, and asks again about stubs. Says whether saves are quick
-    /// enough to make more drafts.
-    pub fn review(&mut self, now: Time) -> bool {
-        self.forget_unused();
-        self.save_older_than(MAX_AGE, now);
-        let is_awaited = |it: &Draft| it.needs_saving && it.is_stub() && !it.is_lost();
-        let awaited = self.by_serial.iter().filter(|(_, draft)| is_awaited(draft));
-        self.to_save.extend(awaited.map(|(serial, _)| serial));
-        self.by_serial.values().all(|it| !it.is_busy() || now < it.since + SLOW_SAVE)
+    /// Begins to save the whole drafts of this age.
+    pub fn save_older_than(&mut self, age: Duration, now: Time) {
+        let is_old = |it: &&Draft| it.body().is_some() && !it.needs_saving && it.since + age <= now;
+        let old = self.by_serial.values().filter(is_old);
+        for handle in old.map(|draft| draft.handle.clone()).collect::<Vec<_>>() {
+            self.save(&handle, now);
+        }
     }
 
-    pub fn has_saves_to_begin(&self) -> bool {
-        !self.to_save.is_empty()
+    /// Saves the old, asks again about stubs, and counts it against those whose saver `is_gone`. Gives the
+    /// awaited stubs that contain nothing, for which a word from their home will do.
+    pub fn review(&mut self, is_gone: impl Fn(WorkerId) -> bool, now: Time) -> Handles {
+        self.save_older_than(MAX_AGE, now);
+        let mut leaves = Handles::new();
+        for (&serial, draft) in &mut self.by_serial {
+            let Form::Stub { saver, silences, .. } = &mut draft.form else { continue };
+            if draft.needs_saving && !draft.is_lost {
+                *silences += u8::from(is_gone(saver.worker));
+                draft.is_lost = *silences >= SILENCES;
+                leaves.extend(draft.is_leaf().then(|| draft.handle.clone()));
+            }
+            if !draft.is_lost && (draft.needs_saving || draft.since + MAX_AGE <= now) {
+                self.to_save.push(serial);
+            }
+        }
+        self.spread_losses();
+        leaves
+    }
+
+    /// Whether no save is overdue. Otherwise puts had better wait for their own, and see what is wrong.
+    pub fn are_saves_on_time(&self, now: Time) -> bool {
+        let patience = self.backlog.patience();
+        self.by_serial.values().all(|it| !it.is_busy() || now < it.since + patience)
+    }
+
+    /// Whether other workers wait for a save that this one is working on.
+    pub fn has_promises(&self) -> bool {
+        self.by_serial.values().any(|draft| draft.is_promised() && draft.is_busy())
+    }
+
+    pub fn has_errands(&self) -> bool {
+        !self.to_save.is_empty() || !self.answers.is_empty()
     }
 
     /// What is now to be done for the drafts that need saving.
@@ -245,137 +330,216 @@ impl Drafts {
         let mut errands = Vec::new();
         for serial in std::mem::take(&mut self.to_save).into_iter().rev() {
             let Some(draft) = self.by_serial.get_mut(&serial) else { continue };
-            match (&draft.bytes, draft.copies) {
-                (Some(bytes), Progress::NotBegun) => {
-                    errands.push((draft.handle.clone(), Errand::SaveBytes(bytes.clone())));
-                    draft.copies = Progress::Begun;
+            let (listing, inner) = (draft.listing(), draft.inner().cloned().collect());
+            let mut add = |errand| errands.push((draft.handle.clone(), errand));
+            match &mut draft.form {
+                Form::Stub { saver, .. } => add(Errand::Inquire(Saver::clone(saver))),
+                Form::Whole(whole) => {
+                    whole.copies = Progress::Begun;
+                    add(Errand::SaveBytes(whole.body.clone()));
+                    if whole.listing == Progress::NotBegun {
+                        whole.listing = Progress::Begun;
+                        add(Errand::SendListing(listing, inner));
+                    }
                 }
-                (None, Progress::NotBegun) => errands.push((draft.handle.clone(), Errand::Inquire)),
-                _ => {}
-            }
-            if draft.listing == Progress::NotBegun {
-                let inner = draft.references.iter().map(|(inner, _)| inner.clone()).collect();
-                errands.push((draft.handle.clone(), Errand::SendListing(draft.listing(), inner)));
-                draft.listing = Progress::Begun;
             }
         }
         errands
     }
 
+    /// What to tell which workers about drafts that were promised to them.
+    pub fn take_answers(&mut self) -> Vec<(Vec<WorkerId>, Handle, Fate)> {
+        std::mem::take(&mut self.answers)
+    }
+
+    /// A worker has a stub of this one's draft of that `serial`. It is answered now, or when there is news.
+    ///
+    /// A promised draft goes only once it is saved, or lost. Nothing is kept to tell which, so all
+    /// up to the last lost one are called lost. That can only cost a rerun.
+    pub fn handle_inquiry(&mut self, serial: u64, asker: WorkerId) -> Option<Fate> {
+        match self.by_serial.get_mut(&serial) {
+            Some(Draft { is_lost: true, .. }) => Some(Fate::Lost),
+            Some(Draft { form: Form::Whole(Whole { promised_to: Some(askers), .. }), .. }) => {
+                askers.extend((!askers.contains(&asker)).then_some(asker));
+                None
+            }
+            Some(_) => None,
+            None => Some(if serial > self.last_broken { Fate::Saved } else { Fate::Lost }),
+        }
+    }
+
+    /// The saver of a stub has said what became of it.
+    pub fn handle_fate(&mut self, table: &Handle, fate: Fate) {
+        let stub = self.saver(table).and(table.draft());
+        match (stub.and_then(|serial| self.by_serial.get_mut(&serial)), fate) {
+            (None, _) => {}
+            (Some(_), Fate::Saved) => self.forget_stubs_in(table),
+            (Some(stub), Fate::Lost) => {
+                stub.is_lost = true;
+                self.spread_losses();
+            }
+        }
+    }
+
     /// Home has recorded the copies of `table`.
-    pub fn handle_copies_saved(&mut self, table: &Handle) {
-        self.advance(table, |draft| draft.copies = Progress::Done);
+    pub fn handle_copies_saved(&mut self, table: &Handle, now: Time) {
+        if let Some((bytes, since)) =
+            self.get(table).and_then(|it| Some((it.body()?.size(), it.since)))
+        {
+            self.backlog.record_save(bytes, now.saturating_sub(since));
+        }
+        self.advance(table, |whole| whole.copies = Progress::Done);
+    }
+
+    /// The file that has the bytes of `table` has failed. It is then as if another worker had died with them.
+    pub fn handle_unreadable(&mut self, table: &Handle) {
+        let (Some(serial), Some((worker, _))) = (table.draft(), &self.me) else { return };
+        let draft = self.by_serial.get_mut(&serial).expect("its handle says so");
+        let saver = Saver { worker: *worker, serial, disk: None }.into();
+        let stub = Form::Stub { saver, silences: SILENCES, came_in_return: true };
+        if let Form::Whole(whole) = std::mem::replace(&mut draft.form, stub) {
+            self.backlog.remove(whole.body.size());
+        }
+        (draft.is_lost, self.last_broken) = (true, self.last_broken.max(serial));
     }
 
     /// Home has taken the references of `table`.
     pub fn handle_listing_saved(&mut self, table: &Handle) {
-        self.advance(table, |draft| draft.listing = Progress::Done);
+        self.advance(table, |whole| whole.listing = Progress::Done);
     }
 
-    /// An inquiry about `table` has come to nothing, and its saver is gone.
-    pub fn handle_silence(&mut self, table: &Handle) {
-        if let Some((_, stub)) = self.stub_mut(table) {
-            stub.silences = stub.silences.saturating_add(1);
+    /// Notes whether the stubs among `tables` are awaited for the sake of a return.
+    pub fn set_returned(&mut self, tables: &[Handle], is_returned: bool) {
+        for serial in tables.iter().filter_map(Handle::draft) {
+            if let Some(Draft { form: Form::Stub { came_in_return, .. }, .. }) =
+                self.by_serial.get_mut(&serial)
+            {
+                *came_in_return = is_returned;
+            }
         }
     }
 
-    /// Whether `tables` reach a stub whose bytes will probably never be anywhere.
-    pub fn has_lost_any<'a>(&'a self, tables: impl Iterator<Item = &'a Handle>) -> bool {
-        self.by_serial.values().any(Draft::is_lost)
-            && self.closure(tables).iter().filter_map(|it| self.get(it)).any(Draft::is_lost)
+    /// Whether `table` is a stub that came in a return, so that a rerun of the lent task can do without it.
+    pub fn is_returned(&self, table: &Handle) -> bool {
+        matches!(self.get(table), Some(Draft { form: Form::Stub { came_in_return: true, .. }, .. }))
     }
 
-    fn stub_mut(&mut self, table: &Handle) -> Option<(u64, &mut Draft)> {
-        let serial = table.draft()?;
-        Some((serial, self.by_serial.get_mut(&serial).filter(|draft| draft.is_stub())?))
+    pub fn is_lost(&self, table: &Handle) -> bool {
+        self.get(table).is_some_and(|draft| draft.is_lost)
     }
 
-    fn advance(&mut self, table: &Handle, step: impl FnOnce(&mut Draft)) {
+    fn add(&mut self, handle: Handle, form: Form, references: Option<References>, now: Time) {
+        self.serial += 1;
+        handle.set_draft(Some(self.serial));
+        let draft =
+            Draft { handle, references, form, since: now, needs_saving: false, is_lost: false };
+        self.by_serial.insert(self.serial, draft);
+    }
+
+    fn advance(&mut self, table: &Handle, step: impl FnOnce(&mut Whole)) {
         let Some(serial) = table.draft() else { return };
         let draft = self.by_serial.get_mut(&serial).expect("its handle says so");
-        step(draft);
+        if let Form::Whole(whole) = &mut draft.form {
+            step(whole);
+        }
         if draft.is_saved() {
-            self.remove_with_saved(serial);
+            self.remove_saved(serial);
         }
     }
 
-    /// A stub is left alone: its saver is at work, and it takes up little room.
-    fn save_older_than(&mut self, age: Duration, now: Time) {
-        let is_old = |it: &&Draft| it.bytes.is_some() && !it.needs_saving && it.since + age <= now;
-        let old = self.by_serial.values().filter(is_old);
-        for handle in old.map(|draft| draft.handle.clone()).collect::<Vec<_>>() {
-            self.save(&handle, now);
+    /// A whole draft is lost for as long as one in it is.
+    fn spread_losses(&mut self) {
+        let mut lost = FxHashSet::default();
+        for (&serial, draft) in &mut self.by_serial {
+            let has_lost = !lost.is_empty()
+                && draft.inner().filter_map(Handle::draft).any(|it| lost.contains(&it));
+            if let Form::Whole(whole) = &mut draft.form {
+                draft.is_lost = has_lost;
+                let askers = whole.promised_to.as_mut().filter(|it| has_lost && !it.is_empty());
+                self.answers.extend(
+                    askers.map(|it| (std::mem::take(it), draft.handle.clone(), Fate::Lost)),
+                );
+            }
+            lost.extend(draft.is_lost.then_some(serial));
         }
     }
 
     /// Removes a draft that is saved, and those around it that waited only for that.
-    fn remove_with_saved(&mut self, mut serial: u64) {
-        self.remove(serial);
-        while let Some((&outer, _)) = self.by_serial.range(serial..).find(|(_, it)| it.is_saved()) {
-            self.remove(outer);
-            serial = outer;
+    fn remove_saved(&mut self, serial: u64) {
+        let mut next = Some(serial);
+        while let Some(serial) = next {
+            let Draft { handle, form, .. } = self.remove(serial);
+            if let Form::Whole(Whole { promised_to: Some(askers), .. }) = form {
+                self.answers.push((askers, handle, Fate::Saved));
+            }
+            next = self.by_serial.range(serial..).find(|(_, it)| it.is_saved()).map(|(&it, _)| it);
         }
     }
 
-    fn remove(&mut self, serial: u64) {
+    fn remove(&mut self, serial: u64) -> Draft {
         let draft = self.by_serial.remove(&serial).expect("it was just found");
         draft.handle.set_draft(None);
-        self.bytes -= SAVE_BYTES + draft.size();
+        draft.body().inspect(|body| self.backlog.remove(body.size()));
+        draft
     }
 }
 
 impl Draft {
-    /// Whether its bytes are neither here nor known to be saved.
-    fn is_stub(&self) -> bool {
-        self.bytes.is_none() && self.copies != Progress::Done
+    pub fn body(&self) -> Option<&Body> {
+        self.whole().map(|whole| &whole.body)
     }
 
-    pub fn is_lost(&self) -> bool {
-        self.is_stub() && self.silences >= SILENCES
+    pub fn in_memory(&self) -> Option<&Bytes> {
+        if let Body::Memory(bytes) = self.body()? { Some(bytes) } else { None }
+    }
+
+    /// Whether it is known to contain nothing.
+    pub fn is_leaf(&self) -> bool {
+        self.references.as_ref().is_some_and(Vec::is_empty)
+    }
+
+    fn whole(&self) -> Option<&Whole> {
+        if let Form::Whole(whole) = &self.form { Some(whole) } else { None }
+    }
+
+    fn inner(&self) -> impl Iterator<Item = &Handle> {
+        self.references.iter().flatten().map(|(inner, _)| inner)
     }
 
     fn listing(&self) -> Listing {
-        self.references.iter().map(|(inner, extent)| (inner.table(), *extent)).collect()
+        self.references.iter().flatten().map(|(inner, extent)| (inner.table(), *extent)).collect()
     }
 
-    /// It goes as a stub if it is one, or if `stripped_by` names the worker that keeps its bytes back.
-    fn pack(&self, stripped_by: Option<WorkerId>) -> SentDraft {
-        let bytes = match (&self.bytes, stripped_by) {
-            (Some(bytes), None) => SentBytes::Whole(bytes.clone()),
-            _ => SentBytes::With(self.saver.or(stripped_by).expect("a stub has a saver")),
-        };
-        SentDraft { table: self.handle.table(), bytes, references: self.listing() }
-    }
-
-    fn size(&self) -> usize {
-        SentDraft::size(self.bytes.as_ref().map_or(0, Bytes::len), self.references.len())
-    }
-
-    fn least_size(&self) -> usize {
-        let bytes = self.bytes.as_ref().map_or(STUB_BYTES, |bytes| bytes.len().min(STUB_BYTES));
-        SentDraft::size(bytes, self.references.len())
+    fn is_promised(&self) -> bool {
+        self.whole().is_some_and(|whole| whole.promised_to.is_some())
     }
 
     /// Whether this worker has a part of its save to do. What only waits for another worker is not.
     fn is_busy(&self) -> bool {
-        let has_copies_to_make = self.bytes.is_some() && self.copies != Progress::Done;
-        self.needs_saving && (has_copies_to_make || self.listing != Progress::Done)
+        self.needs_saving && self.whole().is_some_and(|whole| !whole.is_done())
     }
 
     /// One that is being saved stays, since its handle keeps the account open for that.
     fn is_unused(&self) -> bool {
-        !self.is_busy() && self.handle.users() == 1
+        self.handle.users() == 1 && !self.is_busy() && (self.is_lost || !self.is_promised())
     }
 
     fn is_saved(&self) -> bool {
-        (self.copies, self.listing) == (Progress::Done, Progress::Done)
-            && self.references.iter().all(|(inner, _)| inner.draft().is_none())
+        self.whole().is_some_and(Whole::is_done) && !self.inner().any(Handle::may_be_draft)
     }
 }
 
-/// Those of the drafts among `tables`, in order.
-fn serials(tables: &[Handle]) -> Vec<u64> {
-    let mut serials: Vec<_> = tables.iter().filter_map(Handle::draft).collect();
-    serials.sort_unstable();
-    serials
+impl Body {
+    pub(crate) fn size(&self) -> usize {
+        match self {
+            Body::Memory(bytes) => bytes.len(),
+            Body::File(size, _) => *size,
+        }
+    }
+}
+
+impl Whole {
+    fn is_done(&self) -> bool {
+        (self.copies, self.listing) == (Progress::Done, Progress::Done)
+    }
 }

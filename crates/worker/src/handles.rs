@@ -20,11 +20,12 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 
 use allback_protocol::TableId;
 use allback_protocol::link::Time;
-use allback_protocol::loan::{Epoch, SentBytes, SentDraft};
+use allback_protocol::loan::{Epoch, SentContents, SentDraft};
+use allback_protocol::nesting::Listing;
 use rustc_hash::FxHashMap;
 
 use crate::Handles;
-use crate::drafts::Drafts;
+use crate::drafts::{Body, Drafts, Packing};
 
 /// One commit drops no more tables than this. The next sweep finds the rest.
 const MAX_DROPPED: usize = 32 << 10;
@@ -47,6 +48,8 @@ struct Reach {
     is_asked_for: AtomicBool,
     /// Whether it is new, and its home does not know yet where its bytes are.
     is_unrecorded: AtomicBool,
+    /// Whether it is in a draft that this worker has promised to save. Others count on it to keep the table.
+    is_promised: AtomicBool,
     /// The serial number of its draft, or else zero.
     draft: AtomicU64,
 }
@@ -59,7 +62,7 @@ impl Handle {
 
     fn new(table: TableId, nonce: u64) -> Handle {
         let (carriers, borrowers, is_backed, is_asked_for, is_unrecorded) = Default::default();
-        let draft = Default::default();
+        let (is_promised, draft) = Default::default();
         let reach = Reach {
             table,
             nonce,
@@ -68,6 +71,7 @@ impl Handle {
             is_backed,
             is_asked_for,
             is_unrecorded,
+            is_promised,
             draft,
         };
         Handle(Arc::new(reach))
@@ -93,7 +97,7 @@ impl Handle {
         self.0.is_backed.load(Relaxed)
     }
 
-    /// Whether the table may be a [draft](crate::Worker::draft_bytes). If not, it is saved.
+    /// Whether the table may be a [draft](crate::Worker::draft_body). If not, it is saved.
     #[inline]
     pub fn may_be_draft(&self) -> bool {
         self.draft().is_some()
@@ -183,25 +187,49 @@ impl Tables {
         handles
     }
 
-    /// Takes the drafts in a datagram, and borrows the tables that they and `tables` reach.
+    /// The drafts for a datagram. Of the tables in one that it promises to save, it needs shares of its own.
+    pub fn pack(&mut self, packing: &Packing, now: Time) -> Vec<SentDraft> {
+        let (sent, promised) = self.drafts.pack(packing, now);
+        for handle in self.drafts.kept_by(&promised) {
+            handle.0.is_promised.store(true, Relaxed);
+            self.want(&handle);
+        }
+        sent
+    }
+
+    /// Takes the drafts in a datagram, and borrows all that they name, and `tables`.
     ///
     /// This comes before any other use of what the datagram names. A table that is in use here without
     /// a draft is known to be saved, and would be taken for that.
     pub fn unpack(&mut self, drafts: Vec<SentDraft>, tables: &[TableId], now: Time) -> Handles {
         let mut reached = Handles::new();
-        for SentDraft { table, bytes, references } in drafts {
+        for SentDraft { table, contents } in drafts {
             let handle = self.reach(table);
-            if !handle.may_be_draft() && handle.users() == 1 {
-                let inner = references.into_iter().map(|(id, extent)| (self.reach(id), extent));
-                let inner = inner.collect();
-                self.drafts.insert(handle.clone(), bytes, inner, now);
-            } else if let SentBytes::Whole(bytes) = bytes {
-                self.drafts.complete(&handle, bytes);
+            let is_new = !handle.may_be_draft() && handle.users() == 1;
+            let mut reach = |listing: Listing| {
+                let inner = Vec::from_iter(
+                    listing.into_iter().map(|(id, extent)| (self.reach(id), extent)),
+                );
+                reached.extend(inner.iter().map(|(inner, _)| inner.clone()));
+                inner
+            };
+            match contents {
+                SentContents::Whole(bytes, listing) => {
+                    let inner = reach(listing);
+                    is_new.then(|| {
+                        self.drafts.insert(handle.clone(), Body::Memory(bytes), inner, now)
+                    });
+                }
+                SentContents::Stub(saver, listing) => {
+                    let inner = listing.map(reach);
+                    is_new.then(|| self.drafts.insert_stub(handle.clone(), saver, inner, now));
+                }
             }
             reached.push(handle);
         }
         reached.extend(tables.iter().map(|&table| self.reach(table)));
-        let reached = self.drafts.closure(&reached);
+        reached.sort_unstable_by_key(Handle::table);
+        reached.dedup_by_key(|handle| handle.table());
         borrow_again(&reached);
         reached
     }
@@ -292,7 +320,9 @@ impl Tables {
     pub fn give_back(&mut self, borrowed: &mut Handles) -> bool {
         for handle in std::mem::take(borrowed) {
             let others = handle.0.borrowers.load(Relaxed) - 1;
-            if !handle.is_backed() && others == 0 {
+            // Any other branch's cover may rest on this worker's promise.
+            let is_promised = handle.0.is_promised.load(Relaxed) && !self.is_inside_own(&handle);
+            if !handle.is_backed() && (others == 0 || is_promised && handle.users() > 0) {
                 // One clone is this, and one is in the map. A third is in a user's hands.
                 if Arc::strong_count(&handle.0) > 2 {
                     self.want(&handle);
@@ -337,7 +367,7 @@ impl Tables {
     pub fn is_lendable(&self, handle: &Handle) -> bool {
         handle.is_backed()
             && !handle.0.is_unrecorded.load(Relaxed)
-            && self.drafts.stub(handle).is_none()
+            && self.drafts.saver(handle).is_none()
     }
 
     pub fn wants_any(&self) -> bool {

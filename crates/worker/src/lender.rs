@@ -4,21 +4,21 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use allback_protocol::link::Time;
-use allback_protocol::loan::{Datagram, Epoch, Loan, LoanId, Return, SentBytes, SentDraft};
+use allback_protocol::loan::{
+    Datagram, Epoch, Loan, LoanId, MAX_SENT_DRAFTS_BYTES, Return, SentDraft,
+};
 use allback_protocol::status::TakeBacks;
 use allback_protocol::{WorkerId, codec};
 use bytes::Bytes;
 
-use crate::Handle;
 use crate::branch::{Branch, Cover};
 use crate::call::Call;
+use crate::drafts::STUB_BYTES;
 use crate::fleet::Fleet;
 use crate::tasks::{State, Tasks};
 
 /// No line of descent runs further ahead of the log than this. It bounds the work that a loss wastes.
 pub(crate) const MAX_LEAD: Duration = Duration::from_secs(1);
-/// Claims are renewed once their line has used up this much of it. Most lines end sooner.
-const RENEW_AFTER: Duration = Duration::from_millis(300);
 /// Every return of a loan's descendants goes to one owner. A chain may pass this on undiminished, but a
 /// tree that spreads uses it up and finds new owners, or thousands of returns would swamp one worker.
 const BREADTH: u8 = 8;
@@ -44,8 +44,6 @@ pub(crate) struct Lender {
     taken_back: TakeBacks,
     /// No reminder is due before this.
     first_reminder: Time,
-    /// The claims to renew, by borrower.
-    renewals: Vec<(WorkerId, Vec<u64>)>,
 }
 
 #[derive(Clone, Copy)]
@@ -84,27 +82,19 @@ pub(crate) struct Terms {
 impl Lender {
     /// Loans are numbered on from `serial`.
     pub fn new(serial: u64) -> Lender {
-        let (owned, early, put_off, taken_back, renewals) = Default::default();
-        Lender { serial, owned, early, put_off, taken_back, first_reminder: Time::MAX, renewals }
+        let (owned, early, put_off, taken_back) = Default::default();
+        Lender { serial, owned, early, put_off, taken_back, first_reminder: Time::MAX }
     }
 
-    /// Whether the task in `held[at]` can be lent. Each of its tables must be one that a loss of this
-    /// loan would hold back, and whose bytes the borrower can get for as long as its run may count.
+    /// Whether the task in `held[at]` can be lent.
     pub fn can_lend(tasks: &Tasks, at: usize, now: Time) -> bool {
         let (call, branch) = (&tasks.held[at].call, tasks.branch_of(at));
-        let is_covered = |handle: &Handle| {
-            tasks.tables.is_lendable(handle)
-                || tasks.is_own(at) && tasks.tables.is_inside_own(handle)
-                || branch.is_some_and(|branch| branch.has_borrowed(handle))
-        };
-        let (drafts, has_drafts) =
-            (&tasks.tables.drafts, call.tables.iter().any(Handle::may_be_draft));
-        let reached = if has_drafts { &drafts.closure(&call.tables) } else { &call.tables };
+        let drafts = call.tables.iter().filter(|table| table.may_be_draft()).count();
         tasks.held[at].id.is_none()
             && call.bytes() <= MAX_TASK_BYTES
             && branch.is_none_or(|branch| now < branch.halts_at)
-            && drafts.room_beside(reached).is_some()
-            && reached.iter().all(is_covered)
+            && STUB_BYTES * drafts <= MAX_SENT_DRAFTS_BYTES
+            && call.tables.iter().all(|table| tasks.can_pass_on(branch, table))
     }
 
     /// Lends a task that no bank knows of yet. One that a bank knows may have flushed or erred, and
@@ -126,8 +116,8 @@ impl Lender {
             tasks.claim(at, now);
         }
         let breadth = tasks.branch_of(at).map_or(BREADTH, breadth_left);
-        let drafts = drafts_of(tasks, at, terms.lender, now);
-        if drafts.iter().any(|draft| matches!(draft.bytes, SentBytes::Whole(_))) {
+        let drafts = drafts_of(tasks, at, now);
+        if !drafts.is_empty() {
             terms.term = (DRAFT_TERMS * terms.term).min(MAX_LEAD / 4);
         }
         let left = |until: Time| until.saturating_sub(now + terms.trip);
@@ -234,11 +224,8 @@ impl Lender {
             tasks.take_back(at);
             return Vec::new();
         }
-        let claims = back.claimed.iter().filter(|(_, task)| tasks.covers(at, &task.tables));
-        if halts_at < now + MAX_LEAD - RENEW_AFTER
-            && let Some((claim, _)) = claims.clone().next()
-        {
-            self.renewals.push((claim.borrower, claims.map(|(claim, _)| claim.serial).collect()));
+        for (claim, task) in &back.claimed {
+            tasks.renew(tasks.held[at].branch, *claim, &task.tables, halts_at, now);
         }
         let (mut next, epoch) = (Vec::new(), owned.epoch.min(back.epoch));
         for (loan, borrower, at) in tasks.take_return(at, back, now) {
@@ -249,13 +236,6 @@ impl Lender {
             self.first_reminder = Time::MAX;
         }
         next
-    }
-
-    /// Renews the claims of the returns that it has just taken.
-    pub fn renew(&mut self, fleet: &mut Fleet, epoch: Epoch) {
-        for (borrower, claims) in self.renewals.drain(..) {
-            fleet.send(borrower, codec::encode(&Datagram::Renewal { claims, epoch }));
-        }
     }
 
     /// Asks for the returns that are late, and takes back the tasks of those that will not come.
@@ -291,7 +271,7 @@ impl Lender {
                 tasks.take_back(at);
                 return false;
             }
-            let drafts = drafts_of(tasks, at, me, now);
+            let drafts = drafts_of(tasks, at, now);
             let (task, lead_us) = (tasks.held[at].call.spawn(), REMIND.as_micros() as u32);
             let again = Loan {
                 id,
@@ -334,10 +314,13 @@ fn is_out(tasks: &Tasks, loan: LoanId, owned: &Owned) -> bool {
 }
 
 /// The drafts that must travel with the task in `held[at]`.
-fn drafts_of(tasks: &mut Tasks, at: usize, me: WorkerId, now: Time) -> Vec<SentDraft> {
-    let (drafts, tables) = (&mut tasks.tables.drafts, &tasks.held[at].call.tables);
-    let reached = drafts.closure(tables.iter().filter(|table| table.may_be_draft()));
-    drafts.pack_for_loan(&reached, me, now)
+fn drafts_of(tasks: &mut Tasks, at: usize, now: Time) -> Vec<SentDraft> {
+    let tables = &tasks.held[at].call.tables;
+    if !tables.iter().any(|table| table.may_be_draft()) {
+        return Vec::new();
+    }
+    let packing = tasks.plan(tasks.branch_of(at), tables, &[]);
+    tasks.tables.pack(&packing, now)
 }
 
 /// Whether something still keeps all that the return of `task` names. The shares of the task do for its

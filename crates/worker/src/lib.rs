@@ -6,6 +6,7 @@
 //!
 //! A client is a worker without slots. A [`Reader`] only asks questions, and needs no identity.
 
+mod backlog;
 mod backoff;
 mod blanks;
 mod borrower;
@@ -19,10 +20,10 @@ mod fleet;
 mod habits;
 mod handles;
 mod holds;
-mod inquiries;
 mod lender;
 mod quarantine;
 mod reader;
+mod renewals;
 mod speculation;
 mod spread;
 mod stopwatch;
@@ -34,10 +35,10 @@ mod worker;
 
 pub use bounds::BoundsView;
 pub use call::{Call, Effects, Emitted, Handles, Payload};
-pub use drafts::{MAX_DRAFT_BYTES, References};
+pub use drafts::{Body, References};
 pub use handles::Handle;
 pub use quarantine::{CRASH_PATIENCE, Origin};
 pub use reader::Reader;
 pub use tasks::Run;
 pub use ticket::Ticket;
-pub use worker::{Event, Leave, Outcome, Worker, WorkerConfig};
+pub use worker::{Event, Leave, Outcome, Put, Worker, WorkerConfig};

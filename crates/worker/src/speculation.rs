@@ -9,12 +9,16 @@ use rustc_hash::FxHashMap;
 use crate::branch::{Branch, BranchNo, Cover, Ended};
 use crate::call::{self, Call, Effects, Payload};
 use crate::changes::Sent;
+use crate::drafts::{Draft, Packing, STUB_BYTES};
 use crate::tasks::{Held, State, Tasks};
 use crate::ticket::Ticket;
-use crate::{Handle, Handles};
+use crate::{Handle, Handles, handles};
 
 /// A branch on loan is returned before its changes are larger than this. They must fit in a datagram.
 const LOAN_BYTES: usize = 24 << 10;
+/// A table in a return is freed only an epoch later. One that is larger than this takes so long to
+/// make that a claim costs its line nothing.
+const RETURNED_TABLE_BYTES: usize = 4 << 20;
 /// What a claimed branch makes beyond this waits until it is confirmed.
 pub(crate) const CLAIM_BYTES: usize = 256 << 10;
 
@@ -34,14 +38,22 @@ impl Tasks {
         let Some(no) = self.held[at].branch.filter(|&no| self.branches[no].is_on_loan()) else {
             return;
         };
-        let own =
-            self.not_borrowed(no, effects.tables().chain(next.iter().flat_map(|it| &it.tables)));
+        let tables = || effects.tables().chain(next.iter().flat_map(|it| &it.tables));
         let bytes = effects.bytes() + effects.counters.bytes() + next.map_or(0, Call::bytes);
         let branch = &mut self.branches[no];
-        branch.drafts_bytes += self.tables.drafts.size_of(&own);
+        branch.drafts_bytes += STUB_BYTES * tables().filter(|it| it.may_be_draft()).count();
+        let is_small = |table| {
+            self.tables
+                .drafts
+                .get(table)
+                .and_then(Draft::body)
+                .is_none_or(|it| it.size() <= RETURNED_TABLE_BYTES)
+        };
+        let can_go =
+            |table| branch.has_borrowed(table) || self.tables.is_lendable(table) && is_small(table);
         if branch.changes.bytes + bytes > LOAN_BYTES
             || branch.drafts_bytes > MAX_SENT_DRAFTS_BYTES
-            || !own.iter().all(|table| self.tables.is_lendable(table))
+            || !tables().all(can_go)
         {
             self.end_loan(no, now);
         }
@@ -70,15 +82,32 @@ impl Tasks {
         }
     }
 
+    /// Decides how `tables` go from `branch` to a worker that has those of `known` already.
+    pub fn plan(&self, branch: Option<&Branch>, tables: &[Handle], known: &[Handle]) -> Packing {
+        self.tables.drafts.plan(tables, known, |table| self.can_pass_on(branch, table))
+    }
+
+    /// Whether another worker can be given `table` from `branch`: a loss would hold it back, and its bytes
+    /// can be had for as long as the receiver's run may count.
+    pub fn can_pass_on(&self, branch: Option<&Branch>, table: &Handle) -> bool {
+        self.tables.is_lendable(table)
+            || match branch.filter(|branch| !branch.is_hold()) {
+                Some(branch) => branch.has_borrowed(table),
+                None => self.tables.is_inside_own(table),
+            }
+    }
+
     /// Readies a branch for its return. Each task that is still alive goes on in a branch of its own.
     fn end_loan(&mut self, no: BranchNo, now: Time) {
         let (live, mut claimed) = (self.live_in(no), Vec::new());
         live.iter().for_each(|&at| self.branches[no].name(&self.held[at].call.tables));
         // The owner gets these without shares, and passes them on to lines that this worker will never
         // hear of. They all end with the epoch.
-        let own = self.not_borrowed(no, &self.branches[no].named);
-        self.changes.hold_back(own.iter().map(Handle::table));
-        let (drafts, mut branch) = (self.tables.drafts.pack(&own), self.branches.remove(no));
+        let mut branch = self.branches.remove(no);
+        let packing = self.plan(Some(&branch), &branch.named, &branch.borrowed);
+        let own = packing.named.iter().filter(|table| !branch.has_borrowed(table));
+        self.changes.hold_back(own.map(Handle::table));
+        let drafts = self.tables.pack(&packing, now);
         branch.named.clear();
         for at in live {
             let (claim, call) = (self.branches.next_claim(), &self.held[at].call);
@@ -86,7 +115,16 @@ impl Tasks {
             let mut own = branch.split_off(claim, call.label, &call.tables, now);
             (own.first, own.live) = (Some(at), 1);
             own.changes.bear(at, call.bytes());
-            own.reached = self.tables.unpack(Vec::new(), &call::ids(&call.tables), now);
+            own.reached =
+                self.tables.drafts.closure(call.tables.iter().filter(|it| it.may_be_draft()));
+            own.reached.retain(|it| {
+                packing
+                    .named
+                    .iter()
+                    .chain(&branch.borrowed)
+                    .any(|named| named.table() == it.table())
+            });
+            handles::borrow_again(&own.reached);
             self.held[at].branch = Some(self.branches.insert(own));
         }
         self.branches.ended.push(Ended { branch, claimed: Some(claimed), drafts });
@@ -128,6 +166,7 @@ impl Tasks {
         self.tables.loosen(std::mem::take(reached), tables.iter().chain(&*named), Some(*epoch));
         let are_backed = self.tables.give_back(borrowed);
         debug_assert!(are_backed, "the delivery brought shares of them");
+        self.renew_confirmed(no, now);
         if let Some(first) = first {
             self.held[first].id = Some(id);
             return self.merge(no, false);
@@ -238,6 +277,7 @@ impl Tasks {
         let is_new = |table: &TableId| carried.iter().all(|it| it.table() != *table);
         let new: Vec<_> = back.tables().filter(is_new).collect();
         let reached = self.tables.unpack(std::mem::take(&mut back.drafts), &new, now);
+        self.tables.drafts.set_returned(&reached, true);
         let mut handles = FxHashMap::default();
         handles.extend(carried.iter().chain(&reached).map(|it| (it.table(), it.clone())));
         match self.held[at].branch.filter(|_| !self.is_own(at)) {
@@ -282,14 +322,6 @@ impl Tasks {
         changes.hold_back(tables);
         changes.report(job).tally.merge(Tally { requeued: 1, ..Tally::default() });
         self.pass_to(at, place);
-    }
-
-    /// Whether this worker's own bank has shares of the job of `held[at]`, and of `tables` among its tables.
-    pub fn covers(&self, at: usize, tables: &[TableId]) -> bool {
-        let call = &self.held[at].call;
-        let is_settled =
-            |table: &TableId| call.tables.iter().any(|it| it.table() == *table && it.is_settled());
-        self.is_own(at) && tables.iter().all(is_settled)
     }
 
     /// The loan, claim or hold that `held[at]` is in, if any.
@@ -339,7 +371,7 @@ impl Tasks {
 #[cfg(test)]
 mod tests {
     use allback_protocol::kind::TaskTypes;
-    use allback_protocol::loan::{SentBytes, SentDraft};
+    use allback_protocol::loan::{SentContents, SentDraft};
     use allback_protocol::task::{Kind, Label, Place};
     use allback_protocol::{BankId, JobId};
 
@@ -348,7 +380,7 @@ mod tests {
     const NOW: Time = Time::ZERO;
     const PEER: WorkerId = WorkerId { bank: BankId::FIRST, serial: 1 };
     const LOAN: LoanId = LoanId { lender: PEER, serial: 1 };
-    const EMPTY: SentBytes = SentBytes::Whole(bytes::Bytes::new());
+    const EMPTY: bytes::Bytes = bytes::Bytes::new();
     const OUTER: TableId = TableId::new(BankId::FIRST, 1);
     const INNER: TableId = TableId::new(BankId::FIRST, 2);
 
@@ -414,7 +446,8 @@ mod tests {
         let child = Spawn { tables: [OUTER].into_iter().collect(), ..child.spawn() };
         let mut back = Return::refusing(LOAN, 3, child);
         let references = vec![(INNER, Default::default())];
-        back.drafts.push(SentDraft { table: OUTER, bytes: EMPTY, references });
+        back.drafts
+            .push(SentDraft { table: OUTER, contents: SentContents::Whole(EMPTY, references) });
         tasks.take_return(at, back, NOW);
         tasks.drop_branches(vec![branch]);
         assert_eq!(tasks.changes.held_back, [INNER]);
@@ -426,7 +459,7 @@ mod tests {
         let branch = claimed_branch(&mut tasks);
         let [outer, inner] = [OUTER, INNER].map(|table| tasks.tables.keep(table));
         let references = vec![(inner, Default::default())];
-        tasks.tables.drafts.insert(outer.clone(), EMPTY, references, NOW);
+        tasks.tables.drafts.insert(outer.clone(), crate::Body::Memory(EMPTY), references, NOW);
         tasks.bear(call([outer]), State::Lent(LOAN), Some(branch));
         tasks.drop_branches(vec![branch]);
         assert_eq!(tasks.changes.held_back, [OUTER, INNER]);

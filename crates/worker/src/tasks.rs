@@ -19,6 +19,7 @@ use crate::habits::Habits;
 use crate::handles::{Handle, Tables};
 use crate::holds::{Holds, Step};
 use crate::quarantine::Quarantine;
+use crate::renewals::Renewals;
 use crate::speculation::CLAIM_BYTES;
 use crate::stopwatch::Stopwatch;
 use crate::ticket::Ticket;
@@ -62,6 +63,7 @@ pub(crate) struct Tasks {
     pub changes: Changes,
     pub branches: Branches,
     pub holds: Holds,
+    pub renewals: Renewals,
     /// Loans whose last task has ended, and holds that may have to be sealed.
     pub touched: Vec<BranchNo>,
     /// New tasks that are to be lent, if they can be.
@@ -138,6 +140,7 @@ impl Tasks {
             changes,
             branches: Branches::new(first_serial(nonce)),
             holds: Holds::default(),
+            renewals: Renewals::default(),
             touched,
             placing,
         }

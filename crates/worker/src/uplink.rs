@@ -5,6 +5,7 @@ use std::time::Duration;
 use allback_protocol::dialer::Dialer;
 use allback_protocol::link::Time;
 use allback_protocol::message::{Caller, Hello, Profile, ToBank};
+use allback_protocol::tables::Disk;
 use allback_protocol::{BankId, ClusterId, WorkerId};
 use bytes::Bytes;
 
@@ -89,6 +90,11 @@ impl Uplink {
         if self.read_bytes >= READ_BYTES {
             self.dialer.send(&ToBank::Read(std::mem::take(&mut self.read_bytes) as u32), now);
         }
+    }
+
+    /// Where this worker serves table bytes.
+    pub fn disk(&self) -> Option<Disk> {
+        self.profile.disk.clone()
     }
 
     pub fn renew_lease(&mut self) {

@@ -194,6 +194,11 @@ impl Checker {
         self.rounds == 0 && self.healed_at.is_some()
     }
 
+    /// Whether faults have begun, and are not over.
+    pub fn is_stormy(&self) -> bool {
+        self.report.faults > 0 && !self.is_healed()
+    }
+
     pub fn is_healed(&self) -> bool {
         self.healed_at.is_some()
     }

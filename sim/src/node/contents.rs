@@ -15,8 +15,8 @@ use crate::ms;
 pub(super) const CLEANUP: Kind = Kind::of("cleanup");
 
 impl Identity {
-    pub(super) fn draft_with(&self, inner: &[Table]) -> Option<Table> {
-        let draft = self.draft(self.draw_len(), inner)?;
+    pub(super) async fn draft_with(&self, inner: &[Table]) -> Option<Table> {
+        let draft = self.draft(self.draw_len(), inner).await?;
         self.shared.checker().drafted(draft.handle.table(), &ids(inner));
         Some(draft)
     }
@@ -83,6 +83,7 @@ impl Identity {
             Outcome::Tables(inner) => {
                 inner.into_iter().map(|(handle, _)| self.hold(handle)).collect()
             }
+            Outcome::Cancelled => return Ok(Vec::new()),
             Outcome::Refused(Refusal::ContentsLost(table)) => return Err(self.lost(table)),
             other => {
                 self.shared.checker().demand(false, format_args!("table {id} gave {other:?}"));
@@ -110,7 +111,10 @@ impl Identity {
         let Outcome::Tables(mut blanks) = opened else { return None };
         let blank = self.hold(blanks.pop()?.0);
         let filled = self.request(Request::Fill { table: blank.handle.table(), references }, inner);
-        let is_filled = matches!(filled.await, Outcome::Ok);
+        let is_filled = match filled.await {
+            Outcome::Cancelled => return None,
+            outcome => matches!(outcome, Outcome::Ok),
+        };
         self.shared.checker().demand(is_filled, format_args!("a blank was not filled"));
         Some(blank)
     }
@@ -118,6 +122,7 @@ impl Identity {
     async fn open_with(&self, request: Request, named: &[Table]) -> Option<Table> {
         match self.request(request, named).await {
             Outcome::Table(handle, _) => Some(self.hold(handle)),
+            Outcome::Cancelled => None,
             other => {
                 self.shared.checker().demand(false, format_args!("opening gave {other:?}"));
                 None

@@ -26,7 +26,7 @@ use allback_protocol::link::{Address, LinkEvent, Time};
 use allback_protocol::message::{Answer, Profile, Query};
 use allback_protocol::{BankId, TableId, WorkerId, tables};
 use allback_worker::{
-    CRASH_PATIENCE, Event, Handle, Outcome, Reader, Ticket, Worker, WorkerConfig,
+    Body, CRASH_PATIENCE, Event, Handle, Outcome, Reader, Ticket, Worker, WorkerConfig,
 };
 
 pub(crate) use self::client::Diary;
@@ -87,7 +87,7 @@ struct State {
     /// The handles that tasks have left behind, and until when.
     kept: Vec<(Time, Table)>,
     /// The drafts whose saving the books have asked for, until each has a thread.
-    saves: Vec<TableId>,
+    saves: Vec<(TableId, Body)>,
     outcomes: BTreeMap<Ticket, Outcome>,
     queries: Vec<(u64, Query)>,
     answers: BTreeMap<u64, Answer>,
@@ -324,8 +324,8 @@ impl Node {
         }
         let mut context = Context::from_waker(Waker::noop());
         loop {
-            for table in std::mem::take(&mut identity.state().saves) {
-                self.threads.push(Box::pin(identity.clone().save_draft(table)));
+            for (table, body) in std::mem::take(&mut identity.state().saves) {
+                self.threads.push(Box::pin(identity.clone().save_draft(table, body)));
             }
             identity.state().wake_at = Time::MAX;
             self.threads.retain_mut(|thread| thread.as_mut().poll(&mut context).is_pending());
@@ -364,7 +364,7 @@ impl Identity {
             match event {
                 Event::Joined(_, id) => state.id = Some(id),
                 Event::Answered(ticket, outcome) => _ = state.outcomes.insert(ticket, outcome),
-                Event::Save(table, _) => state.saves.push(table),
+                Event::Save(table, body) => state.saves.push((table, body)),
                 Event::Catalog(message) => self.obey_catalog(state, message),
                 Event::Revoked(_) => {}
                 Event::TurnedAway(reason) => {

@@ -1,19 +1,25 @@
 //! A stand-in for the table store. It talks to catalogs as the real one does, but moves no bytes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::{Rc, Weak};
+use std::sync::Arc;
 
 use allback_protocol::TableId;
 use allback_protocol::commit::Request;
 use allback_protocol::nesting::{Extent, ROAMING_LEVELS};
 use allback_protocol::tables::{self, Answer, Copies, Digest, FromCatalog, ToCatalog};
+use allback_worker::{Body, Handle, Put};
 use bytes::Bytes;
 
 use super::{Identity, State, Table};
 use crate::disk::Disk;
-use crate::{ms, pick};
+use crate::{ms, one_in, pick};
 
 const DIGEST: Digest = Digest { len: 1 << 20, checksum: [0; 32] };
-static ZEROS: [u8; 2 << 20] = [0; _];
+static ZEROS: [u8; 8 << 20] = [0; _];
+
+/// A draft of this size is in a file, which may fail.
+const FILE_BYTES: usize = 300_000;
 
 /// A table was written off.
 pub(super) struct Lost;
@@ -27,12 +33,12 @@ impl Identity {
     pub(super) fn draw_len(&self) -> usize {
         pick(
             &mut self.shared.rng(),
-            &[0, 0, 0, 0, 100, 100, 4000, 10_000, 100_000, 400_000, 2 << 20],
+            &[0, 0, 0, 0, 100, 100, 4000, 10_000, 100_000, FILE_BYTES, 5 << 20, 8 << 20],
         )
     }
 
     pub(super) async fn put_sized(&self, len: usize) -> Option<Table> {
-        if let Some(draft) = self.draft(len, &[]) {
+        if let Some(draft) = self.draft(len, &[]).await {
             return Some(draft);
         }
         let opened = self.request_table(Request::OpenTable).await;
@@ -41,27 +47,49 @@ impl Identity {
         opened
     }
 
-    /// Puts a task's table without waiting, unless it is too large for that or the books refuse.
-    pub(super) fn draft(&self, len: usize, inner: &[Table]) -> Option<Table> {
+    /// Puts a task's table without waiting, unless it is too large for memory or the books refuse.
+    pub(super) async fn draft(&self, len: usize, inner: &[Table]) -> Option<Table> {
         // No simulated chain is deep enough to need a home beside its last link, so toss a coin.
         let extent =
             Extent { len: 0, nesting: self.shared.rng().choice([0, 0, 0, 0, 0, ROAMING_LEVELS])? };
-        let references = inner.iter().map(|table| (table.handle.clone(), extent)).collect();
+        let references: Vec<_> = inner.iter().map(|table| (table.handle.clone(), extent)).collect();
         let is_task = !self.state().bursts.is_empty();
-        let bytes = is_task.then(|| Bytes::from_static(&ZEROS[..len]))?;
-        let handle = self.state().worker.draft(bytes, references, self.now())?;
+        let bytes = (is_task && len < ZEROS.len()).then(|| match len {
+            FILE_BYTES => Body::File(len, Arc::new(())),
+            _ => Body::Memory(Bytes::from_static(&ZEROS[..len])),
+        })?;
+        let put = || self.state().worker.draft(bytes.clone(), references.clone(), self.now());
+        let mut outcome = put();
+        if let Put::NeedsBlank(home) = outcome {
+            let ticket = self.state().worker.await_blank(home, self.now());
+            self.outcome(ticket).await;
+            outcome = put();
+        }
+        let Put::Made(handle, _) = outcome else { return None };
         self.shared.checker().report.drafts += 1;
         Some(self.hold(handle))
     }
 
-    pub(super) async fn save_draft(self, table: TableId) {
+    pub(super) async fn save_draft(self, table: TableId, body: Body) {
         self.shared.checker().report.saved_drafts += 1;
+        let own = self.shared.disks.borrow().get(&self.machine).map(|disk| disk.id);
+        let offer = Rc::new(());
+        self.shared
+            .unsaved
+            .borrow_mut()
+            .extend(own.map(|own| ((own, table), Rc::downgrade(&offer))));
         // The stand-in's copies take no time, and a race needs some.
         let time = ms(self.shared.rng().u64(..20));
         self.sleep(time).await;
+        let may_fail = self.shared.checker().is_stormy();
+        if may_fail && matches!(body, Body::File(..)) && one_in(&mut self.shared.rng(), 8) {
+            self.shared.checker().report.unreadable_drafts += 1;
+            return self.state().worker.handle_unreadable(table);
+        }
         if let Ok(copies) = self.save_copies(table).await {
             let _ = self.record(copies).await;
         }
+        own.map(|own| self.shared.unsaved.borrow_mut().remove(&(own, table)));
         self.state().worker.handle_saved(table, self.now());
         self.state().wants_driver = true;
     }
@@ -113,9 +141,19 @@ impl Identity {
         Ok(())
     }
 
+    /// Whether a stub can be read from its saver's memory now.
+    pub(super) fn read_unsaved(&self, table: &Handle) -> bool {
+        let Some(source) = self.state().worker.source_of(table) else { return false };
+        let offer =
+            self.shared.unsaved.borrow().get(&(source.id, table.table())).and_then(Weak::upgrade);
+        let is_read = offer.is_some() && self.with_disk(&source, |_| ()).is_some();
+        self.shared.checker().report.unsaved_reads += u64::from(is_read);
+        is_read
+    }
+
     /// Waits until a copy can be read, which is for ever if all were deleted, or lost and not written off.
     pub(super) async fn map(&self, table: &Table) -> Result<(), Lost> {
-        if self.state().worker.draft_bytes(&table.handle).is_some() {
+        if table.handle.may_be_draft() {
             return Ok(());
         }
         let table = table.handle.table();

@@ -127,10 +127,10 @@ impl Identity {
                 }
                 Step::PutWith => {
                     let inner = tables.split_off(tables.len().saturating_sub(2));
-                    let table = match self.draft_with(&inner) {
+                    let table = match self.off_the_clock(slot, self.draft_with(&inner)).await {
                         Some(draft) => Some(draft),
                         None => {
-                            self.fetch_stubs_in(slot, &inner).await?;
+                            self.await_stubs_in(slot, &inner).await?;
                             self.put_with(&inner).await
                         }
                     };
@@ -138,19 +138,24 @@ impl Identity {
                 }
                 Step::References => {
                     if let Some(outer) = tables.pop() {
+                        let has_list =
+                            self.state().worker.draft_references(&outer.handle).is_some();
+                        self.await_save(slot, &outer.handle, || has_list).await?;
                         tables.extend(self.follow(slot, outer).await.map_err(met_loss)?);
                     }
                 }
                 Step::PutObject => {
                     let carried = &tables[tables.len().saturating_sub(1)..];
-                    self.fetch_stubs_in(slot, carried).await?;
+                    self.await_stubs_in(slot, carried).await?;
                     let object = self.put_object(carried).await;
                     tables.extend(object);
                 }
                 Step::Cancel => effects.cancels |= label.scope.is_some(),
                 Step::Map => {
                     if let Some(table) = tables.last() {
-                        self.off_the_clock(slot, self.fetch_stub(slot, &table.handle)).await?;
+                        let read = || self.read_unsaved(&table.handle);
+                        self.off_the_clock(slot, self.await_save(slot, &table.handle, read))
+                            .await?;
                         self.off_the_clock(slot, self.map(table)).await.map_err(met_loss)?;
                     }
                 }
@@ -262,20 +267,27 @@ impl Identity {
         Ok(())
     }
 
-    async fn fetch_stubs_in(&self, slot: usize, tables: &[Table]) -> Result<(), Stop> {
+    async fn await_stubs_in(&self, slot: usize, tables: &[Table]) -> Result<(), Stop> {
         let stubs = self.state().worker.stubs_in(&handles(tables));
         for stub in stubs {
-            self.fetch_stub(slot, &stub).await?;
+            self.await_save(slot, &stub, || false).await?;
         }
         Ok(())
     }
 
-    async fn fetch_stub(&self, slot: usize, table: &Handle) -> Result<(), Stop> {
-        while self.state().worker.is_stub(table) {
+    /// Waits until `table` is no stub, or the task `can_go_on` with it anyway.
+    async fn await_save(
+        &self,
+        slot: usize,
+        table: &Handle,
+        can_go_on: impl Fn() -> bool,
+    ) -> Result<(), Stop> {
+        let is_stub = || self.state().worker.is_stub(table);
+        while is_stub() && !can_go_on() {
             let ticket = {
                 let State { worker, bursts, wants_driver, .. } = &mut *self.state();
                 *wants_driver = true;
-                worker.fetch(bursts[slot].run(), table, self.now())
+                worker.await_save(bursts[slot].run(), table, self.now())
             };
             if !matches!(self.outcome(ticket).await, Outcome::Ok) {
                 return Err(Stop::Hindered);

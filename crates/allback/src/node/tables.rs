@@ -7,8 +7,11 @@ use std::time::{Duration, Instant};
 use allback_protocol::TableId;
 use allback_protocol::commit::{Cleanup, Contents, Request};
 use allback_protocol::nesting::{Extent, Listing, required_home};
-use allback_store::{Counted, Mapped, Nested, Reader, Saving, StoreError, TableBytes, TableWriter};
-use allback_worker::{Handle, Handles, MAX_DRAFT_BYTES, Outcome, References, Worker};
+use allback_protocol::tables::Disk;
+use allback_store::{
+    Counted, Mapped, Nested, Reader, Saving, StoreError, TableBytes, TableWriter, Unsaved,
+};
+use allback_worker::{Body, Handle, Handles, Outcome, Put, References, Worker};
 use bytes::Bytes;
 
 use super::Identity;
@@ -25,6 +28,11 @@ pub(crate) struct NewTable {
 const WAIT_FOR_ROOM: Duration = Duration::from_secs(10);
 /// How long a draft whose save has failed waits for the next try.
 const SAVE_RETRY: Duration = Duration::from_millis(250);
+
+/// How often a put that waits for the disks looks whether its table is saved.
+const CATCH_UP_INTERVAL: Duration = Duration::from_millis(5);
+/// Giving more memory back to the kernel would hold up the thread that keeps the lease.
+const SLOW_TO_FREE_BYTES: u64 = 8 << 20;
 
 /// A table whose account is open, and whose bytes are on their way.
 pub(crate) struct Putting {
@@ -71,30 +79,109 @@ impl Identity {
         self.store.writer()
     }
 
-    /// Makes a task's table without waiting, if it is small and not too much else is unsaved.
-    pub fn draft(self: &Arc<Self>, bytes: &TableBytes, new: &NewTable) -> Option<TableRef> {
-        let bytes = new.contents.cleanup.is_none().then(|| bytes.at_hand(MAX_DRAFT_BYTES))??;
-        self.check(&new.tables).ok().filter(|()| !self.has_ended())?;
-        let extent = Extent::of(bytes.len() as u64, &new.contents.references);
-        let extents = new.contents.references.iter().map(|&(_, extent)| extent);
-        let references = new.tables.iter().cloned().zip(extents).collect();
-        let handle = self.with(|state, now| state.worker.draft(bytes, references, now))?;
-        Some(TableRef::new(handle, extent))
+    /// Makes a task's table without waiting for its save, unless it cannot stay in memory or saves are
+    /// overdue. Also says how long the task must [let the disks catch up](Identity::catch_up).
+    pub fn draft(
+        self: &Arc<Self>,
+        bytes: &TableBytes,
+        new: &NewTable,
+    ) -> Result<Option<(TableRef, Duration)>, Error> {
+        self.check(&new.tables)?;
+        if !self.store.has_room_for_unsaved(bytes) {
+            self.with(|state, now| state.worker.make_room_for_drafts(now));
+        }
+        let may_draft = new.contents.cleanup.is_none()
+            && !self.has_ended()
+            && self.store.has_room_for_unsaved(bytes);
+        let Some(unsaved) = may_draft.then(|| self.store.take_over(bytes)).flatten() else {
+            return Ok(None);
+        };
+        let extent = Extent::of(bytes.len(), &new.contents.references);
+        let references = || {
+            let extents = new.contents.references.iter().map(|&(_, extent)| extent);
+            new.tables.iter().cloned().zip(extents).collect()
+        };
+        let in_file = || Body::File(bytes.len() as usize, Arc::new(unsaved.clone()));
+        let body = unsaved.in_memory().map_or_else(in_file, Body::Memory);
+        // Other tasks may take the ids that come, or the bank may give none.
+        for _ in 0..3 {
+            match self.with(|state, now| state.worker.draft(body.clone(), references(), now)) {
+                Put::Made(handle, delay) => {
+                    self.store.offer(handle.table(), &unsaved);
+                    return Ok(Some((TableRef::new(handle, extent), delay)));
+                }
+                Put::NeedsBlank(home) => {
+                    _ = self.ask(|worker, now| worker.await_blank(home, now))?
+                }
+                Put::Refused => break,
+            }
+        }
+        Ok(None)
+    }
+
+    /// Waits until a draft is saved, but no longer than `delay`.
+    pub fn catch_up(
+        self: &Arc<Self>,
+        draft: &TableRef,
+        delay: Duration,
+        is_wanted: &dyn Fn() -> bool,
+    ) -> Result<(), Error> {
+        let began = Instant::now();
+        let wait = async {
+            while let Some(left) =
+                delay.checked_sub(began.elapsed()).filter(|_| draft.handle.may_be_draft())
+            {
+                self.store.sleep(left.min(CATCH_UP_INTERVAL)).await;
+            }
+        };
+        self.wait_for_bytes(wait, is_wanted)
+    }
+
+    /// Whether a stub can be read from the memory of the worker that is saving it.
+    pub fn find_unsaved(
+        self: &Arc<Self>,
+        table: TableId,
+        saver: Disk,
+        is_wanted: &dyn Fn() -> bool,
+    ) -> Result<bool, Error> {
+        self.wait_for_bytes(self.store.find_unsaved(table, saver), is_wanted)
     }
 
     /// Saves a draft, however long that takes.
-    pub(super) async fn save_draft(self: Arc<Self>, table: TableId, bytes: Bytes) {
+    pub(super) async fn save_draft(self: Arc<Self>, table: TableId, body: Body) {
+        let unsaved = self.keep_on_offer(table, body);
         let _turn = self.saves.acquire().await;
-        while let Err(error) = self.store.save(table, bytes.clone()).await
-            && !matches!(error, StoreError::Lost(_))
-        {
-            tracing::warn!("{error}; waiting");
-            if let StoreError::Stalled { .. } = error {
-                self.with(|state, _| state.worker.handle_stalled(table));
+        loop {
+            match self.store.save(table, unsaved.bytes().clone()).await {
+                Ok(()) | Err(StoreError::Lost(_)) => break,
+                Err(error @ (StoreError::NoSpool(_) | StoreError::Unreadable(_))) => {
+                    tracing::warn!("{error}; the task that put table {table} will run again");
+                    return self.with(|state, _| state.worker.handle_unreadable(table));
+                }
+                Err(error) => {
+                    tracing::warn!("{error}; waiting");
+                    if let StoreError::Stalled { .. } = error {
+                        self.with(|state, _| state.worker.handle_stalled(table));
+                    }
+                }
             }
             tokio::time::sleep(SAVE_RETRY).await;
         }
         self.with(|state, now| state.worker.handle_saved(table, now));
+        if unsaved.bytes().len() > SLOW_TO_FREE_BYTES {
+            tokio::task::spawn_blocking(|| drop(unsaved));
+        }
+    }
+
+    /// Has the store serve a draft for as long as the result lives.
+    fn keep_on_offer(&self, table: TableId, body: Body) -> Unsaved {
+        let bytes = match &body {
+            Body::Memory(bytes) => bytes.clone().into(),
+            Body::File(_, it) => {
+                it.downcast_ref::<Unsaved>().expect("`draft` made it").bytes().clone()
+            }
+        };
+        self.store.keep_on_offer(table, bytes)
     }
 
     pub fn put(
@@ -200,10 +287,9 @@ impl Identity {
     /// Maps a table, if that needs no wait.
     pub fn try_map(self: &Arc<Self>, reader: &mut Reader, table: &TableRef) -> Option<Mapped> {
         self.check(std::slice::from_ref(&table.handle)).ok()?;
-        match self.draft_bytes(table) {
-            Some(bytes) => self.store.map_unsaved(reader, table.id(), &bytes),
-            None => self.store.try_map_for(reader, table.id()),
-        }
+        let bytes = self.draft_bytes(table);
+        let private = bytes.and_then(|bytes| self.store.map_unsaved(reader, table.id(), &bytes));
+        private.or_else(|| self.store.try_map_for(reader, table.id()))
     }
 
     /// Copies part of a table, if that needs no wait.
@@ -217,14 +303,18 @@ impl Identity {
         self.check(std::slice::from_ref(&table.handle)).ok()?;
         match self.draft_bytes(table) {
             Some(bytes) => {
-                Some(bytes.slice_ref(bytes.get(range.start as usize..range.end as usize)?))
+                Some(Bytes::copy_from_slice(bytes.get(range.start as usize..range.end as usize)?))
             }
             None => self.store.try_read(table.id(), table.len, range),
         }
     }
 
-    fn draft_bytes(self: &Arc<Self>, TableRef { handle, .. }: &TableRef) -> Option<Bytes> {
-        handle.may_be_draft().then(|| self.with(|state, _| state.worker.draft_bytes(handle)))?
+    fn draft_bytes(self: &Arc<Self>, table: &TableRef) -> Option<Bytes> {
+        if let Body::Memory(bytes) = self.draft_body(table)? { Some(bytes) } else { None }
+    }
+
+    fn draft_body(self: &Arc<Self>, TableRef { handle, .. }: &TableRef) -> Option<Body> {
+        handle.may_be_draft().then(|| self.with(|state, _| state.worker.draft_body(handle)))?
     }
 
     /// Maps a table. While it waits, it looks now and then whether that `is_wanted` any more.
@@ -236,6 +326,7 @@ impl Identity {
     ) -> Result<Mapped, Error> {
         self.check(std::slice::from_ref(&table.handle))?;
         let holds_any = reader.holds_any();
+        let _offer = self.draft_body(table).map(|body| self.keep_on_offer(table.id(), body));
         self.fetch(holds_any, is_wanted, async || {
             self.store.map_for(reader, table.id(), table.len).await
         })

@@ -18,6 +18,7 @@ use rustc_hash::FxHashMap;
 use serde::Serialize;
 
 use super::burst::BurstLock;
+use super::fetching::await_save;
 use super::kinds::{Kinds, Spawned};
 use super::spending::Spending;
 use super::stack::{FULL_BYTES, Stack};
@@ -149,15 +150,13 @@ impl Context {
         self.watch(outcome).map(drop)
     }
 
-    /// Makes a table. For up to 1 MiB it mostly returns at once, and the table is saved before
-    /// anything that refers to it counts.
+    /// Makes a table, and mostly returns at once whatever its size. The table can be passed on and read
+    /// while it is saved, and nothing that refers to it counts before that is done.
     ///
-    /// Otherwise it returns once the bytes are on disks in several failure domains, and waits for as
-    /// long as there are too few or they are full. If it is over 1 MiB, another task may run in this
-    /// one's slot meanwhile.
-    ///
-    /// If this worker cannot reach them, it gives [`StoreError::Stalled`]. A task that passes that
-    /// on runs again on another worker, without blame.
+    /// It waits while this worker has more unsaved bytes than its memory budget allows, or than the disks
+    /// take in a few seconds. Another task may run in this one's slot meanwhile. If saves are overdue, it
+    /// waits for its own, for as long as disks are too few or full. If this worker cannot reach them, it
+    /// gives [`StoreError::Stalled`]. A task that passes that on runs again on another worker, without blame.
     ///
     /// The bytes need not fit in memory: they may be a [file's](TableBytes::file) or a
     /// [writer's](Context::writer).
@@ -206,6 +205,10 @@ impl Context {
     /// It fetches no bytes and waits for no log, but may have to ask the table's home.
     pub fn references(&mut self, table: &TableRef) -> Result<Vec<TableRef>, Error> {
         let references = self.off_the_clock(|cx| {
+            let is_listed = || {
+                cx.identity.with(|state, _| state.worker.draft_references(&table.handle).is_some())
+            };
+            await_save(&cx.identity, &cx.burst, &table.handle, || Ok(is_listed()))?;
             cx.identity.follow_references(table, &|| !cx.is_cancelled(), |worker, inner| {
                 worker.follow(cx.burst.lock().run.as_ref()?, &table.handle, inner)
             })
@@ -385,15 +388,6 @@ impl Context {
         self.youngest.unpack(self.label, &mut self.effects.children);
         self.youngest.clear();
         &mut self.effects.children
-    }
-
-    fn put_table(&mut self, bytes: TableBytes, new: NewTable) -> Result<TableRef, Error> {
-        if let Some(table) = self.identity.draft(&bytes, &new) {
-            self.spending.get_tables(1);
-            return Ok(table);
-        }
-        let pending = self.start_table(bytes, new)?;
-        self.finish_put(pending)
     }
 
     #[inline]

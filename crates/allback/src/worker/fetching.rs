@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use allback_protocol::tables::Access;
 use allback_store::{Mapped, Reader};
-use allback_worker::Handle;
+use allback_worker::{Handle, Run};
 use bytes::Bytes;
 
-use super::burst::BurstLock;
+use super::burst::{Burst, BurstLock};
 use super::context::Context;
 use crate::node::Identity;
 use crate::{Error, TableRef};
@@ -33,9 +33,7 @@ impl Context {
             None => {
                 let wanted = Some(Access { table: table.id(), len: table.len(), is_mapped: true });
                 self.identity.with(|state, _| state.worker.note_mapped(&self.label, wanted));
-                let burst = self.burst.clone();
-                self.out_of_slot(|node, reader, is_wanted| {
-                    fetch_stub(node, &burst, &table.handle)?;
+                self.fetch(table, |node, reader, is_wanted| {
                     let mapped = node.try_map(reader, table);
                     mapped.map_or_else(|| node.map(reader, table, is_wanted), Ok)
                 })
@@ -51,15 +49,34 @@ impl Context {
     pub fn read(&mut self, table: &TableRef, range: Range<u64>) -> Result<Bytes, Error> {
         match self.identity.try_read(&mut self.reader, table, range.clone()) {
             Some(bytes) => Ok(bytes),
-            None => {
-                let burst = self.burst.clone();
-                self.out_of_slot(|node, reader, is_wanted| {
-                    fetch_stub(node, &burst, &table.handle)?;
-                    let bytes = node.try_read(reader, table, range.clone());
-                    bytes.map_or_else(|| node.read(reader, table, range, is_wanted), Ok)
-                })
-            }
+            None => self.fetch(table, |node, reader, is_wanted| {
+                let bytes = node.try_read(reader, table, range.clone());
+                bytes.map_or_else(|| node.read(reader, table, range, is_wanted), Ok)
+            }),
         }
+    }
+
+    /// Does a `transfer` of `table`, from its saver's memory if it is a stub.
+    fn fetch<T>(
+        &mut self,
+        TableRef { handle, .. }: &TableRef,
+        transfer: impl FnOnce(&Arc<Identity>, &mut Reader, &dyn Fn() -> bool) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let burst = self.burst.clone();
+        self.out_of_slot(|node, reader, is_wanted| {
+            await_save(node, &burst, handle, || {
+                let source = node.with(|state, _| state.worker.source_of(handle));
+                source.map_or(Ok(false), |it| node.find_unsaved(handle.table(), it, is_wanted))
+            })?;
+            transfer(node, reader, &|| {
+                if handle.may_be_draft() {
+                    node.with(|state, now| {
+                        state.worker.watch_stub(run(&burst.lock()), handle, now)
+                    });
+                }
+                is_wanted()
+            })
+        })
     }
 
     /// Does `transfer` out of this task's slot, and then waits for a slot again.
@@ -98,18 +115,21 @@ impl Context {
     }
 }
 
-/// Waits until `table` has its bytes here or on disks, if they stayed with the worker that lent this task.
-pub(super) fn fetch_stub(
+/// Waits until `table` is no stub, or the task `can_go_on` with it anyway.
+pub(super) fn await_save(
     identity: &Arc<Identity>,
     burst: &BurstLock,
     table: &Handle,
+    can_go_on: impl Fn() -> Result<bool, Error>,
 ) -> Result<(), Error> {
     identity.check(std::slice::from_ref(table))?;
-    while table.may_be_draft() && identity.with(|state, _| state.worker.is_stub(table)) {
-        identity.ask(|worker, now| {
-            let burst = burst.lock();
-            worker.fetch(burst.run.as_ref().expect("a context is lent only to a run"), table, now)
-        })?;
+    let is_stub = || table.may_be_draft() && identity.with(|state, _| state.worker.is_stub(table));
+    while is_stub() && !can_go_on()? {
+        identity.ask(|worker, now| worker.await_save(run(&burst.lock()), table, now))?;
     }
     Ok(())
+}
+
+fn run(burst: &Burst) -> &Run {
+    burst.run.as_ref().expect("a context is lent only to a run")
 }

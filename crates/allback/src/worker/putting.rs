@@ -1,4 +1,4 @@
-//! Waiting for a put in a task, and going on while it is saved.
+//! A task's puts: those that return at once, and those that wait for their save.
 
 use std::fmt;
 
@@ -6,7 +6,7 @@ use allback_store::TableBytes;
 use allback_worker::Handle;
 
 use super::context::Context;
-use super::fetching::fetch_stub;
+use super::fetching::await_save;
 use crate::node::{NewTable, Putting};
 use crate::{Error, TableRef};
 
@@ -44,15 +44,31 @@ impl Context {
         self.watch(table)
     }
 
-    pub(super) fn start_table(
+    pub(super) fn put_table(
         &mut self,
         bytes: TableBytes,
         new: NewTable,
-    ) -> Result<PendingTable, Error> {
+    ) -> Result<TableRef, Error> {
+        let draft = self.off_the_clock(|cx| cx.identity.draft(&bytes, &new));
+        let Some((table, delay)) = self.watch(draft)? else {
+            let pending = self.start_table(bytes, new)?;
+            return self.finish_put(pending);
+        };
+        self.spending.get_tables(1);
+        drop(bytes);
+        if !delay.is_zero() {
+            self.out_of_slot(|node, _, is_wanted| node.catch_up(&table, delay, is_wanted))?;
+        }
+        Ok(table)
+    }
+
+    fn start_table(&mut self, bytes: TableBytes, new: NewTable) -> Result<PendingTable, Error> {
         let put = self.off_the_clock(|cx| {
             if new.tables().iter().any(Handle::may_be_draft) {
                 let stubs = cx.identity.with(|state, _| state.worker.stubs_in(new.tables()));
-                stubs.iter().try_for_each(|stub| fetch_stub(&cx.identity, &cx.burst, stub))?;
+                stubs
+                    .iter()
+                    .try_for_each(|stub| await_save(&cx.identity, &cx.burst, stub, || Ok(false)))?;
             }
             cx.identity.start_put(bytes, new)
         });

@@ -528,6 +528,11 @@ impl Cache {
         counted
     }
 
+    pub fn has_room_for_unsaved(&self, len: u64) -> bool {
+        let (half, members) = (self.budget.memory / 2, self.own.lock().seen.members.max(1));
+        len <= half && self.putting_bytes.load(Relaxed) <= half / members
+    }
+
     /// Refuses to map `len` bytes beside those `in_hand`, if that could never be done here.
     pub fn check_fit(&self, len: u64, in_hand: u64) -> Result<(), StoreError> {
         let (memory, disk) = (self.budget.shared_memory(), self.budget.disk);

@@ -6,7 +6,7 @@ use allback_protocol::activity::Report;
 use allback_protocol::commit::Reply;
 use allback_protocol::link::{Address, LinkCommand, LinkEvent, Time};
 use allback_protocol::message::{FromBank, ToBank};
-use allback_protocol::tables::{Answer, FromCatalog, ToCatalog, Usage};
+use allback_protocol::tables::{FromCatalog, ToCatalog, Usage};
 use allback_protocol::task::Delivery;
 use allback_protocol::{AccountId, BankId, TaskId};
 
@@ -36,6 +36,7 @@ impl Worker {
                 self.told_stuck = 0;
                 if self.uplink.handle_welcome(cluster, position, worker, now) {
                     self.events.push_back(Event::Joined(cluster, worker));
+                    self.tasks.tables.drafts.me = Some((worker, self.uplink.disk()));
                     if self.timing.slots() > 0 {
                         self.order_blanks(worker.bank, now);
                     }
@@ -64,6 +65,7 @@ impl Worker {
                 of_first_bank.for_each(|(_, changes)| self.bounds.handle_changes(changes));
                 if self.has_inbox {
                     self.borrower.handle_epoch(news.epoch);
+                    self.tasks.renewals.epoch = self.borrower.epoch().unwrap_or_default();
                     self.fleet.handle_news(news);
                     self.fleet.note_floor(self.borrower.floor());
                 }
@@ -94,8 +96,8 @@ impl Worker {
             }
             Some(FromBank::AskAgain) => self.requests.extend(self.put_off.drain(..)),
             Some(FromBank::Catalog(message)) => {
-                if let FromCatalog::Answer(table, Answer::Sources { .. } | Answer::Lost) = message {
-                    self.handle_found(table);
+                if let FromCatalog::Answer(table, answer) = &message {
+                    self.handle_answer(*table, answer);
                 }
                 self.events.push_back(Event::Catalog(message));
             }
@@ -144,8 +146,9 @@ impl Worker {
         }
         self.tend_tables(now);
         if self.stage.is_draining() {
-            let Tasks { held, abandoned, branches, .. } = &self.tasks;
-            if held.len() == *abandoned as usize && branches.len() == 0 {
+            let Tasks { held, abandoned, branches, tables, .. } = &self.tasks;
+            let is_saving = self.saves_are_quick && tables.drafts.has_promises();
+            if held.len() == *abandoned as usize && branches.len() == 0 && !is_saving {
                 self.stage = Stage::Leaving;
             }
         }
@@ -158,11 +161,10 @@ impl Worker {
     pub fn poll_timeout(&self) -> Time {
         let stall_at = self.has_brisk_thread().then(|| self.timing.stall_at());
         let sweep_at = (self.needs_sweeps() || self.stage.is_draining()).then_some(self.sweep_at);
-        let has_news = self.tasks.tables.drafts.has_saves_to_begin() || !self.events.is_empty();
-        let tables_at = if has_news { Time::ZERO } else { self.inquiries.poll_timeout() };
+        let has_news = self.tasks.tables.drafts.has_errands() || !self.events.is_empty();
+        let tables_at = if has_news { Time::ZERO } else { self.tasks.holds.poll_timeout() };
         let first = self.uplink.dialer.poll_timeout().min(self.tasks.stopwatch.poll_timeout());
         let first = first.min(self.backoff.poll_timeout());
-        let tables_at = tables_at.min(self.tasks.holds.poll_timeout());
         let others = [tables_at, self.commit_at(), self.loans_due_at(), self.watch.poll_timeout()];
         others.into_iter().chain(stall_at).chain(sweep_at).fold(first, Time::min)
     }

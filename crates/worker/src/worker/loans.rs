@@ -14,6 +14,7 @@ use bytes::Bytes;
 use super::{Stage, Worker};
 use crate::Call;
 use crate::borrower::Decision;
+use crate::drafts::Fate;
 use crate::lender::{Lender, Terms};
 use crate::tasks::is_in;
 
@@ -30,10 +31,10 @@ impl Worker {
             Ok(Datagram::Return(back)) => {
                 let floor = self.borrower.floor();
                 self.lender.handle_return(&mut self.tasks, back, datagram, floor, now);
-                self.lender.renew(&mut self.fleet, self.borrower.epoch().unwrap_or_default());
             }
-            Ok(Datagram::Renewal { claims, epoch }) => {
-                self.borrower.handle_renewal(&mut self.tasks, claims, epoch, now)
+            Ok(Datagram::Renewal(renewal)) => {
+                let stride = self.policy.term(&self.situation()) / 2;
+                self.tasks.handle_renewal(renewal, stride, now)
             }
             Ok(Datagram::Busy { worker, hold_us }) => {
                 self.fleet.handle_busy(worker, now + Duration::from_micros(hold_us.into()))
@@ -45,11 +46,11 @@ impl Worker {
             }
             Ok(Datagram::Pending(loan)) => self.lender.handle_pending(loan),
             Ok(Datagram::Pong) => self.fleet.handle_pong(),
-            Ok(Datagram::Fetch { table, piece, reader }) => self.send_piece(table, piece, reader),
-            Ok(Datagram::Piece { table, piece, bytes }) => {
-                self.handle_piece((table, piece, bytes), me, now)
+            Ok(Datagram::Inquiry { table, serial, asker }) => {
+                self.handle_inquiry(table, serial, asker)
             }
-            Ok(Datagram::Saved(table)) => self.handle_found(table),
+            Ok(Datagram::Saved(table)) => self.handle_fate(table, Fate::Saved, now),
+            Ok(Datagram::Lost(table)) => self.handle_fate(table, Fate::Lost, now),
             Err(malformed) => tracing::warn!("ignoring a {malformed} from another worker"),
         }
         self.settle_loans(now);
@@ -76,6 +77,7 @@ impl Worker {
         while let Some(at) = self.tasks.placing.pop() {
             self.place(at, me, now);
         }
+        self.tasks.renewals.send(&mut self.fleet);
         if self.tasks.branches.len() > 0 {
             let flushes = self.tasks.end_branches(now);
             self.refuse_flushes(flushes);

@@ -26,8 +26,8 @@ use allback_protocol::tables::{Copies, FromCatalog};
 use allback_protocol::task::Kind;
 use allback_protocol::{AccountId, BankId, ClusterId, JobId, TableId, WorkerId};
 use allback_sched::{BankStats, Policy, Situation, Soonest, TaskStats};
-use bytes::Bytes;
 
+pub use self::tables::Put;
 use self::waiting::Absent;
 pub use self::waiting::Leave;
 use crate::backoff::Backoff;
@@ -35,14 +35,13 @@ use crate::blanks::Blanks;
 use crate::borrower::Borrower;
 use crate::bounds::Bounds;
 use crate::fleet::Fleet;
-use crate::inquiries::Inquiries;
 use crate::lender::Lender;
 use crate::spread::Spread;
 use crate::tasks::{Tasks, first_serial};
 use crate::ticket::Ticket;
 use crate::uplink::Uplink;
 use crate::watch::Watch;
-use crate::{Handle, Handles, Origin};
+use crate::{Body, Handle, Handles, Origin};
 
 /// One identity's books. Once it is [fenced](Event::Fenced), drop it and make another.
 pub struct Worker {
@@ -80,7 +79,9 @@ pub struct Worker {
     unsettled: Vec<Asked>,
     blanks: Blanks,
     backoff: Backoff,
-    inquiries: Inquiries,
+    /// The runs that wait for a blank, and those that wait until a stub is saved.
+    awaited_blanks: Vec<Ticket>,
+    awaited_saves: Vec<(Ticket, Handle)>,
     saves_are_quick: bool,
     /// The copies of new tables, for the next commit to record.
     saved: Vec<Copies>,
@@ -123,7 +124,7 @@ pub enum Event {
     /// The bank has replicated a flush or a request.
     Answered(Ticket, Outcome),
     /// Save the bytes of this table, for as long as that takes, and then call [`Worker::handle_saved`].
-    Save(TableId, Bytes),
+    Save(TableId, Body),
     /// A message for the table store.
     Catalog(FromCatalog),
     /// The identity has ended. Its tasks will run elsewhere, and its handles are worthless.
@@ -224,7 +225,8 @@ impl Worker {
             requests: VecDeque::new(),
             put_off: Vec::new(),
             unsettled: Vec::new(),
-            inquiries: Inquiries::default(),
+            awaited_blanks: Vec::new(),
+            awaited_saves: Vec::new(),
             blanks: Blanks::default(),
             saves_are_quick: true,
             saved: Vec::new(),

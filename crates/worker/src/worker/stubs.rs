@@ -1,107 +1,137 @@
-//! What a worker does when it needs a [draft](crate::drafts) whose bytes stayed behind.
+//! What a worker does when it needs a [draft](crate::drafts) that another is saving.
 //!
 //! If the saver dies first, the bytes are nowhere. The runs that were lent the stub are then strays, and
-//! are abandoned. But one of them may have left its reference on the worker, for a run that counts. Such a
-//! run can neither go on nor be blamed, and so the worker leaves: that voids all of its references.
+//! are abandoned, and a hold that got it in a return is given up. But a stray may have left its reference
+//! on the worker, for a run that counts. Such a run can neither go on nor be blamed, and the next would
+//! find the reference again. So the worker leaves, which voids all of its references.
 
 use allback_protocol::link::Time;
-use allback_protocol::loan::Datagram;
-use allback_protocol::tables::ToCatalog;
+use allback_protocol::loan::{Datagram, Saver};
+use allback_protocol::tables::{Answer, Disk, ToCatalog};
 use allback_protocol::{TableId, WorkerId, codec};
 
-use super::{Event, Outcome, Worker};
-use crate::inquiries::piece_of;
+use super::{Asked, Event, Outcome, Worker};
+use crate::drafts::Fate;
 use crate::ticket::Ticket;
-use crate::{Handle, Run};
+use crate::{Handle, Handles, Run};
 
 impl Worker {
     /// Whether `table` can be read neither here nor, as far as is known, from a disk.
     pub fn is_stub(&self, table: &Handle) -> bool {
-        self.tasks.tables.drafts.stub(table).is_some()
+        self.tasks.tables.drafts.saver(table).is_some()
     }
 
-    /// The stubs that `tables` reach. A run must [fetch](Worker::fetch) them before it makes a request
-    /// that names those tables, or it might wait for ever.
+    /// Where the bytes of a stub can be read, if its saver is live and serves any.
+    pub fn source_of(&self, table: &Handle) -> Option<Disk> {
+        let saver = self.tasks.tables.drafts.saver(table)?;
+        saver.disk.clone().filter(|_| self.fleet.knows(saver.worker))
+    }
+
+    /// The stubs that `tables` reach. A run must [await](Worker::await_save) them before it makes a
+    /// request that names those tables, or it might wait for ever.
     pub fn stubs_in(&self, tables: &[Handle]) -> Vec<Handle> {
         let reached = self.tasks.tables.drafts.closure(tables);
         reached.into_iter().filter(|table| self.is_stub(table)).collect()
     }
 
-    /// Tries to make `table` readable for `run`, and answers soon. If it is still a stub then, the run
-    /// should try again.
-    pub fn fetch(&mut self, run: &Run, table: &Handle, now: Time) -> Ticket {
+    /// Answers once a stub is saved, and soon in any case. If it is still a stub then, ask again.
+    pub fn await_save(&mut self, run: &Run, table: &Handle, now: Time) -> Ticket {
         let ticket = self.ticket();
-        let stub = self.tasks.tables.drafts.stub(table);
-        match self.uplink.id.zip(stub.map(|stub| stub.is_lost())) {
-            _ if self.is_abandoned(run) => self.refuse_flushes(vec![ticket]),
-            None => self.answer_readers(vec![ticket]),
-            Some((me, is_lost)) => {
-                if is_lost && self.tasks.is_own(run.0) {
-                    self.leave();
-                }
-                self.inquire(table, now);
-                self.inquiries.add_reader(table.table(), ticket, &mut self.fleet, me);
-            }
+        if self.is_abandoned(run) {
+            self.refuse_flushes(vec![ticket]);
+        } else {
+            self.tasks.tables.drafts.save(table, now);
+            self.watch_stub(run, table, now);
+            self.awaited_saves.push((ticket, table.clone()));
         }
         ticket
     }
 
-    /// Asks home whether the saver of a stub is done. It answers only if so.
-    pub(super) fn inquire(&mut self, stub: &Handle, now: Time) {
-        let (table, stub) = (stub.table(), self.tasks.tables.drafts.stub(stub));
-        if stub.and_then(|it| it.saver).is_some_and(|saver| self.inquiries.begin(table, saver, now))
+    /// Call this now and then while `run` waits for the bytes of `table`, which may never come.
+    pub fn watch_stub(&mut self, run: &Run, table: &Handle, now: Time) {
+        let drafts = &mut self.tasks.tables.drafts;
+        if drafts.saver(table).is_some_and(|saver| !self.fleet.knows(saver.worker)) {
+            drafts.save(table, now);
+        }
+        let is_lost = drafts.saver(table).is_some() && drafts.is_lost(table);
+        if is_lost && self.tasks.is_own(run.0) && !self.is_abandoned(run) {
+            self.leave();
+        }
+    }
+
+    pub(super) fn inquire(&mut self, table: TableId, Saver { worker, serial, .. }: Saver) {
+        if let Some(asker) = self.uplink.id {
+            self.fleet.send(worker, codec::encode(&Datagram::Inquiry { table, serial, asker }));
+        }
+    }
+
+    pub(super) fn handle_inquiry(&mut self, table: TableId, serial: u64, asker: WorkerId) {
+        if let Some(fate) = self.tasks.tables.drafts.handle_inquiry(serial, asker) {
+            self.tell(asker, table, fate);
+        }
+    }
+
+    pub(super) fn handle_fate(&mut self, table: TableId, fate: Fate, now: Time) {
+        if let Some(stub) = self.tasks.tables.get(table) {
+            self.tasks.tables.drafts.handle_fate(&stub, fate);
+        }
+        self.tend_tables(now);
+    }
+
+    /// Home knows only of a table's own copies, so its word settles a stub only if that contains nothing.
+    /// A table that is written off is settled like its home's others.
+    pub(super) fn handle_answer(&mut self, table: TableId, answer: &Answer) {
+        let Some(stub) = self.tasks.tables.get(table) else { return };
+        let drafts = &mut self.tasks.tables.drafts;
+        if matches!(answer, Answer::Sources { .. } | Answer::Lost)
+            && drafts.get(&stub).is_some_and(|it| it.is_leaf())
         {
-            self.send_to_catalog(table.home(), ToCatalog::Find(table), now);
+            drafts.handle_fate(&stub, Fate::Saved);
         }
     }
 
-    /// Home has the copies of `table` on record, or has said that it is lost like its other tables.
-    pub(super) fn handle_found(&mut self, table: TableId) {
-        if let Some(stub) = self.tasks.tables.get(table).filter(|it| self.is_stub(it)) {
-            self.tasks.tables.drafts.handle_copies_saved(&stub);
+    /// Passes on what has become of drafts, to other workers and to the runs that wait here.
+    pub(super) fn tend_stubs(&mut self) {
+        for (askers, table, fate) in self.tasks.tables.drafts.take_answers() {
+            askers.into_iter().for_each(|asker| self.tell(asker, table.table(), fate));
         }
-        self.end_inquiry(table);
+        let saved = self.awaited_saves.extract_if(.., |(_, table)| !table.may_be_draft());
+        self.events.extend(saved.map(|(ticket, _)| Event::Answered(ticket, Outcome::Ok)));
     }
 
-    /// A saver keeps the bytes until their copies are recorded. So if they are gone, that is done.
-    pub(super) fn send_piece(&mut self, table: TableId, piece: u8, reader: WorkerId) {
-        let bytes = self.tasks.tables.get(table).and_then(|handle| self.draft_bytes(&handle));
-        let answer = match &bytes {
-            Some(bytes) => {
-                piece_of(bytes, piece).map(|bytes| Datagram::Piece { table, piece, bytes })
-            }
-            None => Some(Datagram::Saved(table)),
+    /// Asks again about stubs, and ends the holds that wait for lost ones.
+    pub(super) fn review_stubs(&mut self, now: Time) {
+        for leaf in self.tasks.tables.drafts.review(|saver| !self.fleet.knows(saver), now) {
+            self.send_to_catalog(leaf.table().home(), ToCatalog::Find(leaf.table()), now);
+        }
+        let waiting = self.awaited_saves.drain(..);
+        self.events.extend(waiting.map(|(ticket, _)| Event::Answered(ticket, Outcome::Ok)));
+
+        // Only a draft whose file has failed can be lost under a request.
+        let drafts = &self.tasks.tables.drafts;
+        let is_lost = |(ticket, _, tables): &mut Asked| {
+            *ticket != Ticket::OWN && tables.iter().any(|it| drafts.is_lost(it))
         };
-        answer.inspect(|answer| self.fleet.send(reader, codec::encode(answer)));
+        let refused = self.unsettled.extract_if(.., is_lost);
+        self.events.extend(refused.map(|(ticket, ..)| Event::Answered(ticket, Outcome::Cancelled)));
+
+        let awaited = self.tasks.awaited().flat_map(|(_, awaited)| awaited.handles());
+        let mut lost: Handles = drafts.closure(awaited.filter(|table| drafts.is_lost(table)));
+        lost.retain(|table| drafts.is_lost(table) && drafts.saver(table).is_some());
+        if lost.is_empty() {
+        } else if lost.iter().any(|stub| drafts.is_returned(stub)) {
+            self.give_up_holds(|tables, it| it.handles().any(|table| tables.drafts.is_lost(table)));
+            self.tasks.tables.drafts.set_returned(&lost, false);
+        } else {
+            self.leave();
+        }
     }
 
-    pub(super) fn handle_piece(&mut self, piece: (TableId, u8, &[u8]), me: WorkerId, now: Time) {
-        let Some(bytes) = self.inquiries.handle_piece(piece, &mut self.fleet, me, now) else {
-            return;
+    fn tell(&mut self, asker: WorkerId, table: TableId, fate: Fate) {
+        let answer = match fate {
+            Fate::Saved => Datagram::Saved(table),
+            Fate::Lost => Datagram::Lost(table),
         };
-        if let Some(stub) = self.tasks.tables.get(piece.0) {
-            self.tasks.tables.drafts.complete(&stub, bytes);
-        }
-        self.end_inquiry(piece.0);
-    }
-
-    pub(super) fn tend_inquiries(&mut self, now: Time) {
-        for (table, inquiry) in self.inquiries.take_due(now) {
-            if let Some(stub) = self.tasks.tables.get(table)
-                && !self.fleet.knows(inquiry.saver)
-            {
-                self.tasks.tables.drafts.handle_silence(&stub);
-            }
-            self.answer_readers(inquiry.readers);
-        }
-    }
-
-    fn end_inquiry(&mut self, table: TableId) {
-        let readers = self.inquiries.end(table);
-        self.answer_readers(readers);
-    }
-
-    fn answer_readers(&mut self, readers: Vec<Ticket>) {
-        self.events.extend(readers.into_iter().map(|it| Event::Answered(it, Outcome::Ok)));
+        self.fleet.send(asker, codec::encode(&answer));
     }
 }

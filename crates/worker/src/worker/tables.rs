@@ -1,46 +1,74 @@
-//! What a task can do with tables without waiting for a log or a disk: put a small one, read it, and
+//! What a task can do with tables without waiting for a log or a disk: put one, read it, and
 //! follow references.
+
+use std::time::Duration;
 
 use allback_protocol::commit::{Reply, Request};
 use allback_protocol::link::Time;
-use allback_protocol::loan::SentBytes;
 use allback_protocol::nesting::{Listing, required_home};
 use allback_protocol::{BankId, TableId};
-use bytes::Bytes;
 
-use super::{Event, Stage, Worker};
+use super::{Event, Outcome, Stage, Worker};
 use crate::drafts::Errand;
 use crate::handles::Tables;
 use crate::holds::Awaited;
 use crate::ticket::Ticket;
-use crate::{Handle, References, Run};
+use crate::{Body, Handle, References, Run};
+
+/// How a task's put goes on.
+pub enum Put {
+    /// The table is made. The task must wait this long first, or until it is no draft any more.
+    Made(Handle, Duration),
+    /// It must [wait for a blank](Worker::await_blank) of this bank, and try again.
+    NeedsBlank(BankId),
+    /// Saves are overdue. The task must open and save the table itself, and so learn what is wrong.
+    Refused,
+}
 
 impl Worker {
-    /// Makes a table at once, as a draft. If it cannot, the caller must open and save one itself.
-    pub fn draft(&mut self, bytes: Bytes, references: References, now: Time) -> Option<Handle> {
+    /// Makes a table at once, as a draft.
+    pub fn draft(&mut self, body: Body, references: References, now: Time) -> Put {
+        let Some(me) = self.uplink.id.filter(|_| self.saves_are_quick) else { return Put::Refused };
         let listing: Listing =
             references.iter().map(|(it, extent)| (it.table(), *extent)).collect();
-        let home = required_home(&listing).unwrap_or(self.uplink.id?.bank);
-        if !self.saves_are_quick
-            || !self.tasks.tables.drafts.admit(bytes.len(), references.len(), now)
-        {
-            return None;
-        }
+        let home = required_home(&listing).unwrap_or(me.bank);
         let blank = self.blanks.take(home);
         self.order_blanks(home, now);
-        let handle = self.tasks.tables.keep(blank?);
-        self.tasks.tables.drafts.insert(handle.clone(), SentBytes::Whole(bytes), references, now);
-        Some(handle)
+        let Some(blank) = blank else { return Put::NeedsBlank(home) };
+        let handle = self.tasks.tables.keep(blank);
+        let drafts = &mut self.tasks.tables.drafts;
+        drafts.insert(handle.clone(), body, references, now);
+        if !drafts.backlog.excess().is_zero() {
+            self.make_room_for_drafts(now);
+        }
+        Put::Made(handle, self.tasks.tables.drafts.backlog.excess())
+    }
+
+    /// Answers once more blanks of `home` may have come.
+    pub fn await_blank(&mut self, home: BankId, now: Time) -> Ticket {
+        let ticket = self.ticket();
+        self.order_blanks(home, now);
+        match self.blanks.is_awaited(home) {
+            true => self.awaited_blanks.push(ticket),
+            false => self.events.push_back(Event::Answered(ticket, Outcome::Ok)),
+        }
+        ticket
+    }
+
+    /// Drops the drafts that have died, and begins to save the rest.
+    pub fn make_room_for_drafts(&mut self, now: Time) {
+        self.tasks.tables.tidy();
+        self.tasks.tables.drafts.save_older_than(Duration::ZERO, now);
     }
 
     /// The bytes of `table`, if they are here as a draft. If not, they are saved, or it is a [stub](Worker::is_stub).
-    pub fn draft_bytes(&self, table: &Handle) -> Option<Bytes> {
-        self.tasks.tables.drafts.get(table)?.bytes.clone()
+    pub fn draft_body(&self, table: &Handle) -> Option<Body> {
+        self.tasks.tables.drafts.get(table)?.body().cloned()
     }
 
-    /// The references in `table`, if it is a draft. If not, its home has them.
+    /// The references in `table`, if they are here with its draft. If not, its home has them once it is no stub.
     pub fn draft_references(&self, table: &Handle) -> Option<References> {
-        Some(self.tasks.tables.drafts.get(table)?.references.clone())
+        self.tasks.tables.drafts.get(table)?.references.clone()
     }
 
     /// Gives `run` handles to the tables that home has listed in `outer`, with no shares of their own
@@ -55,10 +83,17 @@ impl Worker {
     /// was written off, and the table is lost like its others.
     pub fn handle_saved(&mut self, table: TableId, now: Time) {
         if let Some(draft) = self.tasks.tables.get(table) {
-            self.tasks.tables.drafts.handle_copies_saved(&draft);
+            self.tasks.tables.drafts.handle_copies_saved(&draft, now);
         }
         self.tend_tables(now);
         self.settle_loans(now);
+    }
+
+    /// The other answer to [`Event::Save`]: its file cannot be read. Whatever needs it runs again.
+    pub fn handle_unreadable(&mut self, table: TableId) {
+        if let Some(draft) = self.tasks.tables.get(table) {
+            self.tasks.tables.drafts.handle_unreadable(&draft);
+        }
     }
 
     /// This worker cannot reach the disks for the draft `table`, though others may. The tasks that are
@@ -72,12 +107,12 @@ impl Worker {
     /// Begins the saves that are due, and lets go on what waited for saves or shares.
     pub(super) fn tend_tables(&mut self, now: Time) {
         self.tasks.tend_holds(now);
-        self.tend_inquiries(now);
+        self.tend_stubs();
         for (draft, errand) in self.tasks.tables.drafts.take_errands() {
             let table = draft.table();
             match errand {
                 Errand::SaveBytes(bytes) => self.events.push_back(Event::Save(table, bytes)),
-                Errand::Inquire => self.inquire(&draft, now),
+                Errand::Inquire(saver) => self.inquire(table, saver),
                 Errand::SendListing(references, inner) => {
                     self.ask(Ticket::OWN, Request::Fill { table, references }, inner)
                 }
@@ -94,7 +129,8 @@ impl Worker {
     /// What is worth doing only now and then.
     pub(super) fn sweep_tables(&mut self, now: Time) {
         self.tasks.tables.tidy();
-        self.saves_are_quick = self.tasks.tables.drafts.review(now);
+        self.saves_are_quick = self.tasks.tables.drafts.are_saves_on_time(now);
+        self.review_stubs(now);
         self.review_holds(now);
         if let Some(me) = self.uplink.id {
             // With no handle left, the next commit drops them.
@@ -107,23 +143,22 @@ impl Worker {
     /// Ends the waits that have no end in sight, and that cost more than their own line.
     fn review_holds(&mut self, now: Time) {
         self.tasks.quarantine.handle_timeout(now);
-        let awaited = self.tasks.awaited().flat_map(|(_, awaited)| awaited.handles());
-        if self.tasks.tables.drafts.has_lost_any(awaited) {
-            self.leave();
-        }
+        self.tasks.renew_holds(now);
         // A table that came in a return, and whose home is down, keeps this worker from clearing an
-        // epoch. That would delay the frees of every job. The task's next run needs no epoch.
+        // epoch. That would delay the frees of every job. The task's next run needs no epoch. Nor does
+        // it need a stub whose saver is out of reach.
         let (floor, is_draining) = (self.borrower.floor(), self.stage == Stage::Draining);
         let is_in_the_way = |tables: &Tables, awaited: &Awaited| {
             let reached = tables.drafts.closure(awaited.handles());
-            is_draining || reached.iter().any(|it| tables.epoch_of(it).is_some_and(|it| it < floor))
+            let is_old = |table| tables.epoch_of(table).is_some_and(|epoch| epoch < floor);
+            is_draining || reached.iter().any(|it| is_old(it) || tables.drafts.is_returned(it))
         };
         if self.has_lease(now) {
             self.give_up_holds(|tables, it| it.is_overdue(now) && is_in_the_way(tables, it));
         }
     }
 
-    fn give_up_holds(&mut self, is_hopeless: impl Fn(&Tables, &Awaited) -> bool) {
+    pub(super) fn give_up_holds(&mut self, is_hopeless: impl Fn(&Tables, &Awaited) -> bool) {
         let flushes = self.tasks.give_up_holds(is_hopeless, &mut self.away_key);
         self.refuse_flushes(flushes);
     }
@@ -131,6 +166,7 @@ impl Worker {
     pub(super) fn needs_sweeps(&self) -> bool {
         self.tasks.tables.keeps_any()
             || !self.saves_are_quick
+            || !self.awaited_saves.is_empty()
             || !self.tasks.holds.is_empty()
             || self.uplink.id.is_some_and(|me| self.blanks.has_excess(me.bank))
     }
@@ -143,6 +179,10 @@ impl Worker {
 
     /// Takes the reply to a request that the books made for themselves.
     pub(super) fn handle_own_reply(&mut self, request: Request, reply: Reply) {
+        if let Request::OpenBlanks { .. } = request {
+            let waiting = self.awaited_blanks.drain(..);
+            self.events.extend(waiting.map(|ticket| Event::Answered(ticket, Outcome::Ok)));
+        }
         match (request, reply) {
             // Only a table that was written off can be refused. Using it then gets this worker fenced.
             (Request::KeepBorrowed(table), _) => drop(self.tasks.tables.keep(table)),

@@ -1,0 +1,126 @@
+//! Renewals: word to the claims along a line that it is still sound, so that it need not stop for the log.
+//!
+//! A line that has passed a large table on is seconds ahead of the log until that is saved, and has left
+//! a claim on each worker that it came through. Renewals begin where the worker's own shares cover the
+//! line: at a hold, or at a claim that is confirmed. Each claim passes them on to those that came of it.
+//! If any worker on the way fails they stop, and all below it halts within a second.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use allback_protocol::link::Time;
+use allback_protocol::loan::{Claim, Datagram, Epoch, Renewal};
+use allback_protocol::{TableId, WorkerId, codec};
+
+use crate::branch::{Branch, BranchNo, CLAIM_PATIENCE};
+use crate::fleet::Fleet;
+use crate::lender::MAX_LEAD;
+use crate::tasks::Tasks;
+
+/// Claims are renewed once their line has used up this much of its lead. Most lines end sooner.
+const RENEW_AFTER: Duration = Duration::from_millis(300);
+/// A claim is renewed only if the log could reach it in this time, or its job's verdict might be late.
+const MAX_CATCH_UP: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(crate) struct Renewals {
+    /// The current epoch, as this worker knows it.
+    pub epoch: Epoch,
+    /// When the claims in holds are next renewed.
+    due_at: Time,
+    /// By receiver and epoch.
+    outbox: BTreeMap<(WorkerId, Epoch), Renewal>,
+}
+
+impl Renewals {
+    pub fn send(&mut self, fleet: &mut Fleet) {
+        while let Some(((borrower, _), renewal)) = self.outbox.pop_first() {
+            fleet.send(borrower, codec::encode(&Datagram::Renewal(renewal)));
+        }
+    }
+
+    fn add(&mut self, claim: Claim, epoch: Epoch, lead: Duration, catch_up: Duration) {
+        let [lead_us, catch_up_us] = [lead, catch_up].map(|it| it.as_micros() as u32);
+        let renewal = Renewal { claims: Vec::new(), epoch, lead_us, catch_up_us };
+        self.outbox.entry((claim.borrower, epoch)).or_insert(renewal).claims.push(claim.serial);
+    }
+}
+
+impl Tasks {
+    /// Renews a `claim` in `branch`, whose task has these `tables`, if its line would halt much sooner
+    /// than the branch: at `halts_at`.
+    pub fn renew(
+        &mut self,
+        branch: Option<BranchNo>,
+        claim: Claim,
+        tables: &[TableId],
+        halts_at: Time,
+        now: Time,
+    ) {
+        let branch = branch.map(|no| &self.branches[no]);
+        let lead = branch.map_or(MAX_LEAD, |it| it.halts_at.saturating_sub(now).min(MAX_LEAD));
+        let claimed = branch.filter(|branch| !branch.is_hold());
+        // Any other table may be kept by nothing but the claim's old epoch.
+        let is_covered = |&table: &TableId| {
+            self.tables.get(table).is_some_and(|it| it.is_backed())
+                || claimed
+                    .is_some_and(|branch| branch.borrowed.iter().any(|it| it.table() == table))
+        };
+        let (epoch, catch_up) =
+            claimed.map_or((self.renewals.epoch, MAX_CATCH_UP), |it| (it.epoch, Duration::ZERO));
+        if halts_at + RENEW_AFTER < now + lead {
+            let epoch = if tables.iter().all(is_covered) { epoch } else { 0 };
+            self.renewals.add(claim, epoch, lead, catch_up);
+        }
+    }
+
+    /// Renews the claims in a branch that has just been confirmed.
+    pub fn renew_confirmed(&mut self, no: BranchNo, now: Time) {
+        self.renew_all(no, None, self.branches[no].halts_at, now);
+    }
+
+    /// Keeps the lines below the holds going, for as long as the holds' own tasks may run.
+    pub fn renew_holds(&mut self, now: Time) {
+        if now >= self.renewals.due_at {
+            self.renewals.due_at = now + RENEW_AFTER / 2;
+            for no in self.branches.select(Branch::is_hold) {
+                self.renew_all(no, Some(no), now, now);
+            }
+        }
+    }
+
+    /// Takes a renewal, and passes it on. The log takes a `stride` to get from one claim to the next.
+    pub fn handle_renewal(&mut self, renewal: Renewal, stride: Duration, now: Time) {
+        let lead = Duration::from_micros(renewal.lead_us.into()).min(MAX_LEAD);
+        let catch_up = Duration::from_micros(renewal.catch_up_us.into()).checked_sub(stride);
+        let (current, epoch) = (self.renewals.epoch, renewal.epoch.min(self.renewals.epoch));
+        for serial in renewal.claims {
+            let Some(no) = self.branches.claimed_as(serial) else { continue };
+            let branch = &mut self.branches[no];
+            if epoch > branch.epoch && branch.is_renewable() {
+                branch.epoch = epoch;
+            } else if now + lead < branch.halts_at + RENEW_AFTER / 2 {
+                continue;
+            }
+            branch.ends_at = branch.ends_at.max(now + lead + CLAIM_PATIENCE - MAX_LEAD);
+            for (catch_up, (claim, _)) in catch_up.iter().cycle().zip(&branch.changes.claimed) {
+                self.renewals.add(*claim, branch.epoch, lead, *catch_up);
+            }
+            // A line that went on in an old epoch would soon have its loans and returns refused.
+            if branch.epoch == current {
+                self.postpone_halt(no, now + lead, now);
+            } else if !branch.is_renewable() {
+                branch.reached.iter().for_each(|table| self.tables.want(table));
+            }
+        }
+    }
+
+    fn renew_all(&mut self, no: BranchNo, covered_by: Option<BranchNo>, halts_at: Time, now: Time) {
+        let claimed = self.branches[no].changes.claimed.iter();
+        for (claim, tables) in
+            Vec::from_iter(claimed.map(|(claim, it)| (*claim, it.spawn().tables)))
+        {
+            self.renew(covered_by, claim, &tables, halts_at, now);
+        }
+    }
+}
