@@ -229,9 +229,8 @@ impl Checker {
 
     /// A worker that leaves throws all its runs away. No wait for a bank or a disk is a reason for that.
     fn left(&mut self, worker: WorkerId) {
-        let may_have_lost_table = !self.retired.is_empty() || self.has_removals();
         let why = format_args!("P6: {worker} left, though no table can have died with its putter");
-        self.demand(self.leavers.contains(&worker) || may_have_lost_table, why);
+        self.demand(self.leavers.contains(&worker) || self.may_have_lost_draft(), why);
         self.report.departures += 1;
         self.retired.insert(worker);
     }
@@ -272,11 +271,16 @@ impl Checker {
             assert!(!self.is_live(*holder), "P3: table {table} was freed while {holder:?} held it");
         }
         for outer in self.drafts_around(table) {
-            for holder in self.holds.get(&outer).into_iter().flatten().filter_map(Weak::upgrade) {
+            let holds = self.holds.get(&outer).into_iter().flatten();
+            for holder in Vec::from_iter(holds.filter_map(Weak::upgrade)) {
                 let why = format_args!("P3: table {table} was freed while {holder:?} held {outer}");
-                assert!(!self.is_live(*holder), "{why}");
+                assert!(!self.is_live(*holder) || self.has_died(*holder, outer), "{why}");
             }
         }
+    }
+
+    fn may_have_lost_draft(&self) -> bool {
+        !self.retired.is_empty() || self.report.unreadable_drafts > 0 || self.has_removals()
     }
 
     fn is_live(&self, holder: Option<WorkerId>) -> bool {

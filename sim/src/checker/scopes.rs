@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use allback_protocol::scope::Continuation;
-use allback_protocol::{BankId, JobId, TableId, codec};
-use rustc_hash::FxHashMap;
+use allback_protocol::{BankId, JobId, TableId, WorkerId, codec};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Checker, Hold};
 use crate::TaskNo;
@@ -19,6 +19,12 @@ pub(super) struct Contents {
     drafted: FxHashMap<TableId, Vec<TableId>>,
     /// The drafts that each table was put in.
     drafted_in: FxHashMap<TableId, Vec<TableId>>,
+    /// The holders that have had no more than a stub of a table, or of one inside it.
+    stubbed: FxHashSet<(Option<WorkerId>, TableId)>,
+    /// The tables that some live worker has taken for saved.
+    trusted: FxHashSet<TableId>,
+    /// The drafts whose contents died with their savers. Nobody may ever take one of these for saved.
+    hollow: FxHashSet<TableId>,
     objects: Vec<Object>,
 }
 
@@ -84,6 +90,33 @@ impl Checker {
         for &inner in references {
             self.contents.drafted_in.entry(inner).or_default().push(table);
         }
+    }
+
+    /// Notes what a new holder of `table` knows of it: that it `is_saved`, or else whether it `has_stub`.
+    pub fn knows(
+        &mut self,
+        holder: Option<WorkerId>,
+        table: TableId,
+        is_saved: bool,
+        has_stub: bool,
+    ) {
+        if has_stub {
+            self.contents.stubbed.insert((holder, table));
+        } else if is_saved && self.is_live(holder) {
+            let why = format_args!("P3: table {table} is taken for saved, but one in it was freed");
+            self.demand(!self.contents.hollow.contains(&table), why);
+            self.contents.trusted.insert(table);
+        }
+    }
+
+    /// A table inside `outer` is freed while `holder` has that. This is sound only if `outer` died with a
+    /// saver, so that nothing can be taken out of it. It is held to that from now on.
+    pub(super) fn has_died(&mut self, holder: Option<WorkerId>, outer: TableId) -> bool {
+        let Contents { stubbed, trusted, hollow, .. } = &mut self.contents;
+        hollow.insert(outer);
+        stubbed.contains(&(holder, outer))
+            && !trusted.contains(&outer)
+            && self.may_have_lost_draft()
     }
 
     pub fn is_nested(&self, table: TableId) -> bool {

@@ -430,7 +430,10 @@ impl Identity {
     }
 
     fn hold(&self, handle: Handle) -> Table {
-        let _hold = self.shared.checker().hold(self.state().id, handle.table());
+        let (id, table) = (self.state().id, handle.table());
+        let has_stub = !self.state().worker.stubs_in(std::slice::from_ref(&handle)).is_empty();
+        self.shared.checker().knows(id, table, !handle.may_be_draft(), has_stub);
+        let _hold = self.shared.checker().hold(id, table);
         Table { handle, _hold }
     }
 }
