@@ -365,6 +365,8 @@ pub enum Shape {
     Library,
     /// As a relay, with tables of up to 1 MiB, which travel as stubs.
     Freight,
+    /// The same with tables of many chunks, so that some save is always under way.
+    Cargo,
     /// Its tasks are goals, each reached by several paths and in circles.
     Graph,
     /// An AND/OR search, whose waits for shared goals have roles.
@@ -382,10 +384,12 @@ pub enum Shape {
 impl Shape {
     /// Whether two runs of a task do different things.
     pub fn is_fickle(self) -> bool {
-        matches!(
-            self,
-            Shape::Coins | Shape::Hops | Shape::Relay | Shape::Lingering | Shape::Freight
-        )
+        self.is_relay() || matches!(self, Shape::Coins | Shape::Hops | Shape::Lingering)
+    }
+
+    /// Whether each task reads the table of the one before, and puts another.
+    pub fn is_relay(self) -> bool {
+        matches!(self, Shape::Relay | Shape::Freight | Shape::Cargo)
     }
 
     /// Whether it has shared goals, and so tasks beyond its size.

@@ -73,6 +73,8 @@ pub enum Mix {
     Library,
     /// Tables of up to 1 MiB that travel with tasks before they are saved
     Stubs,
+    /// Tables of up to 24 MiB that are passed on and read elsewhere before they are saved
+    Cargo,
     /// Goals that run once, and goals that share their results
     Goals,
     /// Offers to bounds, and tasks that race with their time limits
@@ -218,6 +220,7 @@ impl Mix {
             Mix::Crashes => [jobs(&[Short, Bushy, Hops]), vec![Work::Pins, Work::Crashes]].concat(),
             Mix::Library => jobs(&[Library, Library, Short]),
             Mix::Stubs => jobs(&[Freight, Freight, Freight, Lingering, Lingering, Short]),
+            Mix::Cargo => jobs(&[Cargo, Cargo, Lingering, Short]),
             Mix::Goals => {
                 let mut lanes = jobs(&[Short, Graph, Graph, Proofs, Proofs, Rings, Rings]);
                 lanes.extend([Graph, Proofs].map(Work::CancelledJobs));
@@ -323,7 +326,7 @@ impl Load {
             Shape::Bounded | Shape::Limited => rng.u32(10..100),
             Shape::Proofs | Shape::Rings => rng.u32(4..14),
             Shape::Coins | Shape::Hops => rng.u32(50..300),
-            Shape::Relay | Shape::Freight => rng.u32(4..24),
+            Shape::Relay | Shape::Freight | Shape::Cargo => rng.u32(4..24),
             Shape::Library => rng.u32(10..60),
             Shape::Lingering => rng.u32(2..8),
         };

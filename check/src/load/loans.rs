@@ -17,6 +17,12 @@ pub fn stub_len(rng: &mut Rng) -> usize {
     rng.usize(18_000..1_100_000).min(1 << 20)
 }
 
+/// A size on either side of where a return stops carrying a table, and where a save is split between disks.
+pub fn large_len(rng: &mut Rng) -> usize {
+    let most = 3 << (20 + rng.u8(..4));
+    rng.usize(1 << 20..most)
+}
+
 /// Puts a small table or an outside object. The table may contain `inner`.
 pub fn put_small(
     cx: &mut Context,

@@ -139,8 +139,12 @@ impl Run {
     /// Reads, puts and keeps small tables. Few runs keep any one, so none hides another's loss.
     fn pass_tables_on(&mut self, cx: &mut Context) -> Result<(), Error> {
         let (shelf, branch, rng) = (cx.kept::<Shelf>(), self.step.branch, &mut self.rng.fork());
-        let is_relay = matches!(branch.shape, Shape::Relay | Shape::Freight);
-        let len = if branch.shape == Shape::Freight { loans::stub_len } else { loans::small_len };
+        let is_relay = branch.shape.is_relay();
+        let len = match branch.shape {
+            Shape::Freight => loans::stub_len,
+            Shape::Cargo => loans::large_len,
+            _ => loans::small_len,
+        };
         let mut inner = None;
         if let Some(table) = self.step.tables.last()
             && (is_relay || branch.is_last() || rng.u8(..16) == 0)

@@ -72,6 +72,12 @@ pub const FULL: &[Scenario] = &[
         Crash(Worker), Kill(Owner), Pause(Worker, 4_000), Vanish(Worker), Split(Workers(0, 1), OtherWorkers, 3_000),
         Split(Worker, AllBanks, 4_000), Datagrams(LOSSY, &Crash(Worker)), Disk(Worker, Empty), PowerLoss(AllWorkers),
     ]),
+    // Every worker is saving all the time, so each fault strikes a putter at some moment of a save.
+    scenario("large-stubs", mix(Mix::Cargo), 2, &[
+        Crash(Worker), Kill(Owner), Pause(Worker, 4_000), Vanish(Worker), Split(Workers(0, 1), OtherWorkers, 3_000),
+        Split(Worker, AllBanks, 4_000), Datagrams(LOSSY, &Crash(Worker)), Disk(Worker, Empty), PowerLoss(AllWorkers),
+        Drain(Worker), FullDisk(Worker, 3_000), HungDisk(Worker, 3_000),
+    ]),
     scenario("loans-processes", LOANS, 1, &[
         Crash(Owner), Pause(Worker, 1_500), Kill(Owner), Pause(Owner, 4_000), Crash(Machines(0)), Drain(Owner),
         Crash(Worker), Pause(Leader, 2_000), Crash(Workers(0, 3)), PowerLoss(Owner), PowerLoss(Everything),
