@@ -97,6 +97,8 @@ report! {
         stubs,
         /// Times that a task read one from its saver's memory.
         unsaved_reads,
+        /// Runs that were abandoned while they waited for one.
+        abandoned_reads,
         /// Drafts that went in a return without their bytes.
         returned_stubs,
         /// Drafts whose files failed.

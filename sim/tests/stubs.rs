@@ -61,6 +61,21 @@ fn no_worker_leaves_for_a_stray_whose_table_died_with_its_putter() {
 }
 
 #[test]
+fn a_stray_that_waits_for_a_lost_table_soon_gives_up_its_slot() {
+    let mut world = cluster();
+    let child = world.task([Step::Work(ms(50)), Step::Map]);
+    let root = world.task([WARM_UP, PUT, away(child)]);
+    let putter = begin(&mut world, root);
+    world.run_until(|world| world.report().runs == 2);
+    // Its next identity displaces the old one at once.
+    world.inject(Fault::Kill(putter));
+    world.inject(Fault::Start(putter));
+    world.run(ms(2500));
+    assert_eq!(world.report().abandoned_reads, 1);
+    assert_eq!(world.settle().done, 1);
+}
+
+#[test]
 fn a_hold_whose_table_died_with_its_borrower_is_given_up() {
     let mut world = cluster();
     let child = world.task([PUT, EMIT]);

@@ -36,8 +36,16 @@ pub(crate) struct Request {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Wish {
-    Get { digest: Digest, first: Ask, has_manifest: bool },
-    Parts { digest: Digest, ranges: Vec<Range<usize>>, has_manifest: bool },
+    Get {
+        digest: Digest,
+        first: Ask,
+        has_manifest: bool,
+    },
+    Parts {
+        digest: Digest,
+        ranges: Vec<Range<usize>>,
+        has_manifest: bool,
+    },
     Save(Save),
     /// The manifest of an [unsaved](crate::unsaved) table. Without one in the reply, it is not served.
     Unsaved,

@@ -310,6 +310,14 @@ impl Drafts {
         leaves
     }
 
+    /// Whether some stub is lost, or may be because its saver `is_gone`.
+    pub fn has_doubtful_stub(&self, is_gone: impl Fn(WorkerId) -> bool) -> bool {
+        self.by_serial.values().any(|draft| match &draft.form {
+            Form::Stub { saver, .. } => draft.is_lost || is_gone(saver.worker),
+            Form::Whole(_) => false,
+        })
+    }
+
     /// Whether no save is overdue. Otherwise puts had better wait for their own, and see what is wrong.
     pub fn are_saves_on_time(&self, now: Time) -> bool {
         let patience = self.backlog.patience();

@@ -290,6 +290,7 @@ impl Identity {
                 worker.await_save(bursts[slot].run(), table, self.now())
             };
             if !matches!(self.outcome(ticket).await, Outcome::Ok) {
+                self.shared.checker().report.abandoned_reads += 1;
                 return Err(Stop::Hindered);
             }
         }

@@ -166,7 +166,7 @@ impl Worker {
         self.tasks.held[run.0].state == State::Abandoned
     }
 
-    /// A count that rises whenever a run is abandoned, so that those which wait need not keep asking.
+    /// Rises whenever a run has been abandoned, or may have to be for a [lost stub](Worker::watch_stub).
     pub fn abandonments(&self) -> u64 {
         self.tasks.abandonments
     }

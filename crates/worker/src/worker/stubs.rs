@@ -47,15 +47,25 @@ impl Worker {
         ticket
     }
 
-    /// Call this now and then while `run` waits for the bytes of `table`, which may never come.
+    /// While `run` waits for the bytes of `table`, call this whenever [`Worker::abandonments`] has risen.
+    /// They may never come.
     pub fn watch_stub(&mut self, run: &Run, table: &Handle, now: Time) {
         let drafts = &mut self.tasks.tables.drafts;
         if drafts.saver(table).is_some_and(|saver| !self.fleet.knows(saver.worker)) {
             drafts.save(table, now);
         }
         let is_lost = drafts.saver(table).is_some() && drafts.is_lost(table);
-        if is_lost && self.tasks.is_own(run.0) && !self.is_abandoned(run) {
-            self.leave();
+        if !is_lost || self.is_abandoned(run) {
+            return;
+        }
+        // A stray must not keep its slot until its claim is given up, which late renewals put off.
+        self.tasks.claim(run.0, now);
+        match self.tasks.held[run.0].branch.filter(|_| !self.tasks.is_own(run.0)) {
+            Some(claim) => {
+                let flushes = self.tasks.drop_branches(vec![claim]);
+                self.refuse_flushes(flushes);
+            }
+            None => self.leave(),
         }
     }
 
@@ -103,6 +113,9 @@ impl Worker {
     pub(super) fn review_stubs(&mut self, now: Time) {
         for leaf in self.tasks.tables.drafts.review(|saver| !self.fleet.knows(saver), now) {
             self.send_to_catalog(leaf.table().home(), ToCatalog::Find(leaf.table()), now);
+        }
+        if self.tasks.tables.drafts.has_doubtful_stub(|saver| !self.fleet.knows(saver)) {
+            self.tasks.abandonments += 1;
         }
         let waiting = self.awaited_saves.drain(..);
         self.events.extend(waiting.map(|(ticket, _)| Event::Answered(ticket, Outcome::Ok)));
