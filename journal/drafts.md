@@ -63,7 +63,7 @@ have moved from before the last task to after it: from submit to verdict they be
 ## What failed, and wrong guesses
 
 - **Waiting first and cutting afterwards,** as loans did for borrowed tables. That works only if tasks stop meanwhile: a line that puts at every
-  step always has a newer draft. Now the cut is made, and [then waits](../crates/worker/src/held_cut.rs). Commits that pass it can fetch a share
+  step always has a newer draft. Now the cut is made, and then waits. Commits that pass it can fetch a share
   of a table that it drops, so it leaves such drops out.
 - **We retried a failed save for ever.** When the table's home had been written off, that kept the draft and all in it for good. The simulator found it.
 - **A claimed branch took what came back in a return for covered.** But it may lie inside a table that the branch itself had put and lent, and that
