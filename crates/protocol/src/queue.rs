@@ -35,9 +35,6 @@ const MAX_LOOSE_IF_HUGE: usize = 32;
 /// One job's tasks by priority, depth and scope. No level is empty.
 type Levels<T> = BTreeMap<(i32, u32, Option<ScopeId>), Pile<T>>;
 
-/// A task is **ahead** of those that are this many levels shallower, and a quarter of its depth.
-const AHEAD_BY: u32 = 16;
-
 /// Which of a job's tasks to take.
 #[derive(Clone, Copy)]
 pub enum End {
@@ -82,21 +79,6 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
     /// Takes the task of `job` that should run next.
     pub fn pop_next_of(&mut self, job: JobId) -> Option<T> {
         self.pop(job, End::Next)
-    }
-
-    /// Which task of `job` a worker should run next. While at most `short` tasks wait, or are
-    /// [ahead](Queue::count_ahead) of the rest, that is the shallowest of them.
-    ///
-    /// Deepest first keeps the frontier small. But a job takes as long as its longest line, and that is
-    /// shallower than its own side branches as soon as it has had to wait once.
-    pub fn end_to_run(&self, job: JobId, short: usize) -> End {
-        match self.best_of(job).filter(|_| self.len > short) {
-            None => End::Last(0),
-            Some((priority, depth)) => match self.count_ahead(job, priority, depth, short) {
-                Some(_) => End::Last(shallowest_rival(depth)),
-                None => End::Next,
-            },
-        }
     }
 
     /// Takes the task that is best given away.
@@ -148,14 +130,11 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
         tasks
     }
 
-    /// If a task of this `priority` and `depth` would be far ahead of some that wait here: how many
-    /// others of `job` are its rivals or betters, unless those are more than `most`.
-    ///
-    /// A few such tasks are a deep line, with its side branches, beside a wide part of the job. The job
-    /// ends soonest if the line runs as if it were alone, and the wide part fills the slots that it leaves.
+    /// If some tasks of `job` that wait here are of this `priority` and shallower than `depth`: how many
+    /// others come before those, unless that is more than `most`.
     pub fn count_ahead(&self, job: JobId, priority: i32, depth: u32, most: usize) -> Option<usize> {
-        let (levels, rival) = (self.jobs.get(&job)?, (priority, shallowest_rival(depth), None));
-        levels.first_key_value().filter(|(worst, _)| rival.1 > 0 && **worst < rival)?;
+        let (levels, rival) = (self.jobs.get(&job)?, (priority, depth, None));
+        levels.first_key_value().filter(|(worst, _)| depth > 0 && **worst < rival)?;
         let mut tasks = 0;
         for (level, pile) in levels.iter().rev() {
             if *level < rival {
@@ -291,10 +270,6 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
     }
 }
 
-fn shallowest_rival(depth: u32) -> u32 {
-    depth.saturating_sub(AHEAD_BY.max(depth / 4))
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -324,20 +299,6 @@ mod tests {
     }
 
     #[test]
-    fn a_line_that_is_far_ahead_goes_before_its_side_branches_while_they_are_few() {
-        let job = JobId::new(BankId::FIRST, 0);
-        let run = |depths: &[u32]| {
-            let tasks: Vec<_> = depths.iter().map(|&depth| (0, 0, depth)).collect();
-            let mut queue = queue(&tasks);
-            queue.pop(job, queue.end_to_run(job, 3)).unwrap().2
-        };
-        assert_eq!(run(&[5, 6, 100]), 5);
-        assert_eq!(run(&[5, 6, 7, 8]), 8);
-        assert_eq!(run(&[5, 6, 100, 101, 102]), 100);
-        assert_eq!(run(&[5, 6, 100, 101, 102, 103]), 103);
-    }
-
-    #[test]
     fn a_pack_waits_at_its_own_level() {
         let mut queue = queue(&[(0, 0, 1), (0, 0, 3)]);
         queue.push_pack(&label(0, 0, 2), [(0, 0, 2); 2].into_iter().collect());
@@ -350,19 +311,6 @@ mod tests {
     fn an_idle_worker_is_not_given_the_worst_task() {
         let mut queue = queue(&[(0, -1, 0), (0, 1, 9), (0, 1, 4)]);
         assert_eq!(queue.pop_last(), Some((0, 1, 4)));
-    }
-
-    #[test]
-    fn a_shelf_wishes_only_for_better_tasks_or_another_job() {
-        let owner = crate::WorkerId { bank: BankId::FIRST, serial: 0 };
-        let wish = |own: &[_], other: &[_]| {
-            let pass = queue(own).shelf(2).wish(owner, &queue(other).shelf(2).stocks[0]);
-            pass.map(|pass| (pass.above, pass.tasks))
-        };
-        assert_eq!(wish(&[(0, 0, 0)], &[(0, 0, 0); 99]), None);
-        assert_eq!(wish(&[], &[(0, 0, 0); 99]), None);
-        assert_eq!(wish(&[(0, 3, 0)], &[(0, 4, 0); 9]), Some((Some(3), 2)));
-        assert_eq!(wish(&[(0, 3, 0), (1, 0, 0)], &[(1, 0, 0); 9]), Some((None, 1)));
     }
 
     #[test]

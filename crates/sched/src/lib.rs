@@ -8,13 +8,18 @@
 
 mod bank_stats;
 mod fair_share;
+mod habits;
+pub mod mixing;
 mod policy;
 mod soonest;
+mod spread;
 mod task_stats;
 pub mod tuning;
 
 pub use bank_stats::BankStats;
 pub use fair_share::FairShare;
+pub use habits::{Carried, Habits};
 pub use policy::{Admission, Home, News, Outlets, Policy, Prospect, Route, Situation};
 pub use soonest::Soonest;
+pub use spread::{Backlog, Spread};
 pub use task_stats::TaskStats;

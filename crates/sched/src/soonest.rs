@@ -5,7 +5,7 @@ use std::time::Duration;
 use allback_protocol::JobId;
 use allback_protocol::link::Time;
 use allback_protocol::pace::Pace;
-use allback_protocol::queue::End;
+use allback_protocol::queue::{End, Queue};
 use allback_protocol::task::Label;
 
 use crate::tuning::*;
@@ -24,7 +24,7 @@ pub struct Soonest {
 /// How the cluster looks to one task. To one that is [far ahead] of the rest of its job, the slots that
 /// the rest has are as good as idle, since it would get the next of them.
 ///
-/// [far ahead]: allback_protocol::queue::Queue::count_ahead
+/// [far ahead]: shallowest_rival
 struct Outlook {
     /// How many of the tasks that wait here it might have to wait for.
     rivals: usize,
@@ -37,7 +37,7 @@ impl Policy for Soonest {
     fn pick(&mut self, job: JobId, here: &Situation) -> End {
         // Tiny tasks get through any subtree quickly, and cost less deepest first.
         let least = if here.tasks.is_tiny() && !here.tasks.tasks_wait() { 0 } else { SHORT_QUEUE };
-        here.queue.end_to_run(job, least.max(2 * here.width))
+        end_to_run(here.queue, job, least.max(2 * here.width))
     }
 
     /// A loan saves time only for a task that somebody is waiting for. If every slot in the cluster
@@ -129,7 +129,7 @@ impl Policy for Soonest {
 }
 
 fn outlook(&Label { job, priority, depth, .. }: &Label, here: &Situation) -> Outlook {
-    let ahead = || here.queue.count_ahead(job, priority, depth, long_queue(here));
+    let ahead = || here.queue.count_ahead(job, priority, shallowest_rival(depth), long_queue(here));
     match (here.tasks.run() >= WORTH_A_BUSY_SLOT).then(ahead).flatten() {
         Some(rivals) => Outlook { rivals, has_idle_slots: true, has_room_elsewhere: true },
         None => Outlook {
@@ -168,4 +168,45 @@ fn slack(news: &News, here: &Situation) -> Duration {
     } else {
         Duration::ZERO
     }
+}
+
+/// Which task of `job` to run next. While at most `short` tasks wait, or are [far ahead](shallowest_rival)
+/// of the rest, that is the shallowest of them.
+///
+/// Deepest first keeps the frontier small. But a job takes as long as its longest line, and that is
+/// shallower than its own side branches as soon as it has had to wait once.
+fn end_to_run(queue: &Queue<usize>, job: JobId, short: usize) -> End {
+    let Some((priority, depth)) = queue.best_of(job).filter(|_| queue.len() > short) else {
+        return End::Last(0);
+    };
+    let from = shallowest_rival(depth);
+    queue.count_ahead(job, priority, from, short).map_or(End::Next, |_| End::Last(from))
+}
+
+/// A task of this `depth` is **far ahead** of those that are shallower than this.
+///
+/// A few such tasks are a deep line, with its side branches, beside a wide part of the job. The job
+/// ends soonest if the line runs as if it were alone, and the wide part fills the slots that it leaves.
+fn shallowest_rival(depth: u32) -> u32 {
+    depth.saturating_sub(AHEAD_BY.max(depth / 4))
+}
+
+#[test]
+fn a_line_that_is_far_ahead_goes_before_its_side_branches_while_they_are_few() {
+    use allback_protocol::BankId;
+    use allback_protocol::task::Kind;
+
+    let job = JobId::new(BankId::FIRST, 0);
+    let run = |depths: &[u32]| {
+        let mut queue = Queue::default();
+        for &depth in depths {
+            let label = Label { job, scope: None, kind: Kind(0), depth, priority: 0 };
+            queue.push(&label, depth as usize);
+        }
+        queue.pop(job, end_to_run(&queue, job, 3)).unwrap()
+    };
+    assert_eq!(run(&[5, 6, 100]), 5);
+    assert_eq!(run(&[5, 6, 7, 8]), 8);
+    assert_eq!(run(&[5, 6, 100, 101, 102]), 100);
+    assert_eq!(run(&[5, 6, 100, 101, 102, 103]), 103);
 }

@@ -1,4 +1,4 @@
-//! Every constant of a worker's scheduler.
+//! Every constant of the scheduler.
 
 use std::time::Duration;
 
@@ -19,6 +19,8 @@ pub const MAX_PREFETCH: u32 = 4096;
 /// A queue this long counts as short however few the slots are. One task's children would otherwise
 /// make a long queue, and the line among them would wait until its siblings' whole subtrees had run.
 pub const SHORT_QUEUE: usize = 16;
+/// A task is far ahead of those that are this many levels shallower, and a quarter of its depth.
+pub const AHEAD_BY: u32 = 16;
 
 /// What a task that is to be lent uses up of the pace, whether or not it then is. So a worker that keeps
 /// having more of them lends none. Its lines would wait for the banks at most of their hops anyway, and
@@ -43,3 +45,37 @@ pub const TRIPS: (Duration, Duration) = (Duration::from_micros(100), Duration::f
 pub const LAZY: Duration = Duration::from_millis(20);
 /// After a quiet spell, this much of the pace of commits can be spent at once.
 pub const COMMIT_SAVINGS: Duration = Duration::from_millis(100);
+/// What one commit costs a bank. Its workers are told to pace themselves so that they share it.
+pub const COMMIT_COST: Duration = Duration::from_micros(250);
+/// However many they are, each may commit this often.
+pub const MAX_COMMIT_INTERVAL: Duration = Duration::from_millis(100);
+/// Deliveries go at twice the pace of commits, but so many may follow each other after a quiet spell.
+pub const DELIVERY_BURST: u32 = 4;
+
+/// How often a commit says what waits on its worker. A shelf should last for two or three such intervals.
+pub const SHELF_INTERVAL: Duration = Duration::from_millis(50);
+/// But it need hold no more tasks of a job than this.
+pub const MAX_SHELF_DEPTH: u32 = 128;
+/// How many jobs a leader mixes at a time. With more, each has less of a worker, so its stock lasts longer.
+pub const JOBS_PER_LOOK: usize = 8;
+/// How many offers of each it considers.
+pub const BEST_OFFERS: usize = 16;
+
+/// One reader's best pace over a network of a gigabit or more, checked and under TLS.
+pub const FETCH_BYTES_PER_S: f64 = 150e6;
+/// What a fetch is taken to cost, until a run shows what such tasks read.
+pub const UNKNOWN_FETCH: Duration = Duration::from_secs(3);
+/// After so many runs in which it read nothing, a type is trusted with any number of tasks.
+pub const ENOUGH_RUNS: u32 = 8;
+/// How often a worker with too many readers asks others whether they are running out, at most.
+pub const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// And at least.
+pub const MAX_POLL_INTERVAL: Duration = Duration::from_millis(400);
+/// A ration is what a taker gets through in this long, or in one run. It must outlast a trip
+/// through the banks.
+pub const RATION: Duration = Duration::from_millis(200);
+/// What passing one task on costs a bank. Tasks that start faster than this are best left where they are.
+pub const PASS_COST: Duration = Duration::from_micros(50);
+/// More readers than this are shared out however short they are. With twice as many, a worker would
+/// have to give them to its bank, which scatters them.
+pub const MAX_READERS: usize = 64 << 10;

@@ -54,6 +54,16 @@ struct Reach {
     draft: AtomicU64,
 }
 
+impl allback_sched::Carried for Handle {
+    fn table(&self) -> TableId {
+        self.table()
+    }
+
+    fn carriers(&self) -> u32 {
+        self.carriers()
+    }
+}
+
 impl Handle {
     /// A handle that belongs to no identity, for whoever needs only its type.
     pub fn void() -> Handle {

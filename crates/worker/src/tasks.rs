@@ -9,13 +9,12 @@ use allback_protocol::queue::{End, Queue};
 use allback_protocol::shelf::{MAX_JOBS, Pass};
 use allback_protocol::task::{Delivery, Label, Members, Place, Tally};
 use allback_protocol::{AccountId, JobId, TaskId};
-use allback_sched::{FairShare, Outlets};
+use allback_sched::{FairShare, Habits, Outlets};
 use slab::Slab;
 
 use crate::branch::{BranchNo, Branches};
 use crate::call::{self, Call, Effects, Emitted, Payload};
 use crate::changes::{Cancelled, Changes};
-use crate::habits::Habits;
 use crate::handles::{Handle, Tables};
 use crate::holds::{Holds, Step};
 use crate::quarantine::Quarantine;

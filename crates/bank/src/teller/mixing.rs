@@ -1,15 +1,16 @@
-//! Mixes the queues of busy workers, so that each has some tasks of every job, and good ones.
+//! Gathers what waits on workers and at the bank, and has tasks passed as [the scheduler](mixing) says.
 //!
-//! Workers report their [`Shelf`] now and then. Each new report is held against the best offers of
-//! this bank and then of one other, and whatever it wishes for is passed to it.
+//! Each new [`Shelf`] is held against the offers of this bank, and then of one other.
 
 use std::collections::BTreeMap;
 
 use allback_protocol::link::Time;
 use allback_protocol::message::{FromBank, ToBank};
 use allback_protocol::queue::Queue;
-use allback_protocol::shelf::{Pass, Shelf, Stock};
+use allback_protocol::shelf::{Shelf, Stock};
 use allback_protocol::{JobId, WorkerId};
+use allback_sched::mixing::{self, Offer};
+use allback_sched::tuning::JOBS_PER_LOOK;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -17,12 +18,6 @@ use super::Desk;
 use super::lead::Lead;
 use crate::Bank;
 use crate::command::Command;
-
-/// With more jobs than this, each has less of a worker, so its stock there lasts for more looks.
-const JOBS_PER_LOOK: usize = 8;
-
-/// Who has tasks to pass on: a worker, or else the surplus.
-type Offer = (Option<WorkerId>, Stock);
 
 impl Lead {
     /// The chore of each tick.
@@ -63,17 +58,8 @@ impl Lead {
         }
         let mut jobs: Vec<_> = offers(&desk.bank).into_values().collect();
         desk.random.shuffle(&mut jobs);
-        for offers in jobs.iter_mut().take(JOBS_PER_LOOK) {
-            for (worker, shelf) in &mut *shelves {
-                let others = offers.iter_mut().filter(|(from, _)| *from != Some(*worker));
-                let wishes = others.filter_map(|offer| Some((wish(shelf, *worker, offer)?, offer)));
-                let Some((pass, (from, stock))) =
-                    wishes.max_by_key(|(_, (_, stock))| (stock.floor, stock.tasks))
-                else {
-                    continue;
-                };
-                stock.tasks -= pass.tasks;
-                shelf.expect(&pass, stock.floor);
+        for offers in jobs.into_iter().take(JOBS_PER_LOOK) {
+            for (from, pass) in mixing::grant(offers, shelves) {
                 match from.map(|from| self.workers.get(&from).and_then(|from| from.link())) {
                     Some(Some(link)) => _ = desk.links.send(link, &FromBank::Pass(pass)),
                     Some(None) => {}
@@ -84,16 +70,8 @@ impl Lead {
     }
 }
 
-fn wish(shelf: &Shelf, owner: WorkerId, (from, stock): &Offer) -> Option<Pass> {
-    // A worker keeps half for itself. The surplus runs nothing, so it gives even its last task.
-    let spare = if from.is_some() { stock.tasks / 2 } else { stock.tasks };
-    let pass = shelf.wish(owner, &Stock { tasks: spare, ..*stock })?;
-    Some(Pass { tasks: pass.tasks.min(spare), ..pass })
-}
-
-/// The best few offers of each job.
+/// What could be passed on, job by job.
 fn offers(bank: &Bank) -> BTreeMap<JobId, Vec<Offer>> {
-    const BEST: usize = 16;
     let mut offers = BTreeMap::<_, Vec<Offer>>::new();
     for stock in bank
         .queues
@@ -101,18 +79,14 @@ fn offers(bank: &Bank) -> BTreeMap<JobId, Vec<Offer>> {
         .flat_map(|queue| stocks_of_surplus(queue.in_memory()))
         .filter(|stock| !bank.throttle.holds(stock.job))
     {
-        offers.entry(stock.job).or_default().push((None, stock));
+        offers.entry(stock.job).or_default().push(Offer { from: None, stock });
     }
     // A shelf does not say of which types its tasks are.
     let are_alike = !bank.queues.is_mixed(&bank.directory);
     for (&worker, identity) in bank.identities.live.iter().filter(|_| are_alike) {
         for stock in identity.shelf.1.stocks.iter().filter(|stock| stock.tasks > 1) {
-            offers.entry(stock.job).or_default().push((Some(worker), *stock));
+            offers.entry(stock.job).or_default().push(Offer { from: Some(worker), stock: *stock });
         }
-    }
-    for offers in offers.values_mut() {
-        offers.sort_by_key(|(_, stock)| std::cmp::Reverse((stock.floor, stock.tasks)));
-        offers.truncate(BEST);
     }
     offers
 }
@@ -138,6 +112,7 @@ fn one_good_task_among_poor_ones_in_the_surplus_is_wished_for() {
         queue
     };
     let (busy, owner) = (queue(&[-1; 99]).shelf(3), WorkerId { bank: BankId::FIRST, serial: 0 });
-    let offer = (None, stocks_of_surplus(&queue(&[-1, -1, 0, -1, -1])).next().unwrap());
-    assert_eq!(wish(&busy, owner, &offer).map(|pass| pass.above), Some(Some(-1)));
+    let stock = stocks_of_surplus(&queue(&[-1, -1, 0, -1, -1])).next().unwrap();
+    let grants = mixing::grant(vec![Offer { from: None, stock }], &mut [(owner, busy)]);
+    assert!(grants.iter().map(|(_, pass)| pass.above).eq([Some(-1)]));
 }

@@ -8,6 +8,7 @@ use allback_protocol::link::{LinkId, Time};
 use allback_protocol::message::{FromBank, ToBank};
 use allback_protocol::pace::Pace;
 use allback_protocol::{AccountId, WorkerId};
+use allback_sched::tuning::{COMMIT_COST, DELIVERY_BURST, MAX_COMMIT_INTERVAL};
 
 use super::Desk;
 use super::attendance::Line;
@@ -15,12 +16,6 @@ use super::lead::Lead;
 use super::news::Follower;
 use crate::command::Command;
 
-/// What one commit costs the bank. Its workers are told to pace themselves so that they share it.
-const COMMIT_INTERVAL_US: u32 = 250;
-const MAX_PACE_US: u32 = 100_000;
-/// Deliveries that no receipt carries are paced too, since each costs a packet and wakes a worker.
-/// This many may follow each other at once after a quiet spell.
-const DELIVERY_BURST: u32 = 4;
 /// A worker that has missed two pings is probably gone, and tasks sent there would wait for its fence.
 pub(super) const ABSENCE: Duration = Duration::from_millis(900);
 /// Once those fenced in one tick held this many tasks, the others wait for the next tick. Taking a
@@ -181,8 +176,9 @@ impl Lead {
     pub fn update_workers(&mut self, desk: &mut Desk, now: Time) {
         let Desk { bank, links, .. } = desk;
         let workers = bank.identities.live.len() as u32;
-        let pace_us = workers.saturating_mul(COMMIT_INTERVAL_US).min(MAX_PACE_US);
-        let interval = Duration::from_micros((pace_us / 2).into());
+        // Deliveries that no receipt carries are paced too, since each costs a packet and wakes a worker.
+        let pace = (COMMIT_COST * workers).min(MAX_COMMIT_INTERVAL);
+        let (pace_us, interval) = (pace.as_micros() as u32, pace / 2);
         self.deliveries_due = Time::MAX;
         self.workers.retain(|&worker, attendance| {
             let identity = bank.identities.live.get(&worker);

@@ -1,19 +1,15 @@
 //! When the worker commits, and what it says besides its tasks.
 
-use std::time::Duration;
-
 use allback_protocol::commit::{Appetite, Commit, Request};
 use allback_protocol::link::Time;
 use allback_protocol::shelf::Shelf;
 use allback_sched::News;
+use allback_sched::tuning::{MAX_SHELF_DEPTH, SHELF_INTERVAL};
 
 use super::{Stage, Told, Worker};
 use crate::tasks::Tasks;
 use crate::ticket::Ticket;
 
-/// How often a commit says what waits here. A shelf should last for two or three such intervals.
-const SHELF_INTERVAL: Duration = Duration::from_millis(50);
-const MAX_SHELF_DEPTH: u32 = 128;
 /// One commit takes no more requests after this much.
 const REQUESTS_BYTES: usize = 1 << 20;
 /// How many tasks may wait on a worker at a commit, unless it is hungrier. The rest wait at its bank.

@@ -25,7 +25,7 @@ use allback_protocol::nesting::Extent;
 use allback_protocol::tables::{Copies, FromCatalog};
 use allback_protocol::task::Kind;
 use allback_protocol::{AccountId, BankId, ClusterId, JobId, TableId, WorkerId};
-use allback_sched::{BankStats, Policy, Situation, Soonest, TaskStats};
+use allback_sched::{BankStats, Policy, Situation, Soonest, Spread, TaskStats};
 
 pub use self::tables::Put;
 use self::waiting::Absent;
@@ -36,7 +36,6 @@ use crate::borrower::Borrower;
 use crate::bounds::Bounds;
 use crate::fleet::Fleet;
 use crate::lender::Lender;
-use crate::spread::Spread;
 use crate::tasks::{Tasks, first_serial};
 use crate::ticket::Ticket;
 use crate::uplink::Uplink;

@@ -7,11 +7,11 @@ use allback_protocol::loan::Datagram;
 use allback_protocol::tables::Access;
 use allback_protocol::task::{Label, Place};
 use allback_protocol::{TableId, WorkerId, codec};
+use allback_sched::Backlog;
+use allback_sched::tuning::ENOUGH_RUNS;
 
 use super::Worker;
 use crate::Call;
-use crate::habits::ENOUGH_RUNS;
-use crate::spread::Backlog;
 
 /// How many tasks it looks at, at most, for each that it deals out.
 const LOOKS: usize = 16;

@@ -9,11 +9,19 @@ use allback_protocol::tables::{Access, LEAST_RENT_BYTES};
 use allback_protocol::task::{Kind, LARGE_TABLE_BYTES, Label};
 use allback_protocol::{JobId, TableId};
 
-use crate::Handle;
+use crate::tuning::{FETCH_BYTES_PER_S, UNKNOWN_FETCH};
+
+/// All that the scheduler can see of a reference.
+pub trait Carried {
+    /// What it refers to.
+    fn table(&self) -> TableId;
+    /// How many of the worker's tasks carry that table.
+    fn carriers(&self) -> u32;
+}
 
 /// What lately ran on this worker, and what it read. In both lists the latest comes last.
 #[derive(Default)]
-pub(crate) struct Habits {
+pub struct Habits {
     /// By job and type of task.
     kinds: Vec<((JobId, Kind), Habit)>,
     tables: Vec<(TableId, Subject)>,
@@ -41,13 +49,8 @@ struct Subject {
     label: Option<Label>,
 }
 
-/// One reader's best pace over a network of a gigabit or more, checked and under TLS.
-const FETCH_BYTES_PER_S: f64 = 150e6;
-/// What a fetch is taken to cost, until a run shows what such tasks read.
-const UNKNOWN_FETCH: Duration = Duration::from_secs(3);
+/// How many types and tables it remembers, and how many of a task's tables it looks at.
 const MAX_REMEMBERED: usize = 64;
-/// After so many runs in which it read nothing, a type is trusted with any number of tasks.
-pub(crate) const ENOUGH_RUNS: u32 = 8;
 
 impl Habits {
     /// Notes the largest table that a run has read, or is waiting to.
@@ -63,14 +66,14 @@ impl Habits {
     }
 
     /// Notes that a reader which carries these `tables` has arrived.
-    pub fn note_reader(&mut self, label: &Label, tables: &[Handle]) {
+    pub fn note_reader(&mut self, label: &Label, tables: &[impl Carried]) {
         if let Some(table) = self.table_of(tables).filter(|_| !self.passes_on(label, 1)) {
             touch(&mut self.tables, table).label = Some(*label);
         }
     }
 
     /// Notes how long a run that carries these `tables` waited for bytes.
-    pub fn time_wait(&mut self, tables: &[Handle], waited: Duration) {
+    pub fn time_wait(&mut self, tables: &[impl Carried], waited: Duration) {
         let table = self.table_of(tables);
         for (_, subject) in self.tables.iter_mut().filter(|(it, _)| Some(*it) == table) {
             subject.waited = subject.waited.max(waited);
@@ -97,12 +100,14 @@ impl Habits {
 
     /// Which of its `tables` a reader is here for: the largest that runs have read. If there is none,
     /// it is the one that the fewest tasks carry, which is the slowest to earn a fetch elsewhere.
-    pub fn table_of(&self, tables: &[Handle]) -> Option<TableId> {
+    pub fn table_of(&self, tables: &[impl Carried]) -> Option<TableId> {
         if let [only] = tables {
             return Some(only.table());
         }
-        let rank = |it: &&Handle| (self.subject(it.table()).len, Reverse(it.carriers()));
-        tables.iter().take(MAX_REMEMBERED).max_by_key(rank).map(Handle::table)
+        let tables = tables.iter().take(MAX_REMEMBERED);
+        tables
+            .max_by_key(|it| (self.subject(it.table()).len, Reverse(it.carriers())))
+            .map(Carried::table)
     }
 
     /// The tables for which readers have lately come, each with the label of one.

@@ -14,8 +14,12 @@ use allback_protocol::task::{Label, Place};
 use allback_protocol::{TableId, WorkerId};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
+use crate::tuning::{MAX_POLL_INTERVAL, MAX_READERS, PASS_COST, POLL_INTERVAL, RATION};
+
+/// Whom a worker deals its readers to.
 #[derive(Default)]
-pub(crate) struct Spread {
+pub struct Spread {
+    /// The other workers that share its cache.
     pub neighbours: Vec<WorkerId>,
     helpers: FxHashMap<TableId, Helpers>,
     /// The workers that it has asked lately, and is not to ask again yet.
@@ -28,14 +32,18 @@ pub(crate) struct Spread {
 
 /// The readers of one table that wait on a worker.
 #[derive(Clone, Copy)]
-pub(crate) struct Backlog {
+pub struct Backlog {
+    /// That of one of them.
     pub label: Label,
+    /// What they read.
     pub table: TableId,
+    /// How many they are.
     pub readers: usize,
     /// How many tasks of their job wait, whatever they read.
     pub tasks: usize,
-    /// How long one of them runs, and how many run at once.
+    /// How long one of them runs.
     pub run: Duration,
+    /// How many run at once.
     pub width: u32,
     /// How long another machine would take to fetch their table.
     pub fetch: Duration,
@@ -57,18 +65,6 @@ struct Poll {
     about: Option<(Label, TableId)>,
 }
 
-/// How often it asks its takers at most, and at least.
-const ROUND: Duration = Duration::from_millis(50);
-const LONGEST_PAUSE: Duration = Duration::from_millis(400);
-/// A ration is what a taker gets through in this long, or in one run. It must outlast a trip
-/// through the banks.
-const MEAL: Duration = Duration::from_millis(200);
-/// What passing one task on costs a bank. Tasks that start faster than this are best left where they are.
-const MOVE: Duration = Duration::from_micros(50);
-/// More readers than this are shared out however short they are. With twice as many, a worker would
-/// have to give them to its bank, which scatters them.
-const CROWD: usize = 64 << 10;
-
 impl Backlog {
     /// The time from one start to the next.
     fn gap(&self) -> Duration {
@@ -77,7 +73,8 @@ impl Backlog {
 
     /// Whether its tasks would start sooner on another worker that has their table.
     fn is_worth_moving(&self) -> bool {
-        self.tasks > CROWD || self.gap() >= MOVE && self.gap() * self.tasks as u32 > ROUND / 2
+        self.tasks > MAX_READERS
+            || self.gap() >= PASS_COST && self.gap() * self.tasks as u32 > POLL_INTERVAL / 2
     }
 
     /// How many helpers its table has earned, if each machine has so many `workers`.
@@ -88,13 +85,14 @@ impl Backlog {
             Some(rent) if rent < gap => self.readers,
             _ => {
                 let fetches = (gap * self.readers as u32).div_duration_f64(self.fetch) as usize;
-                fetches.saturating_sub(1).max(self.readers / (CROWD * workers))
+                fetches.saturating_sub(1).max(self.readers / (MAX_READERS * workers))
             }
         }
     }
 }
 
 impl Spread {
+    /// Workers with different seeds leave their readers to different heirs.
     pub fn new(seed: u64) -> Spread {
         Spread { seed, ..Spread::default() }
     }
@@ -109,7 +107,7 @@ impl Spread {
         if now < self.next_round {
             return false;
         }
-        self.next_round = now + ROUND;
+        self.next_round = now + POLL_INTERVAL;
         self.helpers.retain(|&table, _| known(table));
         self.polled.retain(|_, poll| now < poll.again_at);
         true
@@ -142,7 +140,7 @@ impl Spread {
         polls.retain(|&(worker, _)| {
             let about = Some((backlog.label, backlog.table));
             let is_due = !self.polled.contains_key(&worker);
-            self.polled.entry(worker).or_insert(Poll { again_at: now + MEAL, about });
+            self.polled.entry(worker).or_insert(Poll { again_at: now + RATION, about });
             is_due
         });
         polls
@@ -153,7 +151,7 @@ impl Spread {
     pub fn engage(&mut self, now: Time) -> bool {
         let is_free = now >= self.engaged_until;
         if is_free {
-            self.engaged_until = now + MEAL;
+            self.engaged_until = now + RATION;
         }
         is_free
     }
@@ -166,7 +164,7 @@ impl Spread {
     /// How many tasks to give to `worker`, which has answered that so many are `waiting` there. A
     /// neighbour can have any readers, and a helper only those of its table.
     pub fn deal(&mut self, backlog: &Backlog, to: WorkerId, waiting: usize, now: Time) -> usize {
-        let (gap, near) = (backlog.gap().max(MOVE), 1 + self.neighbours.len());
+        let (gap, near) = (backlog.gap().max(PASS_COST), 1 + self.neighbours.len());
         let helpers = &mut self.helpers.entry(backlog.table).or_default().workers;
         // A helper deals to its own neighbours, which are taken to be as many as here.
         let (own, eaters) = match self.neighbours.contains(&to) {
@@ -174,17 +172,17 @@ impl Spread {
             false => (backlog.readers, near),
         };
         let is_new = !self.neighbours.contains(&to) && !helpers.contains(&to);
-        let is_welcome = waiting == 0 || backlog.readers > CROWD;
+        let is_welcome = waiting == 0 || backlog.readers > MAX_READERS;
         if is_new && !(is_welcome && helpers.len() < backlog.earned_helpers(near)) {
             self.polled.remove(&to);
             return 0;
         }
         helpers.extend(is_new.then_some(to));
-        let ration = eaters * backlog.run.max(MEAL).div_duration_f64(gap).ceil() as usize;
-        let lacking = ration.saturating_sub(waiting).max(own.saturating_sub(CROWD));
+        let ration = eaters * backlog.run.max(RATION).div_duration_f64(gap).ceil() as usize;
+        let lacking = ration.saturating_sub(waiting).max(own.saturating_sub(MAX_READERS));
         let tasks = lacking.min(own.saturating_sub(waiting) / 2);
         let lasts = gap.mul_f64((waiting + tasks) as f64 / eaters as f64);
-        let again_at = now + (lasts / 2).clamp(ROUND, LONGEST_PAUSE);
+        let again_at = now + (lasts / 2).clamp(POLL_INTERVAL, MAX_POLL_INTERVAL);
         self.polled.insert(to, Poll { again_at, about: None });
         tasks
     }
@@ -283,7 +281,7 @@ mod tests {
     #[test]
     fn tasks_that_cost_more_to_move_than_to_run_stay_until_they_are_a_crowd() {
         let tiny = |tasks| Backlog { width: 1000, ..backlog(tasks) };
-        assert_eq!(deal(&mut spread(1), tiny(CROWD), 0), (0, 0));
-        assert_eq!(deal(&mut spread(1), tiny(CROWD + 10_000), 0), (10_000, 0));
+        assert_eq!(deal(&mut spread(1), tiny(MAX_READERS), 0), (0, 0));
+        assert_eq!(deal(&mut spread(1), tiny(MAX_READERS + 10_000), 0), (10_000, 0));
     }
 }
