@@ -46,6 +46,8 @@ pub(crate) struct Tasks {
     pub types: TaskTypes,
     /// The jobs whose tasks go to the bank too, until it has room for what they make.
     pub throttled: Vec<JobId>,
+    /// Those of them that have since made children or results here.
+    pub prolific: Vec<JobId>,
     pub quarantine: Quarantine,
     pub stopwatch: Stopwatch,
     pub turns: FairShare,
@@ -126,6 +128,7 @@ impl Tasks {
             queue,
             types,
             throttled: Vec::new(),
+            prolific: Vec::new(),
             quarantine: Quarantine::default(),
             stopwatch: Stopwatch::default(),
             turns: FairShare::default(),
@@ -285,11 +288,17 @@ impl Tasks {
             (std::mem::take(&mut rest.children), std::mem::take(&mut rest.emitted));
         let (children, emitted) = (children.into(), emitted.into());
         let staging = Staging { parent: at, children, emitted, then: Then::Finish(rest) };
+        if !staging.children.is_empty() || !staging.emitted.is_empty() {
+            self.note_prolific(at);
+        }
         self.take_step(at, Step::Stage(staging), now);
     }
 
     /// A task and its effects go into the same commit. That is what makes counts exact.
     pub fn finish(&mut self, at: usize, effects: &mut Effects, mut outlets: Outlets) {
+        if !effects.children.is_empty() || !effects.emitted.is_empty() {
+            self.note_prolific(at);
+        }
         let Held { call: Call { label, .. }, moved, .. } = self.held[at];
         let (branch, is_logged) = self.end(at);
         // The members of a new scope go to the bank with its continuation: only a bank can open it.
@@ -386,12 +395,25 @@ impl Tasks {
         self.held[at].is_reader && !self.habits.passes_on(&self.held[at].call.label, 1)
     }
 
-    /// Gives up the waiting tasks of throttled jobs.
+    /// Gives up the waiting tasks of throttled jobs. Tied ones stay for as long as their job makes
+    /// nothing here, since the bank would scatter them.
     pub fn shed_throttled(&mut self) {
         for job in self.throttled.clone() {
             while let Some(at) = self.queue.pop_worst_of(job) {
+                if self.is_tied(at) && !self.prolific.contains(&job) {
+                    self.queue.push(&self.held[at].call.label, at);
+                    break;
+                }
                 self.give_up(at);
             }
+        }
+    }
+
+    /// Notes that the task `at` has made children or results.
+    pub fn note_prolific(&mut self, at: usize) {
+        let job = self.held[at].call.label.job;
+        if self.throttled.contains(&job) && !self.prolific.contains(&job) {
+            self.prolific.push(job);
         }
     }
 

@@ -47,7 +47,8 @@ impl Bank {
         task.since = self.events.now();
         task.is_reader = matches!(place, Place::Reader(_) | Place::Beside(_));
         let worker = match place {
-            _ if self.throttle.holds(task.job()) => None,
+            // A reader would lose its place in the surplus. Its worker gives it back if it must.
+            _ if self.throttle.holds(task.job()) && !task.is_reader => None,
             Place::Anywhere if task.is_suspect() => {
                 emptiest(&self.identities, &task).map(|(worker, _)| worker)
             }

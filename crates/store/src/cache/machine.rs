@@ -96,6 +96,7 @@ pub(super) struct Room {
     pub len: u64,
     /// For which it was fetched.
     pub job: Option<JobId>,
+    pub made_at: Uptime,
     pub tier: Tier,
 }
 
@@ -176,7 +177,7 @@ impl Machine {
     }
 
     pub fn is_filling(&self, now: Uptime) -> bool {
-        self.holdings().any(|(member, it)| it.state == State::Filling && member.is_awake(now))
+        self.fills(now).next().is_some()
     }
 
     pub fn is_followed(&self, table: TableId, now: Uptime) -> bool {
@@ -191,10 +192,8 @@ impl Machine {
     /// evenly, and each has at least one. No fetch counts for more than the newcomer's own size, so
     /// a small table does not wait for large ones.
     pub fn has_turn(&self, wanted: Wanted, budget: Budget, now: Uptime) -> bool {
-        let fills =
-            self.holdings().filter(|(by, it)| it.state == State::Filling && by.is_awake(now));
         let (mut jobs, mut taken) = (FxHashSet::from_iter([wanted.job]), 0);
-        for (_, Holding { room, .. }) in fills {
+        for room in self.fills(now) {
             jobs.insert(room.job);
             taken += if room.job == wanted.job { room.len.min(wanted.len).min(WINDOW) } else { 0 };
         }
@@ -233,13 +232,13 @@ impl Machine {
 
     /// Finds room for a copy.
     ///
-    /// It displaces only copies that have been idle for as long as the machine has missed it. For a
-    /// new table that is any idle copy. But one that was rented, or evicted and is wanted again,
-    /// leaves alone those that were used meanwhile. Otherwise tables that are all in demand, and do
-    /// not all fit in memory, would be fetched again and again.
+    /// It displaces only copies that have been idle for as long as the machine has missed it: since
+    /// it was first rented, or was evicted, or else since the fetches now running began. Otherwise
+    /// tables that are all in demand, and do not all fit in memory, would be fetched again and again.
     pub fn place(&mut self, wanted: Wanted, need: Need, budget: Budget, now: Uptime) -> Placement {
         let (Wanted { table, len, .. }, memory) = (wanted, self.memory_limit(budget));
-        let missed = self.misses.iter().find(|it| it.table == table).map_or(now, |it| it.since);
+        let missed = self.misses.iter().filter(|it| it.table == table).map(|it| it.since);
+        let missed = missed.chain(self.fills(now).map(|room| room.made_at)).fold(now, Uptime::min);
         let placement = if self.used(Tier::Memory) + len <= memory {
             Placement::In(Tier::Memory)
         } else if need != Need::Now && self.evict(Tier::Memory, len, memory, missed, now) {
@@ -317,6 +316,12 @@ impl Machine {
         freed >= needed
     }
 
+    /// The rooms that are being filled by members that are awake.
+    fn fills(&self, now: Uptime) -> impl Iterator<Item = &Room> {
+        let is_filling = move |by: &Member, state| state == State::Filling && by.is_awake(now);
+        self.holdings().filter(move |(by, it)| is_filling(by, it.state)).map(|(_, it)| &it.room)
+    }
+
     fn holdings(&self) -> impl Iterator<Item = (&Member, &Holding)> {
         self.members.iter().flat_map(|member| member.holdings.iter().map(move |it| (member, it)))
     }
@@ -375,8 +380,14 @@ mod tests {
     /// A member that holds these files of 30 bytes, each idle since that second.
     fn member(pid: u32, files: &[(u64, Option<u64>)]) -> Member {
         let holding = |&(number, idle_since): &(u64, Option<u64>)| {
-            let room =
-                Room { number, table: table(number), len: 30, job: None, tier: Tier::Memory };
+            let room = Room {
+                number,
+                table: table(number),
+                len: 30,
+                job: None,
+                made_at: NOW,
+                tier: Tier::Memory,
+            };
             Holding { room, state: State::Whole(3), idle_since: idle_since.map(Uptime::from_secs) }
         };
         Member {
@@ -414,6 +425,16 @@ mod tests {
         machine.members = vec![member(1, &[(2, Some(99)), (3, Some(100))])];
         let place = |len| machine.clone().place(wanted(1, len), Need::Soon, BUDGET, NOW);
         assert_eq!((place(40), place(41)), (Placement::In(Tier::Disk), Placement::Soon));
+    }
+
+    #[test]
+    fn a_new_table_leaves_alone_those_that_were_used_during_a_running_fetch() {
+        for (began, placement) in [(97, Placement::In(Tier::Disk)), (98, Placement::Soon)] {
+            let mut holder = member(1, &[(1, Some(98)), (2, None)]);
+            holder.holdings[1].state = State::Filling;
+            holder.holdings[1].room.made_at = Uptime::from_secs(began);
+            assert_eq!(place(vec![holder], 30).0, placement);
+        }
     }
 
     #[test]

@@ -427,7 +427,14 @@ impl Cache {
             let budget = Budget { disk, ..self.budget };
             match (!is_behind).then(|| machine.place(wanted, need, budget, now)) {
                 Some(Placement::In(tier)) => {
-                    let room = Arc::new(Room { number: fastrand::u64(..), table, len, job, tier });
+                    let room = Arc::new(Room {
+                        number: fastrand::u64(..),
+                        table,
+                        len,
+                        job,
+                        made_at: now,
+                        tier,
+                    });
                     self.own.lock().rooms.push((Arc::downgrade(&room), Stage::Reserved));
                     Ok(room)
                 }

@@ -31,6 +31,7 @@ impl Worker {
             Some(FromBank::Welcome { cluster, position, worker: Some(worker) }) => {
                 self.cancelled.clear();
                 self.tasks.throttled.clear();
+                self.tasks.prolific.clear();
                 self.watch.handle_new_link(now);
                 self.was_welcomed = true;
                 self.told_stuck = 0;
@@ -87,6 +88,7 @@ impl Worker {
                 self.cancelled.retain(|account| accounts.binary_search(account).is_err())
             }
             Some(FromBank::Throttled(jobs)) => {
+                self.tasks.prolific.retain(|job| jobs.contains(job));
                 self.tasks.throttled = jobs;
                 self.tasks.shed_throttled();
             }
@@ -241,6 +243,7 @@ impl Worker {
                 self.tasks.deliver(id, task);
             }
         }
+        self.tasks.shed_throttled();
     }
 
     fn handle_replies(&mut self, replies: Vec<Reply>) {

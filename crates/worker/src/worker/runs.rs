@@ -180,6 +180,7 @@ impl Worker {
             self.events.push_back(Event::Answered(ticket, Outcome::Cancelled));
         } else {
             let (children, then) = (children.into(), Then::Flush(name, ticket));
+            self.tasks.note_prolific(run.0);
             self.tasks.claim(run.0, now);
             let staging = Staging { parent: run.0, children, emitted: VecDeque::new(), then };
             self.tasks.take_step(run.0, Step::Stage(staging), now);
