@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs::File;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -13,7 +14,7 @@ use allback_protocol::credential;
 use allback_protocol::link::Time;
 use allback_protocol::tables::{Disk, FromCatalog, ToCatalog};
 use allback_protocol::{BankId, ClusterId, TableId, WorkerId};
-use allback_store::{Options, Role, Store, StoreError};
+use allback_store::{Options, Reader, Role, Store, StoreError};
 use bytes::Bytes;
 use fastrand::Rng;
 use parking_lot::Mutex;
@@ -261,6 +262,12 @@ impl Table {
     pub async fn read(&self, on: &Node) {
         let reading = tokio::time::timeout(Duration::from_secs(30), self.map(&on.store));
         reading.await.expect("a fetch hung").unwrap();
+    }
+
+    pub async fn read_part(&self, on: &Node, part: Range<usize>) {
+        let (reader, len) = (Reader::default(), self.bytes.len() as u64);
+        let bytes = on.store.read(&reader, self.id, len, part.start as u64..part.end as u64).await;
+        assert!(bytes.unwrap() == self.bytes[part], "table {} has the wrong bytes", self.id);
     }
 }
 

@@ -94,6 +94,18 @@ async fn damaged_copies_are_never_read_and_are_replaced() {
 }
 
 #[tokio::test]
+async fn a_part_of_a_damaged_copy_is_never_read() {
+    let cluster = Cluster::new();
+    let (nodes, client) = (cluster.workers(3).await, cluster.client().await);
+    for reader in [&nodes[0], &client] {
+        let table = cluster.put(&nodes[0], 8 * MB).await;
+        let file = |node| cluster.dir.path().join(format!("{node}/tables/{}", table.id));
+        (0..2).for_each(|node| flip_a_bit(&file(node), MB + 5));
+        table.read_part(reader, MB..MB + 64).await;
+    }
+}
+
+#[tokio::test]
 async fn a_disk_that_comes_back_old_gets_what_it_lacks_and_drops_what_was_freed() {
     tokio::join!(come_back_old(1000), come_back_old(MB));
 }

@@ -3,11 +3,12 @@
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 
+use allback_net::Security;
 use allback_store::{Options, Reader};
 
 use crate::MB;
 use crate::cluster::{Cluster, within};
-use crate::relay::cap;
+use crate::relay::{cap, garble};
 
 /// From either slow copy alone, a read would take twice as long as it is given.
 #[tokio::test]
@@ -45,6 +46,20 @@ async fn the_sound_copy_makes_up_for_those_that_break_off() {
         table.read(reader).await;
         assert_eq!(reader.store.usage().fetched_bytes - before, table.bytes.len() as u64);
         cluster.close(table.id);
+    }
+}
+
+/// Without TLS, only the hashes stand between a faulty network and the reader.
+#[tokio::test]
+async fn bytes_that_change_on_their_way_are_never_read() {
+    let cluster = Cluster { security: Security::load(None, &[]).unwrap(), ..Cluster::new() };
+    let keepers = cluster.workers(3).await;
+    let table = cluster.put(&keepers[0], 2 * MB).await;
+    garble(&cluster, &keepers[0]).await;
+    garble(&cluster, &keepers[1]).await;
+    for _ in 0..20 {
+        table.read_part(&cluster.client().await, MB..MB + 30_000).await;
+        table.read(&cluster.client().await).await;
     }
 }
 

@@ -12,6 +12,7 @@ use tokio::time::timeout;
 
 use crate::MB;
 use crate::cluster::{Cluster, Node, Table, within};
+use crate::relay::cap;
 
 /// Enough for several streams to each disk.
 const LEN: usize = 100 * MB + 7;
@@ -130,6 +131,17 @@ async fn a_partner_that_dies_hangs_or_is_full_keeps_no_copy_from_being_saved() {
         let both = timeout(Duration::from_secs(60), async { tokio::join!(operator, save) });
         let _spare = both.await.expect("it hangs");
         assert!(cluster.sound_copies(&table) >= 3);
+    }
+}
+
+/// What one disk passes to the other takes so long that the putter sends it too.
+#[tokio::test]
+async fn a_chunk_that_comes_late_from_the_partner_counts_once() {
+    let cluster = Cluster::new();
+    let nodes = cluster.workers(3).await;
+    cap(&cluster, &nodes[2], 6.0 * MB as f64, f64::INFINITY).await;
+    for _ in 0..2 {
+        put(&cluster, &nodes[0], 8 * MB).await;
     }
 }
 

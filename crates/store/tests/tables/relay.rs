@@ -30,6 +30,27 @@ pub async fn cap(cluster: &Cluster, node: &Node, takes: f64, serves: f64) {
     });
 }
 
+/// Puts a relay in front of a worker, which changes one in every 10,000 bytes that it serves.
+pub async fn garble(cluster: &Cluster, node: &Node) {
+    let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (disk, address) = (node.store.disk().unwrap(), relay.local_addr().unwrap().to_string());
+    cluster.list(node.id, Some(Disk { address, ..disk.clone() }));
+    tokio::spawn(async move {
+        while let Ok((client, _)) = relay.accept().await {
+            let server = TcpStream::connect(&disk.address).await.unwrap();
+            let (client, server) = (client.into_split(), server.into_split());
+            let ((mut asks, mut to), (mut from, mut asked)) = (client, server);
+            tokio::spawn(async move { tokio::io::copy(&mut asks, &mut asked).await });
+            tokio::spawn(async move {
+                while tokio::io::copy(&mut (&mut from).take(9_999), &mut to).await? > 0 {
+                    to.write_u8(!from.read_u8().await?).await?;
+                }
+                std::io::Result::Ok(())
+            });
+        }
+    });
+}
+
 async fn pass(
     mut from: OwnedReadHalf,
     mut to: OwnedWriteHalf,
