@@ -56,6 +56,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [Saving in parallel](saving-in-parallel.md): two disks swap halves, and why a table has no pieces.
 - [Small copies share files](packs.md): holes or compaction, whichever is less work, and why no library.
 - [One cache for each machine](machine-cache.md): sealed files in memory, then unnamed ones on disk.
+- [Rent, buy and evict](renting.md): blocks with proofs, copies that would stay, and transfers that end.
 - [Keeping readers where their table is](readers.md), and spreading them once that pays for a fetch.
 - [One table, read everywhere at once](hot-tables.md): the readers form a tree.
 - [Table traffic of other shapes](other-traffic.md), and a table that is larger than memory.
@@ -97,6 +98,7 @@ Each says what happened, what found it, and what fixed it.
 - [A task that crashed other tasks' threads was never suspected](bugs/culprit-never-suspected.md).
 - [A full log disk failed a job](bugs/full-log-failed-the-job.md).
 - [One good task waited in a bank's surplus while every worker ran poor ones](bugs/good-task-starved-in-the-surplus.md).
+- [A machine of 16 GB reported 29.7 GB of tables in memory](bugs/empty-index-passed-the-budget.md).
 - [One hung disk blocked every put that met it](bugs/hung-disk-blocked-puts.md).
 - [A table was lost before its repair began](bugs/lost-before-repair-began.md).
 - [Each new leader restarted the grace before a repair](bugs/grace-restarted-by-each-leader.md).

@@ -39,7 +39,7 @@ copy of their own. So there is no owner: a small index in `/dev/shm` has a part 
 by replacing the file. A file lives while any worker holds it, so eviction is a request: "drop what you have not used since then". A worker
 that does not answer is treated as using all that it holds, and the newcomer goes to disk. Nobody waits for long.
 
-Copies that were used in the last 2 s are not evicted while the disk has room. Plain LRU refetches everything once the tables in demand are a
+(The clock has [since gone](renting.md#who-makes-way).) Copies that were used in the last 2 s are not evicted while the disk has room. Plain LRU refetches everything once the tables in demand are a
 little more than the budget.
 
 **The livelock** needs the disk to be full too now, but is still possible there. The cure is the databases' wait-die: of the readers that hold a
@@ -48,7 +48,7 @@ turns at giving up.
 
 ## Partial reads
 
-Chunks stayed at 256 KiB. A read of 64 bytes fetches one, and 10,000 such reads are 2.6 GB, which was inside the target, while smaller chunks
+(A read now [fetches single blocks](renting.md).) Chunks stayed at 256 KiB. A read of 64 bytes fetches one, and 10,000 such reads are 2.6 GB, which was inside the target, while smaller chunks
 would make every manifest longer. Chunks are not shared between workers: the index would have thousands of lines.
 
 ## A task that waits leaves its slot

@@ -21,7 +21,7 @@ Four-core VMs with four workers of four slots each, a budget of 4 GB a machine, 
 
 ## Many small reads fetched a table over and over
 
-That is a prover that looks up lemmas. Chunks are kept by each worker, in its part of an eighth of the budget: 125 MB here, and 10 MB with 50 workers to a
+(Reads now [rent blocks, and read ahead](renting.md).) That is a prover that looks up lemmas. Chunks are kept by each worker, in its part of an eighth of the budget: 125 MB here, and 10 MB with 50 workers to a
 machine. A table that is larger than that was fetched a chunk for each read, for ever, where `map` would have fetched it once.
 
 Sharing chunks between workers would need thousands of lines in the cache's index. Telling users to call `map` leaves them to guess which is

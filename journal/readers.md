@@ -1,5 +1,7 @@
 # Keeping readers where their table is
 
+(The bank no longer gets the readers, as it does in the last row below: see [renting](renting.md).)
+
 **The problem.** A bank spilled a keyed task to an idle worker as soon as a few waited at the key's. A worker that was fetching looked the most swamped of all,
 so its tasks went everywhere, and each fetched the table. [A cache for each machine](machine-cache.md) only divides that by the workers of a machine.
 

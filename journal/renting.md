@@ -1,0 +1,37 @@
+# Rent, buy and evict
+
+**The problem.** `library` of 7.7 GB on 16 machines with 2 GiB each fetched 69 GB by `map`, and 171 GB by `read`, to look up 0.2 GB. A library that was a little over
+each machine's budget fetched four times what a copy of everything on every machine would take. There were four causes.
+
+| cause | now |
+|---|---|
+| A `read` of 64 bytes fetched a chunk of 256 KiB. | It fetches blocks of 1 KiB, with a proof. |
+| Enough reads fetched the table, which a timer evicted, and the reads began again. | A copy is bought only if it would stay, and no clock evicts it. |
+| A worker with too many readers gave them to its bank, which scattered them, so every machine fetched every hot table. | It deals them to the same few helpers, and only to those that are running out. |
+| The bank put a [throttled](channels.md) job's readers in its surplus, which scatters them too. A task with millions of children always gets its job throttled. | Readers stay where they are, unless they make more work. |
+
+## Small blocks need nothing stored
+
+We could have had smaller chunks, which makes a manifest of 64 KB into 16 MB, or stored Bao's tree beside each copy, which is 6% more to write. But a chunk's BLAKE3 hash is already the root of a tree over its
+blocks. So the source reads the chunk, and works out the eight hashes that [prove](../crates/store/src/proof.rs) one block. That saves the network and not the source, which still hashes 256 KiB. So a read's
+**rent** is counted as at least 128 KiB, however little it fetches. Once a machine's rent for a table has come to its size, the machine buys it: the ski-rental rule.
+A reader that goes on where its last part ended gets twice as much each time, so a scan is not a round trip for each block.
+
+A lazy `map` by `userfaultfd` was not built. A page fault cannot return an error, and mapped bytes must outlive a fence.
+
+## Who makes way
+
+Plain LRU fetches everything again and again once the tables in demand are a little over the budget. The old cure was a clock: nothing that was used in the last 2 s is evicted, and a copy on disk goes after 15 s.
+Both numbers were wrong for any job that is slower than that. Now a table displaces only copies that have been idle **for as long as the machine has missed it**: since it was first rented, or was evicted, or since the running
+fetches began. If there are none, a `map` goes to disk and a `read` goes on renting.
+
+## Transfers are bounded, and end
+
+- A machine fetches four large tables at a time, or one for every two cores. Jobs share those turns evenly, and each has at least one.
+- A fetch looks every 250 ms whether a reader on its machine still waits. Readers further down the [tree](hot-tables.md) do not count, or a cancel would take that long for each level.
+- Home counts what it has asked each failure domain to send, and names the least busy copies. A putter has a copy of all that it put, and used to send a third of everything.
+- Sockets for table bytes are marked as bulk, and hold little that is unsent.
+
+## What it gained
+
+RESULTS
