@@ -34,4 +34,29 @@ fetches began. If there are none, a `map` goes to disk and a `read` goes on rent
 
 ## What it gained
 
-RESULTS
+Four-core VMs with tunnelled links, and a budget of 2 GiB each. The figures for 7fccaff are from other such VMs, and each is of one run.
+
+| `library` of 7.7 GB, 3 million tasks of 1 ms, 64 workers of 8 slots on 16 VMs | 7fccaff | now |
+|---|---|---|
+| by `map` | 69 GB in 31 s | 8.1 GB in 23.7 s |
+| by `read` | 171 GB in 88 s | 9.8 GB in 22.3 s |
+| the same tasks with tables of 15 KB | | 14.0 s |
+
+The bytes are within the target of three times the library. The time misses its 12 s, and so does the last row, which moves no bytes: one task spawns all the others, and they go through the banks.
+
+With 800 workers on those VMs and a library of 2.3 to 2.6 GB that every machine needs, 35 to 42 GB were fetched, which is one copy for each machine.
+
+## Bytes at a low priority
+
+Leases should go before bytes on the processor too, and one line [does that](../lab/saving/nice-movers.patch). But it also puts bytes behind tasks, and so behind any task that computes. On 18 two-core VMs:
+
+| seconds | as it is | movers at nice 10 |
+|---|---|---|
+| the customer's job on 306 workers, whose tasks sleep; two sizes, one run each | 78.9; 34.6 | 76.8; 34.3 |
+| the same with `--spin`, a slot for each core; two runs | 17.6, 18.4 | 19.2, 20.8 |
+| `library` over the budget on 720 workers, with the banks on their machines; one run | 23.7 | 27.3 |
+
+It would flatter the benchmark and slow a real prover, so it stays out. In the last row nobody was fenced either way, but without it a worker's lease lapsed for a moment 16 times, and with it never.
+
+In the first row the machines were at 100% for 30 s, while every one fetched the popular tables. In `perf` the largest single cost was the kernel's clearing fresh pages, up to two fifths of the movers' time, since these VMs
+give free memory back to their host. Hashing and TLS were under a tenth.

@@ -47,4 +47,28 @@ Three workers in network namespaces on 8 cores of a shared machine, with TLS and
 | each machine sends at most 2 Gbit/s | 4.1, 4.1, 4.1 s | 2.3, 2.6, 2.1 s | 2.0 s |
 | each pair carries at most 1 Gbit/s each way | 4.1, 4.1, 4.1 s | 2.4, 2.1 s | 4.0 s |
 
+On VMs with tunnelled links the aim is missed. `put_seconds` of `library` with one table of 500 MB, which includes about 0.4 s to make it, in turns:
+
+| | 7fccaff | with partners |
+|---|---|---|
+| four cores | 3.4, 3.4, 2.9, 3.4 s | 2.4, 2.3, 2.1, 2.2 s |
+| two cores | 4.5, 7.0, 2.6 s | 2.8, 3.8, 2.3 s |
+
+That is 1.5 times as fast. The putter now sends at 500 MB/s, and the limit has moved to the two partners, which each keep three cores busy, tunnels included. Each must still take in the whole table, so only pieces or shards would go further.
+
+## Shards, again
+
+[`lab/erasure`](../lab/erasure/src/main.rs) has no TLS, and its copies have no partners.
+
+| | three copies | 4 + 2 |
+|---|---|---|
+| save 500 MB among eight four-core VMs, in turns | 4.2, 3.3, 2.6 s | 1.6, 1.4, 1.0 s |
+| read it | 1.9, 1.8, 1.4 s | 0.9, 1.1, 1.0 s |
+| tables of 250 MB a second, each saved and read twice, on 18 two-core VMs at once; one run | 4.0 | 5.5 |
+
+Shards win again, and would meet the aim. But a task no longer waits for its put's save, so what counts for the customer is the processor time of all bytes moved. The slice of that job puts 0.84 TB and fetches 3.5 TB, so shards
+would move at most an eighth less. That is worked out, and not measured on the job. [The reasons for copies](saving-tables.md#erasure-coding-is-faster-and-three-copies-stay) stand.
+
+## On one machine
+
 On loopback there is nothing to gain, and little is lost: `relay` of 6 MB took 66 to 78 ms a hop before and 75 to 76 after, and of 49 MB 303 to 376 and 363 to 427 (three runs in turns, with a load average over 100).
