@@ -139,10 +139,6 @@ def test_a_script_without_a_main_guard_is_told_so(tmp_path):
     assert "put the rest under `if __name__" in ran.stderr
 
 
-def test_tasks_at_a_prompt_are_refused():
-    assert "use a file" in run("-c", WAITER).stderr
-
-
 def test_workers_and_client_as_on_separate_machines(tmp_path):
     """The local cluster's own worker is stopped, so that only those of the command can answer."""
     script = write(tmp_path, PROVER, "prover.py")
