@@ -7,6 +7,7 @@ import json
 import os
 import threading
 import uuid
+import warnings
 from collections import Counter
 from collections.abc import Iterator
 from contextlib import suppress
@@ -14,10 +15,10 @@ from dataclasses import dataclass, field
 from datetime import timedelta
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple, Self
 
-from . import _modules, _native
+from . import _modules, _native, _pickling, _shipping, _sources
 from ._native import TableRef
 from ._tables import Tables
-from ._task import GoalKey, P, Task, goal_key
+from ._task import Call, GoalKey, P, Task, call, checked, goal_key
 from .errors import AllbackError, JobCancelled, JobFailed
 
 if TYPE_CHECKING:
@@ -33,11 +34,24 @@ class Client(Tables):
     Jobs and pins outlive it. Its own table references do not.
     """
 
+    _ship: bool | StrPath | None = None
+    # So many of this process's reloads came before the workers started.
+    _edits = 0
+
     def __init__(
-        self, join: str | None = None, *, credentials: StrPath | None = None, timeout: float = 15
+        self,
+        join: str | None = None,
+        *,
+        credentials: StrPath | None = None,
+        timeout: float = 15,
+        ship: bool | StrPath | None = None,
     ) -> None:
         """`join` is `HOST:PORT,...`. It defaults to ALLBACK_JOIN, and `credentials` to
         ALLBACK_CREDENTIALS. After `timeout` seconds without an answer, it raises `Unreachable`.
+
+        `ship` says whether a job's code travels with it, for workers with `--allow-programs`. By
+        default it does if no worker has that very code, and some allow it. A folder is shipped whole,
+        beside the code.
         """
         check_not_loading()
         join = join or os.environ.get("ALLBACK_JOIN")
@@ -45,10 +59,11 @@ class Client(Tables):
             raise ValueError("name the cluster's addresses, or set ALLBACK_JOIN")
         credentials = credentials or os.environ.get("ALLBACK_CREDENTIALS")
         self._connect(join, credentials, timeout)
+        self._ship = ship
 
     def run(self, task: Task[P], /, *args: P.args, **kwargs: P.kwargs) -> Outcome:
         """Runs a job to its end, and deletes it. Ctrl-C cancels it."""
-        job = self.submit(f"{task.name}-{uuid.uuid4().hex}", task, *args, **kwargs)
+        job = self.submit(f"{checked(task).name}-{uuid.uuid4().hex}", task, *args, **kwargs)
         try:
             results = list(job.results())
             status = job.wait()
@@ -71,13 +86,15 @@ class Client(Tables):
         Repeating it is harmless: while a job of this name exists, you get that job, or `Refused`
         if it began with a different task.
         """
-        return Job(self._native, self._native.submit(name, task._call(args, kwargs), False), name)
+        first = self._call(task, args, kwargs)
+        return Job(self._native, self._native.submit(name, first, False), name)
 
     def submit_keeping_lemmas(
         self, name: str, task: Task[P], /, *args: P.args, **kwargs: P.kwargs
     ) -> Job:
         """Like `submit`, but each shared goal that finishes is kept until the job is deleted."""
-        return Job(self._native, self._native.submit(name, task._call(args, kwargs), True), name)
+        first = self._call(task, args, kwargs)
+        return Job(self._native, self._native.submit(name, first, True), name)
 
     def submit_json(self, name: str, task: str, arguments: object) -> Job:
         """Like `submit`, for a task that is written in Rust or run by a prover."""
@@ -121,6 +138,45 @@ class Client(Tables):
 
     def __exit__(self, *exception: object) -> None:
         self.close()
+
+    def _call(self, task: Task[...], args: tuple[Any, ...], kwargs: dict[str, Any]) -> Call:
+        """A task for the workers' own code, or else with its program."""
+        task = checked(task)._newest()
+        # A module that it imports may have been reloaded.
+        task._type = task._type_now()
+        first = _, arguments, tables, priority, key = call(task, args, kwargs)
+        if not (self._must_ship(task, first) if self._ship is None else self._ship):
+            return first
+        modules, files = _shipping.gather(task, (args, kwargs))
+        folder = None if isinstance(self._ship, bool) else self._ship
+        name, arguments = _pickling.word(task.name), _pickling.to_line(arguments)
+        shipped = self._native.ship(modules, files, folder, name, list(tables))
+        return shipped[0], arguments, shipped[1], priority, key
+
+    def _must_ship(self, task: Task[...], first: Call) -> bool:
+        if not task._is_defined:
+            return False
+        uses_notebook = _shipping.is_in_notebook("__main__") and b"__main__" in first[1]
+        if _shipping.is_in_notebook(task.function.__module__):
+            return True
+        if (uses_notebook or _sources.edits > self._edits) and self._native.allows_programs():
+            return True
+        if self._native.can_run(first):
+            return False
+        if self._native.allows_programs():
+            # Unless the worker that allows it has joined just now, and has the task too.
+            return not self._native.can_run(first)
+        workers = [worker for bank in self.status()["banks"] for worker in bank["workers"]]
+        if workers and not any(worker["task_types"] for worker in workers):
+            # They only keep tables. Those that run tasks come when some wait, as under Slurm.
+            return True
+        if workers:
+            warnings.warn(
+                f"no worker has {task.name} as it is here, so it waits for one that does. To send "
+                "the code along, use Client(ship=True) and `allback worker --allow-programs`",
+                stacklevel=4,
+            )
+        return False
 
     def _connect(self, join: str, credentials: StrPath | None, timeout: float) -> None:
         self.join = join
@@ -170,6 +226,10 @@ class Job:
         """All of those, in the order in which they finished. It waits until the job has ended."""
         return [Lemma(*lemma) for lemma in self._client.lemmas(self._job, None)]
 
+    def logs(self) -> list[str]:
+        """What its tasks have printed lately, and their errors, each with its type and worker."""
+        return self._client.logs(self._job)
+
     def explain(self) -> str:
         """Why it has no verdict yet: who holds its credit. This is for people, not for polling."""
         return self._client.explain(self._job)
@@ -201,7 +261,7 @@ class JobStatus:
     name: str
     verdict: Literal["done", "cancelled", "failed"] | None
     reason: str | None
-    """Why it failed: the task's name and its traceback."""
+    """Why it failed: the task's name, arguments and traceback, and its worker."""
     counters: Counter[str]
     tasks: int
     """The tasks that have finished, each once however often it ran."""

@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Any
 from . import _native
 from ._native import PendingTable, TableRef
 from ._tables import Tables
-from ._task import Call, Child, GoalKey, P, Role, Task, goal_key
+from ._task import Call, Child, GoalKey, P, Role, Task, call, goal_key
 from .errors import AllbackError
 
 if TYPE_CHECKING:
@@ -32,7 +32,7 @@ class Context(Tables):
 
     def spawn(self, task: Task[P], /, *args: P.args, **kwargs: P.kwargs) -> None:
         """Adds a child, which starts after this task has returned. Its arguments are pickled now."""
-        self._spawn((task._call(args, kwargs), None, None))
+        self._spawn((call(task, args, kwargs), None, None))
 
     def spawn_once(self, key: GoalKey, task: Task[P], /, *args: P.args, **kwargs: P.kwargs) -> None:
         """Adds a child as a goal: of all that this job spawns under `key`, exactly one counts.
@@ -40,7 +40,7 @@ class Context(Tables):
         So the key must hold all that the outcome depends on. A goal belongs to the job: no scope waits
         for it, cancels it or gets its results.
         """
-        self._spawn((task._call(args, kwargs), None, (None, goal_key(key))))
+        self._spawn((call(task, args, kwargs), None, (None, goal_key(key))))
 
     def scope(
         self, then: Task[P], /, *args: P.args, **kwargs: P.kwargs
@@ -50,7 +50,7 @@ class Context(Tables):
         Their results go to `then` and not to the job. Nothing blocks, and scopes nest. If the block
         raises, none of it is spawned.
         """
-        return self._scope(then._call(args, kwargs))
+        return self._scope(call(then, args, kwargs))
 
     def limit(self, seconds: float, instead: Task[P], /, *args: P.args, **kwargs: P.kwargs) -> None:
         """Gives this run so long from now on. If it has not returned by then, `instead` runs.
@@ -61,7 +61,7 @@ class Context(Tables):
         """
         if not seconds >= 0:
             raise ValueError(f"{seconds} is not a number of seconds")
-        self._native.limit(seconds, instead._call(args, kwargs))
+        self._native.limit(seconds, call(instead, args, kwargs))
 
     def wait_for(self, key: GoalKey, task: Task[P], /, *args: P.args, **kwargs: P.kwargs) -> None:
         """Has the scope wait for the shared goal of this key, and get its results. Nothing blocks.
@@ -79,7 +79,7 @@ class Context(Tables):
         An "alternative" that has a result cancels the rest of the scope. So does a "premise" that has
         none or is unresolved, and the scope then has no results at all.
         """
-        self._spawn((task._call(args, kwargs), None, (role, goal_key(key))))
+        self._spawn((call(task, args, kwargs), None, (role, goal_key(key))))
 
     def cancel_scope(self) -> None:
         """Drops the rest of the scope that this task is in, once this task has returned.

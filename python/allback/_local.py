@@ -4,15 +4,17 @@ from __future__ import annotations
 
 import json
 import os
+import shutil
 import subprocess
 import sys
 import tempfile
+import time
 from collections.abc import Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from . import _modules
+from . import _modules, _output, _sources
 from ._client import Client, check_not_loading
 from ._task import TASKS
 from .errors import AllbackError
@@ -21,13 +23,14 @@ if TYPE_CHECKING:
     from _typeshed import StrPath
 
 COMMAND = Path(__file__).parent / "bin" / "allback"
+LOGS_KEPT = 20
 
 
 class LocalCluster(Client):
     """Starts a cluster on this machine, and is its client. Closing it leaves no process behind.
 
     It is the real thing: three bank replicas that sync to disk, and workers that are restarted if
-    they die. What tasks print appears here.
+    they die. What tasks print appears here, and is kept in the folder `logs`.
     """
 
     def __init__(
@@ -43,49 +46,68 @@ class LocalCluster(Client):
         `workers` are processes, by default one for each core. Each runs `slots` tasks at once, on
         threads, and holds `memory_budget` bytes of tables. With `dir`, jobs and pins outlast the
         cluster, and the next one resumes them. Workers import `modules`, given by name or path:
-        by default, those that have defined a task so far.
+        by default, those that have defined a task so far. Tasks that are defined or edited later
+        travel with their jobs.
         """
         check_not_loading()
-        worker = [sys.executable, "-Pm", "allback._worker", *(modules or _modules_with_tasks())]
+        self._edits = _sources.edits
+        worker = [
+            sys.executable,
+            "-Pm",
+            "allback._worker",
+            *(_modules_with_tasks() if modules is None else modules),
+        ]
         flags = [f"--workers={workers or len(os.sched_getaffinity(0))}", f"--slots={slots}"]
+        flags += ["--allow-programs"]
         flags += [f"--memory-budget={memory_budget}"] if memory_budget else []
         with ExitStack() as cleanup:
             if dir is None:
                 # /tmp is often in memory.
                 parent = os.environ.get("TMPDIR", "/var/tmp")
                 dir = cleanup.enter_context(tempfile.TemporaryDirectory("", "allback-", parent))
+                cleanup.callback(self._keep_logs)
             self.dir = Path(dir).absolute()
+            self.logs = self.dir / "logs"
             join = _up([f"--dir={self.dir}", *flags, "--", *worker], cleanup)
             credentials = self.dir / "credentials"
             self._connect(join, credentials if credentials.exists() else None, timeout=60)
             self._cleanup = cleanup.pop_all()
 
     def close(self) -> None:
-        """Ends the cluster's processes, and removes its folder unless that was given."""
+        """Ends the cluster's processes, and removes its folder but for the logs, unless that was given."""
         with self._cleanup:
             super().close()
 
+    def _keep_logs(self) -> None:
+        """Moves them out of a temporary folder, to those of the last few clusters."""
+        state = os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state")
+        kept = Path(state, "allback", "logs")
+        with suppress(OSError):
+            kept.mkdir(parents=True, exist_ok=True)
+            name = f"{time.strftime('%Y-%m-%d-%H%M%S')}-{self.dir.name}"
+            self.logs = Path(shutil.move(self.logs, kept / name))
+            for old in sorted(kept.glob("*-allback-*"))[:-LOGS_KEPT]:
+                shutil.rmtree(old)
+
 
 def _modules_with_tasks() -> list[str]:
-    """`__main__` comes first, if it has any."""
+    """`__main__` comes first, if it has any and is a file."""
     functions = [task.function for task in TASKS.values()]
     functions.sort(key=lambda function: function.__module__ != "__main__")
     modules = list(dict.fromkeys(map(_modules.of, functions)))
-    if not modules:
-        raise AllbackError("define or import your tasks before you start the cluster")
-    if None in modules:
-        raise AllbackError("workers cannot import tasks from a notebook or prompt: use a file")
     return [module for module in modules if module]
 
 
 def _up(arguments: list[str], cleanup: ExitStack) -> str:
     """Starts `allback up`, and returns its addresses once the cluster is ready."""
     errors = cleanup.enter_context(tempfile.TemporaryFile("w+", errors="replace"))  # noqa: SIM115
-    with open(os.dup(1), "wb") as stdout:
+    with open(os.dup(1), "wb") as stdout, open(os.dup(2), "wb") as stderr:
         env = {
             **os.environ,
             "PYTHONPATH": os.pathsep.join(map(os.path.abspath, sys.path)),
-            "ALLBACK_PYTHON_STDOUT": str(stdout.fileno()),
+            "ALLBACK_PYTHON": sys.executable,
+            _output.STDOUT: str(stdout.fileno()),
+            _output.STDERR: str(stderr.fileno()),
         }
         # In a session of its own it does not get Ctrl-C, which is for the program to handle.
         up = subprocess.Popen(
@@ -94,7 +116,7 @@ def _up(arguments: list[str], cleanup: ExitStack) -> str:
             stdout=subprocess.PIPE,
             stderr=errors,
             env=env,
-            pass_fds=[stdout.fileno()],
+            pass_fds=[stdout.fileno(), stderr.fileno()],
             start_new_session=True,
         )
     cleanup.enter_context(up)

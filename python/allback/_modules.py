@@ -41,7 +41,8 @@ def load(modules: list[str]) -> None:
     global is_loading
     is_loading = True
     loaded = [_import(module) for module in modules]
-    sys.modules["__main__"] = loaded[0]
+    if loaded:
+        sys.modules["__main__"] = loaded[0]
     is_loading = False
 
 

@@ -5,11 +5,11 @@ from __future__ import annotations
 import io
 import os
 from collections.abc import Iterable
-from typing import TYPE_CHECKING, TypeAlias
+from typing import TYPE_CHECKING, Any, TypeAlias
 
 from . import _native
 from ._native import TableRef, Writer
-from ._task import P, Task
+from ._task import Call, P, Task, call
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
@@ -74,7 +74,7 @@ class Tables:
         A table with its `location` stands for it. When that is freed, `cleanup` runs at least once.
         Call this before making the object, and never use a location twice.
         """
-        return self._native.put_object(location, cleanup._call(args, kwargs))
+        return self._native.put_object(location, self._call(cleanup, args, kwargs))
 
     def map(self, table: TableRef) -> memoryview:
         """A read-only view of this machine's one copy of a table, fetched if need be."""
@@ -83,6 +83,9 @@ class Tables:
     def read(self, table: TableRef, start: int, stop: int) -> bytes:
         """A table's bytes from `start` up to `stop`. It fetches only the chunks that they are in."""
         return self._native.read(table, start, stop)
+
+    def _call(self, task: Task[...], args: tuple[Any, ...], kwargs: dict[str, Any]) -> Call:
+        return call(task, args, kwargs)
 
     def _given(self, data: TableData) -> bytes | os.PathLike[str] | Writer:
         if type(data) is bytes or isinstance(data, os.PathLike):

@@ -9,7 +9,7 @@ import inspect
 from collections.abc import Callable, Sequence
 from typing import TYPE_CHECKING, Any, Concatenate, Generic, Literal, ParamSpec, overload
 
-from . import _modules, _pickling, _shapes
+from . import _modules, _pickling, _shapes, _sources
 from ._native import TableRef
 
 if TYPE_CHECKING:
@@ -42,8 +42,9 @@ def task(function: Any = None, /, *, name: str | None = None, version: int | str
     The cluster knows it by `name`, which defaults to the function's. What it returns, unless that
     is None, is a result. If it raises, it runs again; the third time, its job fails.
 
-    It runs only on workers where it has the same signature and `version`. Change the version when
-    the meaning of its arguments changes and the signature does not.
+    It runs only on workers where it has the same signature and version. Unless you give one, the
+    version is a digest of its file and of your modules that that imports, so an edited task never
+    runs its old code. With a `version` of your own, jobs outlast edits that leave it the same.
     """
     if function is None:
         return functools.partial(task, name=name, version=version)
@@ -58,7 +59,9 @@ def task(function: Any = None, /, *, name: str | None = None, version: int | str
         module = old.function.__module__
         raise ValueError(f"{module} has a task called {new.name} too: use @task(name=...)")
     _modules.name_main()
-    TASKS[new.name] = new
+    # Now, while the file is as it was imported.
+    _sources.of(function.__module__)
+    TASKS[new.name], new._is_defined = new, True
     return new
 
 
@@ -74,6 +77,7 @@ class Task(Generic[P]):
         self.version = version
         self._priority: float = 0
         self._key: int | None = None
+        self._is_defined = False
 
     def options(self, *, priority: float = 0, key: int | str | bytes | None = None) -> Task[P]:
         """The same task, to be spawned with these options.
@@ -85,6 +89,13 @@ class Task(Generic[P]):
         other._type = self._type
         other._priority, other._key = priority, None if key is None else _number(key)
         return other
+
+    def _newest(self) -> Task[P]:
+        """The same task, as it has been defined since by a reload or in a notebook."""
+        newest: Task[Any] = TASKS[self.name] if self._is_defined else self
+        if newest.function is self.function:
+            return self
+        return newest.options(priority=self._priority, key=self._key)
 
     def __call__(self, cx: Context, /, *args: P.args, **kwargs: P.kwargs) -> object:
         return self.function(cx, *args, **kwargs)
@@ -103,11 +114,31 @@ class Task(Generic[P]):
     @functools.cached_property
     def _type(self) -> tuple[str, str]:
         """Its name and shape. It is found late, when the classes in its annotations are defined."""
-        return self.name, f"version {self.version} of {_shapes.of(self.function)}"
+        return self._type_now()
 
-    def _call(self, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Call:
-        arguments, tables = _pickling.dumps((args, kwargs))
-        return self._type, arguments, tables, self._priority, self._key
+    def _type_now(self) -> tuple[str, str]:
+        version = self.version or _sources.digest(self.function.__module__)
+        return self.name, f"version {version} of {_shapes.of(self.function)}"
+
+
+def call(task: Task[...], args: tuple[Any, ...], kwargs: dict[str, Any]) -> Call:
+    try:
+        type, priority, key = task._type, task._priority, task._key
+    except AttributeError:
+        checked(task)
+        raise
+    arguments, tables = _pickling.dumps((args, kwargs))
+    return type, arguments, tables, priority, key
+
+
+def checked(task: Task[P]) -> Task[P]:
+    """Says what is wrong with something that was taken for a task."""
+    if isinstance(task, Task):
+        return task
+    if callable(task):
+        name = getattr(task, "__name__", task)
+        raise TypeError(f"{name} is not a task: put @allback.task above its definition")
+    raise TypeError(f"expected a task, and then its arguments, not {task!r}")
 
 
 def _find(name: str, priority: float, key: int | None) -> Task[...]:

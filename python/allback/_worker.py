@@ -4,7 +4,6 @@ It takes its options from the environment.
 """
 
 import gc
-import json
 import os
 import posix
 import signal
@@ -12,30 +11,31 @@ import sys
 import threading
 import time
 import traceback
-from collections.abc import Sequence
+from contextlib import suppress
 from typing import NoReturn
 
-from . import _modules, _native, _pickling
-from ._context import Context
+from . import _modules, _native, _output
+from ._running import run
 from ._task import TASKS
 from .errors import AllbackError
 
-# A verdict's reason is cut at 4 KiB, and a traceback's end matters most.
-TRACEBACK_BYTES = 3500
+# A child that a task has forked has no worker's threads.
+PID = os.getpid()
 
 
 def main(modules: list[str]) -> NoReturn:
-    if stdout := os.environ.pop("ALLBACK_PYTHON_STDOUT", None):
+    if stdout := os.environ.get(_output.STDOUT):
         os.dup2(int(stdout), 1)
-        os.close(int(stdout))
-    sys.stdout = open(1, "w", buffering=1, closefd=False)  # noqa: SIM115
     sys.path.append(os.getcwd())
+    # For shipped programs.
+    os.environ.setdefault("ALLBACK_PYTHON", sys.executable)
     # Before the tasks are imported, since they may change the folder or the variables.
     restart = [sys.executable, *sys.orig_argv[1:]], os.getcwd(), list(os.environ.items())
     # Before the tasks are imported, since they may take it by name.
     os._exit = report_and_exit
+    _output.capture(log)
     _modules.load(modules)
-    if not TASKS:
+    if modules and not TASKS:
         sys.exit(f"error: {', '.join(modules)} defines no task")
     # The worker drains on SIGINT by itself.
     signal.signal(signal.SIGINT, signal.SIG_DFL)
@@ -57,41 +57,20 @@ def report_and_exit(status: int) -> NoReturn:
     posix._exit(status)
 
 
-def run(
-    native: _native.Context, name: str, arguments: bytes, tables: Sequence[_native.TableRef]
-) -> str | None:
-    try:
-        # No JSON begins as a pickle does.
-        is_pickle = arguments.startswith(b"\x80")
-        args, kwargs = _pickling.loads(arguments, tables) if is_pickle else from_json(arguments)
-        result = TASKS[name].function(Context(native), *args, **kwargs)
-        if result is not None:
-            native.emit(result)
-    except BaseException as error:  # noqa: BLE001
-        frames = error.__traceback__ and error.__traceback__.tb_next
-        text = "".join(traceback.format_exception(type(error), error, frames))
-        return shorten(text.rstrip().encode(errors="backslashreplace"))
-    return None
+def log(text: str) -> None:
+    """Adds to the output of the task on this thread, or else of the only one that is running.
 
-
-def from_json(text: bytes) -> tuple[list[object], dict[str, object]]:
-    """The arguments of a first task from `allback submit`."""
-    match json.loads(text):
-        case None:
-            return [], {}
-        case dict(kwargs):
-            return [], kwargs
-        case list(args):
-            return args, {}
-        case only:
-            return [only], {}
-
-
-def shorten(text: bytes) -> str:
-    if len(text) > TRACEBACK_BYTES:
-        start = TRACEBACK_BYTES // 4
-        text = text[:start] + b"\n[...]\n" + text[start - TRACEBACK_BYTES :]
-    return text.decode(errors="ignore")
+    It looks for the task on the stack, so that one that prints nothing pays nothing.
+    """
+    contexts = {}
+    for thread, top in sys._current_frames().items():
+        for frame, _ in traceback.walk_stack(top):
+            if frame.f_code is run.__code__:
+                contexts[thread] = frame.f_locals["native"]
+    own = contexts.get(threading.get_ident())
+    if (own or len(contexts) == 1) and os.getpid() == PID:
+        with suppress(AllbackError):
+            (own or contexts.popitem()[1]).log(text)
 
 
 def collect_cycles() -> None:

@@ -1,13 +1,15 @@
 //! The client. Its calls block in Rust for as long as the cluster is away, so each runs on a thread
 //! of its own while the caller's looks out for Ctrl-C.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::Duration;
 
-use allback::{ClientOptions, Error, JobId};
+use allback::{ClientOptions, DynamicTask, Error, JobId};
+use allback_prover::{Program, Start};
 use parking_lot::Mutex;
 use pyo3::exceptions::PyStopIteration;
 use pyo3::prelude::*;
@@ -88,6 +90,46 @@ impl Client {
 
     fn submit_json(&self, py: Python, name: String, task: String, json: String) -> PyResult<Job> {
         self.call(py, move |client| Ok(Job(client.submit_json(&name, &task, &json)?.id())))
+    }
+
+    fn can_run(&self, py: Python, call: Call) -> PyResult<bool> {
+        let task = call.into_task();
+        self.call(py, move |client| client.can_run(&task))
+    }
+
+    fn allows_programs(&self, py: Python) -> PyResult<bool> {
+        let task = DynamicTask { shape: DynamicTask::SHIPPED.into(), ..Default::default() };
+        self.call(py, move |client| client.can_run(&task))
+    }
+
+    /// Puts a program, and gives the type and the tables with which a task of it is submitted.
+    fn ship(
+        &self,
+        py: Python,
+        modules: Vec<String>,
+        files: BTreeMap<PathBuf, Vec<u8>>,
+        folder: Option<PathBuf>,
+        name: &str,
+        tables: Vec<TableRef>,
+    ) -> PyResult<((String, String), Vec<TableRef>)> {
+        let mut program = Program::new(Start::Python(modules));
+        files.into_iter().for_each(|(name, bytes)| program.add_file(name, bytes));
+        let put = move |client: &allback::Client| {
+            folder.map_or(Ok(()), |folder| program.add_folder(&folder))?;
+            program.put(client)
+        };
+        let shipped = self.call(py, |client| Ok(put(client)))?.map_err(|error| match error {
+            allback_prover::Error::Worker(error) => raise(error),
+            error => AllbackError::new_err(error.to_string()),
+        })?;
+        let task = shipped.first_task(name, Vec::new(), table::unwrap(tables));
+        Ok(((task.name, task.shape), table::wrap(task.tables)))
+    }
+
+    fn logs(&self, py: Python, job: Job) -> PyResult<Vec<String>> {
+        self.call(py, move |client| {
+            client.job_with_id(job.0)?.logs(false).map(|line| Ok(line?.to_string())).collect()
+        })
     }
 
     fn job(&self, py: Python, name: String) -> PyResult<Job> {

@@ -195,6 +195,13 @@ impl Context {
         Ok(kept.get_or_init_py_attached(py, || PyDict::new(py).unbind()).clone_ref(py))
     }
 
+    fn log(&self, py: Python, text: &str) -> PyResult<()> {
+        self.with(py, |cx| {
+            cx.log(text);
+            Ok(())
+        })
+    }
+
     fn is_cancelled(&self, py: Python) -> PyResult<bool> {
         self.with(py, |cx| Ok(cx.is_cancelled()))
     }

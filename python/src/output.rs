@@ -71,15 +71,25 @@ impl Output {
             Output::Pickled { pickle, tables } => {
                 pickling(py)?.call_method1("loads", (pickle, table::wrap(tables)))
             }
-            Output::WithTables { value, tables } => {
-                let both = PyDict::new(py);
-                both.set_item("value", object(py, value)?)?;
-                both.set_item("tables", table::wrap(tables))?;
-                Ok(both.into_any())
+            Output::WithTables { value, tables } => from_prover(object(py, value)?, tables),
+            Output::Plain(value) if is_pickle(&value) => {
+                from_prover(object(py, value)?, Vec::new())
             }
             Output::Plain(value) => object(py, value),
         }
     }
+}
+
+/// A shipped program's results are JSON, with any pickle inside that.
+fn is_pickle(value: &Value) -> bool {
+    value.as_map().is_some_and(|map| map.len() == 1 && map[0].0.as_text() == Some("$pickle"))
+}
+
+fn from_prover<'py>(
+    value: Bound<'py, PyAny>,
+    tables: Vec<allback::TableRef>,
+) -> PyResult<Bound<'py, PyAny>> {
+    pickling(value.py())?.call_method1("from_json", (value, table::wrap(tables)))
 }
 
 fn pickling(py: Python) -> PyResult<Bound<PyModule>> {
@@ -106,8 +116,9 @@ fn plain(value: &Bound<PyAny>, depth: u32) -> Option<Value> {
         Value::Array(list.iter().map(|item| plain(&item, depth)).collect::<Option<_>>()?)
     } else {
         let entry = |(key, value): (Bound<PyAny>, _)| {
-            // With that key, it could be mistaken for a result that refers to tables.
-            let key = plain(&key, depth).filter(|key| key.as_text().is_some_and(|k| k != "tables"));
+            // With those keys, it could be mistaken for a result that is pickled or refers to tables.
+            let key = plain(&key, depth)
+                .filter(|key| key.as_text().is_some_and(|k| !["tables", "$pickle"].contains(&k)));
             Some((key?, plain(&value, depth)?))
         };
         Value::Map(value.cast_exact::<PyDict>().ok()?.iter().map(entry).collect::<Option<_>>()?)

@@ -1,6 +1,7 @@
 //! A worker whose tasks are Python functions.
 
 use std::cell::Cell;
+use std::env;
 use std::ffi::OsString;
 use std::path::PathBuf;
 use std::process::Command;
@@ -33,10 +34,17 @@ pub(crate) fn work(
 
     let run = Arc::new(run);
     // A thread that ended would take every `threading.local` with it.
-    let worker = types.iter().fold(Worker::new().keep_threads(), |worker, (name, shape)| {
+    let mut worker = types.iter().fold(Worker::new().keep_threads(), |worker, (name, shape)| {
         let run = run.clone();
         worker.dynamic_task_shaped(name, shape, move |task, cx| run_task(&run, task, cx))
     });
+    if env::var_os("ALLBACK_ALLOW_PROGRAMS").is_some_and(|allows| allows == "true") {
+        let memory = env::var("ALLBACK_PROVER_MEMORY").ok().and_then(|bytes| bytes.parse().ok());
+        // Its own tasks wait on threads, and need no process for that.
+        let waiting_tasks = options.waiting_tasks;
+        worker = allback_prover::allow_programs(worker, memory, &mut options).map_err(raise)?;
+        options.waiting_tasks = waiting_tasks;
+    }
     let (words, folder, variables) = restart;
     let mut restart = Command::new(&words[0]);
     restart.args(&words[1..]).current_dir(folder).env_clear().envs(variables);

@@ -13,3 +13,10 @@ def cluster():
 def away_from_the_source(tmp_path, monkeypatch):
     """So that the programs that a test starts import the package as it is installed."""
     monkeypatch.chdir(tmp_path)
+
+
+@pytest.fixture(scope="session", autouse=True)
+def logs_away_from_home(tmp_path_factory):
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("XDG_STATE_HOME", str(tmp_path_factory.mktemp("state")))
+        yield

@@ -356,3 +356,17 @@ def walk(cx, side, x=None, y=None):
         steps = [((x + 1) % side, y), (x, (y + 1) % side)]
     for step in steps:
         cx.spawn_once(step, walk, side, *step)
+
+
+@allback.task
+def keep_for_a_child(cx, left, table=None):
+    kept = cx.kept.setdefault("tables", [])
+    if not left:
+        return [bytes(cx.map(table)) for table in kept]
+    unkept = cx.put(b"unkept")
+    kept.append(cx.put(str(left).encode()))
+    return cx.spawn(keep_for_a_child, left - 1, unkept)
+
+
+def read_file(cx, path):
+    return Path(path).read_text()

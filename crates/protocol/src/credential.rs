@@ -76,7 +76,7 @@ impl Role {
         use ToCatalog::{Lost, RepairFailed};
         let is_of_a_disk =
             matches!(message, ToBank::ForCatalog { message: Lost(..) | RepairFailed(..), .. });
-        self.is_trusted() || !is_of_a_disk
+        self.is_trusted() || !(is_of_a_disk || matches!(message, ToBank::Report(_)))
     }
 
     /// Whether it may send `commit`, whatever the requests in it.

@@ -14,6 +14,9 @@ use crate::count::Count;
 #[repr(Rust, packed(4))] // A bank keeps millions, among fields of four bytes.
 pub struct Kind(#[serde(with = "postcard::fixint::le")] pub u64);
 
+/// The one type that stands for all those of programs that travel with their jobs.
+pub const SHIPPED: &str = "shipped program";
+
 const NAME_BITS: u64 = 0xffff << 48;
 const HAS_RESULTS: u64 = 1;
 

@@ -211,6 +211,8 @@ pub struct WorkerStatus {
     pub pid: u32,
     /// How many tasks it may run at once.
     pub slots: u32,
+    /// How many task types it knows. With none, it only keeps tables.
+    pub task_types: u32,
     /// The logged tasks that it holds.
     pub tasks: u64,
     /// Its runs that were cancelled or went over their limits, and do not return. Each takes a slot.

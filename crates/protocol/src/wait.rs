@@ -234,6 +234,10 @@ impl Wait {
                  `allback bank create --bank {wish} --dir DIR --peers ADDRS`"
             ),
             Need::AnyWorker => format!("start one with {WORKER}"),
+            Need::Worker(tasks) if tasks.name.as_deref() == Some(crate::kind::SHIPPED) => {
+                "start one with `allback worker --allow-programs`, or run `allback cancel JOB`"
+                    .into()
+            }
             Need::Worker(_) => "start a worker that matches, or run `allback cancel JOB`".into(),
             Need::Unhindered { .. } => {
                 "remove the cause, which for a prover that is killed is often \

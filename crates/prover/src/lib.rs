@@ -4,27 +4,38 @@
 //! Each slot of the worker has a prover of its own, which runs one task at a time. So a crash is
 //! charged to exactly one task, and costs the worker nothing but a new process.
 //!
+//! A prover is either installed on the worker's machine, or is a [`Program`] that travels with its job.
+//!
 //! ```text
+//!  program    the files that travel, and the tasks that refer to them
+//!  host       unpacking them on a worker, and removing them
 //!  run        one task's conversation, turned into calls on its `Context`
 //!  message    what a prover can say
 //!  process    starting, hearing and ending a prover
+//!  stderr     what it prints
 //!  memory     how much of it a prover has
 //! ```
 
+mod host;
 mod memory;
 mod message;
 mod process;
+mod program;
 mod run;
+mod stderr;
 
 use std::cell::Cell;
 use std::ffi::OsString;
 use std::io;
+use std::path::PathBuf;
 use std::sync::{Arc, Once};
 
 use allback::{Context, DynamicTask, TaskError, Worker, WorkerOptions};
 
+use self::host::Host;
 use self::message::Types;
-use self::process::Process;
+use self::process::{Launch, Process};
+pub use self::program::{Program, Shipped, Start};
 
 /// Is a worker whose task types are those of the prover that `command` starts.
 pub fn run(command: Vec<OsString>, options: WorkerOptions) -> Result<(), Error> {
@@ -37,18 +48,35 @@ pub fn run_within(
     command: Vec<OsString>,
     mut options: WorkerOptions,
 ) -> Result<(), Error> {
-    let (_, types) = Process::start(&command, memory, &|| false)?;
-    // A prover ends with its thread, and may take long to start.
+    let launch = Launch { command, memory, folder: None };
+    let types = Process::start(&launch, None)?.types.clone();
     let (prover, mut worker) =
-        (Arc::new(Prover { command, memory, types }), Worker::new().keep_threads());
+        (Arc::new(Installed { launch, types }), for_provers(Worker::new(), &mut options));
     for (name, version) in &prover.types {
         let prover = prover.clone();
         worker = worker.dynamic_task_shaped(name, version, move |task, cx| prover.run(&task, cx));
     }
     options.tables.as_files = true;
+    Ok(worker.run(options)?)
+}
+
+/// Has a worker also run any [`Program`] that comes with a job, with this process's rights. `options`
+/// are those that it will run with, and `memory` is as in [`run_within`].
+pub fn allow_programs(
+    worker: Worker,
+    memory: Option<u64>,
+    options: &mut WorkerOptions,
+) -> Result<Worker, allback::Error> {
+    let host = Host::start(memory, options)?;
+    let run = move |task, cx: &mut Context| Ok(host.run(task, cx)?);
+    Ok(for_provers(worker, options).dynamic_task(DynamicTask::SHIPPED, run))
+}
+
+fn for_provers(worker: Worker, options: &mut WorkerOptions) -> Worker {
     // Each task that waits has a prover, which may be large.
     options.waiting_tasks = options.waiting_tasks.or(options.slots).or(options.cores);
-    Ok(worker.run(options)?)
+    // A prover ends with its thread, and may take long to start.
+    worker.keep_threads()
 }
 
 /// Why a prover could not start, or could not finish its task.
@@ -91,6 +119,31 @@ pub enum Error {
     /// A task from elsewhere has arguments that the protocol cannot carry.
     #[error("the arguments of a prover's task must be one line")]
     Arguments,
+    /// A program's file cannot be shipped.
+    #[error("cannot read {}: {cause}", path.display())]
+    Unreadable {
+        /// The file or folder.
+        path: PathBuf,
+        /// What the operating system said.
+        cause: io::Error,
+    },
+    /// A program's files are too large, as was found at this one.
+    #[error("with {}, the program is over {} MiB: put its data in tables", .0.display(), program::MAX_PROGRAM_BYTES >> 20)]
+    TooLarge(PathBuf),
+    /// A task that is said to be shipped refers to no program.
+    #[error("the task came without its program")]
+    NoProgram,
+    /// The worker's disk is full or failing. The task runs again.
+    #[error("cannot write the prover's files in {}: {cause}", folder.display())]
+    Unpack {
+        /// Where it tried.
+        folder: PathBuf,
+        /// What the operating system said.
+        cause: io::Error,
+    },
+    /// A job was submitted with a type that its program lacks. These are the ones that it has.
+    #[error("the program has no such task type, but only {}", .0.join(", "))]
+    UnknownType(Vec<String>),
     /// It ended its task with `error`.
     #[error("{0}")]
     Reported(String),
@@ -99,35 +152,40 @@ pub enum Error {
     Worker(#[from] allback::Error),
 }
 
+impl Error {
+    /// Spares the task any blame, unless it or its prover is at fault.
+    fn excuse(&self, cx: &mut Context) {
+        if let Error::Worker(allback::Error::Cancelled) | Error::Ended { was_killed: true, .. } =
+            self
+        {
+            cx.excuse();
+        }
+    }
+}
+
 thread_local! {
     /// This slot's prover, between two tasks.
     static IDLE: Cell<Option<Process>> = const { Cell::new(None) };
 }
 
-/// How to start a prover, and what the worker has told its bank that it knows.
-struct Prover {
-    command: Vec<OsString>,
-    memory: Option<u64>,
+/// The prover that a worker was started with, and the types that the worker has told its bank of.
+struct Installed {
+    launch: Launch,
     types: Types,
 }
 
-impl Prover {
+impl Installed {
     fn run(&self, task: &DynamicTask, cx: &mut Context) -> Result<(), TaskError> {
-        if let Some(process) = IDLE.take() {
-            match self.run_in(process, task, cx) {
-                // It ended between two tasks, which is no fault of this one.
-                Err(Error::Ended { was_idle: true, .. }) => {}
-                result => return Ok(result?),
-            }
-        }
-        let process = self.start(cx).inspect_err(|_| cx.excuse())?;
-        Ok(self.run_in(process, task, cx)?)
+        let start = |cx: &mut Context| self.start(task, cx).inspect_err(|_| cx.excuse());
+        let (result, idle) = run::in_prover(IDLE.take(), start, task, None, cx);
+        IDLE.set(idle);
+        Ok(result?)
     }
 
-    fn start(&self, cx: &Context) -> Result<Process, Error> {
+    fn start(&self, task: &DynamicTask, cx: &Context) -> Result<Process, Error> {
         static DRAIN: Once = Once::new();
-        let (process, types) = Process::start(&self.command, self.memory, &|| cx.is_cancelled())?;
-        if types == self.types {
+        let process = Process::start(&self.launch, Some((cx, &task.name)))?;
+        if process.types == self.types {
             return Ok(process);
         }
         DRAIN.call_once(|| {
@@ -136,24 +194,5 @@ impl Prover {
             unsafe { libc::kill(libc::getpid(), libc::SIGTERM) };
         });
         Err(Error::Changed)
-    }
-
-    /// Keeps the prover only if it saw the task through. After any other end, nobody knows its state.
-    fn run_in(
-        &self,
-        mut process: Process,
-        task: &DynamicTask,
-        cx: &mut Context,
-    ) -> Result<(), Error> {
-        let result = run::converse(&mut process, &self.types, task, cx);
-        match &result {
-            Ok(()) | Err(Error::Reported(_)) => IDLE.set(Some(process)),
-            Err(Error::OutOfMemory(_)) if cx.exceed_limit() => return Ok(()),
-            Err(
-                Error::Worker(allback::Error::Cancelled) | Error::Ended { was_killed: true, .. },
-            ) => cx.excuse(),
-            Err(_) => {}
-        }
-        result
     }
 }

@@ -1,5 +1,6 @@
 //! The lines that a prover writes: words, and for some a free text after ` : `.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::str::FromStr;
 use std::time::Duration;
@@ -29,24 +30,30 @@ pub(crate) enum Message<'a> {
         offset: u64,
         len: u64,
     },
-    Put(u64),
-    PutFile(&'a [u8]),
+    /// With the tables that it contains.
+    Put(u64, Vec<usize>),
+    PutFile(&'a [u8], Vec<usize>),
+    Object(String, Child<'a>),
+    References(usize),
+    About(usize),
+    Keep(Vec<usize>),
+    Where,
     Emit {
         tables: Vec<usize>,
-        value: serde_json::Value,
+        value: ciborium::Value,
     },
     Offer {
         is_max: bool,
-        name: &'a str,
+        name: Cow<'a, str>,
         score: Score,
         tables: Vec<usize>,
-        value: serde_json::Value,
+        value: ciborium::Value,
     },
-    Best(&'a str),
-    Add(&'a str, u64),
-    Max(&'a str, u64),
+    Best(Cow<'a, str>),
+    Add(Cow<'a, str>, u64),
+    Max(Cow<'a, str>, u64),
     Done,
-    Error(&'a [u8]),
+    Error(String),
 }
 
 #[derive(Debug, PartialEq)]
@@ -57,6 +64,8 @@ pub(crate) struct Child<'a> {
     pub place: Place,
     pub arguments: &'a [u8],
 }
+
+const ESCAPE: char = '\x1b';
 
 /// What is wrong with a line.
 pub(crate) type Problem = String;
@@ -94,23 +103,30 @@ pub(crate) fn parse(line: &[u8]) -> Result<Message<'_>, Problem> {
         }
         ["offer", sense @ ("min" | "max"), bound, score, ref options @ ..] => Message::Offer {
             is_max: sense == "max",
-            name: name(bound)?,
+            name: free_name(bound)?,
             score: number(score).map(Score::Int).or_else(|_| number(score).map(Score::Float))?,
             tables: tables(options)?,
             value: json(text)?,
         },
-        ["best", bound] => Message::Best(name(bound)?),
+        ["best", bound] => Message::Best(free_name(bound)?),
         ["flush", name] => Message::Flush(number(name)?),
         ["map", table] => Message::Map(number(table)?),
         ["read", table, offset, len] => {
             Message::Read { table: number(table)?, offset: number(offset)?, len: number(len)? }
         }
-        ["put", "file"] => Message::PutFile(text),
-        ["put", len] => Message::Put(number(len)?),
-        ["add", counter, amount] => Message::Add(name(counter)?, number(amount)?),
-        ["max", counter, value] => Message::Max(name(counter)?, number(value)?),
+        ["put", "file", ref options @ ..] => Message::PutFile(text, tables(options)?),
+        ["put", len, ref options @ ..] => Message::Put(number(len)?, tables(options)?),
+        ["object", location, name, ref options @ ..] => {
+            Message::Object(unescape(location).into(), child(name, options, text)?)
+        }
+        ["references", table] => Message::References(number(table)?),
+        ["about", table] => Message::About(number(table)?),
+        ["keep", list] => Message::Keep(numbers(list)?),
+        ["where"] => Message::Where,
+        ["add", counter, amount] => Message::Add(free_name(counter)?, number(amount)?),
+        ["max", counter, value] => Message::Max(free_name(counter)?, number(value)?),
         ["done"] => Message::Done,
-        ["error"] => Message::Error(text),
+        ["error"] => Message::Error(unescape(&String::from_utf8_lossy(text)).into()),
         _ => return Err("that is no message; logs belong on standard error".into()),
     })
 }
@@ -165,6 +181,25 @@ fn name(word: &str) -> Result<&str, Problem> {
     }
 }
 
+/// The name of a counter or a bound.
+fn free_name(word: &str) -> Result<Cow<'_, str>, Problem> {
+    let text = unescape(word);
+    name(&text)?;
+    Ok(text)
+}
+
+/// The escape character and two hex digits stand for a character that would end a word or a line.
+fn unescape(text: &str) -> Cow<'_, str> {
+    let Some((start, rest)) = text.split_once(ESCAPE) else { return text.into() };
+    let pieces = rest.split(ESCAPE).map(|piece| {
+        match piece.get(..2).and_then(|digits| u8::from_str_radix(digits, 16).ok()) {
+            Some(code) => format!("{}{}", char::from(code), &piece[2..]),
+            None => format!("{ESCAPE}{piece}"),
+        }
+    });
+    (start.to_owned() + &pieces.collect::<String>()).into()
+}
+
 fn number<N: FromStr>(word: &str) -> Result<N, Problem> {
     word.parse().map_err(|_| format!("`{word}` is not a number in range"))
 }
@@ -176,12 +211,12 @@ fn seconds(word: &str) -> Result<Duration, Problem> {
     }
 }
 
-/// The tables of a result.
+/// The tables in a result, or in a new table.
 fn tables(options: &[&str]) -> Result<Vec<usize>, Problem> {
     match options {
         [] => Ok(Vec::new()),
         [option] if let Some(list) = option.strip_prefix("tables=") => numbers(list),
-        _ => Err("a result has no option but `tables`".into()),
+        _ => Err("there is no option here but `tables`".into()),
     }
 }
 
@@ -189,7 +224,7 @@ fn numbers(list: &str) -> Result<Vec<usize>, Problem> {
     list.split_terminator(',').map(number).collect()
 }
 
-fn json(text: &[u8]) -> Result<serde_json::Value, Problem> {
+fn json(text: &[u8]) -> Result<ciborium::Value, Problem> {
     serde_json::from_slice(text).map_err(|error| format!("a result must be JSON: {error}"))
 }
 

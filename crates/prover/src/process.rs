@@ -5,24 +5,34 @@ use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
-use std::process::{Child, ChildStderr, Command, ExitStatus, Stdio};
-use std::sync::Arc;
-use std::thread::{self, JoinHandle};
+use std::path::PathBuf;
+use std::process::{Child, Command, ExitStatus};
+use std::thread;
 use std::time::{Duration, Instant};
 
-use allback::{MAX_PAYLOAD_BYTES, TableWriter};
-use parking_lot::Mutex;
+use allback::{Context, MAX_PAYLOAD_BYTES, TableRef, TableWriter};
 
 use crate::message::{self, Problem, Types};
+use crate::stderr::Stderr;
 use crate::{Error, memory};
 
 /// How often a task that waits on its prover looks whether it is still wanted.
 const POLL: Duration = Duration::from_millis(100);
 /// How long a prover that has closed its output may take to exit and to finish its last words.
 const DYING: Duration = Duration::from_millis(500);
+/// How long a program's file may be busy.
+const BUSY: Duration = Duration::from_secs(5);
 const PIECE_BYTES: u64 = 256 << 10;
-const LAST_WORDS_BYTES: usize = 2 << 10;
 const MAX_LINE_BYTES: usize = 2 * MAX_PAYLOAD_BYTES;
+
+/// How to start a prover.
+pub(crate) struct Launch {
+    pub command: Vec<OsString>,
+    /// The most that it may have.
+    pub memory: Option<u64>,
+    /// Where its files are, if it came with its job.
+    pub folder: Option<PathBuf>,
+}
 
 /// Dropping it kills the prover, and whatever that has started.
 pub(crate) struct Process {
@@ -30,8 +40,12 @@ pub(crate) struct Process {
     /// Its standard input and output. A socket has timeouts, and tells whether a prover that ended
     /// had read everything; pipes do neither.
     socket: BufReader<UnixStream>,
-    last_words: Arc<Mutex<Vec<u8>>>,
-    logger: JoinHandle<()>,
+    pub stderr: Stderr,
+    pub types: Types,
+    /// The tables that it keeps for its next task.
+    pub kept: Vec<TableRef>,
+    /// Where its relative paths start.
+    pub folder: PathBuf,
     /// Whether it has said anything since it was given its task.
     has_spoken: bool,
     is_reaped: bool,
@@ -44,23 +58,20 @@ pub(crate) struct Process {
 pub(crate) type IsCancelled<'a> = &'a dyn Fn() -> bool;
 
 impl Process {
-    /// Starts a prover, and hears which task types it knows. It ends with the calling thread.
-    pub fn start(
-        command: &[OsString],
-        memory: Option<u64>,
-        is_cancelled: IsCancelled,
-    ) -> Result<(Process, Types), Error> {
-        let cannot = |cause| Error::Start { program: command[0].clone(), cause };
-        let mut process = Process::spawn(command, memory).map_err(cannot)?;
+    /// Starts a prover, perhaps for a task of some type, and hears which types it knows. It ends with
+    /// the calling thread.
+    pub fn start(launch: &Launch, task: Option<(&Context, &str)>) -> Result<Process, Error> {
+        let cannot = |cause| Error::Start { program: launch.command[0].clone(), cause };
+        let mut process = Process::spawn(launch, task).map_err(cannot)?;
         let (began, has_warned) = (Instant::now(), std::cell::Cell::new(false));
         let line = process.hear(&|| {
             if began.elapsed() > Duration::from_secs(5) && !has_warned.replace(true) {
                 tracing::warn!("waiting for the prover's first line; does it flush its output?");
             }
-            is_cancelled()
+            task.is_some_and(|(cx, _)| cx.is_cancelled())
         })?;
-        let types = message::parse_greeting(&line).map_err(|problem| breach(&line, problem))?;
-        Ok((process, types))
+        process.types = message::parse_greeting(&line).map_err(|problem| breach(&line, problem))?;
+        Ok(process)
     }
 
     pub fn give_task(&mut self, parts: &[&[u8]], is_cancelled: IsCancelled) -> Result<(), Error> {
@@ -110,13 +121,18 @@ impl Process {
         Ok(())
     }
 
-    fn spawn(command: &[OsString], memory: Option<u64>) -> io::Result<Process> {
+    fn spawn(launch: &Launch, task: Option<(&Context, &str)>) -> io::Result<Process> {
         let (ours, theirs) = UnixStream::pair()?;
         ours.set_read_timeout(Some(POLL))?;
         ours.set_write_timeout(Some(POLL))?;
-        let mut prover = Command::new(&command[0]);
-        prover.args(&command[1..]).stderr(Stdio::piped());
+        let (mut stderr, their_stderr) = Stderr::listen()?;
+        task.inspect(|(cx, name)| stderr.attribute_to(name, cx));
+        let mut prover = Command::new(&launch.command[0]);
+        prover.args(&launch.command[1..]).stderr(their_stderr);
         prover.stdin(OwnedFd::from(theirs.try_clone()?)).stdout(OwnedFd::from(theirs));
+        if let Some(folder) = &launch.folder {
+            prover.current_dir(folder).env("ALLBACK_SHIPPED", "true");
+        }
         // In a group of its own, it does not get the Ctrl-C that asks the worker to drain.
         prover.process_group(0);
         #[cfg(target_os = "linux")]
@@ -127,21 +143,31 @@ impl Process {
                 Ok(())
             })
         };
-        let mut child = prover.spawn()?;
-        let (stderr, last_words) = (child.stderr.take().expect("it is piped"), Arc::default());
-        let kept = Arc::clone(&last_words);
-        let logger =
-            thread::Builder::new().name("prover-log".into()).spawn(move || log(stderr, &kept))?;
+        let began = Instant::now();
+        let child = loop {
+            match prover.spawn() {
+                // Another thread forked while this file was being unpacked, and its child has not yet
+                // closed what it inherited.
+                Err(error)
+                    if error.kind() == ErrorKind::ExecutableFileBusy && began.elapsed() < BUSY =>
+                {
+                    thread::sleep(Duration::from_millis(1))
+                }
+                spawned => break spawned?,
+            }
+        };
         let (socket, looked_at) = (BufReader::new(ours), Instant::now());
         Ok(Process {
             child,
             socket,
-            last_words,
-            logger,
+            stderr,
+            types: Types::new(),
+            kept: Vec::new(),
+            folder: launch.folder.clone().unwrap_or_default(),
             has_spoken: true,
             is_reaped: false,
             looked_at,
-            memory,
+            memory: launch.memory,
         })
     }
 
@@ -187,7 +213,7 @@ impl Process {
 
     fn ended(&mut self, was_idle: bool) -> Error {
         let began = Instant::now();
-        while !(self.has_exited() && self.logger.is_finished()) && began.elapsed() < DYING {
+        while !(self.has_exited() && self.stderr.has_ended()) && began.elapsed() < DYING {
             thread::sleep(Duration::from_micros(200));
         }
         let (status, signal) = match self.has_exited().then(|| self.kill()) {
@@ -197,7 +223,7 @@ impl Process {
         };
         let was_killed =
             matches!(signal, Some(libc::SIGKILL | libc::SIGTERM | libc::SIGINT | libc::SIGHUP));
-        let last_words = match String::from_utf8_lossy(&self.last_words.lock()).trim_end() {
+        let last_words = match &*self.stderr.last_words() {
             "" => String::new(),
             words => format!("; its last words:\n{words}"),
         };
@@ -223,16 +249,4 @@ impl Drop for Process {
 
 pub(crate) fn breach(line: &[u8], problem: Problem) -> Error {
     Error::Protocol { line: String::from_utf8_lossy(&line[..line.len().min(200)]).into(), problem }
-}
-
-/// Passes a prover's standard error on to the worker's, and remembers the end of it.
-fn log(mut stderr: ChildStderr, last_words: &Mutex<Vec<u8>>) {
-    let mut buffer = [0; 4096];
-    while let Ok(len @ 1..) = stderr.read(&mut buffer) {
-        let _ = io::stderr().write_all(&buffer[..len]);
-        let mut words = last_words.lock();
-        words.extend(&buffer[..len]);
-        let excess = words.len().saturating_sub(LAST_WORDS_BYTES);
-        words.drain(..excess);
-    }
 }

@@ -1,37 +1,79 @@
 //! One run of a task: the prover speaks, and the worker does as it says.
 
 use std::ffi::OsStr;
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
 
 use allback::{Context, DynamicTask, Mapped, Prioritized, TableBytes, TableRef};
+use ciborium::Value;
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
 
-use crate::Error;
-use crate::message::{self, Child, Message, Types};
+use crate::message::{self, Child, Message};
 use crate::process::{Process, breach};
+use crate::{Error, program};
 
-pub(crate) fn converse(
-    process: &mut Process,
-    types: &Types,
+/// Runs a task in the `idle` prover, or else in one that it starts. `program` is the table that it came in, if any.
+///
+/// Gives the prover back only if it saw the task through. After any other end, nobody knows its state.
+pub(crate) fn in_prover(
+    mut idle: Option<Process>,
+    start: impl Fn(&mut Context) -> Result<Process, Error>,
     task: &DynamicTask,
+    program: Option<&TableRef>,
+    cx: &mut Context,
+) -> (Result<(), Error>, Option<Process>) {
+    loop {
+        let is_new = idle.is_none();
+        let mut process = match idle.take().map_or_else(|| start(cx), Ok) {
+            Ok(process) => process,
+            Err(error) => return (Err(error), None),
+        };
+        return match converse(&mut process, task, program, cx) {
+            result @ (Ok(()) | Err(Error::Reported(_) | Error::UnknownType(_))) => {
+                (result, Some(process))
+            }
+            // It ended between two tasks, which is no fault of this one.
+            Err(Error::Ended { was_idle: true, .. }) if !is_new => continue,
+            Err(Error::OutOfMemory(_)) if cx.exceed_limit() => (Ok(()), None),
+            Err(error) => {
+                error.excuse(cx);
+                (Err(error), None)
+            }
+        };
+    }
+}
+
+fn converse(
+    process: &mut Process,
+    task: &DynamicTask,
+    program: Option<&TableRef>,
     cx: &mut Context,
 ) -> Result<(), Error> {
     if task.arguments.contains(&b'\n') {
         return Err(Error::Arguments);
     }
+    if !process.types.contains_key(&task.name) {
+        return Err(Error::UnknownType(process.types.keys().cloned().collect()));
+    }
+    process.stderr.attribute_to(&task.name, cx);
     let words = format!("task {} {} : ", task.name, task.tables.len());
     process.give_task(&[words.as_bytes(), &task.arguments], &|| cx.is_cancelled())?;
-    Run { process, types, tables: task.tables.clone(), mapped: Vec::new() }.obey(cx, 0)
+    let tables = task.tables.iter().cloned().chain(process.kept.drain(..)).collect();
+    Run { process, program, tables, mapped: Vec::new(), copies: Vec::new() }.obey(cx, 0)
 }
 
 struct Run<'a> {
     process: &'a mut Process,
-    types: &'a Types,
+    program: Option<&'a TableRef>,
     /// The prover names tables by their index here.
     tables: Vec<TableRef>,
     /// A table's file lasts for as long as it is mapped.
     mapped: Vec<Mapped>,
+    /// Files that stand in for small tables, on a worker that does not keep those as files.
+    copies: Vec<File>,
 }
 
 /// A result.
@@ -69,14 +111,14 @@ impl Run<'_> {
                 Message::Emit { tables, value } => cx.emit(&self.output(&line, &tables, value)?)?,
                 Message::Offer { is_max, name, score, tables, value } => {
                     let offer = if is_max { Context::offer_max } else { Context::offer_min };
-                    offer(cx, name, score, &self.output(&line, &tables, value)?)?;
+                    offer(cx, &name, score, &self.output(&line, &tables, value)?)?;
                 }
                 Message::Best(name) => {
-                    let best = cx.best(name).map_or("none".into(), |best| best.to_string());
+                    let best = cx.best(&name).map_or("none".into(), |best| best.to_string());
                     self.answer(cx, &[b"best ", best.as_bytes()])?;
                 }
-                Message::Add(counter, amount) => cx.add(counter, amount),
-                Message::Max(counter, value) => cx.max(counter, value),
+                Message::Add(counter, amount) => cx.add(&counter, amount),
+                Message::Max(counter, value) => cx.max(&counter, value),
                 Message::Flush(name) => {
                     cx.flush(name)?;
                     self.answer(cx, &[b"flushed"])?;
@@ -87,36 +129,78 @@ impl Run<'_> {
                     let bytes = cx.read(table, offset..offset.saturating_add(len))?;
                     self.answer(cx, &[format!("bytes {len}\n").as_bytes(), &bytes])?;
                 }
-                Message::Put(len) => {
+                Message::Put(len, inner) => {
                     cx.check_table_len(len)?;
                     let mut writer = cx.writer();
                     self.process.hear_bytes(len, &mut writer, &|| cx.is_cancelled())?;
-                    self.put(cx, writer.into())?;
+                    self.put(cx, writer.into(), &self.choose(&line, &inner)?)?;
                 }
-                Message::PutFile(path) => match TableBytes::file(OsStr::from_bytes(path)) {
-                    Ok(bytes) => self.put(cx, bytes)?,
-                    Err(cause) => return refuse(&format!("that file cannot be read: {cause}")),
-                },
+                Message::PutFile(path, inner) => {
+                    match TableBytes::file(self.process.folder.join(OsStr::from_bytes(path))) {
+                        Ok(bytes) => self.put(cx, bytes, &self.choose(&line, &inner)?)?,
+                        Err(cause) => return refuse(&format!("that file cannot be read: {cause}")),
+                    }
+                }
+                Message::Object(location, cleanup) => {
+                    let table = cx.put_object(location, &self.task(&line, cleanup)?)?;
+                    self.add_table(cx, table)?;
+                }
+                Message::References(index) => {
+                    let inner = cx.references(&self.choose(&line, &[index])?[0])?;
+                    let words = format!("tables {} {}", self.tables.len(), inner.len());
+                    self.tables.extend(inner);
+                    self.answer(cx, &[words.as_bytes()])?;
+                }
+                Message::About(index) => {
+                    let table = &self.choose(&line, &[index])?[0];
+                    self.answer(cx, &[format!("about {} {}", table.id(), table.len()).as_bytes()])?;
+                }
+                Message::Keep(indices) => self.process.kept = self.choose(&line, &indices)?,
+                Message::Where => {
+                    self.answer(cx, &[format!("where {} {}", cx.depth(), cx.worker()).as_bytes()])?;
+                }
                 Message::End if nesting == 0 => return refuse("no scope is open"),
                 Message::Done if nesting > 0 => return refuse("a scope lacks its `end`"),
                 Message::End | Message::Done => return Ok(()),
-                Message::Error(text) => {
-                    return Err(Error::Reported(String::from_utf8_lossy(text).into()));
-                }
+                Message::Error(text) => return Err(Error::Reported(text)),
             }
         }
     }
 
     fn map(&mut self, cx: &mut Context, table: &TableRef) -> Result<(), Error> {
         let bytes = cx.map(table)?;
-        let path = bytes.path().expect("the worker keeps its tables as files");
+        let path = match bytes.path() {
+            Some(path) => path,
+            None => self.copy(&bytes).map_err(|cause| {
+                cx.excuse();
+                Error::Unpack { folder: std::env::temp_dir(), cause }
+            })?,
+        };
         self.mapped.push(bytes);
         let words = format!("file {} {} ", table.id(), table.len());
         self.answer(cx, &[words.as_bytes(), path.as_os_str().as_bytes()])
     }
 
-    fn put(&mut self, cx: &mut Context, bytes: TableBytes) -> Result<(), Error> {
-        self.tables.push(cx.put(bytes)?);
+    fn copy(&mut self, bytes: &[u8]) -> io::Result<PathBuf> {
+        let mut file = tempfile::tempfile()?;
+        file.write_all(bytes)?;
+        let path = format!("/proc/{}/fd/{}", std::process::id(), file.as_raw_fd());
+        self.copies.push(file);
+        Ok(path.into())
+    }
+
+    fn put(
+        &mut self,
+        cx: &mut Context,
+        bytes: TableBytes,
+        inner: &[TableRef],
+    ) -> Result<(), Error> {
+        let table = if inner.is_empty() { cx.put(bytes) } else { cx.put_with(bytes, inner) };
+        self.add_table(cx, table?)
+    }
+
+    fn add_table(&mut self, cx: &Context, table: TableRef) -> Result<(), Error> {
+        self.tables.push(table);
         self.answer(cx, &[format!("table {}", self.tables.len() - 1).as_bytes()])
     }
 
@@ -129,7 +213,7 @@ impl Run<'_> {
                 Output::WithTables { value, tables } => (value, tables),
                 Output::Plain(value) => (value, Vec::new()),
             };
-            let line = format!("result {} {} : {value}", self.tables.len(), tables.len());
+            let line = format!("result {} {} : {}", self.tables.len(), tables.len(), json(&value));
             self.tables.extend(tables);
             self.answer(cx, &[line.as_bytes()])
         })
@@ -145,16 +229,22 @@ impl Run<'_> {
     fn task(&self, line: &[u8], child: Child) -> Result<Prioritized, Error> {
         let Child { name, tables, priority, arguments, .. } = child;
         let tables = self.choose(line, &tables)?;
-        let own = || (name, self.types.get(name).map_or("", String::as_str));
-        let (name, version) = name.split_once('@').unwrap_or_else(own);
-        Ok(DynamicTask {
-            name: name.into(),
-            shape: version.into(),
-            arguments: arguments.into(),
-            tables,
-            priority: 0,
-        }
-        .with_priority(priority))
+        let (types, arguments) = (&self.process.types, arguments.into());
+        let task = match self.program.filter(|_| types.contains_key(name)) {
+            Some(program) => program::task(name.into(), arguments, tables, program),
+            None => {
+                let own = || (name, types.get(name).map_or("", String::as_str));
+                let (name, version) = name.split_once('@').unwrap_or_else(own);
+                DynamicTask {
+                    name: name.into(),
+                    shape: version.into(),
+                    arguments,
+                    tables,
+                    priority: 0,
+                }
+            }
+        };
+        Ok(task.with_priority(priority))
     }
 
     fn choose(&self, line: &[u8], indices: &[usize]) -> Result<Vec<TableRef>, Error> {
@@ -167,5 +257,19 @@ impl Run<'_> {
 
     fn answer(&mut self, cx: &Context, parts: &[&[u8]]) -> Result<(), Error> {
         self.process.say(parts, &|| cx.is_cancelled())
+    }
+}
+
+/// Serde would write a float that fits in 32 bits with too few digits for one of 64.
+fn json(value: &Value) -> String {
+    let list = |items: Vec<String>| items.join(",");
+    match value {
+        Value::Float(float) => serde_json::Value::from(*float).to_string(),
+        Value::Array(items) => format!("[{}]", list(items.iter().map(json).collect())),
+        Value::Map(entries) => {
+            let entry = |(key, value): &(Value, Value)| format!("{}:{}", json(key), json(value));
+            format!("{{{}}}", list(entries.iter().map(entry).collect()))
+        }
+        other => serde_json::to_string(other).unwrap_or("null".into()),
     }
 }

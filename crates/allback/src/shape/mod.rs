@@ -7,7 +7,7 @@ mod trace;
 
 use std::any::TypeId;
 
-use allback_protocol::task::Kind;
+use allback_protocol::kind::{Kind, SHIPPED};
 use allback_worker::{Handle, Handles};
 use parking_lot::Mutex;
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -19,6 +19,7 @@ use crate::{Error, Task};
 /// The name of a task's type, and its kind.
 pub(crate) fn type_of<T: Task>(task: &T) -> Result<(&str, Kind), Error> {
     match task.as_dynamic() {
+        Some(task) if task.shape == SHIPPED => Ok((SHIPPED, const { Kind::of(SHIPPED) })),
         Some(task) => Ok((&task.name, Kind::new(&task.name, &task.shape))),
         None => Ok((T::NAME, kind_of::<T>()?)),
     }

@@ -41,6 +41,10 @@ impl Task for DynamicTask {
 }
 
 impl DynamicTask {
+    /// A task that has this as its `shape` brings its own code. Whatever its `name`, it goes to a
+    /// worker that has added a type of this name, as `allback_prover::allow_programs` does.
+    pub const SHIPPED: &str = allback_protocol::kind::SHIPPED;
+
     /// The name and arguments in an encoded one.
     pub(super) fn peek(payload: &[u8]) -> Option<(&str, &[u8])> {
         postcard::from_bytes(payload).ok()

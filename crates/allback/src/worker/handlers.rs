@@ -89,7 +89,11 @@ impl Handlers {
     pub fn name_of<'a>(&self, kind: Kind, payload: &'a [u8]) -> &'a str {
         let Some((handler, payload)) = self.open(kind, payload) else { return "?" };
         let own = matches!(handler.form, Form::Dynamic).then(|| DynamicTask::peek(payload));
-        own.flatten().map_or(handler.name, |(name, _)| name)
+        own.flatten().map_or(handler.name, |(name, _)| match handler.name {
+            // A first task has its program's digest there.
+            DynamicTask::SHIPPED => name.split('@').next().unwrap_or(name),
+            _ => name,
+        })
     }
 
     /// The start of a task's arguments, if they can be shown as text.

@@ -141,6 +141,10 @@ impl Worker {
     /// Is the whole of a worker's `main`: takes options from flags and the environment, logs to
     /// standard error, and [runs](Worker::run).
     pub fn main(self) -> ExitCode {
+        if std::env::var_os("ALLBACK_SHIPPED").is_some() {
+            eprintln!("error: this program is a whole worker, and only a prover can be shipped");
+            return ExitCode::FAILURE;
+        }
         let WorkerFlags { options, logging } = WorkerFlags::parse();
         logging.start("info");
         match self.run(options) {

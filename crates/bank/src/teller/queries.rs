@@ -190,6 +190,7 @@ impl Lead {
             host: identity.profile.host.clone(),
             pid: identity.profile.pid,
             slots: identity.profile.slots,
+            task_types: identity.profile.types.iter().len() as u32,
             tasks: identity.held().into(),
             stuck: self.workers.get(&id).and_then(|it| it.line.as_ref()).map_or(0, |it| it.stuck),
             handles: identity.kept(),

@@ -1,11 +1,13 @@
 //! `allback submit`, `wait`, `logs`, `cancel` and `delete`.
 
+use std::path::PathBuf;
 use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use allback::status::{JobStatus, Verdict, Wait};
 use allback::{Client, ClientOptions, Job};
+use allback_prover::{Program, Shipped, Start};
 use anyhow::{Context, Result};
 use indicatif::HumanCount;
 use serde_json::{Value, json};
@@ -36,6 +38,13 @@ pub struct SubmitArgs {
     /// Then do as `allback wait` does
     #[arg(long)]
     wait: bool,
+    /// Send this along, for workers with --allow-programs to run: a Python file with the modules
+    /// beside it, a folder of Python, or an executable prover. See docs/programs.md
+    #[arg(long, value_name = "PATH")]
+    program: Option<PathBuf>,
+    /// Start the program by these words instead, in the folder that has its files
+    #[arg(last = true, requires = "program")]
+    command: Vec<String>,
 }
 
 #[derive(clap::Args)]
@@ -57,8 +66,21 @@ pub struct LogsArgs {
 }
 
 pub fn submit(args: SubmitArgs, out: Output) -> Result<Exit> {
+    let mut program = args.program.as_deref().map(Program::at).transpose()?;
+    if !args.command.is_empty() {
+        program = program.map(|program| program.started_by(Start::Command(args.command)));
+    }
     with_client(args.job.client, move |client| {
-        let job = client.submit_json(&args.job.name, &args.task, &args.payload)?;
+        let job = match program {
+            Some(program) => {
+                serde_json::from_str::<Value>(&args.payload).context("the task is not JSON")?;
+                // In JSON a line can end only between two values, and a prover's task is one line.
+                let json = args.payload.replace('\n', " ").into();
+                let task = put(&program, client)?.first_task(&args.task, json, Vec::new());
+                client.submit(&args.job.name, &task)?
+            }
+            None => client.submit_json(&args.job.name, &args.task, &args.payload)?,
+        };
         // Watching needs no identity, so a wait of days has no lease to keep.
         client.leave();
         if args.wait {
@@ -67,6 +89,18 @@ pub fn submit(args: SubmitArgs, out: Output) -> Result<Exit> {
         show(&job.status()?, out)?;
         Ok(Exit::Success)
     })
+}
+
+/// Says so if that waits, as it does for as long as too few workers have disks.
+fn put(program: &Program, client: &Client) -> Result<Shipped> {
+    let ((_putting, done), watcher) = (mpsc::channel::<()>(), client.clone());
+    thread::spawn(move || {
+        if done.recv_timeout(Duration::from_secs(5)) == Err(mpsc::RecvTimeoutError::Timeout) {
+            output::note("the program is not saved on the workers' disks yet");
+            watcher.status().into_iter().flat_map(|it| it.waits).for_each(output::note);
+        }
+    });
+    Ok(program.put(client)?)
 }
 
 pub fn wait(args: WaitArgs, out: Output) -> Result<Exit> {

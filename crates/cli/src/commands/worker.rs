@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use allback::WorkerOptions;
 use allback_workloads::meter;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 
 use crate::exit::Exit;
 use crate::interrupt::Interrupts;
@@ -27,6 +27,9 @@ pub struct Args {
     /// Run the tasks of this Python file or module. It may be repeated
     #[arg(long, value_name = "MODULE", conflicts_with = "prover")]
     python: Vec<OsString>,
+    /// Also run the programs that come with jobs. Whoever may submit can then run any code here
+    #[arg(long, env = "ALLBACK_ALLOW_PROGRAMS")]
+    allow_programs: bool,
     /// Kill a prover that has more memory than this, such as 4GiB, together with what it has started
     #[arg(long, env = "ALLBACK_PROVER_MEMORY", value_name = "SIZE")]
     prover_memory: Option<bytesize::ByteSize>,
@@ -35,7 +38,7 @@ pub struct Args {
     prover: Vec<OsString>,
 }
 
-pub fn run(args: Args) -> Result<Exit> {
+pub fn run(mut args: Args) -> Result<Exit> {
     // With huge pages each thread's first allocation takes 2 MB, and a machine runs many workers.
     let _ = rustix::thread::disable_transparent_huge_pages(true);
     allow_many_files();
@@ -43,29 +46,34 @@ pub fn run(args: Args) -> Result<Exit> {
         return supervise(&args.worker, count);
     }
     if !args.python.is_empty() {
-        return Err(become_python_worker(&args.python));
+        return Err(become_python_worker(&args));
     }
+    let memory = args.prover_memory.map(|size| size.0);
     if !args.prover.is_empty() {
-        allback_prover::run_within(
-            args.prover_memory.map(|size| size.0),
-            args.prover,
-            args.worker,
-        )?;
+        ensure!(!args.allow_programs, "a worker with a prover of its own cannot --allow-programs");
+        allback_prover::run_within(memory, args.prover, args.worker)?;
         return Ok(Exit::Success);
     }
     if let Some(dir) = &args.worker.tables.dir {
         meter::install(dir)
             .with_context(|| format!("cannot use the data folder {}", dir.display()))?;
     }
-    allback_workloads::worker().run(args.worker)?;
+    let mut worker = allback_workloads::worker();
+    if args.allow_programs {
+        args.worker.tables.as_files = true;
+        worker = allback_prover::allow_programs(worker, memory, &mut args.worker)?;
+    }
+    worker.run(args.worker)?;
     Ok(Exit::Success)
 }
 
 /// Replaces this process, and passes its options on in the environment. Returns only if it cannot.
-fn become_python_worker(modules: &[OsString]) -> anyhow::Error {
+fn become_python_worker(args: &Args) -> anyhow::Error {
     let python = std::env::var_os("ALLBACK_PYTHON").unwrap_or("python3".into());
     let mut command = std::process::Command::new(&python);
-    command.args(["-Pm", "allback._worker"]).args(modules);
+    command.args(["-Pm", "allback._worker"]).args(&args.python);
+    command.env("ALLBACK_ALLOW_PROGRAMS", args.allow_programs.to_string());
+    command.envs(args.prover_memory.map(|size| ("ALLBACK_PROVER_MEMORY", size.0.to_string())));
     let matches = <crate::Cli as clap::CommandFactory>::command().get_matches();
     let given = matches.subcommand_matches("worker").expect("this is `allback worker`");
     for flag in <WorkerOptions as clap::Args>::augment_args(clap::Command::new("")).get_arguments()

@@ -45,6 +45,9 @@ pub struct Options {
     /// The most that they together cache on disk [default: until it is nearly full]
     #[arg(long, env = "ALLBACK_CACHE_DISK_BUDGET", value_name = "SIZE")]
     pub cache_disk_budget: Option<ByteSize>,
+    /// Have the workers run the programs that come with jobs
+    #[arg(long, env = "ALLBACK_ALLOW_PROGRAMS")]
+    pub allow_programs: bool,
     /// Whether connections use TLS. The credentials are made in the cluster's folder.
     #[arg(skip)]
     pub tls: bool,

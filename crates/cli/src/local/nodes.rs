@@ -105,11 +105,13 @@ impl Node {
                 // The benchmarks' tasks sleep, so many fit on a core. But each slot may need a thread,
                 // and many kernels allow only 32,768 of those.
                 let (command, slots) = match options.program.is_empty() {
+                    true if options.allow_programs => (built_in("worker"), cores),
                     true => (built_in("worker"), (8192 / workers as u32).clamp(1, 256)),
                     false => (options.program.clone(), cores),
                 };
                 let memory_budget =
                     options.memory_budget.map_or((workers as u64) << 30, |budget| budget.0);
+                env.push(("ALLBACK_ALLOW_PROGRAMS", text(&options.allow_programs)));
                 env.push(("ALLBACK_CORES", text(&cores)));
                 env.push(("ALLBACK_SLOTS", text(&options.slots.unwrap_or(slots))));
                 env.push(("ALLBACK_MEMORY_BUDGET", text(&memory_budget)));

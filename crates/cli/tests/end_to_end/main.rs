@@ -25,6 +25,7 @@ mod operators;
 mod outages;
 mod output;
 mod pauses;
+mod programs;
 mod provers;
 mod reading;
 mod removals;

@@ -1,0 +1,132 @@
+//! Programs that travel with their jobs. Those in Python are tested in `python/tests/test_shipping.py`.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use crate::harness::*;
+
+const QUEENS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/prover/queens.c");
+
+/// A prover whose tasks make a binary tree, and whose leaves each count what a file beside it says.
+const TREE: &str = r#"#!/bin/sh
+echo allback 1 tree fail
+while read -r _ type _ _ depth; do
+    if [ "$type" = fail ]; then
+        echo "looking at $depth" >&2
+        echo "error : no luck"
+        continue
+    elif [ "$depth" = 0 ]; then
+        echo "add leaves $(cat data/weight)"
+    else
+        echo "spawn tree : $((depth - 1))"
+        echo "spawn tree : $((depth - 1))"
+    fi
+    echo done
+done
+"#;
+
+fn write_tree(turn: &Turn, weight: u32) -> PathBuf {
+    let folder = turn.path("program");
+    fs::create_dir_all(folder.join("data")).unwrap();
+    fs::write(folder.join("tree.sh"), TREE).unwrap();
+    fs::write(folder.join("data/weight"), weight.to_string()).unwrap();
+    folder
+}
+
+fn ship(up: &Up, words: &str, program: &Path, command: &[&str]) -> Ran {
+    let mut submit = up.command(&format!("submit {words}"));
+    run(submit.arg("--program").arg(program).arg("--").args(command))
+}
+
+fn unpacked(up: &Up) -> usize {
+    let folders =
+        fs::read_dir(&up.dir).unwrap().flatten().filter_map(|it| it.path().read_dir().ok());
+    let names = folders.flatten().flatten().map(|entry| entry.file_name());
+    names.filter(|name| name.to_string_lossy().starts_with("allback-program-")).count()
+}
+
+#[test]
+fn an_executable_counts_queens_while_workers_and_a_leader_are_killed_and_then_goes() {
+    let turn = Turn::take();
+    let queens = turn.path("queens");
+    assert!(
+        Command::new("cc").args(["-O2", QUEENS, "-o"]).arg(&queens).status().unwrap().success()
+    );
+    let up = Up::new(&turn, "--allow-programs --workers 3 --banks 1 --slots 2");
+    let client = up.client();
+    assert_eq!(ship(&up, "queens board 15", &queens, &[]).code, Some(0));
+    fs::remove_file(queens).unwrap();
+
+    let job = client.job("queens").unwrap();
+    eventually("the search is under way", || job.status().unwrap().tally.finished > 1000);
+    assert!(unpacked(&up) > 0);
+    up.kill_worker_and_leader(&client, 0, 0);
+    signal(up.pids("worker")[1], libc::SIGKILL);
+    let status = done(&job);
+    assert_eq!(status.counters["solutions"], 2_279_184);
+    assert!(status.tally.requeued > 0, "the kills came too late");
+    within(30, "the files are gone, those of the killed workers too", || unpacked(&up) == 0);
+    up.expect_no_tables(&client);
+}
+
+#[test]
+fn versions_of_a_folder_run_side_by_side_and_outlast_a_restart_of_the_cluster() {
+    let turn = Turn::take();
+    let flags = "--allow-programs --workers 3 --banks 2 --slots 1";
+    let up = Up::new(&turn, flags);
+    let tree = |name, weight| {
+        ship(&up, &format!("{name} tree 11"), &write_tree(&turn, weight), &["sh", "tree.sh"])
+    };
+    assert_eq!([tree("one", 1), tree("two", 2), tree("two", 2)].map(|ran| ran.code), [Some(0); 3]);
+    tree("two", 3).assert_error("name");
+    let pids = [up.pids("worker"), up.pids("bank")].concat();
+    drop(up);
+    eventually("the cluster is gone", || pids.iter().all(|&pid| is_gone(pid)));
+
+    let up = Up::new(&turn, flags);
+    for (name, weight) in [("one", 1), ("two", 2)] {
+        assert_eq!(done(&up.client().job(name).unwrap()).counters["leaves"], weight << 11);
+    }
+}
+
+#[test]
+fn a_program_waits_until_an_operator_allows_it_and_explains_its_failures() {
+    let turn = Turn::take();
+    let up = Up::new(&turn, "--workers 1 --banks 1");
+    let (client, folder) = (up.client(), write_tree(&turn, 1));
+    ship(&up, "tree tree 3", &folder, &["sh", "tree.sh"]);
+    eventually("the wait is explained", || up.run("status").stdout.contains("--allow-programs"));
+    assert_eq!(
+        (client.job("tree").unwrap().status().unwrap().tally.finished, unpacked(&up)),
+        (0, 0)
+    );
+
+    // It has no data folder.
+    let _worker =
+        Process::start(up.command("worker --allow-programs").env("TMPDIR", turn.path("")));
+    assert_eq!(done(&client.job("tree").unwrap()).counters["leaves"], 8);
+
+    let subsets = Path::new(ALLBACK).with_file_name("examples/subsets");
+    for (job, program, command, words) in [
+        (
+            "a fail 42",
+            &folder,
+            &["sh", "tree.sh"][..],
+            "task `fail` at depth 0: no luck\n  with the arguments 42",
+        ),
+        ("b misspelt", &folder, &["sh", "tree.sh"], "no such task type, but only fail, tree"),
+        ("c tree", &folder, &["./missing"], "cannot start the prover"),
+        ("d subsets", &subsets, &[], "only a prover can be shipped"),
+    ] {
+        let ran = ship(&up, &format!("{job} --wait"), program, command);
+        assert!(ran.code == Some(3) && ran.stdout.contains(words), "{ran:#?}");
+    }
+    eventually("its standard error is its output", || {
+        up.run("logs a")
+            .stdout
+            .lines()
+            .any(|it| it.contains("[fail w0.") && it.ends_with("] looking at 42"))
+    });
+    ship(&up, "e tree", &turn.path("nothing"), &[]).assert_error("cannot read");
+}

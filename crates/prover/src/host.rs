@@ -1,0 +1,185 @@
+//! Runs the programs that come with jobs, on a worker whose operator allows that.
+//!
+//! A program is unpacked when its first task comes. Nobody tells a worker that a job is done, so the
+//! files and the provers go once they have not been used for a while.
+
+use std::collections::{HashMap, VecDeque};
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{env, io, thread};
+
+use allback::{Context, DynamicTask, TableId, TableRef, WorkerId, WorkerOptions};
+use parking_lot::Mutex;
+use tempfile::TempDir;
+
+use crate::process::{Launch, Process};
+use crate::program::{Program, Start};
+use crate::{Error, run};
+
+/// An idle prover may keep tables, and those must be freed within 30 s of their job's end.
+const UNUSED_FOR: Duration = Duration::from_secs(15);
+const TIDY_EVERY: Duration = Duration::from_secs(2);
+const FOLDER_PREFIX: &str = "allback-program-";
+
+pub(crate) struct Host {
+    /// Where programs are unpacked. Other workers may use it too.
+    folder: PathBuf,
+    memory: Option<u64>,
+    /// By identity as well, since a fence voids the references that a prover keeps.
+    programs: Mutex<HashMap<(WorkerId, TableId), InUse>>,
+    /// Provers between two tasks, the longest idle first.
+    idle: Mutex<VecDeque<Idle>>,
+    most_idle: usize,
+}
+
+/// The lock is held while the program is unpacked, so that its other tasks wait for that.
+type InUse = Arc<Mutex<Option<Arc<Unpacked>>>>;
+
+struct Idle {
+    process: Process,
+    program: Arc<Unpacked>,
+    since: Instant,
+}
+
+/// Dropping it removes the files.
+struct Unpacked {
+    launch: Launch,
+    used_at: Mutex<Instant>,
+    _folder: TempDir,
+    /// Tells other workers that the folder is not left over from a crash.
+    _lock: File,
+}
+
+impl Host {
+    pub fn start(memory: Option<u64>, options: &WorkerOptions) -> io::Result<Arc<Host>> {
+        let tables = &options.tables;
+        let temporary = || env::var_os("TMPDIR").unwrap_or("/var/tmp".into()).into();
+        let folder = tables.cache_dir.clone().or(tables.dir.clone()).unwrap_or_else(temporary);
+        let cores = || thread::available_parallelism().map_or(1, usize::from);
+        let slots = options.slots.or(options.cores).map_or_else(cores, |slots| slots as usize);
+        let (folder, (programs, idle)) = (std::path::absolute(folder)?, Default::default());
+        // With fewer, jobs that take turns in a slot would start a process at every turn.
+        let host = Arc::new(Host { folder, memory, programs, idle, most_idle: 2 * slots + 6 });
+        let weak = Arc::downgrade(&host);
+        thread::Builder::new().name("programs".into()).spawn(move || {
+            while weak.upgrade().inspect(|host| host.tidy()).is_some() {
+                thread::sleep(TIDY_EVERY);
+            }
+        })?;
+        Ok(host)
+    }
+
+    pub fn run(&self, mut task: DynamicTask, cx: &mut Context) -> Result<(), Error> {
+        let table = task.tables.pop().ok_or(Error::NoProgram)?;
+        task.name.truncate(task.name.find('@').unwrap_or(task.name.len()));
+        let program = self.unpacked(&table, cx)?;
+        let start = |cx: &mut Context| {
+            let started = Process::start(&program.launch, Some((cx, &task.name)));
+            started.inspect_err(|error| error.excuse(cx))
+        };
+        let (result, idle) =
+            run::in_prover(self.take_idle(&program), start, &task, Some(&table), cx);
+        *program.used_at.lock() = Instant::now();
+        if let Some(process) = idle {
+            let mut idle = self.idle.lock();
+            idle.push_back(Idle { process, program, since: Instant::now() });
+            let oldest = (idle.len() > self.most_idle).then(|| idle.pop_front());
+            // Ending a process takes a while, which the other slots need not wait for.
+            drop((idle, oldest));
+        }
+        result
+    }
+
+    fn take_idle(&self, program: &Arc<Unpacked>) -> Option<Process> {
+        let mut idle = self.idle.lock();
+        let latest = idle.iter().rposition(|it| Arc::ptr_eq(&it.program, program))?;
+        idle.remove(latest).map(|it| it.process)
+    }
+
+    fn unpacked(&self, table: &TableRef, cx: &mut Context) -> Result<Arc<Unpacked>, Error> {
+        let in_use = self.programs.lock().entry((cx.worker(), table.id())).or_default().clone();
+        if let Some(program) = &*in_use.lock() {
+            *program.used_at.lock() = Instant::now();
+            return Ok(program.clone());
+        }
+        // Without the lock: while this waits, its slot may go to a task that then needs that.
+        let bytes = cx.map(table)?;
+        let mut in_use = in_use.lock();
+        if let Some(program) = &*in_use {
+            return Ok(program.clone());
+        }
+        let program = Program::decode(&bytes).ok_or(Error::NoProgram)?;
+        let unpacked = self.unpack(program).map_err(|cause| {
+            cx.excuse();
+            Error::Unpack { folder: self.folder.clone(), cause }
+        })?;
+        Ok(in_use.insert(Arc::new(unpacked)).clone())
+    }
+
+    fn unpack(&self, program: Program) -> io::Result<Unpacked> {
+        fs::create_dir_all(&self.folder)?;
+        let private = fs::Permissions::from_mode(0o700);
+        let folder = tempfile::Builder::new()
+            .prefix(FOLDER_PREFIX)
+            .permissions(private)
+            .tempdir_in(&self.folder)?;
+        let lock = File::open(&folder)?;
+        // Where there are no locks, nobody can take one in order to remove the folder either.
+        _ = lock.try_lock();
+        program.unpack(folder.path())?;
+        let mut command: Vec<OsString> = Vec::new();
+        match program.start {
+            Start::Command(words) => {
+                let is_shipped = words[0].contains('/');
+                command.extend(words.into_iter().map(Into::into));
+                if is_shipped {
+                    command[0] = folder.path().join(&command[0]).into();
+                }
+            }
+            Start::Python(modules) => {
+                command.push(env::var_os("ALLBACK_PYTHON").unwrap_or("python3".into()));
+                command.extend(["-Pm", "allback._prover"].map(Into::into));
+                command.extend(modules.into_iter().map(Into::into));
+            }
+        }
+        let launch = Launch { command, memory: self.memory, folder: Some(folder.path().into()) };
+        Ok(Unpacked { launch, used_at: Mutex::new(Instant::now()), _folder: folder, _lock: lock })
+    }
+
+    fn tidy(&self) {
+        let is_unused = |program: &Unpacked| program.used_at.lock().elapsed() > UNUSED_FOR;
+        let ends = |it: &Idle| {
+            is_unused(&it.program)
+                || (!it.process.kept.is_empty() && it.since.elapsed() > UNUSED_FOR)
+        };
+        let mut idle = self.idle.lock();
+        let (ending, staying): (VecDeque<_>, _) = idle.drain(..).partition(ends);
+        *idle = staying;
+        drop((idle, ending));
+        // Whoever else has one of these is about to run a task, is running one, or is an idle prover.
+        let is_over = |in_use: &InUse| {
+            let is_unused =
+                |program: &Arc<_>| Arc::strong_count(program) == 1 && is_unused(program);
+            Arc::strong_count(in_use) == 1 && in_use.lock().as_ref().is_none_or(is_unused)
+        };
+        let over: Vec<_> = self.programs.lock().extract_if(|_, it| is_over(it)).collect();
+        drop(over);
+        for entry in fs::read_dir(&self.folder).into_iter().flatten().flatten() {
+            if entry.file_name().as_encoded_bytes().starts_with(FOLDER_PREFIX.as_bytes()) {
+                _ = remove_if_left_over(&entry.path());
+            }
+        }
+    }
+}
+
+/// Removes a program's folder if the worker that made it is gone.
+fn remove_if_left_over(path: &Path) -> io::Result<()> {
+    let folder = File::open(path)?;
+    // A new one may not be locked yet.
+    let is_old = folder.metadata()?.modified()?.elapsed().is_ok_and(|age| age > UNUSED_FOR);
+    if is_old && folder.try_lock().is_ok() { fs::remove_dir_all(path) } else { Ok(()) }
+}

@@ -1,0 +1,189 @@
+//! A program that travels with its job, as its submitter sees it.
+
+use std::collections::BTreeMap;
+use std::fs::{self, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::{Component, Path, PathBuf};
+
+use allback::{Client, DynamicTask, TableRef};
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+
+/// The submitter has all of a program in memory, and so has each worker as it unpacks it.
+pub(crate) const MAX_PROGRAM_BYTES: u64 = 1 << 30;
+/// A folder that has one of these is left out: a virtual environment, a build's output, a local
+/// cluster's data, or credentials.
+const NO_PART_OF_A_PROGRAM: [&str; 4] = ["pyvenv.cfg", "CACHEDIR.TAG", "layout.json", "ca.pem"];
+
+/// Some files, and how to start a prover among them.
+///
+/// ```no_run
+/// # fn submit(client: &allback::Client) -> Result<(), allback_prover::Error> {
+/// let program = allback_prover::Program::at("./queens".as_ref())?.put(client)?;
+/// client.submit("first", &program.first_task("board", b"14".into(), Vec::new()))?;
+/// # Ok(()) }
+/// ```
+#[derive(Serialize, Deserialize)]
+pub struct Program {
+    pub(crate) start: Start,
+    files: BTreeMap<PathBuf, File>,
+    #[serde(skip)]
+    bytes: u64,
+}
+
+/// How a program's prover is started, in the folder that has its files.
+#[derive(Serialize, Deserialize)]
+pub enum Start {
+    /// By these words. The first is a path in that folder if it has a slash, or else a command of the worker's.
+    Command(Vec<String>),
+    /// By the worker's Python, which imports these files or modules. Without any, it imports each
+    /// file that defines a task.
+    Python(Vec<String>),
+}
+
+#[derive(Serialize, Deserialize)]
+struct File {
+    is_executable: bool,
+    #[serde(with = "serde_bytes")]
+    bytes: Vec<u8>,
+}
+
+/// A program that has been put in a table.
+pub struct Shipped {
+    table: TableRef,
+    digest: blake3::Hash,
+}
+
+impl Program {
+    /// One without files so far.
+    pub fn new(start: Start) -> Program {
+        Program { start, files: BTreeMap::new(), bytes: 0 }
+    }
+
+    /// An executable, a folder of Python, or a Python file with the modules and packages beside it.
+    pub fn at(path: &Path) -> Result<Program, Error> {
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        let mut program = Program::new(Start::Python(Vec::new()));
+        if path.is_dir() {
+            program.add_folder(path)?;
+            return Ok(program);
+        }
+        program.add_path(path, Path::new(&*name))?;
+        if is_python(path) {
+            program.start = Start::Python(vec![name.into()]);
+            let is_module = |path: &Path| is_python(path) || path.join("__init__.py").exists();
+            let folder = path.parent().filter(|it| *it != Path::new("")).unwrap_or(".".as_ref());
+            program.add_entries(folder, Path::new(""), is_module)?;
+        } else {
+            program.start = Start::Command(vec![format!("./{name}")]);
+            program.files.values_mut().for_each(|file| file.is_executable = true);
+        }
+        Ok(program)
+    }
+
+    /// Has it started in another way.
+    pub fn started_by(self, start: Start) -> Program {
+        Program { start, ..self }
+    }
+
+    /// Adds a file, unless there is one of that name.
+    pub fn add_file(&mut self, name: PathBuf, bytes: Vec<u8>) {
+        self.files.entry(name).or_insert(File { is_executable: false, bytes });
+    }
+
+    /// Adds all that is in a folder, but for what is hidden, caches, credentials and clusters' data.
+    pub fn add_folder(&mut self, folder: &Path) -> Result<(), Error> {
+        self.add_entries(folder, Path::new(""), |_| true)
+    }
+
+    /// Saves it in the cluster. It is freed once this and the last of its tasks are gone.
+    pub fn put(&self, client: &Client) -> Result<Shipped, Error> {
+        let bytes =
+            postcard::to_stdvec(self).map_err(|it| allback::Error::Encoding(it.to_string()))?;
+        Ok(Shipped { digest: blake3::hash(&bytes), table: client.put(bytes)? })
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> Option<Program> {
+        let program: Program = postcard::from_bytes(bytes).ok()?;
+        let is_inside =
+            |name: &PathBuf| name.components().all(|it| matches!(it, Component::Normal(_)));
+        let can_start = !matches!(&program.start, Start::Command(words) if words.is_empty());
+        (can_start && program.files.keys().all(is_inside)).then_some(program)
+    }
+
+    pub(crate) fn unpack(&self, folder: &Path) -> io::Result<()> {
+        self.files.iter().try_for_each(|(name, File { is_executable, bytes })| {
+            let (path, mode) = (folder.join(name), if *is_executable { 0o700 } else { 0o600 });
+            fs::create_dir_all(path.parent().unwrap_or(folder))?;
+            OpenOptions::new().write(true).create_new(true).mode(mode).open(path)?.write_all(bytes)
+        })
+    }
+
+    fn add_entries(
+        &mut self,
+        folder: &Path,
+        name: &Path,
+        is_wanted: fn(&Path) -> bool,
+    ) -> Result<(), Error> {
+        for entry in fs::read_dir(folder).map_err(unreadable(folder))? {
+            let entry = entry.map_err(unreadable(folder))?;
+            let (path, own_name) = (entry.path(), entry.file_name());
+            let is_left_out = own_name.as_encoded_bytes().starts_with(b".")
+                || own_name == "__pycache__"
+                || NO_PART_OF_A_PROGRAM.iter().any(|sign| path.join(sign).exists());
+            if is_left_out || !is_wanted(&path) {
+            } else if path.is_dir() {
+                self.add_entries(&path, &name.join(own_name), |_| true)?;
+            } else if path.is_file() {
+                self.add_path(&path, &name.join(own_name))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn add_path(&mut self, path: &Path, name: &Path) -> Result<(), Error> {
+        if self.files.contains_key(name) {
+            return Ok(());
+        }
+        let metadata = fs::metadata(path).map_err(unreadable(path))?;
+        self.bytes += metadata.len();
+        if self.bytes > MAX_PROGRAM_BYTES {
+            return Err(Error::TooLarge(path.into()));
+        }
+        let is_executable = metadata.permissions().mode() & 0o100 != 0;
+        let bytes = fs::read(path).map_err(unreadable(path))?;
+        self.files.insert(name.into(), File { is_executable, bytes });
+        Ok(())
+    }
+}
+
+impl Shipped {
+    /// A task of one of the program's types, to be submitted, or to clean up after an object.
+    pub fn first_task(&self, name: &str, arguments: Vec<u8>, tables: Vec<TableRef>) -> DynamicTask {
+        // A submission that repeats a job's name gets that job, if the first task is the same. With
+        // the digest, it is not the same after an edit.
+        task(format!("{name}@{}", self.digest), arguments, tables, &self.table)
+    }
+}
+
+/// Each of a program's tasks refers to it, after its own tables. That alone keeps the program for
+/// exactly as long as it is needed.
+pub(crate) fn task(
+    name: String,
+    arguments: Vec<u8>,
+    mut tables: Vec<TableRef>,
+    program: &TableRef,
+) -> DynamicTask {
+    tables.push(program.clone());
+    DynamicTask { name, shape: DynamicTask::SHIPPED.into(), arguments, tables, priority: 0 }
+}
+
+fn is_python(path: &Path) -> bool {
+    path.extension().is_some_and(|extension| extension == "py")
+}
+
+fn unreadable(path: &Path) -> impl FnOnce(io::Error) -> Error {
+    move |cause| Error::Unreadable { path: path.into(), cause }
+}

@@ -1,0 +1,74 @@
+"""Runs one task, in a worker or in a shipped program's prover."""
+
+import json
+import reprlib
+import traceback
+from collections.abc import Sequence
+
+from . import _native, _output, _pickling
+from ._context import Context
+from ._task import TASKS
+
+# A verdict's reason is cut at 4 KiB, and a traceback's end matters most.
+TRACEBACK_BYTES = 3200
+ARGUMENTS_CHARACTERS = 300
+
+_brief = reprlib.Repr()
+_brief.maxstring = _brief.maxother = 100
+
+
+def run(
+    native: _native.Context, name: str, arguments: bytes, tables: Sequence[_native.TableRef]
+) -> str | None:
+    """Returns its traceback if it fails."""
+    # No JSON begins as a pickle does.
+    is_pickle = arguments.startswith(b"\x80")
+    try:
+        args, kwargs = _pickling.loads(arguments, tables) if is_pickle else from_json(arguments)
+        result = TASKS[name].function(Context(native), *args, **kwargs)
+        if result is not None:
+            native.emit(result)
+    except BaseException as error:  # noqa: BLE001
+        # Without this frame. In a variable, the traceback would make a cycle that keeps tables.
+        error.with_traceback(error.__traceback__ and error.__traceback__.tb_next)
+        text = "".join(traceback.format_exception(error))
+        text = shorten(text.rstrip().encode(errors="backslashreplace"))
+        # The worker can show JSON by itself.
+        return text + describe(arguments, tables) if is_pickle else text
+    finally:
+        if _output.unfinished:
+            _output.end_lines()
+    return None
+
+
+def describe(arguments: bytes, tables: Sequence[_native.TableRef]) -> str:
+    """They are decoded anew, since the task may have changed them."""
+    try:
+        args, kwargs = _pickling.loads(arguments, tables)
+        parts = [*map(_brief.repr, args), *(f"{k}={_brief.repr(v)}" for k, v in kwargs.items())]
+    except BaseException:  # noqa: BLE001
+        return ""
+    text = ", ".join(parts).encode(errors="backslashreplace").decode()
+    if len(text) > ARGUMENTS_CHARACTERS:
+        text = text[:ARGUMENTS_CHARACTERS] + "..."
+    return f"\n  with the arguments ({text})"
+
+
+def from_json(text: bytes) -> tuple[list[object], dict[str, object]]:
+    """The arguments of a first task from `allback submit`."""
+    match json.loads(text):
+        case None:
+            return [], {}
+        case dict(kwargs):
+            return [], kwargs
+        case list(args):
+            return args, {}
+        case only:
+            return [only], {}
+
+
+def shorten(text: bytes) -> str:
+    if len(text) > TRACEBACK_BYTES:
+        start = TRACEBACK_BYTES // 4
+        text = text[:start] + b"\n[...]\n" + text[start - TRACEBACK_BYTES :]
+    return text.decode(errors="ignore")
