@@ -52,6 +52,9 @@ pub struct WorkerOptions {
     #[arg(long, env = "ALLBACK_STOP_TIMEOUT", value_name = "TIME")]
     #[arg(value_parser = humantime::parse_duration, default_value = "2s")]
     pub stop_timeout: Duration,
+    /// What the status and errors call this worker's machine [default: the host's name]
+    #[arg(long, env = "ALLBACK_HOST_LABEL", value_name = "TEXT")]
+    pub host_label: Option<String>,
     /// Where it keeps tables.
     #[command(flatten)]
     pub tables: TableOptions,
@@ -91,6 +94,7 @@ impl WorkerOptions {
             cores: None,
             drain_timeout,
             stop_timeout: Duration::from_secs(2),
+            host_label: None,
             tables,
         }
     }

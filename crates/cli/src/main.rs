@@ -6,6 +6,7 @@ mod interrupt;
 mod local;
 mod output;
 mod progress;
+mod slurm;
 
 use std::process::ExitCode;
 
@@ -47,6 +48,11 @@ enum Command {
     Demo(demo::Args),
     /// Run a cluster on this machine, in the foreground
     Up(up::Args),
+    /// Get workers from Slurm while tasks wait, for a cluster that runs already. See also `up --slurm`
+    Slurm(commands::slurm::Args),
+    /// What each of those allocations runs
+    #[command(hide = true)]
+    Allocation(slurm::allocation::Args),
     /// Run a benchmark and check its answer
     Bench(bench::Args),
     /// Run one replica of a bank, or create a bank
@@ -108,6 +114,8 @@ fn run(command: Command, out: Output, logging: &LogOptions) -> Result<Exit> {
     match command {
         Command::Demo(args) => demo::run(args, out),
         Command::Up(args) => up::run(args, out, logging),
+        Command::Slurm(args) => commands::slurm::run(args),
+        Command::Allocation(args) => slurm::allocation::run(args),
         Command::Bench(args) => bench::run(args, out),
         Command::Bank(args) => node::bank(args, out),
         Command::Worker(args) => worker::run(args),
@@ -141,7 +149,8 @@ fn the_flags_do_not_clash() {
 #[test]
 fn what_runs_as_a_service_takes_each_setting_from_a_variable_that_the_reference_lists() {
     let (cli, reference) = (Cli::command(), include_str!("../../../docs/reference.md"));
-    let services = ["up", "bank", "worker", "monitor"].map(|name| cli.find_subcommand(name));
+    let services =
+        ["up", "slurm", "bank", "worker", "monitor"].map(|name| cli.find_subcommand(name));
     let flags = services.into_iter().flat_map(|service| service.unwrap().get_arguments());
     // What a worker runs is no setting.
     let settings = flags.filter(|flag| !flag.is_positional() && flag.get_id() != "python");

@@ -30,6 +30,8 @@ const LOOK_UP_AGAIN: Duration = Duration::from_millis(200);
 
 pub(crate) struct Node {
     pub store: Store,
+    /// What the status calls its machine.
+    pub host: String,
     security: Security,
     /// A worker's socket for loans, and the address that it was told to advertise.
     datagrams: Option<(Arc<Datagrams>, Address)>,
@@ -72,6 +74,7 @@ impl Node {
             getrandom::u64().map_err(|error| std::io::Error::other(error.to_string()))? >> 1;
         Ok(Node {
             store,
+            host: allback_net::host_name(),
             security,
             datagrams,
             inbox_address: None,
@@ -102,7 +105,7 @@ impl Node {
     ) -> Arc<Identity> {
         let nonce = self.first_nonce + self.identities;
         self.identities += 1;
-        let host = allback_net::host_name();
+        let host = self.host.clone();
         let (disk, types) =
             (self.store.disk(), crew.as_ref().map(|crew| crew.types()).unwrap_or_default());
         let socket = self.datagrams.as_ref().map(|(socket, _)| socket.clone());

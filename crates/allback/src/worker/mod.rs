@@ -164,6 +164,7 @@ impl Worker {
         let credentials = options.cluster.credentials.as_deref();
         let security = Security::load(credentials, &[credential::Role::Worker])?;
         let mut node = Node::start(options.tables.clone(), security.clone(), Role::Disk).await?;
+        node.host = options.host_label.clone().unwrap_or(node.host);
         let mut post = tokio::select! {
             post = find_post(&node, &options, options.bank.map(BankId), &security) => post?,
             () = signals.next() => return Ok(()),

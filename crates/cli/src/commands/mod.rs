@@ -10,6 +10,7 @@ pub mod job;
 pub mod node;
 pub mod removal;
 pub mod restore;
+pub mod slurm;
 pub mod up;
 pub mod worker;
 

@@ -6,14 +6,15 @@ use std::path::PathBuf;
 use std::thread;
 use std::time::Duration;
 
-use allback::LogOptions;
+use allback::{Client, LogOptions};
 use allback_monitor::Monitor;
-use anyhow::Result;
+use anyhow::{Context, Result};
 
 use crate::exit::Exit;
 use crate::interrupt::Interrupts;
 use crate::local::{self, Cluster, Owner, Role};
 use crate::output::Output;
+use crate::slurm::{self, Allocations, Workers};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -23,6 +24,12 @@ pub struct Args {
     /// Make credentials in the folder, and use TLS
     #[arg(long, env = "ALLBACK_TLS")]
     tls: bool,
+    /// Run the tasks on Slurm's nodes, which are asked for while tasks wait. It implies --tls
+    #[arg(long, env = "ALLBACK_SLURM")]
+    slurm: bool,
+    /// With --slurm: the name or address by which those reach this machine [default: its host name]
+    #[arg(long, env = "ALLBACK_ADVERTISE", value_name = "HOST")]
+    advertise: Option<String>,
     /// Your worker program and its arguments. It is configured through its environment
     #[arg(last = true)]
     program: Vec<OsString>,
@@ -30,26 +37,66 @@ pub struct Args {
     local: local::Options,
     #[command(flatten)]
     monitor: allback_monitor::Options,
+    #[command(flatten)]
+    allocations: slurm::Options,
 }
 
 pub fn run(args: Args, out: Output, logging: &LogOptions) -> Result<Exit> {
-    let Args { dir, tls, program, local, monitor } = args;
+    let Args { dir, tls, slurm, advertise, program, local, monitor, allocations } = args;
     let mut interrupts = Interrupts::catch()?;
     let (monitor, logging) = (Monitor::start(&monitor)?, Some(logging.clone()));
-    let owner = Owner::claim(Some(&dir), local::Options { tls, program, logging, ..local })?;
+    let host = slurm.then(|| advertise.unwrap_or_else(allback_net::host_name));
+    let options =
+        local::Options { tls: tls || slurm, host, tables_only: slurm, program, logging, ..local };
+    let owner = Owner::claim(Some(&dir), options.clone())?;
     let mut cluster = owner.cluster();
     cluster.status_page = Some(monitor.url());
-    interrupts.race(move || serve(&cluster, monitor, out))?;
+    let allocations = slurm.then(|| allocate(&cluster, &options, &allocations)).transpose()?;
+    let follow = allocations.as_ref().map(Allocations::follow);
+    interrupts.race(move || {
+        let client = cluster.start()?;
+        if let Some(follow) = follow {
+            let client = client.clone();
+            thread::spawn(move || follow(&client).inspect_err(|it| tracing::error!("{it:#}")));
+        }
+        serve(&cluster, client, monitor, slurm, out)
+    })?;
     Ok(Exit::Success)
 }
 
-fn serve(cluster: &Cluster, monitor: Monitor, out: Output) -> Result<Infallible> {
-    let (client, url) = (cluster.start()?, monitor.url());
+/// The flags for workers go to those that run the tasks.
+fn allocate(
+    cluster: &Cluster,
+    local: &local::Options,
+    slurm: &slurm::Options,
+) -> Result<Allocations> {
+    let variables = [
+        ("ALLBACK_SLOTS", local.slots.map(|slots| slots.to_string())),
+        ("ALLBACK_MEMORY_BUDGET", local.memory_budget.map(|size| size.0.to_string())),
+        ("ALLBACK_CACHE_DISK_BUDGET", local.cache_disk_budget.map(|size| size.0.to_string())),
+    ];
+    let variables = variables.into_iter().filter_map(|(name, it)| Some((name, it?))).collect();
+    let workers =
+        Workers { cluster: &cluster.client_options(), program: &local.program, variables };
+    Allocations::new(&cluster.dir, slurm, workers)
+}
+
+fn serve(
+    cluster: &Cluster,
+    client: Client,
+    monitor: Monitor,
+    slurm: bool,
+    out: Output,
+) -> Result<Infallible> {
+    let url = monitor.url();
     thread::Builder::new().name("monitor".into()).spawn(move || monitor.watch(&client))?;
+    let (exports, env) = (exports(cluster)?, cluster.dir.join("env"));
+    std::fs::write(&env, format!("{exports}\n"))
+        .with_context(|| format!("cannot write {}", env.display()))?;
     let mut published = cluster.processes.version();
     cluster.publish()?;
     // The cluster is of use even if nobody reads this.
-    let _ = out.print(cluster.describe(), greeting(cluster, &url));
+    let _ = out.print(cluster.describe(), greeting(cluster, slurm, &url, &exports));
     loop {
         thread::sleep(Duration::from_millis(10));
         let version = cluster.processes.version();
@@ -60,18 +107,26 @@ fn serve(cluster: &Cluster, monitor: Monitor, out: Output) -> Result<Infallible>
     }
 }
 
-fn greeting(cluster: &Cluster, status_page: &str) -> String {
+fn greeting(cluster: &Cluster, slurm: bool, status_page: &str, exports: &str) -> String {
     let workers = cluster.count(Role::Worker);
     let (replicas, dir) = (cluster.join.len(), cluster.dir.display());
     let banks = cluster.count(Role::Bank) / replicas;
-    let credentials = cluster.credentials.as_ref();
+    let (duty, more) = match slurm {
+        true => (" that keep tables", "Slurm will be asked for the rest when tasks wait.\n"),
+        false => ("", ""),
+    };
     format!(
-        "Ready in {dir}: {workers} workers, and {banks} x {replicas} bank replicas. Ctrl-C stops them.\n\
-         The status page is at {status_page}\n\
-         To use the cluster:\n  export ALLBACK_JOIN={}{}",
-        cluster.join.join(","),
-        credentials
-            .map(|dir| format!(" ALLBACK_CREDENTIALS={}", dir.display()))
-            .unwrap_or_default(),
+        "Ready in {dir}: {workers} workers{duty}, and {banks} x {replicas} bank replicas. Ctrl-C stops them.\n\
+         {more}The status page is at {status_page}\n\
+         To use the cluster, run `source {dir}/env`, or:\n  {exports}"
     )
+}
+
+/// The line of shell that points clients at the cluster.
+fn exports(cluster: &Cluster) -> Result<String> {
+    let mut line = format!("export ALLBACK_JOIN={}", cluster.join.join(","));
+    if let Some(dir) = &cluster.credentials {
+        line += &format!(" ALLBACK_CREDENTIALS={}", shlex::try_quote(&dir.to_string_lossy())?);
+    }
+    Ok(line)
 }

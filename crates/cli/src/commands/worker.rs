@@ -30,6 +30,10 @@ pub struct Args {
     /// Also run the programs that come with jobs. Whoever may submit can then run any code here
     #[arg(long, env = "ALLBACK_ALLOW_PROGRAMS")]
     allow_programs: bool,
+    /// Run no tasks, and only keep saved copies of tables, for workers that come and go
+    #[arg(long, env = "ALLBACK_TABLES_ONLY", requires = "dir")]
+    #[arg(conflicts_with_all = ["python", "prover"])]
+    tables_only: bool,
     /// Kill a prover that has more memory than this, such as 4GiB, together with what it has started
     #[arg(long, env = "ALLBACK_PROVER_MEMORY", value_name = "SIZE")]
     prover_memory: Option<bytesize::ByteSize>,
@@ -44,6 +48,10 @@ pub fn run(mut args: Args) -> Result<Exit> {
     allow_many_files();
     if let Some(count) = args.count.filter(|_| !args.supervised) {
         return supervise(&args.worker, count);
+    }
+    if args.tables_only {
+        allback::Worker::new().run(WorkerOptions { slots: Some(1), ..args.worker })?;
+        return Ok(Exit::Success);
     }
     if !args.python.is_empty() {
         return Err(become_python_worker(&args));

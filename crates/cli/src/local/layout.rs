@@ -30,6 +30,9 @@ pub struct Size {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Layout {
     pub tls: bool,
+    /// How other machines reach it, if they do.
+    #[serde(default)]
+    host: Option<String>,
     /// Whether it has had a user's worker program, whose jobs the built-in worker would fail.
     has_own_program: bool,
     /// Each bank's replicas.
@@ -57,11 +60,20 @@ impl Layout {
             dir.display(),
         );
         layout.has_own_program = !options.program.is_empty();
+        ensure!(
+            layout.banks.is_empty() || layout.host == options.host,
+            "the cluster in {} was made {}, and its banks cannot change their addresses",
+            dir.display(),
+            layout.host.map_or("without --slurm".into(), |it| format!("with --slurm on {it}")),
+        );
+        layout.host.clone_from(&options.host);
         layout.tls |= options.tls;
-        layout
-            .grow(&options.size, ports)
-            .with_context(|| format!("cannot use {}", dir.display()))?;
+        layout.grow(options, ports).with_context(|| format!("cannot use {}", dir.display()))?;
         Ok(layout)
+    }
+
+    pub fn address(&self, port: u16) -> String {
+        format!("{}:{port}", self.host.as_deref().unwrap_or("127.0.0.1"))
     }
 
     pub fn save(&self, dir: &Path) -> io::Result<()> {
@@ -74,16 +86,21 @@ impl Layout {
         File::open(dir)?.sync_all()
     }
 
-    fn grow(&mut self, size: &Size, ports: &mut Ports) -> Result<()> {
+    fn grow(
+        &mut self,
+        Options { size, tables_only, .. }: &Options,
+        ports: &mut Ports,
+    ) -> Result<()> {
         let choose = |asked: Option<u16>, has: usize, default: usize| match (asked, has) {
             (Some(asked), _) => asked.into(),
             (None, 0) => default,
             (None, has) => has,
         };
         let has = (self.workers.len(), self.banks.len(), self.banks.first().map_or(0, Vec::len));
-        let workers = choose(size.workers, has.0, (cores() / 2).max(3));
-        let banks =
-            choose(size.banks, has.1, (cores() / 8).min(workers).max(workers.div_ceil(250)));
+        // A machine that runs no tasks is often a login node, whose cores are not ours.
+        let cores = if *tables_only { 1 } else { cores() };
+        let workers = choose(size.workers, has.0, (cores / 2).max(3));
+        let banks = choose(size.banks, has.1, (cores / 8).min(workers).max(workers.div_ceil(250)));
         let replicas = choose(size.replicas, has.2, 3);
         ensure!(
             workers >= has.0 && banks >= has.1 && (replicas == has.2 || has.2 == 0),

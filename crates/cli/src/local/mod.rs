@@ -1,4 +1,4 @@
-//! A cluster on this machine: one process for each worker and each bank replica, on loopback.
+//! A cluster on this machine: one process for each worker and each bank replica.
 
 mod folder;
 mod layout;
@@ -21,13 +21,14 @@ use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use serde::Serialize;
 
-use self::folder::{DESCRIPTION, Folder};
+use self::folder::DESCRIPTION;
+pub use self::folder::Folder;
 use self::layout::Layout;
 pub use self::layout::{Size, cores};
 pub use self::nodes::{Node, Role};
 pub use self::os::allow_many_files;
 use self::ports::Ports;
-pub use self::supervisor::{Processes, Program, Supervisor};
+pub use self::supervisor::{Processes, Program, Supervisor, last_lines};
 use crate::output::note;
 
 /// The flags that `up` and `bench` share.
@@ -51,6 +52,12 @@ pub struct Options {
     /// Whether connections use TLS. The credentials are made in the cluster's folder.
     #[arg(skip)]
     pub tls: bool,
+    /// The name or address by which other machines reach the cluster. Without it, it is on loopback.
+    #[arg(skip)]
+    pub host: Option<String>,
+    /// Whether the workers here only keep tables, and others run the tasks.
+    #[arg(skip)]
+    pub tables_only: bool,
     /// What to run as a worker, instead of `allback worker`.
     #[arg(skip)]
     pub program: Vec<OsString>,
@@ -98,7 +105,7 @@ impl Owner {
         nodes::create_banks(&mut layout, &dir)?;
         let supervisor = Supervisor::new()?;
         let cluster = Cluster {
-            join: layout.banks[0].iter().copied().map(nodes::address).collect(),
+            join: layout.banks[0].iter().map(|&port| layout.address(port)).collect(),
             credentials: layout.tls.then_some(credentials),
             status_page: None,
             nodes: nodes::of(&layout, &dir).into(),
@@ -164,6 +171,11 @@ impl Cluster {
             .with_context(|| format!("cannot write {}", path.display()))
     }
 
+    /// How a client reaches it.
+    pub fn client_options(&self) -> ClientOptions {
+        ClientOptions { credentials: self.credentials.clone(), ..ClientOptions::new(&self.join) }
+    }
+
     /// Kills a random worker with SIGKILL.
     pub fn kill_worker(&self) -> Option<&Node> {
         self.kill(fastrand::usize(self.count(Role::Bank)..self.nodes.len()))
@@ -194,11 +206,8 @@ impl Cluster {
         let began = Instant::now();
         loop {
             self.processes.check()?;
-            match Client::connect(ClientOptions {
-                join: self.join.clone(),
-                credentials: self.credentials.clone(),
-                connect_timeout: Duration::from_secs(5),
-            }) {
+            let connect_timeout = Duration::from_secs(5);
+            match Client::connect(ClientOptions { connect_timeout, ..self.client_options() }) {
                 Ok(client) => return Ok(client),
                 Err(error) if began.elapsed() > PATIENCE => {
                     return Err(error).context(self.see_logs());

@@ -3,6 +3,7 @@
 //! Nodes are configured through their environment, so that a user's worker program needs no flags.
 
 use std::ffi::OsString;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use allback::LogOptions;
@@ -38,7 +39,7 @@ pub fn of(layout: &Layout, dir: &Path) -> Vec<Node> {
         name,
         role,
         bank,
-        address: address(port),
+        address: layout.address(port),
     };
     let replicas = layout.banks.iter().enumerate().flat_map(|(bank, ports)| {
         ports
@@ -57,8 +58,10 @@ pub fn of(layout: &Layout, dir: &Path) -> Vec<Node> {
 pub fn create_banks(layout: &mut Layout, dir: &Path) -> Result<()> {
     layout.save(dir)?;
     for (bank, ports) in layout.banks.iter().enumerate().skip(layout.created) {
-        let (dir, peers) =
-            (dir.join(replica_name(bank, 0)), ports.iter().copied().map(address).collect());
+        let (dir, peers) = (
+            dir.join(replica_name(bank, 0)),
+            ports.iter().map(|&port| layout.address(port)).collect(),
+        );
         match allback_replica::create(&CreateOptions { dir, bank: bank as u16, peers }) {
             // An earlier start got this far.
             Err(allback_replica::Error::Exists(_)) => {}
@@ -69,17 +72,23 @@ pub fn create_banks(layout: &mut Layout, dir: &Path) -> Result<()> {
     Ok(layout.save(dir)?)
 }
 
-pub fn address(port: u16) -> String {
-    format!("127.0.0.1:{port}")
-}
-
 impl Node {
+    /// A machine's own name often leads it to loopback, where no other machine could follow.
+    fn listen(&self) -> String {
+        match self.address.rsplit_once(':') {
+            Some((_, port)) if self.address.parse::<SocketAddr>().is_err() => {
+                format!("0.0.0.0:{port}")
+            }
+            _ => self.address.clone(),
+        }
+    }
+
     pub(super) fn program(&self, cluster: &Cluster) -> Program {
         let text = |value: &dyn ToString| Some(OsString::from(value.to_string()));
         let mut env = vec![
             ("ALLBACK_DIR", Some(self.dir.clone().into())),
-            ("ALLBACK_LISTEN", text(&self.address)),
-            ("ALLBACK_ADVERTISE", None),
+            ("ALLBACK_LISTEN", text(&self.listen())),
+            ("ALLBACK_ADVERTISE", text(&self.address)),
             ("ALLBACK_COUNT", None),
             ("ALLBACK_DOMAIN", text(&self.name)),
             ("ALLBACK_BANK", text(&self.bank)),
@@ -99,6 +108,10 @@ impl Node {
             Role::Bank => {
                 env.push(("ALLBACK_COPIES", text(&workers.min(3))));
                 built_in("bank")
+            }
+            Role::Worker if options.tables_only => {
+                env.push(("ALLBACK_MEMORY_BUDGET", text(&"1GiB")));
+                [built_in("worker"), vec!["--tables-only".into()]].concat()
             }
             Role::Worker => {
                 let cores = (cores() / workers).max(1) as u32;

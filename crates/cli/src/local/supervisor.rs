@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
@@ -243,9 +243,14 @@ impl Program {
     }
 
     fn last_words(&self) -> String {
-        let log = self.log.as_ref().and_then(|log| fs::read(log).ok()).unwrap_or_default();
-        let log = String::from_utf8_lossy(&log);
-        let lines: Vec<_> = log.lines().rev().take(4).collect();
-        lines.iter().rev().map(|line| format!("\n  | {line}")).collect()
+        self.log.as_deref().map(last_lines).unwrap_or_default()
     }
+}
+
+/// The end of a log, to follow a message about its process.
+pub fn last_lines(log: &Path) -> String {
+    let log = fs::read(log).unwrap_or_default();
+    let log = String::from_utf8_lossy(&log);
+    let lines: Vec<_> = log.lines().rev().take(4).collect();
+    lines.iter().rev().map(|line| format!("\n  | {line}")).collect()
 }

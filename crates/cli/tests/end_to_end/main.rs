@@ -36,6 +36,7 @@ mod scheduling;
 mod scopes;
 mod shapes;
 mod shared;
+mod slurm;
 mod spill;
 mod stalls;
 mod starts;

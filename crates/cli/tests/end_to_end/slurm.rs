@@ -1,0 +1,183 @@
+//! Workers from a real Slurm, which each test starts for itself: four nodes of two cores.
+
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+
+use allback::{Client, ClientOptions, Job};
+
+use crate::api::expect_tree;
+use crate::harness::*;
+use crate::tasks::{Do, Gate, pattern};
+
+struct Slurm {
+    /// It stops Slurm when its input closes, even if the tests are killed.
+    script: Child,
+    conf: String,
+}
+
+impl Slurm {
+    fn start() -> Slurm {
+        let mut script =
+            Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/with-slurm.sh"));
+        script.args(["sh", "-c", "echo $SLURM_CONF; cat"]).stdin(Stdio::piped());
+        let mut script = script.stdout(Stdio::piped()).spawn().unwrap();
+        let conf = BufReader::new(script.stdout.take().unwrap()).lines().next();
+        Slurm { script, conf: conf.expect("Slurm could not be set up: see above").unwrap() }
+    }
+
+    /// Starts `allback`, with allocations of a whole node, and logs what it says in `NAME.log`.
+    fn allback(
+        &self,
+        turn: &Turn,
+        name: &str,
+        args: &str,
+        sbatch: &str,
+        program: &[&str],
+    ) -> Process {
+        let mut command = allback(args);
+        command.arg("--dir").arg(turn.path(name)).arg(format!("--sbatch=--exclusive {sbatch}"));
+        command.arg("--").args(program).env("SLURM_CONF", &self.conf);
+        Process::start(command.stderr(File::create(turn.path(&format!("{name}.log"))).unwrap()))
+    }
+
+    /// A cluster whose allocations know the tasks of these tests.
+    fn up(&self, turn: &Turn, name: &str, flags: &str, sbatch: &str) -> (Process, Client) {
+        let args = format!("up --slurm --advertise 127.0.0.1 {flags}");
+        let this = std::env::current_exe().unwrap();
+        let program = [this.to_str().unwrap(), "--exact", "tasks::worker_program", "--ignored"];
+        let mut process = self.allback(turn, name, &args, sbatch, &program);
+        let description = turn.path(name).join("cluster.json");
+        eventually("the cluster is ready", || {
+            assert!(process.is_running(), "{}", said(turn, name));
+            description.exists()
+        });
+        let json: serde_json::Value =
+            serde_json::from_slice(&fs::read(description).unwrap()).unwrap();
+        let mut options = ClientOptions::new(json["join"].as_str().unwrap().split(','));
+        options.credentials = json["credentials"].as_str().map(PathBuf::from);
+        (process, Client::connect(options).unwrap())
+    }
+
+    /// The ids of a cluster's allocations in these states. `R,PD,CG` are all that have not ended.
+    fn jobs(&self, name: &str, states: &str) -> Vec<String> {
+        let mut squeue = Command::new("squeue");
+        squeue.args(["--noheader", "--format=%i %j", "--states", states]);
+        let listed = run(squeue.env("SLURM_CONF", &self.conf));
+        assert_eq!(listed.code, Some(0), "{listed:?}");
+        let ours = listed.stdout.lines().filter(|line| line.ends_with(&format!("/{name}")));
+        ours.map(|line| line.split(' ').next().unwrap().into()).collect()
+    }
+
+    fn live(&self, name: &str) -> Vec<String> {
+        self.jobs(name, "R,PD,CG")
+    }
+}
+
+impl Drop for Slurm {
+    fn drop(&mut self) {
+        let _ = self.script.wait();
+    }
+}
+
+fn said(turn: &Turn, name: &str) -> String {
+    fs::read_to_string(turn.path(&format!("{name}.log"))).unwrap()
+}
+
+fn wait_at(client: &Client, gate: &Gate, name: &str, tasks: usize) -> Job {
+    let each = Do::Spawn(Box::new(Do::Wait(gate.clone())));
+    client.submit(name, &Do::All(vec![each; tasks])).unwrap()
+}
+
+#[test]
+fn two_clusters_grow_and_shrink_side_by_side_and_keep_their_tables() {
+    let (turn, slurm) = (Turn::take(), Slurm::start());
+    let (_large, large) = slurm.up(&turn, "large", "--max-allocations 3 --idle-timeout 3s", "");
+    let (small_up, small) = slurm.up(&turn, "small", "--idle-timeout 3s --cores-per-worker 1", "");
+    let table = large.put(pattern(3 << 20)).unwrap();
+    assert!(slurm.jobs("large", "all").is_empty(), "no task has waited yet");
+
+    let gates = ["large", "small"].map(|name| Gate::new(&turn, &format!("{name}-gate")));
+    let many = wait_at(&large, &gates[0], "job", 40);
+    let _few = wait_at(&small, &gates[1], "job", 2);
+    eventually("three workers have tasks", || gates[0].arrived().len() == 3);
+    eventually("both workers have a task", || gates[1].arrived().len() == 2);
+    assert_eq!((slurm.jobs("large", "all").len(), slurm.jobs("small", "all").len()), (3, 1));
+
+    gates[0].open();
+    done(&many);
+    eventually("the idle allocations have ended", || slurm.live("large").is_empty());
+    assert_eq!(slurm.jobs("large", "COMPLETED").len(), 3);
+    assert_eq!(slurm.live("small").len(), 1, "its tasks are still running");
+    assert_eq!(total(&large, |bank| bank.totals.fenced), 0);
+
+    let read = large.submit("read", &Do::All(vec![Do::Read(table), Do::Wait(gates[1].clone())]));
+    eventually("a new allocation has read the table", || gates[1].arrived().len() == 3);
+    signal(small_up.pid(), libc::SIGINT);
+    eventually("Ctrl-C has cancelled its allocation", || slurm.live("small").is_empty());
+    gates[1].open();
+    assert_eq!(done(&read.unwrap()).counters["bytes"], 3 << 20);
+    assert_eq!(gates[1].arrived().len(), 3, "the other cluster's task was not disturbed");
+}
+
+#[test]
+fn an_allocation_drains_before_its_time_limit_and_is_replaced() {
+    let (turn, slurm) = (Turn::take(), Slurm::start());
+    let (_up, client) = slurm.up(&turn, "cluster", "--max-allocations 2", "--time=1");
+    let gate = Gate::new(&turn, "gate");
+    let long = wait_at(&client, &gate, "long", 1);
+    let pid = gate.first_arrival();
+    let first = slurm.live("cluster");
+    within(50, "it drains", || said(&turn, "cluster").contains("near its time limit"));
+
+    expect_tree(&client.submit("next", &Do::tree(3, 0)).unwrap(), 3);
+    assert!(!is_gone(pid), "it waits for its running task");
+    gate.open();
+    done(&long);
+    eventually("it has ended by itself", || slurm.jobs("cluster", "COMPLETED") == first);
+    assert_eq!(gate.arrived(), [pid], "the task ran once");
+    assert_eq!(total(&client, |bank| bank.totals.fenced), 0);
+}
+
+#[test]
+fn a_new_process_takes_over_the_allocations_and_they_end_with_their_cluster() {
+    let (turn, slurm) = (Turn::take(), Slurm::start());
+    let up = Up::new(&turn, "--banks 1 --workers 1");
+    let (client, gate) = (up.client(), Gate::new(&turn, "gate"));
+    let this = std::env::current_exe().unwrap();
+    let program = [this.to_str().unwrap(), "--exact", "tasks::worker_program", "--ignored"];
+    let args = format!("slurm --join {} --max-allocations 1 --idle-timeout 3s", up.join);
+    let start = || slurm.allback(&turn, "scaler", &args, "", &program);
+    let (scaler, _job) = (start(), wait_at(&client, &gate, "job", 9));
+    gate.first_arrival();
+
+    drop(scaler);
+    let scaler = start();
+    eventually("it knows the allocation", || said(&turn, "scaler").contains("has joined"));
+    assert_eq!(slurm.jobs("scaler", "all").len(), 1);
+    drop((scaler, up));
+    within(30, "the orphan has ended", || slurm.live("scaler").is_empty());
+}
+
+#[test]
+fn mistakes_are_explained_and_not_repeated_at_once() {
+    let (turn, slurm) = (Turn::take(), Slurm::start());
+    let args = "up --slurm --advertise 127.0.0.1";
+    assert_eq!(slurm.allback(&turn, "typo", args, "--partition=mian", &[]).finish().code, Some(1));
+    assert!(said(&turn, "typo").contains("invalid partition"), "{}", said(&turn, "typo"));
+    let mut without_slurm = allback(args);
+    without_slurm.arg("--dir").arg(turn.path("laptop")).env("PATH", turn.path("bin"));
+    fs::create_dir(turn.path("bin")).unwrap();
+    std::os::unix::fs::symlink("/bin/sh", turn.path("bin/sh")).unwrap();
+    run(&mut without_slurm).assert_error("cannot run Slurm's sbatch");
+
+    let up = Up::new(&turn, "--banks 1 --workers 1");
+    let program = ["sh", "-c", "echo no licence server; exit 1"];
+    let _scaler =
+        slurm.allback(&turn, "broken", &format!("slurm --join {}", up.join), "", &program);
+    let _job = up.client().submit("job", &Do::Count).unwrap();
+    eventually("it says why", || said(&turn, "broken").contains("| no licence server"));
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    assert_eq!(slurm.jobs("broken", "all").len(), 1);
+}
