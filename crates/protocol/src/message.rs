@@ -249,10 +249,14 @@ impl Profile {
         self.slots == 0
     }
 
+    /// Whether it could be given any task. A worker that knows no type only keeps tables.
+    pub fn runs_tasks(&self) -> bool {
+        self.slots > 0 && self.types.iter().len() > 0
+    }
+
     /// Whether it asks for no tasks, no copies of tables and no loans.
     pub fn offers_nothing(&self) -> bool {
-        let has_types = self.types != TaskTypes::default();
-        self.is_client() && !has_types && self.disk.is_none() && self.inbox.is_none()
+        self.is_client() && self.disk.is_none() && self.inbox.is_none()
     }
 }
 

@@ -67,7 +67,8 @@ impl Bank {
             self;
         let identity = identities.committing(worker);
         (identity.commits, identity.delivered_at_roll_call) = (identity.commits + 1, None);
-        (identity.appetite, identity.absence) = (commit.appetite, None);
+        let appetite = identity.profile.runs_tasks().then_some(commit.appetite);
+        (identity.appetite, identity.absence) = (appetite.unwrap_or_default(), None);
         identity.cleared = identity.cleared.max(commit.cleared);
         if let Some(mut shelf) = commit.shelf.take() {
             shelf.stocks.truncate(MAX_JOBS);

@@ -126,14 +126,15 @@ impl Identities {
     /// A newcomer takes no loans from before the `epoch` in which it joins.
     pub(super) fn add(&mut self, id: WorkerId, profile: Profile, epoch: Epoch) {
         self.joined += 1;
-        if profile.slots > 0 {
+        let slots = if profile.runs_tasks() { profile.slots } else { 0 };
+        if slots > 0 {
             match self.buckets.iter_mut().find(|bucket| bucket.is_none()) {
                 Some(vacant) => *vacant = Some(id),
                 None => self.buckets.push(Some(id)),
             }
         }
         let identity = Identity {
-            appetite: Appetite { width: profile.slots, want: profile.slots },
+            appetite: Appetite { width: slots, want: slots },
             profile,
             named: TaskTypes::default(),
             shelf: Default::default(),
@@ -349,4 +350,16 @@ impl Identity {
             Entry::Occupied(_) => ledger.give_back(share),
         }
     }
+}
+
+#[test]
+fn a_worker_that_knows_no_type_gets_no_keys_and_so_no_loans() {
+    let (mut identities, (host, disk, inbox, types)) = (Identities::default(), Default::default());
+    let id = WorkerId { bank: allback_protocol::BankId::FIRST, serial: 0 };
+    identities.add(
+        id,
+        Profile { nonce: 1, host, pid: 1, slots: 1, disk, inbox, types },
+        Epoch::default(),
+    );
+    assert_eq!((identities.members().len(), identities.live[&id].appetite.want), (0, 0));
 }

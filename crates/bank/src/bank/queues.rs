@@ -210,7 +210,7 @@ impl Queues {
 }
 
 pub(super) fn workers(identities: &Identities) -> impl Iterator<Item = (&WorkerId, &Identity)> {
-    identities.live.iter().filter(|(_, identity)| identity.profile.slots > 0)
+    identities.live.iter().filter(|(_, identity)| identity.profile.runs_tasks())
 }
 
 /// The banks that have workers, and can be reached.
