@@ -66,6 +66,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [Python](python.md): how thin a layer can be.
 - [Provers](provers.md): a process for each slot, lines of text, and sealed files.
 - [Cube-and-conquer](cube-and-conquer.md): what the SAT example splits on.
+- [Workers from Slurm](slurm.md): where tables live when every worker leaves.
 - [Roles and revocation](roles.md): where each is enforced, and whom a bank believes when it is told that it has forgotten.
 - [The status page](status-page.md), and how it costs the banks next to nothing.
 
