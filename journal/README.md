@@ -68,6 +68,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [Cube-and-conquer](cube-and-conquer.md): what the SAT example splits on.
 - [Workers from Slurm](slurm.md): where tables live when every worker leaves.
 - [Roles and revocation](roles.md): where each is enforced, and whom a bank believes when it is told that it has forgotten.
+- [Ready to publish](publishing.md): a manylinux wheel without a container.
 - [The status page](status-page.md), and how it costs the banks next to nothing.
 
 ## Checking and measuring

@@ -34,4 +34,7 @@ step cargo check --manifest-path fuzz/Cargo.toml --target-dir "${CARGO_TARGET_DI
 step cargo test --locked --workspace
 step sim/planted/run --check
 step check/quick.sh
+step scripts/package.sh
+ALLBACK_WHEEL=$(python/wheel.sh)
+export ALLBACK_WHEEL
 step python/test.sh
