@@ -107,6 +107,9 @@ fn two_clusters_grow_and_shrink_side_by_side_and_keep_their_tables() {
 
     gates[0].open();
     done(&many);
+    let (creator, reader) = (gates[0].clone(), gates[0].clone());
+    let passed = large.submit("put", &Do::PutAndPass { len: 5 << 20, creator, reader }).unwrap();
+    assert_eq!(done(&passed).counters["bytes"], 5 << 20, "a worker without a disk can put");
     eventually("the idle allocations have ended", || slurm.live("large").is_empty());
     assert_eq!(slurm.jobs("large", "COMPLETED").len(), 3);
     assert_eq!(slurm.live("small").len(), 1, "its tasks are still running");
