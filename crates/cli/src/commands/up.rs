@@ -71,6 +71,7 @@ fn allocate(
     slurm: &slurm::Options,
 ) -> Result<Allocations> {
     let variables = [
+        ("ALLBACK_ALLOW_PROGRAMS", Some(local.allow_programs.to_string())),
         ("ALLBACK_SLOTS", local.slots.map(|slots| slots.to_string())),
         ("ALLBACK_MEMORY_BUDGET", local.memory_budget.map(|size| size.0.to_string())),
         ("ALLBACK_CACHE_DISK_BUDGET", local.cache_disk_budget.map(|size| size.0.to_string())),
