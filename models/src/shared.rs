@@ -9,7 +9,7 @@
 //! separate them.
 //!
 //! A goal that is wanted is queued, and may be taken back from the queue at any moment until a worker
-//! has it. That covers parking, and whatever priorities may call for.
+//! starts it. That covers parking, a recall from a worker or another bank, and whatever priorities may call for.
 
 use std::collections::{BTreeMap, BTreeSet};
 

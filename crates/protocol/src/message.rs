@@ -15,7 +15,7 @@ use crate::membership::Membership;
 use crate::shelf::{Pass, Shelf};
 use crate::status::{BankStatus, Event, JobStatus};
 use crate::tables::{Disk, DiskId, FromCatalog, ToCatalog, Usage};
-use crate::task::{Delivery, Output};
+use crate::task::{Delivery, Label, Output};
 use crate::wait::{Need, Wait};
 use crate::{AccountId, BankId, ClusterId, JobId, WorkerId};
 
@@ -148,6 +148,8 @@ pub enum FromBank<'a> {
     ShedSuspects,
     /// Another worker has too few tasks of a job, or worse ones.
     Pass(Pass),
+    /// Nobody wants these shared goals any more: give back those that have not started.
+    Recall(Vec<Label>),
     /// Jobs and scopes that are ending early, in order. A worker hears only of those that it has
     /// tasks of, or [watches](ToBank::Watch), and of each once on a link.
     Cancelled(Vec<AccountId>),

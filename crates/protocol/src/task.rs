@@ -75,6 +75,9 @@ pub enum Place {
     /// The task is a goal. It goes to the bank that owns its key, and runs only if it is the first.
     #[doc(hidden)]
     Once(GoalKey),
+    /// The task was [recalled](crate::message::FromBank::Recall), and goes back to be parked.
+    #[doc(hidden)]
+    Parked,
 }
 
 /// Fetching a table of this size takes longer than a keyed task is otherwise made to wait.

@@ -455,6 +455,13 @@ impl Tasks {
         }
     }
 
+    /// Gives back the shared goal with this label, if it still waits here.
+    pub fn recall(&mut self, label: &Label) {
+        if let Some(at) = self.queue.pop_labelled(label) {
+            self.pass_to(at, Place::Parked);
+        }
+    }
+
     /// Has the bank place a task that is not running or queued.
     pub fn pass_to(&mut self, at: usize, place: Place) {
         let Held { call, id, branch, .. } = self.remove(at);

@@ -59,6 +59,7 @@ use allback_catalog::{Catalog, Change, Record};
 use allback_credit::{Ledger, Pool, Share};
 use allback_protocol::message::{Lane, PerLane};
 use allback_protocol::status::{EventKind, Totals};
+use allback_protocol::task::Label;
 use allback_protocol::{AccountId, BankId, ClusterId, JobId, Restoration, TableId, codec};
 use serde::{Deserialize, Serialize};
 
@@ -153,6 +154,8 @@ pub(crate) enum Effect {
     Bounds(JobId),
     /// These jobs and scopes have begun to end early.
     Cancelled(BTreeSet<AccountId>),
+    /// Workers should give back the shared goals with these labels.
+    Recalled(Vec<Label>),
 }
 
 impl Bank {
@@ -275,6 +278,7 @@ impl Bank {
         }
         effects.extend(self.jobs.take_news().into_iter().map(Effect::Bounds));
         effects.extend(self.cancelled.take_news().map(Effect::Cancelled));
+        effects.extend(self.shared.take_recalled().map(Effect::Recalled));
         effects
     }
 

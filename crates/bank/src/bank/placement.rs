@@ -25,6 +25,7 @@ impl Bank {
     pub(super) fn place(&mut self, place: Place, task: Task) {
         let bank = match place {
             Place::Wait(key, role) => return self.shared.route(Step::Wait { key, role, task }),
+            Place::Parked => return self.park(task),
             Place::Once(key) => return self.place_goal(key, task),
             Place::Anywhere | Place::After(_) => None,
             Place::Key(key) | Place::Reader(key) => self.bank_for(key, false),
@@ -53,7 +54,7 @@ impl Bank {
                 emptiest(&self.identities, &task).map(|(worker, _)| worker)
             }
             Place::Anywhere | Place::After(_) | Place::Once(_) => None,
-            Place::Wait(..) => None,
+            Place::Wait(..) | Place::Parked => None,
             Place::Key(key) => self.worker_for(key, None, &task),
             Place::Away(key) => self.worker_for(key, Some(task.born), &task),
             Place::Reader(key) => self.home_of(key, None, &task).map(|(worker, _)| worker),

@@ -100,6 +100,7 @@ impl Lead {
                 Effect::Closed(table, record) => self.librarian.handle_closed(table, record, now),
                 Effect::Bounds(job) => self.feeds.publish_bounds(&desk.bank, job),
                 Effect::Cancelled(accounts) => self.tell_cancelled(desk, &accounts, now),
+                Effect::Recalled(labels) => self.recall(desk, &labels),
             }
         }
         self.serve_librarian(desk, now);

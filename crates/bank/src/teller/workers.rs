@@ -1,12 +1,13 @@
 //! The leader's side of each worker: its lease, and what it has yet to be told.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use allback_protocol::limits::{MAX_COMMIT_BYTES, MAX_LISTED};
 use allback_protocol::link::{LinkId, Time};
 use allback_protocol::message::{FromBank, ToBank};
 use allback_protocol::pace::Pace;
+use allback_protocol::task::Label;
 use allback_protocol::{AccountId, WorkerId};
 use allback_sched::tuning::{COMMIT_COST, DELIVERY_BURST, MAX_COMMIT_INTERVAL};
 
@@ -151,6 +152,25 @@ impl Lead {
             let mut cancelled = identity.accounts_among(accounts);
             cancelled.extend(line.watcher.watched(|account| accounts.contains(account)));
             line.watcher.tell(&mut desk.links, line.link, cancelled);
+        }
+    }
+
+    /// Asks those who hold these shared goals to give them back.
+    pub fn recall(&mut self, desk: &mut Desk, labels: &[Label]) {
+        let Desk { bank, links, .. } = desk;
+        let by_part = BTreeMap::from_iter(labels.iter().filter_map(|it| Some((it.scope?, *it))));
+        let parts = by_part.keys().copied().collect();
+        for (&worker, identity) in &bank.identities.live {
+            let line = self.workers.get_mut(&worker).and_then(|it| it.line.as_mut());
+            let Some(line) = line else { continue };
+            let mut held = identity.accounts_among(&parts);
+            held.sort_unstable();
+            for held in held.chunks(MAX_LISTED) {
+                // Their deliveries may be waiting for the pace, and must come first.
+                line.send_deliveries(links, worker, identity, bank.cancelled.accounts());
+                let labels = held.iter().map(|part| by_part[part]).collect();
+                links.send(line.link, &FromBank::Recall(labels));
+            }
         }
     }
 

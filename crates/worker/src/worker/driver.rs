@@ -96,6 +96,7 @@ impl Worker {
                 self.tasks.pass(pass);
                 self.shelf_at = now;
             }
+            Some(FromBank::Recall(labels)) => labels.iter().for_each(|it| self.tasks.recall(it)),
             Some(FromBank::AskAgain) => self.requests.extend(self.put_off.drain(..)),
             Some(FromBank::Catalog(message)) => {
                 if let FromCatalog::Answer(table, answer) = &message {

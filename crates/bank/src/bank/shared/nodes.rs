@@ -37,7 +37,7 @@ pub(super) struct Node {
     pub closing: Closing,
     /// Whether a premise has failed, so that it ends without results.
     pub is_refuted: bool,
-    /// The priority and depth at which a goal is [ready](super::ready), if it is.
+    /// The priority and depth at which a goal is [ready](super::ready), until its first part closes.
     pub rank: Option<(i32, u32)>,
     pub need: Need,
     pub visit: Visit,

@@ -25,6 +25,8 @@ pub(super) struct Ready {
     held_bytes: usize,
     /// These were put in the queue. A worker may have had them since.
     queued: BTreeMap<Ticket, Label>,
+    /// These have left the queue, and may or may not have started.
+    handed_out: BTreeMap<Ticket, Label>,
 }
 
 /// What would bring the queue closer to having the best goals.
@@ -56,10 +58,14 @@ impl Ready {
         self.queued.insert(ticket, label);
     }
 
+    pub fn note_handed_out(&mut self, ticket: Ticket, label: Label) {
+        self.handed_out.insert(ticket, label);
+    }
+
     /// Gives the label under which the goal's task was queued, if it was.
     pub fn remove(&mut self, ticket: Ticket) -> Option<Label> {
         self.held_bytes -= self.held.remove(&ticket).unwrap_or(0);
-        self.queued.remove(&ticket)
+        self.queued.remove(&ticket).or_else(|| self.handed_out.remove(&ticket))
     }
 
     pub fn next_move(&self) -> Option<Move> {
@@ -74,17 +80,18 @@ impl Ready {
     /// Makes room in the window where tasks have been handed out. The best always go first.
     pub fn forget_handed_out(&mut self, is_queued: impl Fn(&Label) -> bool) {
         while self.queued.last_key_value().is_some_and(|(_, label)| !is_queued(label)) {
-            self.queued.pop_last();
+            self.handed_out.extend(self.queued.pop_last());
         }
     }
 
     /// Forgets a little of a graph that is ending.
     pub fn forget_some(&mut self) {
         self.held.pop_last();
+        self.handed_out.pop_last();
         self.queued.pop_last();
     }
 
     pub fn is_empty(&self) -> bool {
-        self.held.is_empty() && self.queued.is_empty()
+        self.held.is_empty() && self.queued.is_empty() && self.handed_out.is_empty()
     }
 }

@@ -16,6 +16,8 @@ pub(in crate::bank) enum Step {
     Wait { key: GoalKey, role: Role, task: Task },
     /// The scope is a node of the graph from now on, and this is what follows it.
     Lift { scope: ScopeId, continuation: Task },
+    /// A goal's own task was handed out, and is back without having run.
+    Unstarted { task: Task },
     /// In place of a `Lift` whose continuation was cancelled on its way.
     Orphan { scope: ScopeId, job: Share },
     /// All the credit of a node's part is back.
@@ -25,7 +27,9 @@ pub(in crate::bank) enum Step {
 impl Step {
     pub fn job(&self) -> JobId {
         match self {
-            Step::Wait { task, .. } | Step::Lift { continuation: task, .. } => task.job(),
+            Step::Wait { task, .. }
+            | Step::Lift { continuation: task, .. }
+            | Step::Unstarted { task } => task.job(),
             Step::Orphan { job, .. } | Step::Closed { job, .. } => job.account(),
         }
     }
@@ -34,7 +38,9 @@ impl Step {
     /// `Closed` cannot come first.
     pub fn task(&self) -> Option<&Task> {
         match self {
-            Step::Wait { task, .. } | Step::Lift { continuation: task, .. } => Some(task),
+            Step::Wait { task, .. }
+            | Step::Lift { continuation: task, .. }
+            | Step::Unstarted { task } => Some(task),
             Step::Orphan { .. } | Step::Closed { .. } => None,
         }
     }
@@ -49,7 +55,7 @@ impl Step {
 
     pub fn shares(&self) -> impl Iterator<Item = &Share> {
         let (job, results) = match self {
-            Step::Wait { .. } | Step::Lift { .. } => (None, None),
+            Step::Wait { .. } | Step::Lift { .. } | Step::Unstarted { .. } => (None, None),
             Step::Orphan { job, .. } => (Some(job), None),
             Step::Closed { job, results, .. } => (Some(job), Some(results)),
         };
@@ -60,7 +66,9 @@ impl Step {
     /// Gives back all of its shares but that of the job.
     pub fn into_job(self, ledger: &mut Ledger) -> Share {
         match self {
-            Step::Wait { task, .. } | Step::Lift { continuation: task, .. } => {
+            Step::Wait { task, .. }
+            | Step::Lift { continuation: task, .. }
+            | Step::Unstarted { task } => {
                 task.tables.into_iter().for_each(|share| ledger.give_back(share));
                 task.job
             }
