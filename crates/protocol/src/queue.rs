@@ -118,6 +118,12 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
         Some((priority, depth))
     }
 
+    /// Whether the tasks of some job differ in priority.
+    pub fn is_ranked(&self) -> bool {
+        let priority = |level: Option<(&(i32, _, _), _)>| level.map(|(level, _)| level.0);
+        self.jobs.values().any(|it| priority(it.first_key_value()) != priority(it.last_key_value()))
+    }
+
     /// How many tasks of `job` have a priority over `above`. It stops counting at `enough`.
     pub fn count(&self, job: JobId, above: Option<i32>, enough: usize) -> usize {
         let mut tasks = 0;

@@ -156,8 +156,12 @@ fn is_swamped(outlook: &Outlook, here: &Situation) -> bool {
 }
 
 /// The usual time between commits that nobody waits for.
+///
+/// In a best-first search somebody always may: a task that is committed late, or that is stocked here
+/// for long, lets worse ones run in the meantime on all the other workers.
 fn lazy_interval(here: &Situation) -> Duration {
-    LAZY.max(here.bank.interval)
+    let is_best_first = !here.tasks.is_tiny() && here.queue.is_ranked();
+    if is_best_first { here.bank.round.min(LAZY) } else { LAZY }.max(here.bank.interval)
 }
 
 /// How long the new tasks that leave can wait for a commit. While the cluster is busy with their job, they
