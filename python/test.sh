@@ -10,7 +10,7 @@ export PIP_QUIET=1 PIP_DISABLE_PIP_VERSION_CHECK=1
 # pip would take a wheel of the same version to be installed already.
 [ -z "${ALLBACK_WHEEL-}" ] || pip uninstall --yes allback
 pip install "${ALLBACK_WHEEL:-.}[test]"
-ruff format --check . ../examples/*.py
-ruff check . ../examples/*.py
+ruff format --check . ../examples/*.py ../examples/refute
+ruff check . ../examples/*.py ../examples/refute
 mypy --strict allback tests/typing_check.py
 pytest "$@"
