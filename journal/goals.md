@@ -6,7 +6,7 @@ worker and is not undone when a run fails. One such program expanded 71,976 goal
 
 **What we built.** A key is hashed to one bank, its owner, which marks it and accepts the task in one step of its log. A duplicate just gives its
 shares back. A goal on its way, or waiting to be looked up, holds shares like any task, so termination detection and the freeing of tables needed
-no change. Workers know nothing of it but one more `Place`, which they never run or lend. [The docs](../docs/goals.md) have the promise.
+no change. Workers know nothing of it but one more `Place`, which they never run or lend. [The docs](../docs/unique-tasks.md) have the promise.
 
 ## Who owns a key
 

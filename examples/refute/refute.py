@@ -28,7 +28,9 @@ def assume(clauses, literals):
         if false & literals:
             return None
         kept = filter(literals.isdisjoint, clauses)
-        clauses = [it if false.isdisjoint(it) else tuple(n for n in it if n not in false) for it in kept]
+        clauses = [
+            it if false.isdisjoint(it) else tuple(n for n in it if n not in false) for it in kept
+        ]
         literals = {it[0] for it in clauses if len(it) == 1}
     return clauses if all(clauses) else None
 
@@ -115,5 +117,6 @@ def plain(text):
 
 if __name__ == "__main__":
     _, mode, file, *workers = sys.argv
-    for variable, premises in {"prove": prove, "plain": plain}[mode](Path(file).read_text(), *workers):
+    search = {"prove": prove, "plain": plain}[mode]
+    for variable, premises in search(Path(file).read_text(), *workers):
         print(variable, *premises)

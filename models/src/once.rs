@@ -1,4 +1,4 @@
-//! Goals that run once (docs/goals.md).
+//! Goals that run once (docs/unique-tasks.md).
 //!
 //! Two tasks spawn the same goal. The second is in a scope that may be cancelled at any moment. A
 //! worker may crash between running a task and committing it, and the key's bank between two entries.

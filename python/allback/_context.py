@@ -34,13 +34,13 @@ class Context(Tables):
         """Adds a child, which starts after this task has returned. Its arguments are pickled now."""
         self._spawn((call(task, args, kwargs), None, None))
 
-    def spawn_once(self, key: GoalKey, task: Task[P], /, *args: P.args, **kwargs: P.kwargs) -> None:
-        """Adds a child as a goal: of all that this job spawns under `key`, exactly one counts.
+    def spawn_once(self, tag: GoalKey, task: Task[P], /, *args: P.args, **kwargs: P.kwargs) -> None:
+        """Adds a child as a unique task: of all that this job spawns under `tag`, exactly one counts.
 
-        So the key must hold all that the outcome depends on. A goal belongs to the job: no scope waits
+        So the tag must hold all that the outcome depends on. The task belongs to the job: no scope waits
         for it, cancels it or gets its results.
         """
-        self._spawn((call(task, args, kwargs), None, (None, goal_key(key))))
+        self._spawn((call(task, args, kwargs), None, (None, goal_key(tag))))
 
     def scope(
         self, then: Task[P], /, *args: P.args, **kwargs: P.kwargs
@@ -63,23 +63,25 @@ class Context(Tables):
             raise ValueError(f"{seconds} is not a number of seconds")
         self._native.limit(seconds, call(instead, args, kwargs))
 
-    def wait_for(self, key: GoalKey, task: Task[P], /, *args: P.args, **kwargs: P.kwargs) -> None:
-        """Has the scope wait for the shared goal of this key, and get its results. Nothing blocks.
+    def wait_for(
+        self, statement: GoalKey, task: Task[P], /, *args: P.args, **kwargs: P.kwargs
+    ) -> None:
+        """Has the scope wait for the shared goal of this statement, and get its results. Nothing blocks.
 
         The task runs only if the goal is new in this job. The scope is that of the innermost `with`,
         or else the one that this task is in. A goal is a scope too.
         """
-        self.wait_as("plain", key, task, *args, **kwargs)
+        self.wait_as("plain", statement, task, *args, **kwargs)
 
     def wait_as(
-        self, role: Role, key: GoalKey, task: Task[P], /, *args: P.args, **kwargs: P.kwargs
+        self, role: Role, statement: GoalKey, task: Task[P], /, *args: P.args, **kwargs: P.kwargs
     ) -> None:
         """Like `wait_for`, but the goal's outcome may decide the scope at once.
 
         An "alternative" that has a result cancels the rest of the scope. So does a "premise" that has
         none or is unresolved, and the scope then has no results at all.
         """
-        self._spawn((call(task, args, kwargs), None, (role, goal_key(key))))
+        self._spawn((call(task, args, kwargs), None, (role, goal_key(statement))))
 
     def cancel_scope(self) -> None:
         """Drops the rest of the scope that this task is in, once this task has returned.

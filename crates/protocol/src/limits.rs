@@ -175,7 +175,7 @@ impl Limit {
             ),
             Limit::Goals => (
                 Count(MAX_MARKS as usize),
-                "goals of running jobs at one bank",
+                "unique tasks of running jobs at one bank",
                 "add banks before the job starts, or run fewer jobs at once",
             ),
         }

@@ -63,13 +63,13 @@ pub enum Workload {
     Library(Library),
     /// Unbalanced Tree Search, one task for each node of a published tree
     Uts(Uts),
-    /// The distinct positions of Connect Four, each a goal that runs once
+    /// The distinct positions of Connect Four, each a unique task
     Positions(Positions),
     /// A best-first AND/OR search, with shared lemmas or without, against an ideal scheduler
     Prove(Prove),
     /// Empty shared goals, some of which need lemmas that finished long ago
     Lemmas(Lemmas),
-    /// The states of Rubik's 2x2x2 cube, each a goal that runs once, in a graph with cycles
+    /// The states of Rubik's 2x2x2 cube, each a unique task, in a graph with cycles
     Cube,
     /// One task that spawns all the others
     Fanout(Fanout),

@@ -43,9 +43,9 @@ pub struct Lemma<T> {
 }
 
 impl<T> Lemma<T> {
-    /// Whether it was waited for under `key`. Only a hash of that is kept.
-    pub fn has_key(&self, key: impl AsRef<[u8]>) -> bool {
-        self.key == GoalKey::of(key.as_ref())
+    /// Whether it was waited for under `statement`. Only a hash of that is kept.
+    pub fn has_statement(&self, statement: impl AsRef<[u8]>) -> bool {
+        self.key == GoalKey::of(statement.as_ref())
     }
 }
 
@@ -116,12 +116,12 @@ impl Job {
         lemmas.map(move |lemma| job.decode_lemma(lemma?))
     }
 
-    /// The one of [those](Job::lemmas) that has this key, if its goal has finished by now.
+    /// The one of [those](Job::lemmas) that has this statement, if its goal has finished by now.
     pub fn lemma<T: DeserializeOwned>(
         &self,
-        key: impl AsRef<[u8]>,
+        statement: impl AsRef<[u8]>,
     ) -> Result<Option<Lemma<T>>, Error> {
-        match self.client.ask(Query::Lemma(self.id, GoalKey::of(key.as_ref())))? {
+        match self.client.ask(Query::Lemma(self.id, GoalKey::of(statement.as_ref())))? {
             Answer::Lemmas(mut page) => page.pop().map(|it| self.decode_lemma(it)).transpose(),
             _ => Err(Refusal::NoSuchJob.into()),
         }

@@ -94,10 +94,10 @@ impl Context {
         Ok(())
     }
 
-    /// Adds a child as a **goal**: of all the tasks that this job spawns under `key`, exactly one
+    /// Adds a child as a **unique task**: of all that this job spawns under `tag`, exactly one
     /// counts, whatever fails. The others are dropped, and nobody is told which.
     ///
-    /// So the key must hold all that the outcome depends on, such as a remaining budget. A goal belongs
+    /// So the tag must hold all that the outcome depends on, such as a remaining budget. The task belongs
     /// to the job and not to this task's [scope](Context::scope), which neither waits for it nor
     /// cancels it, nor gets its results.
     ///
@@ -118,8 +118,8 @@ impl Context {
     ///     }
     /// }
     /// ```
-    pub fn spawn_once<T: Task>(&mut self, key: impl AsRef<[u8]>, task: &T) -> Result<(), Error> {
-        self.spawn_at(Place::Once(GoalKey::of(key.as_ref())), task)
+    pub fn spawn_once<T: Task>(&mut self, tag: impl AsRef<[u8]>, task: &T) -> Result<(), Error> {
+        self.spawn_at(Place::Once(GoalKey::of(tag.as_ref())), task)
     }
 
     /// Starts the children spawned so far, and waits until the cluster has accepted them.

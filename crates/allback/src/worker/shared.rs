@@ -8,7 +8,7 @@ use super::context::Context;
 use crate::{Error, Task};
 
 impl Context {
-    /// Has the scope wait for the **shared goal** of this `key`, and get its results.
+    /// Has the scope wait for the **shared goal** of this `statement`, and get its results.
     ///
     /// If the goal is new in this job, `task` is run for it. If it is running or has finished, `task`
     /// is dropped. The goal's results are what its task, and all that descends from that,
@@ -45,8 +45,12 @@ impl Context {
     ///     }
     /// }
     /// ```
-    pub fn wait_for<T: Task>(&mut self, key: impl AsRef<[u8]>, task: &T) -> Result<(), Error> {
-        self.wait_as(Role::Plain, key, task)
+    pub fn wait_for<T: Task>(
+        &mut self,
+        statement: impl AsRef<[u8]>,
+        task: &T,
+    ) -> Result<(), Error> {
+        self.wait_as(Role::Plain, statement, task)
     }
 
     /// Like [`wait_for`](Context::wait_for), but the goal's outcome may decide the scope at once.
@@ -78,13 +82,13 @@ impl Context {
     pub fn wait_as<T: Task>(
         &mut self,
         role: Role,
-        key: impl AsRef<[u8]>,
+        statement: impl AsRef<[u8]>,
         task: &T,
     ) -> Result<(), Error> {
         if self.label.scope.is_none() && self.spending.open_scopes == 0 {
             return Err(Error::NoScope);
         }
-        self.spawn_at(Place::Wait(GoalKey::of(key.as_ref()), role), task)
+        self.spawn_at(Place::Wait(GoalKey::of(statement.as_ref()), role), task)
     }
 
     /// In a continuation: how many waits of its scope got no results because they were inside a ring
