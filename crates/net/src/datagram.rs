@@ -11,7 +11,8 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
@@ -22,7 +23,6 @@ use bytes::Bytes;
 use ring::aead::{AES_128_GCM, Aad, LessSafeKey, MAX_TAG_LEN, NONCE_LEN, Nonce, UnboundKey};
 use ring::rand::{SystemRandom, generate};
 use socket2::{Domain, SockRef, Socket, Type};
-use tokio::net::UdpSocket;
 
 use crate::{NetError, Security};
 
@@ -36,7 +36,10 @@ const RECENT: usize = 32;
 const MAX_RESENDS: u8 = 3;
 const TRAILER_BYTES: usize = NONCE_LEN + MAX_TAG_LEN;
 
-/// A worker's UDP socket. Any thread may send on it.
+/// A worker's UDP socket. Any thread may use it, and none of its calls waits.
+///
+/// Whoever polls it must ask only whether it is readable. It becomes writable anew with every datagram
+/// that is sent, and Tokio's own socket would wake its thread each time.
 pub struct Datagrams {
     socket: UdpSocket,
     local: SocketAddr,
@@ -64,11 +67,12 @@ pub struct DatagramReader {
 }
 
 impl Datagrams {
-    /// Listens on `address`, on the current runtime.
+    /// Listens on `address`.
     pub async fn bind(address: &str, security: Security) -> Result<Arc<Datagrams>, NetError> {
         let found = security.resolve(address).await?[0];
         let bind = async {
-            let socket = UdpSocket::bind(found).await?;
+            let socket = UdpSocket::bind(found)?;
+            socket.set_nonblocking(true)?;
             SockRef::from(&socket).set_recv_buffer_size(BUFFER_BYTES)?;
             Ok((socket.local_addr()?, socket))
         };
@@ -100,16 +104,15 @@ impl Datagrams {
         }
     }
 
-    /// Waits for messages, and adds up to `most` of them to `messages`. Forgeries are dropped.
-    pub async fn receive(
+    /// Reads up to `most` datagrams into `messages`, and says whether that was all. Forgeries are dropped.
+    pub fn receive(
         &self,
         reader: &mut DatagramReader,
         messages: &mut Vec<Bytes>,
         most: usize,
-    ) {
-        let _ = self.socket.readable().await;
+    ) -> bool {
         for _ in 0..most {
-            match self.socket.try_recv_from(&mut reader.buffer) {
+            match self.socket.recv_from(&mut reader.buffer) {
                 Ok((NONCE_LEN, _)) => _ = self.resend(&reader.buffer[..NONCE_LEN]),
                 Ok((TRAILER_BYTES, from)) => {
                     if reader.open(TRAILER_BYTES).is_some() && reader.has_missed() {
@@ -117,11 +120,12 @@ impl Datagrams {
                     }
                 }
                 Ok((len, _)) => messages.extend(reader.open(len)),
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return,
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return true,
                 // Such as the news that an earlier datagram found nobody.
                 Err(_) => {}
             }
         }
+        false
     }
 
     /// The address, in numbers, that others should send to. `advertised` may have a name instead, and
@@ -161,7 +165,13 @@ impl Datagrams {
 
     fn transmit(&self, to: SocketAddr, datagram: &[u8]) -> Option<()> {
         (self.security.has_credentials() || to.ip().is_loopback()).then_some(())?;
-        SockRef::from(&self.socket).send_to(datagram, &to.into()).ok().map(drop)
+        self.socket.send_to(datagram, to).ok().map(drop)
+    }
+}
+
+impl AsFd for Datagrams {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
     }
 }
 
@@ -256,7 +266,7 @@ async fn only_a_datagram_that_was_sealed_for_the_reader_is_read() {
     sender.send(&inbox, b"sound");
     let mut messages = Vec::new();
     while messages.is_empty() {
-        receiver.receive(&mut reader, &mut messages, 16).await;
+        receiver.receive(&mut reader, &mut messages, 16);
     }
     assert_eq!(messages, ["sound"]);
 }
@@ -269,19 +279,16 @@ async fn a_large_datagram_that_is_lost_is_sent_again_and_one_that_came_is_not() 
     let (_, mut senders_reader) = DatagramReader::new(sender.local_addr().to_string());
 
     sender.send(&inbox, &[1; 12_000]);
-    receiver.socket.recv(&mut reader.buffer).await.unwrap();
+    let deadline = std::time::Instant::now() + std::time::Duration::from_secs(10);
+    while receiver.socket.recv(&mut reader.buffer).is_err() {
+        assert!(std::time::Instant::now() < deadline, "the first arrives");
+    }
     sender.send(&inbox, &[2; 12_000]);
     let (mut messages, mut none) = (Vec::new(), Vec::new());
     while !messages.contains(&Bytes::from_static(&[1; 12_000])) {
-        let either = async {
-            tokio::select! {
-                () = receiver.receive(&mut reader, &mut messages, 16) => {}
-                () = sender.receive(&mut senders_reader, &mut none, 16) => {}
-            }
-        };
-        tokio::time::timeout(std::time::Duration::from_secs(10), either)
-            .await
-            .expect("the first is sent again");
+        receiver.receive(&mut reader, &mut messages, 16);
+        sender.receive(&mut senders_reader, &mut none, 16);
+        assert!(std::time::Instant::now() < deadline, "the first is sent again");
     }
     assert_eq!(messages, [&[2; 12_000][..], &[1; 12_000]]);
     let resends = Vec::from_iter(sender.recent.lock().unwrap().iter().map(|it| it.resends));

@@ -1,10 +1,10 @@
 //! One identity's books, shared by the thread that drives them and the threads that use them.
 
 use std::ops::RangeInclusive;
-use std::sync::{Arc, OnceLock};
+use std::os::fd::AsFd;
+use std::sync::{Arc, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
-use allback_net::{DatagramReader, Datagrams};
 use allback_protocol::WorkerId;
 use allback_protocol::commit::Request;
 use allback_protocol::kind::TaskTypes;
@@ -12,8 +12,12 @@ use allback_protocol::link::Time;
 use allback_store::Store;
 use allback_worker::{Handle, Handles, Outcome, Ticket, Worker, WorkerConfig};
 use rustc_hash::FxHashMap;
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
 use tokio::sync::{Notify, Semaphore, oneshot, watch};
 
+use super::alarm::{Alarm, Summons, Turns};
+use super::mailbox::{Listeners, Mailbox};
 use crate::Error;
 use crate::hot_lock::HotLock;
 
@@ -27,11 +31,16 @@ pub(crate) struct Identity {
     nonces: RangeInclusive<u64>,
     id: OnceLock<WorkerId>,
     pub(super) store: Store,
-    datagrams: Option<Arc<Datagrams>>,
+    /// A client has none.
+    pub mailbox: Option<Mailbox>,
     pub(super) crew: Option<Box<dyn Crew>>,
     /// One for each draft that may be on its way to the disks at once.
     pub(super) saves: Semaphore,
     stir: Notify,
+    /// Without one, as in a client, the driver is stirred to set its own timer.
+    alarm: Option<Alarm>,
+    /// Has the driver listen for datagrams again.
+    recall: Notify,
     /// Wakes a task that has its bytes and waits for a slot.
     slot_is_free: Notify,
     /// Wakes the tasks that wait for bytes, one of which may have been abandoned.
@@ -42,8 +51,8 @@ pub(crate) struct Identity {
 pub(crate) struct State {
     pub worker: Worker,
     waiting: FxHashMap<Ticket, oneshot::Sender<Outcome>>,
-    /// When the driver will look next if nobody stirs it.
-    wake_at: Time,
+    pub listeners: Listeners,
+    turns: Turns,
 }
 
 /// The threads that run a worker's tasks.
@@ -67,15 +76,12 @@ pub(crate) struct Demand {
     pub has_brisk_thread: bool,
 }
 
-/// After so many datagrams, the link to the bank has its turn.
-const DATAGRAMS_PER_TURN: usize = 64;
-
 impl Identity {
     pub(super) fn new(
         config: WorkerConfig,
         first_nonce: u64,
         store: Store,
-        datagrams: Option<Arc<Datagrams>>,
+        mailbox: Option<Mailbox>,
         crew: Option<Box<dyn Crew>>,
     ) -> Arc<Self> {
         Arc::new(Identity {
@@ -83,25 +89,40 @@ impl Identity {
             state: HotLock::new(State {
                 worker: Worker::new(config),
                 waiting: FxHashMap::default(),
-                wake_at: Time::ZERO,
+                listeners: Listeners::new(),
+                turns: Turns::new(),
             }),
             born: Instant::now(),
             id: OnceLock::new(),
             store,
-            datagrams,
-            crew,
+            mailbox,
             saves: Semaphore::new(MAX_SAVES),
             stir: Notify::new(),
+            alarm: crew.as_ref().and_then(|_| Alarm::new().ok()),
+            recall: Notify::new(),
             slot_is_free: Notify::new(),
             abandonment: Notify::new(),
             ended: watch::Sender::new(false),
+            crew,
         })
     }
 
     /// Uses the books, then wakes whoever has something to do as a result.
     pub fn with<R>(self: &Arc<Self>, work: impl FnOnce(&mut State, Time) -> R) -> R {
         probe_stack();
-        let mut state = self.state.lock();
+        self.visit(work)
+    }
+
+    /// Like [`Identity::with`], for a caller that is not inside a task, and so has stack to spare.
+    pub fn visit<R>(self: &Arc<Self>, work: impl FnOnce(&mut State, Time) -> R) -> R {
+        self.use_locked(self.state.lock(), work)
+    }
+
+    fn use_locked<R>(
+        self: &Arc<Self>,
+        mut state: MutexGuard<State>,
+        work: impl FnOnce(&mut State, Time) -> R,
+    ) -> R {
         let now = self.born.elapsed();
         let abandonments = state.worker.abandonments();
         let result = work(&mut state, now);
@@ -109,7 +130,7 @@ impl Identity {
             self.abandonment.notify_waiters();
         }
         let outgoing = state.worker.take_datagrams();
-        let worker = &state.worker;
+        let State { worker, listeners, turns, .. } = &mut *state;
         let demand = Demand {
             now: self.instant(now),
             startable: worker.startable(now),
@@ -120,20 +141,31 @@ impl Identity {
         if worker.has_slot_to_return_to() {
             self.slot_is_free.notify_one();
         }
-        // The driver's timer is no finer than this, so a smaller gain is not worth waking it for.
-        let due_at = worker.poll_timeout();
-        let is_sooner = due_at < state.wake_at
-            && (due_at <= now || state.wake_at - due_at > Duration::from_millis(1));
-        if is_sooner {
-            state.wake_at = due_at;
-        }
+        let is_recalled = listeners.recall_driver(demand.has_brisk_thread, now);
+        let is_idle = listeners.has_thread() && !demand.has_brisk_thread;
+        let summons = turns.plan(worker.poll_timeout(), is_idle, now);
+        let is_due = match summons.map(|summons| (summons, &self.alarm)) {
+            None => false,
+            // Before the lock is released, or an older setting might overtake this one.
+            Some((Summons::At(time), Some(alarm))) => {
+                alarm.set(time, now);
+                false
+            }
+            Some(_) => {
+                turns.summon();
+                true
+            }
+        };
         drop(state);
         // From this thread, since waking another would take longer than the trip.
-        if let Some(socket) = &self.datagrams {
+        if let Some(Mailbox { socket, .. }) = &self.mailbox {
             outgoing.iter().for_each(|(to, datagram)| socket.send(to, datagram));
         }
-        if is_sooner {
+        if is_due {
             self.stir.notify_one();
+        }
+        if is_recalled {
+            self.recall.notify_one();
         }
         if let Some(crew) = self.crew.as_ref().filter(|_| demand.free_threads > 0) {
             crew.rouse(self, demand);
@@ -141,26 +173,48 @@ impl Identity {
         result
     }
 
-    /// Hands the books what other workers send, until the identity has ended.
-    pub(super) async fn read_datagrams(self: Arc<Self>, mut reader: DatagramReader) {
-        let Some(socket) = &self.datagrams else { return };
-        let (mut ended, mut arrived) = (self.ended.subscribe(), Vec::new());
+    /// Reads what other workers send while no thread does, until the identity has ended.
+    pub(super) async fn read_datagrams(self: Arc<Self>) {
+        let Some(mailbox) = &self.mailbox else { return };
         let read = async {
             loop {
-                socket.receive(&mut reader, &mut arrived, DATAGRAMS_PER_TURN).await;
-                let is_flooded = arrived.len() == DATAGRAMS_PER_TURN;
-                self.with(|state, now| {
-                    arrived.drain(..).for_each(|it| state.worker.handle_datagram(&it, now))
-                });
-                if is_flooded {
-                    tokio::task::yield_now().await;
+                match self.listen(mailbox).await {
+                    Ok(()) => self.recall.notified().await,
+                    Err(error) => {
+                        tracing::warn!("cannot wait for datagrams: {error}");
+                        tokio::time::sleep(Duration::from_millis(100)).await;
+                    }
                 }
             }
         };
+        let mut ended = self.ended.subscribe();
         tokio::select! {
             biased;
             _ = ended.wait_for(|&ended| ended) => {}
             () = read => {}
+        }
+    }
+
+    /// Reads datagrams until a thread has taken that over.
+    async fn listen(self: &Arc<Self>, mailbox: &Mailbox) -> std::io::Result<()> {
+        let socket = mailbox.socket.as_fd();
+        // SAFETY: the descriptor is borrowed, and so stays open, for as long as it is registered.
+        let socket = unsafe { AsyncFd::register_with_interest(socket, Interest::READABLE) }?;
+        let mut arrived = Vec::new();
+        loop {
+            let mut readiness = socket.readable().await?;
+            let is_drained = mailbox.collect(&mut arrived);
+            let is_relieved = self.visit(|State { worker, listeners, .. }, now| {
+                arrived.drain(..).for_each(|datagram| worker.handle_datagram(&datagram, now));
+                listeners.relieve_driver(worker.has_brisk_thread(), now)
+            });
+            if is_relieved {
+                return Ok(());
+            } else if is_drained {
+                readiness.clear_ready();
+            } else {
+                tokio::task::yield_now().await;
+            }
         }
     }
 
@@ -171,13 +225,14 @@ impl Identity {
 
     /// The driver's turn with the books. Says when the next is due.
     pub(super) fn step(self: &Arc<Self>, work: impl FnOnce(&mut State, Time)) -> Instant {
-        self.with(|state, now| {
+        self.visit(|state, now| {
             if let Some(crew) = &self.crew {
                 crew.harvest(&mut state.worker, now);
             }
             work(state, now);
-            state.wake_at = state.worker.poll_timeout().min(now + Duration::from_secs(1));
-            self.born + state.wake_at
+            let next = state.worker.poll_timeout().min(now + Duration::from_secs(1));
+            state.turns.record(next, now);
+            self.instant(next)
         })
     }
 
@@ -187,7 +242,12 @@ impl Identity {
     }
 
     pub(super) async fn stirred(&self) {
-        self.stir.notified().await;
+        let Some(alarm) = &self.alarm else { return self.stir.notified().await };
+        tokio::select! {
+            biased;
+            () = self.stir.notified() => {}
+            () = alarm.rings() => {}
+        }
     }
 
     pub(super) fn joined(&self, id: WorkerId) {
@@ -215,6 +275,7 @@ impl Identity {
         if let Some(crew) = &self.crew {
             crew.dismiss();
         }
+        self.mailbox.iter().for_each(Mailbox::ring);
     }
 
     pub fn has_ended(&self) -> bool {

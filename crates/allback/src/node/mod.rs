@@ -1,7 +1,9 @@
 //! What workers and clients have in common: a table store, and one identity after another.
 
+mod alarm;
 mod chores;
 mod identity;
+mod mailbox;
 mod queries;
 mod tables;
 
@@ -10,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use allback_net::{DatagramReader, Datagrams, Hub, NetError, Security, Service};
+use allback_protocol::fleet::Inbox;
 use allback_protocol::link::Address;
 use allback_protocol::message::Profile;
 use allback_protocol::tables::ToCatalog;
@@ -20,7 +23,8 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use self::chores::Chores;
-pub(crate) use self::identity::{Crew, Demand, Identity};
+pub(crate) use self::identity::{Crew, Demand, Identity, State};
+pub(crate) use self::mailbox::Mailbox;
 pub(crate) use self::queries::Queries;
 pub(crate) use self::tables::{NewTable, Putting};
 use crate::{Error, TableOptions};
@@ -108,9 +112,7 @@ impl Node {
         let host = self.host.clone();
         let (disk, types) =
             (self.store.disk(), crew.as_ref().map(|crew| crew.types()).unwrap_or_default());
-        let socket = self.datagrams.as_ref().map(|(socket, _)| socket.clone());
-        let (inbox, reader) =
-            self.inbox_address.map(|address| DatagramReader::new(address.to_string())).unzip();
+        let (inbox, mailbox) = self.new_mailbox().unzip();
         let profile = Profile { nonce, host, pid: std::process::id(), slots, disk, inbox, types };
         let Post { cluster, bank, .. } = *post;
         let config = WorkerConfig {
@@ -120,11 +122,20 @@ impl Node {
             profile,
             cores,
         };
-        let identity = Identity::new(config, self.first_nonce, self.store.clone(), socket, crew);
-        reader
-            .into_iter()
-            .for_each(|reader| _ = tokio::spawn(identity.clone().read_datagrams(reader)));
+        let identity = Identity::new(config, self.first_nonce, self.store.clone(), mailbox, crew);
+        if identity.mailbox.is_some() {
+            tokio::spawn(identity.clone().read_datagrams());
+        }
         identity
+    }
+
+    fn new_mailbox(&self) -> Option<(Inbox, Mailbox)> {
+        let (inbox, reader) = DatagramReader::new(self.inbox_address?.to_string());
+        let mailbox =
+            Mailbox::new(self.datagrams.as_ref()?.0.clone(), reader).inspect_err(|error| {
+                tracing::warn!("{error}; tasks will come and go through the banks")
+            });
+        Some((inbox, mailbox.ok()?))
     }
 
     /// Carries an identity's frames and keeps its time, until it has ended.
@@ -132,7 +143,7 @@ impl Node {
         let mut hub = Hub::new(Service::Bank, self.security.clone());
         let (mut arrived, mut happened) = (Vec::new(), Vec::new());
         let (mut chores, mut saves) = (Chores::new(), JoinSet::new());
-        let mut alarm = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
+        let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
         loop {
             let wake_at = identity.step(|state, now| {
                 arrived.drain(..).for_each(|event| state.worker.handle_link(&event, now));
@@ -169,8 +180,8 @@ impl Node {
             }
             chores.run(self, identity, post);
 
-            if alarm.deadline() != wake_at.into() {
-                alarm.as_mut().reset(wake_at.into());
+            if timer.deadline() != wake_at.into() {
+                timer.as_mut().reset(wake_at.into());
             }
             tokio::select! {
                 biased;
@@ -182,7 +193,7 @@ impl Node {
                 Some((home, message)) = self.to_catalogs.recv() => {
                     identity.with(|state, now| state.worker.send_to_catalog(home, message, now));
                 }
-                () = &mut alarm => {}
+                () = &mut timer => {}
             }
         }
     }

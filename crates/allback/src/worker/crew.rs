@@ -16,7 +16,7 @@ use super::context::{Context, Kept};
 use super::handlers::Handlers;
 use super::idlers::{Idlers, Recruit};
 use super::runner::Runner;
-use crate::node::{Crew, Demand, Identity};
+use crate::node::{Crew, Demand, Identity, Mailbox};
 
 /// Provers recurse deeply, and a stack costs only what is used of it.
 const STACK_BYTES: usize = 16 << 20;
@@ -91,6 +91,7 @@ impl Crew for ThreadCrew {
         for recruit in std::iter::from_fn(|| self.idlers.recruit(&demand)).take(FAN_OUT) {
             match recruit {
                 Recruit::Wake(thread) => thread.unpark(),
+                Recruit::Ring => identity.mailbox.iter().for_each(Mailbox::ring),
                 Recruit::Start => self.start_thread(identity),
             }
         }

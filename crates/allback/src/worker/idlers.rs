@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use super::context::{Pause, Then};
 use super::pause::{self, Paused, Pauses};
 use crate::hot_lock::HotLock;
-use crate::node::{Demand, Identity};
+use crate::node::{Demand, Identity, Mailbox};
 
 /// No thread is started while this many have yet to look for work: they are short of cores, and more
 /// threads would not help. Each recruits again when it arrives.
@@ -22,8 +22,18 @@ pub(super) struct Idlers(HotLock<Waiting>);
 /// How to get one more thread to look for work.
 pub(super) enum Recruit {
     Wake(Thread),
+    /// Wake the listener, which sleeps on the mailbox.
+    Ring,
     /// If that fails, [withdraw](Idlers::withdraw) it.
     Start,
+}
+
+/// Why a thread has stopped sleeping.
+#[derive(PartialEq)]
+pub(super) enum Waking {
+    ToLook,
+    ToReadMail,
+    ToEnd,
 }
 
 struct Waiting {
@@ -38,6 +48,7 @@ struct Waiting {
     pauses: Pauses,
     /// The sleeping thread that will wake by itself when a pause ends, and when.
     alarm: Option<(ThreadId, Instant)>,
+    listener: Option<ThreadId>,
     is_dismissed: bool,
 }
 
@@ -52,6 +63,7 @@ impl Idlers {
             waking: 0,
             pauses: Pauses::default(),
             alarm: None,
+            listener: None,
             is_dismissed: false,
         }))
     }
@@ -66,7 +78,9 @@ impl Idlers {
             return None;
         }
         if let Some(last) = waiting.asleep.len().checked_sub(1) {
-            return Some(Recruit::Wake(waiting.wake(last)));
+            let is_listener = waiting.listener == Some(waiting.asleep[last].id());
+            let thread = waiting.wake(last);
+            return Some(if is_listener { Recruit::Ring } else { Recruit::Wake(thread) });
         }
         // The demand may be stale, and a thread too many may mean a prover too many.
         if waiting.threads >= waiting.slots + demand.out_of_slots
@@ -117,35 +131,45 @@ impl Idlers {
     }
 
     /// The calling thread found no work. Call it with the books locked, so that none is missed.
-    pub fn lie_down(&self) {
+    pub fn lie_down(&self, is_listener: bool) {
         let (mut waiting, me) = (self.0.lock(), thread::current());
         waiting.alarm = waiting.unwatched_end().map(|until| (me.id(), until)).or(waiting.alarm);
+        waiting.listener = is_listener.then(|| me.id()).or(waiting.listener);
         waiting.asleep.push(me);
     }
 
-    /// Waits to be woken after [`Idlers::lie_down`]. Says whether to look for work, or else end.
-    pub fn sleep(&self) -> bool {
+    /// Waits to be woken after [`Idlers::lie_down`]. The listener also wakes for its `mailbox`.
+    pub fn sleep(&self, mailbox: Option<&Mailbox>) -> Waking {
         let (me, retire_at) = (thread::current().id(), Instant::now() + RETIRE_AFTER);
+        let mut reason = Waking::ToLook;
         loop {
             let mut waiting = self.0.lock();
-            let bed = waiting.asleep.iter().rposition(|thread| thread.id() == me);
-            let (Some(bed), false) = (bed, waiting.is_dismissed) else {
-                return !waiting.is_dismissed;
+            if waiting.is_dismissed {
+                return Waking::ToEnd;
+            }
+            let Some(bed) = waiting.asleep.iter().rposition(|thread| thread.id() == me) else {
+                return reason;
             };
             let alarm = waiting.alarm.filter(|(thread, _)| *thread == me);
             // The last stays, since the machine may have no thread to give when one is wanted.
-            let may_retire = !waiting.keeps_threads && waiting.asleep.len() > 1;
+            let may_retire =
+                !waiting.keeps_threads && waiting.asleep.len() > 1 && mailbox.is_none();
             let until = alarm.map(|(_, until)| until).or(may_retire.then_some(retire_at));
             let left = until.map(|until| until.saturating_duration_since(Instant::now()));
-            if left.is_some_and(|left| left.is_zero()) {
-                match alarm {
-                    Some(_) => drop(waiting.wake(bed)),
-                    None => waiting.retire(bed),
-                }
-                return alarm.is_some();
+            let is_time = left.is_some_and(|left| left.is_zero());
+            if reason == Waking::ToReadMail || is_time && alarm.is_some() {
+                waiting.wake(bed);
+                return reason;
+            } else if is_time {
+                waiting.retire(bed);
+                return Waking::ToEnd;
             }
             drop(waiting);
-            left.map_or_else(thread::park, thread::park_timeout);
+            match mailbox {
+                Some(mailbox) if mailbox.wait(left) => reason = Waking::ToReadMail,
+                Some(_) => {}
+                None => left.map_or_else(thread::park, thread::park_timeout),
+            }
         }
     }
 }
@@ -164,6 +188,7 @@ impl Waiting {
     fn wake(&mut self, bed: usize) -> Thread {
         let thread = self.asleep.remove(bed);
         self.alarm.take_if(|(sleeper, _)| *sleeper == thread.id());
+        self.listener.take_if(|listener| *listener == thread.id());
         self.waking += 1;
         thread
     }

@@ -10,9 +10,9 @@ use super::burst::BurstLock;
 use super::context::{Context, Pause, Then};
 use super::crash::{self, TaskThread};
 use super::handlers::{self, Handlers};
-use super::idlers::Idlers;
+use super::idlers::{Idlers, Waking};
 use super::pause::Paused;
-use crate::node::Identity;
+use crate::node::{Identity, State};
 
 /// A task that was stopped through no fault of its own waits this long before it is handed back.
 const BACKOFF: Duration = Duration::from_millis(100);
@@ -45,11 +45,15 @@ impl Runner {
     pub fn work(self, mut cx: Context) {
         let Runner { identity, idlers, burst, .. } = &self;
         let (mut end, mut took, mut payload) = (None, Duration::ZERO, Vec::new());
+        let (mut is_listener, mut arrived) = (false, Vec::new());
         let _thread = TaskThread::enter(identity, burst);
         loop {
             crash::halt_if_crashed();
-            let work = identity.with(|state, now| {
-                let worker = &mut state.worker;
+            let work = identity.visit(|State { worker, listeners, .. }, now| {
+                if std::mem::take(&mut is_listener) {
+                    listeners.leave(now);
+                    arrived.drain(..).for_each(|datagram| worker.handle_datagram(&datagram, now));
+                }
                 match end.take() {
                     Some(end) => self.report(end, &mut cx, took, worker, now),
                     None => idlers.arrive(),
@@ -73,13 +77,24 @@ impl Runner {
                     let tables = call.tables.clone();
                     (run, Work::Start(tables))
                 } else {
-                    idlers.lie_down();
+                    is_listener = worker.has_tiny_tasks()
+                        && identity.mailbox.is_some()
+                        && listeners.volunteer();
+                    idlers.lie_down(is_listener);
                     return None;
                 };
                 burst.lock().begin(run, worker.allows_burst().then_some(cx.label));
                 Some(work)
             });
-            let Some(work) = work else { if idlers.sleep() { continue } else { return } };
+            let Some(work) = work else {
+                let mailbox = identity.mailbox.as_ref().filter(|_| is_listener);
+                match idlers.sleep(mailbox) {
+                    Waking::ToLook => {}
+                    Waking::ToReadMail => _ = mailbox.map(|mailbox| mailbox.collect(&mut arrived)),
+                    Waking::ToEnd => return,
+                }
+                continue;
+            };
             let began = Instant::now();
             cx.begin(cx.label.kind, cx.label.depth);
             let result = match work {

@@ -29,6 +29,11 @@ impl Worker {
         self.timing.threads().saturating_sub(self.on_threads()) as usize
     }
 
+    /// Whether tasks have lately held their threads for only microseconds.
+    pub fn has_tiny_tasks(&self) -> bool {
+        self.timing.is_tiny()
+    }
+
     /// Whether some thread is busy with a task, and is expected to be done in microseconds.
     pub fn has_brisk_thread(&self) -> bool {
         self.timing.is_tiny() && self.on_threads() > 0
