@@ -5,7 +5,7 @@ use std::time::Duration;
 use allback_protocol::commit::Appetite;
 use allback_protocol::link::Time;
 
-use crate::tuning::{MAX_PREFETCH, MEMORY, OUTLIER_S, STALL, STALL_WHILE_WAITING, TINY_S};
+use crate::tuning::{AHEAD, MAX_PREFETCH, MEMORY, OUTLIER_S, STALL, STALL_WHILE_WAITING, TINY_S};
 
 /// What a worker has learned from the tasks that it has run.
 pub struct TaskStats {
@@ -101,6 +101,17 @@ impl TaskStats {
                 ((2.0 * busy) as u32).saturating_add(1).min(self.cores).min(self.slots)
             }
             _ => self.slots.min(self.cores),
+        }
+    }
+
+    /// How many tasks should be ready for the next threads that finish, while `on_threads` are busy.
+    pub fn runs_ahead(&self, on_threads: u32) -> u32 {
+        match self.run_s {
+            // Tiny tasks have bursts, and tasks that wait share a few threads which seldom meet.
+            Some(run_s) if !self.is_tiny() && !self.tasks_wait() => {
+                (f64::from(on_threads) * (AHEAD.as_secs_f64() / run_s).min(1.0)) as u32
+            }
+            _ => 0,
         }
     }
 

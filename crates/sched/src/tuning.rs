@@ -11,6 +11,10 @@ pub const OUTLIER_S: f64 = 500e-6;
 pub const STALL: Duration = Duration::from_millis(2);
 /// The same, for tasks that wait anyway. Looking more often would cost more than it saves.
 pub const STALL_WHILE_WAITING: Duration = Duration::from_millis(20);
+/// Tasks start ahead of their slots if several runs will end within this time. It is long enough for a
+/// batch of finished tasks to be handled meanwhile, and about as long as a few wake-ups of a thread.
+/// Half as many runs ahead were a tenth slower (journal/threads.md).
+pub const AHEAD: Duration = Duration::from_micros(200);
 /// What was learned of earlier tasks says nothing after this long.
 pub const MEMORY: Duration = Duration::from_millis(500);
 /// The most tasks that a worker asks for beyond its slots.

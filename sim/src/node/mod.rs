@@ -84,6 +84,8 @@ struct State {
     worker: Worker,
     id: Option<WorkerId>,
     bursts: Vec<Burst>,
+    /// Runs that have started ahead of their slots.
+    ahead: Vec<allback_worker::Run>,
     /// The handles that tasks have left behind, and until when.
     kept: Vec<(Time, Table)>,
     /// The drafts whose saving the books have asked for, until each has a thread.
@@ -286,6 +288,7 @@ impl Node {
             worker,
             id: None,
             bursts: (0..slots).map(|_| Burst::default()).collect(),
+            ahead: Vec::new(),
             kept: Vec::new(),
             saves: Vec::new(),
             outcomes: BTreeMap::new(),
@@ -352,6 +355,9 @@ impl Identity {
         for burst in &mut state.bursts {
             self.shared.checker().report.hand_overs +=
                 u64::from(burst.harvest(&mut state.worker, now));
+        }
+        if state.worker.has_stale_runs_ahead(now) {
+            state.ahead.drain(..).for_each(|run| state.worker.put_back(run, now));
         }
         arrived.iter().for_each(|event| state.worker.handle_link(event, now));
         if !state.is_stuck && state.worker.stuck_run(overrun::STOP_TIMEOUT).is_some() {

@@ -53,12 +53,17 @@ impl Identity {
             self.until(|state| state.crashed_at.is_none().then_some(())).await;
             let state = &mut *self.state();
             state.bursts[slot].report(end, effects, &mut state.worker, self.now());
+            // The books must cope with runs ahead at any time, not only when they would advise one.
+            if one_in(&mut self.shared.rng(), 16) {
+                state.ahead.extend(state.worker.start_ahead(self.now()));
+            }
         }
     }
 
     async fn start(&self, slot: usize) -> Call {
         self.until(|state| {
-            let run = state.worker.start(self.now())?;
+            let ahead = state.worker.seat_run_ahead(|| state.ahead.pop());
+            let run = ahead.or_else(|| state.worker.start(self.now()))?;
             let call = state.worker.call(&run).clone();
             // The books must cope with a burst at any time, not only when they would advise one.
             let is_allowed = state.worker.allows_burst()

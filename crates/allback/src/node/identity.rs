@@ -118,6 +118,13 @@ impl Identity {
         self.use_locked(self.state.lock(), work)
     }
 
+    /// The same, but does nothing if another thread has the books.
+    pub fn visit_if_free(self: &Arc<Self>, work: impl FnOnce(&mut State, Time)) {
+        if let Some(state) = self.state.try_lock() {
+            self.use_locked(state, work);
+        }
+    }
+
     fn use_locked<R>(
         self: &Arc<Self>,
         mut state: MutexGuard<State>,

@@ -102,6 +102,13 @@ impl Burst {
         }
     }
 
+    /// The running task has finished. If the books know it as the run, and `next` has another, this ends
+    /// the burst without them, and gives both.
+    pub fn swap<T>(&mut self, next: impl FnOnce() -> Option<T>) -> Option<(Run, T)> {
+        let next = self.stack.is_empty().then(next)??;
+        Some((self.run.take().expect("a run ends once"), next))
+    }
+
     /// The running task has not finished, and the burst ends before it. Gives that task's run.
     pub fn interrupt(&mut self, worker: &mut Worker, now: Time) -> Run {
         self.harvest(worker, now);

@@ -15,6 +15,7 @@ use super::burst::BurstLock;
 use super::context::{Context, Kept};
 use super::handlers::Handlers;
 use super::idlers::{Idlers, Recruit};
+use super::relay::Relay;
 use super::runner::Runner;
 use crate::node::{Crew, Demand, Identity, Mailbox};
 
@@ -29,6 +30,7 @@ pub(super) struct ThreadCrew {
     handlers: Arc<Handlers>,
     pub kept: Arc<Kept>,
     idlers: Arc<Idlers>,
+    relay: Arc<Relay>,
     max_waiting: u32,
     /// One for each thread.
     bursts: Mutex<Vec<Arc<BurstLock>>>,
@@ -44,7 +46,8 @@ impl ThreadCrew {
     ) -> ThreadCrew {
         let (kept, idlers) =
             (Arc::new(Kept::default()), Arc::new(Idlers::new(slots, keeps_threads)));
-        ThreadCrew { handlers, kept, idlers, max_waiting, bursts: Mutex::default() }
+        let (relay, bursts) = Default::default();
+        ThreadCrew { handlers, kept, idlers, relay, max_waiting, bursts }
     }
 
     fn start_thread(&self, identity: &Arc<Identity>) {
@@ -55,6 +58,7 @@ impl ThreadCrew {
             identity: identity.clone(),
             handlers: self.handlers.clone(),
             idlers: self.idlers.clone(),
+            relay: self.relay.clone(),
             burst: burst.clone(),
         };
         // Held across the start, so that no harvest misses the new thread's burst.
@@ -80,6 +84,7 @@ impl Crew for ThreadCrew {
     }
 
     fn harvest(&self, worker: &mut Worker, now: Time) {
+        self.relay.harvest(worker, now);
         self.bursts.lock().retain(|burst| {
             burst.lock().harvest(worker, now);
             // A thread that has ended has let go of its burst.

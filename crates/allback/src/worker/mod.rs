@@ -18,6 +18,7 @@ mod kinds;
 mod log;
 mod pause;
 mod putting;
+mod relay;
 mod reporter;
 mod restart;
 mod runner;

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use allback_protocol::link::Time;
-use allback_worker::{Handles, Worker};
+use allback_worker::{Call, Handles, Worker};
+use bytes::Bytes;
 
 use super::burst::BurstLock;
 use super::context::{Context, Pause, Then};
@@ -12,6 +13,7 @@ use super::crash::{self, TaskThread};
 use super::handlers::{self, Handlers};
 use super::idlers::{Idlers, Waking};
 use super::pause::Paused;
+use super::relay::{Finished, Ready, Relay};
 use crate::node::{Identity, State};
 
 /// A task that was stopped through no fault of its own waits this long before it is handed back.
@@ -22,14 +24,15 @@ pub(super) struct Runner {
     pub identity: Arc<Identity>,
     pub handlers: Arc<Handlers>,
     pub idlers: Arc<Idlers>,
+    pub relay: Arc<Relay>,
     pub burst: Arc<BurstLock>,
 }
 
 /// What a thread is to do next.
 enum Work {
-    /// A task with these tables.
-    Start(Handles),
-    Resume(Then),
+    Start(Call),
+    /// Go on with a run that has been on a thread for so long.
+    Resume(Then, Duration),
 }
 
 /// Why a run left its thread.
@@ -43,67 +46,103 @@ enum End {
 impl Runner {
     /// Runs tasks until the identity has ended, or the thread has long been idle.
     pub fn work(self, mut cx: Context) {
-        let Runner { identity, idlers, burst, .. } = &self;
-        let (mut end, mut took, mut payload) = (None, Duration::ZERO, Vec::new());
-        let (mut is_listener, mut arrived) = (false, Vec::new());
-        let _thread = TaskThread::enter(identity, burst);
+        let _thread = TaskThread::enter(&self.identity, &self.burst);
+        let (mut next, mut mail) = (None, Vec::new());
+        let mut end = None;
+        while let Some(work) = next.or_else(|| self.wait_for_work(end, &mut cx, &mut mail)) {
+            let began = Instant::now();
+            cx.begin(cx.label.kind, cx.label.depth);
+            let (result, before) = match work {
+                Work::Start(Call { payload, tables, .. }) => {
+                    (self.run_burst(&payload, tables, &mut cx), Duration::ZERO)
+                }
+                Work::Resume(then, before) => (handlers::run_rest(then, &mut cx), before),
+            };
+            let ended = conclude(result, &mut cx);
+            cx.effects.took = Some(before + began.elapsed());
+            next = if let End::Finished = ended { self.swap(&mut cx) } else { None };
+            end = Some(ended);
+        }
+    }
+
+    /// Goes from a run that has finished to one that is ready, without waiting for the books.
+    fn swap(&self, cx: &mut Context) -> Option<Work> {
+        crash::halt_if_crashed();
+        let mut burst = self.burst.lock();
+        let (run, Ready { run: next, call, effects }) = burst.swap(|| self.relay.take())?;
+        burst.begin(next, None);
+        drop(burst);
+        let label = std::mem::replace(&mut cx.label, call.label);
+        let effects = std::mem::replace(&mut cx.effects, effects);
+        if self.relay.hand_in(Finished { run, label, effects, mapped: cx.reader.largest() }) {
+            self.identity.visit_if_free(|State { worker, .. }, now| {
+                self.relay.refill(self.relay.report(worker, now), worker, now)
+            });
+        }
+        Some(Work::Start(call))
+    }
+
+    /// Reports how the last run ended, and sleeps until there is another. `mail` is only a buffer.
+    fn wait_for_work(
+        &self,
+        mut end: Option<End>,
+        cx: &mut Context,
+        mail: &mut Vec<Bytes>,
+    ) -> Option<Work> {
+        let Runner { identity, idlers, relay, .. } = self;
+        let mut mailbox = None;
         loop {
             crash::halt_if_crashed();
             let work = identity.visit(|State { worker, listeners, .. }, now| {
-                if std::mem::take(&mut is_listener) {
+                if mailbox.take().is_some() {
                     listeners.leave(now);
-                    arrived.drain(..).for_each(|datagram| worker.handle_datagram(&datagram, now));
+                    mail.drain(..).for_each(|datagram| worker.handle_datagram(&datagram, now));
                 }
+                let (spare, has_ended) = (relay.report(worker, now), end.is_some());
                 match end.take() {
-                    Some(end) => self.report(end, &mut cx, took, worker, now),
+                    Some(end) => self.report(end, cx, worker, now),
                     None => idlers.arrive(),
                 }
-                let (run, work) = if let Some((paused, then)) = idlers.resume(identity.instant(now))
-                {
-                    worker.step_back(now);
-                    took = paused.took;
-                    paused.effects.into_iter().for_each(|effects| cx.effects = *effects);
-                    cx.label = paused.label;
-                    (paused.run, Work::Resume(then))
-                } else if let Some(run) = worker.start(now) {
-                    if worker.is_suspect(&run) {
-                        crash::note_threads();
-                    }
-                    took = Duration::ZERO;
-                    let call = worker.call(&run);
-                    cx.label = call.label;
-                    payload.clear();
-                    payload.extend_from_slice(&call.payload);
-                    let tables = call.tables.clone();
-                    (run, Work::Start(tables))
-                } else {
-                    is_listener = worker.has_tiny_tasks()
-                        && identity.mailbox.is_some()
-                        && listeners.volunteer();
-                    idlers.lie_down(is_listener);
-                    return None;
-                };
-                burst.lock().begin(run, worker.allows_burst().then_some(cx.label));
-                Some(work)
-            });
-            let Some(work) = work else {
-                let mailbox = identity.mailbox.as_ref().filter(|_| is_listener);
-                match idlers.sleep(mailbox) {
-                    Waking::ToLook => {}
-                    Waking::ToReadMail => _ = mailbox.map(|mailbox| mailbox.collect(&mut arrived)),
-                    Waking::ToEnd => return,
+                let work = self.next_work(cx, worker, now);
+                if work.is_none() {
+                    let listens = |_: &_| worker.has_tiny_tasks() && listeners.volunteer();
+                    mailbox = identity.mailbox.as_ref().filter(listens);
+                    idlers.lie_down(mailbox.is_some());
+                } else if has_ended {
+                    // Only while runs keep ending. Otherwise those that were put back would start ahead again.
+                    relay.refill(spare, worker, now);
                 }
-                continue;
-            };
-            let began = Instant::now();
-            cx.begin(cx.label.kind, cx.label.depth);
-            let result = match work {
-                Work::Start(tables) => self.run_burst(&payload, tables, &mut cx),
-                Work::Resume(then) => handlers::run_rest(then, &mut cx),
-            };
-            end = Some(conclude(result, &mut cx));
-            took += began.elapsed();
+                work
+            });
+            if work.is_some() {
+                return work;
+            }
+            match idlers.sleep(mailbox) {
+                Waking::ToLook => {}
+                Waking::ToReadMail => _ = mailbox.map(|mailbox| mailbox.collect(mail)),
+                Waking::ToEnd => return None,
+            }
         }
+    }
+
+    /// Takes on a run whose pause is over, or else a new one.
+    fn next_work(&self, cx: &mut Context, worker: &mut Worker, now: Time) -> Option<Work> {
+        let (run, work);
+        if let Some((paused, then)) = self.idlers.resume(self.identity.instant(now)) {
+            worker.step_back(now);
+            paused.effects.into_iter().for_each(|effects| cx.effects = *effects);
+            (cx.label, run, work) = (paused.label, paused.run, Work::Resume(then, paused.took));
+        } else {
+            let ahead = worker.seat_run_ahead(|| self.relay.take());
+            run = ahead.map(|ready| ready.run).or_else(|| worker.start(now))?;
+            if worker.is_suspect(&run) {
+                crash::note_threads();
+            }
+            let call = worker.call(&run).clone();
+            (cx.label, work) = (call.label, Work::Start(call));
+        }
+        self.burst.lock().begin(run, worker.allows_burst().then_some(cx.label));
+        Some(work)
     }
 
     /// Runs a task, and its descendants for as long as the burst goes on. Gives the last one's result.
@@ -134,9 +173,8 @@ impl Runner {
     }
 
     /// Tells the books how the run ended.
-    fn report(&self, end: End, cx: &mut Context, took: Duration, worker: &mut Worker, now: Time) {
+    fn report(&self, end: End, cx: &mut Context, worker: &mut Worker, now: Time) {
         let (mut burst, label, effects) = (self.burst.lock(), cx.label, &mut cx.effects);
-        effects.took = Some(took);
         match end {
             End::Finished => {
                 worker.note_mapped(&label, cx.reader.largest());
@@ -146,6 +184,7 @@ impl Runner {
                 let run = burst.interrupt(worker, now);
                 drop(burst);
                 worker.step_aside();
+                let took = effects.took.take().unwrap_or_default();
                 let effects = (!effects.is_empty()).then(|| Box::new(std::mem::take(effects)));
                 let paused = Paused { run, label, effects, took };
                 return self.idlers.pause(&self.identity, paused, pause);

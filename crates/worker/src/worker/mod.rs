@@ -1,5 +1,6 @@
 //! One identity's books, and what it can ask of its bank.
 
+mod ahead;
 mod commits;
 mod driver;
 mod loans;
@@ -27,6 +28,7 @@ use allback_protocol::task::Kind;
 use allback_protocol::{AccountId, BankId, ClusterId, JobId, TableId, WorkerId};
 use allback_sched::{BankStats, Policy, Situation, Soonest, Spread, TaskStats};
 
+use self::ahead::Ahead;
 pub use self::tables::Put;
 use self::waiting::Absent;
 pub use self::waiting::Leave;
@@ -58,6 +60,7 @@ pub struct Worker {
     cleared: Epoch,
     /// How many running tasks have stepped off their threads.
     aside: u32,
+    ahead: Ahead,
     absent: Absent,
     spread: Spread,
     stage: Stage,
@@ -212,6 +215,7 @@ impl Worker {
             timing: TaskStats::new(slots, cores),
             bank_stats: BankStats::default(),
             aside: 0,
+            ahead: Ahead::default(),
             absent: Absent::default(),
             stage: Stage::Working,
             is_moving: false,
@@ -316,11 +320,12 @@ impl Worker {
     }
 
     fn free_slots(&self) -> usize {
-        self.width().saturating_sub(self.tasks.running - self.tasks.abandoned) as usize
+        let taken = (self.tasks.running - self.tasks.abandoned).saturating_sub(self.ahead.runs);
+        self.width().saturating_sub(taken) as usize
     }
 
     fn on_threads(&self) -> u32 {
-        self.tasks.running - self.aside
+        self.tasks.running - self.ahead.runs - self.aside
     }
 
     /// How many tasks should have begun, counting those that wait for bytes.

@@ -53,7 +53,11 @@ impl Worker {
 
     /// Starts the next task, if one can start.
     pub fn start(&mut self, now: Time) -> Option<Run> {
-        (self.startable(now) > 0).then(|| self.timing.record_start(now))?;
+        (self.startable(now) > 0).then(|| self.start_next(now))?
+    }
+
+    pub(super) fn start_next(&mut self, now: Time) -> Option<Run> {
+        self.timing.record_start(now);
         let Situation { width, running, free_slots, workers, .. } = self.situation();
         let (policy, tasks, bank) = (&mut self.policy, &self.timing, &self.bank_stats);
         self.tasks.start(

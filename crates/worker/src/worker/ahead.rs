@@ -1,0 +1,87 @@
+//! Runs that start ahead of their slots, so that a thread can go from one short task to the next
+//! without waiting for the worker's state.
+//!
+//! Such a run takes over the slot of the next run that finishes. To everything but the count of slots
+//! it is running already, so nothing moves it meanwhile. If no run finishes soon, it is put back.
+
+use allback_protocol::link::Time;
+use allback_sched::tuning::STALL;
+
+use super::{Stage, Worker};
+use crate::tasks::State;
+use crate::{Effects, Run};
+
+#[derive(Default)]
+pub(super) struct Ahead {
+    /// Those that have started, and of which it is not yet known that they have a slot.
+    pub runs: u32,
+    put_back_at: Time,
+}
+
+impl Ahead {
+    pub fn poll_timeout(&self) -> Time {
+        if self.runs > 0 { self.put_back_at } else { Time::MAX }
+    }
+}
+
+impl Worker {
+    /// Whether another run should start ahead. None does while a slot is free, or a run will want one back.
+    pub fn wants_run_ahead(&self) -> bool {
+        self.ahead.runs < self.timing.runs_ahead(self.on_threads())
+            && self.free_slots() == 0
+            && self.out_of_slots() == 0
+    }
+
+    /// Whether any run has started ahead, and is not yet known to have a slot.
+    pub fn has_runs_ahead(&self) -> bool {
+        self.ahead.runs > 0
+    }
+
+    /// Starts the next task without a slot.
+    pub fn start_ahead(&mut self, now: Time) -> Option<Run> {
+        let is_working = self.stage == Stage::Working && self.uplink.has_lease(now);
+        if !is_working || self.tasks.quarantine.is_on() || self.tasks.startable(1) == 0 {
+            return None;
+        }
+        let run = self.start_next(now)?;
+        (self.ahead.runs, self.ahead.put_back_at) = (self.ahead.runs + 1, now + STALL);
+        Some(run)
+    }
+
+    /// Gives a free slot to a run that has started ahead, if `take` still finds one.
+    pub fn seat_run_ahead<T>(&mut self, take: impl FnOnce() -> Option<T>) -> Option<T> {
+        let run = (self.ahead.runs > 0 && self.free_slots() > 0).then(take)??;
+        self.ahead.runs -= 1;
+        Some(run)
+    }
+
+    /// Like [`Worker::finish`], for a run that ended a moment ago, and whose slot a run ahead has taken.
+    pub fn finish_late(&mut self, run: Run, effects: &mut Effects, now: Time) {
+        self.ahead.runs -= 1;
+        // Its waits before and after say nothing of how long such tasks take.
+        if let (State::Running { since }, Some(took)) =
+            (&mut self.tasks.held[run.0].state, effects.took)
+        {
+            *since = now.saturating_sub(took).max(*since);
+        }
+        self.finish(run, effects, now);
+    }
+
+    /// Whether it is time to [put back](Worker::put_back) the runs ahead. It is then not due again for a while.
+    pub fn has_stale_runs_ahead(&mut self, now: Time) -> bool {
+        let is_stale = now >= self.ahead.poll_timeout();
+        if is_stale {
+            self.ahead.put_back_at = now + STALL;
+        }
+        is_stale
+    }
+
+    /// Has a task wait again that started ahead, and whose code has not run.
+    pub fn put_back(&mut self, run: Run, now: Time) {
+        self.ahead.runs -= 1;
+        if let Some((at, _)) = self.tasks.stop(run, None) {
+            self.tasks.enqueue(at, self.tasks.held[at].keyed);
+        }
+        self.settle_loans(now);
+    }
+}
