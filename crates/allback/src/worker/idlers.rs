@@ -28,12 +28,12 @@ pub(super) enum Recruit {
     Start,
 }
 
-/// Why a thread has stopped sleeping.
+/// What a thread has woken to do.
 #[derive(PartialEq)]
 pub(super) enum Waking {
-    ToLook,
-    ToReadMail,
-    ToEnd,
+    Look,
+    ReadMail,
+    End,
 }
 
 struct Waiting {
@@ -141,11 +141,11 @@ impl Idlers {
     /// Waits to be woken after [`Idlers::lie_down`]. The listener also wakes for its `mailbox`.
     pub fn sleep(&self, mailbox: Option<&Mailbox>) -> Waking {
         let (me, retire_at) = (thread::current().id(), Instant::now() + RETIRE_AFTER);
-        let mut reason = Waking::ToLook;
+        let mut reason = Waking::Look;
         loop {
             let mut waiting = self.0.lock();
             if waiting.is_dismissed {
-                return Waking::ToEnd;
+                return Waking::End;
             }
             let Some(bed) = waiting.asleep.iter().rposition(|thread| thread.id() == me) else {
                 return reason;
@@ -157,16 +157,16 @@ impl Idlers {
             let until = alarm.map(|(_, until)| until).or(may_retire.then_some(retire_at));
             let left = until.map(|until| until.saturating_duration_since(Instant::now()));
             let is_time = left.is_some_and(|left| left.is_zero());
-            if reason == Waking::ToReadMail || is_time && alarm.is_some() {
+            if reason == Waking::ReadMail || is_time && alarm.is_some() {
                 waiting.wake(bed);
                 return reason;
             } else if is_time {
                 waiting.retire(bed);
-                return Waking::ToEnd;
+                return Waking::End;
             }
             drop(waiting);
             match mailbox {
-                Some(mailbox) if mailbox.wait(left) => reason = Waking::ToReadMail,
+                Some(mailbox) if mailbox.wait(left) => reason = Waking::ReadMail,
                 Some(_) => {}
                 None => left.map_or_else(thread::park, thread::park_timeout),
             }

@@ -118,9 +118,9 @@ impl Runner {
                 return work;
             }
             match idlers.sleep(mailbox) {
-                Waking::ToLook => {}
-                Waking::ToReadMail => _ = mailbox.map(|mailbox| mailbox.collect(mail)),
-                Waking::ToEnd => return None,
+                Waking::Look => {}
+                Waking::ReadMail => _ = mailbox.map(|mailbox| mailbox.collect(mail)),
+                Waking::End => return None,
             }
         }
     }
