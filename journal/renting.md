@@ -34,21 +34,34 @@ fetches began. If there are none, a `map` goes to disk and a `read` goes on rent
 
 ## What it gained
 
-Four-core VMs with tunnelled links, and a budget of 2 GiB each. The figures for 7fccaff are from other such VMs, and each is of one run.
+Four-core VMs with tunnelled links, and a budget of 2 GiB each. The figures for 7fccaff are from other such VMs. Each is of one run, and the two under "now" are on different VMs. In the first, a bug left commits unpaced.
 
 | `library` of 7.7 GB, 3 million tasks of 1 ms, 64 workers of 8 slots on 16 VMs | 7fccaff | now |
 |---|---|---|
-| by `map` | 69 GB in 31 s | 8.1 GB in 23.7 s |
-| by `read` | 171 GB in 88 s | 9.8 GB in 22.3 s |
-| the same tasks with tables of 15 KB | | 14.0 s |
+| by `map` | 69 GB in 31 s | 8.1 GB in 23.7 s; 8.7 GB in 31.5 s |
+| by `read` | 171 GB in 88 s | 9.8 GB in 22.3 s; 9.7 GB in 25.8 s |
+| the same tasks with tables of 15 KB | | 14.0 s; 17.1 s |
 
 The bytes are within the target of three times the library. The time misses its 12 s, and so does the last row, which moves no bytes: one task spawns all the others, and they go through the banks.
+The slowest run also had a tail of 8 s, in which the readers of the last four tables were too few to earn more helpers.
 
 With 800 workers on those VMs and a library of 2.3 to 2.6 GB that every machine needs, 35 to 42 GB were fetched, which is one copy for each machine.
+When such a job was cancelled at 2.8 GB/s, the cancel took 4.7 s to be answered. Traffic had ended within two seconds of that, and the next job's 200 MB of puts took 1.6 s.
+
+Five `shapes` that we picked for a large library with readers, on 64 workers with 200 MB a machine, `--seconds 1`, one run each. The gains include those of every other change since 7fccaff.
+
+| seed | 7fccaff | now |
+|---|---|---|
+| 7022, by `map` | 6.1 s, 0.6 GB | 3.2 s, 0.7 GB |
+| 7023, by `read` | 6.9 s, 0.1 GB | 3.6 s, under 0.1 GB |
+| 7032, by `read` | 32.1 s, 17.5 GB | 8.9 s, 0.2 GB |
+| 7013; 7006 | stopped at 20 times the bound; at 35 s | the same |
+
+In those last two, tiny tasks map new tables of 70 to 190 MB wherever they happen to run. Nothing moves such a task to its table, since it is known to map only once it has begun.
 
 ## Bytes at a low priority
 
-Leases should go before bytes on the processor too, and one line [does that](../lab/saving/nice-movers.patch). But it also puts bytes behind tasks, and so behind any task that computes. On 18 two-core VMs:
+Leases should go before bytes on the processor too, and [one line](../lab/saving/nice.patch) does that. But it also puts bytes behind tasks, and so behind any task that computes. On 18 two-core VMs:
 
 | seconds | as it is | movers at nice 10 |
 |---|---|---|
@@ -58,5 +71,17 @@ Leases should go before bytes on the processor too, and one line [does that](../
 
 It would flatter the benchmark and slow a real prover, so it stays out. In the last row nobody was fenced either way, but without it a worker's lease lapsed for a moment 16 times, and with it never.
 
-In the first row the machines were at 100% for 30 s, while every one fetched the popular tables. In `perf` the largest single cost was the kernel's clearing fresh pages, up to two fifths of the movers' time, since these VMs
+**A job can still get a healthy worker fenced,** by starving it or its bank of the processor. With the banks on a machine of their own, the 800 workers above had no fence in two runs. With the banks on the workers' machines,
+a leader waited 8 s in 11 for a core, and of six runs one fenced a worker. Another, with commits unpaced, fenced 62. Lowering the priority of tasks as well as movers seems to cure that, at a price. For `library` with 100 workers of 8 slots and their bank on two cores:
+
+| three runs in turns, on a machine whose other load also went before the lowered threads | as it is | both at nice 10 |
+|---|---|---|
+| fences | 11, 0, 0 | 0, 0, 0 |
+| warnings that a lease had lapsed | 23, 113, 96 | 0, 0, 0 |
+| commits | 2,700 to 2,800 | 13,000 to 19,000 |
+| seconds | 21 | 33 to 37 |
+
+A thread cannot raise its priority again without privileges, so it cannot be done only when needed. We left it out. A higher weight for the banks' own service was not tried.
+
+In the larger run of the customer's job the machines were at 100% for 30 s, while every one fetched the popular tables. In `perf` the largest single cost was the kernel's clearing fresh pages, up to two fifths of the movers' time, since these VMs
 give free memory back to their host. Hashing and TLS were under a tenth.

@@ -6,4 +6,4 @@ A worker that had waited a second for the lock of the [cache's index](../machine
 machine nobody was paused, but many waited that long. Whoever came to the new file first with nothing in hand found it empty, and took the whole budget to be free.
 
 Now a lock is broken only if the index has not changed for a second, the new file is complete before it gets its name, and a worker that finds no index writes back what it last saw.
-The test is `the_budget_holds_when_the_index_is_stuck_or_deleted`. With 50 workers on each of 16 four-core VMs, and a library of 1.2 times the budget of 2.15 GB, no machine had over 1.88 GB in four runs.
+The test is `the_budget_holds_when_the_index_is_stuck_or_deleted`. With 50 workers on each of 16 four-core VMs, and a library that was a little over the budget of 2.15 GB, no machine had over 1.88 GB in eight runs.

@@ -81,7 +81,7 @@ class Tables:
         return self._native.map(table)
 
     def read(self, table: TableRef, start: int, stop: int) -> bytes:
-        """A table's bytes from `start` up to `stop`. It fetches only the chunks that they are in."""
+        """A table's bytes from `start` up to `stop`. It fetches only the blocks that they are in."""
         return self._native.read(table, start, stop)
 
     def _call(self, task: Task[...], args: tuple[Any, ...], kwargs: dict[str, Any]) -> Call:

@@ -195,7 +195,7 @@ impl Client {
         self.identity()?.map(&mut Reader::default(), table, &|| true)
     }
 
-    /// Some of a table's bytes. It fetches only the chunks that they are in.
+    /// Some of a table's bytes. It fetches only the blocks that they are in.
     pub fn read(&self, table: &TableRef, range: Range<u64>) -> Result<Bytes, Error> {
         self.identity()?.read(&Reader::default(), table, range, &|| true)
     }
