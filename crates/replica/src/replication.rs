@@ -52,6 +52,9 @@ struct Driver {
     hub: Hub,
     requests: UnboundedReceiver<Request>,
     outputs: UnboundedSender<Result<Output, Error>>,
+    /// The thread that takes those, which may be [napping](turns::nap).
+    teller: thread::Thread,
+    leads: bool,
     unapplied_bytes: Arc<AtomicUsize>,
     callers: UnboundedSender<Connection>,
     writes: std::sync::mpsc::Sender<Vec<Write>>,
@@ -101,6 +104,7 @@ impl Replication {
         let (writes, writes_in) = std::sync::mpsc::channel();
         let (listening_out, listening) = tokio::sync::oneshot::channel();
         let (listen, tellers_runtime) = (options.listen.clone(), Handle::current());
+        let teller = thread::current();
         let drive = async move {
             let mut listener = match Listener::bind(&listen, security.clone()).await {
                 Ok(listener) => listener,
@@ -116,6 +120,8 @@ impl Replication {
                 hub: Hub::new(Service::Consensus, security),
                 requests: requests_in,
                 outputs: outputs_out.clone(),
+                teller,
+                leads: false,
                 unapplied_bytes,
                 callers: callers_out,
                 writes,
@@ -162,6 +168,11 @@ impl Outputs {
     /// The next output, if one is waiting.
     pub fn try_next(&mut self) -> Option<Result<Output, Error>> {
         Some(self.queue.try_recv().ok()?.inspect(|output| self.count(output)))
+    }
+
+    /// Whether no output is waiting.
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty()
     }
 
     fn count(&self, taken: &Output) {
@@ -230,9 +241,16 @@ impl Driver {
                 Output::Need(need) => {
                     self.wait = need.clone().map(|it| Wait::of_bank(self.bank, it))
                 }
+                Output::Lead { .. } => self.leads = true,
+                Output::Follow(_) => self.leads = false,
                 _ => {}
             }
+            // Nobody waits for a follower to apply an entry.
+            let is_awaited = self.leads || !matches!(output, Output::Apply(_));
             let _ = self.outputs.send(Ok(output));
+            if is_awaited {
+                self.teller.unpark();
+            }
         }
         self.consensus.set_congested(self.unapplied_bytes.load(Relaxed) > MAX_UNAPPLIED_BYTES);
         commands.into_iter().for_each(|command| self.hub.execute(command));

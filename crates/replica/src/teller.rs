@@ -17,6 +17,10 @@ use crate::{Bridge, Error, Options, Replication, random};
 
 /// How long the teller may apply entries before it turns to its links again.
 const MAX_APPLY_TIME: Duration = Duration::from_millis(5);
+/// A follower that has caught up lets new entries gather for this long.
+const FOLLOWERS_NAP: Duration = Duration::from_millis(20);
+/// A leader that is gathering commits lets frames gather for this long. Questions about tables wait too.
+const LEADERS_NAP: Duration = Duration::from_millis(2);
 /// A dial that keeps being turned away must not fill the log.
 const WARN_EVERY: Duration = Duration::from_secs(10);
 
@@ -46,6 +50,7 @@ pub(crate) async fn serve(options: Options) -> Result<(), Error> {
             _ = terminate.recv() => return Ok(()),
             _ = interrupt.recv() => return Ok(()),
         }
+        let position = teller.bank().position();
         let (turn, stopwatch) = (Instant::now(), Stopwatch::start());
         while turn.elapsed() < MAX_APPLY_TIME || next_output.is_some() {
             let output = next_output.take().or_else(|| replication.outputs.try_next());
@@ -94,6 +99,16 @@ pub(crate) async fn serve(options: Options) -> Result<(), Error> {
         let took = turn.elapsed();
         teller.handle_reading(took, took > MAX_APPLY_TIME && faults.have_risen());
         turns::end(turn).await;
+        let quiet_until = match teller.lingers_until() {
+            Some(time) => time.min(teller.poll_timeout()).min(now + LEADERS_NAP),
+            None if teller.bank().position() > position => now + FOLLOWERS_NAP,
+            None => now,
+        };
+        if let Some(time) = quiet_until.checked_sub(started.elapsed())
+            && replication.outputs.is_empty()
+        {
+            turns::nap(time).await;
+        }
     }
 }
 

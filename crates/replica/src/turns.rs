@@ -86,3 +86,14 @@ pub async fn end(began: Instant) {
         tokio::task::yield_now().await;
     }
 }
+
+/// Leaves the links unread for `time`, or until consensus has something urgent. What arrives meanwhile
+/// then costs one wake-up, which on a virtual machine is dearer than a commit is to apply.
+pub async fn nap(time: Duration) {
+    // The links send what this turn has queued only while it yields.
+    tokio::task::yield_now().await;
+    std::thread::park_timeout(time);
+    // The first lets the runtime see which sockets are ready, and the second lets their links read.
+    tokio::task::yield_now().await;
+    tokio::task::yield_now().await;
+}

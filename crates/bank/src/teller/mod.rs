@@ -393,6 +393,11 @@ impl Teller {
         }
     }
 
+    /// If it leads: until when it gathers commits for the next entry, and so need not hear of each.
+    pub fn lingers_until(&self) -> Option<Time> {
+        self.lead.as_ref().map(|lead| lead.proposals.lingers_until())
+    }
+
     /// What to ask of the network.
     pub fn poll_link(&mut self) -> Option<LinkCommand> {
         self.desk.links.poll().or_else(|| self.lead.as_mut()?.poll_dialers())

@@ -114,6 +114,10 @@ impl Proposals {
         }
     }
 
+    pub fn lingers_until(&self) -> Time {
+        self.linger_until
+    }
+
     /// Gives those who waited for the entry that was just applied.
     pub fn handle_applied(&mut self, bank: &Bank, now: Time) -> Vec<Waiter> {
         for lane in Lane::ALL {
@@ -141,4 +145,36 @@ impl Proposals {
 
 fn sealed(bank: &Bank, lane: Lane) -> u64 {
     bank.channels.by_bank.values().map(|channel| channel.outboxes[lane as usize].sealed()).sum()
+}
+
+#[test]
+fn a_lone_caller_never_waits_and_a_crowd_shares_entries() {
+    use allback_protocol::credential::Role;
+    use allback_protocol::message::Profile;
+    use allback_protocol::{BankId, WorkerId};
+
+    let mut bank = Bank::new(BankId::FIRST);
+    for nonce in 0..200 {
+        let (host, disk, inbox, types) = Default::default();
+        let profile = Profile { nonce, host, pid: 0, slots: 1, disk, inbox, types };
+        bank.apply(&codec::encode(&Command::Join(profile)));
+    }
+    let worker = WorkerId { bank: BankId::FIRST, serial: 0 };
+    let entries_in_a_second = |commits_at_once| {
+        let mut proposals = Proposals::new(&bank);
+        let is_proposed = |&now: &Time| {
+            for _ in 0..commits_at_once {
+                proposals.push(&Command::Commit {
+                    worker,
+                    role: Role::Worker,
+                    seq: 0,
+                    commit: &[],
+                });
+            }
+            proposals.poll(&bank, 0, now).map(|_| proposals.handle_applied(&bank, now)).is_some()
+        };
+        (0..1000).map(Time::from_millis).filter(is_proposed).count()
+    };
+    assert_eq!(entries_in_a_second(1), 1000);
+    assert_eq!(entries_in_a_second(4), 200);
 }
