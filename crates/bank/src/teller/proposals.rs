@@ -24,7 +24,7 @@ const ENTRY_BYTES: usize = 512 << 10;
 /// that is alone, and may be waiting for each answer before it goes on, never waits.
 const LINGER: Duration = Duration::from_millis(2);
 /// But only so long for each worker, which is a small part of the time between a worker's commits.
-const LINGER_PER_WORKER: Duration = Duration::from_micros(25);
+const LINGER_PER_WORKER: Duration = Duration::from_micros(50);
 /// A timer cannot keep a shorter wait than the first, and the second is felt by those who put tables.
 const LINGER_RANGE: (Duration, Duration) = (Duration::from_millis(1), Duration::from_millis(10));
 /// What each batch to another bank uses up of its lane's pace. Credit can wait longer than work,
@@ -176,5 +176,5 @@ fn a_lone_caller_never_waits_and_a_crowd_shares_entries() {
         (0..1000).map(Time::from_millis).filter(is_proposed).count()
     };
     assert_eq!(entries_in_a_second(1), 1000);
-    assert_eq!(entries_in_a_second(4), 200);
+    assert_eq!(entries_in_a_second(8), 100);
 }
