@@ -63,6 +63,8 @@ pub enum Mix {
     Loans,
     /// Like `Loans`, with lanes that are mostly at rest, so that some go on when a bank stops
     Outage,
+    /// Like `Outage`, beside a task that needs a table of the last of three banks, once that has stopped
+    Stranded,
     /// Like `Loans`, beside a task that is hindered again and again. There must be no faults
     Hindered,
     /// Jobs of a type that the workers have in several editions, beside hops
@@ -152,6 +154,7 @@ enum Work {
     Attacks,
     Editions,
     Hindered,
+    Stranded,
     Crashes,
     Hangs,
     Ring,
@@ -215,6 +218,7 @@ impl Mix {
                 lanes
             }
             Mix::Outage => [Mix::Loans.lanes(), vec![Work::RareJobs(Relay); 12]].concat(),
+            Mix::Stranded => [Mix::Outage.lanes(), vec![Work::Stranded]].concat(),
             Mix::Hindered => [Mix::Loans.lanes(), vec![Work::Hindered]].concat(),
             Mix::Editions => [jobs(&[Short, Hops]), vec![Work::Pins, Work::Editions]].concat(),
             Mix::Crashes => [jobs(&[Short, Bushy, Hops]), vec![Work::Pins, Work::Crashes]].concat(),
@@ -268,6 +272,7 @@ impl Lane {
                 }
                 Work::Editions => (load.trial("editions", editions::trial), 100),
                 Work::Hindered => (load.trial("hindered", super::hindered::trial), 100),
+                Work::Stranded => (load.trial("stranded", super::stranded::trial), 2_000),
                 Work::Crashes => (load.trial("crashes", crash::trial), 12_000),
                 Work::Hangs => (load.submit(Shape::Hung, fastrand::bool()), 10_000),
                 Work::Swarms(swarm) => (load.trial("swarm", swarm), 2_000),

@@ -18,6 +18,7 @@ pub mod prover;
 mod ring;
 mod search;
 mod shelf;
+mod stranded;
 pub mod swarm;
 mod table;
 mod task;

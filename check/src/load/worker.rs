@@ -10,6 +10,7 @@ use super::hindered::Unlucky;
 use super::hostile::Greed;
 use super::object::{CleanUp, Unruly};
 use super::ring::Ring;
+use super::stranded::Stranded;
 use super::search::Seek;
 use super::shelf::clear_shelves;
 use super::swarm::Swarm;
@@ -33,6 +34,7 @@ pub fn run(options: WorkerOptions, edition: Option<usize>) -> Result<()> {
         .task::<Unruly>()
         .task::<Greed>()
         .task::<Unlucky>()
+        .task::<Stranded>()
         .task::<Flood>()
         .task::<Saboteur>();
     Ok(edition.into_iter().fold(worker, editions::teach).run(options)?)

@@ -1,0 +1,80 @@
+//! A task that passes on a table of a bank that is stopped, beside long tasks that need nothing of that bank.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use allback::{Client, Context, Error, Place, TableRef, Task, TaskError, Verdict};
+use serde::{Deserialize, Serialize};
+
+/// The bank that the scenario stops.
+const STOPPED: u16 = 2;
+const LONG: Duration = Duration::from_secs(12);
+
+/// The numbers are keys, which are tried in turn until one leads to the right bank.
+#[derive(Serialize, Deserialize)]
+pub enum Stranded {
+    PutInner(u64),
+    PutOuter(u64, TableRef),
+    Open(TableRef),
+    Hold(Vec<TableRef>),
+    Bystanders,
+    Bystander,
+}
+
+impl Task for Stranded {
+    const NAME: &'static str = "stranded";
+
+    fn run(self, cx: &mut Context) -> Result<(), TaskError> {
+        use Stranded::*;
+        match (self, cx.worker().bank.0) {
+            (PutInner(key), STOPPED) => {
+                let inner = cx.put(vec![1; 32])?;
+                cx.spawn(&PutOuter(key, inner))?
+            }
+            (PutInner(key), _) => cx.spawn_at(Place::Key(key), &PutInner(key + 1))?,
+            (PutOuter(_, inner), 0) => {
+                let outer = cx.put_with(vec![2; 32], &[inner])?;
+                cx.emit(&outer)?
+            }
+            (PutOuter(key, inner), _) => cx.spawn_at(Place::Key(key), &PutOuter(key + 1, inner))?,
+            (Open(outer), _) => {
+                let inner = cx.references(&outer)?;
+                cx.spawn_at(Place::Key(0), &Hold(inner))?
+            }
+            (Hold(_), _) => {}
+            (Bystanders, _) => (0..24).try_for_each(|key| cx.spawn_at(Place::Key(key), &Bystander))?,
+            (Bystander, _) => sleep(LONG),
+        }
+        Ok(())
+    }
+}
+
+/// Nests two tables, waits for the outage, and says what that cost the bystanders. It does so only once.
+pub fn trial(client: &Client, name: &str, _: u64) -> Result<Option<String>, Error> {
+    static WAS_TRIED: AtomicBool = AtomicBool::new(false);
+    if WAS_TRIED.swap(true, Ordering::Relaxed) {
+        return Ok(None);
+    }
+    let nesting = client.submit(&format!("{name}-nest"), &Stranded::PutInner(0))?;
+    nesting.wait()?;
+    let outer = nesting.results().next().expect("it has a result")?;
+    let began = Instant::now();
+    while client.status()?.unreachable.is_empty() {
+        if began.elapsed() > Duration::from_secs(20) {
+            return Ok(Some("no bank was stopped".into()));
+        }
+        sleep(Duration::from_millis(200));
+    }
+    sleep(Duration::from_secs(2));
+
+    let bystanders = client.submit(&format!("{name}-beside"), &Stranded::Bystanders)?;
+    let opener = client.submit(name, &Stranded::Open(outer))?;
+    let status = bystanders.wait_timeout(LONG + Duration::from_secs(5))?;
+    for job in [nesting, bystanders, opener] {
+        job.wait()?;
+        job.delete()?;
+    }
+    let is_unharmed = status.verdict == Some(Verdict::Done) && status.tally.requeued == 0;
+    Ok((!is_unharmed).then(|| format!("bystanders were {:?}, {:?}", status.verdict, status.tally)))
+}
