@@ -15,9 +15,12 @@ A part is a type in a file that does not name `Bank`. Its fields are private, it
 | `Cancelled` | what is ending early, and what is left to sweep | news for workers |
 | `Pins`, `Containers` | the shares under names, and inside tables | shares |
 | `Goals` | owners, marks and their volumes, who is swamped | whether each goal is the first |
+| `Backlog` | the children of very wide tasks, and the scopes that they are still to join | the next part of them |
+| `Sums` | counts and credit for other banks, added up | what to send |
+| `Channels` | outboxes, and what has come in | batches; whether one is the next |
 | `Queues` | the tasks that wait, by kind, in memory and on disk | tasks |
 
-What is left in `Bank` carries effects from one part to another. That is still about 190 methods, and the crate is longer for the accessors and tests. The ledger, identities and channels are not yet behind one type,
+What is left in `Bank` carries effects from one part to another. That is still about 190 methods, and the crate is longer for the accessors and tests. The ledger, identities and channels are not behind one type, an `Identity` still shows most of its fields,
 and the removal of banks still reaches into every part.
 
 ## One budget

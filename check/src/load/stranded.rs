@@ -43,7 +43,9 @@ impl Task for Stranded {
                 cx.spawn_at(Place::Key(0), &Hold(inner))?
             }
             (Hold(_), _) => {}
-            (Bystanders, _) => (0..24).try_for_each(|key| cx.spawn_at(Place::Key(key), &Bystander))?,
+            (Bystanders, _) => {
+                (0..24).try_for_each(|key| cx.spawn_at(Place::Key(key), &Bystander))?
+            }
             (Bystander, _) => sleep(LONG),
         }
         Ok(())

@@ -10,9 +10,9 @@ use super::hindered::Unlucky;
 use super::hostile::Greed;
 use super::object::{CleanUp, Unruly};
 use super::ring::Ring;
-use super::stranded::Stranded;
 use super::search::Seek;
 use super::shelf::clear_shelves;
+use super::stranded::Stranded;
 use super::swarm::Swarm;
 use super::task::Step;
 

@@ -10,7 +10,6 @@ use allback_protocol::status::Event;
 use allback_protocol::{BankId, JobId, ScopeId, TableId, WorkerId};
 
 use super::Bank;
-use super::channel::Item;
 use super::events::Stamp;
 use super::identities::Staged;
 use super::parcel::Parcel;
@@ -98,13 +97,13 @@ impl Bank {
             ("contents of tables", self.contents.iter().len()),
             ("errands", identities().map(|identity| identity.errands.len()).sum()),
             ("throttled jobs", self.throttle.jobs().len()),
-            ("items for other banks", self.in_transit(|_, _| 0).count()),
+            ("items for other banks", self.channels.in_transit(|_, _| 0).count()),
         ]
     }
 
     /// The credit that is out by this bank's books, and by those that it is sending to another.
     pub fn credit_out(&self, received: impl Fn(BankId, Lane) -> u64) -> Vec<Credit> {
-        let sent = self.in_transit(received).flat_map(|(_, item)| item.credit_out());
+        let sent = self.channels.in_transit(received).flat_map(|(_, item)| item.credit_out());
         let unborne = self.removals.unborne().map(Loss::credit_out);
         self.ledger.credit_out().chain(sent).chain(unborne).collect()
     }
@@ -138,24 +137,10 @@ impl Bank {
                 task.shares().for_each(|share| visit(share.credit(), spot, since));
             });
         }
-        for (bank, item) in self.in_transit(received) {
+        for (bank, item) in self.channels.in_transit(received) {
             let credit = item.credit_held().into_iter();
             credit.for_each(|sum| visit(sum, Spot::InTransit(bank), Stamp::default()));
         }
-    }
-
-    /// The items that this bank has for others, and that they have not `received`.
-    fn in_transit(
-        &self,
-        received: impl Fn(BankId, Lane) -> u64,
-    ) -> impl Iterator<Item = (BankId, Item)> {
-        let lanes = self.channels.by_bank.iter().flat_map(|(&bank, channel)| {
-            channel.outboxes.iter().zip(Lane::ALL).map(move |(outbox, lane)| (bank, lane, outbox))
-        });
-        let sent = lanes.flat_map(move |(bank, lane, outbox)| {
-            outbox.items_after(received(bank, lane)).map(move |item| (bank, item))
-        });
-        sent.chain(self.channels.parked())
     }
 
     /// The shares of the tasks that are on disk, or were dropped there.
@@ -170,7 +155,7 @@ impl Bank {
             broods.map(move |brood| (&brood.tasks, Spot::Staged(id)))
         });
         let queued = self.queues.all().flat_map(|tasks| tasks.in_memory().packs());
-        let broods = self.backlog.iter().chain(self.arrears.broods()).map(|brood| &brood.tasks);
+        let broods = self.backlog.broods().chain(self.arrears.broods()).map(|brood| &brood.tasks);
         staged.chain(queued.chain(broods).map(|pack| (pack, Spot::Queued)))
     }
 
@@ -199,7 +184,7 @@ impl Bank {
         }
         self.goals.waiting().for_each(|task| all(&mut task.shares(), Spot::Queued, task.since));
         self.arrears.visit_shares(|share| all(&mut once(share), Spot::Queued, unknown));
-        all(&mut self.opening.shares(), Spot::Queued, unknown);
+        all(&mut self.backlog.shares(), Spot::Queued, unknown);
         self.scopes
             .shares()
             .for_each(|(id, share, since)| all(&mut once(share), Spot::Scope(id), since));

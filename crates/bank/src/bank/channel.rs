@@ -109,7 +109,7 @@ impl Item {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Channels {
-    pub by_bank: BTreeMap<BankId, Channel>,
+    by_bank: BTreeMap<BankId, Channel>,
     /// What is addressed to a bank that takes no more. It is never sent, but waits for that bank's heir.
     parked: BTreeMap<BankId, Channel>,
     /// Of all that has been sent and received. What is parked has not left yet.
@@ -128,11 +128,11 @@ pub(super) struct Sender<'a> {
 /// This bank's end of the channel with one other bank.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Channel {
-    pub outboxes: PerLane<Outbox>,
+    outboxes: PerLane<Outbox>,
     /// The other bank's batches that have been applied.
-    pub received: PerLane<Prefix>,
+    received: PerLane<Prefix>,
     /// How many spare tasks the other bank is still to be sent.
-    pub owed: u32,
+    owed: u32,
     /// The size of the results that were sent to each of its accounts since it last took any work.
     results: BTreeMap<AccountId, usize>,
 }
@@ -140,7 +140,7 @@ pub(crate) struct Channel {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Outbox {
     /// The batches that the other bank is known to have replicated. They are forgotten.
-    pub trimmed: Prefix,
+    trimmed: Prefix,
     /// Each with the prefix that it ends.
     batches: VecDeque<(Prefix, ByteBuf)>,
     /// Their size.
@@ -156,6 +156,11 @@ impl Channels {
         Channels { by_bank, parked, balance, window_bytes }
     }
 
+    /// This end of the channel with a member, once anything has gone through it.
+    pub fn get(&self, bank: BankId) -> Option<&Channel> {
+        self.by_bank.get(&bank)
+    }
+
     /// Where to put what is addressed to `bank`, whether or not it is still a member.
     pub(super) fn with(&mut self, bank: BankId) -> Sender<'_> {
         let window_bytes = self.window_bytes;
@@ -166,6 +171,16 @@ impl Channels {
                 Sender { channel, balance: Some(&mut self.balance), window_bytes }
             }
         }
+    }
+
+    /// Counts a batch as received, unless it is a repeat or came too early.
+    pub(super) fn receive(&mut self, from: BankId, lane: Lane, seq: u64, items: &[u8]) -> bool {
+        let received = &mut self.by_bank.entry(from).or_default().received[lane as usize];
+        let is_next = seq == received.batches + 1;
+        if is_next {
+            *received = extend(*received, items);
+        }
+        is_next
     }
 
     /// Notes the credit of an item that has arrived. If it `was_in_transit` when the count of the
@@ -203,10 +218,20 @@ impl Channels {
         self.park(bank);
     }
 
-    /// What waits for an heir, with the bank that it is addressed to.
-    pub(super) fn parked(&self) -> impl Iterator<Item = (BankId, Item)> {
-        let channels = self.parked.iter();
-        channels.flat_map(|(&bank, channel)| channel.items().map(move |(_, item)| (bank, item)))
+    /// The items for other banks, parked or not, beyond the batches that each has `received`.
+    pub(super) fn in_transit(
+        &self,
+        received: impl Fn(BankId, Lane) -> u64,
+    ) -> impl Iterator<Item = (BankId, Item)> {
+        let sent =
+            self.by_bank.iter().map(move |it| (it, Lane::ALL.map(|lane| received(*it.0, lane))));
+        sent.chain(self.parked.iter().map(|it| (it, [0; 2]))).flat_map(
+            |((&bank, channel), seqs)| {
+                let items =
+                    channel.outboxes.iter().zip(seqs).flat_map(|(it, seq)| it.items_after(seq));
+                items.map(move |item| (bank, item))
+            },
+        )
     }
 
     /// Whether [`Channels::take_parked`] would give anything.
@@ -279,6 +304,16 @@ impl Channels {
         outboxes.map_or([0; 2], |outboxes| outboxes.map(|outbox| outbox.trimmed.batches))
     }
 
+    /// How many batches of a lane have been sealed, for all members together.
+    pub fn sealed(&self, lane: Lane) -> u64 {
+        self.by_bank.values().map(|channel| channel.outboxes[lane as usize].sealed()).sum()
+    }
+
+    /// How many spare tasks `bank` is still to be sent.
+    pub fn owed(&self, bank: BankId) -> u32 {
+        self.by_bank.get(&bank).map_or(0, |channel| channel.owed)
+    }
+
     /// Whether what `bank` has received is what this bank remembers sending it.
     pub fn has_sent(&self, bank: BankId, received: PerLane<Prefix>) -> bool {
         self.by_bank.get(&bank).map_or(received == [Prefix::default(); 2], |channel| {
@@ -324,9 +359,8 @@ impl Channel {
         !self.outboxes[Lane::Work as usize].queued.is_empty()
     }
 
-    fn items(&self) -> impl Iterator<Item = (Lane, Item)> {
-        let outboxes = self.outboxes.iter().zip(Lane::ALL);
-        outboxes.flat_map(|(outbox, lane)| outbox.items_after(0).map(move |item| (lane, item)))
+    pub fn outboxes(&self) -> &PerLane<Outbox> {
+        &self.outboxes
     }
 
     fn is_empty(&self) -> bool {
@@ -346,19 +380,14 @@ impl Channel {
             outbox.fill(window_bytes);
         }
     }
-
-    /// Counts a batch as received, unless it is a repeat or came too early.
-    pub(super) fn receive(&mut self, lane: Lane, seq: u64, items: &[u8]) -> bool {
-        let received = &mut self.received[lane as usize];
-        let is_next = seq == received.batches + 1;
-        if is_next {
-            *received = extend(*received, items);
-        }
-        is_next
-    }
 }
 
 impl Outbox {
+    /// How many batches the other bank is known to have replicated.
+    pub fn trimmed(&self) -> u64 {
+        self.trimmed.batches
+    }
+
     /// How many batches there have been.
     pub fn sealed(&self) -> u64 {
         self.trimmed.batches + self.batches.len() as u64
@@ -370,7 +399,7 @@ impl Outbox {
     }
 
     /// The items after batch `seq`, whether sealed, unsealed or queued.
-    pub(super) fn items_after(&self, seq: u64) -> impl Iterator<Item = Item> {
+    fn items_after(&self, seq: u64) -> impl Iterator<Item = Item> {
         let batches = self.batches.iter().map(|(_, batch)| batch).chain([&self.unsealed]);
         batches
             .chain(self.queued.iter())

@@ -68,7 +68,7 @@ impl Bank {
     /// Applies another bank's batch, unless it is a repeat or came too early.
     pub(super) fn receive(&mut self, from: BankId, lane: Lane, seq: u64, items: &[u8]) {
         if self.removal(from).is_some_and(Removal::is_out)
-            || !self.channels.by_bank.entry(from).or_default().receive(lane, seq, items)
+            || !self.channels.receive(from, lane, seq, items)
         {
             return;
         }

@@ -144,7 +144,7 @@ impl Bank {
 
     fn other_footprints(&self) -> impl Iterator<Item = Footprint> {
         let staged = self.identities.live.values().flat_map(|identity| identity.staged.values());
-        let broods = staged.flat_map(|staged| &staged.children).chain(&self.backlog);
+        let broods = staged.flat_map(|staged| &staged.children).chain(self.backlog.broods());
         let queued = self.queues.all().flat_map(|it| it.footprints().chain(it.spill_footprints()));
         broods.filter_map(Brood::footprint).chain(queued)
     }

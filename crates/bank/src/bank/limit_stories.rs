@@ -190,9 +190,9 @@ fn results_for_a_home_that_is_down_pile_up_only_until_their_job_must_fail() {
     let mut piled = 0;
     while !other.channels.are_empty() {
         Lane::ALL.into_iter().for_each(|lane| other.seal(lane));
-        let outboxes = &other.channels.by_bank[&BankId::FIRST].outboxes;
+        let outboxes = other.channels.get(BankId::FIRST).unwrap().outboxes();
         for (lane, outbox) in Lane::ALL.into_iter().zip(outboxes) {
-            for seq in outbox.trimmed.batches + 1..=outbox.sealed() {
+            for seq in outbox.trimmed() + 1..=outbox.sealed() {
                 let items = outbox.batch(seq).unwrap();
                 piled += items.len();
                 home.apply(Command::Batch { from: other.id, lane, seq, items });

@@ -5,7 +5,8 @@
 
 mod arrears;
 mod audit;
-pub(crate) mod brood;
+mod backlog;
+mod brood;
 mod cancel;
 pub(crate) mod cancelled;
 pub(crate) mod channel;
@@ -53,7 +54,7 @@ mod throttle;
 mod vetting;
 pub(crate) mod volumes;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 
 use allback_catalog::{Catalog, Change, Record};
 use allback_credit::{Ledger, Pool, Share};
@@ -64,7 +65,7 @@ use allback_protocol::{AccountId, BankId, ClusterId, JobId, Restoration, TableId
 use serde::{Deserialize, Serialize};
 
 use self::arrears::{Allowance, Arrears};
-use self::brood::Brood;
+use self::backlog::Backlog;
 use self::cancelled::Cancelled;
 use self::channel::{Channels, Item};
 use self::contents::Containers;
@@ -78,7 +79,7 @@ use self::lemmas::Lemmas;
 use self::pins::Pins;
 use self::queues::Queues;
 use self::removal::Removals;
-use self::scopes::{Opening, Scopes};
+use self::scopes::Scopes;
 use self::shared::Shared;
 use self::sums::Sums;
 use self::throttle::Throttle;
@@ -105,10 +106,7 @@ pub struct Bank {
 
     pub(crate) identities: Identities,
     pub(crate) queues: Queues,
-    /// The children of a very wide task, which are placed a part at a time.
-    pub(crate) backlog: VecDeque<Brood>,
-    /// The scopes whose members are in the backlog.
-    opening: Opening,
+    pub(crate) backlog: Backlog,
     pub(crate) cancelled: Cancelled,
     arrears: Arrears,
     sums: Sums,
@@ -173,8 +171,7 @@ impl Bank {
             ledger: Ledger::new(id, rules.note_units),
             identities: Identities::default(),
             queues: Queues::default(),
-            backlog: VecDeque::new(),
-            opening: Opening::default(),
+            backlog: Backlog::default(),
             cancelled: Cancelled::default(),
             sums: Sums::default(),
             jobs: Jobs::default(),

@@ -118,9 +118,9 @@ impl Bank {
     }
 
     pub(super) fn place_backlog(&mut self) {
-        let (mut allowance, mut opening) = (self.allowance(), std::mem::take(&mut self.opening));
+        let mut allowance = self.allowance();
         while !allowance.is_spent()
-            && let Some(brood) = self.backlog.pop_front()
+            && let Some((brood, mut opening)) = self.backlog.pop()
         {
             let alike = brood.alike.filter(|label| self.queues.is_common(label.kind));
             match alike.filter(|label| opening.is_empty() && !self.is_cancelled(label)) {
@@ -131,11 +131,8 @@ impl Bank {
                     self.place_children(brood.unpack(), &mut opening);
                 }
             }
+            self.backlog.resume(opening, &mut self.ledger);
         }
-        if self.backlog.is_empty() {
-            opening.end(&mut self.ledger);
-        }
-        self.opening = opening;
     }
 
     /// Hands out the surplus: to idle slots here, to banks that are owed, then to fill queues here.

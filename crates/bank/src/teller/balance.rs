@@ -174,5 +174,5 @@ impl Lead {
 }
 
 fn owed(desk: &Desk, to: BankId) -> u32 {
-    desk.bank.channels.by_bank.get(&to).map_or(0, |channel| channel.owed)
+    desk.bank.channels.owed(to)
 }

@@ -21,7 +21,7 @@ impl Lead {
             identity.held() < identity.appetite.want && excess.iter().all(|(other, _)| other != *id)
         });
         let banks = bank.directory.routes().iter().filter(|route| {
-            let is_owed = bank.channels.by_bank.get(&route.info.id).is_some_and(|it| it.owed > 0);
+            let is_owed = bank.channels.owed(route.info.id) > 0;
             let peer = self.peers.get(&route.info.id).filter(|peer| peer.is_open(now));
             peer.is_some_and(|peer| is_owed || peer.load.spare < 0)
         });

@@ -127,7 +127,7 @@ impl Peer {
         let start = |replicated| Outgoing { sent: replicated, replicated, unacked_bytes: 0 };
         let outgoing = self.outgoing.get_or_insert(batches.map(start));
         let Some(channel) = channel else { return };
-        for ((lane, outbox), replicated) in outgoing.iter_mut().zip(&channel.outboxes).zip(batches)
+        for ((lane, outbox), replicated) in outgoing.iter_mut().zip(channel.outboxes()).zip(batches)
         {
             (lane.replicated, lane.sent) = (replicated, lane.sent.max(replicated));
             let unacked = (replicated + 1..=lane.sent).filter_map(|seq| outbox.batch(seq));
@@ -137,10 +137,10 @@ impl Peer {
 
     pub fn send_batches(&mut self, channel: &Channel, now: Time) {
         let Some(outgoing) = &mut self.outgoing else { return };
-        for ((progress, outbox), lane) in outgoing.iter_mut().zip(&channel.outboxes).zip(Lane::ALL)
+        for ((progress, outbox), lane) in outgoing.iter_mut().zip(channel.outboxes()).zip(Lane::ALL)
         {
             // What was trimmed has arrived, perhaps on an earlier link.
-            progress.sent = progress.sent.max(outbox.trimmed.batches);
+            progress.sent = progress.sent.max(outbox.trimmed());
             while progress.unacked_bytes < WINDOW_BYTES
                 && let Some(items) = outbox.batch(progress.sent + 1)
             {

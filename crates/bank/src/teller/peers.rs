@@ -104,7 +104,7 @@ impl Lead {
             FromBank::Received { received, position } => {
                 peer.position = peer.position.max(position);
                 let batches = received.map(|prefix| prefix.batches);
-                let channel = bank.channels.by_bank.get(&id);
+                let channel = bank.channels.get(id);
                 peer.handle_received(channel, batches);
                 if let Some(channel) = channel.filter(|_| !doubts && !bank.epochs.shuts_out(id)) {
                     peer.send_batches(channel, now);
@@ -133,12 +133,13 @@ impl Lead {
             return;
         }
         for (id, peer) in &mut self.peers {
-            let Some(channel) = desk.bank.channels.by_bank.get(id) else { continue };
+            let Some(channel) = desk.bank.channels.get(*id) else { continue };
             if !desk.bank.epochs.shuts_out(*id) {
                 peer.send_batches(channel, now);
             }
             if peer.incoming.as_ref().is_some_and(|incoming| incoming.unacked_bytes >= ACK_BYTES) {
-                peer.acknowledge(channel.received, desk.bank.position, &mut desk.links);
+                let received = desk.bank.channels.received(*id);
+                peer.acknowledge(received, desk.bank.position, &mut desk.links);
             }
         }
     }
@@ -151,8 +152,8 @@ impl Lead {
         let (Desk { bank, links, .. }, doubts) = (desk, self.doubts());
         self.librarian.handle_away(bank.directory.ids().filter(|&id| bank.epochs.shuts_out(id)));
         for (&id, peer) in &mut self.peers {
-            if let Some(channel) = bank.channels.by_bank.get(&id) {
-                peer.acknowledge(channel.received, bank.position, links);
+            if bank.channels.get(id).is_some() {
+                peer.acknowledge(bank.channels.received(id), bank.position, links);
                 let replicated =
                     peer.outgoing.map_or([0; 2], |lanes| lanes.map(|lane| lane.replicated));
                 let trimmed = bank.channels.trimmed(id);

@@ -62,7 +62,7 @@ pub(super) enum Waiter {
 impl Proposals {
     pub fn new(bank: &Bank) -> Self {
         let (gathering, in_flight, linger_until) = Default::default();
-        let sealed = Lane::ALL.map(|lane| sealed(bank, lane));
+        let sealed = Lane::ALL.map(|lane| bank.channels.sealed(lane));
         Proposals { gathering, in_flight, linger_until, paces: Default::default(), sealed }
     }
 
@@ -121,7 +121,7 @@ impl Proposals {
     /// Gives those who waited for the entry that was just applied.
     pub fn handle_applied(&mut self, bank: &Bank, now: Time) -> Vec<Waiter> {
         for lane in Lane::ALL {
-            let (index, sealed) = (lane as usize, sealed(bank, lane));
+            let (index, sealed) = (lane as usize, bank.channels.sealed(lane));
             // The sum falls when the channel to a removed bank is dropped.
             let batches = sealed.saturating_sub(std::mem::replace(&mut self.sealed[index], sealed));
             if self.paces[index].ready_at() <= now + MAX_DEBT[index] {
@@ -141,10 +141,6 @@ impl Proposals {
         }
         self.gathering.back_mut().expect("one was just made")
     }
-}
-
-fn sealed(bank: &Bank, lane: Lane) -> u64 {
-    bank.channels.by_bank.values().map(|channel| channel.outboxes[lane as usize].sealed()).sum()
 }
 
 #[test]

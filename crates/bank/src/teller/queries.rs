@@ -15,7 +15,6 @@ use allback_protocol::tables::DiskId;
 use super::lead::Lead;
 use super::readers::Inquiry;
 use super::{Desk, waits};
-use crate::bank::brood::Brood;
 
 /// A reader that has been sent this much waits for the next tick. If its link were closed for being
 /// too far behind, it would put all its queries again, with the same outcome.
@@ -203,8 +202,7 @@ impl Lead {
             leader: None,
             replicas: desk.replicas.clone(),
             position: bank.position,
-            tasks_surplus: (bank.queues.len() + bank.backlog.iter().map(Brood::len).sum::<usize>())
-                as u64,
+            tasks_surplus: (bank.queues.len() + bank.backlog.len()) as u64,
             tasks_staged: bank.identities.live.values().map(|it| it.staged_children() as u64).sum(),
             frontier_bytes: bank.frontier_bytes() as u64,
             frontier_limit_bytes: u64::from(desk.config.settings.frontier_mb) << 20,

@@ -123,9 +123,9 @@ impl Story {
         for lane in Lane::ALL {
             self.apply(from, &codec::encode(&Command::Seal(lane)));
             let (sender, receiver) = (&self.banks[from], &self.banks[to]);
-            let Some(channel) = sender.channels.by_bank.get(&receiver.id) else { continue };
+            let Some(channel) = sender.channels.get(receiver.id) else { continue };
             let seq = receiver.received(sender.id, lane) + 1;
-            if let Some(items) = channel.outboxes[lane as usize].batch(seq) {
+            if let Some(items) = channel.outboxes()[lane as usize].batch(seq) {
                 let entry = codec::encode(&Command::Batch { from: sender.id, lane, seq, items });
                 self.apply(to, &entry);
             }
