@@ -12,6 +12,8 @@ use allback_protocol::limits::PAGE_BYTES;
 #[derive(Default)]
 pub(super) struct Feed {
     version: Version,
+    /// That of the last bound to improve.
+    bounds_version: Version,
     facts: BTreeMap<Version, Fact>,
     versions: BTreeMap<Subject, Version>,
     /// Rises whenever facts are withdrawn, so that each listener is told once which are left.
@@ -54,8 +56,8 @@ impl Feed {
         self.is_complete
     }
 
-    pub fn is_ahead_of(&self, cursor: &Cursor) -> bool {
-        self.version > cursor.version
+    pub fn has_bounds_for(&self, cursor: &Cursor) -> bool {
+        self.bounds_version > cursor.version
     }
 
     pub fn publish(&mut self, fact: Fact) {
@@ -109,6 +111,9 @@ impl Feed {
         // Only a sender that is broken gives two facts one version.
         if self.facts.contains_key(&version) {
             return;
+        }
+        if let Fact::Bounds(..) = fact {
+            self.bounds_version = self.bounds_version.max(version);
         }
         self.versions.insert(fact.subject(), version).and_then(|old| self.facts.remove(&old));
         self.facts.insert(version, fact);

@@ -1,6 +1,6 @@
 //! All that a leader keeps beside the books. It is forgotten when the term ends.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use allback_catalog::Librarian;
 use allback_protocol::link::Time;
@@ -48,6 +48,8 @@ pub(super) struct Lead {
     pub librarian: Librarian,
     /// The disks of every bank's workers, as last heard.
     pub rosters: BTreeMap<BankId, Vec<(WorkerId, Disk)>>,
+    /// The other banks whose feeds have changed since, in the order of their turns.
+    pub stale_rosters: VecDeque<BankId>,
 }
 
 /// When work may next be moved to where it is needed.

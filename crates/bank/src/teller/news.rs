@@ -140,9 +140,10 @@ impl Feeds {
         trades: bool,
         now: Time,
     ) -> Option<News> {
-        // The first bank's feed has the bounds, so it is not held back.
+        // Bounds, which are in the first bank's feed, are not held back.
         let first = self.by_bank.get(&BankId::FIRST).zip(follower.cursors.get(&BankId::FIRST));
-        if now < follower.due_at && first.is_some_and(|(feed, cursor)| !feed.is_ahead_of(cursor)) {
+        if now < follower.due_at && first.is_some_and(|(feed, cursor)| !feed.has_bounds_for(cursor))
+        {
             return None;
         }
         let wants = |subject| match subject {

@@ -68,7 +68,7 @@ impl Lead {
             ToBank::Membership(membership) => self.handle_membership(desk, membership),
             ToBank::Feed(changes) => {
                 self.feeds.handle_changes(from, changes);
-                self.update_roster(from);
+                self.note_stale_roster(from);
             }
             ToBank::FromWorker(worker, message) => {
                 self.pass_to_catalog(desk, worker, desk.bank.id, message, now)

@@ -11,8 +11,24 @@ use super::lead::Lead;
 use crate::command::Command;
 
 impl Lead {
+    /// Another bank's feed has changed. While a fleet starts, every bank's does in every tick, and to
+    /// read all their rosters each time would take all of the leader's. So only the first is read at once.
+    pub fn note_stale_roster(&mut self, bank: BankId) {
+        if !self.rosters.contains_key(&bank) {
+            self.update_roster(bank);
+        } else if !self.stale_rosters.contains(&bank) {
+            self.stale_rosters.push_back(bank);
+        }
+    }
+
+    /// Once a tick: reads this bank's `own` roster, and one other.
+    pub fn update_rosters(&mut self, own: BankId) {
+        self.update_roster(own);
+        self.stale_rosters.pop_front().inspect(|&bank| self.update_roster(bank));
+    }
+
     /// Acts on any change among the disks in that bank's feed.
-    pub fn update_roster(&mut self, bank: BankId) {
+    fn update_roster(&mut self, bank: BankId) {
         let Some(disks) = self.feeds.disks(bank) else { return };
         let known =
             self.rosters.get(&bank).map(|it| it.iter().map(|(worker, disk)| (*worker, disk)));

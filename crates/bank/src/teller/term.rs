@@ -43,6 +43,7 @@ impl Lead {
             twins: Default::default(),
             librarian: Librarian::new(bank.id, config.settings.copies, random.u64(..), now),
             rosters: BTreeMap::new(),
+            stale_rosters: Default::default(),
         };
         if bank.nonce.is_none() {
             lead.proposals
@@ -117,7 +118,7 @@ impl Lead {
             self.move_workers(desk);
             self.frontier.tend(desk, &mut self.proposals);
             self.feeds.publish(&desk.bank, now);
-            self.update_roster(desk.bank.id);
+            self.update_rosters(desk.bank.id);
             self.part_twins(desk, now);
             self.tell_ended(desk, now);
             self.resolve_doubt(desk, now);
