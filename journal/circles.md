@@ -52,6 +52,14 @@ That test was short, and allowed half of the tables to stay. With the bank down 
 The stopped bank's workers are not fenced, so their disks were still listed and got copies. But a free reaches a worker only through its own bank. Such disks are now a last resort.
 A bank with fewer than three failure domains of its own saves at the others', so this hit small banks only.
 
+## What a bank that stops under load showed
+
+All of those tests stopped a bank that had done little or nothing. After 5 s of load, the black-box check found 293 of 2,038 new tables still there when the bank came back.
+Some workers had borrowed tables whose home had just stopped. They could get no share of those, so they never cleared an epoch, and no circle ever held.
+
+Such a table is an old one, and waits for every bank anyway. So a worker now says two things: what it has cleared for all tables, and what for those whose homes are in the circle. Only the circle uses the second.
+To drop those references instead would mean leaving, for one that is in `cx.kept`. The model has no table of the silent bank, so this is tested by a story, by `--outages` and by the check's `loans-stranded`.
+
 ## What is left
 
 - Tables that exist when the bank goes down, or are put in the 4 s or so until the circle holds, wait for it if they are held back. So do those whose ids a worker had taken in advance by then.

@@ -52,6 +52,29 @@ fn the_disks_of_its_workers_get_no_copies_since_they_would_hear_of_no_free() {
 }
 
 #[test]
+fn a_borrowed_table_of_that_bank_delays_no_other_free_and_is_kept() {
+    let mut stuck = 0;
+    for (first, second) in (0..4).flat_map(|first| (0..4).map(move |second| (first, second))) {
+        let mut world = cluster();
+        let keeper = world.task([Step::Keep(ms(25_000))]);
+        let pass = Step::spawn_at(Place::Away(second), keeper);
+        let putter = world.task([Step::Work(ms(1000)), Step::Draft(100), pass]);
+        let root = world.task([Step::spawn_at(Place::Away(first), putter)]);
+        world.submit(Mission::new(root));
+        // If the putter ran at that bank, the keeper's worker can now get no share of the table.
+        world.run_until(|world| world.report().runs == 3);
+        world.inject(Fault::Pause(world.replicas(AWAY).start));
+        world.run(ms(6000));
+        stuck += u64::from(world.report().done == 0);
+        put_along_a_chain(&mut world, 400);
+        world.run(ms(14_000));
+        assert!(world.report().frees > 400 - 64, "only {} were freed", world.report().frees);
+        world.settle();
+    }
+    assert!(stuck > 0, "no key had a task run at that bank");
+}
+
+#[test]
 fn a_table_that_was_lent_to_a_worker_of_that_bank_stays() {
     let mut strays = 0;
     for key in 0..8 {

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::crash::Crash;
 use crate::credential::Role;
 use crate::limits::Limit;
-use crate::loan::{Claim, Epoch};
+use crate::loan::{Claim, Cleared};
 use crate::membership::Order;
 use crate::nesting::Extent;
 use crate::shelf::Shelf;
@@ -53,8 +53,8 @@ pub struct Commit<'a> {
     pub held_back: Vec<TableId>,
     /// For the status: the loans that it has given up on since its last commit.
     pub taken_back: TakeBacks,
-    /// The last epoch that the worker has cleared.
-    pub cleared: Epoch,
+    /// The last epochs that the worker has cleared.
+    pub cleared: Cleared,
     /// How many of its handles are to blanks that it has not used yet.
     pub blanks: u32,
     /// Copies of this bank's new tables. Nobody else can learn of those before this is applied.

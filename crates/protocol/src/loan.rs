@@ -33,6 +33,33 @@ pub const MAX_SENT_DRAFTS_BYTES: usize = 17 << 10;
 /// such work from before it, and will accept none. When all have, the tables can go.
 pub type Epoch = u64;
 
+/// The oldest epochs on whose covers a worker may still rely. It has cleared all before them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cleared {
+    /// For any table.
+    pub all: Epoch,
+    /// For the tables whose homes are in its bank's circle. It can get no share of the others while
+    /// their homes are away, and that must not keep the circle from freeing its own.
+    pub inside: Epoch,
+}
+
+impl Cleared {
+    /// That of a worker which relies on nothing before `epoch`.
+    pub fn at(epoch: Epoch) -> Cleared {
+        Cleared { all: epoch, inside: epoch }
+    }
+
+    /// What one worker has cleared, if it has said both.
+    pub fn max(self, other: Cleared) -> Cleared {
+        Cleared { all: self.all.max(other.all), inside: self.inside.max(other.inside) }
+    }
+
+    /// What two workers have both cleared.
+    pub fn min(self, other: Cleared) -> Cleared {
+        Cleared { all: self.all.min(other.all), inside: self.inside.min(other.inside) }
+    }
+}
+
 /// Ends an encoded [`Datagram`] with a **stamp**: an epoch of which its receiver must have heard.
 ///
 /// While a bank is out of reach, new tables must not leave the [circle](crate::feed::News::circle)

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use allback_protocol::link::Time;
-use allback_protocol::loan::{Claim, Datagram, Epoch, Loan, LoanId, Return};
+use allback_protocol::loan::{Claim, Cleared, Datagram, Epoch, Loan, LoanId, Return};
 use allback_protocol::task::Spawn;
 use allback_protocol::{WorkerId, codec};
 use bytes::Bytes;
@@ -14,6 +14,7 @@ use crate::branch::{Branch, Cover, Ended};
 use crate::call::{Call, Payload};
 use crate::changes::Sent;
 use crate::fleet::Fleet;
+use crate::handles::Handle;
 use crate::tasks::Tasks;
 
 /// A loan and its return are remembered for as long as its owner may ask again.
@@ -68,10 +69,18 @@ impl Borrower {
         epochs.current = epochs.current.max(epoch);
     }
 
-    /// The epoch that it has cleared: it relies on no cover from before it, and never will.
-    pub fn cleared(&self, tasks: &Tasks) -> Epoch {
-        let relied_on = [tasks.branches.oldest_epoch(), tasks.tables.oldest_epoch()];
-        relied_on.into_iter().flatten().fold(self.floor(), Epoch::min)
+    /// The epochs that it has cleared: it relies on no cover from before them, and never will.
+    pub fn cleared(&self, Tasks { branches, tables, .. }: &Tasks, fleet: &Fleet) -> Cleared {
+        let oldest = |counts: &dyn Fn(&Handle) -> bool| {
+            let relied_on = [branches.oldest_epoch(counts), tables.oldest_epoch(counts)];
+            relied_on.into_iter().flatten().fold(self.floor(), Epoch::min)
+        };
+        // A stub may turn out to contain any table.
+        let may_lead_inside = |handle: &Handle| {
+            fleet.is_in_circle(handle.table().home())
+                || tables.drafts.get(handle).is_some_and(|draft| draft.references.is_none())
+        };
+        Cleared { all: oldest(&|_| true), inside: oldest(&may_lead_inside) }
     }
 
     /// The oldest epoch from which it still takes borrowed tables.

@@ -224,9 +224,12 @@ impl Branches {
         self.first_end
     }
 
-    /// The oldest epoch whose covers this worker still relies on.
-    pub fn oldest_epoch(&self) -> Option<Epoch> {
+    /// The oldest epoch whose covers this worker still relies on, for any table that `counts`. A branch
+    /// that has not ended may yet come by any.
+    pub fn oldest_epoch(&self, counts: impl Fn(&Handle) -> bool) -> Option<Epoch> {
         let ended = self.ended.iter().map(|ended| &ended.branch);
+        let ended =
+            ended.filter(|branch| branch.borrowed.iter().chain(&branch.reached).any(&counts));
         let open = self.open.iter().map(|(_, branch)| branch).filter(|branch| !branch.is_hold());
         open.chain(ended).map(|branch| branch.epoch).min()
     }

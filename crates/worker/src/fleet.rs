@@ -122,7 +122,8 @@ impl Fleet {
         stamp.inspect(|&stamp| self.stamp = self.stamp.max(stamp)).is_some()
     }
 
-    fn is_in_circle(&self, bank: BankId) -> bool {
+    /// Whether anything may be sent to `bank` or its workers.
+    pub fn is_in_circle(&self, bank: BankId) -> bool {
         self.circle.1.as_ref().is_none_or(|banks| banks.contains(&bank))
     }
 

@@ -302,9 +302,10 @@ impl Tables {
         self.loose(handle)?.epoch
     }
 
-    /// The oldest epoch on which loose handles rely.
-    pub fn oldest_epoch(&self) -> Option<Epoch> {
-        self.loose.values().filter_map(|loose| self.epoch_of(&loose.handle)).min()
+    /// The oldest epoch on which any loose handle relies that `counts`.
+    pub fn oldest_epoch(&self, counts: impl Fn(&Handle) -> bool) -> Option<Epoch> {
+        let handles = self.loose.values().map(|loose| &loose.handle);
+        handles.filter(|it| counts(it)).filter_map(|handle| self.epoch_of(handle)).min()
     }
 
     /// Forgets unused drafts and the loose handles that need no cover any more, and asks for shares of the rest.

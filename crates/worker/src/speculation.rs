@@ -407,15 +407,15 @@ mod tests {
     fn an_owner_clears_no_epoch_until_it_has_a_share_of_what_was_returned() {
         let mut tasks = Tasks::new(0, TaskTypes::default());
         get_inner_back(&mut tasks, None);
-        assert_eq!(tasks.tables.oldest_epoch(), Some(3));
+        assert_eq!(tasks.tables.oldest_epoch(|_| true), Some(3));
         tasks.end_branches(NOW);
         tasks.tend_holds(NOW);
         tasks.cut(Default::default());
         assert_eq!(tasks.holds.len(), 1);
-        assert_eq!(tasks.tables.oldest_epoch(), Some(3));
+        assert_eq!(tasks.tables.oldest_epoch(|_| true), Some(3));
         tasks.tables.keep(INNER);
         tasks.tend_holds(NOW);
-        assert_eq!((tasks.holds.len(), tasks.tables.oldest_epoch()), (0, None));
+        assert_eq!((tasks.holds.len(), tasks.tables.oldest_epoch(|_| true)), (0, None));
     }
 
     #[test]

@@ -15,7 +15,7 @@
 use std::collections::BTreeMap;
 
 use allback_credit::Share;
-use allback_protocol::loan::Epoch;
+use allback_protocol::loan::{Cleared, Epoch};
 use allback_protocol::{BankId, TableId};
 use serde::{Deserialize, Serialize};
 
@@ -42,7 +42,7 @@ pub(crate) struct Epochs {
 struct Progress {
     current: Epoch,
     /// What all of its workers have cleared.
-    cleared: Epoch,
+    cleared: Cleared,
     circle: Option<Circle>,
 }
 
@@ -131,16 +131,20 @@ impl Epochs {
     pub(super) fn advance(
         &mut self,
         next: TableId,
-        workers: impl Iterator<Item = Epoch>,
+        workers: impl Iterator<Item = Cleared>,
         directory: &Directory,
     ) -> (Vec<Share>, Option<EpochNews>) {
-        if self.held_back.is_empty() && self.circle.is_none() && self.told.cleared == self.current {
+        if self.held_back.is_empty()
+            && self.circle.is_none()
+            && self.told.cleared.all == self.current
+        {
             return Default::default();
         }
-        let (own, cleared_here) = (next.home(), workers.fold(self.current, Epoch::min));
+        let (own, cleared_here) =
+            (next.home(), workers.fold(Cleared::at(self.current), Cleared::min));
         let is_member = |bank: &BankId| !directory.removal(*bank).is_some_and(|it| it.is_out());
         let members = directory.ids().chain(self.heard.keys().copied()).filter(is_member);
-        let cleared = self.cleared_by(members.filter(|&bank| bank != own), cleared_here);
+        let cleared = self.cleared_by(members.filter(|&bank| bank != own), cleared_here).all;
 
         let mut free = self.take_held_back(cleared);
         if cleared == self.current && !self.held_back.is_empty() {
@@ -155,7 +159,7 @@ impl Epochs {
     }
 
     /// Gives the shares that can go without a word from outside, if all in the circle have drawn the same.
-    fn advance_in_circle(&mut self, next: TableId, cleared_here: Epoch) -> Option<Vec<Share>> {
+    fn advance_in_circle(&mut self, next: TableId, cleared_here: Cleared) -> Option<Vec<Share>> {
         let (own, circle) = (next.home(), self.circle.as_ref()?);
         let others = || circle.banks.iter().copied().filter(|&bank| bank != own);
         let (mut since, mut new_tables) = (circle.since, BTreeMap::new());
@@ -165,7 +169,7 @@ impl Epochs {
             since = since.max(theirs.since);
             new_tables.insert(bank, theirs.new_tables);
         }
-        let cleared = self.cleared_by(others(), cleared_here);
+        let cleared = self.cleared_by(others(), cleared_here).inside;
         if cleared < since {
             return None;
         }
@@ -190,9 +194,9 @@ impl Epochs {
     }
 
     /// The last epoch that the workers of these `others`, and those of this bank, have all cleared.
-    fn cleared_by(&self, others: impl Iterator<Item = BankId>, cleared_here: Epoch) -> Epoch {
-        let cleared_there = |bank| self.heard.get(&bank).map_or(0, |it| it.cleared);
-        others.map(cleared_there).fold(cleared_here, Epoch::min)
+    fn cleared_by(&self, others: impl Iterator<Item = BankId>, cleared_here: Cleared) -> Cleared {
+        let cleared_there = |bank| self.heard.get(&bank).map_or(Cleared::at(0), |it| it.cleared);
+        others.map(cleared_there).fold(cleared_here, Cleared::min)
     }
 
     fn take_held_back(&mut self, cleared: Epoch) -> Vec<Share> {
@@ -201,8 +205,8 @@ impl Epochs {
 
     /// Whether [`Epochs::advance`] has more to do though nothing has happened: with no workers, a bank
     /// clears a new epoch at once.
-    pub fn is_behind(&self, mut workers: impl Iterator<Item = Epoch>) -> bool {
-        self.told.cleared < self.current && workers.all(|cleared| cleared >= self.current)
+    pub fn is_behind(&self, mut workers: impl Iterator<Item = Cleared>) -> bool {
+        self.told.cleared.all < self.current && workers.all(|cleared| cleared.all >= self.current)
     }
 
     pub(super) fn shares(&self) -> impl Iterator<Item = &Share> {

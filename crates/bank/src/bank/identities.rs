@@ -7,7 +7,7 @@ use allback_credit::{Ledger, Share};
 use allback_protocol::commit::{Appetite, Hindrance, OFTEN_HINDERED, Reply};
 use allback_protocol::fleet::Member;
 use allback_protocol::kind::TaskTypes;
-use allback_protocol::loan::Epoch;
+use allback_protocol::loan::{Cleared, Epoch};
 use allback_protocol::message::Profile;
 use allback_protocol::shelf::Shelf;
 use allback_protocol::{AccountId, JobId, ScopeId, TableId, TaskId, WorkerId};
@@ -59,8 +59,8 @@ pub(crate) struct Identity {
     pub claims: BTreeMap<TaskId, u64>,
     /// Those of them that were often hindered, so that a status need not look at every task.
     hindered: BTreeSet<TaskId>,
-    /// The last epoch that it has cleared.
-    pub(super) cleared: Epoch,
+    /// The last epochs that it has cleared.
+    pub(super) cleared: Cleared,
     pub(super) footprints: Footprints,
     /// How many of `tasks` are in each scope.
     scopes: BTreeMap<ScopeId, u32>,
@@ -119,7 +119,7 @@ impl Identities {
     }
 
     /// The epochs that those who can borrow have cleared.
-    pub fn cleared(&self) -> impl Iterator<Item = Epoch> {
+    pub fn cleared(&self) -> impl Iterator<Item = Cleared> {
         self.live.values().filter(|it| it.profile.inbox.is_some()).map(|identity| identity.cleared)
     }
 
@@ -147,7 +147,7 @@ impl Identities {
             tasks: TaskMap::default(),
             claims: BTreeMap::new(),
             hindered: BTreeSet::new(),
-            cleared: epoch,
+            cleared: Cleared::at(epoch),
             footprints: Footprints::default(),
             scopes: BTreeMap::new(),
             keyed: 0,

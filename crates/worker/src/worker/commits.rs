@@ -38,7 +38,7 @@ impl Worker {
             || self.can_drop
             || self.blanks.len() != self.told.blanks
             || !self.saved.is_empty()
-            || self.cleared > self.told.cleared
+            || self.cleared != self.told.cleared
             || self.was_welcomed
             || self.appetite_changed();
         has_any.then(|| News {

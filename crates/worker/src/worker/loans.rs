@@ -93,8 +93,8 @@ impl Worker {
         self.lender.handle_timeout(&mut self.tasks, &mut self.fleet, me, now);
         self.borrower.handle_timeout(&mut self.fleet, now);
         self.settle_loans(now);
-        if self.borrower.epoch().is_some_and(|epoch| self.cleared < epoch) {
-            self.cleared = self.borrower.cleared(&self.tasks);
+        if self.borrower.epoch().is_some_and(|epoch| self.cleared.all < epoch) {
+            self.cleared = self.cleared.max(self.borrower.cleared(&self.tasks, &self.fleet));
         }
     }
 

@@ -20,7 +20,7 @@ use allback_protocol::commit::{Appetite, Refusal, Request};
 use allback_protocol::credential::Credential;
 use allback_protocol::dialer::Dialer;
 use allback_protocol::link::{Address, Time};
-use allback_protocol::loan::Epoch;
+use allback_protocol::loan::Cleared;
 use allback_protocol::message::Profile;
 use allback_protocol::nesting::Extent;
 use allback_protocol::tables::{Copies, FromCatalog};
@@ -57,7 +57,7 @@ pub struct Worker {
     /// Whether it takes part in loans at all.
     has_inbox: bool,
     /// The last epoch that it has cleared.
-    cleared: Epoch,
+    cleared: Cleared,
     /// How many running tasks have stepped off their threads.
     aside: u32,
     ahead: Ahead,
@@ -187,7 +187,7 @@ struct Told {
     appetite: Appetite,
     had_spare: bool,
     blanks: u32,
-    cleared: Epoch,
+    cleared: Cleared,
 }
 
 impl Worker {
@@ -208,7 +208,7 @@ impl Worker {
             lender: Lender::new(first_serial(profile.nonce)),
             borrower: Borrower::default(),
             has_inbox: profile.inbox.is_some(),
-            cleared: 0,
+            cleared: Cleared::default(),
             spread: Spread::new(profile.nonce.rotate_left(32)),
             uplink: Uplink::new(Dialer::new(&replicas, 0), bank, cluster, profile),
             policy,
@@ -239,7 +239,7 @@ impl Worker {
                 appetite: Appetite { width: slots, want: slots },
                 had_spare: false,
                 blanks: 0,
-                cleared: 0,
+                cleared: Cleared::default(),
             },
             shelf_at: Time::ZERO,
             sweep_at: Time::ZERO,
