@@ -7,10 +7,12 @@ and is pickled by value.
 from __future__ import annotations
 
 import io
+import linecache
+import marshal
 import pickle
 import sys
 from pathlib import Path
-from types import FunctionType, ModuleType
+from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
 from . import _pickling, _sources
@@ -83,6 +85,8 @@ def _dumps(value: object, met: list[Any] | None) -> bytes:
         def reducer_override(self, value: Any) -> Any:
             if met is not None and type(value) is TableRef:
                 return tuple, ()
+            if type(value) is CodeType:
+                return _code, (marshal.dumps(value), linecache.getlines(value.co_filename))
             definition = value._newest().function if isinstance(value, Task) else value
             if met is not None and isinstance(definition, type | FunctionType | ModuleType):
                 met.append(definition)
@@ -93,6 +97,13 @@ def _dumps(value: object, met: list[Any] | None) -> bytes:
     file = io.BytesIO()
     Pickler(file, _pickling.PROTOCOL).dump(value)
     return file.getvalue()
+
+
+def _code(data: bytes, lines: list[str]) -> Any:
+    """With the text of its cell, which a traceback then shows."""
+    code = marshal.loads(data)
+    linecache.cache[code.co_filename] = 0, None, lines, code.co_filename
+    return code
 
 
 def _revive(function: Any, name: str, priority: float, key: int | None) -> Task[...]:

@@ -53,7 +53,7 @@ class Source:
         """The user's modules among those that it may import, and those of its own package."""
         package = self.module if self.is_package else self.module.rpartition(".")[0]
         names = [package]
-        with suppress(SyntaxError, ValueError):
+        with suppress(SyntaxError, ValueError, RecursionError):
             for node in ast.walk(ast.parse(self.text)):
                 if isinstance(node, ast.Import):
                     names += [alias.name for alias in node.names]

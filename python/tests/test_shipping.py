@@ -52,7 +52,7 @@ def child(cx):
 """
 
 NOTEBOOK = """
-import dataclasses, allback, helper
+import dataclasses, linecache, allback, helper
 
 cluster = allback.LocalCluster(2)
 LIMIT = 3
@@ -85,6 +85,12 @@ def conclude(cx, goal):
     return goal.depth
 
 assert cluster.run(prove, Goal(0, axioms), conclude).results == [5]
+
+# As a notebook defines a cell.
+CELL = "@allback.task\\ndef wrong(cx):\\n    return 1 / 0  # Shown.\\n"
+linecache.cache["cell-7"] = 0, None, CELL.splitlines(True), "cell-7"
+exec(compile(CELL, "cell-7", "exec"))
+assert "1 / 0  # Shown." in cluster.submit("wrong", wrong).wait(check=False).reason
 cluster.close()
 """
 

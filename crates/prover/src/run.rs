@@ -162,7 +162,11 @@ impl Run<'_> {
                 Message::End if nesting == 0 => return refuse("no scope is open"),
                 Message::Done if nesting > 0 => return refuse("a scope lacks its `end`"),
                 Message::End | Message::Done => return Ok(()),
-                Message::Error(text) => return Err(Error::Reported(text)),
+                Message::Error(text) => {
+                    // So that in the job's log the error comes after what led to it.
+                    self.process.stderr.catch_up();
+                    return Err(Error::Reported(text));
+                }
             }
         }
     }

@@ -53,11 +53,15 @@ impl Stderr {
             return;
         }
         self.speaker = Some((cx.job(), task.into()));
+        self.catch_up();
+        self.heard.lock().logger = Some(cx.logger(task));
+    }
+
+    /// Logs all that has been written so far, which the listener may not have come round to yet.
+    pub fn catch_up(&self) {
         let mut heard = self.heard.lock();
-        // The listener may not have come round yet to what the last task wrote.
         heard.read();
         heard.log_unfinished();
-        heard.logger = Some(cx.logger(task));
     }
 
     /// Whether the prover and its children have closed it, and all has been heard.
