@@ -87,16 +87,19 @@ fn logs_come_from_every_bank_and_a_flood_hides_neither_errors_nor_other_jobs() {
     let up = Up::with_test_tasks(&turn, "--banks 2 --workers 4");
     let client = up.client();
     let flood = client.submit("flood", &Talk::Flood(200_000)).unwrap();
-    done(&client.submit("chorus", &Talk::Chorus(200)).unwrap());
-    let mut lines = Vec::new();
-    eventually("every voice is heard", || {
-        lines = up.run("logs chorus --json").json_lines(0);
-        (0..200).all(|n| lines.iter().any(|line| line["text"] == format!("voice {n}")))
+    // In a new cluster, keys lead to the second bank only once the first has heard of its workers.
+    let mut names = (0..).map(|n| format!("chorus-{n}"));
+    eventually("a chorus is sung at both banks", || {
+        let (name, mut lines) = (names.next().unwrap(), Vec::new());
+        done(&client.submit(&name, &Talk::Chorus(200)).unwrap());
+        eventually("every voice is heard", || {
+            lines = up.run(&format!("logs {name} --json")).json_lines(0);
+            (0..200).all(|n| lines.iter().any(|line| line["text"] == format!("voice {n}")))
+        });
+        assert!(lines.iter().all(|line| line["task"] == "talk" && line["job"] == name));
+        let workers = || lines.iter().map(|line| line["worker"].as_str().unwrap());
+        ["w0.", "w1."].iter().all(|bank| workers().any(|worker| worker.starts_with(bank)))
     });
-    assert!(lines.iter().all(|line| line["task"] == "talk" && line["job"] == "chorus"));
-    for bank in ["w0.", "w1."] {
-        assert!(lines.iter().any(|line| line["worker"].as_str().unwrap().starts_with(bank)));
-    }
 
     failure(&flood);
     eventually("the flood is summed up", || {
