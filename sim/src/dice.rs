@@ -6,7 +6,7 @@ use allback_protocol::JobId;
 use allback_protocol::link::Time;
 use allback_protocol::queue::End;
 use allback_protocol::task::Label;
-use allback_sched::{Admission, Home, News, Outlets, Policy, Route, Situation};
+use allback_sched::{Admission, Arrival, Home, News, Outlets, Policy, Route, Shed, Situation};
 use fastrand::Rng;
 
 use crate::{ms, one_in, pick};
@@ -46,9 +46,17 @@ impl Policy for Dice {
 
     fn record_loan(&mut self, _: Time) {}
 
-    fn admit(&mut self, _: &Label, _: bool, _: &Situation, _: Time) -> Admission {
+    fn admit(&mut self, _: &Arrival, _: &Situation, _: Time) -> Admission {
         let hold = one_in(&mut self.rng, 4).then(|| self.up_to(ms(500)));
         Admission { forwards: one_in(&mut self.rng, 3), hold }
+    }
+
+    fn sheds_at_once(&self, _: &Situation) -> bool {
+        self.term < self.commit_after
+    }
+
+    fn shed(&mut self, asked: usize, _: &Situation, _: Time) -> Shed {
+        Shed { tasks: self.rng.usize(..=2 * asked), even_keyed: self.rng.bool() }
     }
 
     fn term(&self, _: &Situation) -> Duration {

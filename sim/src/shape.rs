@@ -61,6 +61,8 @@ pub struct Shape {
     pub datagram_trouble: Option<u32>,
     /// Whether the workers' scheduler chooses at random.
     pub has_dice: bool,
+    /// Whether threads also run tasks in bursts when their worker advises against it.
+    pub forces_bursts: bool,
     /// Whether to print what happens.
     pub trace: bool,
 }
@@ -93,6 +95,7 @@ impl Default for Shape {
             sync_time: ms(1),
             datagram_trouble: None,
             has_dice: false,
+            forces_bursts: true,
             trace: false,
         }
     }
@@ -134,6 +137,7 @@ impl Shape {
             bandwidth: None,
             spill_above: [None, Some(0), Some(0), Some(4000)][(seed >> 8) as usize % 4],
             has_dice: false,
+            forces_bursts: true,
             trace: false,
         }
     }

@@ -24,6 +24,7 @@ pub(crate) struct Shared {
     /// What the operator has ordered so far, and whether the first bank has confirmed it.
     pub orders: RefCell<Vec<(Order, bool)>>,
     pub has_dice: bool,
+    pub forces_bursts: bool,
     rng: RefCell<Rng>,
     checker: RefCell<Checker>,
 }
@@ -38,6 +39,7 @@ impl Shared {
             orders: RefCell::default(),
             clock,
             has_dice: shape.has_dice,
+            forces_bursts: shape.forces_bursts,
             rng: rng.into(),
             checker: checker.into(),
         }

@@ -63,6 +63,9 @@ pub struct Commit<'a> {
     pub requests: Vec<Request>,
     /// How much work the worker can use.
     pub appetite: Appetite,
+    /// How many more tasks run or wait there than the bank has logged for it. Borrowed tasks add to
+    /// this, and those that it has lent or holds back are taken off.
+    pub extra_load: i32,
     /// Now and then, what waits on the worker.
     pub shelf: Option<Shelf>,
     /// Whether this is the identity's last commit.

@@ -177,6 +177,8 @@ pub struct Loan<'a> {
     pub breadth: u8,
     /// Whether the task is sent to this borrower for its key.
     pub keyed: bool,
+    /// The workers that have passed it on, and to which it must not come back.
+    pub forwarders: Vec<WorkerId>,
     /// The task.
     #[serde(borrow)]
     pub task: Spawn<'a>,

@@ -127,8 +127,8 @@ pub enum FromBank<'a> {
         position: u64,
         /// The pause that lets all of the bank's workers have their turn.
         pace_us: u32,
-        /// How many of every hundred slots in the cluster have no task.
-        idle_percent: u8,
+        /// How busy the cluster is.
+        demand: Demand,
         /// One for each of the commit's requests.
         replies: Vec<Reply>,
     },
@@ -142,8 +142,13 @@ pub enum FromBank<'a> {
     },
     /// Workers have come or gone, a bound has improved, or an epoch has begun.
     News(News),
-    /// Others are short of work: give up about this many tasks.
-    Shed(u32),
+    /// Others are short of work. Unlike a number to give up, this can be repeated, or be out of date.
+    Shed {
+        /// The worker should give up what waits there until it has so many tasks, running ones included.
+        keep: u32,
+        /// How busy the cluster is.
+        demand: Demand,
+    },
     /// Another worker is idle: give up the tasks that wait to [run alone](crate::crash).
     ShedSuspects,
     /// Another worker has too few tasks of a job, or worse ones.
@@ -314,11 +319,37 @@ pub struct Prefix {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Load {
     /// How many tasks its workers run at once.
-    pub width: u32,
+    pub width: u64,
+    /// How many of those slots have no task.
+    pub idle: u64,
     /// How many tasks it has.
-    pub tasks: u32,
+    pub tasks: u64,
     /// How many it could spare, or if negative, could use.
-    pub spare: i32,
+    pub spare: i64,
+}
+
+impl Load {
+    /// How many tasks it could use.
+    pub fn lack(self) -> u64 {
+        self.spare.min(0).unsigned_abs()
+    }
+
+    /// That of both banks together.
+    pub fn saturating_add(self, other: Load) -> Load {
+        Load {
+            width: self.width.saturating_add(other.width),
+            idle: self.idle.saturating_add(other.idle),
+            tasks: self.tasks.saturating_add(other.tasks),
+            spare: self.spare.saturating_add(other.spare),
+        }
+    }
+}
+
+/// How short of work the whole cluster is. It is a hint too.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Demand {
+    /// How many of every hundred slots have no task, however many tasks wait elsewhere.
+    pub idle_percent: u8,
 }
 
 /// A question that changes nothing. The answer reflects all that was acknowledged before it.

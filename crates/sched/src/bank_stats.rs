@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use allback_protocol::link::Time;
+use allback_protocol::message::Demand;
 
 use crate::tuning::{TERMS, TRIPS};
 
@@ -14,8 +15,8 @@ pub struct BankStats {
     /// How long a commit has lately taken until its receipt, and the least that one ever took.
     pub(crate) round: Duration,
     least_round: Option<Duration>,
-    /// How many of every hundred slots in the cluster had no task, as of the last receipt.
-    pub(crate) idle_percent: u8,
+    /// How busy the cluster was when the bank last said.
+    pub(crate) demand: Demand,
 }
 
 impl Default for BankStats {
@@ -25,7 +26,7 @@ impl Default for BankStats {
             interval: Duration::ZERO,
             round: Duration::from_millis(2),
             least_round: None,
-            idle_percent: 100,
+            demand: Demand { idle_percent: 100 },
         }
     }
 }
@@ -42,11 +43,16 @@ impl BankStats {
     }
 
     /// Its receipt has come.
-    pub fn record_receipt(&mut self, interval: Duration, idle_percent: u8, now: Time) {
-        (self.interval, self.idle_percent) = (interval, idle_percent);
+    pub fn record_receipt(&mut self, interval: Duration, now: Time) {
+        self.interval = interval;
         let round = now.saturating_sub(self.committed_at).min(TERMS.1);
         self.round = (7 * self.round + round) / 8;
         self.least_round = Some(self.least_round.map_or(round, |least| least.min(round)));
+    }
+
+    /// The bank has said how busy the cluster is.
+    pub fn record_demand(&mut self, demand: Demand) {
+        self.demand = demand;
     }
 
     /// A guess at a trip to another worker. A commit takes four trips, and a sync.

@@ -1,11 +1,15 @@
-//! A worker's scheduler: which task runs next, where a new one goes, and when the bank is told.
+//! The scheduler: which task runs next, where a new one goes, and when the bank is told.
 //!
-//! Nothing here can break a promise. A [`Policy`] sees labels, counts and times, and never a share, a
-//! handle or a payload. It only gives advice, which the worker follows if that is safe. The simulator
-//! shows this by running every check with a policy that tosses coins.
+//! Nothing here can break a promise. It sees labels, counts and times, and never a share, a handle or a
+//! payload. It only gives advice, which workers and banks follow if that is safe. The simulator shows
+//! this by running every check with a [`Policy`] that tosses coins.
 //!
-//! [`Soonest`] is the policy that workers use, and [`tuning`] has all of its constants.
+//! - A worker asks a [`Policy`], which is [`Soonest`], and [`FairShare`] whose job's turn it is.
+//! - Tasks that read large tables are found by [`Habits`], and dealt out by [`Spread`].
+//! - A bank's leader evens out queues by [`balance`], and their jobs and priorities by [`mixing`].
+//! - [`tuning`] has all the constants.
 
+pub mod balance;
 mod bank_stats;
 mod fair_share;
 mod habits;
@@ -19,7 +23,9 @@ pub mod tuning;
 pub use bank_stats::BankStats;
 pub use fair_share::FairShare;
 pub use habits::{Carried, Habits};
-pub use policy::{Admission, Home, News, Outlets, Policy, Prospect, Route, Situation};
+pub use policy::{
+    Admission, Arrival, Home, News, Outlets, Policy, Prospect, Route, Shed, Situation,
+};
 pub use soonest::Soonest;
 pub use spread::{Backlog, Spread};
 pub use task_stats::TaskStats;

@@ -24,7 +24,13 @@ pub trait Policy: Send {
     fn record_loan(&mut self, now: Time);
 
     /// What to do with a task that another worker has lent to this one.
-    fn admit(&mut self, task: &Label, keyed: bool, here: &Situation, now: Time) -> Admission;
+    fn admit(&mut self, loan: &Arrival, here: &Situation, now: Time) -> Admission;
+
+    /// The bank wants tasks for others. Whether they should go now, and not with the next commit.
+    fn sheds_at_once(&self, here: &Situation) -> bool;
+
+    /// Which tasks go, when the bank has `asked` for so many.
+    fn shed(&mut self, asked: usize, here: &Situation, now: Time) -> Shed;
 
     /// How soon a borrower should return a loan.
     fn term(&self, here: &Situation) -> Duration;
@@ -115,6 +121,16 @@ pub enum Route {
     Bank,
 }
 
+/// A loan that has just come.
+pub struct Arrival {
+    /// That of its task.
+    pub label: Label,
+    /// Whether it came for its key.
+    pub keyed: bool,
+    /// How many workers have passed it on.
+    pub forwards: usize,
+}
+
 /// What a worker does with a loan.
 #[derive(Clone, Copy, Default)]
 pub struct Admission {
@@ -122,6 +138,15 @@ pub struct Admission {
     pub forwards: bool,
     /// For how long its lender should lend nothing here.
     pub hold: Option<Duration>,
+}
+
+/// The waiting tasks that a worker gives its bank for others.
+#[derive(Clone, Copy)]
+pub struct Shed {
+    /// At most so many.
+    pub tasks: usize,
+    /// Whether those go too that are here for their key.
+    pub even_keyed: bool,
 }
 
 /// What the next commit would tell the bank.
@@ -135,6 +160,8 @@ pub struct News {
     pub has_sent: bool,
     /// The end of a task that the bank knows.
     pub has_finished: bool,
+    /// The end of a task in a scope, or a cancel.
+    pub has_members: bool,
     /// New tasks that are to run here.
     pub has_born: bool,
     /// Whether the only job that has run since the last commit is also the only one that waits.

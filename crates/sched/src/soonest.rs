@@ -9,9 +9,12 @@ use allback_protocol::queue::{End, Queue};
 use allback_protocol::task::Label;
 
 use crate::tuning::*;
-use crate::{Admission, Home, News, Outlets, Policy, Prospect, Route, Situation};
+use crate::{Admission, Arrival, Home, News, Outlets, Policy, Prospect, Route, Shed, Situation};
 
 /// The policy that workers use.
+///
+/// Whether a task is new, keyed or borrowed, it moves by one rule: if the wait here, times the chance
+/// of finding an idle slot elsewhere, is more than the move costs.
 #[derive(Default)]
 pub struct Soonest {
     loans: Pace,
@@ -21,16 +24,37 @@ pub struct Soonest {
     calls: Pace,
 }
 
-/// How the cluster looks to one task. To one that is [far ahead] of the rest of its job, the slots that
-/// the rest has are as good as idle, since it would get the next of them.
-///
-/// [far ahead]: shallowest_rival
+/// How this worker and the cluster look to one task.
+#[derive(Clone, Copy)]
 struct Outlook {
     /// How many of the tasks that wait here it might have to wait for.
     rivals: usize,
-    has_idle_slots: bool,
-    /// Whether so many are idle that a worker drawn at random will probably have one.
-    has_room_elsewhere: bool,
+    /// The chance that it would start at once on a worker drawn at random.
+    idle: f64,
+}
+
+impl Outlook {
+    /// To a task that is [far ahead](shallowest_rival) of the rest of its job, the slots that the rest
+    /// has are as good as idle, since it would get the next of them.
+    fn of(&Label { job, priority, depth, .. }: &Label, here: &Situation) -> Outlook {
+        let from = shallowest_rival(depth);
+        let ahead = || here.queue.count_ahead(job, priority, from, long_queue(here));
+        let idle = f64::from(here.bank.demand.idle_percent) / 100.0;
+        match (here.tasks.run() >= WORTH_A_BUSY_SLOT).then(ahead).flatten() {
+            Some(rivals) => Outlook { rivals, idle: 1.0 },
+            None => Outlook { rivals: here.queue.len(), idle },
+        }
+    }
+
+    /// How many more such tasks should stay, if it takes `cost` to try so many other workers.
+    fn room(self, cost: Duration, tries: usize, here: &Situation) -> usize {
+        let chance = 1.0 - (1.0 - self.idle).powi(tries as i32);
+        if chance == 0.0 {
+            return usize::MAX;
+        }
+        let queue = here.tasks.starts_within(cost.div_f64(chance));
+        here.free_slots.saturating_add(queue).saturating_sub(self.rivals)
+    }
 }
 
 impl Policy for Soonest {
@@ -43,30 +67,33 @@ impl Policy for Soonest {
     /// A loan saves time only for a task that somebody is waiting for. If every slot in the cluster
     /// is busy and more of its rivals wait here, nobody is.
     fn outlets(&mut self, parent: &Label, keyed: usize, here: &Situation, now: Time) -> Outlets {
-        let Outlook { rivals, has_idle_slots, has_room_elsewhere } = outlook(parent, here);
-        let most = if has_idle_slots { long_queue(here) } else { 0 };
-        let is_awaited = rivals <= most || here.queue.count(parent.job, None, most + 1) <= most;
-        let lends = is_awaited && self.loans.ready_at() <= now;
-        if is_awaited && (now..now + LOAN_SAVINGS).contains(&self.loans.ready_at()) && !lends {
+        let outlook = Outlook::of(parent, here);
+        let most = if outlook.idle > 0.0 { long_queue(here) } else { 0 };
+        if outlook.rivals > most && here.queue.count(parent.job, None, most + 1) > most {
+            return Outlets::NONE;
+        }
+        if self.loans.ready_at() <= now {
+            return Outlets {
+                lends: true,
+                room: outlook.room(move_cost(false, here), TRIES, here),
+            };
+        }
+        if self.loans.ready_at() < now + LOAN_SAVINGS {
             self.loans.spend((LOAN_INTERVAL * keyed as u32).min(LOAN_SAVINGS), LOAN_SAVINGS, now);
         }
-        let room = (here.free_slots + short_queue(here)).saturating_sub(rivals);
-        Outlets { lends, room: if lends && has_room_elsewhere { room } else { usize::MAX } }
+        Outlets::NONE
     }
 
     fn route(&mut self, task: &Label, home: Home, here: &Situation, now: Time) -> Route {
-        let (outlook, lends) = (outlook(task, here), self.loans.ready_at() <= now);
+        let (outlook, lends) = (Outlook::of(task, here), self.loans.ready_at() <= now);
         match home {
             Home::Anywhere if lends => Route::LendToAnyone,
             Home::Anywhere => Route::Stay,
-            Home::Here if !is_swamped(&outlook, here) => Route::Stay,
+            Home::Here if outlook.room(move_cost(true, here), TRIES, here) > 0 => Route::Stay,
             Home::At(worker, Prospect::Ready) if lends => Route::Lend(worker),
-            Home::Here | Home::At(_, Prospect::Busy) if outlook.has_room_elsewhere => {
-                match here.free_slots > here.queue.len() {
-                    true => Route::Stay,
-                    false if lends => Route::LendToAnyone,
-                    false => Route::Bank,
-                }
+            Home::At(_, Prospect::Busy) if here.free_slots > here.queue.len() => Route::Stay,
+            Home::Here | Home::At(_, Prospect::Busy) if lends && outlook.idle > 0.0 => {
+                Route::LendToAnyone
             }
             _ => Route::Bank,
         }
@@ -79,14 +106,29 @@ impl Policy for Soonest {
     /// Holds a lender to its fair part of what this worker can run. A hot key's worker would
     /// otherwise do nothing but read thousands of lenders' datagrams. A worker that is busy only by
     /// chance loses little, since the same lender seldom has another task for it in that time.
-    fn admit(&mut self, task: &Label, keyed: bool, here: &Situation, now: Time) -> Admission {
-        let outlook = outlook(task, here);
-        if !keyed || !is_swamped(&outlook, here) {
-            return Admission::default();
-        }
-        let part = 2 * here.tasks.gap() * here.workers as u32;
-        let hold = part.max(here.tasks.wait(here.spare(), now)).min(MAX_HOLD);
-        Admission { forwards: outlook.has_room_elsewhere, hold: Some(hold) }
+    fn admit(&mut self, loan: &Arrival, here: &Situation, now: Time) -> Admission {
+        let (outlook, cost) = (Outlook::of(&loan.label, here), move_cost(loan.keyed, here));
+        // A key's own worker was not drawn at random, so it does not count as a try.
+        let tries = TRIES.saturating_sub(loan.forwards + usize::from(!loan.keyed));
+        let is_swamped =
+            loan.keyed && outlook.rivals > here.free_slots + here.tasks.starts_within(2 * cost);
+        let hold = is_swamped.then(|| {
+            let part = 2 * here.tasks.gap() * here.workers as u32;
+            part.max(here.tasks.wait(here.spare(), now)).min(MAX_HOLD)
+        });
+        Admission { forwards: outlook.room(cost, tries, here) == 0, hold }
+    }
+
+    /// Unless a slot is idle, the tasks would only wait elsewhere.
+    fn sheds_at_once(&self, here: &Situation) -> bool {
+        here.bank.demand.idle_percent > 0
+    }
+
+    fn shed(&mut self, asked: usize, here: &Situation, now: Time) -> Shed {
+        // Moving the only tiny task would cost far more than running it.
+        let is_tiny = here.tasks.is_tiny() && !here.tasks.tasks_wait();
+        let spare = here.spare().saturating_sub(is_tiny.into());
+        Shed { tasks: asked.min(spare), even_keyed: here.tasks.wait(spare, now) > LAZY }
     }
 
     /// A line is passed through the banks once a term, so it must be longer than that takes, or the
@@ -101,8 +143,9 @@ impl Policy for Soonest {
         let ran_dry = news.has_finished && here.queue.is_empty() && is_heeded;
         // And it can ask for work only if it knows that we have some.
         let has_spare = news.has_born && !news.told_spare && here.spare() > 0;
+        let is_routine = (news.is_one_job || here.queue.is_empty()) && !news.has_members;
         let (last, paced) = (here.bank.committed_at(), self.commits.ready_at());
-        let due_at = last + lazy_interval(here);
+        let due_at = last + if is_routine { longest_interval(here) } else { lazy_interval(here) };
         if news.has_caller {
             paced.min(self.calls.ready_at()).min(due_at)
         } else if news.is_pressing || ran_dry || has_spare {
@@ -124,25 +167,14 @@ impl Policy for Soonest {
     }
 
     fn horizon(&self, here: &Situation) -> Duration {
-        2 * lazy_interval(here)
+        2 * longest_interval(here)
     }
 }
 
-fn outlook(&Label { job, priority, depth, .. }: &Label, here: &Situation) -> Outlook {
-    let ahead = || here.queue.count_ahead(job, priority, shallowest_rival(depth), long_queue(here));
-    match (here.tasks.run() >= WORTH_A_BUSY_SLOT).then(ahead).flatten() {
-        Some(rivals) => Outlook { rivals, has_idle_slots: true, has_room_elsewhere: true },
-        None => Outlook {
-            rivals: here.queue.len(),
-            has_idle_slots: here.bank.idle_percent > 0,
-            has_room_elsewhere: here.bank.idle_percent >= IDLE_PERCENT,
-        },
-    }
-}
-
-/// How many tasks can wait here without waiting long: for half a task's time, or a few trips.
-fn short_queue(here: &Situation) -> usize {
-    here.tasks.starts_within(TRIPS_WORTH_WAITING * here.bank.trip()).max(here.width / 2)
+/// What it costs to lend a task. A keyed one also loses what its key's worker may have ready for it.
+fn move_cost(is_keyed: bool, here: &Situation) -> Duration {
+    let locality = if is_keyed { here.tasks.run() / 2 } else { Duration::ZERO };
+    TRIPS_PER_LOAN * here.bank.trip() + locality
 }
 
 /// A worker with more tasks waiting than this is not short of time, but of slots.
@@ -150,24 +182,27 @@ fn long_queue(here: &Situation) -> usize {
     4 * here.tasks.slots() as usize
 }
 
-/// Whether even a task that is here for its key should rather go elsewhere.
-fn is_swamped(outlook: &Outlook, here: &Situation) -> bool {
-    outlook.rivals > here.free_slots + 2 * short_queue(here)
+/// In such a search, a task that is committed late, or that is stocked here for long, lets worse ones
+/// run in the meantime on all the other workers.
+fn is_best_first(here: &Situation) -> bool {
+    !here.tasks.is_tiny() && here.queue.is_ranked()
 }
 
-/// The usual time between commits that nobody waits for.
-///
-/// In a best-first search somebody always may: a task that is committed late, or that is stocked here
-/// for long, lets worse ones run in the meantime on all the other workers.
+/// The time between commits that no task waits for, though a scope or another job may.
 fn lazy_interval(here: &Situation) -> Duration {
-    let is_best_first = !here.tasks.is_tiny() && here.queue.is_ranked();
-    if is_best_first { here.bank.round.min(LAZY) } else { LAZY }.max(here.bank.interval)
+    if is_best_first(here) { here.bank.round.min(LAZY) } else { LAZY }.max(here.bank.interval)
+}
+
+/// The time between commits that only bound the work which a crash would waste.
+fn longest_interval(here: &Situation) -> Duration {
+    let runs = if is_best_first(here) { 0 } else { RUNS_PER_COMMIT };
+    lazy_interval(here).max((runs * here.tasks.gap()).min(MAX_LAZY))
 }
 
 /// How long the new tasks that leave can wait for a commit. While the cluster is busy with their job, they
 /// will wait elsewhere about as long as its tasks do here, and fewer commits leave more of the cores to tasks.
 fn slack(news: &News, here: &Situation) -> Duration {
-    if here.bank.idle_percent == 0 && news.is_one_job {
+    if here.bank.demand.idle_percent == 0 && news.is_one_job {
         here.tasks.gap() * here.spare() as u32
     } else {
         Duration::ZERO

@@ -134,8 +134,9 @@ impl TaskStats {
 
     /// How many tasks will probably start within `time`, if enough wait.
     pub fn starts_within(&self, time: Duration) -> usize {
-        let Appetite { width, want } = self.appetite(self.width(0), time);
-        (want - width).saturating_sub(1) as usize
+        self.run_s.map_or(0, |run_s| {
+            (f64::from(self.width(0)) * time.as_secs_f64() / run_s.max(1e-9)) as usize
+        })
     }
 
     /// How long a run has lately lasted.

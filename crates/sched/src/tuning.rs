@@ -20,9 +20,9 @@ pub const MEMORY: Duration = Duration::from_millis(500);
 /// The most tasks that a worker asks for beyond its slots.
 pub const MAX_PREFETCH: u32 = 4096;
 
-/// A queue this long counts as short however few the slots are. One task's children would otherwise
-/// make a long queue, and the line among them would wait until its siblings' whole subtrees had run.
-pub const SHORT_QUEUE: usize = 16;
+/// A queue this long counts as short however few the slots are. A line that is caught in a long one waits
+/// until it is shed. At 16, the slowest steps of the main job waited 5 to 12 s on 4,000 workers; at 64, 2 s.
+pub const SHORT_QUEUE: usize = 64;
 /// A task is far ahead of those that are this many levels shallower, and a quarter of its depth.
 pub const AHEAD_BY: u32 = 16;
 
@@ -32,10 +32,11 @@ pub const AHEAD_BY: u32 = 16;
 pub const LOAN_INTERVAL: Duration = Duration::from_micros(150);
 /// How far the pace of loans may be in credit, or in debt.
 pub const LOAN_SAVINGS: Duration = Duration::from_millis(30);
-/// While at least this part of the cluster's slots is idle, a task is better off anywhere than in a queue.
-pub const IDLE_PERCENT: u8 = 15;
-/// A wait that is shorter than so many trips is not worth a loan.
-pub const TRIPS_WORTH_WAITING: u32 = 4;
+/// A loan costs as much as waiting for so many trips. In simulation, 2 gained 1% and 8 lost 2%.
+pub const TRIPS_PER_LOAN: u32 = 4;
+/// How many workers a loan may try for an idle slot. On 96 simulated workers of one slot, programs took
+/// 1.33 times their bound with 2, 1.30 with 3, and 1.28 with 5 and a quarter more datagrams.
+pub const TRIES: usize = 3;
 /// A loan to a busy worker takes processor time from its other tasks. That is a trifle beside a task this long.
 pub const WORTH_A_BUSY_SLOT: Duration = Duration::from_millis(2);
 /// A worker that is busy is tried again by each lender at least this often.
@@ -47,6 +48,11 @@ pub const TRIPS: (Duration, Duration) = (Duration::from_micros(100), Duration::f
 
 /// Changes that nobody waits for are committed this often, unless the bank asks for less.
 pub const LAZY: Duration = Duration::from_millis(20);
+/// If tasks are slow, so many may start between two commits. On 200 workers of one slot and tasks of 43 ms,
+/// this took the commits from 0.64 a task to 0.18.
+pub const RUNS_PER_COMMIT: u32 = 8;
+/// But a crash wastes no more than this, beyond the runs that it cuts short.
+pub const MAX_LAZY: Duration = Duration::from_millis(400);
 /// After a quiet spell, this much of the pace of commits can be spent at once.
 pub const COMMIT_SAVINGS: Duration = Duration::from_millis(100);
 /// What one commit costs a bank. Its workers are told to pace themselves so that they share it.
@@ -83,3 +89,16 @@ pub const PASS_COST: Duration = Duration::from_micros(50);
 /// More readers than this are shared out however short they are. With twice as many, a worker would
 /// have to give them to its bank, which scatters them.
 pub const MAX_READERS: usize = 64 << 10;
+
+/// So many keyed tasks may always wait at their key's worker, if they come through a bank.
+pub const KEYED_QUEUE: u32 = 8;
+/// What looking at one worker or bank uses up of a leader's pace of surveys.
+pub const LOOK_COST: Duration = Duration::from_micros(20);
+/// What telling one bank of its load does.
+pub const TELL_COST: Duration = Duration::from_micros(400);
+/// After a quiet spell, this much of that pace can be spent at once.
+pub const SURVEY_SAVINGS: Duration = Duration::from_millis(2);
+/// Other banks are told of a small change in load only this often.
+pub const LOAD_REFRESH: Duration = Duration::from_millis(100);
+/// If a worker has shed nothing by now, it or another is asked again.
+pub const SHED_PATIENCE: Duration = Duration::from_millis(40);

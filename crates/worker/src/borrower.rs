@@ -95,6 +95,7 @@ impl Borrower {
         fleet: &mut Fleet,
         loan: Loan,
         decision: Decision,
+        me: WorkerId,
         now: Time,
     ) -> Option<usize> {
         let Loan { id, owner, epoch, .. } = loan;
@@ -102,7 +103,7 @@ impl Borrower {
             match fate {
                 Fate::Running => fleet.send(owner, codec::encode(&Datagram::Pending(id))),
                 Fate::Returned(owner, back) => fleet.send(*owner, back.clone()),
-                Fate::Forwarded(to) => forward(fleet, *to, loan),
+                Fate::Forwarded(to) => forward(fleet, me, *to, loan),
             }
             return None;
         }
@@ -110,7 +111,7 @@ impl Borrower {
         self.arrivals.push_back((now, id));
         if let Decision::Forward(to) = decision {
             self.recent.insert(id, Fate::Forwarded(to));
-            forward(fleet, to, loan);
+            forward(fleet, me, to, loan);
             return None;
         }
         let Loan { term_us, lead_us, breadth, keyed, task, drafts, .. } = loan;
@@ -203,6 +204,7 @@ impl Borrower {
     }
 }
 
-fn forward(fleet: &mut Fleet, to: WorkerId, loan: Loan) {
+fn forward(fleet: &mut Fleet, me: WorkerId, to: WorkerId, mut loan: Loan) {
+    loan.forwarders.push(me);
     fleet.send(to, codec::encode(&Datagram::Loan(Loan { keyed: false, ..loan })));
 }

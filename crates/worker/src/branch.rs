@@ -234,6 +234,11 @@ impl Branches {
         open.chain(ended).map(|branch| branch.epoch).min()
     }
 
+    /// How many tasks are alive in all of them.
+    pub fn live(&self) -> usize {
+        self.open.iter().map(|(_, branch)| branch.live as usize).sum()
+    }
+
     pub fn len(&self) -> usize {
         self.open.len() + self.ended.len()
     }

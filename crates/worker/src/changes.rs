@@ -36,6 +36,8 @@ pub(crate) struct Changes {
     pub bytes: usize,
     /// How many of those that were born are alive, and how many were sent or claimed.
     pub spawns: usize,
+    /// Whether it may let a scope end, or cancels something.
+    pub is_heeded: bool,
 }
 
 /// A cancelled task whose shares still cover its tables, since its bank has not been told.
@@ -130,6 +132,7 @@ impl Changes {
         outputs.extract_if(.., |it| it.bound.is_some()).for_each(|it| self.offer(account, it));
         let sizes = outputs.iter().map(|it| call::encoded_bytes(&it.payload, it.tables.len()));
         self.bytes += sizes.sum::<usize>();
+        self.is_heeded |= cancels;
         let report = self.report(account);
         report.outputs.extend(outputs);
         report.cancels |= cancels;

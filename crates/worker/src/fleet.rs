@@ -168,7 +168,7 @@ impl Fleet {
     }
 
     /// Any worker that is ready for a loan, but for these.
-    pub fn draw_ready(&mut self, but: [WorkerId; 2], now: Time) -> Option<WorkerId> {
+    pub fn draw_ready(&mut self, but: &[WorkerId], now: Time) -> Option<WorkerId> {
         (0..DRAWS).find_map(|_| {
             let worker = self.draw()?;
             (!but.contains(&worker) && self.prospect(worker, now) == Prospect::Ready)

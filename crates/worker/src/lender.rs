@@ -138,8 +138,18 @@ impl Lender {
         let (id, task) =
             (LoanId { lender: terms.lender, serial: self.serial }, &tasks.held[at].call);
         let (term_us, lead_us) = (term.as_micros() as u32, lead.as_micros() as u32);
-        let loan =
-            Loan { id, owner, epoch, term_us, lead_us, breadth, keyed, task: task.spawn(), drafts };
+        let loan = Loan {
+            id,
+            owner,
+            epoch,
+            term_us,
+            lead_us,
+            breadth,
+            keyed,
+            forwarders: Vec::new(),
+            task: task.spawn(),
+            drafts,
+        };
         fleet.send(borrower, codec::encode(&Datagram::Loan(loan)));
         if tasks.note_lent(at, id, borrower) {
             let (halts_at, due_at) = (now + lead, now + term);
@@ -281,6 +291,7 @@ impl Lender {
                 lead_us,
                 breadth: 0,
                 keyed: false,
+                forwarders: Vec::new(),
                 task,
                 drafts,
             };

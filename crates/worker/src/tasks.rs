@@ -333,6 +333,7 @@ impl Tasks {
         changes.count(label.job, tally, &effects.counters);
         if effects.cancels || !effects.emitted.is_empty() {
             changes.bytes += effects.emitted.iter().map(Emitted::bytes).sum::<usize>();
+            changes.is_heeded |= effects.cancels;
             let report = changes.report(label.recipient());
             report.outputs.extend(effects.emitted.drain(..).map(Emitted::into_output));
             report.cancels |= effects.cancels;
@@ -550,6 +551,7 @@ impl Tasks {
     pub fn retire(&mut self, at: usize) -> Held {
         let task = self.remove(at);
         self.changes.finished.extend(task.id);
+        self.changes.is_heeded |= task.id.is_some() && task.call.label.scope.is_some();
         self.changes.bytes += task.id.map_or(0, |_| ending_bytes(&task.call));
         task
     }

@@ -67,7 +67,9 @@ impl Identity {
             let call = state.worker.call(&run).clone();
             // The books must cope with a burst at any time, not only when they would advise one.
             let is_allowed = state.worker.allows_burst()
-                || one_in(&mut self.shared.rng(), 3) && !state.worker.is_suspect(&run);
+                || self.shared.forces_bursts
+                    && one_in(&mut self.shared.rng(), 3)
+                    && !state.worker.is_suspect(&run);
             let is_alone = state.bursts.iter().all(|burst| burst.run.is_none());
             assert!(is_alone || !state.worker.is_suspect(&run), "a suspect does not run alone");
             let began_speculative = state.worker.is_speculative(&run);

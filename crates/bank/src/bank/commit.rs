@@ -69,6 +69,7 @@ impl Bank {
         (identity.commits, identity.delivered_at_roll_call) = (identity.commits + 1, None);
         let appetite = identity.profile.runs_tasks().then_some(commit.appetite);
         (identity.appetite, identity.absence) = (appetite.unwrap_or_default(), None);
+        identity.extra_load = commit.extra_load;
         identity.cleared = identity.cleared.max(commit.cleared);
         if let Some(mut shelf) = commit.shelf.take() {
             shelf.stocks.truncate(MAX_JOBS);

@@ -11,6 +11,7 @@ use allback_protocol::loan::{Cleared, Epoch};
 use allback_protocol::message::Profile;
 use allback_protocol::shelf::Shelf;
 use allback_protocol::{AccountId, JobId, ScopeId, TableId, TaskId, WorkerId};
+use allback_sched::balance::WorkerLoad;
 use serde::{Deserialize, Serialize};
 
 use super::arrears::{Arrears, Chore};
@@ -39,6 +40,8 @@ pub(crate) struct Identity {
     /// Types that it has spawned and cannot run.
     pub(super) named: TaskTypes,
     pub appetite: Appetite,
+    /// How many more tasks ran or waited on it than it held, at its last commit.
+    pub(super) extra_load: i32,
     /// While it is absent its appetite is none, and this is what it was before.
     pub absence: Option<Appetite>,
     /// What waited on it at the commit of this number.
@@ -135,6 +138,7 @@ impl Identities {
         }
         let identity = Identity {
             appetite: Appetite { width: slots, want: slots },
+            extra_load: 0,
             profile,
             named: TaskTypes::default(),
             shelf: Default::default(),
@@ -197,6 +201,14 @@ impl Identity {
     /// How many logged tasks it holds, running or not.
     pub fn held(&self) -> u32 {
         self.tasks.len() as u32
+    }
+
+    /// How many tasks want its slots, as far as is known.
+    pub fn load(&self) -> WorkerLoad {
+        WorkerLoad {
+            appetite: self.appetite,
+            tasks: self.held().saturating_add_signed(self.extra_load),
+        }
     }
 
     pub(super) fn can_run(&self, task: &Task) -> bool {

@@ -1,12 +1,12 @@
 //! Decides who runs a task. No promise depends on any choice made here.
 
-use allback_protocol::commit::Appetite;
 use allback_protocol::fleet::{self, mix};
 use allback_protocol::loan::{Claim, Epoch};
 use allback_protocol::message::Lane;
 use allback_protocol::shelf::Pass;
 use allback_protocol::task::{Kind, Place};
 use allback_protocol::{BankId, WorkerId};
+use allback_sched::tuning::TRIES;
 
 use super::Bank;
 use super::channel::Item;
@@ -16,9 +16,6 @@ use super::shared::Step;
 use super::surplus::Surplus;
 use super::task::Task;
 use super::throttle::Throttle;
-
-/// How many swamped workers a keyed task passes before it joins the surplus.
-const MAX_SWAMPED: usize = 4;
 
 impl Bank {
     /// Sends a new task to the bank that its key maps to.
@@ -204,18 +201,17 @@ impl Bank {
         self.workers_from(fleet::bucket_for(key, self.identities.buckets.len()), avoid, task).next()
     }
 
+    /// Who should run a keyed task, unless it is to wait in the queue for whoever has least.
     fn worker_for(&self, key: u64, avoid: Option<WorkerId>, task: &Task) -> Option<WorkerId> {
         let (worker, identity) = self.home_of(key, avoid, task)?;
-        if !is_backed_up(identity) {
+        if !identity.load().is_backed_up() {
             return Some(worker);
         }
         // A hot key spills over everyone, not only over its neighbours.
         let start = mix(key ^ self.totals.tasks_logged ^ self.queues.common().len() as u64) as u32;
-        let others = || self.workers_from(start as usize, avoid, task).take(MAX_SWAMPED);
-        let idle = others().find(|(_, other)| other.held() < other.appetite.width);
-        let with_room =
-            || [(worker, identity)].into_iter().chain(others()).find(|(_, it)| !is_swamped(it));
-        idle.or_else(with_room).map(|(worker, _)| worker)
+        let mut others = self.workers_from(start as usize, avoid, task).take(TRIES);
+        let idle = others.find(|(_, other)| other.load().has_free_slot()).map(|(other, _)| other);
+        idle.or((!identity.load().is_swamped(identity.keyed)).then_some(worker))
     }
 
     /// The workers that would take `task`, once around the buckets from `bucket` on.
@@ -246,20 +242,19 @@ fn feed_from(
     limit: impl Fn(&Identity) -> u32,
 ) -> Vec<Task> {
     let is_hungry = |identity: &Identity| {
-        identity.held() < limit(identity)
+        identity.load().tasks < limit(identity)
             && kind.is_none_or(|kind| identity.profile.types.contains(kind))
     };
     let mut hungry: Vec<_> = identities.live.iter_mut().filter(|(_, it)| is_hungry(it)).collect();
     // Among equals, whoever was given least so far, so that short jobs spread out.
-    hungry.sort_by_key(|(_, identity)| (identity.held(), identity.delivered));
+    hungry.sort_by_key(|(_, identity)| (identity.load().tasks, identity.delivered));
     let mut left = tasks.ready(throttle)
-        + hungry.iter().map(|(_, identity)| identity.tasks.len()).sum::<usize>();
+        + hungry.iter().map(|(_, identity)| identity.load().tasks as usize).sum::<usize>();
     let (mut others, mut homecoming) = (hungry.len(), Vec::new());
     for (&worker, identity) in hungry {
-        let level = left.div_ceil(others).min(limit(identity) as usize).max(identity.tasks.len());
-        for task in
-            std::iter::from_fn(|| tasks.pop_ready(throttle)).take(level - identity.tasks.len())
-        {
+        let has = identity.load().tasks as usize;
+        let level = left.div_ceil(others).min(limit(identity) as usize).max(has);
+        for task in std::iter::from_fn(|| tasks.pop_ready(throttle)).take(level - has) {
             if task.away && task.born == worker {
                 homecoming.push(task);
             } else {
@@ -269,16 +264,4 @@ fn feed_from(
         (left, others) = (left.saturating_sub(level), others - 1);
     }
     homecoming
-}
-
-/// Whether a task would have to wait there for longer than a commit takes. It is then better off on
-/// an idle worker: it may be the one that a long chain is waiting for.
-fn is_backed_up(identity: &Identity) -> bool {
-    let Appetite { width, want } = identity.appetite;
-    identity.held() >= width.saturating_add((want.saturating_sub(width) / 2).max(8))
-}
-
-/// Whether it has so many keyed tasks that more are better off anywhere.
-fn is_swamped(identity: &Identity) -> bool {
-    identity.keyed >= identity.appetite.want.saturating_mul(2).max(32)
 }

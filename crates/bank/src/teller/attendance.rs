@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use allback_protocol::link::{LinkId, Time};
+use allback_protocol::message::Demand;
 use allback_protocol::message::FromBank;
 use allback_protocol::pace::Pace;
 use allback_protocol::tables::{FromCatalog, Usage};
@@ -69,12 +70,12 @@ impl Line {
         links: &mut Links,
         position: u64,
         pace_us: u32,
-        idle_percent: u8,
+        demand: Demand,
         identity: &Identity,
     ) {
         self.receipts = identity.commits;
         let (seq, replies) = (identity.commits, identity.replies.clone());
-        links.send(self.link, &FromBank::Receipt { seq, position, pace_us, idle_percent, replies });
+        links.send(self.link, &FromBank::Receipt { seq, position, pace_us, demand, replies });
     }
 
     pub fn send_deliveries(

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use allback_catalog::Librarian;
 use allback_protocol::link::Time;
+use allback_protocol::message::Demand;
 use allback_protocol::pace::Pace;
 use allback_protocol::tables::Disk;
 use allback_protocol::{BankId, WorkerId};
@@ -58,8 +59,8 @@ pub(super) struct Balance {
     /// Whether anything changed since the last look.
     pub is_stale: bool,
     pub pace: Pace,
-    /// How many of every hundred slots in the cluster had no task at the last look.
-    pub idle_percent: u8,
+    /// How busy the cluster was at the last look.
+    pub demand: Demand,
 }
 
 impl Balance {

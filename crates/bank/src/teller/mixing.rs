@@ -32,7 +32,7 @@ impl Lead {
             }
             let mut shelf = shelf.clone();
             // Chains in all its slots leave nothing waiting, and yet no room for another job.
-            if shelf.stocks.is_empty() && identity.held() >= identity.appetite.width {
+            if shelf.stocks.is_empty() && !identity.load().has_free_slot() {
                 let running = identity.tasks.values().map(|task| (task.job(), task.priority)).min();
                 shelf.stocks.extend(running.map(|(job, floor)| Stock { job, tasks: 0, floor }));
             }

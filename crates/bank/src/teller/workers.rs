@@ -238,7 +238,7 @@ impl Lead {
                             links,
                             bank.position,
                             pace_us,
-                            self.balance.idle_percent,
+                            self.balance.demand,
                             identity,
                         );
                         attendance.shedding.0 = 0;

@@ -3,8 +3,8 @@
 use allback_protocol::commit::{Appetite, Commit, Request};
 use allback_protocol::link::Time;
 use allback_protocol::shelf::Shelf;
-use allback_sched::News;
 use allback_sched::tuning::{MAX_SHELF_DEPTH, SHELF_INTERVAL};
+use allback_sched::{News, Shed};
 
 use super::{Stage, Told, Worker};
 use crate::tasks::Tasks;
@@ -33,6 +33,7 @@ impl Worker {
             || tables.wants_any()
             || self.can_leave()
             || !(staging.is_empty() && changes.offers.is_empty());
+        let has_less = self.load() < self.told.load;
         let has_any = has_caller
             || !changes.is_empty()
             || self.can_drop
@@ -40,21 +41,43 @@ impl Worker {
             || !self.saved.is_empty()
             || self.cleared != self.told.cleared
             || self.was_welcomed
+            || has_less
+            || self.keep.is_some()
             || self.appetite_changed();
         has_any.then(|| News {
             has_caller,
             is_pressing: changes.is_pressing(),
             has_sent: changes.is_awaited(),
-            has_finished: !changes.finished.is_empty(),
+            has_finished: has_less || !changes.finished.is_empty(),
+            has_members: changes.is_heeded,
             has_born: !changes.born.is_empty(),
             is_one_job: changes.reports.len() == 1
                 && queue.jobs().eq(changes.reports.keys().copied()),
-            told_spare: self.told.had_spare,
+            told_spare: self.told.load > self.told.appetite.width as usize,
             was_fed: self.was_fed,
         })
     }
 
+    /// Others are short of work, and the bank wants no more tasks to run or wait here than `keep`.
+    pub(super) fn handle_shed(&mut self, keep: u32, now: Time) {
+        self.keep = Some(keep);
+        if self.policy.sheds_at_once(&self.situation()) {
+            self.shed(now);
+        }
+    }
+
+    fn shed(&mut self, now: Time) {
+        let Some(keep) = self.keep.take() else { return };
+        let asked = self.load().saturating_sub(keep as usize).min(self.spare());
+        let (policy, here) = self.consult();
+        let Shed { tasks, even_keyed } = policy.shed(asked, &here, now);
+        if self.tasks.shed(tasks, even_keyed).is_some() {
+            self.poll_takers(true, now);
+        }
+    }
+
     pub(super) fn commit(&mut self, now: Time) {
+        self.shed(now);
         let mut commit = Commit {
             appetite: self.appetite(),
             shelf: self.shelf(now),
@@ -72,7 +95,8 @@ impl Worker {
         self.poll_takers(false, now);
         self.tasks.spill(MAX_WAITING.max(4 * commit.appetite.want as usize));
         let Commit { appetite, cleared, blanks, .. } = commit;
-        self.told = Told { appetite, had_spare: self.spare() > 0, blanks, cleared };
+        self.told = Told { appetite, load: self.load(), blanks, cleared };
+        commit.extra_load = self.extra_load();
         let cut = self.tasks.cut(commit);
         self.awaited.flushes = cut.flushes;
         (self.was_fed, self.was_welcomed, self.can_drop) = (false, false, false);
@@ -97,12 +121,20 @@ impl Worker {
     }
 
     fn appetite(&self) -> Appetite {
-        let Appetite { width, want } =
-            self.timing.appetite(self.width(), self.policy.horizon(&self.situation()));
-        // The bank takes held tasks, and those that back off, for running ones, and would leave their slots empty.
-        let held = (self.tasks.holds.len() + self.backoff.len()).min(MAX_HELD) as u32;
-        let held = if width > 0 { held } else { 0 };
-        Appetite { width: width + held, want: want + held }
+        self.timing.appetite(self.width(), self.policy.horizon(&self.situation()))
+    }
+
+    /// How many tasks run or wait here.
+    fn load(&self) -> usize {
+        (self.tasks.running - self.tasks.abandoned) as usize + self.tasks.queue.len()
+    }
+
+    /// How far that is from the number of tasks that the bank will have here after this commit.
+    fn extra_load(&self) -> i32 {
+        let Tasks { held, abandoned, branches, holds, .. } = &self.tasks;
+        let logged = held.len() - *abandoned as usize - branches.live();
+        let stuck = (holds.len() + self.backoff.len()).saturating_sub(MAX_HELD);
+        (self.load() + stuck) as i32 - logged as i32
     }
 
     /// What waits here, if it is time to say so.

@@ -16,8 +16,6 @@ use crate::tasks::{Tasks, is_in};
 
 /// How often to look whether the last handle to a kept table has gone.
 const SWEEP: Duration = Duration::from_millis(100);
-/// A keyed task that would wait longer than this may go to an idle worker after all.
-const SWAMPED: Duration = Duration::from_millis(20);
 
 impl Worker {
     /// Takes what happened on a link.
@@ -53,11 +51,12 @@ impl Worker {
                 }
                 self.handle_deliveries(tasks, now);
             }
-            Some(FromBank::Receipt { seq, position, pace_us, idle_percent, replies }) => {
+            Some(FromBank::Receipt { seq, position, pace_us, demand, replies }) => {
                 let is_awaited = self.uplink.handle_receipt(seq, position);
                 if is_awaited {
                     let interval = Duration::from_micros(pace_us.into());
-                    self.bank_stats.record_receipt(interval, idle_percent, now);
+                    self.bank_stats.record_receipt(interval, now);
+                    self.bank_stats.record_demand(demand);
                     self.handle_replies(replies);
                 }
             }
@@ -71,16 +70,9 @@ impl Worker {
                     self.fleet.note_floor(self.borrower.floor());
                 }
             }
-            Some(FromBank::Shed(tasks)) => {
-                // Moving the only tiny task would cost far more than running it.
-                let spare = self
-                    .spare()
-                    .saturating_sub((self.timing.is_tiny() && !self.timing.tasks_wait()).into());
-                let is_swamped = self.timing.wait(spare, now) > SWAMPED;
-                let tasks = spare.min(tasks as usize);
-                if self.tasks.shed(tasks, is_swamped).is_some() {
-                    self.poll_takers(true, now);
-                }
+            Some(FromBank::Shed { keep, demand }) => {
+                self.bank_stats.record_demand(demand);
+                self.handle_shed(keep, now);
             }
             Some(FromBank::ShedSuspects) if self.tasks.running > 0 => self.tasks.shed_suspects(),
             Some(FromBank::Cancelled(accounts)) => self.handle_cancelled(accounts),

@@ -8,7 +8,7 @@ use allback_protocol::link::Time;
 use allback_protocol::loan::{Datagram, Loan};
 use allback_protocol::task::{Label, Place};
 use allback_protocol::{WorkerId, codec};
-use allback_sched::{Admission, Home, Outlets, Route};
+use allback_sched::{Admission, Arrival, Home, Outlets, Route};
 use bytes::Bytes;
 
 use super::{Stage, Worker};
@@ -120,7 +120,7 @@ impl Worker {
         let borrower = match policy.route(&label, home, &here, now) {
             Route::Stay if !is_away => return self.tasks.enqueue(at, matches!(home, Home::Here)),
             Route::Stay | Route::LendToAnyone => {
-                self.fleet.draw_ready([me; 2], now).map(|worker| (worker, false))
+                self.fleet.draw_ready(&[me], now).map(|worker| (worker, false))
             }
             Route::Lend(worker) => Some((worker, true)),
             Route::Bank => return self.tasks.pass_to(at, place),
@@ -144,17 +144,18 @@ impl Worker {
         let mut decision = if is_wanted { Decision::Take } else { Decision::Refuse };
         if is_wanted {
             let (policy, here) = self.consult();
-            let Admission { forwards, hold } = policy.admit(&label, keyed, &here, now);
+            let arrival = Arrival { label, keyed, forwards: loan.forwarders.len() };
+            let Admission { forwards, hold } = policy.admit(&arrival, &here, now);
             if let Some(hold) = hold {
                 let busy = Datagram::Busy { worker: me, hold_us: hold.as_micros() as u32 };
                 self.fleet.send(lender, codec::encode(&busy));
             }
-            // A forwarded loan has no key, so it is never forwarded in a circle.
-            let other = (forwards && keyed).then(|| self.fleet.draw_ready([me, lender], now));
+            let other = forwards
+                .then(|| self.fleet.draw_ready(&[&[me, lender], &*loan.forwarders].concat(), now));
             decision = other.flatten().map_or(decision, Decision::Forward);
         }
         let Worker { borrower, tasks, fleet, .. } = self;
-        if let Some(at) = borrower.handle_loan(tasks, fleet, loan, decision, now) {
+        if let Some(at) = borrower.handle_loan(tasks, fleet, loan, decision, me, now) {
             tasks.enqueue(at, keyed);
             self.watch.handle_loan(&label, now);
         }

@@ -93,6 +93,8 @@ pub struct Worker {
     away_key: u64,
     /// What the last commit said.
     told: Told,
+    /// How many tasks its bank has asked it to keep, if it has yet to shed the others.
+    keep: Option<u32>,
     shelf_at: Time,
     sweep_at: Time,
     can_drop: bool,
@@ -185,7 +187,7 @@ struct Awaited {
 
 struct Told {
     appetite: Appetite,
-    had_spare: bool,
+    load: usize,
     blanks: u32,
     cleared: Cleared,
 }
@@ -235,9 +237,10 @@ impl Worker {
             saved: Vec::new(),
             awaited: Awaited::default(),
             tickets: 0,
+            keep: None,
             told: Told {
                 appetite: Appetite { width: slots, want: slots },
-                had_spare: false,
+                load: 0,
                 blanks: 0,
                 cleared: Cleared::default(),
             },

@@ -1,0 +1,153 @@
+//! Evens out queues, for a bank's leader: which of its workers shed tasks, and which banks get them.
+//!
+//! Each worker has a **target**: a task for each slot and its part of all that wait in the cluster, as
+//! far as it has an appetite. Whatever is short of a target is asked of those furthest above theirs.
+
+use std::cmp::Reverse;
+
+use allback_protocol::WorkerId;
+use allback_protocol::commit::Appetite;
+use allback_protocol::message::{Demand, Load};
+
+use crate::tuning::KEYED_QUEUE;
+
+/// What a bank knows of one worker's slots.
+#[derive(Clone, Copy)]
+pub struct WorkerLoad {
+    /// How many tasks it runs at once, and how many would last until it is next stocked.
+    pub appetite: Appetite,
+    /// How many run or wait there, or are on their way.
+    pub tasks: u32,
+}
+
+/// A worker that is above its target.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Excess {
+    /// Which one.
+    pub worker: WorkerId,
+    /// How many tasks it would give up: half of those above its target.
+    pub tasks: u32,
+    /// How many it would then have.
+    pub keep: u32,
+}
+
+/// How one bank's workers stand against their targets.
+pub struct Survey {
+    /// What to tell other banks.
+    pub load: Load,
+    /// What to tell workers.
+    pub demand: Demand,
+    /// How many tasks those below their target lack.
+    pub lack: u64,
+    /// Those above it, the furthest first.
+    pub excess: Vec<Excess>,
+}
+
+impl WorkerLoad {
+    /// Whether a new task would start at once.
+    pub fn has_free_slot(self) -> bool {
+        self.tasks < self.appetite.width
+    }
+
+    /// Whether a keyed task would wait here for longer than a commit takes. It is then better off in
+    /// an idle slot: it may be the one that a long line is waiting for.
+    pub fn is_backed_up(self) -> bool {
+        let Appetite { width, want } = self.appetite;
+        self.tasks >= width.saturating_add((want.saturating_sub(width) / 2).max(KEYED_QUEUE))
+    }
+
+    /// Whether so many `keyed` tasks are all that it wants. More are better off anywhere.
+    pub fn is_swamped(self, keyed: u32) -> bool {
+        keyed >= self.appetite.want.max(KEYED_QUEUE)
+    }
+}
+
+impl Survey {
+    /// Looks at a bank with these `workers`, and so many tasks `queued` for any of them.
+    pub fn new(
+        workers: impl Iterator<Item = (WorkerId, WorkerLoad)> + Clone,
+        queued: u64,
+        other_banks: impl Iterator<Item = Load>,
+    ) -> Survey {
+        let mut load = Load { tasks: queued, ..Load::default() };
+        for (_, WorkerLoad { appetite, tasks }) in workers.clone() {
+            load.width += u64::from(appetite.width);
+            load.idle += u64::from(appetite.width.saturating_sub(tasks));
+            load.tasks += u64::from(tasks);
+        }
+        // A bank without workers counts too, or its tasks would be asked for only as slots fall idle.
+        let all = other_banks.fold(load, Load::saturating_add);
+        let per_slot = |count: u64| count as f64 / all.width.max(1) as f64;
+        let demand = Demand { idle_percent: (100.0 * per_slot(all.idle)) as u8 };
+        let level = per_slot(all.tasks).max(1.0);
+
+        let (mut lack, mut above, mut excess) = (0, 0, Vec::new());
+        for (worker, WorkerLoad { appetite, tasks }) in workers {
+            let target = ((f64::from(appetite.width) * level) as u32).min(appetite.want);
+            lack += u64::from(target.saturating_sub(tasks));
+            if tasks > target {
+                let half = (tasks - target).div_ceil(2);
+                above += u64::from(tasks - target);
+                excess.push(Excess { worker, tasks: half, keep: tasks - half });
+            }
+        }
+        excess.sort_unstable_by_key(|excess| (Reverse(excess.tasks), excess.worker));
+        load.spare = (queued + above) as i64 - lack as i64;
+        Survey { load, demand, lack, excess }
+    }
+
+    /// Which part of each other bank's lack this one should make up.
+    ///
+    /// Each gives in proportion to what it can spare, and keeps half unless it has no workers.
+    pub fn part_to_give(&self, other_banks: impl Iterator<Item = Load>) -> f64 {
+        let spare = self.load.spare.max(0) as f64;
+        let (mut all_spare, mut all_lack) = (spare, 0.0);
+        for other in other_banks {
+            all_spare += other.spare.max(0) as f64;
+            all_lack += other.lack() as f64;
+        }
+        let kept = if self.load.width > 0 { 0.5 } else { 0.0 };
+        (spare / all_spare.max(1.0)).min(spare * (1.0 - kept) / all_lack.max(1.0))
+    }
+}
+
+/// Whether another bank should hear of this `load` at once, when it last heard of `told`.
+pub fn is_news(load: Load, told: Load) -> bool {
+    let has_doubled = told.spare.abs_diff(load.spare) > told.spare.unsigned_abs() / 2;
+    has_doubled && (told.spare < 0 || load.spare < 0)
+}
+
+#[cfg(test)]
+mod tests {
+    use allback_protocol::BankId;
+
+    use super::*;
+
+    /// Of workers with two slots and so many tasks.
+    fn survey(tasks: &[u32], other_banks: &[Load]) -> Survey {
+        let workers = (0..).zip(tasks).map(|(serial, &tasks)| {
+            let appetite = Appetite { width: 2, want: 100 };
+            (WorkerId { bank: BankId::FIRST, serial }, WorkerLoad { appetite, tasks })
+        });
+        Survey::new(workers, 0, other_banks.iter().copied())
+    }
+
+    #[test]
+    fn idle_slots_are_filled_from_the_longest_queue() {
+        let Survey { lack, excess, .. } = survey(&[0, 3, 0, 0, 7], &[]);
+        assert_eq!(lack, 6);
+        assert!(excess.iter().map(|it| (it.worker.serial, it.keep)).eq([(4, 4), (1, 2)]));
+    }
+
+    #[test]
+    fn queues_are_topped_up_before_they_run_dry_if_any_bank_has_tasks_to_spare() {
+        assert_eq!(survey(&[2, 2], &[]).lack, 0);
+        assert_eq!(survey(&[2, 2], &[Load { tasks: 40, ..Load::default() }]).lack, 40);
+    }
+
+    #[test]
+    fn a_bank_gives_away_at_most_half_of_what_it_can_spare() {
+        let poor = Load { width: 1000, spare: -1000, ..Load::default() };
+        assert_eq!(survey(&[102], &[poor]).part_to_give([poor].into_iter()), 0.05);
+    }
+}
