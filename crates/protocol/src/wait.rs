@@ -233,7 +233,9 @@ impl Wait {
                 "start the worker without --bank, or add the bank with \
                  `allback bank create --bank {wish} --dir DIR --peers ADDRS`"
             ),
-            Need::AnyWorker => format!("start one with {WORKER}"),
+            Need::AnyWorker => {
+                format!("start one with {WORKER}, unless Slurm has been asked for one")
+            }
             Need::Worker(tasks) if tasks.name.as_deref() == Some(crate::kind::SHIPPED) => {
                 "start one with `allback worker --allow-programs`, or run `allback cancel JOB`"
                     .into()

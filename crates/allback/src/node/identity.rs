@@ -27,6 +27,8 @@ const MAX_SAVES: usize = 32;
 pub(crate) struct Identity {
     state: HotLock<State>,
     born: Instant,
+    /// What the status calls its machine.
+    pub host: Arc<str>,
     /// Those of this node's identities so far, of which this is the last.
     nonces: RangeInclusive<u64>,
     id: OnceLock<WorkerId>,
@@ -85,6 +87,7 @@ impl Identity {
         crew: Option<Box<dyn Crew>>,
     ) -> Arc<Self> {
         Arc::new(Identity {
+            host: config.profile.host.as_str().into(),
             nonces: first_nonce..=config.profile.nonce,
             state: HotLock::new(State {
                 worker: Worker::new(config),

@@ -33,7 +33,13 @@ impl Context {
     /// Does the same as [`Context::log`] from any thread, for a task of the type called `task`.
     pub fn logger(&self, task: &str) -> Logger {
         let (job, worker) = (self.job(), self.worker());
-        Logger { log: self.kept(), job, worker, task: task.into() }
+        Logger {
+            log: self.kept(),
+            job,
+            worker,
+            host: self.identity.host.clone(),
+            task: task.into(),
+        }
     }
 }
 
@@ -43,6 +49,7 @@ pub struct Logger {
     log: Arc<Log>,
     job: JobId,
     worker: WorkerId,
+    host: Arc<str>,
     task: String,
 }
 
@@ -57,9 +64,9 @@ impl Logger {
     }
 
     pub(super) fn add(&self, text: String, is_error: bool) {
-        let Logger { log, job, worker, task } = self;
+        let Logger { log, job, worker, host, task } = self;
         let unix_ms = UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64);
-        let (task, host) = (task.clone(), log.host.clone());
+        let (task, host) = (task.clone(), host.to_string());
         let line = Line { unix_ms, job: *job, task, worker: *worker, host, is_error, text };
         if log.unsent.lock().add(line, Instant::now()) {
             log.news.notify_one();
@@ -68,8 +75,8 @@ impl Logger {
 }
 
 /// One worker's lines.
+#[derive(Default)]
 pub(super) struct Log {
-    pub host: String,
     unsent: Mutex<Unsent>,
     /// Told when there is a line to take.
     pub news: Notify,
@@ -88,12 +95,6 @@ struct Ration {
     paid_at: Instant,
     /// The first line that was dropped since the last summary, when, and how many were.
     dropped: Option<(Line, Instant, u64)>,
-}
-
-impl Default for Log {
-    fn default() -> Log {
-        Log { host: allback_net::host_name(), unsent: Mutex::default(), news: Notify::new() }
-    }
 }
 
 impl Log {
