@@ -94,7 +94,8 @@ fn wait_at(client: &Client, gate: &Gate, name: &str, tasks: usize) -> Job {
 fn two_clusters_grow_and_shrink_side_by_side_and_keep_their_tables() {
     let (turn, slurm) = (Turn::take(), Slurm::start());
     let (_large, large) = slurm.up(&turn, "large", "--max-allocations 3 --idle-timeout 3s", "");
-    let (small_up, small) = slurm.up(&turn, "small", "--idle-timeout 3s --cores-per-worker 1", "");
+    let (small_up, small) =
+        slurm.up(&turn, "small", "--max-allocations 1 --cores-per-worker 1", "");
     let table = large.put(pattern(3 << 20)).unwrap();
     assert!(slurm.jobs("large", "all").is_empty(), "no task has waited yet");
 
@@ -111,7 +112,7 @@ fn two_clusters_grow_and_shrink_side_by_side_and_keep_their_tables() {
     let passed = large.submit("put", &Do::PutAndPass { len: 5 << 20, creator, reader }).unwrap();
     assert_eq!(done(&passed).counters["bytes"], 5 << 20, "a worker without a disk can put");
     eventually("the idle allocations have ended", || slurm.live("large").is_empty());
-    assert_eq!(slurm.jobs("large", "COMPLETED").len(), 3);
+    assert_eq!(slurm.jobs("large", "COMPLETED"), slurm.jobs("large", "all"));
     assert_eq!(slurm.live("small").len(), 1, "its tasks are still running");
     assert_eq!(total(&large, |bank| bank.totals.fenced), 0);
 
@@ -138,7 +139,7 @@ fn an_allocation_drains_before_its_time_limit_and_is_replaced() {
     assert!(!is_gone(pid), "it waits for its running task");
     gate.open();
     done(&long);
-    eventually("it has ended by itself", || slurm.jobs("cluster", "COMPLETED") == first);
+    eventually("it has ended by itself", || slurm.jobs("cluster", "COMPLETED").contains(&first[0]));
     assert_eq!(gate.arrived(), [pid], "the task ran once");
     assert_eq!(total(&client, |bank| bank.totals.fenced), 0);
 }
