@@ -29,6 +29,9 @@ A role is checked at the first place that can see what is asked, so there are th
 
 All that a role may say to a bank is in [one file](../crates/protocol/src/credential.rs).
 
+The check's intruder tries each role against the others' messages. With the checks of the handshake, the messages, the requests and the revocations taken out, it reported 17 ways in. The checks of hellos
+stayed in for that run.
+
 ## Who may halt a bank
 
 A bank halts when a caller remembers more than it does. That is how a rolled-back disk is caught, and it rests on the caller's word.
