@@ -1,5 +1,6 @@
 //! What each role's credentials allow, and their revocation. The black-box check forges the messages.
 
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -97,4 +98,33 @@ fn a_worker_and_a_client_are_revoked_while_a_job_runs_and_stay_so_after_a_restar
     let up = Up::with_test_tasks(&turn, flags);
     run_as(&up, "alice", "status").assert_error("have been revoked");
     run_as(&up, "client", "status --json").json();
+}
+
+#[test]
+fn a_replica_is_shut_out_once_its_credential_is_revoked_and_returns_with_another() {
+    let turn = Turn::take();
+    let up = Up::new(&turn, "--banks 1 --workers 1 --tls");
+    let (operator, address) = (client(&up, &folder(&up, "")), free_address());
+    let spare = |credentials: &Path| {
+        let mut bank = allback(&format!("bank --listen {address} --peers {} --dir", up.join));
+        Process::start(bank.arg(turn.path("spare")).arg("--credentials").arg(credentials))
+    };
+    let is_heard = || {
+        let mut replicas = operator.status().unwrap().banks.into_iter().flat_map(|it| it.replicas);
+        replicas.any(|replica| replica.address == address && replica.healthy)
+    };
+    let old = add(&up, "old", "replica");
+    let running = spare(&old);
+    eventually("the spare has joined", is_heard);
+    drop(running);
+    revoke(&up, "old").json();
+    eventually("it is missed", || !is_heard());
+
+    let running = spare(&old);
+    let log = up.dir.join("logs/bank-0-0.log");
+    eventually("it is turned away", || fs::read_to_string(&log).unwrap().contains("is revoked"));
+    assert!(!is_heard());
+    drop(running);
+    let _running = spare(&add(&up, "new", "replica"));
+    eventually("it is back", is_heard);
 }
