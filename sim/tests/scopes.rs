@@ -79,7 +79,9 @@ fn a_bystander_hears_nothing_of_the_scopes_that_others_cancel() {
         for _ in 0..300 {
             let member = world.task([last_step]);
             let next = world.task([Step::spawn_at(here, opener)]);
-            opener = world.task([Step::scope(next, 1), Step::spawn_at(here, member)]);
+            // Nobody is told of a cancellation that is over at once, so another member must be running.
+            let other = Step::spawn_at(Place::Away(0), world.task([Step::Work(ms(10))]));
+            opener = world.task([Step::scope(next, 2), Step::spawn_at(here, member), other]);
         }
         world.submit(Mission::new(opener));
         world.run(ms(10_000));
