@@ -58,7 +58,7 @@ fn a_borrowed_table_of_that_bank_delays_no_other_free_and_is_kept() {
         let mut world = cluster();
         let keeper = world.task([Step::Keep(ms(25_000))]);
         let pass = Step::spawn_at(Place::Away(second), keeper);
-        let putter = world.task([Step::Work(ms(1000)), Step::Draft(100), pass]);
+        let putter = world.task([Step::Put, Step::Work(ms(1000)), pass]);
         let root = world.task([Step::spawn_at(Place::Away(first), putter)]);
         world.submit(Mission::new(root));
         // If the putter ran at that bank, the keeper's worker can now get no share of the table.
