@@ -107,7 +107,7 @@ fn a_bank_frees_nothing_by_itself_while_another_still_trades_with_the_one_that_i
         // The table goes by way of bank 1's worker to that of the other, which hears of no cancel.
         let last = world.task([Step::Work(ms(20_000))]);
         let middle = world.task([Step::spawn_at(Place::Away(second), last)]);
-        let mut steps = [Step::Draft(2 << 20), Step::Work(ms(100))].to_vec();
+        let mut steps = [Step::Put, Step::Work(ms(100))].to_vec();
         steps.push(Step::spawn_at(Place::Away(first), middle));
         let root = world.task(steps);
         world.submit(Mission { cancels_after: Some(ms(500)), ..Mission::new(root) });
