@@ -21,8 +21,9 @@ wakes three threads and syncs a disk on each replica, whatever is in it, and eve
 | 75 µs | yes | 130, 186 | 2,917, 2,706 | 3,451, 3,414 |
 
 In those runs the leader napped for all of its gathering. We cut that to 2 ms, because questions about tables wait for it too, and chose 50 µs, which gives a bank of 200 workers about the 11 ms of the last row.
+As it is now, in three runs in turns with the first row's settings, a commit costs 168 to 190 µs against 273 to 280, at the same rate of tasks. A search that is bound by its depth, on 120 workers, took 5.0 to 5.1 s against 4.8 to 5.2.
 
 ## A fleet that starts
 
 With 20 banks, 4,000 workers that joined at once kept the replicas busy for up to 55 s, and with 8 banks for 15 s. By reading: every leader rebuilt its list of another bank's disks at each change in that bank's feed, which is 20 times a second for
-each pair of banks. It now reads one list a tick. And any change at the first bank was hurried to every worker, though only bounds need that.
+each pair of banks. It now reads one list a tick. And any change at the first bank was hurried to every worker, though only bounds need that. What these two changes gain was not measured apart.

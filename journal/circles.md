@@ -52,6 +52,9 @@ That test was short, and allowed half of the tables to stay. With the bank down 
 The stopped bank's workers are not fenced, so their disks were still listed and got copies. But a free reaches a worker only through its own bank. Such disks are now a last resort.
 A bank with fewer than three failure domains of its own saves at the others', so this hit small banks only.
 
+Since then, with the first bank down for five minutes and with another (one run each, on a busy machine), the pace was about 1,000 tasks a second at the start and at the end, and there were 6,500 to 7,200 copies at the end.
+Replicas grew from 4 to 48 MB, with their logs, as they do with no outage. So did workers, from 13 to between 44 and 78 MB. That is the C library's allocator: with one arena they stayed at 16.
+
 ## What a bank that stops under load showed
 
 All of those tests stopped a bank that had done little or nothing. After 5 s of load, the black-box check found 293 of 2,038 new tables still there when the bank came back.
@@ -64,4 +67,5 @@ To drop those references instead would mean leaving, for one that is in `cx.kept
 
 - Tables that exist when the bank goes down, or are put in the 4 s or so until the circle holds, wait for it if they are held back. So do those whose ids a worker had taken in advance by then.
 - Whenever the circle changes, as when a second bank is away for over 2 s, all tables so far count as old. Each such change strands the tables of some seconds until every bank is back.
+- A worker that is to save a table whose home has gone cannot, and takes its saves for slow. Until that bank is back, its other puts wait for their own saves.
 - If two banks cannot hear each other but a third hears both, no two circles agree, and nothing that is held back is freed.
