@@ -32,6 +32,8 @@ The commit before against the commit itself, in turns, on 32 cores that ran noth
 | `scatter`, million tasks a second, 5 runs | 1.25 (1.12 to 1.28) | 1.26 (1.09 to 1.32) |
 | `uts` T1L, million tasks a second, 10 runs | 134 (124 to 137) | 125 (121 to 144, and one of 50) |
 
+So for the tiniest tasks it is not shown to be free: the median is 6% lower, inside the ranges. All that changed on their path is that a task's payload is kept at hand in case it fails.
+
 ## Errors of connection
 
 A refused connection used to look like silence for 15 s. But a replica that was just started refuses too, and scripts start a bank and ask at once. So a node says the cause after 2.5 s, and only a client with the default timeout gives up then.
