@@ -164,7 +164,7 @@ impl Gates {
         self.0.lock().get(&table).is_some_and(|gate| gate.strong_count() > 0)
     }
 
-    fn of(&self, table: TableId) -> Arc<Gate> {
+    pub fn of(&self, table: TableId) -> Arc<Gate> {
         let mut gates = self.0.lock();
         gates.retain(|_, gate| gate.strong_count() > 0);
         let gate = gates.get(&table).and_then(Weak::upgrade).unwrap_or_default();

@@ -89,7 +89,14 @@ async fn answer(
                 Err(failure) => Err(failure),
             }
         }
-        Wish::Unsaved => busy(outgoing, node.offers.admit(table)).await.map(Reply::Sending),
+        Wish::Unsaved { is_whole } => match busy(outgoing, admit(node, table)).await {
+            Ok(Some(source)) => {
+                announce(outgoing, &source, false).await?;
+                let chunks = if is_whole { source.manifest.chunks() } else { 0 };
+                return send_range(outgoing, &source, 0..chunks).await;
+            }
+            refused => refused.map(|_| Reply::Sending(None)),
+        },
         Wish::Save(save) => arrival::receive(node, table, save, incoming, outgoing).await,
     };
     match outcome {
@@ -108,6 +115,11 @@ async fn answer(
 async fn find(node: &Node, table: TableId, digest: Digest) -> Result<Source, Failure> {
     let source = Source::any(node, table).await?;
     if source.manifest.digest(table) == digest { Ok(source) } else { Err(Refusal::NoCopy.into()) }
+}
+
+async fn admit(node: &Node, table: TableId) -> Result<Option<Source>, Failure> {
+    let Some(unsaved) = node.offers.admit(table) else { return Ok(None) };
+    Source::unsaved(unsaved).await.map(Some)
 }
 
 async fn announce(to: &mut Outgoing, source: &Source, has_manifest: bool) -> Result<(), Failure> {

@@ -40,15 +40,16 @@ impl Source {
     /// This node's saved copy, or the bytes that it is saving.
     pub async fn saved(node: &Node, table: TableId) -> Result<Source, Failure> {
         if let Some(unsaved) = node.offers.get(table) {
-            return Ok(Source {
-                manifest: unsaved.manifest().await?,
-                place: Place::Unsaved(unsaved),
-            });
+            return Source::unsaved(unsaved).await;
         }
         let folder = node.folder.clone().filter(|folder| folder.contains(table));
         let folder = folder.ok_or(Refusal::NoCopy)?;
         let copy = folder.read(table).await?;
         Ok(Source { manifest: copy.manifest.clone(), place: Place::Saved(copy) })
+    }
+
+    pub async fn unsaved(unsaved: Unsaved) -> Result<Source, Failure> {
+        Ok(Source { manifest: unsaved.manifest().await?, place: Place::Unsaved(unsaved) })
     }
 
     /// This node's cached copy, or else its saved one. A cached copy that is still filling is used

@@ -131,9 +131,9 @@ impl Store {
         unsaved
     }
 
-    /// Asks the node that is saving `table` to serve it. If it will, the table can be read like a saved one.
-    pub async fn find_unsaved(&self, table: TableId, saver: Disk) -> bool {
-        self.thread.run(unsaved::find(self.node.clone(), table, saver)).await
+    /// Asks the node that is saving a table to serve it. If it will, the table can be read like a saved one.
+    pub async fn find_unsaved(&self, access: Access, saver: Disk) -> bool {
+        self.thread.run(unsaved::find(self.node.clone(), access, saver)).await
     }
 
     /// Refuses bytes that can never be saved, so that no account is opened for them.
@@ -217,7 +217,7 @@ impl Store {
     /// Maps the `bytes` of a table that is not saved yet, if a private copy costs less than a shared one.
     /// It never waits, and makes no file unless [`Options::as_files`] says so.
     pub fn map_unsaved(&self, reader: &mut Reader, table: TableId, bytes: &[u8]) -> Option<Mapped> {
-        (bytes.len() <= CHUNK_BYTES).then_some(())?;
+        (bytes.len() as u64 <= unsaved::AT_ONCE_BYTES).then_some(())?;
         Some(reader.hold(self.node.cache.copy_unsaved(table, bytes).ok()?))
     }
 

@@ -10,7 +10,7 @@ use std::sync::{Arc, Weak};
 use allback_net::Connection;
 use allback_protocol::TableId;
 use allback_protocol::codec::encode;
-use allback_protocol::tables::{Disk, DiskId};
+use allback_protocol::tables::{Access, Disk, DiskId};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -19,13 +19,16 @@ use tokio::sync::OnceCell;
 use crate::manifest::{CHUNK_BYTES, Manifest};
 use crate::node::Node;
 use crate::peers::Exchange;
-use crate::wire::{Failure, Reply, Request, Wish, recv_reply};
+use crate::wire::{Failure, Reply, Request, SERVER_SILENCE, Wish, recv_chunk, recv_reply};
 use crate::{Counted, TableBytes};
 
 /// Readers share the saver's link with the save. So only this many are served, and more until they have
 /// been sent so many bytes. The others wait for the saved copies, and then feed each other.
 const FEW_READERS: u64 = 3;
 const FEW_BYTES: u64 = 64 << 20;
+/// A table of this size comes with its outline, and is not shared with the machine's other workers. A second
+/// round trip and a file would take longer than its bytes do.
+pub(crate) const AT_ONCE_BYTES: u64 = 1 << 20;
 
 /// The bytes of a table that is not saved yet. Those in memory count against the budget while any clone lives.
 #[derive(Clone)]
@@ -62,7 +65,7 @@ impl Unsaved {
     pub(crate) async fn manifest(&self) -> Result<Arc<Manifest>, Failure> {
         let Held { bytes, manifest, .. } = &*self.0;
         let hash = async || match bytes.in_memory() {
-            Some(bytes) if bytes.len() <= CHUNK_BYTES => Ok(Manifest::of(bytes).into()),
+            Some(bytes) if bytes.len() as u64 <= AT_ONCE_BYTES => Ok(Manifest::of(bytes).into()),
             _ => bytes.manifest().await,
         };
         Ok(manifest.get_or_try_init(hash).await?.clone())
@@ -92,43 +95,56 @@ impl Offers {
         self.0.lock().get(&table)?.upgrade().map(Unsaved)
     }
 
-    /// The manifest for one more reader, unless it must wait for the saved copies.
-    pub async fn admit(&self, table: TableId) -> Result<Option<Arc<Manifest>>, Failure> {
-        let Some(unsaved) = self.get(table) else { return Ok(None) };
-        let readers = unsaved.0.readers.fetch_add(1, Relaxed);
-        if readers >= FEW_READERS && readers * unsaved.0.bytes.len() >= FEW_BYTES {
-            return Ok(None);
-        }
-        unsaved.manifest().await.map(Some)
+    /// The table for one more reader, unless that must wait for the saved copies.
+    pub fn admit(&self, table: TableId) -> Option<Unsaved> {
+        self.get(table).filter(|Unsaved(held)| {
+            let readers = held.readers.fetch_add(1, Relaxed);
+            readers < FEW_READERS || readers * held.bytes.len() < FEW_BYTES
+        })
     }
 }
 
-/// Asks `saver` to serve `table` to this node, and says whether it will.
-pub(crate) async fn find(node: Arc<Node>, table: TableId, saver: Disk) -> bool {
+/// Asks `saver` to serve a table to this node, and says whether it will.
+pub(crate) async fn find(node: Arc<Node>, access: Access, saver: Disk) -> bool {
+    let Access { table, len, is_mapped } = access;
+    let _turn = node.gates.of(table).lock_owned().await;
     if node.outlines.of_unsaved(table).is_some() {
         return true;
     }
-    let mut describe = Describe { node: &node, saver: saver.id, table, manifest: None };
-    let _ = node.peers.call(&saver, &mut describe).await;
-    describe.manifest.map(|manifest| node.outlines.add_unsaved(table, manifest, saver)).is_some()
+    let is_whole = len <= if is_mapped { AT_ONCE_BYTES } else { CHUNK_BYTES as u64 };
+    let mut ask = Ask { node: &node, saver: saver.id, table, is_whole, answer: None };
+    let _ = node.peers.call(&saver, &mut ask).await;
+    let Some((manifest, chunks)) = ask.answer else { return false };
+    if is_whole {
+        node.cache.keep_small(table, &manifest, &chunks);
+    }
+    node.outlines.add_unsaved(table, manifest, saver);
+    true
 }
 
-struct Describe<'a> {
+struct Ask<'a> {
     node: &'a Node,
     saver: DiskId,
     table: TableId,
-    manifest: Option<Arc<Manifest>>,
+    is_whole: bool,
+    answer: Option<(Arc<Manifest>, Vec<Bytes>)>,
 }
 
-impl Exchange for Describe<'_> {
+impl Exchange for Ask<'_> {
     async fn run(&mut self, on: &mut Connection) -> Result<(), Failure> {
-        let request =
-            Request { to: self.node.name(self.saver), table: self.table, wish: Wish::Unsaved };
-        on.send(&encode(&request)).await?;
-        let Reply::Sending(manifest) = recv_reply(on.split().0).await? else {
+        let &mut Ask { node, saver, table, is_whole, .. } = self;
+        let wish = Wish::Unsaved { is_whole };
+        on.send(&encode(&Request { to: node.name(saver), table, wish })).await?;
+        let (incoming, mut chunks) = (on.split().0, Vec::new());
+        let Reply::Sending(manifest) = recv_reply(incoming).await? else {
             return Err(Failure::WrongBytes);
         };
-        self.manifest = manifest;
+        let Some(manifest) = manifest else { return Ok(()) };
+        for index in (0..manifest.chunks()).filter(|_| is_whole) {
+            chunks.push(recv_chunk(incoming, &manifest, index, SERVER_SILENCE).await?);
+            node.fetched_bytes.fetch_add(chunks[index].len() as u64, Relaxed);
+        }
+        self.answer = Some((manifest, chunks));
         Ok(())
     }
 }

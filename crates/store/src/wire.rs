@@ -48,7 +48,10 @@ pub(crate) enum Wish {
     },
     Save(Save),
     /// The manifest of an [unsaved](crate::unsaved) table. Without one in the reply, it is not served.
-    Unsaved,
+    Unsaved {
+        /// Whether all of its chunks are to follow.
+        is_whole: bool,
+    },
 }
 
 /// Begins one of the streams that bring the chunks of a new copy.
@@ -182,7 +185,7 @@ impl Wish {
             Wish::Get { digest, .. } => digest.len,
             Wish::Parts { ranges, .. } => ranges.len().saturating_mul(CHUNK_BYTES) as u64,
             Wish::Save(save) => save.manifest.len(),
-            Wish::Unsaved => 0,
+            Wish::Unsaved { .. } => 0,
         }
     }
 }

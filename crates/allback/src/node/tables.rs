@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use allback_protocol::TableId;
 use allback_protocol::commit::{Cleanup, Contents, Request};
 use allback_protocol::nesting::{Extent, Listing, required_home};
-use allback_protocol::tables::Disk;
+use allback_protocol::tables::{Access, Disk};
 use allback_store::{
     Counted, Mapped, Nested, Reader, Saving, StoreError, TableBytes, TableWriter, Unsaved,
 };
@@ -140,11 +140,11 @@ impl Identity {
     /// Whether a stub can be read from the memory of the worker that is saving it.
     pub fn find_unsaved(
         self: &Arc<Self>,
-        table: TableId,
+        access: Access,
         saver: Disk,
         is_wanted: &dyn Fn() -> bool,
     ) -> Result<bool, Error> {
-        self.wait_for_bytes(self.store.find_unsaved(table, saver), is_wanted)
+        self.wait_for_bytes(self.store.find_unsaved(access, saver), is_wanted)
     }
 
     /// Saves a draft, however long that takes.

@@ -33,7 +33,7 @@ impl Context {
             None => {
                 let wanted = Some(Access { table: table.id(), len: table.len(), is_mapped: true });
                 self.identity.with(|state, _| state.worker.note_mapped(&self.label, wanted));
-                self.fetch(table, |node, reader, is_wanted| {
+                self.fetch(table, true, |node, reader, is_wanted| {
                     let mapped = node.try_map(reader, table);
                     mapped.map_or_else(|| node.map(reader, table, is_wanted), Ok)
                 })
@@ -49,7 +49,7 @@ impl Context {
     pub fn read(&mut self, table: &TableRef, range: Range<u64>) -> Result<Bytes, Error> {
         match self.identity.try_read(&mut self.reader, table, range.clone()) {
             Some(bytes) => Ok(bytes),
-            None => self.fetch(table, |node, reader, is_wanted| {
+            None => self.fetch(table, false, |node, reader, is_wanted| {
                 let bytes = node.try_read(reader, table, range.clone());
                 bytes.map_or_else(|| node.read(reader, table, range, is_wanted), Ok)
             }),
@@ -59,14 +59,16 @@ impl Context {
     /// Does a `transfer` of `table`, from its saver's memory if it is a stub.
     fn fetch<T>(
         &mut self,
-        TableRef { handle, .. }: &TableRef,
+        table: &TableRef,
+        is_mapped: bool,
         transfer: impl FnOnce(&Arc<Identity>, &mut Reader, &dyn Fn() -> bool) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        let burst = self.burst.clone();
+        let (burst, handle) = (self.burst.clone(), &table.handle);
+        let access = Access { table: table.id(), len: table.len(), is_mapped };
         self.out_of_slot(|node, reader, is_wanted| {
             await_save(node, &burst, handle, || {
                 let source = node.with(|state, _| state.worker.source_of(handle));
-                source.map_or(Ok(false), |it| node.find_unsaved(handle.table(), it, is_wanted))
+                source.map_or(Ok(false), |it| node.find_unsaved(access, it, is_wanted))
             })?;
             transfer(node, reader, &|| {
                 if handle.may_be_draft() {

@@ -246,7 +246,20 @@ impl Filler {
         self.progress.send_modify(|progress| progress.setback = Some(setback));
     }
 
-    pub(super) fn publish(&mut self) {
+    /// Writes all the chunks of a copy in memory, and lets readers have it.
+    pub(super) fn fill_at_once<'a>(
+        &mut self,
+        manifest: &Arc<Manifest>,
+        chunks: impl Iterator<Item = &'a [u8]>,
+    ) {
+        self.set_manifest(manifest);
+        let mut span = self.take(usize::MAX);
+        chunks.for_each(|chunk| span.append_in_memory(chunk));
+        drop(span);
+        self.publish();
+    }
+
+    fn publish(&mut self) {
         let (backing, (_, digest)) = (&self.copy.backing, self.contents());
         let memory = backing.memory();
         assert_eq!(self.progress.borrow().bytes, memory.len());
@@ -288,7 +301,7 @@ impl Span<'_> {
         Ok(())
     }
 
-    pub(super) fn append_in_memory(&mut self, chunk: &[u8]) {
+    fn append_in_memory(&mut self, chunk: &[u8]) {
         let (copy, start) = (&self.filler.copy, self.offset());
         let memory = copy.backing.memory();
         assert!(!copy.is_on_disk() && !self.chunks.is_empty());

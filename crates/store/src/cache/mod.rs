@@ -32,6 +32,7 @@ use std::time::Duration;
 
 use allback_protocol::tables::{Digest, Usage};
 use allback_protocol::{ClusterId, TableId, WorkerId};
+use bytes::Bytes;
 use lru::LruCache;
 use parking_lot::Mutex;
 use rustc_hash::{FxBuildHasher, FxHashSet};
@@ -281,12 +282,15 @@ impl Cache {
     /// its home may never hear of it, and so could not say when it is freed.
     pub fn copy_unsaved(&self, table: TableId, bytes: &[u8]) -> io::Result<Arc<Cached>> {
         let mut filler = self.fill_small(table, bytes.len() as u64)?;
-        filler.set_manifest(&Manifest::of(bytes).into());
-        let mut span = filler.take(usize::MAX);
-        bytes.chunks(CHUNK_BYTES).for_each(|chunk| span.append_in_memory(chunk));
-        drop(span);
-        filler.publish();
+        filler.fill_at_once(&Manifest::of(bytes).into(), bytes.chunks(CHUNK_BYTES));
         Ok(filler.copy().clone())
+    }
+
+    /// Keeps a copy that is not shared of the table that has these `chunks`, if there is room.
+    pub fn keep_small(&self, table: TableId, manifest: &Arc<Manifest>, chunks: &[Bytes]) {
+        if let Some(Claim::Fill(mut filler)) = self.claim_private(table, manifest.len()) {
+            filler.fill_at_once(manifest, chunks.iter().map(|chunk| &chunk[..]));
+        }
     }
 
     fn fill_small(&self, table: TableId, len: u64) -> io::Result<Filler> {
@@ -298,7 +302,11 @@ impl Cache {
 
     /// Finds or makes a copy that is not shared, if it is small and this node has room for it.
     pub fn claim_small(&self, table: TableId, len: u64) -> Option<Claim> {
-        let mut own = (len <= SMALL_BYTES).then(|| self.own.lock())?;
+        (len <= SMALL_BYTES).then(|| self.claim_private(table, len))?
+    }
+
+    fn claim_private(&self, table: TableId, len: u64) -> Option<Claim> {
+        let mut own = self.own.lock();
         if let Some((copy, _)) = own.small.get(&table) {
             return Some(Claim::Wait(copy.clone()));
         }
