@@ -196,6 +196,21 @@ pub(crate) fn make_way(stream: &TcpStream) {
     // Otherwise a sender whose turn is over would still have megabytes waiting to leave.
     #[cfg(target_os = "linux")]
     let _ = socket.set_tcp_notsent_lowat(512 << 10);
+    #[cfg(target_os = "linux")]
+    retransmit_soon(stream);
+}
+
+/// A lost request or last packet costs Linux at least 200 ms, while a task waits for its table. Since 6.15
+/// a socket can ask for less. It still waits longer where round trips are long or uneven.
+#[cfg(target_os = "linux")]
+fn retransmit_soon(stream: &TcpStream) {
+    use std::os::fd::AsRawFd;
+
+    const TCP_RTO_MIN_US: libc::c_int = 45;
+    let (fd, micros): (_, libc::c_int) = (stream.as_raw_fd(), 20_000);
+    let (value, len) = ((&raw const micros).cast(), size_of_val(&micros) as libc::socklen_t);
+    // SAFETY: the kernel reads `len` bytes at `value`, which outlives the call.
+    unsafe { libc::setsockopt(fd, libc::IPPROTO_TCP, TCP_RTO_MIN_US, value, len) };
 }
 
 /// Tells a certificate that either side rejected from a connection that merely broke.
