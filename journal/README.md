@@ -46,6 +46,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [Small tables that need no disk](drafts.md): they travel with their tasks, and are saved only if a commit names them.
 - [Circles](circles.md): while a bank is down, the others free the tables that it cannot know of.
 - [Stubs](stubs.md): a task is lent at once, though its new table fits in no datagram.
+- [One put](one-put.md) for a table of any size: only the run that needs it is held until it is saved.
 - [When cores are the limit](when-cores-are-the-limit.md): what a blocking task costs, and twelve attempts to make it less.
 - [Pacing commits](pacing.md), and how large a bank should be.
 - [Stealing against pushing](stealing-and-locality.md), and running tasks where their tables are.

@@ -1,5 +1,7 @@
 # Stubs: lending a table that is still being saved
 
+[One put](one-put.md) has since lifted the limit of 1 MiB, let returns carry stubs, and replaced the transfer in datagrams.
+
 ## The problem, and how we knew
 
 A [trace of the main job](loans.md#the-main-job-is-now-bound-by-its-puts) showed half of each level of 26 to 30 ms going to saves. One step of a chain in eight puts a table of 10 to 500 KB. Above 256 KiB the put itself

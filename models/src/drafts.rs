@@ -5,7 +5,7 @@
 //! on its worker, or take up one that was left there. The table contains nothing, and all banks are
 //! one: the simulator has the rest.
 //!
-//! A worker's own branch that cannot be committed yet is a hold (journal/holds.md). It may last for any
+//! A worker's own branch that cannot be committed yet is a hold (journal/one-put.md). It may last for any
 //! number of epochs, renew the claims below it, and be given up, which runs the logged task again.
 
 use std::collections::BTreeSet;
