@@ -105,6 +105,28 @@ fn a_line_through_other_workers_does_not_wait_for_a_save_of_seconds() {
 }
 
 #[test]
+fn a_flush_below_an_unsaved_table_does_not_keep_its_slot_for_long() {
+    let shape =
+        Shape { workers: vec![None; 3], keepers: 3, copies: 3, slots: 1, ..Shape::default() };
+    let mut world = World::new(shape);
+    world.inject(Fault::PowerOff(world.worker(2)));
+    let leaf = world.task([]);
+    let flusher = world.task([with_table(leaf), Step::Flush]);
+    let root = world.task([Step::Work(ms(1000)), Step::Draft(5 << 20), away(flusher)]);
+    world.submit(Mission::new(root));
+    world.run_until(|world| world.report().runs == 2);
+
+    // These tasks want both workers.
+    let long = |key| Step::spawn_at(Place::Key(key), world.task([Step::Work(ms(6000))]));
+    let steps = Vec::from_iter((0..8).map(long));
+    let other = world.task(steps);
+    world.submit(Mission::new(other));
+    world.run(ms(4900));
+    assert_eq!(world.report().runs, 5);
+    assert_eq!(world.settle().done, 2);
+}
+
+#[test]
 fn a_task_that_always_crashes_before_its_parents_table_is_saved_is_convicted() {
     let mut world = short_of_disks();
     let child = world.task([Step::Crash { times: u32::MAX, misleads: false }]);

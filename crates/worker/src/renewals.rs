@@ -96,13 +96,17 @@ impl Tasks {
         let (current, epoch) = (self.renewals.epoch, renewal.epoch.min(self.renewals.epoch));
         for serial in renewal.claims {
             let Some(no) = self.branches.claimed_as(serial) else { continue };
+            // A flush keeps its slot until the claim ends. This renewal may be late, and the line long dead.
+            let is_blocked = self.holds.staging().any(|it| self.held[it.parent].branch == Some(no));
             let branch = &mut self.branches[no];
             if epoch > branch.epoch && branch.is_renewable() {
                 branch.epoch = epoch;
             } else if now + lead < branch.halts_at + RENEW_AFTER / 2 {
                 continue;
             }
-            branch.ends_at = branch.ends_at.max(now + lead + CLAIM_PATIENCE - MAX_LEAD);
+            if !is_blocked {
+                branch.ends_at = branch.ends_at.max(now + lead + CLAIM_PATIENCE - MAX_LEAD);
+            }
             for (catch_up, (claim, _)) in catch_up.iter().cycle().zip(&branch.changes.claimed) {
                 self.renewals.add(*claim, branch.epoch, lead, *catch_up);
             }
