@@ -45,7 +45,8 @@ The dearest doubling costs 2.4 times, where a table stops fitting in a datagram.
 | 1 KB | 0.54 | 0.96, which misses our aim of 1.5 times |
 | 30 KB | 0.63 | 0.69 |
 
-SHAPES
+**`shapes` did not gain where every task puts a tiny table that contains others,** since all of those must be saved. On a busy machine, single runs of seeds 1029 and 1040 were from as fast as 7fccaff to half as fast, and 9 to over 20 times
+their bound. No core was busy, so we suspect the round trips of each save, of which a worker makes 32 at a time. Saving many small tables in one request is the next thing to try. Seeds 1000, 1002, 1005, 1011 and 1031 showed no clear change there either. They have not been run on a quiet machine.
 
 ### Lost packets
 
@@ -79,4 +80,7 @@ Without loss 200 KB is slower there than it was. We take that to be the cost of 
 - **We thought that the ordinary read would do for every size.** It asks for an outline and then for bytes, and shares anything over 256 KiB through a file. At 384 and 768 KB it took 1.7 and 1.5 times as long as the datagrams had, and 24 KB cost
   3.8 times 12 KB. Now a table of up to 1 MiB comes with its outline, into private memory.
 - **A stray that waited for a lost table kept its slot** until its claim was given up, and duplicates of an old renewal kept putting that off. One seed in 3,000 broke P5. It is now abandoned as soon as the table is lost.
+- **We let every renewal put off the end of its claim.** Late duplicates then kept a stray's flush in its worker's only slot, and a fenced worker's kept another from leaving its retired bank. Each broke P5 in about one seed
+  in a thousand, once the scheduler had changed. A claim that is in the way now ends when it would have without renewals.
+- **Letting the next save begin before home has recorded the last** gained nothing that we could measure, and came out again.
 - **A reader looked now and then whether its table was lost,** but meanwhile waits for bytes had stopped polling. It would have waited for ever. We found that by reading: the simulator has its own stand-in for that wait.

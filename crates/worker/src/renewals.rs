@@ -90,13 +90,21 @@ impl Tasks {
     }
 
     /// Takes a renewal, and passes it on. The log takes a `stride` to get from one claim to the next.
-    pub fn handle_renewal(&mut self, renewal: Renewal, stride: Duration, now: Time) {
+    ///
+    /// It may be late or from a fenced worker, and its line long dead. So it keeps no claim for longer
+    /// that is in the way: of a worker that `is_draining`, or of other tasks, by a flush that waits in its slot.
+    pub fn handle_renewal(
+        &mut self,
+        renewal: Renewal,
+        stride: Duration,
+        is_draining: bool,
+        now: Time,
+    ) {
         let lead = Duration::from_micros(renewal.lead_us.into()).min(MAX_LEAD);
         let catch_up = Duration::from_micros(renewal.catch_up_us.into()).checked_sub(stride);
         let (current, epoch) = (self.renewals.epoch, renewal.epoch.min(self.renewals.epoch));
         for serial in renewal.claims {
             let Some(no) = self.branches.claimed_as(serial) else { continue };
-            // A flush keeps its slot until the claim ends. This renewal may be late, and the line long dead.
             let is_blocked = self.holds.staging().any(|it| self.held[it.parent].branch == Some(no));
             let branch = &mut self.branches[no];
             if epoch > branch.epoch && branch.is_renewable() {
@@ -104,7 +112,7 @@ impl Tasks {
             } else if now + lead < branch.halts_at + RENEW_AFTER / 2 {
                 continue;
             }
-            if !is_blocked {
+            if !is_blocked && !is_draining {
                 branch.ends_at = branch.ends_at.max(now + lead + CLAIM_PATIENCE - MAX_LEAD);
             }
             for (catch_up, (claim, _)) in catch_up.iter().cycle().zip(&branch.changes.claimed) {

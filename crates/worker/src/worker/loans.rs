@@ -34,7 +34,7 @@ impl Worker {
             }
             Ok(Datagram::Renewal(renewal)) => {
                 let stride = self.policy.term(&self.situation()) / 2;
-                self.tasks.handle_renewal(renewal, stride, now)
+                self.tasks.handle_renewal(renewal, stride, self.stage.is_draining(), now)
             }
             Ok(Datagram::Busy { worker, hold_us }) => {
                 self.fleet.handle_busy(worker, now + Duration::from_micros(hold_us.into()))
