@@ -11,6 +11,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [Crashes](crashes.md): why workers hold no credit.
 - [Scopes](scopes.md): scopes, nested tables and outside objects as accounts.
 - [Shared results](shared-results.md): one graph of waits for each job, rings, parked goals, and priorities that follow need.
+- [Shared lemmas](lemmas.md): on disk at the first bank, recalled when nobody wants them, and how near a best-first search comes to the ideal.
 
 ## Banks
 
