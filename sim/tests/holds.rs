@@ -63,13 +63,13 @@ fn a_run_whose_table_cannot_be_saved_costs_no_other_run() {
 #[test]
 fn held_tasks_leave_their_slots_to_those_that_wait_at_the_bank() {
     let mut world = short_of_disks();
-    let putter = [Step::Work(ms(200)), Step::Draft(100), EMIT];
-    let mut steps = Vec::from_iter((0..8).map(|_| with_table(world.task(putter))));
+    let putter = [Step::Work(ms(20)), Step::Draft(100), EMIT];
+    let mut steps = Vec::from_iter((0..40).map(|_| with_table(world.task(putter))));
     steps.push(Step::Flush);
     let root = world.task(steps);
     world.submit(Mission::new(root));
     world.run(ms(4000));
-    assert_eq!(world.report().runs, 9);
+    assert_eq!(world.report().runs, 41);
     world.settle();
 }
 
