@@ -5,7 +5,7 @@ At 7fccaff a best-first AND/OR search was exact with shared goals, and often slo
 
 ## Where it stands
 
-`bench prove` with goals of 5 ms and workers of one slot, on a quiet 32-core machine with four banks. Each cell has seeds 11, 12 and 13, which were not used for tuning, one run each. Two and 8 workers have `--depth 8`.
+`bench prove` with goals of 5 ms and workers of one slot, on a quiet 32-core machine with four banks. Each cell has seeds 11, 12 and 13, which were not used for tuning, one run each. Two and 8 workers have `--depth 8`. This was commit 4303951, before the scheduler's later changes.
 
 | workers | shared, s | scopes alone | shared at 7fccaff | scopes alone at 7fccaff | shared: runs over the ideal's | the same at 7fccaff |
 |---|---|---|---|---|---|---|
@@ -44,7 +44,7 @@ Parking reached only the first bank's queue. A worker always has a task in hand 
 | Cancel its part | Wastes a run that has begun, and cannot tell that from one that has committed. |
 | **Recall it** | Chosen, without building the others. The worker gives it back only if it still waits, so it is the model's taking back with a delay. No promise rests on it. |
 
-With goals of a second on 8 and on 128 workers, none now starts after the cancel (`end_to_end/shared.rs`).
+With goals of a second on 8 and on 128 workers, none now starts after the cancel (`end_to_end/shared.rs`). With goals of 100 ms on 128, the last started 38 ms after it.
 
 ## Finished goals go to disk, at the first bank
 
