@@ -10,6 +10,8 @@ use allback_protocol::limits::MAX_BLANKS;
 use allback_protocol::link::Time;
 use allback_protocol::{BankId, TableId};
 
+use crate::ticket::Ticket;
+
 const FEW: u32 = 4;
 /// A stock that has to be filled up again within this time is doubled.
 const HASTE: Duration = Duration::from_millis(100);
@@ -19,6 +21,7 @@ const IDLE: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub(crate) struct Blanks {
     by_home: BTreeMap<BankId, Stock>,
+    waiting: Vec<Ticket>,
 }
 
 #[derive(Default)]
@@ -53,8 +56,16 @@ impl Blanks {
         stock.is_awaited = false;
     }
 
-    pub fn is_awaited(&self, home: BankId) -> bool {
-        self.by_home.get(&home).is_some_and(|stock| stock.is_awaited)
+    /// Has a run wait for the next blanks to come, if any of `home`'s are ordered. Says whether they are.
+    pub fn wait_for(&mut self, home: BankId, ticket: Ticket) -> bool {
+        let is_awaited = self.by_home.get(&home).is_some_and(|stock| stock.is_awaited);
+        self.waiting.extend(is_awaited.then_some(ticket));
+        is_awaited
+    }
+
+    /// Ends all of those waits.
+    pub fn wake(&mut self) -> impl Iterator<Item = Ticket> {
+        self.waiting.drain(..)
     }
 
     pub fn len(&self) -> u32 {

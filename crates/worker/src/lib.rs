@@ -23,6 +23,8 @@ mod lender;
 mod quarantine;
 mod reader;
 mod renewals;
+mod requests;
+mod saves;
 mod speculation;
 mod stopwatch;
 mod tasks;

@@ -10,8 +10,6 @@ use super::{Stage, Told, Worker};
 use crate::tasks::Tasks;
 use crate::ticket::Ticket;
 
-/// One commit takes no more requests after this much.
-const REQUESTS_BYTES: usize = 1 << 20;
 /// How many tasks may wait on a worker at a commit, unless it is hungrier. The rest wait at its bank.
 const MAX_WAITING: usize = 16 << 10;
 /// A worker with more held tasks than this asks for no others in their place.
@@ -29,7 +27,7 @@ impl Worker {
     /// What a commit would say now, if anything.
     fn news(&self) -> Option<News> {
         let Tasks { changes, staging, queue, tables, .. } = &self.tasks;
-        let has_caller = !self.requests.is_empty()
+        let has_caller = self.requests.has_ready()
             || tables.wants_any()
             || self.can_leave()
             || !(staging.is_empty() && changes.offers.is_empty());
@@ -38,7 +36,7 @@ impl Worker {
             || !changes.is_empty()
             || self.can_drop
             || self.blanks.len() != self.told.blanks
-            || !self.saved.is_empty()
+            || self.saves.has_unrecorded()
             || self.cleared != self.told.cleared
             || self.was_welcomed
             || has_less
@@ -86,11 +84,10 @@ impl Worker {
             taken_back: self.lender.take_counts(),
             hindrances: self.backoff.take_hindrances(),
             blanks: self.blanks.len(),
-            saved: std::mem::take(&mut self.saved),
+            saved: self.saves.take_for_commit(),
+            requests: self.take_requests(),
             ..Commit::default()
         };
-        self.awaited.saved = commit.saved.iter().map(|copies| copies.table).collect();
-        self.add_requests(&mut commit);
         self.tasks.shed_throttled();
         self.poll_takers(false, now);
         self.tasks.spill(MAX_WAITING.max(4 * commit.appetite.want as usize));
@@ -98,7 +95,7 @@ impl Worker {
         self.told = Told { appetite, load: self.load(), blanks, cleared };
         commit.extra_load = self.extra_load();
         let cut = self.tasks.cut(commit);
-        self.awaited.flushes = cut.flushes;
+        self.requests.await_flushes(cut.flushes);
         (self.was_fed, self.was_welcomed, self.can_drop) = (false, false, false);
         let (policy, here) = self.consult();
         policy.record_commit(&here, now);
@@ -106,18 +103,12 @@ impl Worker {
         self.uplink.commit(cut.encoded, now);
     }
 
-    fn add_requests(&mut self, commit: &mut Commit) {
-        // These keep no handle. One that waited for a bank that is down would keep its epoch too.
-        let share = |table| (Ticket::OWN, Request::KeepBorrowed(table), Default::default());
-        self.requests.extend(self.tasks.tables.take_wanted().map(share));
-        let mut room = REQUESTS_BYTES;
-        while room > 0
-            && let Some((ticket, request, tables)) = self.requests.pop_front()
-        {
-            room = room.saturating_sub(1024 + request.payload_bytes() + 20 * tables.len());
-            commit.requests.push(request.clone());
-            self.awaited.requests.push((ticket, request, tables));
+    fn take_requests(&mut self) -> Vec<Request> {
+        for table in self.tasks.tables.take_wanted() {
+            // These keep no handle. One that waited for a bank that is down would keep its epoch too.
+            self.requests.add(Ticket::OWN, Request::KeepBorrowed(table), Default::default());
         }
+        self.requests.take_for_commit()
     }
 
     fn appetite(&self) -> Appetite {

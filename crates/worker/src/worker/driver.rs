@@ -10,7 +10,7 @@ use allback_protocol::tables::{FromCatalog, ToCatalog, Usage};
 use allback_protocol::task::Delivery;
 use allback_protocol::{AccountId, BankId, TaskId};
 
-use super::{Awaited, Event, Outcome, Stage, Worker};
+use super::{Event, Outcome, Stage, Worker};
 use crate::Ticket;
 use crate::tasks::{Tasks, is_in};
 
@@ -89,7 +89,7 @@ impl Worker {
                 self.shelf_at = now;
             }
             Some(FromBank::Recall(labels)) => labels.iter().for_each(|it| self.tasks.recall(it)),
-            Some(FromBank::AskAgain) => self.requests.extend(self.put_off.drain(..)),
+            Some(FromBank::AskAgain) => self.requests.ask_again(),
             Some(FromBank::Catalog(message)) => {
                 if let FromCatalog::Answer(table, answer) = &message {
                     self.handle_answer(*table, answer);
@@ -241,12 +241,14 @@ impl Worker {
     }
 
     fn handle_replies(&mut self, replies: Vec<Reply>) {
-        let Awaited { flushes, requests, saved } = std::mem::take(&mut self.awaited);
-        saved.into_iter().for_each(|table| self.tasks.tables.set_recorded(table, true));
+        let (flushes, answered) = self.requests.handle_replies(replies);
+        for table in self.saves.handle_receipt() {
+            self.tasks.tables.set_recorded(table, true);
+        }
         self.events.extend(flushes.into_iter().map(|ticket| Event::Answered(ticket, Outcome::Ok)));
-        for (asked, reply) in requests.into_iter().zip(replies) {
-            if asked.0 == Ticket::OWN && reply != Reply::Later {
-                self.handle_own_reply(asked.1, reply);
+        for (asked, reply) in answered {
+            if asked.ticket == Ticket::OWN {
+                self.handle_own_reply(asked.request, reply);
                 continue;
             }
             let outcome = match reply {
@@ -259,13 +261,10 @@ impl Worker {
                     let keep = |(table, extent)| (self.tasks.tables.keep(table), extent);
                     Outcome::Tables(tables.into_iter().map(keep).collect())
                 }
-                Reply::Later => {
-                    self.put_off.push(asked);
-                    continue;
-                }
+                Reply::Later => unreachable!("that is no answer"),
                 Reply::Refused(refusal) => Outcome::Refused(refusal),
             };
-            self.events.push_back(Event::Answered(asked.0, outcome));
+            self.events.push_back(Event::Answered(asked.ticket, outcome));
         }
     }
 

@@ -38,6 +38,8 @@ use crate::borrower::Borrower;
 use crate::bounds::Bounds;
 use crate::fleet::Fleet;
 use crate::lender::Lender;
+use crate::requests::Requests;
+use crate::saves::Saves;
 use crate::tasks::{Tasks, first_serial};
 use crate::ticket::Ticket;
 use crate::uplink::Uplink;
@@ -48,6 +50,8 @@ use crate::{Body, Handle, Handles, Origin};
 pub struct Worker {
     uplink: Uplink,
     tasks: Tasks,
+    requests: Requests,
+    saves: Saves,
     policy: Box<dyn Policy>,
     timing: TaskStats,
     bank_stats: BankStats,
@@ -74,21 +78,9 @@ pub struct Worker {
     bounds: Arc<Bounds>,
     /// How many stuck runs this link has been told of.
     told_stuck: u32,
-    requests: VecDeque<Asked>,
-    /// Requests that the bank cannot answer until another bank has.
-    put_off: Vec<Asked>,
-    /// Requests that name a table which is not saved yet, or of which the bank has no share yet.
-    unsettled: Vec<Asked>,
     blanks: Blanks,
     backoff: Backoff,
-    /// The runs that wait for a blank, and those that wait until a stub is saved.
-    awaited_blanks: Vec<Ticket>,
-    awaited_saves: Vec<(Ticket, Handle)>,
     saves_are_quick: bool,
-    /// The copies of new tables, for the next commit to record.
-    saved: Vec<Copies>,
-    awaited: Awaited,
-    tickets: u64,
     /// Sends each task that is given up somewhere else.
     away_key: u64,
     /// What the last commit said.
@@ -174,17 +166,6 @@ impl Stage {
     }
 }
 
-/// A request, with the handles that must stay until the bank has answered it.
-type Asked = (Ticket, Request, Handles);
-
-/// Those who wait for the commit in flight.
-#[derive(Default)]
-struct Awaited {
-    flushes: Vec<Ticket>,
-    requests: Vec<Asked>,
-    saved: Vec<TableId>,
-}
-
 struct Told {
     appetite: Appetite,
     load: usize,
@@ -213,6 +194,8 @@ impl Worker {
             cleared: Cleared::default(),
             spread: Spread::new(profile.nonce.rotate_left(32)),
             uplink: Uplink::new(Dialer::new(&replicas, 0), bank, cluster, profile),
+            requests: Requests::default(),
+            saves: Saves::default(),
             policy,
             timing: TaskStats::new(slots, cores),
             bank_stats: BankStats::default(),
@@ -227,16 +210,8 @@ impl Worker {
             watch: Watch::default(),
             bounds: Arc::default(),
             told_stuck: 0,
-            requests: VecDeque::new(),
-            put_off: Vec::new(),
-            unsettled: Vec::new(),
-            awaited_blanks: Vec::new(),
-            awaited_saves: Vec::new(),
             blanks: Blanks::default(),
             saves_are_quick: true,
-            saved: Vec::new(),
-            awaited: Awaited::default(),
-            tickets: 0,
             keep: None,
             told: Told {
                 appetite: Appetite { width: slots, want: slots },
@@ -261,7 +236,7 @@ impl Worker {
 
     /// Asks something of the bank. `tables` are those that the request names.
     pub fn request(&mut self, request: Request, tables: Handles, now: Time) -> Ticket {
-        let ticket = self.ticket();
+        let ticket = self.requests.new_ticket();
         tables.iter().for_each(|table| self.tasks.tables.drafts.save(table, now));
         self.ask(ticket, request, tables);
         ticket
@@ -272,7 +247,7 @@ impl Worker {
     /// Nobody need wait for that: until then, a reference to it leaves the worker only in a commit.
     pub fn record(&mut self, copies: Copies) {
         self.tasks.tables.set_recorded(copies.table, false);
-        self.saved.push(copies);
+        self.saves.record(copies);
     }
 
     /// Starts no more tasks, gives up those that wait, and leaves once the running ones have ended.
@@ -314,12 +289,10 @@ impl Worker {
     }
 
     fn ask(&mut self, ticket: Ticket, request: Request, tables: Handles) {
-        if tables.iter().all(Handle::is_settled) {
-            self.requests.push_back((ticket, request, tables));
-        } else {
+        if !tables.iter().all(Handle::is_settled) {
             tables.iter().for_each(|table| self.tasks.tables.want(table));
-            self.unsettled.push((ticket, request, tables));
         }
+        self.requests.add(ticket, request, tables);
     }
 
     fn free_slots(&self) -> usize {
@@ -362,10 +335,5 @@ impl Worker {
         let Situation { width, running, free_slots, workers, .. } = self.situation();
         let (queue, tasks, bank) = (&self.tasks.queue, &self.timing, &self.bank_stats);
         (&mut *self.policy, Situation { queue, tasks, bank, width, running, free_slots, workers })
-    }
-
-    fn ticket(&mut self) -> Ticket {
-        self.tickets += 1;
-        Ticket(self.tickets)
     }
 }

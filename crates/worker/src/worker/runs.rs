@@ -184,7 +184,7 @@ impl Worker {
     ///
     /// The run must wait for the answer.
     pub fn flush(&mut self, run: &Run, name: u64, children: Vec<Call>, now: Time) -> Ticket {
-        let ticket = self.ticket();
+        let ticket = self.requests.new_ticket();
         if self.is_abandoned(run) {
             self.events.push_back(Event::Answered(ticket, Outcome::Cancelled));
         } else {

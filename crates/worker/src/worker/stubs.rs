@@ -10,7 +10,7 @@ use allback_protocol::loan::{Datagram, Saver};
 use allback_protocol::tables::{Answer, Disk, ToCatalog};
 use allback_protocol::{TableId, WorkerId, codec};
 
-use super::{Asked, Event, Outcome, Worker};
+use super::{Event, Outcome, Worker};
 use crate::drafts::Fate;
 use crate::ticket::Ticket;
 use crate::{Handle, Handles, Run};
@@ -36,13 +36,13 @@ impl Worker {
 
     /// Answers once a stub is saved, and soon in any case. If it is still a stub then, ask again.
     pub fn await_save(&mut self, run: &Run, table: &Handle, now: Time) -> Ticket {
-        let ticket = self.ticket();
+        let ticket = self.requests.new_ticket();
         if self.is_abandoned(run) {
             self.refuse_flushes(vec![ticket]);
         } else {
             self.tasks.tables.drafts.save(table, now);
             self.watch_stub(run, table, now);
-            self.awaited_saves.push((ticket, table.clone()));
+            self.saves.wait_for(table.clone(), ticket);
         }
         ticket
     }
@@ -105,8 +105,8 @@ impl Worker {
         for (askers, table, fate) in self.tasks.tables.drafts.take_answers() {
             askers.into_iter().for_each(|asker| self.tell(asker, table.table(), fate));
         }
-        let saved = self.awaited_saves.extract_if(.., |(_, table)| !table.may_be_draft());
-        self.events.extend(saved.map(|(ticket, _)| Event::Answered(ticket, Outcome::Ok)));
+        let saved = self.saves.wake(|table| !table.may_be_draft());
+        self.events.extend(saved.map(|ticket| Event::Answered(ticket, Outcome::Ok)));
     }
 
     /// Asks again about stubs, and ends the holds that wait for lost ones.
@@ -117,16 +117,13 @@ impl Worker {
         if self.tasks.tables.drafts.has_doubtful_stub(|saver| !self.fleet.knows(saver)) {
             self.tasks.abandonments += 1;
         }
-        let waiting = self.awaited_saves.drain(..);
-        self.events.extend(waiting.map(|(ticket, _)| Event::Answered(ticket, Outcome::Ok)));
+        let waiting = self.saves.wake(|_| true);
+        self.events.extend(waiting.map(|ticket| Event::Answered(ticket, Outcome::Ok)));
 
         // Only a draft whose file has failed can be lost under a request.
         let drafts = &self.tasks.tables.drafts;
-        let is_lost = |(ticket, _, tables): &mut Asked| {
-            *ticket != Ticket::OWN && tables.iter().any(|it| drafts.is_lost(it))
-        };
-        let refused = self.unsettled.extract_if(.., is_lost);
-        self.events.extend(refused.map(|(ticket, ..)| Event::Answered(ticket, Outcome::Cancelled)));
+        let refused = self.requests.refuse(|table| drafts.is_lost(table));
+        self.events.extend(refused.map(|ticket| Event::Answered(ticket, Outcome::Cancelled)));
 
         let awaited = self.tasks.awaited().flat_map(|(_, awaited)| awaited.handles());
         let mut lost: Handles = drafts.closure(awaited.filter(|table| drafts.is_lost(table)));

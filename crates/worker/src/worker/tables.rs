@@ -46,11 +46,10 @@ impl Worker {
 
     /// Answers once more blanks of `home` may have come.
     pub fn await_blank(&mut self, home: BankId, now: Time) -> Ticket {
-        let ticket = self.ticket();
+        let ticket = self.requests.new_ticket();
         self.order_blanks(home, now);
-        match self.blanks.is_awaited(home) {
-            true => self.awaited_blanks.push(ticket),
-            false => self.events.push_back(Event::Answered(ticket, Outcome::Ok)),
+        if !self.blanks.wait_for(home, ticket) {
+            self.events.push_back(Event::Answered(ticket, Outcome::Ok));
         }
         ticket
     }
@@ -118,12 +117,7 @@ impl Worker {
                 }
             }
         }
-        // The tables in a draft are saved beside it, so its own request needs only their shares.
-        let can_go = |(ticket, _, tables): &mut super::Asked| match *ticket {
-            Ticket::OWN => tables.iter().all(Handle::is_backed),
-            _ => tables.iter().all(Handle::is_settled),
-        };
-        self.requests.extend(self.unsettled.extract_if(.., can_go));
+        self.requests.release_settled();
     }
 
     /// What is worth doing only now and then.
@@ -166,7 +160,7 @@ impl Worker {
     pub(super) fn needs_sweeps(&self) -> bool {
         self.tasks.tables.keeps_any()
             || !self.saves_are_quick
-            || !self.awaited_saves.is_empty()
+            || self.saves.is_awaited()
             || !self.tasks.holds.is_empty()
             || self.uplink.id.is_some_and(|me| self.blanks.has_excess(me.bank))
     }
@@ -180,7 +174,7 @@ impl Worker {
     /// Takes the reply to a request that the books made for themselves.
     pub(super) fn handle_own_reply(&mut self, request: Request, reply: Reply) {
         if let Request::OpenBlanks { .. } = request {
-            let waiting = self.awaited_blanks.drain(..);
+            let waiting = self.blanks.wake();
             self.events.extend(waiting.map(|ticket| Event::Answered(ticket, Outcome::Ok)));
         }
         match (request, reply) {
