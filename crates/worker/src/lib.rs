@@ -20,6 +20,7 @@ mod fleet;
 mod handles;
 mod holds;
 mod lender;
+mod lifecycle;
 mod quarantine;
 mod reader;
 mod renewals;

@@ -7,7 +7,7 @@
 use allback_protocol::link::Time;
 use allback_sched::tuning::STALL;
 
-use super::{Stage, Worker};
+use super::Worker;
 use crate::tasks::State;
 use crate::{Effects, Run};
 
@@ -39,7 +39,7 @@ impl Worker {
 
     /// Starts the next task without a slot.
     pub fn start_ahead(&mut self, now: Time) -> Option<Run> {
-        let is_working = self.stage == Stage::Working && self.uplink.has_lease(now);
+        let is_working = self.lifecycle.is_working() && self.uplink.has_lease(now);
         if !is_working || self.tasks.quarantine.is_on() || self.tasks.startable(1) == 0 {
             return None;
         }

@@ -18,7 +18,7 @@ const MAX_HELD: usize = 1024;
 impl Worker {
     /// When the next commit is due.
     pub fn commit_at(&self) -> Time {
-        if self.stage == Stage::Ended || !self.uplink.is_ready() {
+        if self.lifecycle.stage() == Stage::Ended || !self.uplink.is_ready() {
             return Time::MAX;
         }
         self.news().map_or(Time::MAX, |news| self.policy.commit_at(&news, &self.situation()))

@@ -25,7 +25,7 @@ impl Worker {
         if self.uplink.dialer.leader().is_none() {
             self.fleet.close_routes();
         }
-        match message.filter(|_| self.stage != Stage::Ended) {
+        match message.filter(|_| self.lifecycle.stage() != Stage::Ended) {
             Some(FromBank::Welcome { cluster, position, worker: Some(worker) }) => {
                 self.cancelled.clear();
                 self.tasks.throttled.clear();
@@ -100,19 +100,15 @@ impl Worker {
             Some(FromBank::Revoked(credentials)) => {
                 // Their holders know the secret of this identity's inbox, so it is time for another.
                 let trusted = credentials.iter().filter(|it| it.role.is_trusted()).count();
-                if *self.revoked.get_or_insert(trusted) < trusted && self.has_inbox {
-                    self.is_moving = true;
-                    self.drain();
+                if self.lifecycle.note_revoked(trusted) && self.has_inbox {
+                    self.lifecycle.move_out(Stage::Draining);
                 }
                 self.events.push_back(Event::Revoked(credentials));
             }
-            Some(FromBank::Move) => {
-                self.is_moving = true;
-                self.drain();
-            }
-            Some(FromBank::MoveTo(bank)) => self.relocate(bank, now),
+            Some(FromBank::Move) => self.lifecycle.move_out(Stage::Draining),
+            Some(FromBank::MoveTo(bank)) => self.lifecycle.relocate(bank, now),
             Some(FromBank::Fenced) => {
-                self.stage = Stage::Ended;
+                self.lifecycle.advance(Stage::Ended);
                 self.events.push_back(Event::Fenced);
             }
             _ => {}
@@ -128,10 +124,10 @@ impl Worker {
             self.sweep_at = now + SWEEP;
         }
         self.enforce_limits(now);
-        let until = if self.stage == Stage::Working { now } else { Time::MAX };
+        let until = if self.lifecycle.is_working() { now } else { Time::MAX };
         self.backoff.hand_back(&mut self.tasks, until, now);
-        self.tend_relocation(now);
-        if self.stage.is_draining() {
+        self.lifecycle.handle_timeout(now);
+        if self.lifecycle.is_draining() {
             self.shed_all();
             self.tasks.shed_suspects();
         }
@@ -140,11 +136,11 @@ impl Worker {
             self.uplink.dialer.send(&ToBank::Watch(accounts), now);
         }
         self.tend_tables(now);
-        if self.stage.is_draining() {
+        if self.lifecycle.is_draining() {
             let Tasks { held, abandoned, branches, tables, .. } = &self.tasks;
             let is_saving = self.saves_are_quick && tables.drafts.has_promises();
             if held.len() == *abandoned as usize && branches.len() == 0 && !is_saving {
-                self.stage = Stage::Leaving;
+                self.lifecycle.advance(Stage::Leaving);
             }
         }
         if self.commit_at() <= now {
@@ -155,7 +151,8 @@ impl Worker {
     /// When [`Worker::handle_timeout`] should next be called. What runs do can bring this forward.
     pub fn poll_timeout(&self) -> Time {
         let stall_at = self.has_brisk_thread().then(|| self.timing.stall_at());
-        let sweep_at = (self.needs_sweeps() || self.stage.is_draining()).then_some(self.sweep_at);
+        let sweep_at =
+            (self.needs_sweeps() || self.lifecycle.is_draining()).then_some(self.sweep_at);
         let has_news = self.tasks.tables.drafts.has_errands() || !self.events.is_empty();
         let tables_at = if has_news { Time::ZERO } else { self.tasks.holds.poll_timeout() };
         let first = self.uplink.dialer.poll_timeout().min(self.tasks.stopwatch.poll_timeout());

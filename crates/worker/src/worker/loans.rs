@@ -24,7 +24,9 @@ const MAX_BRANCHES: usize = 4096;
 impl Worker {
     /// Takes a datagram from another worker.
     pub fn handle_datagram(&mut self, datagram: &Bytes, now: Time) {
-        let Some(me) = self.uplink.id.filter(|_| self.stage != Stage::Ended) else { return };
+        let Some(me) = self.uplink.id.filter(|_| self.lifecycle.stage() != Stage::Ended) else {
+            return;
+        };
         match codec::decode(datagram) {
             Ok(_) if !self.fleet.admit(datagram) => {}
             Ok(Datagram::Loan(loan)) => self.handle_loan(loan, me, now),
@@ -34,7 +36,7 @@ impl Worker {
             }
             Ok(Datagram::Renewal(renewal)) => {
                 let stride = self.policy.term(&self.situation()) / 2;
-                self.tasks.handle_renewal(renewal, stride, self.stage.is_draining(), now)
+                self.tasks.handle_renewal(renewal, stride, self.lifecycle.is_draining(), now)
             }
             Ok(Datagram::Busy { worker, hold_us }) => {
                 self.fleet.handle_busy(worker, now + Duration::from_micros(hold_us.into()))
@@ -177,6 +179,6 @@ impl Worker {
     }
 
     fn may_lend(&self) -> bool {
-        self.stage == Stage::Working && self.fleet.is_in_reach()
+        self.lifecycle.is_working() && self.fleet.is_in_reach()
     }
 }

@@ -6,7 +6,6 @@ mod driver;
 mod loans;
 mod offers;
 mod readers;
-mod relocation;
 mod runs;
 mod stubs;
 mod tables;
@@ -38,6 +37,7 @@ use crate::borrower::Borrower;
 use crate::bounds::Bounds;
 use crate::fleet::Fleet;
 use crate::lender::Lender;
+use crate::lifecycle::{Lifecycle, Stage};
 use crate::requests::Requests;
 use crate::saves::Saves;
 use crate::tasks::{Tasks, first_serial};
@@ -52,6 +52,7 @@ pub struct Worker {
     tasks: Tasks,
     requests: Requests,
     saves: Saves,
+    lifecycle: Lifecycle,
     policy: Box<dyn Policy>,
     timing: TaskStats,
     bank_stats: BankStats,
@@ -67,11 +68,6 @@ pub struct Worker {
     ahead: Ahead,
     absent: Absent,
     spread: Spread,
-    stage: Stage,
-    is_moving: bool,
-    /// How many credentials of workers and replicas it has heard to be revoked.
-    revoked: Option<usize>,
-    relocation: relocation::Relocation,
     /// The cancelled jobs and scopes that it has been told of, in order.
     cancelled: Vec<AccountId>,
     watch: Watch,
@@ -148,24 +144,6 @@ pub enum Outcome {
     Cancelled,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Stage {
-    Working,
-    /// Drains in order to join another bank, and may go back to work instead.
-    Relocating,
-    /// Starts no more tasks.
-    Draining,
-    /// Gives up its identity in the next commit.
-    Leaving,
-    Ended,
-}
-
-impl Stage {
-    fn is_draining(self) -> bool {
-        matches!(self, Stage::Relocating | Stage::Draining)
-    }
-}
-
 struct Told {
     appetite: Appetite,
     load: usize,
@@ -196,16 +174,13 @@ impl Worker {
             uplink: Uplink::new(Dialer::new(&replicas, 0), bank, cluster, profile),
             requests: Requests::default(),
             saves: Saves::default(),
+            lifecycle: Lifecycle::default(),
             policy,
             timing: TaskStats::new(slots, cores),
             bank_stats: BankStats::default(),
             aside: 0,
             ahead: Ahead::default(),
             absent: Absent::default(),
-            stage: Stage::Working,
-            is_moving: false,
-            revoked: None,
-            relocation: Default::default(),
             cancelled: Vec::new(),
             watch: Watch::default(),
             bounds: Arc::default(),
@@ -252,22 +227,32 @@ impl Worker {
 
     /// Starts no more tasks, gives up those that wait, and leaves once the running ones have ended.
     pub fn drain(&mut self) {
-        self.stage = self.stage.max(Stage::Draining);
+        self.lifecycle.advance(Stage::Draining);
     }
 
     /// Leaves without waiting for running tasks. They will run again elsewhere.
     pub fn leave(&mut self) {
-        self.stage = self.stage.max(Stage::Leaving);
+        self.lifecycle.advance(Stage::Leaving);
     }
 
     /// Whether its bank is being removed, so that the next identity must be at another.
     pub fn is_moving(&self) -> bool {
-        self.is_moving
+        self.lifecycle.is_moving()
+    }
+
+    /// Lets its bank send it to another that has fewer workers.
+    pub fn allow_relocation(&mut self) {
+        self.lifecycle.allow_relocation();
+    }
+
+    /// The bank that the next identity should join, if it was sent to one.
+    pub fn destination(&self) -> Option<BankId> {
+        self.lifecycle.destination()
     }
 
     /// Ends the identity without a word from its bank, which is out of reach and being removed.
     pub fn desert(&mut self) {
-        (self.is_moving, self.stage) = (true, Stage::Ended);
+        self.lifecycle.move_out(Stage::Ended);
         self.events.push_back(Event::Fenced);
     }
 
@@ -285,7 +270,7 @@ impl Worker {
 
     /// Whether the next commit may be its last.
     fn can_leave(&self) -> bool {
-        self.stage == Stage::Leaving && self.tasks.can_testify()
+        self.lifecycle.stage() == Stage::Leaving && self.tasks.can_testify()
     }
 
     fn ask(&mut self, ticket: Ticket, request: Request, tables: Handles) {
@@ -309,7 +294,7 @@ impl Worker {
         let waiting = self.absent.waiting();
         let room = (self.timing.slots() + waiting).saturating_sub(self.tasks.abandoned);
         let width = (self.timing.width(self.aside.saturating_sub(waiting)) + waiting).min(room);
-        if self.stage == Stage::Working && !self.tasks.quarantine.is_on() { width } else { 0 }
+        if self.lifecycle.is_working() && !self.tasks.quarantine.is_on() { width } else { 0 }
     }
 
     /// How many tasks wait with no slot free for them.

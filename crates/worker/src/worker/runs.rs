@@ -6,7 +6,7 @@ use allback_protocol::limits;
 use allback_protocol::link::Time;
 use allback_sched::{Outlets, Situation};
 
-use super::{Event, Outcome, Stage, Worker};
+use super::{Event, Outcome, Worker};
 use crate::holds::Step;
 use crate::tasks::{Staging, State, Then};
 use crate::ticket::Ticket;
@@ -18,7 +18,7 @@ impl Worker {
         if !self.uplink.has_lease(now) {
             0
         } else if self.tasks.quarantine.is_on() {
-            usize::from(self.stage == Stage::Working && self.tasks.running == 0)
+            usize::from(self.lifecycle.is_working() && self.tasks.running == 0)
         } else {
             self.tasks.startable(self.free_slots().min(self.free_threads()))
         }

@@ -141,7 +141,8 @@ impl Worker {
         // A table that came in a return, and whose home is down, keeps this worker from clearing an
         // epoch. That would delay the frees of every job. The task's next run needs no epoch. Nor does
         // it need a stub whose saver is out of reach.
-        let (floor, is_draining) = (self.borrower.floor(), self.stage == Stage::Draining);
+        let (floor, is_draining) =
+            (self.borrower.floor(), self.lifecycle.stage() == Stage::Draining);
         let is_in_the_way = |tables: &Tables, awaited: &Awaited| {
             let reached = tables.drafts.closure(awaited.handles());
             let is_old = |table| tables.epoch_of(table).is_some_and(|epoch| epoch < floor);

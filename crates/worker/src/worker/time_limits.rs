@@ -51,7 +51,7 @@ impl Worker {
     pub(super) fn enforce_limits(&mut self, now: Time) {
         for at in self.tasks.stopwatch.overdue(now) {
             // A crash halts the threads, so no run gets its time from then on.
-            if self.stage < Stage::Leaving && self.tasks.can_time_out(at) {
+            if self.lifecycle.stage() < Stage::Leaving && self.tasks.can_time_out(at) {
                 self.tasks.time_out(at, now);
             }
         }
