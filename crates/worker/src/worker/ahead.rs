@@ -5,36 +5,22 @@
 //! it is running already, so nothing moves it meanwhile. If no run finishes soon, it is put back.
 
 use allback_protocol::link::Time;
-use allback_sched::tuning::STALL;
 
 use super::Worker;
 use crate::tasks::State;
 use crate::{Effects, Run};
 
-#[derive(Default)]
-pub(super) struct Ahead {
-    /// Those that have started, and of which it is not yet known that they have a slot.
-    pub runs: u32,
-    put_back_at: Time,
-}
-
-impl Ahead {
-    pub fn poll_timeout(&self) -> Time {
-        if self.runs > 0 { self.put_back_at } else { Time::MAX }
-    }
-}
-
 impl Worker {
     /// Whether another run should start ahead. None does while a slot is free, or a run will want one back.
     pub fn wants_run_ahead(&self) -> bool {
-        self.ahead.runs < self.timing.runs_ahead(self.on_threads())
+        self.slots.ahead() < self.timing.runs_ahead(self.on_threads())
             && self.free_slots() == 0
             && self.out_of_slots() == 0
     }
 
     /// Whether any run has started ahead, and is not yet known to have a slot.
     pub fn has_runs_ahead(&self) -> bool {
-        self.ahead.runs > 0
+        self.slots.ahead() > 0
     }
 
     /// Starts the next task without a slot.
@@ -44,20 +30,20 @@ impl Worker {
             return None;
         }
         let run = self.start_next(now)?;
-        (self.ahead.runs, self.ahead.put_back_at) = (self.ahead.runs + 1, now + STALL);
+        self.slots.start_ahead(now);
         Some(run)
     }
 
     /// Gives a free slot to a run that has started ahead, if `take` still finds one.
     pub fn seat_run_ahead<T>(&mut self, take: impl FnOnce() -> Option<T>) -> Option<T> {
-        let run = (self.ahead.runs > 0 && self.free_slots() > 0).then(take)??;
-        self.ahead.runs -= 1;
+        let run = (self.slots.ahead() > 0 && self.free_slots() > 0).then(take)??;
+        self.slots.end_ahead();
         Some(run)
     }
 
     /// Like [`Worker::finish`], for a run that ended a moment ago, and whose slot a run ahead has taken.
     pub fn finish_late(&mut self, run: Run, effects: &mut Effects, now: Time) {
-        self.ahead.runs -= 1;
+        self.slots.end_ahead();
         // Its waits before and after say nothing of how long such tasks take.
         if let (State::Running { since }, Some(took)) =
             (&mut self.tasks.held[run.0].state, effects.took)
@@ -69,16 +55,12 @@ impl Worker {
 
     /// Whether it is time to [put back](Worker::put_back) the runs ahead. It is then not due again for a while.
     pub fn has_stale_runs_ahead(&mut self, now: Time) -> bool {
-        let is_stale = now >= self.ahead.poll_timeout();
-        if is_stale {
-            self.ahead.put_back_at = now + STALL;
-        }
-        is_stale
+        self.slots.take_stale(now)
     }
 
     /// Has a task wait again that started ahead, and whose code has not run.
     pub fn put_back(&mut self, run: Run, now: Time) {
-        self.ahead.runs -= 1;
+        self.slots.end_ahead();
         if let Some((at, _)) = self.tasks.stop(run, None) {
             self.tasks.enqueue(at, self.tasks.held[at].keyed);
         }

@@ -157,7 +157,7 @@ impl Worker {
         let tables_at = if has_news { Time::ZERO } else { self.tasks.holds.poll_timeout() };
         let first = self.uplink.dialer.poll_timeout().min(self.tasks.stopwatch.poll_timeout());
         let first = first.min(self.backoff.poll_timeout());
-        let first = first.min(self.ahead.poll_timeout());
+        let first = first.min(self.slots.poll_timeout());
         let others = [tables_at, self.commit_at(), self.loans_due_at(), self.watch.poll_timeout()];
         others.into_iter().chain(stall_at).chain(sweep_at).fold(first, Time::min)
     }

@@ -27,10 +27,7 @@ use allback_protocol::task::Kind;
 use allback_protocol::{AccountId, BankId, ClusterId, JobId, TableId, WorkerId};
 use allback_sched::{BankStats, Policy, Situation, Soonest, Spread, TaskStats};
 
-use self::ahead::Ahead;
 pub use self::tables::Put;
-use self::waiting::Absent;
-pub use self::waiting::Leave;
 use crate::backoff::Backoff;
 use crate::blanks::Blanks;
 use crate::borrower::Borrower;
@@ -40,6 +37,7 @@ use crate::lender::Lender;
 use crate::lifecycle::{Lifecycle, Stage};
 use crate::requests::Requests;
 use crate::saves::Saves;
+use crate::slots::Slots;
 use crate::tasks::{Tasks, first_serial};
 use crate::ticket::Ticket;
 use crate::uplink::Uplink;
@@ -53,6 +51,7 @@ pub struct Worker {
     requests: Requests,
     saves: Saves,
     lifecycle: Lifecycle,
+    slots: Slots,
     policy: Box<dyn Policy>,
     timing: TaskStats,
     bank_stats: BankStats,
@@ -63,10 +62,6 @@ pub struct Worker {
     has_inbox: bool,
     /// The last epoch that it has cleared.
     cleared: Cleared,
-    /// How many running tasks have stepped off their threads.
-    aside: u32,
-    ahead: Ahead,
-    absent: Absent,
     spread: Spread,
     /// The cancelled jobs and scopes that it has been told of, in order.
     cancelled: Vec<AccountId>,
@@ -175,12 +170,10 @@ impl Worker {
             requests: Requests::default(),
             saves: Saves::default(),
             lifecycle: Lifecycle::default(),
+            slots: Slots::default(),
             policy,
             timing: TaskStats::new(slots, cores),
             bank_stats: BankStats::default(),
-            aside: 0,
-            ahead: Ahead::default(),
-            absent: Absent::default(),
             cancelled: Vec::new(),
             watch: Watch::default(),
             bounds: Arc::default(),
@@ -281,19 +274,17 @@ impl Worker {
     }
 
     fn free_slots(&self) -> usize {
-        let taken = (self.tasks.running - self.tasks.abandoned).saturating_sub(self.ahead.runs);
+        let taken = (self.tasks.running - self.tasks.abandoned).saturating_sub(self.slots.ahead());
         self.width().saturating_sub(taken) as usize
     }
 
     fn on_threads(&self) -> u32 {
-        self.tasks.running - self.ahead.runs - self.aside
+        self.slots.on_threads(self.tasks.running)
     }
 
     /// How many tasks should have begun, counting those that wait for bytes.
     fn width(&self) -> u32 {
-        let waiting = self.absent.waiting();
-        let room = (self.timing.slots() + waiting).saturating_sub(self.tasks.abandoned);
-        let width = (self.timing.width(self.aside.saturating_sub(waiting)) + waiting).min(room);
+        let width = self.slots.width(&self.timing, self.tasks.abandoned);
         if self.lifecycle.is_working() && !self.tasks.quarantine.is_on() { width } else { 0 }
     }
 

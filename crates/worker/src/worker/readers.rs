@@ -102,7 +102,7 @@ impl Worker {
         let (habits, carriers) = (&self.tasks.habits, self.tasks.tables.carriers(table));
         (carriers > 0 && !habits.passes_on(&label, 1)).then_some(())?;
         // Until one has ended, they take at least this long. Waiting for bytes is not being swamped.
-        let so_far = (!self.absent.is_fetching() && self.tasks.running > 0)
+        let so_far = (!self.slots.is_fetching() && self.tasks.running > 0)
             .then(|| now.saturating_sub(self.timing.last_start()));
         let tasks = self.tasks.queue.count(label.job, None, self.spare()).min(self.spare());
         Some(Backlog {

@@ -41,13 +41,13 @@ impl Worker {
 
     /// A running task waits for something, and needs no core until [`Worker::step_back`].
     pub fn step_aside(&mut self) {
-        self.aside += 1;
+        self.slots.step_aside();
         self.timing.record_wait();
     }
 
     /// A task that stepped aside runs on.
     pub fn step_back(&mut self, now: Time) {
-        self.aside -= 1;
+        self.slots.step_back();
         self.timing.record_start(now);
     }
 
