@@ -26,12 +26,12 @@ mod reader;
 mod renewals;
 mod requests;
 mod saves;
+mod session;
 mod slots;
 mod speculation;
 mod stopwatch;
 mod tasks;
 mod ticket;
-mod uplink;
 mod watch;
 mod worker;
 

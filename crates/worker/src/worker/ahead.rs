@@ -25,7 +25,7 @@ impl Worker {
 
     /// Starts the next task without a slot.
     pub fn start_ahead(&mut self, now: Time) -> Option<Run> {
-        let is_working = self.lifecycle.is_working() && self.uplink.has_lease(now);
+        let is_working = self.lifecycle.is_working() && self.session.has_lease(now);
         if !is_working || self.tasks.quarantine.is_on() || self.tasks.startable(1) == 0 {
             return None;
         }

@@ -18,7 +18,7 @@ const MAX_HELD: usize = 1024;
 impl Worker {
     /// When the next commit is due.
     pub fn commit_at(&self) -> Time {
-        if self.lifecycle.stage() == Stage::Ended || !self.uplink.is_ready() {
+        if self.lifecycle.stage() == Stage::Ended || !self.session.is_ready() {
             return Time::MAX;
         }
         self.news().map_or(Time::MAX, |news| self.policy.commit_at(&news, &self.situation()))
@@ -38,7 +38,7 @@ impl Worker {
             || self.blanks.len() != self.told.blanks
             || self.saves.has_unrecorded()
             || self.cleared != self.told.cleared
-            || self.was_welcomed
+            || self.session.is_link_new()
             || has_less
             || self.keep.is_some()
             || self.appetite_changed();
@@ -96,11 +96,11 @@ impl Worker {
         commit.extra_load = self.extra_load();
         let cut = self.tasks.cut(commit);
         self.requests.await_flushes(cut.flushes);
-        (self.was_fed, self.was_welcomed, self.can_drop) = (false, false, false);
+        (self.was_fed, self.can_drop) = (false, false);
         let (policy, here) = self.consult();
         policy.record_commit(&here, now);
         self.bank_stats.record_commit(now);
-        self.uplink.commit(cut.encoded, now);
+        self.session.commit(cut.encoded, now);
     }
 
     fn take_requests(&mut self) -> Vec<Request> {

@@ -8,7 +8,7 @@ use allback_protocol::link::{Address, LinkCommand, LinkEvent, Time};
 use allback_protocol::message::{FromBank, ToBank};
 use allback_protocol::tables::{FromCatalog, ToCatalog, Usage};
 use allback_protocol::task::Delivery;
-use allback_protocol::{AccountId, BankId, TaskId};
+use allback_protocol::{AccountId, BankId};
 
 use super::{Event, Outcome, Stage, Worker};
 use crate::Ticket;
@@ -20,9 +20,8 @@ const SWEEP: Duration = Duration::from_millis(100);
 impl Worker {
     /// Takes what happened on a link.
     pub fn handle_link(&mut self, event: &LinkEvent, now: Time) {
-        let message = self.uplink.dialer.handle_link(event, now);
-        self.uplink.renew_lease();
-        if self.uplink.dialer.leader().is_none() {
+        let message = self.session.handle_link(event, now);
+        if !self.session.has_leader() {
             self.fleet.close_routes();
         }
         match message.filter(|_| self.lifecycle.stage() != Stage::Ended) {
@@ -31,28 +30,26 @@ impl Worker {
                 self.tasks.throttled.clear();
                 self.tasks.prolific.clear();
                 self.watch.handle_new_link(now);
-                self.was_welcomed = true;
-                self.told_stuck = 0;
-                if self.uplink.handle_welcome(cluster, position, worker, now) {
+                if self.session.handle_welcome(cluster, position, worker, now) {
                     self.events.push_back(Event::Joined(cluster, worker));
-                    self.tasks.tables.drafts.me = Some((worker, self.uplink.disk()));
+                    self.tasks.tables.drafts.me = Some((worker, self.session.disk()));
                     if self.timing.slots() > 0 {
                         self.order_blanks(worker.bank, now);
                     }
                 }
-                if self.has_inbox {
+                if self.session.has_inbox() {
                     self.fleet.close_routes();
-                    self.uplink.dialer.send(&ToBank::Follow(self.fleet.versions()), now);
+                    self.session.send(&ToBank::Follow(self.fleet.versions()), now);
                 }
             }
-            Some(FromBank::Deliveries { first, tasks }) if first == self.uplink.deliveries => {
+            Some(FromBank::Deliveries { first, tasks }) if self.session.expects(first) => {
                 if let LinkEvent::Frame(_, frame) = event {
-                    self.uplink.handle_read(frame.len(), now);
+                    self.session.handle_read(frame.len(), now);
                 }
                 self.handle_deliveries(tasks, now);
             }
             Some(FromBank::Receipt { seq, position, pace_us, demand, replies }) => {
-                let is_awaited = self.uplink.handle_receipt(seq, position);
+                let is_awaited = self.session.handle_receipt(seq, position);
                 if is_awaited {
                     let interval = Duration::from_micros(pace_us.into());
                     self.bank_stats.record_receipt(interval, now);
@@ -63,7 +60,7 @@ impl Worker {
             Some(FromBank::News(news)) => {
                 let of_first_bank = news.changes.iter().filter(|(bank, _)| *bank == BankId::FIRST);
                 of_first_bank.for_each(|(_, changes)| self.bounds.handle_changes(changes));
-                if self.has_inbox {
+                if self.session.has_inbox() {
                     self.borrower.handle_epoch(news.epoch);
                     self.tasks.renewals.epoch = self.borrower.epoch().unwrap_or_default();
                     self.fleet.handle_news(news);
@@ -100,7 +97,7 @@ impl Worker {
             Some(FromBank::Revoked(credentials)) => {
                 // Their holders know the secret of this identity's inbox, so it is time for another.
                 let trusted = credentials.iter().filter(|it| it.role.is_trusted()).count();
-                if self.lifecycle.note_revoked(trusted) && self.has_inbox {
+                if self.lifecycle.note_revoked(trusted) && self.session.has_inbox() {
                     self.lifecycle.move_out(Stage::Draining);
                 }
                 self.events.push_back(Event::Revoked(credentials));
@@ -117,7 +114,7 @@ impl Worker {
 
     /// Does what has fallen due, a commit above all. It is cheap to call early.
     pub fn handle_timeout(&mut self, now: Time) {
-        self.uplink.handle_timeout(now);
+        self.session.handle_timeout(now);
         self.timing.handle_timeout(self.tasks.running, self.on_threads(), now);
         if now >= self.sweep_at {
             self.sweep_tables(now);
@@ -133,7 +130,7 @@ impl Worker {
         }
         self.tend_loans(now);
         if let Some(accounts) = self.watch.poll(self.tasks.branches.labels(), now) {
-            self.uplink.dialer.send(&ToBank::Watch(accounts), now);
+            self.session.send(&ToBank::Watch(accounts), now);
         }
         self.tend_tables(now);
         if self.lifecycle.is_draining() {
@@ -155,7 +152,7 @@ impl Worker {
             (self.needs_sweeps() || self.lifecycle.is_draining()).then_some(self.sweep_at);
         let has_news = self.tasks.tables.drafts.has_errands() || !self.events.is_empty();
         let tables_at = if has_news { Time::ZERO } else { self.tasks.holds.poll_timeout() };
-        let first = self.uplink.dialer.poll_timeout().min(self.tasks.stopwatch.poll_timeout());
+        let first = self.session.poll_timeout().min(self.tasks.stopwatch.poll_timeout());
         let first = first.min(self.backoff.poll_timeout());
         let first = first.min(self.slots.poll_timeout());
         let others = [tables_at, self.commit_at(), self.loans_due_at(), self.watch.poll_timeout()];
@@ -164,7 +161,7 @@ impl Worker {
 
     /// What to ask of the network.
     pub fn poll_link(&mut self) -> Option<LinkCommand> {
-        self.uplink.dialer.poll_link()
+        self.session.poll_link()
     }
 
     /// What has happened.
@@ -174,7 +171,7 @@ impl Worker {
 
     /// Whether the bank has been heard from lately.
     pub fn has_lease(&self, now: Time) -> bool {
-        self.uplink.has_lease(now)
+        self.session.has_lease(now)
     }
 
     /// How much it keeps for tasks, tables and jobs. Once those are gone, this comes down to zero.
@@ -188,34 +185,33 @@ impl Worker {
 
     /// Where the bank's replicas are, as far as is known.
     pub fn replicas(&self) -> Vec<Address> {
-        self.uplink.dialer.addresses()
+        self.session.replicas()
     }
 
     /// Adds replicas to try.
     pub fn learn_replicas(&mut self, addresses: &[Address]) {
-        self.uplink.dialer.learn(addresses);
+        self.session.learn_replicas(addresses);
     }
 
     /// Sends a message toward the catalog of `home`. It may be lost.
     pub fn send_to_catalog(&mut self, home: BankId, message: ToCatalog, now: Time) {
-        self.uplink.dialer.send(&ToBank::ForCatalog { home, message }, now);
+        self.session.send(&ToBank::ForCatalog { home, message }, now);
     }
 
     /// Tells the bank how many table bytes this node holds. It may be lost.
     pub fn send_usage(&mut self, usage: Usage, now: Time) {
-        self.uplink.dialer.send(&ToBank::Usage(usage), now);
+        self.session.send(&ToBank::Usage(usage), now);
     }
 
     /// Tells the bank what tasks have printed and done. It may be lost.
     pub fn send_report(&mut self, report: Report, now: Time) {
-        self.uplink.dialer.send(&ToBank::Report(report), now);
+        self.session.send(&ToBank::Report(report), now);
     }
 
     fn handle_deliveries(&mut self, tasks: Vec<Delivery>, now: Time) {
         for task in tasks {
             self.tasks.tables.note_saved(task.tables.iter().copied());
-            let id = TaskId::delivered(self.uplink.deliveries);
-            self.uplink.deliveries += 1;
+            let id = self.session.next_delivery();
             if let Some(branch) = self.tasks.claimant(&task) {
                 self.tasks.confirm(branch, id, now);
                 continue;

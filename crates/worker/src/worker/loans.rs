@@ -24,7 +24,7 @@ const MAX_BRANCHES: usize = 4096;
 impl Worker {
     /// Takes a datagram from another worker.
     pub fn handle_datagram(&mut self, datagram: &Bytes, now: Time) {
-        let Some(me) = self.uplink.id.filter(|_| self.lifecycle.stage() != Stage::Ended) else {
+        let Some(me) = self.session.id().filter(|_| self.lifecycle.stage() != Stage::Ended) else {
             return;
         };
         match codec::decode(datagram) {
@@ -75,7 +75,7 @@ impl Worker {
 
     /// Lends what waits to be placed, and returns the loans that have ended.
     pub(super) fn settle_loans(&mut self, now: Time) {
-        let Some(me) = self.uplink.id else { return };
+        let Some(me) = self.session.id() else { return };
         while let Some(at) = self.tasks.placing.pop() {
             self.place(at, me, now);
         }
@@ -89,7 +89,7 @@ impl Worker {
 
     /// Does what has fallen due for loans.
     pub(super) fn tend_loans(&mut self, now: Time) {
-        let Some(me) = self.uplink.id else { return };
+        let Some(me) = self.session.id() else { return };
         self.fleet.handle_timeout(me, now);
         self.lender.resume(&mut self.tasks, self.borrower.floor(), now);
         self.lender.handle_timeout(&mut self.tasks, &mut self.fleet, me, now);
@@ -140,7 +140,7 @@ impl Worker {
         let is_wanted = self.width() > 0
             && self.can_run(label.kind)
             && self.fleet.trades_with(lender.bank)
-            && self.uplink.has_lease(now)
+            && self.session.has_lease(now)
             && !is_in(&label, &self.cancelled)
             && self.tasks.branches.len() < MAX_BRANCHES;
         let mut decision = if is_wanted { Decision::Take } else { Decision::Refuse };
@@ -165,7 +165,7 @@ impl Worker {
 
     /// Says whether it did.
     fn lend(&mut self, at: usize, borrower: WorkerId, keyed: bool, now: Time) -> bool {
-        let (Some(lender), Some(epoch)) = (self.uplink.id, self.borrower.epoch()) else {
+        let (Some(lender), Some(epoch)) = (self.session.id(), self.borrower.epoch()) else {
             return false;
         };
         let is_lent = self.may_lend() && Lender::can_lend(&self.tasks, at, now);

@@ -37,16 +37,16 @@ use crate::lender::Lender;
 use crate::lifecycle::{Lifecycle, Stage};
 use crate::requests::Requests;
 use crate::saves::Saves;
+use crate::session::Session;
 use crate::slots::Slots;
 use crate::tasks::{Tasks, first_serial};
 use crate::ticket::Ticket;
-use crate::uplink::Uplink;
 use crate::watch::Watch;
 use crate::{Body, Handle, Handles, Origin};
 
 /// One identity's books. Once it is [fenced](Event::Fenced), drop it and make another.
 pub struct Worker {
-    uplink: Uplink,
+    session: Session,
     tasks: Tasks,
     requests: Requests,
     saves: Saves,
@@ -58,8 +58,6 @@ pub struct Worker {
     fleet: Fleet,
     lender: Lender,
     borrower: Borrower,
-    /// Whether it takes part in loans at all.
-    has_inbox: bool,
     /// The last epoch that it has cleared.
     cleared: Cleared,
     spread: Spread,
@@ -67,8 +65,6 @@ pub struct Worker {
     cancelled: Vec<AccountId>,
     watch: Watch,
     bounds: Arc<Bounds>,
-    /// How many stuck runs this link has been told of.
-    told_stuck: u32,
     blanks: Blanks,
     backoff: Backoff,
     saves_are_quick: bool,
@@ -81,8 +77,6 @@ pub struct Worker {
     shelf_at: Time,
     sweep_at: Time,
     can_drop: bool,
-    /// Whether its link is newer than its last commit. After a roll call, only a commit gets it tasks.
-    was_welcomed: bool,
     /// Whether the bank has sent tasks from its surplus since the last commit, and so may have more.
     was_fed: bool,
     events: VecDeque<Event>,
@@ -163,10 +157,9 @@ impl Worker {
             fleet: Fleet::new(bank, profile.nonce),
             lender: Lender::new(first_serial(profile.nonce)),
             borrower: Borrower::default(),
-            has_inbox: profile.inbox.is_some(),
             cleared: Cleared::default(),
             spread: Spread::new(profile.nonce.rotate_left(32)),
-            uplink: Uplink::new(Dialer::new(&replicas, 0), bank, cluster, profile),
+            session: Session::new(Dialer::new(&replicas, 0), bank, cluster, profile),
             requests: Requests::default(),
             saves: Saves::default(),
             lifecycle: Lifecycle::default(),
@@ -177,7 +170,6 @@ impl Worker {
             cancelled: Vec::new(),
             watch: Watch::default(),
             bounds: Arc::default(),
-            told_stuck: 0,
             blanks: Blanks::default(),
             saves_are_quick: true,
             keep: None,
@@ -190,7 +182,6 @@ impl Worker {
             shelf_at: Time::ZERO,
             sweep_at: Time::ZERO,
             can_drop: false,
-            was_welcomed: false,
             was_fed: false,
             events: VecDeque::new(),
         }

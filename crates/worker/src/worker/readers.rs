@@ -45,7 +45,7 @@ impl Worker {
     /// If datagrams do not get through, it can only go by its bank's word that others `are_short`.
     pub(super) fn poll_takers(&mut self, are_short: bool, now: Time) {
         let (habits, is_blind) = (&self.tasks.habits, !self.fleet.is_in_reach());
-        let Some(me) = self.uplink.id.filter(|_| are_short || !is_blind) else { return };
+        let Some(me) = self.session.id().filter(|_| are_short || !is_blind) else { return };
         if !self.spread.begin_round(|table| habits.tables().any(|(_, it)| it == table), now) {
             return;
         }

@@ -15,7 +15,7 @@ use crate::{Call, Effects, Run};
 impl Worker {
     /// How many tasks could start now.
     pub fn startable(&self, now: Time) -> usize {
-        if !self.uplink.has_lease(now) {
+        if !self.session.has_lease(now) {
             0
         } else if self.tasks.quarantine.is_on() {
             usize::from(self.lifecycle.is_working() && self.tasks.running == 0)

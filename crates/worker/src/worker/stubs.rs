@@ -70,7 +70,7 @@ impl Worker {
     }
 
     pub(super) fn inquire(&mut self, table: TableId, Saver { worker, serial, .. }: Saver) {
-        if let Some(asker) = self.uplink.id {
+        if let Some(asker) = self.session.id() {
             self.fleet.send(worker, codec::encode(&Datagram::Inquiry { table, serial, asker }));
         }
     }

@@ -28,7 +28,9 @@ pub enum Put {
 impl Worker {
     /// Makes a table at once, as a draft.
     pub fn draft(&mut self, body: Body, references: References, now: Time) -> Put {
-        let Some(me) = self.uplink.id.filter(|_| self.saves_are_quick) else { return Put::Refused };
+        let Some(me) = self.session.id().filter(|_| self.saves_are_quick) else {
+            return Put::Refused;
+        };
         let listing: Listing =
             references.iter().map(|(it, extent)| (it.table(), *extent)).collect();
         let home = required_home(&listing).unwrap_or(me.bank);
@@ -126,7 +128,7 @@ impl Worker {
         self.saves_are_quick = self.tasks.tables.drafts.are_saves_on_time(now);
         self.review_stubs(now);
         self.review_holds(now);
-        if let Some(me) = self.uplink.id {
+        if let Some(me) = self.session.id() {
             // With no handle left, the next commit drops them.
             let excess = self.blanks.take_excess(me.bank, now);
             excess.into_iter().for_each(|table| drop(self.tasks.tables.keep(table)));
@@ -163,7 +165,7 @@ impl Worker {
             || !self.saves_are_quick
             || self.saves.is_awaited()
             || !self.tasks.holds.is_empty()
-            || self.uplink.id.is_some_and(|me| self.blanks.has_excess(me.bank))
+            || self.session.id().is_some_and(|me| self.blanks.has_excess(me.bank))
     }
 
     pub(super) fn order_blanks(&mut self, home: BankId, now: Time) {

@@ -6,7 +6,6 @@
 use std::time::Duration;
 
 use allback_protocol::link::Time;
-use allback_protocol::message::ToBank;
 use allback_protocol::task::Label;
 use allback_sched::Outlets;
 
@@ -55,10 +54,7 @@ impl Worker {
                 self.tasks.time_out(at, now);
             }
         }
-        let stuck = self.tasks.stopwatch.stuck_runs();
-        if std::mem::replace(&mut self.told_stuck, stuck) != stuck {
-            self.uplink.dialer.send(&ToBank::Stuck(stuck), now);
-        }
+        self.session.tell_stuck(self.tasks.stopwatch.stuck_runs(), now);
     }
 }
 
