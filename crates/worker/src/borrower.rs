@@ -31,6 +31,8 @@ pub(crate) struct Borrower {
     arrivals: VecDeque<(Time, LoanId)>,
     /// Known once the bank has said. Until then no loan is taken.
     epochs: Option<Epochs>,
+    /// It only rises.
+    cleared: Cleared,
 }
 
 enum Fate {
@@ -70,7 +72,15 @@ impl Borrower {
     }
 
     /// The epochs that it has cleared: it relies on no cover from before them, and never will.
-    pub fn cleared(&self, Tasks { branches, tables, .. }: &Tasks, fleet: &Fleet) -> Cleared {
+    pub fn cleared(&self) -> Cleared {
+        self.cleared
+    }
+
+    /// Clears the epochs that it has stopped relying on.
+    pub fn clear_epochs(&mut self, Tasks { branches, tables, .. }: &Tasks, fleet: &Fleet) {
+        if self.epoch().is_none_or(|epoch| self.cleared.all >= epoch) {
+            return;
+        }
         let oldest = |counts: &dyn Fn(&Handle) -> bool| {
             let relied_on = [branches.oldest_epoch(counts), tables.oldest_epoch(counts)];
             relied_on.into_iter().flatten().fold(self.floor(), Epoch::min)
@@ -80,7 +90,8 @@ impl Borrower {
             fleet.is_in_circle(handle.table().home())
                 || tables.drafts.get(handle).is_some_and(|draft| draft.references.is_none())
         };
-        Cleared { all: oldest(&|_| true), inside: oldest(&may_lead_inside) }
+        let cleared = Cleared { all: oldest(&|_| true), inside: oldest(&may_lead_inside) };
+        self.cleared = self.cleared.max(cleared);
     }
 
     /// The oldest epoch from which it still takes borrowed tables.

@@ -13,6 +13,7 @@ mod borrower;
 mod bounds;
 mod branch;
 mod call;
+mod cancellations;
 mod changes;
 mod cut;
 mod drafts;

@@ -37,7 +37,7 @@ impl Worker {
             || self.can_drop
             || self.blanks.len() != self.told.blanks
             || self.saves.has_unrecorded()
-            || self.cleared != self.told.cleared
+            || self.borrower.cleared() != self.told.cleared
             || self.session.is_link_new()
             || has_less
             || self.keep.is_some()
@@ -80,7 +80,7 @@ impl Worker {
             appetite: self.appetite(),
             shelf: self.shelf(now),
             leaving: self.can_leave(),
-            cleared: self.cleared,
+            cleared: self.borrower.cleared(),
             taken_back: self.lender.take_counts(),
             hindrances: self.backoff.take_hindrances(),
             blanks: self.blanks.len(),

@@ -12,7 +12,7 @@ use allback_protocol::{AccountId, BankId};
 
 use super::{Event, Outcome, Stage, Worker};
 use crate::Ticket;
-use crate::tasks::{Tasks, is_in};
+use crate::tasks::Tasks;
 
 /// How often to look whether the last handle to a kept table has gone.
 const SWEEP: Duration = Duration::from_millis(100);
@@ -26,7 +26,7 @@ impl Worker {
         }
         match message.filter(|_| self.lifecycle.stage() != Stage::Ended) {
             Some(FromBank::Welcome { cluster, position, worker: Some(worker) }) => {
-                self.cancelled.clear();
+                self.cancellations = Default::default();
                 self.tasks.throttled.clear();
                 self.tasks.prolific.clear();
                 self.watch.handle_new_link(now);
@@ -73,9 +73,7 @@ impl Worker {
             }
             Some(FromBank::ShedSuspects) if self.tasks.running > 0 => self.tasks.shed_suspects(),
             Some(FromBank::Cancelled(accounts)) => self.handle_cancelled(accounts),
-            Some(FromBank::Ended(accounts)) => {
-                self.cancelled.retain(|account| accounts.binary_search(account).is_err())
-            }
+            Some(FromBank::Ended(accounts)) => self.cancellations.forget(&accounts),
             Some(FromBank::Throttled(jobs)) => {
                 self.tasks.prolific.retain(|job| jobs.contains(job));
                 self.tasks.throttled = jobs;
@@ -180,7 +178,7 @@ impl Worker {
         let tasks = held.len() + queue.len() + staging.len() + changes.bytes;
         let loans =
             self.lender.remembered() + self.borrower.remembered() + self.tasks.branches.len();
-        tasks + loans + tables.remembered() + self.cancelled.len() + self.bounds.remembered()
+        tasks + loans + tables.remembered() + self.cancellations.len() + self.bounds.remembered()
     }
 
     /// Where the bank's replicas are, as far as is known.
@@ -224,7 +222,7 @@ impl Worker {
                 self.tasks.changes.hold_back(task.tables.iter().copied());
             }
             self.was_fed |= !task.keyed;
-            if is_in(&task.label, &self.cancelled) {
+            if self.cancellations.covers(&task.label) {
                 self.tasks.changes.given_up.push(id);
             } else {
                 self.tasks.deliver(id, task);
@@ -264,8 +262,7 @@ impl Worker {
     fn handle_cancelled(&mut self, mut accounts: Vec<AccountId>) {
         accounts.sort();
         let flushes = self.tasks.drop_cancelled(&accounts);
-        self.cancelled.extend(accounts);
-        self.cancelled.sort();
+        self.cancellations.add(accounts);
         self.refuse_flushes(flushes);
     }
 

@@ -16,7 +16,6 @@ use crate::Call;
 use crate::borrower::Decision;
 use crate::drafts::Fate;
 use crate::lender::{Lender, Terms};
-use crate::tasks::is_in;
 
 /// A worker that has so many branches takes no more loans.
 const MAX_BRANCHES: usize = 4096;
@@ -95,9 +94,7 @@ impl Worker {
         self.lender.handle_timeout(&mut self.tasks, &mut self.fleet, me, now);
         self.borrower.handle_timeout(&mut self.fleet, now);
         self.settle_loans(now);
-        if self.borrower.epoch().is_some_and(|epoch| self.cleared.all < epoch) {
-            self.cleared = self.cleared.max(self.borrower.cleared(&self.tasks, &self.fleet));
-        }
+        self.borrower.clear_epochs(&self.tasks, &self.fleet);
     }
 
     pub(super) fn loans_due_at(&self) -> Time {
@@ -141,7 +138,7 @@ impl Worker {
             && self.can_run(label.kind)
             && self.fleet.trades_with(lender.bank)
             && self.session.has_lease(now)
-            && !is_in(&label, &self.cancelled)
+            && !self.cancellations.covers(&label)
             && self.tasks.branches.len() < MAX_BRANCHES;
         let mut decision = if is_wanted { Decision::Take } else { Decision::Refuse };
         if is_wanted {

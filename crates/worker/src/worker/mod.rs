@@ -24,7 +24,7 @@ use allback_protocol::message::Profile;
 use allback_protocol::nesting::Extent;
 use allback_protocol::tables::{Copies, FromCatalog};
 use allback_protocol::task::Kind;
-use allback_protocol::{AccountId, BankId, ClusterId, JobId, TableId, WorkerId};
+use allback_protocol::{BankId, ClusterId, JobId, TableId, WorkerId};
 use allback_sched::{BankStats, Policy, Situation, Soonest, Spread, TaskStats};
 
 pub use self::tables::Put;
@@ -32,6 +32,7 @@ use crate::backoff::Backoff;
 use crate::blanks::Blanks;
 use crate::borrower::Borrower;
 use crate::bounds::Bounds;
+use crate::cancellations::Cancellations;
 use crate::fleet::Fleet;
 use crate::lender::Lender;
 use crate::lifecycle::{Lifecycle, Stage};
@@ -52,17 +53,14 @@ pub struct Worker {
     saves: Saves,
     lifecycle: Lifecycle,
     slots: Slots,
+    cancellations: Cancellations,
     policy: Box<dyn Policy>,
     timing: TaskStats,
     bank_stats: BankStats,
     fleet: Fleet,
     lender: Lender,
     borrower: Borrower,
-    /// The last epoch that it has cleared.
-    cleared: Cleared,
     spread: Spread,
-    /// The cancelled jobs and scopes that it has been told of, in order.
-    cancelled: Vec<AccountId>,
     watch: Watch,
     bounds: Arc<Bounds>,
     blanks: Blanks,
@@ -157,17 +155,16 @@ impl Worker {
             fleet: Fleet::new(bank, profile.nonce),
             lender: Lender::new(first_serial(profile.nonce)),
             borrower: Borrower::default(),
-            cleared: Cleared::default(),
             spread: Spread::new(profile.nonce.rotate_left(32)),
             session: Session::new(Dialer::new(&replicas, 0), bank, cluster, profile),
             requests: Requests::default(),
             saves: Saves::default(),
             lifecycle: Lifecycle::default(),
             slots: Slots::default(),
+            cancellations: Cancellations::default(),
             policy,
             timing: TaskStats::new(slots, cores),
             bank_stats: BankStats::default(),
-            cancelled: Vec::new(),
             watch: Watch::default(),
             bounds: Arc::default(),
             blanks: Blanks::default(),
