@@ -8,4 +8,4 @@ arrive, so it went on starting them: up to 996 for 1,000 slots, where a handful 
 
 **The fix.** No thread starts while two have yet to look for work. In turns with those runs, it then failed 0 times in 12.
 
-**The test.** `threads_start_no_faster_than_they_arrive`, in `crates/allback/src/worker/idlers.rs`.
+**The test.** `threads_start_no_faster_than_they_arrive`, in `crates/allback/src/worker/idle_list.rs`.

@@ -35,7 +35,7 @@ pub(crate) struct Identity {
     pub(super) store: Store,
     /// A client has none.
     pub mailbox: Option<Mailbox>,
-    pub(super) crew: Option<Box<dyn Crew>>,
+    pub(super) pool: Option<Box<dyn Pool>>,
     /// One for each draft that may be on its way to the disks at once.
     pub(super) saves: Semaphore,
     stir: Notify,
@@ -58,7 +58,7 @@ pub(crate) struct State {
 }
 
 /// The threads that run a worker's tasks.
-pub(crate) trait Crew: Send + Sync {
+pub(crate) trait Pool: Send + Sync {
     /// The tasks that it can run.
     fn types(&self) -> TaskTypes;
     /// Brings into the books whatever the threads have done by themselves.
@@ -84,7 +84,7 @@ impl Identity {
         first_nonce: u64,
         store: Store,
         mailbox: Option<Mailbox>,
-        crew: Option<Box<dyn Crew>>,
+        pool: Option<Box<dyn Pool>>,
     ) -> Arc<Self> {
         Arc::new(Identity {
             host: config.profile.host.as_str().into(),
@@ -101,12 +101,12 @@ impl Identity {
             mailbox,
             saves: Semaphore::new(MAX_SAVES),
             stir: Notify::new(),
-            alarm: crew.as_ref().and_then(|_| Alarm::new().ok()),
+            alarm: pool.as_ref().and_then(|_| Alarm::new().ok()),
             recall: Notify::new(),
             slot_is_free: Notify::new(),
             abandonment: Notify::new(),
             ended: watch::Sender::new(false),
-            crew,
+            pool,
         })
     }
 
@@ -177,8 +177,8 @@ impl Identity {
         if is_recalled {
             self.recall.notify_one();
         }
-        if let Some(crew) = self.crew.as_ref().filter(|_| demand.free_threads > 0) {
-            crew.rouse(self, demand);
+        if let Some(pool) = self.pool.as_ref().filter(|_| demand.free_threads > 0) {
+            pool.rouse(self, demand);
         }
         result
     }
@@ -236,8 +236,8 @@ impl Identity {
     /// The driver's turn with the books. Says when the next is due.
     pub(super) fn step(self: &Arc<Self>, work: impl FnOnce(&mut State, Time)) -> Instant {
         self.visit(|state, now| {
-            if let Some(crew) = &self.crew {
-                crew.harvest(&mut state.worker, now);
+            if let Some(pool) = &self.pool {
+                pool.harvest(&mut state.worker, now);
             }
             work(state, now);
             let next = state.worker.poll_timeout().min(now + Duration::from_secs(1));
@@ -282,8 +282,8 @@ impl Identity {
     /// Fails whatever waits on this identity, now and from now on.
     pub fn end(&self) {
         self.ended.send_replace(true);
-        if let Some(crew) = &self.crew {
-            crew.dismiss();
+        if let Some(pool) = &self.pool {
+            pool.dismiss();
         }
         self.mailbox.iter().for_each(Mailbox::ring);
     }
@@ -360,7 +360,7 @@ impl Identity {
 
     /// Blocks the calling thread. On a worker that is a task's, and another may take its core.
     pub(super) fn wait_for<T>(self: &Arc<Self>, work: impl Future<Output = T>) -> Result<T, Error> {
-        let (mut ended, is_task) = (self.ended.subscribe(), self.crew.is_some());
+        let (mut ended, is_task) = (self.ended.subscribe(), self.pool.is_some());
         self.with(|state, _| is_task.then(|| state.worker.step_aside()));
         let result = pollster::block_on(async {
             tokio::select! {

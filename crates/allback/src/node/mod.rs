@@ -23,7 +23,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use self::chores::Chores;
-pub(crate) use self::identity::{Crew, Demand, Identity, State};
+pub(crate) use self::identity::{Demand, Identity, Pool, State};
 pub(crate) use self::mailbox::Mailbox;
 pub(crate) use self::queries::Queries;
 pub(crate) use self::tables::{NewTable, Putting};
@@ -99,11 +99,11 @@ impl Node {
         }
     }
 
-    /// A new identity, which joins once it is driven. A client's has no crew.
+    /// A new identity, which joins once it is driven. A client's has no pool.
     pub fn new_identity(
         &mut self,
         post: &Post,
-        crew: Option<Box<dyn Crew>>,
+        pool: Option<Box<dyn Pool>>,
         slots: u32,
         cores: u32,
     ) -> Arc<Identity> {
@@ -111,7 +111,7 @@ impl Node {
         self.identities += 1;
         let host = self.host.clone();
         let (disk, types) =
-            (self.store.disk(), crew.as_ref().map(|crew| crew.types()).unwrap_or_default());
+            (self.store.disk(), pool.as_ref().map(|pool| pool.types()).unwrap_or_default());
         let (inbox, mailbox) = self.new_mailbox().unzip();
         let profile = Profile { nonce, host, pid: std::process::id(), slots, disk, inbox, types };
         let Post { cluster, bank, .. } = *post;
@@ -122,7 +122,7 @@ impl Node {
             profile,
             cores,
         };
-        let identity = Identity::new(config, self.first_nonce, self.store.clone(), mailbox, crew);
+        let identity = Identity::new(config, self.first_nonce, self.store.clone(), mailbox, pool);
         if identity.mailbox.is_some() {
             tokio::spawn(identity.clone().read_datagrams());
         }

@@ -216,7 +216,7 @@ impl Identity {
         let (id, mut first) = (table.id(), Some(saving));
         let again = || self.store.start_save(id, bytes.clone());
         let copies = self.with_room(is_wanted, || first.take().unwrap_or_else(again))?;
-        if self.crew.is_some() && id.home() == self.id().bank {
+        if self.pool.is_some() && id.home() == self.id().bank {
             // Nothing that a task does counts before its commit, so the record can travel in that.
             self.with(|state, _| state.worker.record(copies));
         } else {
@@ -354,7 +354,7 @@ impl Identity {
         is_wanted: &dyn Fn() -> bool,
         mut attempt: impl AsyncFnMut() -> Result<T, StoreError>,
     ) -> Result<T, Error> {
-        let (is_task, began) = (self.crew.is_some(), Instant::now());
+        let (is_task, began) = (self.pool.is_some(), Instant::now());
         loop {
             match self.wait_for_bytes(attempt(), is_wanted)? {
                 Err(full @ StoreError::TablesFull { .. })
@@ -389,7 +389,7 @@ impl Identity {
     {
         loop {
             match self.wait_for_bytes(attempt(), is_wanted)? {
-                Err(full @ StoreError::TablesFull { .. }) if self.crew.is_some() => {
+                Err(full @ StoreError::TablesFull { .. }) if self.pool.is_some() => {
                     tracing::warn!("{full}; waiting")
                 }
                 result => match self.judge(result) {
@@ -404,7 +404,7 @@ impl Identity {
     fn judge<T>(&self, result: Result<T, StoreError>) -> Option<Result<T, Error>> {
         match result {
             // A task is better off on another worker, but a client has nowhere to go.
-            Err(stalled @ StoreError::Stalled { .. }) if self.crew.is_none() => {
+            Err(stalled @ StoreError::Stalled { .. }) if self.pool.is_none() => {
                 tracing::warn!("{stalled}; waiting");
                 None
             }

@@ -1,26 +1,26 @@
 //! A process that runs tasks.
 //!
-//! From the top down: the `crew` starts threads, and wakes the `idlers` among them. Each is
-//! a `runner`, which finds a task's code among the `handlers` and lends it a `context`. Tiny tasks
-//! follow each other in a `burst`, from a `stack`.
+//! From the top down: the `pool` starts threads, and wakes those on the `idle_list`. Each is a `runner`,
+//! which finds a task's code among the `handlers` and lends it a `context`. Short tasks come and go
+//! through the `run_queues`, and tiny ones follow each other in a `burst`, from a `stack`.
 
 mod bounds;
 mod burst;
 mod context;
 mod crash;
-mod crew;
 mod dynamic;
 mod failure;
 mod fetching;
 mod handlers;
-mod idlers;
+mod idle_list;
 mod kinds;
 mod log;
 mod pause;
+mod pool;
 mod putting;
-mod relay;
 mod reporter;
 mod restart;
+mod run_queues;
 mod runner;
 mod scope;
 mod shared;
@@ -43,10 +43,10 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 pub use self::context::Context;
 use self::crash::Witness;
 pub use self::crash::report_exit;
-use self::crew::ThreadCrew;
 pub use self::dynamic::{DynamicTask, Prioritized};
 use self::handlers::Handlers;
 pub use self::log::Logger;
+use self::pool::ThreadPool;
 pub use self::putting::PendingTable;
 use self::reporter::Reporter;
 use self::restart::Lookout;
@@ -181,9 +181,9 @@ impl Worker {
                 () = signals.next() => return Ok(()),
             }
             let max_waiting = options.waiting_tasks.unwrap_or(slots.max(4));
-            let crew = ThreadCrew::new(handlers.clone(), slots, max_waiting, self.keeps_threads);
-            let (log, store) = (crew.kept.get(), node.store.clone());
-            let identity = node.new_identity(&post, Some(Box::new(crew)), slots, cores);
+            let pool = ThreadPool::new(handlers.clone(), slots, max_waiting, self.keeps_threads);
+            let (log, store) = (pool.kept.get(), node.store.clone());
+            let identity = node.new_identity(&post, Some(Box::new(pool)), slots, cores);
             let reporter = Reporter { identity: identity.clone(), handlers: handlers.clone(), log };
             let reporting =
                 tokio::spawn(async move { reporter.run(|| store.neighbours().len()).await });

@@ -11,9 +11,9 @@ use super::burst::BurstLock;
 use super::context::{Context, Pause, Then};
 use super::crash::{self, TaskThread};
 use super::handlers::{self, Handlers};
-use super::idlers::{Idlers, Waking};
+use super::idle_list::{IdleList, Waking};
 use super::pause::Paused;
-use super::relay::{Finished, Ready, Relay};
+use super::run_queues::{Finished, Ready, RunQueues};
 use crate::node::{Identity, State};
 
 /// A task that was stopped through no fault of its own waits this long before it is handed back.
@@ -23,8 +23,8 @@ const BACKOFF: Duration = Duration::from_millis(100);
 pub(super) struct Runner {
     pub identity: Arc<Identity>,
     pub handlers: Arc<Handlers>,
-    pub idlers: Arc<Idlers>,
-    pub relay: Arc<Relay>,
+    pub idle_list: Arc<IdleList>,
+    pub queues: Arc<RunQueues>,
     pub burst: Arc<BurstLock>,
 }
 
@@ -69,14 +69,14 @@ impl Runner {
     fn swap(&self, cx: &mut Context) -> Option<Work> {
         crash::halt_if_crashed();
         let mut burst = self.burst.lock();
-        let (run, Ready { run: next, call, effects }) = burst.swap(|| self.relay.take())?;
+        let (run, Ready { run: next, call, effects }) = burst.swap(|| self.queues.take())?;
         burst.begin(next, None);
         drop(burst);
         let label = std::mem::replace(&mut cx.label, call.label);
         let effects = std::mem::replace(&mut cx.effects, effects);
-        if self.relay.hand_in(Finished { run, label, effects, mapped: cx.reader.largest() }) {
+        if self.queues.hand_in(Finished { run, label, effects, mapped: cx.reader.largest() }) {
             self.identity.visit_if_free(|State { worker, .. }, now| {
-                self.relay.refill(self.relay.report(worker, now), worker, now)
+                self.queues.refill(self.queues.report(worker, now), worker, now)
             });
         }
         Some(Work::Start(call))
@@ -89,7 +89,7 @@ impl Runner {
         cx: &mut Context,
         mail: &mut Vec<Bytes>,
     ) -> Option<Work> {
-        let Runner { identity, idlers, relay, .. } = self;
+        let Runner { identity, idle_list, queues, .. } = self;
         let mut mailbox = None;
         loop {
             crash::halt_if_crashed();
@@ -98,26 +98,26 @@ impl Runner {
                     listeners.leave(now);
                     mail.drain(..).for_each(|datagram| worker.handle_datagram(&datagram, now));
                 }
-                let (spare, has_ended) = (relay.report(worker, now), end.is_some());
+                let (spare, has_ended) = (queues.report(worker, now), end.is_some());
                 match end.take() {
                     Some(end) => self.report(end, cx, worker, now),
-                    None => idlers.arrive(),
+                    None => idle_list.arrive(),
                 }
                 let work = self.next_work(cx, worker, now);
                 if work.is_none() {
                     let listens = |_: &_| worker.has_tiny_tasks() && listeners.volunteer();
                     mailbox = identity.mailbox.as_ref().filter(listens);
-                    idlers.lie_down(mailbox.is_some());
+                    idle_list.lie_down(mailbox.is_some());
                 } else if has_ended {
                     // Only while runs keep ending. Otherwise those that were put back would start ahead again.
-                    relay.refill(spare, worker, now);
+                    queues.refill(spare, worker, now);
                 }
                 work
             });
             if work.is_some() {
                 return work;
             }
-            match idlers.sleep(mailbox) {
+            match idle_list.sleep(mailbox) {
                 Waking::Look => {}
                 Waking::ReadMail => _ = mailbox.map(|mailbox| mailbox.collect(mail)),
                 Waking::End => return None,
@@ -128,12 +128,12 @@ impl Runner {
     /// Takes on a run whose pause is over, or else a new one.
     fn next_work(&self, cx: &mut Context, worker: &mut Worker, now: Time) -> Option<Work> {
         let (run, work);
-        if let Some((paused, then)) = self.idlers.resume(self.identity.instant(now)) {
+        if let Some((paused, then)) = self.idle_list.resume(self.identity.instant(now)) {
             worker.step_back(now);
             paused.effects.into_iter().for_each(|effects| cx.effects = *effects);
             (cx.label, run, work) = (paused.label, paused.run, Work::Resume(then, paused.took));
         } else {
-            let ahead = worker.seat_run_ahead(|| self.relay.take());
+            let ahead = worker.seat_run_ahead(|| self.queues.take());
             run = ahead.map(|ready| ready.run).or_else(|| worker.start(now))?;
             if worker.is_suspect(&run) {
                 crash::note_threads();
@@ -187,7 +187,7 @@ impl Runner {
                 let took = effects.took.take().unwrap_or_default();
                 let effects = (!effects.is_empty()).then(|| Box::new(std::mem::take(effects)));
                 let paused = Paused { run, label, effects, took };
-                return self.idlers.pause(&self.identity, paused, pause);
+                return self.idle_list.pause(&self.identity, paused, pause);
             }
             End::Erred(error) => {
                 let run = burst.interrupt(worker, now);

@@ -17,14 +17,14 @@ const MAX_ON_THEIR_WAY: usize = 2;
 const RETIRE_AFTER: Duration = Duration::from_secs(5);
 
 /// Threads sign in and out here, and it says which to wake.
-pub(super) struct Idlers(HotLock<Waiting>);
+pub(super) struct IdleList(HotLock<Waiting>);
 
 /// How to get one more thread to look for work.
 pub(super) enum Recruit {
     Wake(Thread),
     /// Wake the listener, which sleeps on the mailbox.
     Ring,
-    /// If that fails, [withdraw](Idlers::withdraw) it.
+    /// If that fails, [withdraw](IdleList::withdraw) it.
     Start,
 }
 
@@ -52,10 +52,10 @@ struct Waiting {
     is_dismissed: bool,
 }
 
-impl Idlers {
+impl IdleList {
     /// None yet. There will be at most one for each slot, and for each run that has left its slot.
-    pub fn new(slots: u32, keeps_threads: bool) -> Idlers {
-        Idlers(HotLock::new(Waiting {
+    pub fn new(slots: u32, keeps_threads: bool) -> IdleList {
+        IdleList(HotLock::new(Waiting {
             threads: 0,
             slots,
             keeps_threads,
@@ -115,9 +115,9 @@ impl Idlers {
         match pause {
             Pause::Until(until, then) => self.0.lock().pauses.add_timed(until, paused, then),
             Pause::For(future) => {
-                let (idlers, identity) = (self.clone(), identity.clone());
+                let (idle_list, identity) = (self.clone(), identity.clone());
                 pause::await_future(future, move |then| {
-                    idlers.0.lock().pauses.add_over(paused, then);
+                    idle_list.0.lock().pauses.add_over(paused, then);
                     identity.with(|_, _| ());
                 });
             }
@@ -138,7 +138,7 @@ impl Idlers {
         waiting.asleep.push(me);
     }
 
-    /// Waits to be woken after [`Idlers::lie_down`]. The listener also wakes for its `mailbox`.
+    /// Waits to be woken after [`IdleList::lie_down`]. The listener also wakes for its `mailbox`.
     pub fn sleep(&self, mailbox: Option<&Mailbox>) -> Waking {
         let (me, retire_at) = (thread::current().id(), Instant::now() + RETIRE_AFTER);
         let mut reason = Waking::Look;
@@ -196,7 +196,7 @@ impl Waiting {
 
 #[test]
 fn threads_start_no_faster_than_they_arrive() {
-    let idlers = Idlers::new(1000, false);
+    let idle_list = IdleList::new(1000, false);
     let demand = Demand {
         now: Instant::now(),
         startable: 1000,
@@ -204,20 +204,20 @@ fn threads_start_no_faster_than_they_arrive() {
         out_of_slots: 0,
         has_brisk_thread: false,
     };
-    let recruits = || std::iter::from_fn(|| idlers.recruit(&demand)).count();
+    let recruits = || std::iter::from_fn(|| idle_list.recruit(&demand)).count();
     assert_eq!(recruits(), MAX_ON_THEIR_WAY);
-    idlers.arrive();
+    idle_list.arrive();
     assert_eq!(recruits(), 1);
 }
 
 #[test]
 fn a_stale_demand_starts_no_thread_beyond_the_slots() {
-    let (idlers, now) = (Idlers::new(1, true), Instant::now());
+    let (idle_list, now) = (IdleList::new(1, true), Instant::now());
     let demand =
         Demand { now, startable: 1, free_threads: 1, out_of_slots: 0, has_brisk_thread: false };
-    assert!(idlers.recruit(&demand).is_some());
+    assert!(idle_list.recruit(&demand).is_some());
     // The thread takes the task before another who saw it waiting gets to recruit.
-    idlers.arrive();
-    assert!(idlers.recruit(&demand).is_none());
-    assert!(idlers.recruit(&Demand { out_of_slots: 1, ..demand }).is_some());
+    idle_list.arrive();
+    assert!(idle_list.recruit(&demand).is_none());
+    assert!(idle_list.recruit(&Demand { out_of_slots: 1, ..demand }).is_some());
 }

@@ -12,7 +12,7 @@ use allback_worker::{Call, Effects, Run, Worker};
 use crossbeam_queue::SegQueue;
 
 #[derive(Default)]
-pub(super) struct Relay {
+pub(super) struct RunQueues {
     ready: SegQueue<Ready>,
     /// One for each ready run that a thread has taken: the run whose slot it has.
     finished: SegQueue<Finished>,
@@ -34,8 +34,8 @@ pub(super) struct Finished {
     pub mapped: Option<Access>,
 }
 
-impl Relay {
-    /// The caller must have a free slot for it, or else [hand in](Relay::hand_in) a run.
+impl RunQueues {
+    /// The caller must have a free slot for it, or else [hand in](RunQueues::hand_in) a run.
     pub fn take(&self) -> Option<Ready> {
         self.ready.pop()
     }

@@ -14,10 +14,10 @@ use parking_lot::Mutex;
 use super::burst::BurstLock;
 use super::context::{Context, Kept};
 use super::handlers::Handlers;
-use super::idlers::{Idlers, Recruit};
-use super::relay::Relay;
+use super::idle_list::{IdleList, Recruit};
+use super::run_queues::RunQueues;
 use super::runner::Runner;
-use crate::node::{Crew, Demand, Identity, Mailbox};
+use crate::node::{Demand, Identity, Mailbox, Pool};
 
 /// Provers recurse deeply, and a stack costs only what is used of it.
 const STACK_BYTES: usize = 16 << 20;
@@ -26,28 +26,28 @@ const FAN_OUT: usize = 2;
 
 /// The threads of one identity. Those of a fenced one finish their tasks in vain and end, while the
 /// next identity has its own.
-pub(super) struct ThreadCrew {
+pub(super) struct ThreadPool {
     handlers: Arc<Handlers>,
     pub kept: Arc<Kept>,
-    idlers: Arc<Idlers>,
-    relay: Arc<Relay>,
+    idle_list: Arc<IdleList>,
+    queues: Arc<RunQueues>,
     max_waiting: u32,
     /// One for each thread.
     bursts: Mutex<Vec<Arc<BurstLock>>>,
 }
 
-impl ThreadCrew {
-    /// A crew with at most a thread for each slot, and for each task that waits for bytes without one.
+impl ThreadPool {
+    /// A pool with at most a thread for each slot, and for each task that waits for bytes without one.
     pub fn new(
         handlers: Arc<Handlers>,
         slots: u32,
         max_waiting: u32,
         keeps_threads: bool,
-    ) -> ThreadCrew {
-        let (kept, idlers) =
-            (Arc::new(Kept::default()), Arc::new(Idlers::new(slots, keeps_threads)));
-        let (relay, bursts) = Default::default();
-        ThreadCrew { handlers, kept, idlers, relay, max_waiting, bursts }
+    ) -> ThreadPool {
+        let (kept, idle_list) =
+            (Arc::new(Kept::default()), Arc::new(IdleList::new(slots, keeps_threads)));
+        let (queues, bursts) = Default::default();
+        ThreadPool { handlers, kept, idle_list, queues, max_waiting, bursts }
     }
 
     fn start_thread(&self, identity: &Arc<Identity>) {
@@ -57,8 +57,8 @@ impl ThreadCrew {
         let runner = Runner {
             identity: identity.clone(),
             handlers: self.handlers.clone(),
-            idlers: self.idlers.clone(),
-            relay: self.relay.clone(),
+            idle_list: self.idle_list.clone(),
+            queues: self.queues.clone(),
             burst: burst.clone(),
         };
         // Held across the start, so that no harvest misses the new thread's burst.
@@ -71,20 +71,20 @@ impl ThreadCrew {
         match thread.spawn(work) {
             Ok(_) => bursts.push(burst),
             Err(error) => {
-                self.idlers.withdraw();
+                self.idle_list.withdraw();
                 tracing::warn!("cannot start another thread for tasks: {error}");
             }
         }
     }
 }
 
-impl Crew for ThreadCrew {
+impl Pool for ThreadPool {
     fn types(&self) -> TaskTypes {
         self.handlers.types()
     }
 
     fn harvest(&self, worker: &mut Worker, now: Time) {
-        self.relay.harvest(worker, now);
+        self.queues.harvest(worker, now);
         self.bursts.lock().retain(|burst| {
             burst.lock().harvest(worker, now);
             // A thread that has ended has let go of its burst.
@@ -93,7 +93,7 @@ impl Crew for ThreadCrew {
     }
 
     fn rouse(&self, identity: &Arc<Identity>, demand: Demand) {
-        for recruit in std::iter::from_fn(|| self.idlers.recruit(&demand)).take(FAN_OUT) {
+        for recruit in std::iter::from_fn(|| self.idle_list.recruit(&demand)).take(FAN_OUT) {
             match recruit {
                 Recruit::Wake(thread) => thread.unpark(),
                 Recruit::Ring => identity.mailbox.iter().for_each(Mailbox::ring),
@@ -103,7 +103,7 @@ impl Crew for ThreadCrew {
     }
 
     fn dismiss(&self) {
-        self.idlers.dismiss();
+        self.idle_list.dismiss();
     }
 }
 
