@@ -49,6 +49,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [Stubs](stubs.md): a task is lent at once, though its new table fits in no datagram.
 - [One put](one-put.md) for a table of any size: only the run that needs it is held until it is saved.
 - [When cores are the limit](when-cores-are-the-limit.md): what a blocking task costs, and twelve attempts to make it less.
+- [Threads and a worker's state](threads.md): why no thread owns it, runs that start ahead, and three needless wake-ups.
 - [Pacing commits](pacing.md), and how large a bank should be.
 - [Stealing against pushing](stealing-and-locality.md), and running tasks where their tables are.
 - [A fair share, and priorities](fair-share.md), on a cluster where no worker is ever idle.

@@ -53,3 +53,5 @@ These changes may have cost plain `search` with paused tasks, at 5,000 to a leve
 With blocking tasks we are at about 0.88 of the rate before loans. Only keeping the books off the tasks' threads would change that: one thread that owns them, and a queue each way. It would save at most
 10 µs a task, which matters only for tasks that sleep for under a millisecond. `scatter` is 15% slower too, though it hardly lends. Its profile has no one culprit: banks spend 6 µs on a task where they spent 4.7, after a
 round that added limits, shapes, balances and goals to the path of every task.
+
+We have since [tried that thread](threads.md). It lost, and the queues won.
