@@ -39,7 +39,7 @@ impl Outlook {
     fn of(&Label { job, priority, depth, .. }: &Label, here: &Situation) -> Outlook {
         let from = shallowest_rival(depth);
         let ahead = || here.queue.count_ahead(job, priority, from, long_queue(here));
-        let idle = f64::from(here.bank.demand.idle_percent) / 100.0;
+        let idle = f64::from(here.bank.demand.idle_percent.min(100)) / 100.0;
         match (here.tasks.run() >= WORTH_A_BUSY_SLOT).then(ahead).flatten() {
             Some(rivals) => Outlook { rivals, idle: 1.0 },
             None => Outlook { rivals: here.queue.len(), idle },
