@@ -55,6 +55,11 @@ impl BankStats {
         self.demand = demand;
     }
 
+    /// A guess at how long a task takes to reach another worker through the banks.
+    pub fn detour(&self) -> Duration {
+        self.interval + 3 * self.round
+    }
+
     /// A guess at a trip to another worker. A commit takes four trips, and a sync.
     pub fn trip(&self) -> Duration {
         (self.least_round.unwrap_or_default() / 8).clamp(TRIPS.0, TRIPS.1)

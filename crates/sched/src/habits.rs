@@ -9,7 +9,7 @@ use allback_protocol::tables::{Access, LEAST_RENT_BYTES};
 use allback_protocol::task::{Kind, LARGE_TABLE_BYTES, Label};
 use allback_protocol::{JobId, TableId};
 
-use crate::tuning::{FETCH_BYTES_PER_S, UNKNOWN_FETCH};
+use crate::tuning::{ENOUGH_RUNS, FETCH_BYTES_PER_S, UNKNOWN_FETCH};
 
 /// All that the scheduler can see of a reference.
 pub trait Carried {
@@ -96,6 +96,16 @@ impl Habits {
     pub fn passes_on(&self, label: &Label, runs: u32) -> bool {
         let habit = self.get(label);
         habit.reading < 0.25 && habit.runs >= runs.max(1)
+    }
+
+    /// Whether a run that lacks a table had better start anew where the table is, if that takes `cost`.
+    ///
+    /// Tasks of a type that mostly reads go by their keys already. And a table that is missed here for the
+    /// second time is popular enough to be worth a copy.
+    pub fn should_follow(&self, label: &Label, access: Access, cost: Duration) -> bool {
+        self.passes_on(label, ENOUGH_RUNS)
+            && self.subject(access.table).len.is_none()
+            && transfer_time(access.len) > cost
     }
 
     /// Which of its `tables` a reader is here for: the largest that runs have read. If there is none,

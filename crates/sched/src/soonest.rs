@@ -134,7 +134,7 @@ impl Policy for Soonest {
     /// A line is passed through the banks once a term, so it must be longer than that takes, or the
     /// log would fall ever further behind.
     fn term(&self, here: &Situation) -> Duration {
-        (2 * (here.bank.interval + 3 * here.bank.round)).clamp(TERMS.0, TERMS.1)
+        (2 * here.bank.detour()).clamp(TERMS.0, TERMS.1)
     }
 
     fn commit_at(&self, news: &News, here: &Situation) -> Time {

@@ -99,7 +99,12 @@ impl Spread {
 
     /// One place that is as good as any for all the readers of `table` on a worker that is leaving.
     pub fn heir(&self, table: Option<TableId>) -> Place {
-        Place::Reader(table.map_or(self.seed, |table| FxBuildHasher.hash_one(table)))
+        Place::Reader(table.map_or(self.seed, Spread::key_of))
+    }
+
+    /// The key at whose worker the readers of `table` meet, if they have no key of their own.
+    pub fn key_of(table: TableId) -> u64 {
+        FxBuildHasher.hash_one(table)
     }
 
     /// Says whether it is time to poll again. It forgets the tables that are no longer `known`.

@@ -160,6 +160,7 @@ impl Identity {
                 Step::Cancel => effects.cancels |= label.scope.is_some(),
                 Step::Map => {
                     if let Some(table) = tables.last() {
+                        self.toss_for_restart(slot)?;
                         let read = || self.read_unsaved(&table.handle);
                         self.off_the_clock(slot, self.await_save(slot, &table.handle, read))
                             .await?;
@@ -302,6 +303,18 @@ impl Identity {
             }
         }
         Ok(())
+    }
+
+    /// A scheduler that tosses coins may send any reader to any key's worker, to start anew there.
+    fn toss_for_restart(&self, slot: usize) -> Result<(), Stop> {
+        if !(self.shared.has_dice && one_in(&mut self.shared.rng(), 16)) {
+            return Ok(());
+        }
+        let place = Place::Reader(self.shared.rng().u64(..));
+        let State { worker, bursts, wants_driver, .. } = &mut *self.state();
+        let run = bursts[slot].single_out(worker, self.now());
+        *wants_driver = true;
+        if worker.restart_at(run, place, self.now()) { Err(Stop::Hindered) } else { Ok(()) }
     }
 
     fn is_speculative(&self, slot: usize) -> bool {

@@ -23,6 +23,9 @@ impl Context {
     /// While it waits, another task may run in its slot. It waits for as long as no live worker has a
     /// copy, and gives [`Error::Cancelled`] if the task is cancelled meanwhile.
     ///
+    /// If tasks of its type seldom map a large table, and this run has taken less time than the fetch
+    /// would, it may be cancelled too. The task then runs again, on a machine that has the table.
+    ///
     /// If other tasks' tables fill both the memory budget and the disk, it may give
     /// [`TablesFull`](crate::StoreError::TablesFull); a task that passes that on runs again without
     /// blame. The same goes for [`Stalled`](crate::StoreError::Stalled), when this worker cannot
@@ -31,8 +34,17 @@ impl Context {
         match self.identity.try_map(&mut self.reader, table) {
             Some(mapped) => Ok(mapped),
             None => {
-                let wanted = Some(Access { table: table.id(), len: table.len(), is_mapped: true });
-                self.identity.with(|state, _| state.worker.note_mapped(&self.label, wanted));
+                let access = Access { table: table.id(), len: table.len(), is_mapped: true };
+                let has_left = self.identity.with(|state, now| {
+                    let mut burst = self.burst.lock();
+                    burst.harvest(&mut state.worker, now);
+                    let has_left = state.worker.follow_table(run(&burst), access, now);
+                    state.worker.note_mapped(&self.label, Some(access));
+                    has_left
+                });
+                if has_left {
+                    return Err(Error::Cancelled);
+                }
                 self.fetch(table, true, |node, reader, is_wanted| {
                     let mapped = node.try_map(reader, table);
                     mapped.map_or_else(|| node.map(reader, table, is_wanted), Ok)

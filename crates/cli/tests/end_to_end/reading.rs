@@ -32,6 +32,9 @@ pub enum Reader {
     Locked(TableRef),
     /// Gives the file of a table that it has mapped this length, the first time that it comes to the gate.
     Vandal(Gate, TableRef, u64),
+    /// Passes the table down a line of so many steps, of which only the last maps it. Counts whether
+    /// that has `moved` from the process of the step before, which is given.
+    Rare(TableRef, u32, u32),
 }
 
 impl Task for Reader {
@@ -68,6 +71,15 @@ impl Task for Reader {
                 let lock = cx.kept::<parking_lot::Mutex<()>>();
                 let _locked = lock.lock();
                 cx.map(&table)?;
+            }
+            Reader::Rare(table, 0, before) => {
+                let bytes = cx.map(&table)?;
+                cx.add("wrong", (*bytes != pattern(bytes.len())).into());
+                cx.add("moved", (before != std::process::id()).into());
+            }
+            Reader::Rare(table, steps, _) => {
+                std::thread::sleep(Duration::from_millis(1));
+                cx.spawn(&Reader::Rare(table, steps - 1, std::process::id()))?;
             }
             Reader::Vandal(gate, table, len) => {
                 let (bytes, is_first) = (cx.map(&table)?, gate.arrived().is_empty());
@@ -118,6 +130,33 @@ fn tasks_that_each_fit_in_memory_all_finish() {
 #[test]
 fn tasks_that_each_only_just_fit_on_the_machine_all_finish() {
     hold_three_each("--workers 4 --slots 4 --memory-budget 1MB --cache-disk-budget 6MB", 48);
+}
+
+#[test]
+fn a_rare_reader_goes_to_a_large_table_and_fetches_a_small_one() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 1 --workers 3");
+    let client = up.client();
+    // Each of these stands for a machine, since it shares its cache with nobody.
+    let machine = |n: u32| {
+        let mut command = std::process::Command::new(std::env::current_exe().unwrap());
+        command.args(["--exact", "tasks::worker_program", "--ignored", "--nocapture"]);
+        let command = command.env("ALLBACK_JOIN", &up.join);
+        Process::start(command.env("ALLBACK_CACHE_NAME", n.to_string()))
+    };
+    let _machines: Vec<_> = (0..5).map(machine).collect();
+    eventually("all have joined", || total(&client, |bank| bank.workers.len() as u64) == 8);
+    let moves = |len: usize| {
+        let job = |n| {
+            let line = Reader::Rare(client.put(pattern(len)).unwrap(), 20, 0);
+            let counters = done(&client.submit(&format!("{len} {n}"), &line).unwrap()).counters;
+            assert_eq!(counters["wrong"], 0);
+            counters["moved"]
+        };
+        (0..8).map(job).sum::<u64>()
+    };
+    assert!(moves(64 * MB) > 0);
+    assert_eq!(moves(1000), 0);
 }
 
 #[test]

@@ -7,11 +7,13 @@ use allback_protocol::loan::Datagram;
 use allback_protocol::tables::Access;
 use allback_protocol::task::{Label, Place};
 use allback_protocol::{TableId, WorkerId, codec};
-use allback_sched::Backlog;
 use allback_sched::tuning::ENOUGH_RUNS;
+use allback_sched::{Backlog, Spread};
 
 use super::Worker;
-use crate::Call;
+use crate::holds::Step;
+use crate::tasks::State;
+use crate::{Call, Run};
 
 /// How many tasks it looks at, at most, for each that it deals out.
 const LOOKS: usize = 16;
@@ -20,6 +22,35 @@ impl Worker {
     /// Notes the largest table that a run has read, or is waiting to.
     pub fn note_mapped(&mut self, label: &Label, largest: Option<Access>) {
         self.tasks.habits.note(label, largest);
+    }
+
+    /// `run` wants to map a table that this machine lacks. Says whether it was abandoned for that, and its
+    /// task sent to where the table's other readers go. A short run costs far less than a large fetch.
+    pub fn follow_table(&mut self, run: &Run, access: Access, now: Time) -> bool {
+        let task = &self.tasks.held[run.0];
+        let (State::Running { since }, Some(me)) = (task.state, self.session.id()) else {
+            return false;
+        };
+        let (label, cost) = (task.call.label, now.saturating_sub(since) + self.bank_stats.detour());
+        let home = self.fleet.worker_for(Spread::key_of(access.table), me, false);
+        let is_far = home.is_some_and(|it| it != me && !self.spread.neighbours.contains(&it));
+        let follows =
+            is_far && !task.is_reader && self.tasks.habits.should_follow(&label, access, cost);
+        follows && self.restart_at(run, Place::Reader(Spread::key_of(access.table)), now)
+    }
+
+    /// Abandons `run`, and has its task start anew at `place`. Says whether that could be done.
+    pub fn restart_at(&mut self, run: &Run, place: Place, now: Time) -> bool {
+        let can = !self.is_abandoned(run)
+            && !self.is_suspect(run)
+            && self.lifecycle.is_working()
+            && self.tasks.can_part(run.0);
+        if can {
+            let task = self.tasks.part_from_run(run.0);
+            self.tasks.take_step(task, Step::PassTo(place), now);
+            self.settle_loans(now);
+        }
+        can
     }
 
     /// Learns which other workers share its cache.

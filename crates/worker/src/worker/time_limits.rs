@@ -50,7 +50,7 @@ impl Worker {
     pub(super) fn enforce_limits(&mut self, now: Time) {
         for at in self.tasks.stopwatch.overdue(now) {
             // A crash halts the threads, so no run gets its time from then on.
-            if self.lifecycle.stage() < Stage::Leaving && self.tasks.can_time_out(at) {
+            if self.lifecycle.stage() < Stage::Leaving && self.tasks.can_part(at) {
                 self.tasks.time_out(at, now);
             }
         }
@@ -59,8 +59,8 @@ impl Worker {
 }
 
 impl Tasks {
-    /// If not, it is tried again at the next tick.
-    fn can_time_out(&self, at: usize) -> bool {
+    /// Whether the task in `held[at]` can be [parted](Tasks::part_from_run) from its run just now.
+    pub(super) fn can_part(&self, at: usize) -> bool {
         let is_flushing = self.stagings().any(|it| it.parent == at);
         // Finishing the task would release the part of a flush that its bank has so far.
         self.has_room_at(at) && !is_flushing
