@@ -54,6 +54,7 @@ A bank with fewer than three failure domains of its own saves at the others', so
 
 Since then, with the first bank down for five minutes and with another (one run each, on a busy machine), the pace was about 1,000 tasks a second at the start and at the end, and there were 6,500 to 7,200 copies at the end.
 Replicas grew from 4 to 48 MB, with their logs, as they do with no outage. So did workers, from 13 to between 44 and 78 MB. That is the C library's allocator: with one arena they stayed at 16.
+The test allows 64 MB of growth, so **its five-minute form failed** in the run where a worker grew by 65. That is not fixed.
 
 ## What a bank that stops under load showed
 

@@ -200,8 +200,7 @@ fn carry_on_without(bank: u16) {
         // Three copies of each table, for the seconds that it is held back.
         assert!(files < 3 * 12 * fastest, "{files} files, at up to {fastest} tasks a second");
         let grown = memory.iter().zip(&first_memory).map(|(now, then)| now.saturating_sub(*then));
-        // A replica keeps up to 64 MiB of its log in memory.
-        assert!(grown.max() < Some(64 + 16), "memory grew from {first_memory:?} to {memory:?} MB");
+        assert!(grown.max() < Some(64), "memory grew from {first_memory:?} to {memory:?} MB");
     }
     // Nobody could tell that bank's workers of a free.
     for worker in up.processes().iter().filter(|it| it["role"] == "worker" && it["bank"] == bank) {
