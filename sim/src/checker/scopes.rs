@@ -19,8 +19,10 @@ pub(super) struct Contents {
     drafted: FxHashMap<TableId, Vec<TableId>>,
     /// The drafts that each table was put in.
     drafted_in: FxHashMap<TableId, Vec<TableId>>,
-    /// The holders that have had no more than a stub of a table, or of one inside it.
-    stubbed: FxHashSet<(Option<WorkerId>, TableId)>,
+    /// The holders that have had no more than a stub of a table, or of one inside it, and those stubs.
+    stubbed: FxHashMap<(Option<WorkerId>, TableId), FxHashSet<TableId>>,
+    /// Who has had the bytes of each draft.
+    savers: FxHashMap<TableId, FxHashSet<Option<WorkerId>>>,
     /// The tables that some live worker has taken for saved.
     trusted: FxHashSet<TableId>,
     /// The drafts whose contents died with their savers. Nobody may ever take one of these for saved.
@@ -92,16 +94,20 @@ impl Checker {
         }
     }
 
-    /// Notes what a new holder of `table` knows of it: that it `is_saved`, or else whether it `has_stub`.
+    /// Notes what a new holder of `table` knows of it: that it `is_saved`, or else which `stubs` it
+    /// has of that table or of those inside it.
     pub fn knows(
         &mut self,
         holder: Option<WorkerId>,
         table: TableId,
         is_saved: bool,
-        has_stub: bool,
+        stubs: &[TableId],
     ) {
-        if has_stub {
-            self.contents.stubbed.insert((holder, table));
+        if !is_saved && !stubs.contains(&table) {
+            self.contents.savers.entry(table).or_default().insert(holder);
+        }
+        if !stubs.is_empty() {
+            self.contents.stubbed.entry((holder, table)).or_default().extend(stubs);
         } else if is_saved && self.is_live(holder) {
             let why = format_args!("P3: table {table} is taken for saved, but one in it was freed");
             self.demand(!self.contents.hollow.contains(&table), why);
@@ -112,11 +118,12 @@ impl Checker {
     /// A table inside `outer` is freed while `holder` has that. This is sound only if `outer` died with a
     /// saver, so that nothing can be taken out of it. It is held to that from now on.
     pub(super) fn has_died(&mut self, holder: Option<WorkerId>, outer: TableId) -> bool {
-        let Contents { stubbed, trusted, hollow, .. } = &mut self.contents;
-        hollow.insert(outer);
-        stubbed.contains(&(holder, outer))
-            && !trusted.contains(&outer)
-            && self.may_have_lost_draft()
+        self.contents.hollow.insert(outer);
+        let Contents { stubbed, savers, trusted, .. } = &self.contents;
+        let Some(stubs) = stubbed.get(&(holder, outer)) else { return false };
+        let mut savers = stubs.iter().filter_map(|stub| savers.get(stub)).flatten();
+        !trusted.contains(&outer)
+            && (savers.any(|&saver| !self.is_live(saver)) || self.report.unreadable_drafts > 0)
     }
 
     pub fn is_nested(&self, table: TableId) -> bool {

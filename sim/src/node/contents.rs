@@ -83,7 +83,7 @@ impl Identity {
             Outcome::Tables(inner) => {
                 inner.into_iter().map(|(handle, _)| self.hold(handle)).collect()
             }
-            Outcome::Cancelled => return Ok(Vec::new()),
+            Outcome::Cancelled if self.has_file_failed() => return Ok(Vec::new()),
             Outcome::Refused(Refusal::ContentsLost(table)) => return Err(self.lost(table)),
             other => {
                 self.shared.checker().demand(false, format_args!("table {id} gave {other:?}"));
@@ -101,6 +101,11 @@ impl Identity {
         self.shared.checker().cleaned(codec::decode(&payload).unwrap_or(usize::MAX));
     }
 
+    /// Nothing else may cancel a request.
+    fn has_file_failed(&self) -> bool {
+        self.shared.checker().report.unreadable_drafts > 0
+    }
+
     async fn fill_blank(
         &self,
         home: BankId,
@@ -112,7 +117,7 @@ impl Identity {
         let blank = self.hold(blanks.pop()?.0);
         let filled = self.request(Request::Fill { table: blank.handle.table(), references }, inner);
         let is_filled = match filled.await {
-            Outcome::Cancelled => return None,
+            Outcome::Cancelled if self.has_file_failed() => return None,
             outcome => matches!(outcome, Outcome::Ok),
         };
         self.shared.checker().demand(is_filled, format_args!("a blank was not filled"));
@@ -122,7 +127,7 @@ impl Identity {
     async fn open_with(&self, request: Request, named: &[Table]) -> Option<Table> {
         match self.request(request, named).await {
             Outcome::Table(handle, _) => Some(self.hold(handle)),
-            Outcome::Cancelled => None,
+            Outcome::Cancelled if self.has_file_failed() => None,
             other => {
                 self.shared.checker().demand(false, format_args!("opening gave {other:?}"));
                 None

@@ -437,8 +437,9 @@ impl Identity {
 
     fn hold(&self, handle: Handle) -> Table {
         let (id, table) = (self.state().id, handle.table());
-        let has_stub = !self.state().worker.stubs_in(std::slice::from_ref(&handle)).is_empty();
-        self.shared.checker().knows(id, table, !handle.may_be_draft(), has_stub);
+        let stubs = self.state().worker.stubs_in(std::slice::from_ref(&handle));
+        let stubs: Vec<_> = stubs.iter().map(Handle::table).collect();
+        self.shared.checker().knows(id, table, !handle.may_be_draft(), &stubs);
         let _hold = self.shared.checker().hold(id, table);
         Table { handle, _hold }
     }
