@@ -107,7 +107,7 @@ impl Host {
             return Ok(program.clone());
         }
         // Without the lock: while this waits, its slot may go to a task that then needs that.
-        let bytes = cx.map(table)?;
+        let bytes = cx.map_here(table)?;
         let mut in_use = in_use.lock();
         if let Some(program) = &*in_use {
             return Ok(program.clone());

@@ -172,7 +172,7 @@ impl Run<'_> {
     }
 
     fn map(&mut self, cx: &mut Context, table: &TableRef) -> Result<(), Error> {
-        let bytes = cx.map(table)?;
+        let bytes = cx.map_here(table)?;
         let path = match bytes.path() {
             Some(path) => path,
             None => self.copy(&bytes).map_err(|cause| {

@@ -103,7 +103,8 @@ impl Habits {
     /// Tasks of a type that mostly reads go by their keys already. And a table that is missed here for the
     /// second time is popular enough to be worth a copy.
     pub fn should_follow(&self, label: &Label, access: Access, cost: Duration) -> bool {
-        self.passes_on(label, ENOUGH_RUNS)
+        access.len >= LARGE_TABLE_BYTES
+            && self.passes_on(label, ENOUGH_RUNS)
             && self.subject(access.table).len.is_none()
             && transfer_time(access.len) > cost
     }

@@ -25,32 +25,41 @@ impl Context {
     ///
     /// If tasks of its type seldom map a large table, and this run has taken less time than the fetch
     /// would, it may be cancelled too. The task then runs again, on a machine that has the table.
+    /// [`Context::map_here`] never does that.
     ///
     /// If other tasks' tables fill both the memory budget and the disk, it may give
     /// [`TablesFull`](crate::StoreError::TablesFull); a task that passes that on runs again without
     /// blame. The same goes for [`Stalled`](crate::StoreError::Stalled), when this worker cannot
     /// reach the copies.
     pub fn map(&mut self, table: &TableRef) -> Result<Mapped, Error> {
-        match self.identity.try_map(&mut self.reader, table) {
-            Some(mapped) => Ok(mapped),
-            None => {
-                let access = Access { table: table.id(), len: table.len(), is_mapped: true };
-                let has_left = self.identity.with(|state, now| {
-                    let mut burst = self.burst.lock();
-                    burst.harvest(&mut state.worker, now);
-                    let has_left = state.worker.follow_table(run(&burst), access, now);
-                    state.worker.note_mapped(&self.label, Some(access));
-                    has_left
-                });
-                if has_left {
-                    return Err(Error::Cancelled);
-                }
-                self.fetch(table, true, |node, reader, is_wanted| {
-                    let mapped = node.try_map(reader, table);
-                    mapped.map_or_else(|| node.map(reader, table, is_wanted), Ok)
-                })
-            }
+        self.map_or_leave(table, true)
+    }
+
+    /// Like [`Context::map`], for a run that would be costly to start anew elsewhere.
+    pub fn map_here(&mut self, table: &TableRef) -> Result<Mapped, Error> {
+        self.map_or_leave(table, false)
+    }
+
+    fn map_or_leave(&mut self, table: &TableRef, may_leave: bool) -> Result<Mapped, Error> {
+        if let Some(mapped) = self.identity.try_map(&mut self.reader, table) {
+            return Ok(mapped);
         }
+        let access = Access { table: table.id(), len: table.len(), is_mapped: true };
+        let has_left = self.identity.with(|state, now| {
+            let mut burst = self.burst.lock();
+            burst.harvest(&mut state.worker, now);
+            let may_leave = may_leave && state.worker.draft_body(&table.handle).is_none();
+            let has_left = may_leave && state.worker.follow_table(run(&burst), access, now);
+            state.worker.note_mapped(&self.label, Some(access));
+            has_left
+        });
+        if has_left {
+            return Err(Error::Cancelled);
+        }
+        self.fetch(table, true, |node, reader, is_wanted| {
+            let mapped = node.try_map(reader, table);
+            mapped.map_or_else(|| node.map(reader, table, is_wanted), Ok)
+        })
     }
 
     /// A copy of some of a table's bytes. It fetches only the blocks of 1 KiB that they are in,
