@@ -50,6 +50,8 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [One put](one-put.md) for a table of any size: only the run that needs it is held until it is saved.
 - [When cores are the limit](when-cores-are-the-limit.md): what a blocking task costs, and twelve attempts to make it less.
 - [Threads and a worker's state](threads.md): why no thread owns it, runs that start ahead, and three needless wake-ups.
+- [One scheduler](scheduler.md), outside the safety code, and why 4,000 slots stood idle.
+- [The customer's slice](slice.md) with tables of their real size, and what still holds it back.
 - [Pacing commits](pacing.md), and how large a bank should be.
 - [Stealing against pushing](stealing-and-locality.md), and running tasks where their tables are.
 - [A fair share, and priorities](fair-share.md), on a cluster where no worker is ever idle.
