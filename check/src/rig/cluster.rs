@@ -472,7 +472,10 @@ impl Cluster {
         *at > since
             && self.seen.objects.0.is_subset(&self.seen.objects.1)
             && banks.iter().all(|bank| bank.tables_live == 0)
-            && clean > since.max(dirty) + SECOND / 2
+            && clean > since + SECOND / 2
+            // The census takes a round of samples every second. The first clean one of a round says
+            // nothing of the workers after it, so a whole round must have passed without a dirty one.
+            && clean > dirty + 3 * SECOND / 2
             && disks.all(|disk| files_below(&disk.dir().join("tables")).is_empty())
     }
 }
