@@ -26,6 +26,22 @@ fn a_borrower_reads_a_table_that_no_disk_has_and_counts_only_once_it_is_saved() 
 }
 
 #[test]
+fn nothing_deep_inside_a_kept_table_is_freed_though_it_died_with_its_putter() {
+    // The tables' sizes are drawn, and decide how many levels a datagram lists.
+    for seed in 0..40 {
+        let mut world = cluster_of(seed);
+        let child = world.task([KEEP]);
+        let nest = [Step::PutWith; 4];
+        let root = world.task([WARM_UP, PUT].into_iter().chain(nest).chain([away(child)]));
+        let putter = begin(&mut world, root);
+        world.run(ms(1500));
+        world.inject(Fault::Kill(putter));
+        world.run(ms(15_000));
+        assert_eq!(world.settle().done, 1);
+    }
+}
+
+#[test]
 fn a_worker_leaves_if_a_run_that_counts_takes_up_a_table_that_died_with_its_putter() {
     let uses: [&[Step]; 4] =
         [&[Step::Map], &[EMIT], &[Step::PutWith, EMIT], &[Step::PutObject, Step::Drop]];
@@ -96,8 +112,12 @@ fn lose_the_putter(world: &mut World, root: TaskNo) {
 
 /// A table needs all three disks, so none is saved until the world is healed.
 fn cluster() -> World {
+    cluster_of(Shape::default().seed)
+}
+
+fn cluster_of(seed: u64) -> World {
     let shape = Shape { workers: vec![None; 3], keepers: 3, copies: 3, ..Shape::default() };
-    let mut world = World::new(shape);
+    let mut world = World::new(Shape { seed, ..shape });
     (1..3).for_each(|n| world.inject(Fault::PowerOff(world.worker(n))));
     world
 }

@@ -83,7 +83,11 @@ impl Borrower {
         }
         let oldest = |counts: &dyn Fn(&Handle) -> bool| {
             let relied_on = [branches.oldest_epoch(counts), tables.oldest_epoch(counts)];
-            relied_on.into_iter().flatten().fold(self.floor(), Epoch::min)
+            relied_on
+                .into_iter()
+                .flatten()
+                .chain(tables.drafts.oldest_epoch())
+                .fold(self.floor(), Epoch::min)
         };
         // A stub may turn out to contain any table.
         let may_lead_inside = |handle: &Handle| {

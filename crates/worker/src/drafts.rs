@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use allback_protocol::WorkerId;
 use allback_protocol::link::Time;
-use allback_protocol::loan::{MAX_SENT_DRAFTS_BYTES, Saver, SentContents, SentDraft};
+use allback_protocol::loan::{Epoch, MAX_SENT_DRAFTS_BYTES, Saver, SentContents, SentDraft};
 use allback_protocol::nesting::{Extent, Listing};
 use allback_protocol::tables::Disk;
 use bytes::Bytes;
@@ -36,6 +36,9 @@ const LISTED_LEVELS: usize = 2;
 const MAX_AGE: Duration = Duration::from_millis(250);
 /// A stub is lost once its saver is gone, and then so many reviews have brought no word from its home.
 const SILENCES: u8 = 10;
+/// A stub of unknown contents may stay in use for so many reviews after its saver has gone. Strays have
+/// been abandoned by then, and the frees that wait for it are still in time.
+const MOST_ORPHANED: u8 = 50;
 
 /// The references in a table, as a worker holds them.
 pub type References = Vec<(Handle, Extent)>;
@@ -59,6 +62,8 @@ pub(crate) struct Drafts {
     pub backlog: Backlog,
     /// Those whose saving has yet to be begun.
     to_save: Vec<u64>,
+    /// The oldest epoch from which the worker takes loans.
+    pub floor: Epoch,
     /// The last that it promised to save, and dropped because a table in it was lost.
     last_broken: u64,
     /// What to tell the workers that have asked.
@@ -73,6 +78,9 @@ pub(crate) struct Draft {
     /// When it came, or when it was found to need saving.
     since: Time,
     needs_saving: bool,
+    /// The worker's floor when it came, and for how many reviews its saver has been gone or without it.
+    floor: Epoch,
+    orphaned: u8,
     /// Whether it, or a table in it, will probably never be saved. No promise rests on that guess.
     is_lost: bool,
 }
@@ -297,6 +305,8 @@ impl Drafts {
         let mut leaves = Handles::new();
         for (&serial, draft) in &mut self.by_serial {
             let Form::Stub { saver, silences, .. } = &mut draft.form else { continue };
+            let is_orphan = draft.is_lost || is_gone(saver.worker);
+            draft.orphaned = if is_orphan { draft.orphaned.saturating_add(1) } else { 0 };
             if draft.needs_saving && !draft.is_lost {
                 *silences += u8::from(is_gone(saver.worker));
                 draft.is_lost = *silences >= SILENCES;
@@ -308,6 +318,23 @@ impl Drafts {
         }
         self.spread_losses();
         leaves
+    }
+
+    /// The oldest epoch on which a stub of unknown contents relies.
+    ///
+    /// The worker can ask for no shares of the tables inside such a stub. If its saver is lost, only
+    /// the epoch keeps them. So that is not cleared until the stub is saved or dropped.
+    pub fn oldest_epoch(&self) -> Option<Epoch> {
+        self.unlisted().map(|draft| draft.floor).min()
+    }
+
+    /// Whether such a stub has outlived its saver for too long. Only leaving gets rid of it.
+    pub fn has_orphan(&self) -> bool {
+        self.unlisted().any(|draft| draft.orphaned > MOST_ORPHANED)
+    }
+
+    fn unlisted(&self) -> impl Iterator<Item = &Draft> {
+        self.by_serial.values().filter(|draft| draft.references.is_none())
     }
 
     /// Whether some stub is lost, or may be because its saver `is_gone`.
@@ -439,8 +466,16 @@ impl Drafts {
     fn add(&mut self, handle: Handle, form: Form, references: Option<References>, now: Time) {
         self.serial += 1;
         handle.set_draft(Some(self.serial));
-        let draft =
-            Draft { handle, references, form, since: now, needs_saving: false, is_lost: false };
+        let draft = Draft {
+            handle,
+            references,
+            form,
+            since: now,
+            needs_saving: false,
+            floor: self.floor,
+            orphaned: 0,
+            is_lost: false,
+        };
         self.by_serial.insert(self.serial, draft);
     }
 

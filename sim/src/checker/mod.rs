@@ -274,7 +274,7 @@ impl Checker {
             let holds = self.holds.get(&outer).into_iter().flatten();
             for holder in Vec::from_iter(holds.filter_map(Weak::upgrade)) {
                 let why = format_args!("P3: table {table} was freed while {holder:?} held {outer}");
-                assert!(!self.is_live(*holder) || self.has_died(*holder, outer), "{why}");
+                assert!(!self.is_live(*holder), "{why}");
             }
         }
     }

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use allback_protocol::scope::Continuation;
-use allback_protocol::{BankId, JobId, TableId, WorkerId, codec};
-use rustc_hash::{FxHashMap, FxHashSet};
+use allback_protocol::{BankId, JobId, TableId, codec};
+use rustc_hash::FxHashMap;
 
 use super::{Checker, Hold};
 use crate::TaskNo;
@@ -19,14 +19,6 @@ pub(super) struct Contents {
     drafted: FxHashMap<TableId, Vec<TableId>>,
     /// The drafts that each table was put in.
     drafted_in: FxHashMap<TableId, Vec<TableId>>,
-    /// The holders that have had no more than a stub of a table, or of one inside it, and those stubs.
-    stubbed: FxHashMap<(Option<WorkerId>, TableId), FxHashSet<TableId>>,
-    /// Who has had the bytes of each draft.
-    savers: FxHashMap<TableId, FxHashSet<Option<WorkerId>>>,
-    /// The tables that some live worker has taken for saved.
-    trusted: FxHashSet<TableId>,
-    /// The drafts whose contents died with their savers. Nobody may ever take one of these for saved.
-    hollow: FxHashSet<TableId>,
     objects: Vec<Object>,
 }
 
@@ -92,38 +84,6 @@ impl Checker {
         for &inner in references {
             self.contents.drafted_in.entry(inner).or_default().push(table);
         }
-    }
-
-    /// Notes what a new holder of `table` knows of it: that it `is_saved`, or else which `stubs` it
-    /// has of that table or of those inside it.
-    pub fn knows(
-        &mut self,
-        holder: Option<WorkerId>,
-        table: TableId,
-        is_saved: bool,
-        stubs: &[TableId],
-    ) {
-        if !is_saved && !stubs.contains(&table) {
-            self.contents.savers.entry(table).or_default().insert(holder);
-        }
-        if !stubs.is_empty() {
-            self.contents.stubbed.entry((holder, table)).or_default().extend(stubs);
-        } else if is_saved && self.is_live(holder) {
-            let why = format_args!("P3: table {table} is taken for saved, but one in it was freed");
-            self.demand(!self.contents.hollow.contains(&table), why);
-            self.contents.trusted.insert(table);
-        }
-    }
-
-    /// A table inside `outer` is freed while `holder` has that. This is sound only if `outer` died with a
-    /// saver, so that nothing can be taken out of it. It is held to that from now on.
-    pub(super) fn has_died(&mut self, holder: Option<WorkerId>, outer: TableId) -> bool {
-        self.contents.hollow.insert(outer);
-        let Contents { stubbed, savers, trusted, .. } = &self.contents;
-        let Some(stubs) = stubbed.get(&(holder, outer)) else { return false };
-        let mut savers = stubs.iter().filter_map(|stub| savers.get(stub)).flatten();
-        !trusted.contains(&outer)
-            && (savers.any(|&saver| !self.is_live(saver)) || self.report.unreadable_drafts > 0)
     }
 
     pub fn is_nested(&self, table: TableId) -> bool {

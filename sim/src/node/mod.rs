@@ -436,11 +436,7 @@ impl Identity {
     }
 
     fn hold(&self, handle: Handle) -> Table {
-        let (id, table) = (self.state().id, handle.table());
-        let stubs = self.state().worker.stubs_in(std::slice::from_ref(&handle));
-        let stubs: Vec<_> = stubs.iter().map(Handle::table).collect();
-        self.shared.checker().knows(id, table, !handle.may_be_draft(), &stubs);
-        let _hold = self.shared.checker().hold(id, table);
+        let _hold = self.shared.checker().hold(self.state().id, handle.table());
         Table { handle, _hold }
     }
 }

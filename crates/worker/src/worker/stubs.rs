@@ -128,7 +128,9 @@ impl Worker {
         let awaited = self.tasks.awaited().flat_map(|(_, awaited)| awaited.handles());
         let mut lost: Handles = drafts.closure(awaited.filter(|table| drafts.is_lost(table)));
         lost.retain(|table| drafts.is_lost(table) && drafts.saver(table).is_some());
-        if lost.is_empty() {
+        if drafts.has_orphan() {
+            self.leave();
+        } else if lost.is_empty() {
         } else if lost.iter().any(|stub| drafts.is_returned(stub)) {
             self.give_up_holds(|tables, it| it.handles().any(|table| tables.drafts.is_lost(table)));
             self.tasks.tables.drafts.set_returned(&lost, false);
