@@ -31,11 +31,17 @@ fn nothing_deep_inside_a_kept_table_is_freed_though_it_died_with_its_putter() {
     for seed in 0..40 {
         let mut world = cluster_of(seed);
         let child = world.task([KEEP]);
-        let nest = [Step::PutWith; 4];
+        let nest = [Step::PutWith; 3];
         let root = world.task([WARM_UP, PUT].into_iter().chain(nest).chain([away(child)]));
         let putter = begin(&mut world, root);
-        world.run(ms(1500));
+        // While the bank is frozen, it cannot be told what the tables contain.
+        world.run(ms(950));
+        let leader = world.leader(0).expect("the job has begun");
+        world.inject(Fault::Pause(leader));
+        world.run(ms(100));
         world.inject(Fault::Kill(putter));
+        world.inject(Fault::Kill(leader));
+        world.inject(Fault::Start(leader));
         world.run(ms(15_000));
         assert_eq!(world.settle().done, 1);
     }
