@@ -131,3 +131,4 @@ Each says what happened, what found it, and what fixed it.
 - [A borrowed task ran anew, though nothing had failed](bugs/claim-to-a-bank-without-workers.md).
 - [Tasks waited for ever on a worker that was cut off from other workers](bugs/tasks-waited-on-a-half-cut-worker.md).
 - [A worker that was short of cores started a thread for every slot](bugs/threads-for-want-of-cores.md).
+- [A table inside a kept stub was freed](bugs/unlisted-stub.md).

@@ -5,7 +5,7 @@ At 7fccaff a best-first AND/OR search was exact with shared goals, and often slo
 
 ## Where it stands
 
-`bench prove` with goals of 5 ms and workers of one slot, on a quiet 32-core machine with four banks. Each cell has seeds 11, 12 and 13, which were not used for tuning, one run each. Two and 8 workers have `--depth 8`. This was commit 4303951, before the scheduler's later changes.
+`bench prove` with goals of 5 ms and workers of one slot, on a quiet 32-core machine with four banks. Each cell has seeds 11, 12 and 13, which were not used for tuning, one run each. Two and 8 workers have `--depth 8`. This was commit 8e0bd10, before the scheduler's later changes.
 
 | workers | shared, s | scopes alone | shared at 7fccaff | scopes alone at 7fccaff | shared: runs over the ideal's | the same at 7fccaff |
 |---|---|---|---|---|---|---|

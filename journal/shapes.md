@@ -43,3 +43,17 @@ The eleven that were over 10 are of three kinds.
 | 1000, 1005, 1024, 1030, 1034, 1037 | Steps of 3 ms or less that move, and put tables of 59 to 209 MB. Each put waits for three copies. |
 | 1029, 1031, 1040 | Every task puts a table that contains another. |
 | 1015, 1017 | Tasks of 0.1 to 0.2 ms, all keyed, each bush in a scope, and lines of 5,000 steps that move. |
+
+## With one put and the new scheduler
+
+Seeds 5000 to 5026, which nobody had seen, at `--seconds 1`. Each ran once with either version, in turns of nine, with 8 workers and one bank on 16 cores of a quiet machine. The new version still had
+[a rule](slice.md) that was taken out afterwards.
+
+| | median | over 3 | the worst |
+|---|---|---|---|
+| 7fccaff | 2.03 | 7 | stopped at 20; 12.4; 9.5 |
+| now | **1.67** | 6 | 16.2; 9.1; 6.1 |
+
+We aimed for a median of 1.3 and a worst of 3. Two programs became clearly slower: seed 5011 took 9.0 s instead of 6.4, and 5007 took 3.3 instead of 2.9. The worst, 5006, took 52 s, and the disk measured three times
+slower for its bound than in the other version's turn. In a longer run on a busy machine, the worst were of two kinds: tables of 80 MB or more beside a budget of 200 MB, and tasks of about 0.2 ms that put or read tables.
+Neither 100 programs nor 16 machines have been run.

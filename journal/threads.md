@@ -59,7 +59,7 @@ There each task had most of a commit to itself, which is a matter of [pacing](pa
 
 ## Against earlier versions
 
-With both changes (3cdd934), in thousands of tasks a second unless said. The blocking `search` has 3 million tasks here.
+With both changes (0556e0b), in thousands of tasks a second unless said. The blocking `search` has 3 million tasks here.
 
 | | `baseline` | 7fccaff | now |
 |---|---|---|---|
