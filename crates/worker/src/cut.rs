@@ -195,30 +195,32 @@ fn take_while_room<T>(items: &mut VecDeque<T>, room: &mut usize, bytes: fn(&T) -
     items.drain(..count).collect()
 }
 
+/// Delivers the `n`th task, which is of `job` and carries `tables`.
+#[cfg(test)]
+fn deliver(
+    tasks: &mut Tasks,
+    n: u64,
+    job: allback_protocol::JobId,
+    tables: impl Iterator<Item = allback_protocol::TableId>,
+) {
+    use allback_protocol::task::{Delivery, Kind, Label};
+
+    let (scope, depth, priority, keyed, is_reader, moved, is_suspect, claim) = Default::default();
+    let label = Label { job, scope, kind: Kind(0), depth, priority };
+    let (tables, payload, hindered) = (tables.collect(), &[], 0);
+    let task =
+        Delivery { label, keyed, is_reader, moved, is_suspect, hindered, claim, tables, payload };
+    tasks.deliver(TaskId::delivered(n), task);
+}
+
 #[test]
 fn cancelled_tasks_whose_millions_of_tables_are_still_in_use_are_given_up_in_parts() {
-    use allback_protocol::task::{Delivery, Kind, Label};
     use allback_protocol::{BankId, JobId, TableId};
 
     let (mut tasks, job) = (Tasks::new(0, Default::default()), JobId::new(BankId::FIRST, 0));
     for n in 0..30 {
-        let (scope, depth, priority, keyed, is_reader, moved, is_suspect, claim) =
-            Default::default();
-        let label = Label { job, scope, kind: Kind(0), depth, priority };
         let tables = (0..100_000).map(|k| TableId::new(BankId::FIRST, 1 + n * 100_000 + k));
-        let (tables, payload) = (tables.collect(), &[]);
-        let task = Delivery {
-            label,
-            keyed,
-            is_reader,
-            moved,
-            is_suspect,
-            hindered: 0,
-            claim,
-            tables,
-            payload,
-        };
-        tasks.deliver(TaskId::delivered(n), task);
+        deliver(&mut tasks, n, job, tables);
     }
     let _in_use: Vec<_> = tasks.held.iter().map(|(_, task)| task.call.tables.clone()).collect();
     tasks.drop_cancelled(&[job]);
@@ -236,29 +238,13 @@ fn cancelled_tasks_whose_millions_of_tables_are_still_in_use_are_given_up_in_par
 #[test]
 fn the_millions_of_tables_of_cancelled_loans_are_held_back_in_parts() {
     use allback_protocol::loan::LoanId;
-    use allback_protocol::task::{Delivery, Kind, Label};
     use allback_protocol::{BankId, JobId, TableId, WorkerId};
 
     const EACH: u64 = 1500;
     let (mut tasks, job) = (Tasks::new(0, Default::default()), JobId::new(BankId::FIRST, 0));
     for n in 0..4000 {
-        let (scope, depth, priority, keyed, is_reader, moved, is_suspect, claim) =
-            Default::default();
-        let label = Label { job, scope, kind: Kind(0), depth, priority };
         let tables = (0..EACH).map(|k| TableId::new(BankId::FIRST, (1 << 40) + n * EACH + k));
-        let (tables, payload) = (tables.collect(), &[]);
-        let task = Delivery {
-            label,
-            keyed,
-            is_reader,
-            moved,
-            is_suspect,
-            hindered: 0,
-            claim,
-            tables,
-            payload,
-        };
-        tasks.deliver(TaskId::delivered(n), task);
+        deliver(&mut tasks, n, job, tables);
         let at = tasks.queue.pop_next().unwrap();
         let lender = WorkerId { bank: BankId::FIRST, serial: 0 };
         tasks.held[at].state = State::Lent(LoanId { lender, serial: n });
