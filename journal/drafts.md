@@ -11,7 +11,7 @@ step. [Loans](loans.md) alone do nothing for it: a task that carries a table whi
 ## What we built
 
 A task's put of up to 256 KiB takes a **blank**, an account that its bank opened in advance, and keeps the bytes in memory as a
-[**draft**](../crates/worker/src/drafts.rs). Three rules do the rest.
+[**draft**](../crates/worker/src/unsaved_tables.rs). Three rules do the rest.
 
 1. **A draft travels only whole:** its bytes, its list of references and the drafts among those ride in the loan, or the task is not lent.
    So `map` and `references` are local, and nobody ever holds a table whose only bytes were on a dead worker. That answers `cx.kept` and stray runs.

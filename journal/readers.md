@@ -8,7 +8,7 @@ so its tasks went everywhere, and each fetched the table. [A cache for each mach
 **Who can know the cost?** Not the bank: it knows neither the sizes of other banks' tables nor whether a task will map them. Not the spawner either:
 in `search` nearly every task carries large tables and one in a thousand reads. And the key's worker learns too late, since 100,000 children are placed
 before the first has run. So the spawner only marks a keyed child that carries 3 MB or more as a **reader**, the bank never spills those, and the key's worker
-decides from what tasks of that job and type have done (`crates/sched/src/habits.rs`). Once a type is seen to pass its tables on, its children are no longer
+decides from what tasks of that job and type have done (`crates/sched/src/read_stats.rs`). Once a type is seen to pass its tables on, its children are no longer
 marked. Jobs with small tables never meet any of this.
 
 **When to spread** is the ski-rental rule: one more machine for each time that the waiting work would outlast a fetch, so that fetching never costs

@@ -68,6 +68,6 @@ Without faults those were as long, at 4.9 ms, and on 480 workers they were about
 
 ## The model
 
-[`models/src/drafts.rs`](../models/src/drafts.rs) is the first that has drafts. A chain's runs put one table, pass it on, drop it, leave it on their worker or take it up, amid fences, timeouts and messages that never leave the network. With three
+[`models/src/unsaved_tables.rs`](../models/src/unsaved_tables.rs) is the first that has drafts. A chain's runs put one table, pass it on, drop it, leave it on their worker or take it up, amid fences, timeouts and messages that never leave the network. With three
 workers, three tasks and one fault it has 13.1 million states for a table that travels whole, and 12.7 million for one that does not; with two workers and two faults, 16.9 and 13.9 million. It catches ten planted flaws, and found none in the design. Its table contains nothing and its banks are one. The one
 [bug that the simulator found](bugs/draft-of-a-lost-bank.md) needed both, and was older than stubs.

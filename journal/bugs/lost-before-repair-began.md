@@ -11,4 +11,4 @@ places: an order that was lost, that failed, or whose disk died meanwhile blocke
 each second, failures are reported, and an order ends with either of its workers.
 
 **Regression tests.** `a_table_outlives_its_three_disks_when_they_are_lost_five_seconds_apart` in `crates/store/tests/tables/faults.rs`,
-and those on repair in `crates/catalog/tests/librarian.rs`.
+and those on repair in `crates/catalog/tests/placer.rs`.

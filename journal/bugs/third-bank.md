@@ -8,7 +8,7 @@ halted it 3 ms later. But bank 1 returned the same credit too, and the job was `
 and had left it because 7,172 runs beyond the model had not shown it. That was the wrong call.
 
 **The fix.** Disks can be rolled back unnoticed only in a [roll call](../replica-restart.md). After one, a bank is *in doubt*: it sends
-and takes no batch until every other bank has shown which of its batches it holds, and which banks it knows (`teller/doubt.rs`). The
+and takes no batch until every other bank has shown which of its batches it holds, and which banks it knows (`server/doubt.rs`). The
 roll call's term is in the log, and so is the last one that was vouched for, so each leader can compare the two. The cost is that after a
 power loss, one unreachable bank stops all traffic between banks.
 

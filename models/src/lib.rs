@@ -4,8 +4,8 @@
 
 pub mod circles;
 pub mod credit;
-pub mod drafts;
 pub mod loans;
 pub mod once;
 pub mod restart;
 pub mod shared;
+pub mod unsaved_tables;

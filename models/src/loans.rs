@@ -36,7 +36,7 @@ pub enum Flaw {
     FenceHoldsNothingBack,
     /// An owner that gives up on a loan holds no table back.
     WriteOffHoldsNothingBack,
-    /// A worker that dropped a branch holds nothing back when that task is delivered after all.
+    /// A worker that dropped a speculation holds nothing back when that task is delivered after all.
     RerunHoldsNothingBack,
     /// A worker that has cleared an epoch still takes loans from it.
     TakesOldLoans,
@@ -68,7 +68,7 @@ enum Tip {
     End,
 }
 
-/// Whose shares keep a branch's table.
+/// Whose shares keep a speculation's table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Cover {
     /// Those of the task that the bank has delivered to this worker.
@@ -79,7 +79,7 @@ enum Cover {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-struct Branch {
+struct Speculation {
     worker: WorkerNo,
     cover: Cover,
     epoch: u8,
@@ -111,9 +111,9 @@ pub struct State {
     epoch: u8,
     /// A share of the table is held back until every live worker has cleared this epoch.
     held_back: u8,
-    /// For each worker, the epoch below which it has no branch and takes no loan. None, if fenced.
+    /// For each worker, the epoch below which it has no speculation and takes no loan. None, if fenced.
     cleared: Vec<Option<u8>>,
-    branches: BTreeSet<Branch>,
+    speculations: BTreeSet<Speculation>,
     network: BTreeSet<Message>,
     /// The loans that have been taken.
     taken: BTreeSet<LoanNo>,
@@ -121,20 +121,20 @@ pub struct State {
     faults: u8,
 }
 
-/// A step. The numbers are positions among the branches or the messages.
+/// A step. The numbers are positions among the speculations or the messages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
     /// The logged task reaches its worker.
     Deliver,
-    /// A branch runs its next task, which tosses this coin.
+    /// A speculation runs its next task, which tosses this coin.
     Run(usize, bool),
-    /// A branch lends its next task to a worker.
+    /// A speculation lends its next task to a worker.
     Lend(usize, WorkerNo),
-    /// A borrowed branch is returned, with a claim for its next task if that is still here.
+    /// A borrowed speculation is returned, with a claim for its next task if that is still here.
     Return(usize),
     /// A message arrives.
     Receive(usize),
-    /// A worker commits the branch that it was delivered.
+    /// A worker commits the speculation that it was delivered.
     Commit(usize),
     /// An owner gives up on a loan, and takes the task back.
     WriteOff(usize),
@@ -167,13 +167,13 @@ impl State {
         self.logged = Some(Logged { task, worker, claim, has_arrived: false });
     }
 
-    fn take(&mut self, wanted: impl Fn(&Branch) -> bool) -> Option<Branch> {
-        self.branches.extract_if(.., |branch| wanted(branch)).next()
+    fn take(&mut self, wanted: impl Fn(&Speculation) -> bool) -> Option<Speculation> {
+        self.speculations.extract_if(.., |speculation| wanted(speculation)).next()
     }
 
-    fn take_nth(&mut self, n: usize) -> Option<Branch> {
-        let branch = self.branches.iter().nth(n)?.clone();
-        self.branches.take(&branch)
+    fn take_nth(&mut self, n: usize) -> Option<Speculation> {
+        let speculation = self.speculations.iter().nth(n)?.clone();
+        self.speculations.take(&speculation)
     }
 }
 
@@ -182,12 +182,12 @@ impl LoanModel {
         self.flaw == Some(flaw)
     }
 
-    fn deliver(&self, state: &mut State) -> Option<Branch> {
+    fn deliver(&self, state: &mut State) -> Option<Speculation> {
         let logged = state.logged.as_mut().filter(|logged| !logged.has_arrived)?;
         logged.has_arrived = true;
         let Logged { task, worker, claim, .. } = *logged;
-        let claimed = state.take(|branch| match branch.cover {
-            _ if branch.worker != worker => false,
+        let claimed = state.take(|speculation| match speculation.cover {
+            _ if speculation.worker != worker => false,
             Cover::Claim(_, depth) if self.has(Flaw::ClaimsByPosition) => depth == task.depth,
             Cover::Claim(loan, _) => Some(loan) == claim,
             _ => false,
@@ -196,43 +196,46 @@ impl LoanModel {
             state.hold_back();
         }
         let (runs, tip) = claimed.map_or((Vec::new(), Tip::Here(task)), |it| (it.runs, it.tip));
-        Some(Branch { worker, cover: Cover::Own, epoch: state.epoch, runs, tip })
+        Some(Speculation { worker, cover: Cover::Own, epoch: state.epoch, runs, tip })
     }
 
-    fn receive(&self, state: &mut State, message: Message) -> Option<Branch> {
+    fn receive(&self, state: &mut State, message: Message) -> Option<Speculation> {
         match message {
             Message::Loan { loan, owner, to, epoch, task } => {
                 let is_old = state.cleared[usize::from(to)].is_some_and(|floor| epoch < floor);
                 (!is_old || self.has(Flaw::TakesOldLoans)).then_some(())?;
                 state.taken.insert(loan).then_some(())?;
                 let (cover, tip) = (Cover::Loan(loan, owner), Tip::Here(task));
-                Some(Branch { worker: to, cover, epoch, runs: Vec::new(), tip })
+                Some(Speculation { worker: to, cover, epoch, runs: Vec::new(), tip })
             }
             Message::Return { loan, owner, runs, tip } => {
-                let mut branch = state.take(|branch| {
-                    let awaits = matches!(branch.tip, Tip::Lent(_, lent) if lent == loan);
-                    branch.worker == owner && awaits && !matches!(branch.cover, Cover::Loan(..))
+                let mut speculation = state.take(|speculation| {
+                    let awaits = matches!(speculation.tip, Tip::Lent(_, lent) if lent == loan);
+                    speculation.worker == owner
+                        && awaits
+                        && !matches!(speculation.cover, Cover::Loan(..))
                 })?;
-                branch.runs.extend(runs);
-                let may_renew = branch.cover == Cover::Own || self.has(Flaw::RenewsUnconfirmed);
+                speculation.runs.extend(runs);
+                let may_renew =
+                    speculation.cover == Cover::Own || self.has(Flaw::RenewsUnconfirmed);
                 if let (Tip::Claimed(_, _, loan), true) = (tip, may_renew) {
-                    let epoch = if state.is_live(owner) { state.epoch } else { branch.epoch };
+                    let epoch = if state.is_live(owner) { state.epoch } else { speculation.epoch };
                     state.network.insert(Message::Renewal { loan, epoch });
                 }
-                Some(Branch { tip, ..branch })
+                Some(Speculation { tip, ..speculation })
             }
             Message::Renewal { loan, epoch } => {
-                let branch =
+                let speculation =
                     state.take(|it| matches!(it.cover, Cover::Claim(claim, _) if claim == loan))?;
-                Some(Branch { epoch: branch.epoch.max(epoch), ..branch })
+                Some(Speculation { epoch: speculation.epoch.max(epoch), ..speculation })
             }
         }
     }
 
-    fn commit(&self, state: &mut State, branch: Branch) -> Option<()> {
-        (branch.cover == Cover::Own && state.is_live(branch.worker)).then_some(())?;
-        state.counted.extend(&branch.runs);
-        match branch.tip {
+    fn commit(&self, state: &mut State, speculation: Speculation) -> Option<()> {
+        (speculation.cover == Cover::Own && state.is_live(speculation.worker)).then_some(())?;
+        state.counted.extend(&speculation.runs);
+        match speculation.tip {
             Tip::End => state.logged = None,
             Tip::Claimed(task, borrower, loan) => {
                 if !state.is_live(borrower) {
@@ -241,9 +244,13 @@ impl LoanModel {
                 state.log(task, borrower, Some(loan));
             }
             Tip::Here(task) | Tip::Lent(task, _) => {
-                let worker = branch.worker;
+                let worker = speculation.worker;
                 state.logged = Some(Logged { task, worker, claim: None, has_arrived: true });
-                state.branches.insert(Branch { runs: Vec::new(), epoch: state.epoch, ..branch });
+                state.speculations.insert(Speculation {
+                    runs: Vec::new(),
+                    epoch: state.epoch,
+                    ..speculation
+                });
             }
         }
         Some(())
@@ -261,41 +268,54 @@ impl LoanModel {
         Some(())
     }
 
-    /// Takes a step on one branch, and gives what is left of it.
-    fn advance(&self, state: &mut State, mut branch: Branch, action: Action) -> Option<Branch> {
-        match (action, branch.tip, branch.cover) {
+    /// Takes a step on one speculation, and gives what is left of it.
+    fn advance(
+        &self,
+        state: &mut State,
+        mut speculation: Speculation,
+        action: Action,
+    ) -> Option<Speculation> {
+        match (action, speculation.tip, speculation.cover) {
             // One coin is enough to tell two lines apart.
             (Action::Run(_, coin), Tip::Here(task), _) if !coin || task.depth == 0 => {
-                branch.runs.push((task, coin));
+                speculation.runs.push((task, coin));
                 let child = Task { depth: task.depth + 1, coin };
-                branch.tip = if child.depth < self.tasks { Tip::Here(child) } else { Tip::End };
+                speculation.tip =
+                    if child.depth < self.tasks { Tip::Here(child) } else { Tip::End };
             }
-            (Action::Lend(_, to), Tip::Here(task), cover) if to != branch.worker => {
+            (Action::Lend(_, to), Tip::Here(task), cover) if to != speculation.worker => {
                 let loan = (state.loans < self.loans).then_some(state.loans)?;
-                let owner = if let Cover::Loan(_, owner) = cover { owner } else { branch.worker };
-                let epoch = branch.epoch;
+                let owner =
+                    if let Cover::Loan(_, owner) = cover { owner } else { speculation.worker };
+                let epoch = speculation.epoch;
                 state.network.insert(Message::Loan { loan, owner, to, epoch, task });
-                (state.loans, branch.tip) = (loan + 1, Tip::Lent(task, loan));
+                (state.loans, speculation.tip) = (loan + 1, Tip::Lent(task, loan));
             }
             (Action::WriteOff(_), Tip::Lent(task, _), Cover::Own) => {
-                if state.is_live(branch.worker) && !self.has(Flaw::WriteOffHoldsNothingBack) {
+                if state.is_live(speculation.worker) && !self.has(Flaw::WriteOffHoldsNothingBack) {
                     state.hold_back();
                 }
-                branch.tip = Tip::Here(task);
+                speculation.tip = Tip::Here(task);
             }
             _ => return None,
         }
-        Some(branch)
+        Some(speculation)
     }
 
-    fn give_back(&self, state: &mut State, branch: Branch) -> Option<()> {
-        let (Cover::Loan(loan, owner), mut tip) = (branch.cover, branch.tip) else { return None };
+    fn give_back(&self, state: &mut State, speculation: Speculation) -> Option<()> {
+        let (Cover::Loan(loan, owner), mut tip) = (speculation.cover, speculation.tip) else {
+            return None;
+        };
         if let Tip::Here(task) = tip {
-            tip = Tip::Claimed(task, branch.worker, loan);
+            tip = Tip::Claimed(task, speculation.worker, loan);
             let cover = Cover::Claim(loan, task.depth);
-            state.branches.insert(Branch { cover, runs: Vec::new(), ..branch.clone() });
+            state.speculations.insert(Speculation {
+                cover,
+                runs: Vec::new(),
+                ..speculation.clone()
+            });
         }
-        state.network.insert(Message::Return { loan, owner, runs: branch.runs, tip });
+        state.network.insert(Message::Return { loan, owner, runs: speculation.runs, tip });
         Some(())
     }
 }
@@ -312,7 +332,7 @@ impl Model for LoanModel {
             epoch: 0,
             held_back: 0,
             cleared: vec![Some(0); self.workers.into()],
-            branches: BTreeSet::new(),
+            speculations: BTreeSet::new(),
             network: BTreeSet::new(),
             taken: BTreeSet::new(),
             loans: 0,
@@ -324,7 +344,7 @@ impl Model for LoanModel {
         let may_fail = state.faults < self.faults;
         actions.push(Action::Deliver);
         actions.extend((0..state.network.len()).map(Action::Receive));
-        for n in 0..state.branches.len() {
+        for n in 0..state.speculations.len() {
             actions.extend([false, true].map(|coin| Action::Run(n, coin)));
             actions.extend((0..self.workers).map(|to| Action::Lend(n, to)));
             actions.extend([Action::Return(n), Action::Commit(n)]);
@@ -340,35 +360,35 @@ impl Model for LoanModel {
         let state = &mut next;
         state.faults +=
             u8::from(matches!(action, Action::WriteOff(_) | Action::Drop(_) | Action::Fence(_)));
-        let branch = match action {
+        let speculation = match action {
             Action::Deliver => Some(self.deliver(state)?),
             Action::Receive(n) => Some(self.receive(state, last.network.iter().nth(n)?.clone())?),
             Action::Run(n, _) | Action::Lend(n, _) | Action::WriteOff(n) => {
-                let branch = state.take_nth(n)?;
-                Some(self.advance(state, branch, action)?)
+                let speculation = state.take_nth(n)?;
+                Some(self.advance(state, speculation, action)?)
             }
             Action::Return(n) => {
-                let branch = state.take_nth(n)?;
-                self.give_back(state, branch).map(|()| None)?
+                let speculation = state.take_nth(n)?;
+                self.give_back(state, speculation).map(|()| None)?
             }
             Action::Commit(n) => {
-                let branch = state.take_nth(n)?;
-                self.commit(state, branch).map(|()| None)?
+                let speculation = state.take_nth(n)?;
+                self.commit(state, speculation).map(|()| None)?
             }
             Action::Drop(n) => (state.take_nth(n)?.cover != Cover::Own).then_some(None)?,
             Action::Fence(worker) => self.fence(state, worker).map(|()| None)?,
             Action::Clear(worker) => {
-                let is_old = |branch: &Branch| {
-                    branch.worker == worker
-                        && branch.cover != Cover::Own
-                        && branch.epoch < last.epoch
+                let is_old = |speculation: &Speculation| {
+                    speculation.worker == worker
+                        && speculation.cover != Cover::Own
+                        && speculation.epoch < last.epoch
                 };
-                (!last.branches.iter().any(is_old)).then_some(())?;
+                (!last.speculations.iter().any(is_old)).then_some(())?;
                 *state.cleared[usize::from(worker)].as_mut()? = last.epoch;
                 None
             }
         };
-        state.branches.extend(branch);
+        state.speculations.extend(speculation);
         Some(next)
     }
 
@@ -382,7 +402,7 @@ impl Model for LoanModel {
                 is_line && (state.logged.is_some() || next.depth == model.tasks)
             }),
             Property::<Self>::always(NO_EARLY_FREE, |_, state| {
-                !state.is_freed() || state.branches.iter().all(|it| !state.is_live(it.worker))
+                !state.is_freed() || state.speculations.iter().all(|it| !state.is_live(it.worker))
             }),
             Property::<Self>::sometimes("freed after a loss", |model, state| {
                 state.is_freed() && state.held_back > 0 && state.loans == model.loans

@@ -24,12 +24,12 @@ pub struct OnceModel {
 /// Ways to get it wrong.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Flaw {
-    /// The spawner sets the mark as it runs, before its commit.
-    MarksWhileRunning,
-    /// One entry sets the mark, and the leader proposes another for the task.
-    MarkAndTaskApart,
-    /// The marks are in the leader's memory alone.
-    MarksNotReplicated,
+    /// The spawner sets the seen key as it runs, before its commit.
+    TokenWhileRunning,
+    /// One entry sets the seen key, and the leader proposes another for the task.
+    KeyAndTaskApart,
+    /// The seen keys are in the leader's memory alone.
+    KeysNotReplicated,
     /// The goal stays in the scope of the spawn that won.
     StaysInScope,
     /// A spawn that lost keeps its share of the job.
@@ -77,17 +77,19 @@ pub enum Action {
 
 impl OnceModel {
     fn advance(&self, state: &mut State, stage: Stage) -> Option<Stage> {
-        let mut mark = || !std::mem::replace(&mut state.is_marked, true);
+        let mut seen_key = || !std::mem::replace(&mut state.is_marked, true);
         Some(match (stage, self.flaw) {
-            (Stage::Queued, Some(Flaw::MarksWhileRunning)) => Stage::Ran { has_spawned: mark() },
+            (Stage::Queued, Some(Flaw::TokenWhileRunning)) => {
+                Stage::Ran { has_spawned: seen_key() }
+            }
             (Stage::Queued, _) => Stage::Ran { has_spawned: true },
             (Stage::Ran { has_spawned }, _) => {
                 state.is_due = true;
                 if has_spawned { Stage::InTransit } else { Stage::Over }
             }
-            (Stage::InTransit, Some(Flaw::MarksWhileRunning)) => Stage::Accepted,
-            (Stage::InTransit, flaw) => match (mark(), flaw) {
-                (true, Some(Flaw::MarkAndTaskApart)) => Stage::Marked,
+            (Stage::InTransit, Some(Flaw::TokenWhileRunning)) => Stage::Accepted,
+            (Stage::InTransit, flaw) => match (seen_key(), flaw) {
+                (true, Some(Flaw::KeyAndTaskApart)) => Stage::Marked,
                 (true, _) => Stage::Accepted,
                 (false, Some(Flaw::LoserKeepsShare)) => Stage::Leaked,
                 (false, _) => Stage::Over,
@@ -132,7 +134,7 @@ impl Model for OnceModel {
             }
             Action::CrashLeader => {
                 state.crashes += 1;
-                state.is_marked &= self.flaw != Some(Flaw::MarksNotReplicated);
+                state.is_marked &= self.flaw != Some(Flaw::KeysNotReplicated);
                 // The next leader has only the spawn to go by.
                 for stage in state.spawns.iter_mut().filter(|stage| **stage == Stage::Marked) {
                     *stage = Stage::InTransit;

@@ -1,13 +1,13 @@
 //! The rule for replicas that come back, on a bank of three seats.
 //!
-//! It is Raft with changes of seating that take effect when applied, as in the `raft` crate, plus
+//! It is Raft with changes of configuration that take effect when applied, as in the `raft` crate, plus
 //! what `crates/consensus` adds: a fresh id at every start, joint consensus to give it a seat, and
 //! the roll call. There are no clocks: anyone may stand for election or hold a roll call at any
 //! moment, and a leader goes on leading for as long as it hears nothing, as if paused or cut off.
 //!
 //! Two ways out of waiting for every seat can be switched on. A process may *resume* its
-//! predecessor's id, if a mark in the machine's memory shows that the disk has lost nothing. And an
-//! operator may declare a disk *gone*, after which a roll call may leave its seat out.
+//! predecessor's id, if a restart token in the machine's memory shows that the disk has lost nothing.
+//! And an operator may declare a disk *gone*, after which a roll call may leave its seat out.
 //!
 //! A request and its answer are one step, but the steps of one election interleave with all else.
 //! An old disk is any prefix of the log, with the lowest term that fits it. Spares, snapshots and
@@ -51,14 +51,14 @@ pub enum Flaw {
     LogsNotCompared,
     /// A roll call goes to whoever is at each address, not to ids that were learned beforehand.
     CallsAddresses,
-    /// Those who answered a roll call may still elect by the old seating.
-    OldSeatingLivesOn,
+    /// Those who answered a roll call may still elect by the old configuration.
+    OldConfigurationLivesOn,
     /// A process resumes whenever its machine has stayed up, whatever the disk holds.
-    MarkHasNoPosition,
+    TokenHasNoPosition,
     /// A process that resumes may vote again in the same term.
-    MarkHasNoVote,
+    TokenHasNoVote,
     /// A process that resumes forgets the roll call that it answered.
-    MarkHasNoPromise,
+    TokenHasNoPromise,
     /// A roll call leaves a seat out if its caller has been told to, whoever answers.
     OnlyCallerIsTold,
     /// Not a flaw of the rule but its limit: a majority of the disks go bad at once.
@@ -88,8 +88,8 @@ pub enum Action {
     },
     /// A leader appends an entry.
     Propose(usize),
-    /// A leader appends the next change of seating.
-    ChangeSeating(usize),
+    /// A leader appends the next change of configuration.
+    ChangeConfiguration(usize),
     /// A follower takes the leader's log.
     Replicate {
         /// Who sends.
@@ -166,7 +166,7 @@ enum Role {
     },
     /// For each seat, which start of it acknowledged how many entries.
     Leader {
-        seating: Seating,
+        configuration: Configuration,
         acks: [(u8, usize); 3],
     },
 }
@@ -179,7 +179,7 @@ const NOBODY: u8 = u8::MAX;
 
 /// Joint, unless the two are the same.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-struct Seating {
+struct Configuration {
     voters: Ids,
     outgoing: Ids,
 }
@@ -189,8 +189,8 @@ struct Entry {
     term: u8,
     /// Stands for the contents, in case a flaw lets two lead in one term.
     author: u8,
-    /// The seating from this entry on.
-    seating: Seating,
+    /// The configuration from this entry on.
+    configuration: Configuration,
 }
 
 impl Model for RestartModel {
@@ -200,7 +200,8 @@ impl Model for RestartModel {
     fn init_states(&self) -> Vec<State> {
         let mut processes: Vec<_> =
             (0..3).map(|seat| Process::new(seat, 0, 1, vec![], 0)).collect();
-        processes[0].role = Role::Leader { seating: Seating::default(), acks: [(0, 0); 3] };
+        processes[0].role =
+            Role::Leader { configuration: Configuration::default(), acks: [(0, 0); 3] };
         vec![State { processes, committed: vec![], committed_in: vec![], restarts: 0, lost: false }]
     }
 
@@ -208,7 +209,7 @@ impl Model for RestartModel {
         for (n, process) in state.processes.iter().enumerate() {
             let others = (0..state.processes.len()).filter(|&other| other != n);
             if let Role::Leader { .. } = process.role {
-                actions.extend([Action::Propose(n), Action::ChangeSeating(n)]);
+                actions.extend([Action::Propose(n), Action::ChangeConfiguration(n)]);
                 actions.extend(others.map(|follower| Action::Replicate { leader: n, follower }));
             } else {
                 let terms = process.term + 1..=self.terms;
@@ -219,7 +220,7 @@ impl Model for RestartModel {
                 actions.extend(others.map(|voter| Action::Ask { candidate: n, voter }));
             }
             if self.resumes {
-                let least = if self.has(Flaw::MarkHasNoPosition) { 0 } else { process.log.len() };
+                let least = if self.has(Flaw::TokenHasNoPosition) { 0 } else { process.log.len() };
                 let lengths = least..=process.log.len();
                 actions.extend(lengths.map(|entries| Action::Resume { process: n, entries }));
             }
@@ -261,11 +262,11 @@ impl Model for RestartModel {
             Action::Ask { candidate, voter } => self.ask(&mut state, candidate, voter)?,
             Action::Propose(n) => {
                 let leader = &mut state.processes[n];
-                leader.append(leader.seating_at(leader.log.len()));
+                leader.append(leader.configuration_at(leader.log.len()));
             }
-            Action::ChangeSeating(n) => {
+            Action::ChangeConfiguration(n) => {
                 let ids = state.ids_seen_by(n);
-                state.processes[n].change_seating(ids)?;
+                state.processes[n].change_configuration(ids)?;
             }
             Action::Replicate { leader, follower } => state.replicate(leader, follower)?,
             Action::Restart(seat) => self.restart(&mut state, seat, None),
@@ -295,11 +296,14 @@ impl Model for RestartModel {
         vec![
             Property::always(NOTHING_LOST, |_, state: &State| !state.lost),
             Property::sometimes("a replica rejoins by joint consensus", |_, state: &State| {
-                state.committed.iter().any(|entry| entry.seating.voters != entry.seating.outgoing)
+                state
+                    .committed
+                    .iter()
+                    .any(|entry| entry.configuration.voters != entry.configuration.outgoing)
             }),
             Property::sometimes("a roll call follows two restarts", |_, state: &State| {
                 let is_fresh = |ids: Ids| ids.iter().filter(|&&start| start > 0).count() >= 2;
-                state.committed.iter().any(|entry| is_fresh(entry.seating.outgoing))
+                state.committed.iter().any(|entry| is_fresh(entry.configuration.outgoing))
             }),
         ]
     }
@@ -313,11 +317,11 @@ impl RestartModel {
     fn may_elect(&self, voter: &Process, candidate: &Process) -> bool {
         let committed_term = candidate.log[..candidate.commit].last().map_or(0, |entry| entry.term);
         let is_barred = self.has(Flaw::OnlyItsVoteIsBarred) && voter.bad_disk;
-        !is_barred && (committed_term >= voter.promised || self.has(Flaw::OldSeatingLivesOn))
+        !is_barred && (committed_term >= voter.promised || self.has(Flaw::OldConfigurationLivesOn))
     }
 
     fn campaign(&self, process: &mut Process) -> Option<()> {
-        (process.term < self.terms && process.is_seated() && self.may_elect(process, process)).then(
+        (process.term < self.terms && process.is_voter() && self.may_elect(process, process)).then(
             || {
                 process.follow(process.term + 1);
                 process.has_voted = true;
@@ -333,10 +337,10 @@ impl RestartModel {
         let is_as_good = candidate.last() >= voter.last();
         match candidate.role {
             Role::Candidate { mut votes } => {
-                let seating = candidate.seating_at(candidate.commit);
+                let configuration = candidate.configuration_at(candidate.commit);
                 let is_free = candidate.term > voter.term
                     || (candidate.term == voter.term && !voter.has_voted);
-                if !(seating.seats(voter)
+                if !(configuration.seats(voter)
                     && is_free
                     && is_as_good
                     && self.may_elect(voter, candidate))
@@ -347,8 +351,8 @@ impl RestartModel {
                 voter.has_voted = true;
                 votes[voter.seat] = Some(voter.start);
                 candidate.role = Role::Candidate { votes };
-                if seating.has_quorum(|seat, start| votes[seat] == Some(start)) {
-                    candidate.lead(seating, candidate.seating_at(candidate.log.len()));
+                if configuration.has_quorum(|seat, start| votes[seat] == Some(start)) {
+                    candidate.lead(configuration, candidate.configuration_at(candidate.log.len()));
                 }
             }
             Role::Caller { mut ids, mut answered } => {
@@ -367,8 +371,8 @@ impl RestartModel {
                 (ids[voter.seat], answered[voter.seat]) = (voter.start, true);
                 candidate.role = Role::Caller { ids, answered };
                 if answered == [true; 3] || self.has(Flaw::MajorityRollCall) {
-                    let seating = Seating { voters: ids, outgoing: ids };
-                    candidate.lead(seating, seating);
+                    let configuration = Configuration { voters: ids, outgoing: ids };
+                    candidate.lead(configuration, configuration);
                 }
             }
             _ => return None,
@@ -377,15 +381,16 @@ impl RestartModel {
     }
 
     /// What is lost is the role, and as much of the commit index as a real disk may lack: a change
-    /// of seating is never written before the one before it is known to be committed.
+    /// of configuration is never written before the one before it is known to be committed.
     fn resume(&self, process: &mut Process, entries: usize) {
         process.log.truncate(entries);
-        let changes = |&at: &usize| process.seating_at(at) != process.seating_at(at - 1);
+        let changes =
+            |&at: &usize| process.configuration_at(at) != process.configuration_at(at - 1);
         let known = (1..=entries).rev().filter(changes).nth(1).unwrap_or(0);
         process.commit = process.commit.min(known);
         process.role = Role::Follower;
-        process.has_voted &= !self.has(Flaw::MarkHasNoVote);
-        if self.has(Flaw::MarkHasNoPromise) {
+        process.has_voted &= !self.has(Flaw::TokenHasNoVote);
+        if self.has(Flaw::TokenHasNoPromise) {
             process.promised = 0;
         }
     }
@@ -423,7 +428,7 @@ impl State {
     fn replicate(&mut self, n: usize, follower: usize) -> Option<()> {
         let is_usurped = follower == 3;
         let [leader, follower] = self.processes.get_disjoint_mut([n, follower]).ok()?;
-        let Role::Leader { seating, acks } = &mut leader.role else { return None };
+        let Role::Leader { configuration, acks } = &mut leader.role else { return None };
         if follower.term > leader.term || follower.seat == leader.seat {
             return None;
         }
@@ -437,16 +442,16 @@ impl State {
             follower.log.extend(&leader.log[same..]);
         }
         follower.commit = follower.commit.max(leader.commit).min(follower.log.len());
-        follower.bad_disk &= is_usurped || follower.start == 0 || !follower.is_seated();
+        follower.bad_disk &= is_usurped || follower.start == 0 || !follower.is_voter();
 
         let length = leader.log.len();
         acks[leader.seat] = (leader.start, length);
         acks[follower.seat] = (follower.start, length);
         let has_all = |seat, start| acks[seat] == (start, length);
-        if seating.has_quorum(has_all)
+        if configuration.has_quorum(has_all)
             && leader.log.last().is_some_and(|last| last.term == leader.term)
         {
-            (leader.commit, *seating) = (length, leader.log[length - 1].seating);
+            (leader.commit, *configuration) = (length, leader.log[length - 1].configuration);
             leader.bad_disk &= n == 3;
             self.lost |= self.committed.iter().zip(&leader.log).any(|(a, b)| a != b);
             if length > self.committed.len() {
@@ -479,12 +484,12 @@ impl Process {
         (self.log.last().map_or(0, |entry| entry.term), self.log.len())
     }
 
-    fn seating_at(&self, entries: usize) -> Seating {
-        self.log[..entries].last().map_or(Seating::default(), |entry| entry.seating)
+    fn configuration_at(&self, entries: usize) -> Configuration {
+        self.log[..entries].last().map_or(Configuration::default(), |entry| entry.configuration)
     }
 
-    fn is_seated(&self) -> bool {
-        self.seating_at(self.commit).seats(self)
+    fn is_voter(&self) -> bool {
+        self.configuration_at(self.commit).seats(self)
     }
 
     fn follow(&mut self, term: u8) {
@@ -497,28 +502,28 @@ impl Process {
         (self.has_voted, self.promised) = (true, term);
     }
 
-    /// Takes office, counting by `seating`, with a first entry that names `first`.
-    fn lead(&mut self, seating: Seating, first: Seating) {
-        self.role = Role::Leader { seating, acks: [(0, 0); 3] };
+    /// Takes office, counting by `configuration`, with a first entry that names `first`.
+    fn lead(&mut self, configuration: Configuration, first: Configuration) {
+        self.role = Role::Leader { configuration, acks: [(0, 0); 3] };
         self.append(first);
     }
 
-    fn append(&mut self, seating: Seating) {
-        self.log.push(Entry { term: self.term, author: self.seat as u8, seating });
+    fn append(&mut self, configuration: Configuration) {
+        self.log.push(Entry { term: self.term, author: self.seat as u8, configuration });
     }
 
     /// Leaves joint consensus, or enters it to give the seats to `ids`.
-    fn change_seating(&mut self, ids: Ids) -> Option<()> {
-        let now = self.seating_at(self.commit);
+    fn change_configuration(&mut self, ids: Ids) -> Option<()> {
+        let now = self.configuration_at(self.commit);
         let is_settled = self.log[..self.commit].last().is_some_and(|last| last.term == self.term)
-            && now == self.seating_at(self.log.len());
+            && now == self.configuration_at(self.log.len());
         let voters = if now.voters == now.outgoing { ids } else { now.voters };
-        let next = Seating { voters, outgoing: now.voters };
+        let next = Configuration { voters, outgoing: now.voters };
         (is_settled && next != now).then(|| self.append(next))
     }
 }
 
-impl Seating {
+impl Configuration {
     fn seats(&self, process: &Process) -> bool {
         [self.voters, self.outgoing].iter().any(|ids| ids[process.seat] == process.start)
     }

@@ -26,7 +26,7 @@ pub enum Fault {
     Start(Machine),
     /// The process is frozen.
     Pause(Machine),
-    /// A replica's teller is busy for this long, while its consensus goes on.
+    /// A replica's server is busy for this long, while its consensus goes on.
     Stall(Machine, Duration),
     /// A replica that leads is asked to make way for the second.
     HandOver(Machine, Machine),
@@ -159,10 +159,10 @@ impl World {
             }
             Fault::RollBack(machine) => self.replace_disk(machine, |folder| folder.backup.clone()),
             Fault::SwapDisk(machine) => {
-                let mut mark = None;
-                self.with_folder(machine, |folder| mark = folder.mark);
+                let mut token = None;
+                self.with_folder(machine, |folder| token = folder.token);
                 self.apply(Fault::RollBack(machine));
-                self.with_folder(machine, |folder| folder.mark = mark);
+                self.with_folder(machine, |folder| folder.token = token);
             }
             Fault::DeclareGone(gone) => {
                 // A replica refuses the word while it still takes the other to be there.
@@ -220,6 +220,6 @@ impl World {
     }
 
     fn is_founded(&self, bank: BankId) -> bool {
-        self.shared.checker().books.bank(bank).position() > 0
+        self.shared.checker().state.bank(bank).position() > 0
     }
 }

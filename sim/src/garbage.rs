@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use allback_bank::{Role, Settings, Teller, TellerConfig};
+use allback_bank::{Role, Server, ServerConfig, Settings};
 use allback_protocol::commit::{Commit, Request};
 use allback_protocol::feed::{Changes, Fact, News, Version};
 use allback_protocol::fleet::{Inbox, Member};
@@ -37,18 +37,18 @@ pub fn draw_script(seed: u64) -> Vec<u8> {
     script
 }
 
-/// Plays two workers, a reader and a stranger to a leading teller. Says how far its log came.
+/// Plays two workers, a reader and a stranger to a leading server. Says how far its log came.
 ///
 /// # Panics
-/// If the teller does, or if its credit no longer adds up.
-pub fn pester_teller(script: &[u8]) -> u64 {
+/// If the server does, or if its credit no longer adds up.
+pub fn pester_server(script: &[u8]) -> u64 {
     let mut settings = Settings::default();
     settings.rules.note_units = 2;
-    let config = TellerConfig { bank: BankId::FIRST, first_bank: Vec::new(), seed: 0, settings };
+    let config = ServerConfig { bank: BankId::FIRST, first_bank: Vec::new(), seed: 0, settings };
     let mut desk =
-        Desk { teller: Teller::new(config), now: Time::ZERO, lines: [None; 4], links: 0 };
+        Desk { server: Server::new(config), now: Time::ZERO, lines: [None; 4], links: 0 };
     let (address, domain) = Default::default();
-    desk.teller.handle_replicas(vec![ReplicaStatus {
+    desk.server.handle_replicas(vec![ReplicaStatus {
         address,
         domain,
         voter: true,
@@ -56,7 +56,7 @@ pub fn pester_teller(script: &[u8]) -> u64 {
         healthy: true,
         is_short_of_room: false,
     }]);
-    desk.teller.handle_role(Role::Leader { roll_call: 1, lineage: 0 }, Time::ZERO);
+    desk.server.handle_role(Role::Leader { roll_call: 1, lineage: 0 }, Time::ZERO);
     (0..3).for_each(|_| desk.wait(ms(50)));
     // Accounts 0 and 2 are jobs. Account 1 is a table that is pinned, kept and carried by a task.
     let table = TableId::new(BankId::FIRST, 1);
@@ -79,7 +79,7 @@ pub fn pester_teller(script: &[u8]) -> u64 {
         match action % 16 {
             // A stranger may enrol as a bank, and then its word on credit is trusted.
             _ if matches!(codec::decode(frame), Ok(ToBank::Batch { .. })) => {}
-            _ if desk.teller.halted().is_some() => break,
+            _ if desk.server.halted().is_some() => break,
             caller @ 0..4 => desk.send(caller.into(), Bytes::copy_from_slice(frame)),
             4 => desk.wait(ms(action.into())),
             _ if codec::decode::<Commit>(frame).is_ok() || action == 5 => {
@@ -89,7 +89,7 @@ pub fn pester_teller(script: &[u8]) -> u64 {
         }
         desk.count_credit();
     }
-    desk.teller.bank().position()
+    desk.server.bank().position()
 }
 
 /// Plays a bank and two other workers to a worker whose slots are busy meanwhile. Says how many tasks
@@ -254,9 +254,9 @@ fn inbox() -> Inbox {
     Inbox { address: String::new(), secret: [0; 16] }
 }
 
-/// A teller whose proposals are applied at once, and its callers.
+/// A server whose proposals are applied at once, and its callers.
 struct Desk {
-    teller: Teller,
+    server: Server,
     now: Time,
     /// Each caller's link, and how many of its commits were acknowledged.
     lines: [Option<(LinkId, u64)>; 4],
@@ -271,7 +271,7 @@ impl Desk {
 
     fn send(&mut self, caller: usize, frame: Bytes) {
         let link = self.lines[caller].map_or_else(|| self.call(caller), |(link, _)| link);
-        self.teller.handle_link(LinkEvent::Frame(link, frame), self.now);
+        self.server.handle_link(LinkEvent::Frame(link, frame), self.now);
         self.wait(ms(1));
     }
 
@@ -291,11 +291,11 @@ impl Desk {
 
     fn wait(&mut self, time: Time) {
         self.now += time;
-        self.teller.handle_timeout(self.now);
-        while let Some(entry) = self.teller.poll_proposal(self.now) {
-            self.teller.apply(&entry, self.now);
+        self.server.handle_timeout(self.now);
+        while let Some(entry) = self.server.poll_proposal(self.now) {
+            self.server.apply(&entry, self.now);
         }
-        while let Some(command) = self.teller.poll_link() {
+        while let Some(command) = self.server.poll_link() {
             let (LinkCommand::Dial(to, _) | LinkCommand::Send(to, _) | LinkCommand::Close(to)) =
                 command;
             for line in
@@ -313,7 +313,7 @@ impl Desk {
     }
 
     fn count_credit(&self) {
-        let (bank, mut balances) = (self.teller.bank(), BTreeMap::<_, i128>::new());
+        let (bank, mut balances) = (self.server.bank(), BTreeMap::<_, i128>::new());
         let out = bank.credit_out(|_, _| 0).into_iter().map(|credit| (credit, 1));
         let held = bank.credit_held(|_, _| 0).into_iter().map(|credit| (credit, -1));
         for ((account, issuer, units), sign) in out.chain(held) {

@@ -1,6 +1,6 @@
 //! A whole allback cluster in one thread, on a simulated clock, network and disks.
 //!
-//! The banks, their consensus and the workers' books are the production code. One seed picks a
+//! The banks, their consensus and the workers' state are the production code. One seed picks a
 //! [`Shape`], the jobs and the faults, and replays exactly. A broken promise is a panic whose
 //! message begins with the promise's name. See `docs/simulator.md`.
 //!

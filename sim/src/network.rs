@@ -22,7 +22,7 @@ pub type Machine = usize;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Port {
     Consensus,
-    Teller,
+    Server,
     Worker,
     Reader,
 }
@@ -123,7 +123,7 @@ impl Network {
                 };
                 let reused = self.hosts[machine].ends.insert((port, id), self.ends.len());
                 assert!(reused.is_none(), "a link's number was used twice");
-                let service = if port == Port::Consensus { port } else { Port::Teller };
+                let service = if port == Port::Consensus { port } else { Port::Server };
                 let accepted = LinkId::Accepted(self.ends.len() as u64);
                 self.ends.push(End::new(machine, port, id, State::Open));
                 self.ends.push(End::new(to, service, accepted, State::Unanswered));

@@ -22,8 +22,8 @@ pub enum Step {
     Work(Duration),
     /// Makes a table, and adds it to the list.
     Put,
-    /// The same for a table of so many bytes, as a draft if it can.
-    Draft(usize),
+    /// The same for a table of so many bytes, as an unsaved table if it can.
+    UnsavedTable(usize),
     /// Makes a table that contains the last two of the list, and puts it in their place.
     PutWith,
     /// Puts the tables that the last of the list contains in its place.

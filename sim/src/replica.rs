@@ -1,10 +1,10 @@
-//! A replica's process: the production consensus and teller, joined as `allback-replica` joins them.
+//! A replica's process: the production consensus and server, joined as `allback-replica` joins them.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use allback_bank::{Teller, TellerConfig};
-use allback_consensus::{Config, Consensus, Mark, MemoryDisk, Output, Saved, Term};
+use allback_bank::{Server, ServerConfig};
+use allback_consensus::{Config, Consensus, MemoryDisk, Output, RestartToken, Saved, Term};
 use allback_protocol::BankId;
 use allback_protocol::link::{Address, LinkEvent, Time};
 use allback_replica::Bridge;
@@ -19,16 +19,16 @@ pub(crate) struct Folder {
     pub disk: MemoryDisk,
     pub backup: Saved,
     /// What is in the machine's memory, and ends with its power.
-    pub mark: Option<Mark>,
+    pub token: Option<RestartToken>,
     /// From being rolled back until its replica has a seat again.
     pub is_bad: bool,
     pub sync_time: Duration,
 }
 
 pub(crate) struct Replica {
-    pub teller: Teller,
+    pub server: Server,
     pub leads: Option<Term>,
-    /// The teller's thread is busy until then, while consensus goes on.
+    /// The server's thread is busy until then, while consensus goes on.
     pub stalled_until: Time,
     bank: BankId,
     consensus: Consensus,
@@ -41,11 +41,11 @@ pub(crate) struct Replica {
 }
 
 impl Replica {
-    pub fn start(config: Config, teller: TellerConfig, folder: &mut Folder, now: Time) -> Replica {
+    pub fn start(config: Config, server: ServerConfig, folder: &mut Folder, now: Time) -> Replica {
         Replica {
             bank: config.bank,
             consensus: Consensus::new(config, folder.disk.crash(), Time::ZERO),
-            teller: Teller::new(teller),
+            server: Server::new(server),
             bridge: Bridge::default(),
             leads: None,
             stalled_until: now,
@@ -80,7 +80,7 @@ impl Replica {
         let is_stalled = outside < self.stalled_until;
         if !is_stalled {
             self.take_outputs();
-            self.run_teller(machine, shared, now);
+            self.run_server(machine, shared, now);
         }
         self.take_outputs();
 
@@ -88,7 +88,7 @@ impl Replica {
             folder.disk.write(write);
         }
         if folder.disk.unsynced() == 0 {
-            folder.is_bad &= !self.consensus.is_seated();
+            folder.is_bad &= !self.consensus.is_voter();
         } else if self.syncing.is_none() {
             let takes = folder.sync_time.mul_f64(0.2 + 0.8 * shared.rng().f64());
             self.syncing = Some((outside + takes, folder.disk.unsynced()));
@@ -96,24 +96,24 @@ impl Replica {
         while let Some(command) = self.consensus.poll_link() {
             network.execute(machine, Port::Consensus, command, outside);
         }
-        while let Some(command) = self.teller.poll_link() {
-            network.execute(machine, Port::Teller, command, outside);
+        while let Some(command) = self.server.poll_link() {
+            network.execute(machine, Port::Server, command, outside);
         }
 
-        folder.mark = Some(self.consensus.mark());
+        folder.token = Some(self.consensus.token());
 
-        let halt = self.teller.halted().map(ToString::to_string);
+        let halt = self.server.halted().map(ToString::to_string);
         if let Some(reason) = halt.or(self.consensus.halted().map(ToString::to_string)) {
             shared.checker().halted(self.bank, &reason);
             return None;
         }
-        let teller_at = match (is_stalled, self.outputs.is_empty()) {
+        let server_at = match (is_stalled, self.outputs.is_empty()) {
             (true, _) => self.stalled_until,
-            (false, true) => self.started + self.teller.poll_timeout(),
+            (false, true) => self.started + self.server.poll_timeout(),
             (false, false) => outside,
         };
         let sync_at = self.syncing.map_or(Time::MAX, |(at, _)| at);
-        Some((self.started + self.consensus.poll_timeout()).min(teller_at).min(sync_at))
+        Some((self.started + self.consensus.poll_timeout()).min(server_at).min(sync_at))
     }
 
     pub fn hand_over(&mut self, address: &str) {
@@ -128,15 +128,15 @@ impl Replica {
         self.outputs.extend(std::iter::from_fn(|| self.consensus.poll_output()));
     }
 
-    fn run_teller(&mut self, machine: Machine, shared: &Shared, now: Time) {
+    fn run_server(&mut self, machine: Machine, shared: &Shared, now: Time) {
         while let Some(output) = self.outputs.pop_front() {
-            let told = self.bridge.tell(&mut self.teller, output.clone(), now);
+            let told = self.bridge.tell(&mut self.server, output.clone(), now);
             if let Some(answer) = told.expect("a snapshot could not be restored") {
                 answer.give_to(&mut self.consensus);
             }
             match output {
                 Output::Apply(entry) => {
-                    shared.checker().applied(self.bank, self.teller.bank(), &entry);
+                    shared.checker().applied(self.bank, self.server.bank(), &entry);
                     continue;
                 }
                 Output::Snapshot(_) => continue,
@@ -153,11 +153,11 @@ impl Replica {
             }
             shared.trace(format_args!("m{machine} (bank {}): {output:?}", self.bank));
         }
-        self.callers.drain(..).for_each(|event| self.teller.handle_link(event, now));
-        if now >= self.teller.poll_timeout() {
-            self.teller.handle_timeout(now);
+        self.callers.drain(..).for_each(|event| self.server.handle_link(event, now));
+        if now >= self.server.poll_timeout() {
+            self.server.handle_timeout(now);
         }
-        while let Some(proposal) = self.bridge.poll(&mut self.teller, now) {
+        while let Some(proposal) = self.bridge.poll(&mut self.server, now) {
             proposal.give_to(&mut self.consensus);
         }
     }

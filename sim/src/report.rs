@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use allback_protocol::loan::{Datagram, SentContents, SentDraft};
+use allback_protocol::loan::{Datagram, SentContents, SentTable};
 use allback_protocol::{WorkerId, codec};
 
 /// Declares [`Report`] and how two of them add up, so that the two cannot drift apart.
@@ -90,21 +90,21 @@ report! {
         /// Runs that began while no bank knew of their line on that worker.
         speculative_runs,
         /// Those of them that were still going on after their job was done.
-        stray_runs,
+        orphan_runs,
         /// Tables that were put without waiting.
-        drafts,
-        /// Drafts that went in a loan without their bytes.
+        unsaved_tables,
+        /// Unsaved tables that went in a loan without their bytes.
         stubs,
         /// Times that a task read one from its saver's memory.
         unsaved_reads,
         /// Runs that were abandoned while they waited for one.
         abandoned_reads,
-        /// Drafts that went in a return without their bytes.
+        /// Unsaved tables that went in a return without their bytes.
         returned_stubs,
-        /// Drafts whose files failed.
-        unreadable_drafts,
-        /// Saves of drafts that were begun.
-        saved_drafts,
+        /// Unsaved tables whose files failed.
+        unreadable_tables,
+        /// Saves of unsaved tables that were begun.
+        newly_saved,
         /// Lists of references that were followed without shares.
         followed,
         /// Flushes begun.
@@ -155,18 +155,19 @@ report! {
 impl Report {
     pub(crate) fn count_datagram(&mut self, sender: Option<WorkerId>, datagram: &[u8]) {
         self.datagrams += 1;
-        let is_stub = |draft: &&SentDraft| matches!(draft.contents, SentContents::Stub(..));
+        let is_stub =
+            |unsaved_table: &&SentTable| matches!(unsaved_table.contents, SentContents::Stub(..));
         match codec::decode(datagram) {
             Ok(Datagram::Loan(loan)) => {
                 self.loans += 1;
-                self.stubs += loan.drafts.iter().filter(is_stub).count() as u64;
+                self.stubs += loan.unsaved_tables.iter().filter(is_stub).count() as u64;
                 self.forwards +=
                     u64::from(![Some(loan.id.lender), Some(loan.owner)].contains(&sender));
             }
             Ok(Datagram::Renewal { .. }) => self.renewals += 1,
             Ok(Datagram::Return(back)) => {
                 self.returns += 1;
-                self.returned_stubs += back.drafts.iter().filter(is_stub).count() as u64;
+                self.returned_stubs += back.unsaved_tables.iter().filter(is_stub).count() as u64;
             }
             _ => {}
         }

@@ -50,7 +50,7 @@ pub struct Shape {
     /// How long a replica may be silent before a spare takes its seat.
     pub replace_after: Duration,
     /// Whether a replica's process may resume the last one, if its machine has stayed up.
-    pub keeps_marks: bool,
+    pub keeps_tokens: bool,
     /// The longest that a frame takes on a healthy network.
     pub delay: Duration,
     /// How many bytes a link carries in a second, if there is a limit.
@@ -89,7 +89,7 @@ impl Default for Shape {
             snapshot_after_bytes: 8000,
             chunk_bytes: 4000,
             replace_after: ms(3000),
-            keeps_marks: false,
+            keeps_tokens: false,
             delay: ms(1),
             bandwidth: None,
             sync_time: ms(1),
@@ -127,7 +127,7 @@ impl Shape {
             snapshot_after_bytes: pick(rng, &[2000, 2000, 20_000, 1 << 20]),
             chunk_bytes: pick(rng, &[2000, 512 << 10]),
             replace_after: ms(rng.u64(300..4000)),
-            keeps_marks: false,
+            keeps_tokens: false,
             delay: Duration::from_micros(pick(rng, &[200, 2000, 2000, 10_000])),
             sync_time: Duration::from_micros(pick(rng, &[100, 2000, 2000, 10_000])),
             datagram_trouble: pick(rng, &[None, None, Some(3), Some(30)]),

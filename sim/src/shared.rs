@@ -18,7 +18,8 @@ use crate::{Machine, Shape};
 
 pub(crate) struct Shared {
     pub disks: RefCell<BTreeMap<Machine, Disk>>,
-    /// The drafts that each disk's worker serves from memory, for as long as its process is saving them.
+    /// The unsaved tables that each disk's worker serves from memory, for as long as its process is
+    /// saving them.
     pub unsaved: RefCell<BTreeMap<(DiskId, TableId), Weak<()>>>,
     pub clock: Rc<Clock>,
     /// What the operator has ordered so far, and whether the first bank has confirmed it.

@@ -165,7 +165,7 @@ impl Storm {
     fn draw(seed: u64, trace: bool, adjust: fn(&mut Shape)) -> Storm {
         use Kind::*;
         let mut rng = Rng::with_seed(seed);
-        let mut shape = Shape { trace, keeps_marks: seed % 2 == 1, ..Shape::draw(&mut rng) };
+        let mut shape = Shape { trace, keeps_tokens: seed % 2 == 1, ..Shape::draw(&mut rng) };
         let is_heavy = one_in(&mut rng, 25);
         if is_heavy {
             shape.chunk_bytes = 512 << 10;
@@ -355,8 +355,8 @@ impl Storm {
         if is_keeper && std::mem::take(&mut self.may_wipe_worker) {
             self.hold(Fault::Wipe(machine), time, Fault::Start(machine));
         } else if self.world.can_spare_disk(machine) {
-            // In the runs with marks, disks are also lost in the ways that only matter there.
-            match (pick(&mut self.rng, &choices), self.world.shape.keeps_marks) {
+            // In the runs with restart tokens, disks are also lost in the ways that only matter there.
+            match (pick(&mut self.rng, &choices), self.world.shape.keeps_tokens) {
                 (Fault::RollBack(_), true) => {
                     self.hold(Fault::SwapDisk(machine), time, Fault::Start(machine))
                 }

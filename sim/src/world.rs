@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allback_bank::{Rules, Settings, TellerConfig};
+use allback_bank::{Rules, ServerConfig, Settings};
 use allback_consensus::{self as consensus, MemoryDisk, Saved};
 use allback_protocol::BankId;
 use allback_protocol::link::{Address, Time};
@@ -202,9 +202,9 @@ impl World {
         self.shared.disks.borrow().get(&machine).map_or(0, |disk| disk.tables.len())
     }
 
-    /// About how much memory a bank's books take.
+    /// About how much memory a bank's state takes.
     pub fn bank_bytes(&self, bank: u16) -> usize {
-        self.shared.checker().books.bank(BankId(bank)).bytes()
+        self.shared.checker().state.bank(BankId(bank)).bytes()
     }
 
     /// The machines of a bank: its first seats, then its spares.
@@ -221,12 +221,12 @@ impl World {
 
     /// How many workers and clients a bank's leader has.
     pub fn identities(&self, bank: u16) -> Option<usize> {
-        Some(self.replica(self.leader(bank)?)?.teller.bank().identities())
+        Some(self.replica(self.leader(bank)?)?.server.bank().identities())
     }
 
     /// Whether a bank has a leader that exchanges batches with the other banks.
     pub fn trades(&self, bank: u16) -> bool {
-        self.leader(bank).and_then(|leader| self.replica(leader)).is_some_and(|r| r.teller.trades())
+        self.leader(bank).and_then(|leader| self.replica(leader)).is_some_and(|r| r.server.trades())
     }
 
     /// The machine of the `n`th worker.
@@ -265,10 +265,10 @@ impl World {
         let seats = self.replicas(0).take(self.shape.banks[0]);
         let first_bank: Vec<_> = seats.map(address).collect();
         if let Role::Replica { bank, process: None, .. } = self.machines[machine].role {
-            let (config, teller) = self.replica_configs(machine, bank, &first_bank);
+            let (config, server) = self.replica_configs(machine, bank, &first_bank);
             if let Role::Replica { folder, process, .. } = &mut self.machines[machine].role {
                 *process =
-                    Some(Box::new(Replica::start(config, teller, folder, self.shared.now())));
+                    Some(Box::new(Replica::start(config, server, folder, self.shared.now())));
             }
         } else if let Role::Node { duty, process } = &mut self.machines[machine].role {
             let start = || Node::start(machine, duty.clone(), &first_bank, self.shared.clone());
@@ -286,7 +286,7 @@ impl World {
                 *process = None;
                 folder.disk.sync(self.shared.rng().usize(..=folder.disk.unsynced()));
                 folder.disk.crash();
-                folder.mark.take_if(|_| dark);
+                folder.token.take_if(|_| dark);
             }
             Role::Node { process, .. } => *process = None,
         }
@@ -320,12 +320,12 @@ impl World {
 
     /// Whether the first bank counts `bank` among the members.
     pub fn is_member(&self, bank: u16) -> bool {
-        self.shared.checker().books.bank(BankId::FIRST).knows(BankId(bank))
+        self.shared.checker().state.bank(BankId::FIRST).knows(BankId(bank))
     }
 
     /// How far the first bank has come in removing `bank`.
     pub fn removal(&self, bank: u16) -> Option<Removal> {
-        self.shared.checker().books.bank(BankId::FIRST).removal(BankId(bank))
+        self.shared.checker().state.bank(BankId::FIRST).removal(BankId(bank))
     }
 
     /// Whether the machine is a replica of a bank that is gone for good.
@@ -375,12 +375,12 @@ impl World {
         machine: Machine,
         bank: BankId,
         first_bank: &[Address],
-    ) -> (consensus::Config, TellerConfig) {
+    ) -> (consensus::Config, ServerConfig) {
         let Shape { snapshot_after_bytes, chunk_bytes, replace_after, copies, note_units, .. } =
             self.shape;
         let mut rng = self.shared.rng();
-        let mark = match &self.machines[machine].role {
-            Role::Replica { folder, .. } if self.shape.keeps_marks => folder.mark,
+        let token = match &self.machines[machine].role {
+            Role::Replica { folder, .. } if self.shape.keeps_tokens => folder.token,
             _ => None,
         };
         let config = consensus::Config {
@@ -389,7 +389,7 @@ impl World {
             domain: address(machine),
             peers: self.replicas(bank.0).map(address).collect(),
             seed: rng.u64(..),
-            mark,
+            token,
             settings: consensus::Settings { snapshot_after_bytes, chunk_bytes, replace_after },
         };
         let rules = Rules {
@@ -402,7 +402,7 @@ impl World {
         };
         let spill_above = self.shape.spill_above;
         let settings = Settings { copies, rules, spill_above, ..Settings::default() };
-        (config, TellerConfig { bank, first_bank: first_bank.into(), seed: rng.u64(..), settings })
+        (config, ServerConfig { bank, first_bank: first_bank.into(), seed: rng.u64(..), settings })
     }
 
     /// Something that is still kept for a job, table, task or identity that is gone.
@@ -411,7 +411,7 @@ impl World {
         let nodes = (self.worker(0)..self.machines.len()).filter(is_running).count();
         let is_kept: Vec<_> = (0..self.machines.len()).map(|m| !self.is_removed(m)).collect();
         let checker = self.shared.checker();
-        checker.books.count_credit();
+        checker.state.count_credit();
         let orders = self.shared.orders.borrow();
         let unconfirmed = orders.iter().find(|(_, is_confirmed)| !is_confirmed);
         let unconfirmed = unconfirmed.map(|(order, _)| format!("{order:?} is not confirmed"));
@@ -420,7 +420,7 @@ impl World {
         }
         let members =
             || (0..self.shape.banks.len() as u16).filter(|&id| !checker.is_out(BankId(id)));
-        let banks = || members().map(|id| (id, checker.books.bank(BankId(id))));
+        let banks = || members().map(|id| (id, checker.state.bank(BankId(id))));
         let identities: usize = banks().map(|(_, bank)| bank.identities()).sum();
         let in_banks = banks().flat_map(|(id, bank)| {
             bank.remembered().into_iter().map(move |(what, count)| ("bank", id.into(), what, count))
@@ -429,7 +429,7 @@ impl World {
             |(machine, computer)| {
                 let count = match &computer.role {
                     Role::Replica { process, .. } => {
-                        process.as_ref().map(|r| r.teller.remembered())
+                        process.as_ref().map(|r| r.server.remembered())
                     }
                     Role::Node { process, .. } => process.as_ref().map(|node| node.remembered()),
                 };

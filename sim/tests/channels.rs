@@ -118,8 +118,8 @@ fn a_bank_that_has_lost_its_workers_hands_out_its_tasks_as_fast_as_they_are_run(
     let shape = Shape { banks: vec![1, 1], workers: vec![Some(1), Some(0)], ..Shape::default() };
     let shape = Shape { snapshot_after_bytes: 1 << 30, note_units: u32::MAX, ..shape };
     let mut world = World::new(Shape { keepers: 1, copies: 1, ..shape });
-    let (heir, lost) = (world.worker(0), world.worker(1));
-    world.inject(Fault::Kill(heir));
+    let (successor, lost) = (world.worker(0), world.worker(1));
+    world.inject(Fault::Kill(successor));
     let work = Step::Work(std::time::Duration::from_micros(100));
     let children: Vec<_> = (0..TASKS).map(|_| Step::spawn(world.task([work]))).collect();
     let root = world.task(children);
@@ -129,7 +129,7 @@ fn a_bank_that_has_lost_its_workers_hands_out_its_tasks_as_fast_as_they_are_run(
     world.run(ms(3000));
 
     // Its two slots need 2 s for them.
-    world.inject(Fault::Start(heir));
+    world.inject(Fault::Start(successor));
     let began = world.now();
     world.run_until(|world| world.is_done(root));
     assert!(world.now() - began < ms(4000), "{:?}", world.now() - began);

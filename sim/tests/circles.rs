@@ -16,9 +16,9 @@ fn new_tables_of_lent_tasks_are_freed_while_a_bank_is_down() {
     put_along_a_chain(&mut world, 400);
     world.run_until(|world| world.report().done == 1);
     world.run(ms(8000));
-    let Report { drafts, frees, returns, .. } = world.report();
-    assert!(drafts > 300 && returns > 300, "the chain was not lent: {:#?}", world.report());
-    // Only the blanks that were opened before the bank went down can be older than the circle.
+    let Report { unsaved_tables, frees, returns, .. } = world.report();
+    assert!(unsaved_tables > 300 && returns > 300, "the chain was not lent: {:#?}", world.report());
+    // Only the reserved ids that were opened before the bank went down can be older than the circle.
     assert!(frees > 400 - 64, "only {frees} tables were freed");
     world.settle();
 }
@@ -46,7 +46,7 @@ fn the_disks_of_its_workers_get_no_copies_since_they_would_hear_of_no_free() {
     world.run(ms(6000));
     put_along_a_chain(&mut world, 400);
     world.run_until(|world| world.report().done == 1);
-    assert!(world.report().saved_drafts > 100, "{:#?}", world.report());
+    assert!(world.report().newly_saved > 100, "{:#?}", world.report());
     assert_eq!(world.copies(world.worker(AWAY.into())), 0);
     world.settle();
 }
@@ -76,7 +76,7 @@ fn a_borrowed_table_of_that_bank_delays_no_other_free_and_is_kept() {
 
 #[test]
 fn a_table_that_was_lent_to_a_worker_of_that_bank_stays() {
-    let mut strays = 0;
+    let mut orphans = 0;
     for key in 0..8 {
         let mut world = cluster();
         let child = world.task([Step::Work(ms(300)), Step::Map]);
@@ -90,9 +90,9 @@ fn a_table_that_was_lent_to_a_worker_of_that_bank_stays() {
         // These keep the circle's epochs coming.
         put_along_a_chain(&mut world, 100);
         world.run(ms(12_000));
-        strays += world.settle().stray_runs;
+        orphans += world.settle().orphan_runs;
     }
-    assert!(strays > 0, "no key had the task lent to that worker");
+    assert!(orphans > 0, "no key had the task lent to that worker");
 }
 
 #[test]
@@ -139,7 +139,11 @@ fn cluster() -> World {
 fn put_along_a_chain(world: &mut World, steps: u64) {
     let last = world.task([Step::Map]);
     let root: TaskNo = (0..steps).fold(last, |next, key| {
-        world.task([Step::Work(ms(5)), Step::Draft(100), Step::spawn_at(Place::Away(key), next)])
+        world.task([
+            Step::Work(ms(5)),
+            Step::UnsavedTable(100),
+            Step::spawn_at(Place::Away(key), next),
+        ])
     });
     world.submit(Mission::new(root));
 }

@@ -43,7 +43,7 @@ fn a_leader_that_froze_before_its_first_word_leaves_the_doubt_to_the_next() {
     world.inject(Fault::Kill(leader));
     world.replicas(RESTARTED).for_each(|replica| world.inject(Fault::Start(replica)));
 
-    // With the best log it wins the roll call, but its teller never gets to hear of that.
+    // With the best log it wins the roll call, but its server never gets to hear of that.
     world.inject(Fault::Stall(leader, ms(60_000)));
     world.run(ms(5000));
     assert_eq!(world.leader(RESTARTED), None);

@@ -17,7 +17,7 @@ fn a_bank_that_owns_keys_is_retired_only_once_their_job_is_over() {
 
 /// No task or credit of the job is at the bank, so nothing else would fail it.
 #[test]
-fn a_job_fails_if_a_bank_with_its_marks_is_written_off() {
+fn a_job_fails_if_a_bank_with_its_seen_keys_is_written_off() {
     let mut world = between_two_rounds_of_the_same_goals(Shape::default());
     world.inject(Fault::Destroy(1));
     world.inject(Fault::WriteOff(1));
@@ -36,7 +36,7 @@ fn a_bank_that_joins_during_a_job_gets_none_of_its_keys() {
 }
 
 #[test]
-fn marks_outlast_every_disk_of_their_bank_being_wiped_in_turn() {
+fn seen_keys_outlast_every_disk_of_their_bank_being_wiped_in_turn() {
     let shape = Shape { snapshot_after_bytes: 500, ..Shape::default() };
     let mut world = between_two_rounds_of_the_same_goals(shape);
     for machine in world.replicas(1) {

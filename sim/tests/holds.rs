@@ -50,7 +50,7 @@ fn a_run_that_waits_for_a_bank_that_is_down_costs_no_other_run() {
 fn a_run_whose_table_cannot_be_saved_costs_no_other_run() {
     let mut world = short_of_disks();
     let (putter, long) =
-        (world.task([Step::Draft(100), EMIT]), world.task([Step::Work(ms(20_000))]));
+        (world.task([Step::UnsavedTable(100), EMIT]), world.task([Step::Work(ms(20_000))]));
     world.submit(Mission::new(putter));
     world.submit(Mission::new(long));
     world.run(ms(25_000));
@@ -63,7 +63,7 @@ fn a_run_whose_table_cannot_be_saved_costs_no_other_run() {
 #[test]
 fn held_tasks_leave_their_slots_to_those_that_wait_at_the_bank() {
     let mut world = short_of_disks();
-    let putter = [Step::Work(ms(20)), Step::Draft(100), EMIT];
+    let putter = [Step::Work(ms(20)), Step::UnsavedTable(100), EMIT];
     let mut steps = Vec::from_iter((0..40).map(|_| with_table(world.task(putter))));
     steps.push(Step::Flush);
     let root = world.task(steps);
@@ -80,7 +80,7 @@ fn a_line_runs_only_a_few_seconds_ahead_of_a_save() {
     for _ in 0..200 {
         line = world.task([Step::Work(ms(100)), with_table(line)]);
     }
-    let root = world.task([Step::Work(ms(500)), Step::Draft(100), with_table(line)]);
+    let root = world.task([Step::Work(ms(500)), Step::UnsavedTable(100), with_table(line)]);
     world.submit(Mission::new(root));
     world.run(ms(20_000));
     assert!((10..=60).contains(&world.report().runs), "{} runs", world.report().runs);
@@ -96,7 +96,7 @@ fn a_line_through_other_workers_does_not_wait_for_a_save_of_seconds() {
     for step in 0..100 {
         line = world.task([Step::Work(ms(40)), Step::spawn_at(Place::Away(step), line)]);
     }
-    let root = world.task([Step::Work(ms(1000)), Step::Draft(5 << 20), away(line)]);
+    let root = world.task([Step::Work(ms(1000)), Step::UnsavedTable(5 << 20), away(line)]);
     world.submit(Mission::new(root));
     world.run_until(|world| world.report().runs == 2);
     world.run(ms(3000));
@@ -112,7 +112,7 @@ fn a_flush_below_an_unsaved_table_does_not_keep_its_slot_for_long() {
     world.inject(Fault::PowerOff(world.worker(2)));
     let leaf = world.task([]);
     let flusher = world.task([with_table(leaf), Step::Flush]);
-    let root = world.task([Step::Work(ms(1000)), Step::Draft(5 << 20), away(flusher)]);
+    let root = world.task([Step::Work(ms(1000)), Step::UnsavedTable(5 << 20), away(flusher)]);
     world.submit(Mission::new(root));
     world.run_until(|world| world.report().runs == 2);
 
@@ -130,7 +130,7 @@ fn a_flush_below_an_unsaved_table_does_not_keep_its_slot_for_long() {
 fn a_task_that_always_crashes_before_its_parents_table_is_saved_is_convicted() {
     let mut world = short_of_disks();
     let child = world.task([Step::Crash { times: u32::MAX, misleads: false }]);
-    let root = world.task([Step::Work(ms(500)), Step::Draft(100), with_table(child)]);
+    let root = world.task([Step::Work(ms(500)), Step::UnsavedTable(100), with_table(child)]);
     world.submit(Mission::new(root));
     world.run(ms(20_000));
     assert_eq!(world.report().crashes, 1, "after that, the child waits for the save");

@@ -15,7 +15,7 @@ fn a_loan_that_comes_after_its_owner_gave_up_still_finds_its_table() {
     let (mut world, borrower) = lose_a_loan();
     world.run(ms(200));
     world.inject(Fault::Replay(borrower));
-    assert_eq!(world.settle().stray_runs, 2, "it starts and completes after the verdict");
+    assert_eq!(world.settle().orphan_runs, 2, "it starts and completes after the verdict");
 }
 
 #[test]

@@ -46,7 +46,7 @@ fn after_a_blackout_a_spare_takes_the_seat_whose_disk_is_declared_gone() {
 
 /// A task is running, and the second replica's backup is out of date.
 fn without_its_first_replica(seed: u64, spares: usize) -> World {
-    let mut world = World::new(Shape { seed, spares, keeps_marks: true, ..Shape::default() });
+    let mut world = World::new(Shape { seed, spares, keeps_tokens: true, ..Shape::default() });
     world.run(ms(1000));
     world.inject(Fault::Backup(1));
     world.inject(Fault::PowerOff(0));

@@ -95,10 +95,10 @@ fn a_bystander_hears_nothing_of_the_scopes_that_others_cancel() {
     assert!(heard < calm + 100, "{heard} bytes, against {calm} when nothing is cancelled");
 }
 
-/// Its bank has no task of that scope on its books for it, and the scope ends without waiting for it.
+/// Its bank has no task of that scope in its state for it, and the scope ends without waiting for it.
 #[test]
 fn a_borrower_soon_hears_that_the_scope_of_its_loan_is_cancelled() {
-    let mut strays = 0;
+    let mut orphans = 0;
     for cancel_after in (0..12).map(ms) {
         let mut world = World::new(Shape { slots: 1, ..Shape::default() });
         world.run(ms(3000));
@@ -111,8 +111,8 @@ fn a_borrower_soon_hears_that_the_scope_of_its_loan_is_cancelled() {
         world.run(ms(500));
         let report = world.report();
         assert_eq!((report.done, report.overruns), (1, report.speculative_runs.min(1)));
-        strays += report.overruns;
+        orphans += report.overruns;
         world.settle();
     }
-    assert!(strays > 0);
+    assert!(orphans > 0);
 }

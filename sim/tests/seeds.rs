@@ -32,10 +32,10 @@ fn damaged_frames_crash_no_bank_or_worker() {
 }
 
 #[test]
-fn no_frame_from_a_worker_reader_or_stranger_crashes_a_teller() {
+fn no_frame_from_a_worker_reader_or_stranger_crashes_a_server() {
     let report = run(300, |seed, _| Report {
         seeds: 1,
-        entries: garbage::pester_teller(&garbage::draw_script(seed)),
+        entries: garbage::pester_server(&garbage::draw_script(seed)),
         ..Report::default()
     });
     assert!(report.entries > 50 * report.seeds, "few frames reached the log: {report:#?}");

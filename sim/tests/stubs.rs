@@ -7,7 +7,7 @@ use allback_sim::{Fault, Machine, Mission, Shape, Step, TaskNo, World, ms};
 
 /// Long enough for the second worker to join, and to find that its datagrams get through.
 const WARM_UP: Step = Step::Work(ms(1000));
-const PUT: Step = Step::Draft(400_000);
+const PUT: Step = Step::UnsavedTable(400_000);
 const KEEP: Step = Step::Keep(ms(20_000));
 const EMIT: Step = Step::Emit { tables: 1, padding: 0 };
 
@@ -69,7 +69,7 @@ fn a_worker_leaves_if_a_run_that_counts_takes_up_a_table_that_died_with_its_putt
 }
 
 #[test]
-fn no_worker_leaves_for_a_stray_whose_table_died_with_its_putter() {
+fn no_worker_leaves_for_an_orphan_whose_table_died_with_its_putter() {
     let uses: [&[Step]; 4] =
         [&[Step::Map], &[EMIT], &[Step::PutWith, KEEP], &[Step::PutObject, Step::Drop]];
     for uses in uses {
@@ -83,7 +83,7 @@ fn no_worker_leaves_for_a_stray_whose_table_died_with_its_putter() {
 }
 
 #[test]
-fn a_stray_that_waits_for_a_lost_table_soon_gives_up_its_slot() {
+fn an_orphan_that_waits_for_a_lost_table_soon_gives_up_its_slot() {
     let mut world = cluster();
     let child = world.task([Step::Work(ms(50)), Step::Map]);
     let root = world.task([WARM_UP, PUT, away(child)]);

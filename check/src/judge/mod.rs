@@ -9,12 +9,12 @@ mod lemmas;
 mod limits;
 mod names;
 mod nesting;
+mod orphans;
 mod outages;
 pub mod report;
 mod restarts;
 mod scopes;
 mod searches;
-mod strays;
 mod tables;
 #[cfg(test)]
 mod tests;
@@ -44,7 +44,7 @@ pub fn judge(lines: &[Line], skew: Time) -> Report {
     searches::judge(&history, &mut report);
     lemmas::judge(&history, &mut report);
     tables::judge(&history, &mut report);
-    strays::judge(&history, &mut report);
+    orphans::judge(&history, &mut report);
     copies::judge(&history, &mut report);
     nesting::judge(&history, &mut report);
     fences::judge(&history, &mut report);

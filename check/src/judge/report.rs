@@ -42,8 +42,8 @@ pub struct Report {
     /// Tables whose saved copies the census could count.
     pub copies_counted: u64,
     /// Runs that never counted though their workers were live, and those that outlasted a verdict.
-    pub strays: u64,
-    pub late_strays: u64,
+    pub orphans: u64,
+    pub late_orphans: u64,
     pub goals: u64,
     /// Waits for shared goals that a continuation was told of, and those inside rings.
     pub waits: u64,
@@ -175,7 +175,7 @@ fn totals(reports: &[&Report]) -> String {
          Load: {} tasks, {} tables and {} short jobs, of which {} were struck in their last moments.\n\
          Continuations: {}, of which {} followed a cancel.\n\
          Tables over 64 deep: {}. With their copies counted: {}. Clean-ups given up: {}.\n\
-         Strays on live workers: {}, of which {} outlasted their job's verdict.\n\
+         Orphans on live workers: {}, of which {} outlasted their job's verdict.\n\
          Goals: {}. Waits for shared goals: {}, of which {} were unresolved. Offers: {}.\n\
          Runs that replaced one over its limit: {}. Runs that never returned: {}.\n\
          Jobs of several editions, that crash or that go to disk: {}. Jobs that a write-off failed: {}.\n\
@@ -191,8 +191,8 @@ fn totals(reports: &[&Report]) -> String {
         sum(|report| report.deep_tables),
         sum(|report| report.copies_counted),
         sum(|report| report.clean_ups_given_up),
-        sum(|report| report.strays),
-        sum(|report| report.late_strays),
+        sum(|report| report.orphans),
+        sum(|report| report.late_orphans),
         sum(|report| report.goals),
         sum(|report| report.waits),
         sum(|report| report.unresolved_waits),

@@ -198,15 +198,15 @@ fn files_go(history: &History, report: &mut Report, lives: &HashMap<&str, Life>)
     }
 }
 
-/// Once the clients have let go of everything, the banks' books and the workers' memory are empty.
+/// Once the clients have let go of everything, the banks' state and the workers' memory are empty.
 fn nothing_is_left(history: &History, report: &mut Report, finished: Time) {
-    let (mut books, mut memory, mut saw_files) = (BTreeMap::new(), BTreeMap::new(), false);
+    let (mut state, mut memory, mut saw_files) = (BTreeMap::new(), BTreeMap::new(), false);
     for line in history.lines {
         match &line.entry {
             Entry::Appeared { .. } => saw_files = true,
             _ if line.at < finished => {}
             Entry::Banks { banks } => {
-                books.extend(banks.iter().map(|b| (b.id, (line.at, b.tables_live))))
+                state.extend(banks.iter().map(|b| (b.id, (line.at, b.tables_live))))
             }
             Entry::Memory { node, bytes, files, .. } => {
                 _ = memory.insert(node, (line.at, *bytes, *files))
@@ -214,14 +214,14 @@ fn nothing_is_left(history: &History, report: &mut Report, finished: Time) {
             _ => {}
         }
     }
-    if books.is_empty() || memory.is_empty() || !saw_files {
+    if state.is_empty() || memory.is_empty() || !saw_files {
         report.broken(
             Promise::Evidence,
             history.end,
             "the watcher or the census saw nothing".into(),
         );
     }
-    for (bank, (at, tables)) in books.into_iter().filter(|(_, (_, tables))| *tables > 0) {
+    for (bank, (at, tables)) in state.into_iter().filter(|(_, (_, tables))| *tables > 0) {
         is_left(history, report, &format!("{tables} tables at bank {bank}"), finished, at);
     }
     for (node, (at, bytes, files)) in memory {

@@ -368,7 +368,7 @@ fn a_child_of_a_lost_run_counts() {
 }
 
 #[test]
-fn a_stray_is_not_told() {
+fn a_orphan_is_not_told() {
     let unaware = |until: u64| {
         let began = |run, job| Entry::Began { run, job, index: 1, worker: SECOND_WORKER.into() };
         let results = vec![Counted { index: 1, run: 40, parent: None }];

@@ -59,7 +59,7 @@ pub enum Mix {
     Nesting,
     /// Jobs that draw their sizes up to and past the limits, beside short ones
     Hostile,
-    /// Tasks that are not deterministic and hop fast with references, and strays that linger
+    /// Tasks that are not deterministic and hop fast with references, and orphans that linger
     Loans,
     /// Like `Loans`, with lanes that are mostly at rest, so that some go on when a bank stops
     Outage,
@@ -85,7 +85,7 @@ pub enum Mix {
     Hangs,
     /// Jobs whose waiting tasks go to disk, beside short ones
     Frontier,
-    /// Jobs whose goals' marks go to disk, beside short ones
+    /// Jobs whose goals' seen keys go to disk, beside short ones
     Marks,
     /// One huge ring of shared goals, beside short jobs
     Ring,
@@ -237,7 +237,7 @@ impl Mix {
             }
             Mix::Hangs => [jobs(&[Short, Bushy, Hops, Graph]), vec![Work::Hangs]].concat(),
             Mix::Frontier => vec![Work::Jobs(Short), Work::Pins, Work::Swarms(swarm::frontier)],
-            Mix::Marks => vec![Work::Jobs(Short), Work::Pins, Work::Swarms(swarm::marks)],
+            Mix::Marks => vec![Work::Jobs(Short), Work::Pins, Work::Swarms(swarm::seen_keys)],
             Mix::Ring => vec![Work::Jobs(Short), Work::Pins, Work::Ring],
             Mix::Floods => {
                 [jobs(&[Short; 3]), vec![Work::Pins, Work::Floods, Work::Floods]].concat()

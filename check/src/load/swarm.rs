@@ -1,4 +1,4 @@
-//! Jobs so large that a bank keeps their frontier or their marks on disk.
+//! Jobs so large that a bank keeps their frontier or their seen keys on disk.
 //!
 //! They are too many tasks for the record, so each adds its own large number to a counter.
 
@@ -86,7 +86,7 @@ pub fn frontier(client: &Client, name: &str, _: u64) -> Result<Option<String>, E
 }
 
 /// More keys than two banks keep in memory.
-pub fn marks(client: &Client, name: &str, _: u64) -> Result<Option<String>, Error> {
+pub fn seen_keys(client: &Client, name: &str, _: u64) -> Result<Option<String>, Error> {
     trial(client, name, 600_000, true)
 }
 

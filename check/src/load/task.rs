@@ -170,7 +170,7 @@ impl Run {
         Ok(())
     }
 
-    /// A fault may make this run a stray. Its rerun then ends at once, and leaves it the last holder.
+    /// A fault may make this run an orphan. Its rerun then ends at once, and leaves it the last holder.
     fn linger(self, cx: &mut Context, length: Duration) -> Result<(), TaskError> {
         let (strikes, since) = (record::strikes(), Instant::now());
         sleep(length);

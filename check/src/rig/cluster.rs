@@ -190,7 +190,7 @@ impl Cluster {
     }
 
     /// Waits until some replica has tasks or marks in files.
-    pub fn await_volumes(&mut self) -> Result<()> {
+    pub fn await_blobs(&mut self) -> Result<()> {
         let has_some = |disk: &Disk| !files_below(&disk.dir().join("volumes")).is_empty();
         let some = |c: &Cluster| c.nodes.iter().filter_map(|node| node.disk.as_ref()).any(has_some);
         ensure!(self.wait(120 * SECOND, some)?, "no bank put anything on disk");
@@ -238,7 +238,7 @@ impl Cluster {
 
     /// Kills these nodes at the same moment.
     pub fn kill(&mut self, nodes: &[usize]) -> Result<()> {
-        nodes.iter().for_each(|&i| self.nodes[i].find_mark());
+        nodes.iter().for_each(|&i| self.nodes[i].find_token());
         nodes.iter().try_for_each(|&i| self.nodes[i].signal(rustix::process::Signal::KILL))?;
         nodes.iter().try_for_each(|&i| self.nodes[i].kill())
     }

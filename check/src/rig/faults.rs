@@ -62,7 +62,7 @@ pub enum Fault {
     /// The last bank's replicas die for good, and so long after that it is written off.
     WriteOff(Ms),
     /// A second worker runs for so long on a copy of this one's data folder. That is no excuse.
-    Twin(Who, Ms),
+    Duplicate(Who, Ms),
     /// Everything is killed, backed up, and restored from that backup as a new cluster.
     Restore,
     /// They restart from a disk that has come to harm.
@@ -214,7 +214,7 @@ impl Strike<'_> {
             Fault::Datagrams(weather, fault) => self.hit(Who::AllWorkers, |c, _| {
                 weather.during(c.rng.fork(), || c.sleep(SECOND).and_then(|()| fault.inject(c)))
             }),
-            Fault::Twin(who, ms) => self.twin(who, ms),
+            Fault::Duplicate(who, ms) => self.duplicate(who, ms),
             Fault::Restore => {
                 let watcher = self.cluster.nodes.iter().position(|node| node.name == "watcher");
                 self.hit(Who::Everything, |c, them| {
@@ -276,7 +276,7 @@ impl Strike<'_> {
             Fault::Intruder => self.cluster.intrude(),
             Fault::Grow => self.cluster.grow(),
             Fault::OnDisk(fault) => {
-                self.cluster.await_volumes().and_then(|()| fault.inject(self.cluster))
+                self.cluster.await_blobs().and_then(|()| fault.inject(self.cluster))
             }
             Fault::Narrow(mbit) => {
                 let replicas = self.cluster.all(Role::Replica);
@@ -329,19 +329,22 @@ impl Strike<'_> {
         self.record(worker, |c| c.kill(worker).and_then(|()| c.restart(worker)))
     }
 
-    fn twin(&mut self, who: Who, ms: Ms) -> Result<()> {
+    fn duplicate(&mut self, who: Who, ms: Ms) -> Result<()> {
         let (them, from) = (self.find(who)?, record::now());
         back_up(self.cluster, &them)?;
         self.write("Pause".into(), &them, from, false);
         let c = &mut *self.cluster;
         let (dir, listen) = (c.nodes[them[0]].disk()?.backup(), address(c.nodes.len()));
-        let place = format!("--dir {dir} --listen {listen} --domain twin --bank {}", self.bank);
-        let line = format!("record --record record --node twin worker {place} --cache-name twin");
-        let mut twin = c.run_aside("allback-check", &line)?;
+        let place =
+            format!("--dir {dir} --listen {listen} --domain duplicate --bank {}", self.bank);
+        let line = format!(
+            "record --record record --node duplicate worker {place} --cache-name duplicate"
+        );
+        let mut duplicate = c.run_aside("allback-check", &line)?;
         c.sleep(time(ms))?;
-        expect(twin.try_wait()?.is_none(), "a worker on a copied folder gave up");
-        twin.kill().and_then(|()| twin.wait())?;
-        let lines = Reader::new(Path::new("record")).of_node("twin").read()?;
+        expect(duplicate.try_wait()?.is_none(), "a worker on a copied folder gave up");
+        duplicate.kill().and_then(|()| duplicate.wait())?;
+        let lines = Reader::new(Path::new("record")).of_node("duplicate").read()?;
         let worked = lines.iter().any(|line| matches!(line.entry, Entry::Began { .. }));
         expect(!worked, "a worker on a copied folder ran a task");
         Ok(())

@@ -32,7 +32,7 @@ pub struct Node {
     pub command: Command,
     log: PathBuf,
     /// The file in shared memory that lets a replica keep its vote, once it has been seen.
-    mark: Option<PathBuf>,
+    token: Option<PathBuf>,
     state: State,
 }
 
@@ -59,7 +59,7 @@ impl Node {
             may_exit: false,
             command,
             log,
-            mark: None,
+            token: None,
             state: State::Stopped,
         })
     }
@@ -111,18 +111,18 @@ impl Node {
         Ok(())
     }
 
-    /// Notes where its mark is, which shows only while it runs.
-    pub fn find_mark(&mut self) {
+    /// Notes where its restart token is, which shows only while it runs.
+    pub fn find_token(&mut self) {
         let open = self.pid().and_then(|pid| fs::read_dir(format!("/proc/{pid}/fd")).ok());
         let mut open =
             open.into_iter().flatten().filter_map(|fd| fs::read_link(fd.ok()?.path()).ok());
-        let mark = open.find(|path| path.to_string_lossy().starts_with("/dev/shm/allback-marks-"));
-        self.mark = mark.or(self.mark.take());
+        let token = open.find(|path| path.to_string_lossy().starts_with("/dev/shm/allback-marks-"));
+        self.token = token.or(self.token.take());
     }
 
     /// Takes away what its machine's memory held for it, as a loss of power does.
     pub fn clear_memory(&self) {
-        self.mark.iter().for_each(|mark| _ = fs::remove_file(mark));
+        self.token.iter().for_each(|token| _ = fs::remove_file(token));
     }
 
     /// Records an exit that nobody asked for, and restarts the process half a second later.

@@ -53,7 +53,8 @@ pub const FULL: &[Scenario] = &[
     scenario("search-frontier", mix(Mix::Frontier), 3, ON_DISK),
     scenario("search-ring", mix(Mix::Ring), 1, &[Calm(3_000), Crash(Leader), Crash(Worker), CalmUntilTried]),
     scenario("search-marks", mix(Mix::Marks), 2, ON_DISK),
-    // The bank keeps marks until their job is over, and must meanwhile hand its goals to others' workers.
+    // The bank keeps seen keys until their job is over, and must meanwhile hand its goals to others'
+    // workers.
     scenario("search-marks-retire", Layout { banks: 3, workers: 2, ..mix(Mix::Marks) }, 1, &[Retire(&Calm(0))]),
     scenario("search-hangs", mix(Mix::Hangs), 1, &[
         Calm(70_000), Crash(Leader), Calm(3_000), Split(Bank, OtherBanks, 4_000), Pause(Worker, 4_000),
@@ -87,7 +88,7 @@ pub const FULL: &[Scenario] = &[
         Split(Owner, AllBanks, 5_000), Split(Workers(0, 1), OtherWorkers, 3_000), Mute(Worker, 1_500), Deaf(Owner, 4_000),
         Split(Workers(0, 2), AllBanks, 4_000), Split(Bank, OtherBanks, 4_000), Vanish(Owner), Cut(BankAndWorkers, 4_000),
     ]),
-    // The owner lives on and takes its tasks back, while their strays hold its tables.
+    // The owner lives on and takes its tasks back, while their orphans hold its tables.
     scenario("loans-lost", LOANS, 4, &[Split(Owner, AllWorkers, 2_000), Datagrams(LATE, &Crash(Worker)), Pause(Worker, 1_500)]),
     scenario("loans-datagrams", LOANS, 1, &[
         Datagrams(LOSSY, &Calm(3_000)), Datagrams(LATE, &Calm(3_000)), Datagrams(SILENT, &Calm(3_000)),
@@ -97,7 +98,7 @@ pub const FULL: &[Scenario] = &[
     scenario("loans-storms", Layout { banks: 3, workers: 3, ..LOANS }, 2, &[
         Storm(8_000), Datagrams(LOSSY, &Storm(8_000)), Flap(Worker, 5_000),
     ]),
-    // Old tables must stay for the strays at that bank's workers, and new ones must go.
+    // Old tables must stay for the orphans at that bank's workers, and new ones must go.
     scenario("loans-outage", Layout { banks: 3, workers: 3, ..mix(Mix::Outage) }, 1, &[
         Outage(40_000), Calm(3_000), Datagrams(LOSSY, &Split(BankNumber(2), OtherBanks, 15_000)),
     ]),
@@ -121,7 +122,7 @@ pub const FULL: &[Scenario] = &[
     scenario("retire-nesting", NESTING, 1, &[Retire(&Split(Bank, OtherBanks, 2_000)), Retire(&Crash(Worker)), Crash(Leader)]),
     scenario("write-off", FOUR_BANKS, 1, &[WriteOff(4_000), Calm(5_000), Crash(Worker), PowerLoss(Everything)]),
     scenario("write-off-everything", THREE_BANKS, 1, &[WriteOff(1_000), Calm(5_000), Crash(Leader)]),
-    scenario("twins", USUAL, 4, &[Twin(Worker, 6_000)]),
+    scenario("twins", USUAL, 4, &[Duplicate(Worker, 6_000)]),
     scenario("restores", USUAL, 2, &[Restore, PowerLoss(Everything)]),
     scenario("limping", USUAL, 3, &[Limp]),
     scenario("disks-gone", Layout { spares: 1, ..USUAL }, 2, &[DiskGone]),

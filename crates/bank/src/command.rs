@@ -4,11 +4,11 @@ use allback_catalog::Change;
 use allback_protocol::credential::Role;
 use allback_protocol::kind::TaskTypes;
 use allback_protocol::limits::{
-    MAX_JOB_RESULTS_BYTES, MAX_JOBS_BYTES, MAX_LEMMA_BYTES, MAX_MARKS, MAX_SHARED_BYTES,
+    MAX_JOB_RESULTS_BYTES, MAX_JOBS_BYTES, MAX_LEMMA_BYTES, MAX_SEEN_KEYS, MAX_SHARED_BYTES,
 };
 use allback_protocol::membership::Membership;
 use allback_protocol::message::{BankInfo, Lane, PerLane, Profile};
-use allback_protocol::shelf::Pass;
+use allback_protocol::summary::Pass;
 use allback_protocol::{BankId, ClusterId, JobId, WorkerId};
 use serde::{Deserialize, Serialize};
 
@@ -27,9 +27,9 @@ pub struct Rules {
     pub shared_bytes: usize,
     /// The same for those that have finished.
     pub lemma_bytes: usize,
-    /// The same for the marks of goals.
-    pub marks: u64,
-    /// How many marks or lemmas are kept in memory before they are moved to a volume.
+    /// The same for the seen keys of goals.
+    pub seen_keys: u64,
+    /// How many seen keys or lemmas are kept in memory before they are moved to a blob.
     pub run_keys: u32,
     /// About how many tasks one entry drops, or results it sends home, of those left by earlier ones.
     pub work_per_entry: u32,
@@ -46,7 +46,7 @@ impl Default for Rules {
             jobs_bytes: MAX_JOBS_BYTES,
             shared_bytes: MAX_SHARED_BYTES,
             lemma_bytes: MAX_LEMMA_BYTES,
-            marks: MAX_MARKS,
+            seen_keys: MAX_SEEN_KEYS,
             run_keys: 200_000,
             work_per_entry: 32_000,
             window_bytes: 4 << 20,
@@ -114,7 +114,7 @@ pub(crate) enum Command<'a> {
     /// The worker missed its lease.
     Fence(WorkerId),
     /// A worker of another bank has a copy of this one's data folder.
-    FenceTwin(WorkerId),
+    FenceDuplicate(WorkerId),
     /// The worker sent a commit of so many bytes, which is too large for the log.
     Oversized {
         worker: WorkerId,
@@ -150,7 +150,7 @@ pub(crate) enum Command<'a> {
     },
     /// From now on, an entry looks up the keys of at most so many goals.
     LimitLookups(u32),
-    /// A worker is to have tasks from the surplus.
+    /// A worker is to have tasks from the ready queue.
     Pass(Pass),
     Catalog(Change),
     /// A caller has proved that the bank forgot something.

@@ -1,15 +1,15 @@
 //! A bank, without sockets, threads or clocks.
 //!
 //! The [`Bank`] is the replicated state machine: every replica applies the same log entries to it
-//! and gets the same books. The [`Teller`] stands in front of it. On the leader it turns frames and
+//! and gets the same state. The [`Server`] stands in front of it. On the leader it turns frames and
 //! the passing of time into log entries, and what the bank has applied into frames. Nothing that a
-//! teller knows needs to survive, so no promise rests on it.
+//! server knows needs to survive, so no promise rests on it.
 
 mod bank;
 mod command;
-mod teller;
+mod server;
 
-pub use bank::volumes::MissingVolume;
+pub use bank::blobs::MissingBlob;
 pub use bank::{Bank, Halt};
 pub use command::Rules;
-pub use teller::{BadSnapshot, Inquiry, Role, Settings, Teller, TellerConfig};
+pub use server::{BadSnapshot, Inquiry, Role, Server, ServerConfig, Settings};

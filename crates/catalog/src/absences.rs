@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use allback_protocol::link::Time;
 use allback_protocol::tables::DiskId;
 
-use crate::roster::{Roster, Turnover};
+use crate::disk_list::{DiskList, Turnover};
 
 /// The disks without a live worker, and how much is left of each one's grace.
 #[derive(Default)]
@@ -33,8 +33,8 @@ const HEAD_START: Time = Time::from_secs(5);
 
 impl Absences {
     /// Carries on the graces that an earlier leader had begun.
-    pub fn inherit(&mut self, absences: &[(DiskId, Time)], roster: &Roster, now: Time) {
-        let absent = absences.iter().filter(|&&(disk, _)| roster.by_disk(disk).is_none());
+    pub fn inherit(&mut self, absences: &[(DiskId, Time)], disk_list: &DiskList, now: Time) {
+        let absent = absences.iter().filter(|&&(disk, _)| disk_list.by_disk(disk).is_none());
         self.disks.extend(absent.map(|&(disk, waited)| (disk, Absence { waited, domain: None })));
         self.counted_until = now;
     }

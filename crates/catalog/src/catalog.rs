@@ -16,8 +16,8 @@ pub struct Catalog {
     /// The last table opened. Serials ascend, so an earlier one that has no record has closed.
     newest: Option<TableId>,
     bytes: u64,
-    /// How many of the records are blank.
-    blanks: usize,
+    /// How many of the records are reserved id.
+    reserved_ids: usize,
     /// For how long each absent disk has been waited for, so that a new leader can carry on.
     pub(crate) absences: Vec<(DiskId, Time)>,
     /// The removed banks for whose tables this catalog answers too.
@@ -37,7 +37,7 @@ pub struct Record {
     /// The disks that have a copy, whether or not their workers are running.
     pub disks: Vec<DiskId>,
     /// Whether it was opened in advance, and nothing has been saved in it. It may never be.
-    pub is_blank: bool,
+    pub is_reserved: bool,
 }
 
 /// A change to the catalog, on its way through the bank's log. Applying it twice is harmless.
@@ -60,9 +60,9 @@ impl Catalog {
         self.newest = self.newest.max(Some(table));
     }
 
-    /// The same for a blank, which does not count as a table until it is saved.
-    pub fn open_blank(&mut self, table: TableId) {
-        self.adopt(table, Some(Record { is_blank: true, ..Record::default() }));
+    /// The same for a reserved id, which does not count as a table until it is saved.
+    pub fn reserve_id(&mut self, table: TableId) {
+        self.adopt(table, Some(Record { is_reserved: true, ..Record::default() }));
         self.open(table);
     }
 
@@ -71,7 +71,7 @@ impl Catalog {
         self.orphans.remove(&table);
         let record = self.records.remove(&table)?;
         self.bytes = self.bytes.wrapping_sub(record.bytes());
-        self.blanks -= usize::from(record.is_blank);
+        self.reserved_ids -= usize::from(record.is_reserved);
         Some(record)
     }
 
@@ -83,7 +83,7 @@ impl Catalog {
                 if record.digest.is_none() {
                     record.digest = Some(digest);
                     self.bytes = self.bytes.wrapping_add(digest.len);
-                    self.blanks -= usize::from(std::mem::take(&mut record.is_blank));
+                    self.reserved_ids -= usize::from(std::mem::take(&mut record.is_reserved));
                 }
                 if record.digest == Some(digest) {
                     disks.into_iter().for_each(|disk| record.add(disk));
@@ -120,7 +120,7 @@ impl Catalog {
         match record {
             Some(record) => {
                 self.bytes = self.bytes.wrapping_add(record.bytes());
-                self.blanks += usize::from(record.is_blank);
+                self.reserved_ids += usize::from(record.is_reserved);
                 self.records.insert(table, record);
             }
             None => _ = self.orphans.insert(table),
@@ -157,14 +157,14 @@ impl Catalog {
             || !record.disks.is_empty() && record.disks.iter().all(|disk| disks.contains(disk))
     }
 
-    /// How many tables are open, not counting blanks.
+    /// How many tables are open, not counting reserved ids.
     pub fn len(&self) -> usize {
-        self.records.len() - self.blanks
+        self.records.len() - self.reserved_ids
     }
 
-    /// How many blanks are open.
-    pub fn blanks(&self) -> usize {
-        self.blanks
+    /// How many reserved ids are open.
+    pub fn reserved_ids(&self) -> usize {
+        self.reserved_ids
     }
 
     /// Whether no table is open.

@@ -1,6 +1,6 @@
 //! What a bank knows about the tables that it is home to. It has no sockets, threads or clocks.
 //!
-//! The [`Catalog`] is replicated, and says which disks have each open table. The [`Librarian`]
+//! The [`Catalog`] is replicated, and says which disks have each open table. The [`Placer`]
 //! lives only on the leader: it places copies, directs readers, spreads the word of frees and orders
 //! repairs. Nothing that it knows is needed for safety, so each term starts with a new one.
 //!
@@ -8,13 +8,13 @@
 
 mod absences;
 mod catalog;
-mod librarian;
+mod disk_list;
 mod missed;
+mod placer;
 mod repair;
-mod roster;
 mod shortage;
 mod traffic;
 mod tree;
 
 pub use catalog::{Catalog, Change, Record};
-pub use librarian::{Action, Librarian};
+pub use placer::{Action, Placer};

@@ -9,7 +9,7 @@ use allback_protocol::{BankId, TableId, WorkerId};
 use fastrand::Rng;
 
 use crate::absences::Absences;
-use crate::roster::{Keeper, Roster};
+use crate::disk_list::{DiskList, DiskOwner};
 use crate::{Catalog, Record};
 
 /// Decides which tables need another copy, from where to where, and when their turn comes.
@@ -24,15 +24,15 @@ pub(crate) struct Repairs {
     search: Search,
     /// Tables in need, those with the fewest live copies first.
     queue: BTreeSet<(usize, TableId)>,
-    orders: BTreeMap<TableId, Order>,
+    orders: BTreeMap<TableId, RepairOrder>,
 }
 
 /// A repair that is under way.
 #[derive(Clone)]
-pub(crate) struct Order {
+pub(crate) struct RepairOrder {
     pub source: WorkerId,
     pub from: DiskId,
-    pub to: Keeper,
+    pub to: DiskOwner,
     /// What it takes of each of the two disks' [`WINDOW`].
     weight: u64,
     /// The order or its answer may be lost, so it is repeated.
@@ -68,14 +68,14 @@ impl Repairs {
         Repairs { bank, copies, absences, has_inherited: false, search, queue, orders }
     }
 
-    /// Follows the roster and the graces, and looks for the tables that they leave in need.
-    pub fn watch(&mut self, catalog: &Catalog, roster: &mut Roster, now: Time) {
-        for turnover in roster.take_turnover() {
+    /// Follows the disk list and the graces, and looks for the tables that they leave in need.
+    pub fn watch(&mut self, catalog: &Catalog, disk_list: &mut DiskList, now: Time) {
+        for turnover in disk_list.take_turnover() {
             self.absences.handle_turnover(turnover, now);
             self.search.is_due = true;
         }
         if !std::mem::replace(&mut self.has_inherited, true) {
-            self.absences.inherit(&catalog.absences, roster, now);
+            self.absences.inherit(&catalog.absences, disk_list, now);
         }
         self.search.is_due |= self.absences.advance(now);
         if self.search.reached.is_none() && !std::mem::take(&mut self.search.is_due) {
@@ -84,17 +84,17 @@ impl Repairs {
         let mut records = catalog.after(self.search.reached);
         for (table, record) in records.by_ref().take(RECORDS_PER_TIMEOUT) {
             self.search.reached = Some(table);
-            let is_whole = record.disks.iter().all(|&disk| roster.contains(disk));
+            let is_whole = record.disks.iter().all(|&disk| disk_list.contains(disk));
             if !is_whole || record.disks.len() < self.copies {
-                self.inspect(table, record, roster);
+                self.inspect(table, record, disk_list);
             }
         }
         self.search.reached.take_if(|_| records.next().is_none());
     }
 
     /// Queues `table` if it needs a copy.
-    pub fn inspect(&mut self, table: TableId, record: &Record, roster: &Roster) {
-        if let Some(live) = self.in_need(record, roster) {
+    pub fn inspect(&mut self, table: TableId, record: &Record, disk_list: &DiskList) {
+        if let Some(live) = self.in_need(record, disk_list) {
             self.queue.insert((live.len(), table));
         }
     }
@@ -109,16 +109,16 @@ impl Repairs {
     pub fn orders(
         &mut self,
         catalog: &Catalog,
-        roster: &mut Roster,
+        disk_list: &mut DiskList,
         rng: &mut Rng,
         now: Time,
-    ) -> Vec<(TableId, Order)> {
-        self.call_off(catalog, roster, now);
+    ) -> Vec<(TableId, RepairOrder)> {
+        self.call_off(catalog, disk_list, now);
         if !self.queue.is_empty() {
-            self.start(catalog, roster, rng, now);
+            self.start(catalog, disk_list, rng, now);
         }
         let due = self.orders.iter_mut().filter(|(_, order)| order.repeat_at <= now);
-        let send = |(&table, order): (&TableId, &mut Order)| {
+        let send = |(&table, order): (&TableId, &mut RepairOrder)| {
             order.repeat_at = now + REPEAT;
             (table, order.clone())
         };
@@ -143,9 +143,9 @@ impl Repairs {
     }
 
     /// Drops the orders that will come to nothing, and queues their tables again.
-    fn call_off(&mut self, catalog: &Catalog, roster: &mut Roster, now: Time) {
-        let is_void = |&table: &TableId, order: &mut Order| {
-            let is_gone = |worker| roster.by_worker(worker).is_none();
+    fn call_off(&mut self, catalog: &Catalog, disk_list: &mut DiskList, now: Time) {
+        let is_void = |&table: &TableId, order: &mut RepairOrder| {
+            let is_gone = |worker| disk_list.by_worker(worker).is_none();
             let is_late = order.give_up_at <= now;
             is_late || is_gone(order.source) || is_gone(order.to.0) || !catalog.contains(table)
         };
@@ -153,16 +153,16 @@ impl Repairs {
             let Some(record) = catalog.get(table) else { continue };
             if order.give_up_at <= now {
                 // Either end may be at fault, or the link between them.
-                roster.shun(order.from, now);
-                roster.shun(order.to.1.id, now);
+                disk_list.shun(order.from, now);
+                disk_list.shun(order.to.1.id, now);
             }
-            self.inspect(table, record, roster);
+            self.inspect(table, record, disk_list);
         }
     }
 
     /// Orders the neediest repairs for which two disks are free.
-    fn start(&mut self, catalog: &Catalog, roster: &Roster, rng: &mut Rng, now: Time) {
-        let mut load = Load::default();
+    fn start(&mut self, catalog: &Catalog, disk_list: &DiskList, rng: &mut Rng, now: Time) {
+        let mut load = RepairLoad::default();
         self.orders.values().for_each(|order| load.add(order));
         let (mut passed, most) = (Unbounded, self.orders.len() + ORDERS_PER_TIMEOUT);
         for _ in 0..TURNS_PER_TIMEOUT {
@@ -170,7 +170,8 @@ impl Repairs {
             let Some(&turn @ (_, table)) = next.filter(|_| self.orders.len() < most) else { break };
             passed = Excluded(turn);
             let record = catalog.get(table).filter(|_| !self.orders.contains_key(&table));
-            let Some((record, live)) = record.and_then(|it| Some((it, self.in_need(it, roster)?)))
+            let Some((record, live)) =
+                record.and_then(|it| Some((it, self.in_need(it, disk_list)?)))
             else {
                 self.queue.remove(&turn);
                 continue;
@@ -179,21 +180,22 @@ impl Repairs {
             let window = if live.len() == 1 { 2 * WINDOW } else { WINDOW };
             let is_free = |disk: &Disk| load.of(disk) < window;
             let suits = |disk: &Disk| live.iter().all(|(_, taken)| taken.domain != disk.domain);
-            let cost = |(_, disk): &&&Keeper| {
-                (!is_free(disk), roster.is_shunned(disk.id), load.of(disk), rng.u8(..))
+            let cost = |(_, disk): &&&DiskOwner| {
+                (!is_free(disk), disk_list.is_shunned(disk.id), load.of(disk), rng.u8(..))
             };
             let Some((source, from)) = live.iter().min_by_key(cost).filter(|it| is_free(&it.1))
             else {
                 continue;
             };
-            let Some(to) = roster.draw(self.bank, rng, |disk| is_free(disk) && suits(disk)) else {
-                if roster.draw(self.bank, rng, suits).is_none() {
+            let Some(to) = disk_list.draw(self.bank, rng, |disk| is_free(disk) && suits(disk))
+            else {
+                if disk_list.draw(self.bank, rng, suits).is_none() {
                     // No failure domain is left for it. A disk that comes has it looked at again.
                     self.queue.remove(&turn);
                 }
                 continue;
             };
-            let order = Order {
+            let order = RepairOrder {
                 source: *source,
                 from: from.id,
                 to: to.clone(),
@@ -208,12 +210,16 @@ impl Repairs {
     }
 
     /// The live copies of a table that has too few, and at least one to copy from.
-    fn in_need<'a>(&mut self, record: &Record, roster: &'a Roster) -> Option<Vec<&'a Keeper>> {
+    fn in_need<'a>(
+        &mut self,
+        record: &Record,
+        disk_list: &'a DiskList,
+    ) -> Option<Vec<&'a DiskOwner>> {
         record.digest?;
         let (mut live, mut expected_back) = (Vec::new(), 0);
         for &disk in &record.disks {
-            match roster.by_disk(disk) {
-                Some(keeper) => live.push(keeper),
+            match disk_list.by_disk(disk) {
+                Some(owner) => live.push(owner),
                 None => expected_back += usize::from(self.absences.is_expected_back(disk)),
             }
         }
@@ -226,10 +232,10 @@ impl Repairs {
 
 /// The weight of the repairs that each disk takes part in.
 #[derive(Default)]
-struct Load(BTreeMap<DiskId, u64>);
+struct RepairLoad(BTreeMap<DiskId, u64>);
 
-impl Load {
-    fn add(&mut self, order: &Order) {
+impl RepairLoad {
+    fn add(&mut self, order: &RepairOrder) {
         for disk in [order.from, order.to.1.id] {
             *self.0.entry(disk).or_default() += order.weight;
         }

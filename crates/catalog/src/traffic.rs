@@ -36,7 +36,7 @@ impl Traffic {
 }
 
 #[test]
-fn a_putter_sends_no_more_than_the_other_keepers_of_its_tables() {
+fn a_putter_sends_no_more_than_the_other_disk_owners_of_its_tables() {
     let disk = |n: u64| Disk {
         id: allback_protocol::tables::DiskId(n),
         address: String::new(),

@@ -13,7 +13,7 @@ use rustc_hash::FxBuildHasher;
 /// outside once. Chunks are passed on as they arrive, so the whole tree takes about twice as long
 /// as one copy.
 pub(crate) struct Tree {
-    nodes: Vec<Node>,
+    nodes: Vec<TreeNode>,
     pub last_joined: Time,
 }
 
@@ -22,7 +22,7 @@ const FAN_OUT: u8 = 2;
 /// A tree that has grown this large forgets some nodes, first those that can feed no more.
 const MAX_NODES: usize = 4096;
 
-struct Node {
+struct TreeNode {
     worker: WorkerId,
     /// A hash: it is compared often, and a collision only makes for a worse tree.
     domain: u64,
@@ -34,7 +34,7 @@ struct Node {
 impl Tree {
     /// A tree that grows from the workers with saved copies.
     pub fn new<'a>(roots: impl Iterator<Item = (WorkerId, &'a str)>, now: Time) -> Tree {
-        let nodes = roots.map(|(worker, domain)| Node::new(worker, domain)).collect();
+        let nodes = roots.map(|(worker, domain)| TreeNode::new(worker, domain)).collect();
         Tree { nodes, last_joined: now }
     }
 
@@ -47,8 +47,8 @@ impl Tree {
             self.nodes.retain(|node| node.near_children < FAN_OUT || node.far_children < FAN_OUT);
             self.nodes.truncate(MAX_NODES * 3 / 4);
         }
-        let mut new = Node::new(reader, domain);
-        let near = |node: &&mut Node| node.domain == new.domain && node.near_children < FAN_OUT;
+        let mut new = TreeNode::new(reader, domain);
+        let near = |node: &&mut TreeNode| node.domain == new.domain && node.near_children < FAN_OUT;
         if let Some(parent) = self.nodes.iter_mut().find(near) {
             parent.near_children += 1;
             // The nodes of a domain usually share one machine's network, so only its first sends out.
@@ -65,10 +65,10 @@ impl Tree {
     }
 }
 
-impl Node {
-    fn new(worker: WorkerId, domain: &str) -> Node {
+impl TreeNode {
+    fn new(worker: WorkerId, domain: &str) -> TreeNode {
         let domain = FxBuildHasher.hash_one(domain);
-        Node { worker, domain, parent: None, near_children: 0, far_children: 0 }
+        TreeNode { worker, domain, parent: None, near_children: 0, far_children: 0 }
     }
 }
 

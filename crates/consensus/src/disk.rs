@@ -2,18 +2,19 @@
 
 use std::collections::VecDeque;
 
+use allback_protocol::blob::Blob;
 use allback_protocol::link::Address;
-use allback_protocol::volume::Volume;
 use allback_protocol::{Restoration, codec};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::Term;
-use crate::seating::{BadSeats, Seating};
+use crate::configuration::{BadSeats, Configuration};
 
 /// All that is on a replica's disk. The default is a blank disk.
 ///
-/// It holds neither an id nor a vote: they are in the [`Mark`](crate::Mark), or end with the process.
+/// It holds neither an id nor a vote: they are in the [`RestartToken`](crate::RestartToken), or end
+/// with the process.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Saved {
     /// The highest term seen.
@@ -37,7 +38,7 @@ pub enum Write {
     /// it may be reported as written at once and carried out at leisure.
     Compact(Snapshot),
     /// Part of a snapshot that is still arriving. It need not be durable, but should leave memory.
-    Volume(Volume),
+    Blob(Blob),
 }
 
 /// New entries, and the state that goes with them.
@@ -65,8 +66,8 @@ pub struct Position {
 pub struct Entry {
     /// Its place.
     pub position: Position,
-    /// Whether `data` is a change of seating, not something for the state machine.
-    pub(crate) is_seating: bool,
+    /// Whether `data` is a change of configuration, not something for the state machine.
+    pub(crate) is_configuration: bool,
     /// Its contents.
     pub data: Bytes,
 }
@@ -76,13 +77,13 @@ pub struct Entry {
 pub struct Snapshot {
     /// The last entry that it covers.
     pub position: Position,
-    pub(crate) seating: Seating,
+    pub(crate) configuration: Configuration,
     /// The state machine's bytes. They may be huge, so serde skips them: store them separately.
     #[serde(skip)]
     pub data: Bytes,
     /// The parts of the state that never change. Other snapshots may have the same, so store each once.
     #[serde(skip)]
-    pub volumes: Vec<Volume>,
+    pub blobs: Vec<Blob>,
 }
 
 /// A disk for simulations. A clone of [`saved`](Self::saved), put back later, is an old disk.
@@ -98,19 +99,20 @@ impl Saved {
     ///
     /// `lineage` must be random: it tells this bank from any other created at the same addresses.
     pub fn new_bank(lineage: u64, addresses: &[Address]) -> Result<Saved, BadSeats> {
-        let entries = vec![Entry::founding(&Seating::founding(lineage, addresses)?)];
+        let entries = vec![Entry::founding(&Configuration::founding(lineage, addresses)?)];
         Ok(Saved { term: 1, commit: 1, snapshot: None, entries })
     }
 
     /// The same log under another lineage, so that it never mixes with one that was not restored.
     pub fn restored(mut self, restoration: Restoration) -> Saved {
-        let restore =
-            |seating: &mut Seating| seating.lineage = restoration.lineage(seating.lineage);
-        self.snapshot.iter_mut().for_each(|snapshot| restore(&mut snapshot.seating));
+        let restore = |configuration: &mut Configuration| {
+            configuration.lineage = restoration.lineage(configuration.lineage)
+        };
+        self.snapshot.iter_mut().for_each(|snapshot| restore(&mut snapshot.configuration));
         for entry in &mut self.entries {
-            if let Some(mut seating) = entry.seating() {
-                restore(&mut seating);
-                *entry = Entry::of_seating(entry.position, &seating);
+            if let Some(mut configuration) = entry.configuration() {
+                restore(&mut configuration);
+                *entry = Entry::of_configuration(entry.position, &configuration);
             }
         }
         self
@@ -143,7 +145,7 @@ impl Saved {
                 self.entries.drain(..count_before(&self.entries, snapshot.position.index + 1));
                 self.snapshot = Some(snapshot);
             }
-            Write::Compact(_) | Write::Volume(_) => {}
+            Write::Compact(_) | Write::Blob(_) => {}
         }
     }
 
@@ -193,17 +195,18 @@ impl MemoryDisk {
 
 impl Entry {
     /// The first entry of a bank's log.
-    pub(crate) fn founding(seating: &Seating) -> Entry {
-        Entry::of_seating(Position { term: 1, index: 1 }, seating)
+    pub(crate) fn founding(configuration: &Configuration) -> Entry {
+        Entry::of_configuration(Position { term: 1, index: 1 }, configuration)
     }
 
-    pub(crate) fn of_seating(position: Position, seating: &Seating) -> Entry {
-        Entry { position, is_seating: true, data: codec::encode(seating) }
+    pub(crate) fn of_configuration(position: Position, configuration: &Configuration) -> Entry {
+        Entry { position, is_configuration: true, data: codec::encode(configuration) }
     }
 
-    /// The seating that it installs, if it is a well-formed change of seating.
-    pub(crate) fn seating(&self) -> Option<Seating> {
-        self.is_seating.then(|| codec::decode(&self.data).ok().filter(Seating::is_valid))?
+    /// The configuration that it installs, if it is a well-formed change of configuration.
+    pub(crate) fn configuration(&self) -> Option<Configuration> {
+        self.is_configuration
+            .then(|| codec::decode(&self.data).ok().filter(Configuration::is_valid))?
     }
 
     /// Roughly what it takes up, in memory or on disk.

@@ -8,8 +8,8 @@
 //!
 //! Raft is safe only if no replica ever forgets, and a replica cannot tell that its disk is old. So
 //! **a Raft id lives no longer than its machine's memory**. A bank has a fixed number of *seats*, each
-//! an address. Unless a [`Mark`] in that memory shows that nothing was forgotten, a start draws a new
-//! id that holds no seat. It gets one in either of two ways:
+//! an address. Unless a [`RestartToken`] in that memory shows that nothing was forgotten, a start draws
+//! a new id that holds no seat. It gets one in either of two ways:
 //!
 //! - While the bank has a leader, that leader adds the new id as a learner, lets it catch up, and
 //!   swaps it in by joint consensus (`node/seats.rs`). Spares replace dead replicas in the same way.
@@ -19,27 +19,27 @@
 //! Nothing that was committed is lost as long as only a minority of the disks are old, blank or
 //! damaged at once.
 
+mod configuration;
 mod disk;
 mod log;
-mod mark;
 mod node;
 mod peers;
-mod seating;
+mod restart_token;
 mod wire;
 
 use std::time::Duration;
 
 use allback_protocol::BankId;
+use allback_protocol::blob::Blob;
 use allback_protocol::link::Address;
 use allback_protocol::status::ReplicaStatus;
-use allback_protocol::volume::Volume;
 use allback_protocol::wait::Need;
 use bytes::Bytes;
 
+pub use configuration::BadSeats;
 pub use disk::{Append, Entry, MemoryDisk, Position, Saved, Snapshot, Write};
-pub use mark::Mark;
 pub use node::Consensus;
-pub use seating::BadSeats;
+pub use restart_token::RestartToken;
 pub use wire::{Declaration, Seat};
 
 /// Who a replica is.
@@ -55,8 +55,8 @@ pub struct Config {
     pub peers: Vec<Address>,
     /// Decides its id and its timeouts. **It must differ at every start of every replica.**
     pub seed: u64,
-    /// The last [`Consensus::mark`] of the process that ran before this one, if it is known.
-    pub mark: Option<Mark>,
+    /// The last [`Consensus::token`] of the process that ran before this one, if it is known.
+    pub token: Option<RestartToken>,
     /// Sizes and delays.
     pub settings: Settings,
 }
@@ -77,8 +77,8 @@ pub struct Settings {
 pub enum Output {
     /// Apply a committed entry.
     Apply(Bytes),
-    /// Replace the state with a snapshot and its volumes.
-    Restore(Bytes, Vec<Volume>),
+    /// Replace the state with a snapshot and its blobs.
+    Restore(Bytes, Vec<Blob>),
     /// Take a snapshot, and hand it to [`Consensus::handle_snapshot`] with this ticket.
     Snapshot(Ticket),
     /// This replica leads, and every earlier entry has been applied. Each proposal made for this
@@ -108,14 +108,14 @@ pub type Term = u64;
 #[derive(Clone, Debug)]
 pub struct Ticket {
     position: Position,
-    seating: seating::Seating,
-    volumes: Vec<Volume>,
+    configuration: configuration::Configuration,
+    blobs: Vec<Blob>,
 }
 
 impl Ticket {
-    /// Notes the volumes that the state refers to at this point.
-    pub fn with_volumes(self, volumes: Vec<Volume>) -> Ticket {
-        Ticket { volumes, ..self }
+    /// Notes the blobs that the state refers to at this point.
+    pub fn with_blobs(self, blobs: Vec<Blob>) -> Ticket {
+        Ticket { blobs, ..self }
     }
 }
 

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use raft::eraftpb::{self, EntryType};
 use raft::{GetEntriesContext, RaftState, StorageError};
 
-use crate::seating::Id;
+use crate::configuration::Id;
 use crate::{Entry, Position, Snapshot, Term};
 
 /// Entries are here from the moment that they are handed to the disk. The disk is never read back:
@@ -133,10 +133,10 @@ impl raft::Storage for Log {
 }
 
 impl From<Entry> for eraftpb::Entry {
-    fn from(Entry { position: Position { term, index }, is_seating, data }: Entry) -> Self {
-        // Raft must know which entries change the seating, but it never looks inside ours.
+    fn from(Entry { position: Position { term, index }, is_configuration, data }: Entry) -> Self {
+        // Raft must know which entries change the configuration, but it never looks inside ours.
         let entry_type =
-            if is_seating { EntryType::EntryConfChangeV2 } else { EntryType::EntryNormal };
+            if is_configuration { EntryType::EntryConfChangeV2 } else { EntryType::EntryNormal };
         eraftpb::Entry { entry_type, term, index, data, ..Default::default() }
     }
 }
@@ -145,7 +145,7 @@ impl From<eraftpb::Entry> for Entry {
     fn from(entry: eraftpb::Entry) -> Self {
         Entry {
             position: Position { term: entry.term, index: entry.index },
-            is_seating: entry.entry_type != EntryType::EntryNormal,
+            is_configuration: entry.entry_type != EntryType::EntryNormal,
             data: entry.data,
         }
     }

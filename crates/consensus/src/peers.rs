@@ -9,8 +9,8 @@ use std::time::Duration;
 use allback_protocol::codec;
 use allback_protocol::link::{Address, LinkCommand, LinkEvent, LinkId, Time};
 
-use crate::seating::Id;
-use crate::wire::{Answer, Frame, Lane, Message, Name, Presence};
+use crate::configuration::Id;
+use crate::wire::{Frame, Lane, Message, Name, PeerAnswer, Presence};
 
 const HELLO_EVERY: Duration = Duration::from_millis(200);
 /// A link that is silent for this long is given up, since TCP's own backoff is far too patient.
@@ -36,8 +36,8 @@ const MAX_BACKLOG_BYTES: u64 = 64 << 20;
 
 pub struct Peers {
     me: Presence,
-    peers: BTreeMap<Address, Peer>,
-    callers: BTreeMap<LinkId, Caller>,
+    peers: BTreeMap<Address, Dialing>,
+    callers: BTreeMap<LinkId, Accepted>,
     commands: VecDeque<LinkCommand>,
     links_dialed: u64,
     hello_at: Time,
@@ -47,7 +47,7 @@ pub struct Peers {
 
 /// What a link event amounts to.
 pub enum News {
-    Letter(Name, Message),
+    Message(Name, Message),
     /// The replica at this address said who it is, or its links broke.
     About(Address),
     /// An operator on this link says that the disk at this address is gone.
@@ -56,7 +56,7 @@ pub enum News {
 
 /// An address that we keep dialed.
 #[derive(Default)]
-struct Peer {
+struct Dialing {
     /// One for each [`Lane`]. They are opened and closed together.
     links: Option<[Dialed; 2]>,
     /// Its latest answer on the present links.
@@ -76,7 +76,7 @@ struct Dialed {
 }
 
 /// A link that another replica dialed.
-struct Caller {
+struct Accepted {
     name: Name,
     lane: Lane,
     received: u64,
@@ -137,7 +137,7 @@ impl Peers {
         let urgent = me != self.me && (me.leader.is_none() || me.leader != self.me.leader);
         self.me = me;
         if urgent {
-            let frame = codec::encode(&Answer::Presence(self.me.clone()));
+            let frame = codec::encode(&PeerAnswer::Presence(self.me.clone()));
             let links = self.callers.iter().filter(|(_, caller)| caller.lane == Lane::Control);
             self.commands.extend(links.map(|(&link, _)| LinkCommand::Send(link, frame.clone())));
         }
@@ -154,7 +154,7 @@ impl Peers {
         }
         for address in wanted {
             let peer = self.peers.entry(address.clone());
-            let peer = peer.or_insert(Peer { seen_at: now, ..Peer::default() });
+            let peer = peer.or_insert(Dialing { seen_at: now, ..Dialing::default() });
             if peer.links.is_none() && peer.redial_at <= now {
                 self.dial(&address, now);
             }
@@ -169,7 +169,7 @@ impl Peers {
         let Some(link) = link.filter(|link| link.backlog() < MAX_BACKLOG_BYTES) else {
             return false;
         };
-        self.commands.push_back(link.send(&Frame::Letter { to, message }));
+        self.commands.push_back(link.send(&Frame::Message { to, message }));
         true
     }
 
@@ -191,7 +191,7 @@ impl Peers {
 
     /// Says hello when it is due, and gives up links that are silent or lag.
     pub fn tick(&mut self, now: Time) {
-        let silent = |_: &LinkId, caller: &mut Caller| now > caller.heard_at + CALLER_SILENCE;
+        let silent = |_: &LinkId, caller: &mut Accepted| now > caller.heard_at + CALLER_SILENCE;
         let closed = self.callers.extract_if(.., silent).map(|(link, _)| LinkCommand::Close(link));
         self.commands.extend(closed);
 
@@ -242,13 +242,13 @@ impl Peers {
             (Ok(Frame::Hello { from, lane }), known) => {
                 let is_new = known.is_none();
                 let received = known.map_or(0, |caller| caller.received) + bytes.len() as u64;
-                self.answer(link, &Answer::Received(received));
+                self.answer(link, &PeerAnswer::Received(received));
                 if lane == Lane::Control {
-                    self.answer(link, &Answer::Presence(self.me.clone()));
+                    self.answer(link, &PeerAnswer::Presence(self.me.clone()));
                 }
                 let address = from.address.clone();
                 let caller =
-                    Caller { name: from, lane, received, reported: received, heard_at: now };
+                    Accepted { name: from, lane, received, reported: received, heard_at: now };
                 self.callers.insert(link, caller);
                 // It is up, so there is no point in backing off. (A stranger would redial in turn.)
                 if is_new
@@ -259,17 +259,17 @@ impl Peers {
                 }
                 is_new.then_some(News::About(address))
             }
-            (Ok(Frame::Letter { to, message }), Some(caller)) if message.is_well_formed() => {
+            (Ok(Frame::Message { to, message }), Some(caller)) if message.is_well_formed() => {
                 caller.heard_at = now;
                 caller.received += bytes.len() as u64;
                 let (from, received) = (caller.name.clone(), caller.received);
                 if received - caller.reported >= RECEIPT_BYTES {
                     caller.reported = received;
-                    self.answer(link, &Answer::Received(received));
+                    self.answer(link, &PeerAnswer::Received(received));
                 }
                 let me = &self.me.name;
                 let is_ours = to == me.id && ![0, me.id].contains(&from.id) && from.is_kin(me);
-                is_ours.then_some(News::Letter(from, message))
+                is_ours.then_some(News::Message(from, message))
             }
             (Ok(Frame::Gone(gone)), None) if gone.bank == self.me.name.bank => {
                 Some(News::Gone(link, gone.address))
@@ -283,18 +283,18 @@ impl Peers {
     }
 
     /// Handles an answer on a link that we dialed, or its end.
-    fn handle_answer(&mut self, id: LinkId, answer: Option<Answer>, now: Time) -> Option<News> {
-        let has_link = |peer: &Peer| peer.links.iter().flatten().any(|link| link.id == id);
+    fn handle_answer(&mut self, id: LinkId, answer: Option<PeerAnswer>, now: Time) -> Option<News> {
+        let has_link = |peer: &Dialing| peer.links.iter().flatten().any(|link| link.id == id);
         let (address, peer) = self.peers.iter_mut().find(|(_, peer)| has_link(peer))?;
         let link = peer.links.iter_mut().flatten().find(|link| link.id == id)?;
         link.heard_at = now;
         match answer {
-            Some(Answer::Received(bytes)) => {
+            Some(PeerAnswer::Received(bytes)) => {
                 link.received = bytes.min(link.sent);
                 link.hellos.retain(|&(_, sent)| sent > bytes);
                 return None;
             }
-            Some(Answer::Presence(presence)) if presence.is_well_formed() => {
+            Some(PeerAnswer::Presence(presence)) if presence.is_well_formed() => {
                 if presence.name.is_kin(&self.me.name) {
                     peer.seen_at = now;
                 }
@@ -306,12 +306,12 @@ impl Peers {
         Some(News::About(address.clone()))
     }
 
-    pub fn answer(&mut self, link: LinkId, answer: &Answer) {
+    pub fn answer(&mut self, link: LinkId, answer: &PeerAnswer) {
         self.commands.push_back(LinkCommand::Send(link, codec::encode(answer)));
     }
 }
 
-impl Peer {
+impl Dialing {
     fn hang_up(&mut self, now: Time) -> impl Iterator<Item = LinkCommand> + use<> {
         self.presence = None;
         self.backoff = (self.backoff * 2).clamp(MIN_BACKOFF, MAX_BACKOFF);
@@ -388,7 +388,7 @@ mod tests {
             for (link, hello) in unread.drain(..if tick % 8 == 0 { 2 } else { 0 }) {
                 let bytes = received.entry(link).or_insert(0);
                 *bytes += hello.len() as u64;
-                let answer = codec::encode(&Answer::Received(*bytes));
+                let answer = codec::encode(&PeerAnswer::Received(*bytes));
                 peers.handle_link(LinkEvent::Frame(link, answer), now);
             }
         }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
-use crate::seating::{Id, Seating};
+use crate::configuration::{Configuration, Id};
 use crate::{Entry, Position, Snapshot, Term};
 
 /// A frame from the replica that dialed the link.
@@ -19,14 +19,14 @@ pub enum Frame {
     /// Opens a link, and is repeated to keep it open.
     Hello { from: Name, lane: Lane },
     /// A message for one run of one process. Any other that finds it drops it.
-    Letter { to: Id, message: Message },
+    Message { to: Id, message: Message },
     /// From an operator, who needs no hello.
     Gone(Declaration),
 }
 
 /// A frame to the replica that dialed the link.
 #[derive(Debug, Serialize, Deserialize)]
-pub enum Answer {
+pub enum PeerAnswer {
     /// How many bytes have arrived on this link.
     Received(u64),
     /// Who listens at the address that was dialed.
@@ -85,7 +85,7 @@ pub struct Presence {
     pub last: Position,
     pub committed: Position,
     /// The seats of a bank that has been created and has never voted, for blank replicas to copy.
-    pub founding: Option<Seating>,
+    pub founding: Option<Configuration>,
     /// The seats whose disks it has been told are gone.
     pub gone: BTreeSet<Address>,
     pub is_short_of_room: bool,
@@ -120,7 +120,7 @@ pub enum Message {
     },
 }
 
-/// A snapshot is sent in parts: each of its volumes, and last its data. This is a piece of one.
+/// A snapshot is sent in parts: each of its blobs, and last its data. This is a piece of one.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Chunk {
     pub part: usize,
@@ -178,7 +178,7 @@ impl Declaration {
 impl Seat {
     /// Reads a replica's answer to a [`Declaration`].
     pub fn decode(frame: &[u8]) -> Option<Seat> {
-        let Ok(Answer::Seat(seat)) = codec::decode(frame) else { return None };
+        let Ok(PeerAnswer::Seat(seat)) = codec::decode(frame) else { return None };
         Some(seat)
     }
 }
@@ -223,7 +223,7 @@ impl Message {
                 is_number(*term)
                     && is_number(of.position.index)
                     && (1..=*term).contains(&of.position.term)
-                    && of.seating.is_valid()
+                    && of.configuration.is_valid()
             }
         }
     }
@@ -270,7 +270,7 @@ impl RaftMessage {
             && self.positions().zip(&self.entries).all(|(before, entry)| {
                 entry.position.index == before.index + 1
                     && (before.term.max(1)..=self.term).contains(&entry.position.term)
-                    && entry.is_seating == entry.seating().is_some()
+                    && entry.is_configuration == entry.configuration().is_some()
             })
     }
 }

@@ -49,13 +49,13 @@ fn storm(seed: u64) -> Vec<u64> {
     storm_with(seed, None)
 }
 
-/// With `operator`, machines keep marks, and it draws what an operator and the planner do.
+/// With `operator`, machines keep restart tokens, and it draws what an operator and the planner do.
 fn storm_with(seed: u64, mut operator: Option<fastrand::Rng>) -> Vec<u64> {
     let mut rng = fastrand::Rng::with_seed(!seed);
     let seats = [1, 3, 3, 3, 5, 5][rng.usize(..6)];
     let count = seats + rng.usize(..3);
     let mut cluster = Cluster::new(seed, seats, count - seats);
-    cluster.keeps_marks = operator.is_some();
+    cluster.keeps_tokens = operator.is_some();
     cluster.settings.replace_after = ms(rng.u64(200..3000));
     cluster.settings.snapshot_after_bytes = [300, 4000, 1 << 20][rng.usize(..3)];
     cluster.max_delay = ms([1, 5, 40][rng.usize(..3)]);
@@ -67,8 +67,8 @@ fn storm_with(seed: u64, mut operator: Option<fastrand::Rng>) -> Vec<u64> {
     for _ in 0..60 {
         cluster.run(ms(rng.u64(1..2 * mean_gap_ms)));
         for (machine, bad) in cluster.machines.iter().zip(&mut bad) {
-            let is_seated = machine.process.as_ref().is_some_and(|p| p.consensus.is_seated());
-            *bad &= !(is_seated && machine.disk.unsynced() == 0);
+            let is_voter = machine.process.as_ref().is_some_and(|p| p.consensus.is_voter());
+            *bad &= !(is_voter && machine.disk.unsynced() == 0);
         }
         let n = cluster.leader().filter(|_| rng.u8(..3) == 0).unwrap_or(rng.usize(..count));
         if let Some(operator) = &mut operator {

@@ -53,7 +53,7 @@ fn a_leader_stays_and_drops_nothing_if_its_successor_is_behind() {
 #[test]
 fn with_a_minority_off_any_process_may_restart() {
     for_many_banks(|mut cluster, seats| {
-        cluster.keeps_marks = true;
+        cluster.keeps_tokens = true;
         (0..seats / 2).for_each(|n| cluster.power_off(n));
         for n in seats / 2..seats {
             cluster.expect_progress(ms(1500));
@@ -67,7 +67,7 @@ fn with_a_minority_off_any_process_may_restart() {
 #[test]
 fn a_disk_that_is_swapped_while_its_machine_stays_up_gets_no_vote() {
     for_many_banks(|mut cluster, seats| {
-        cluster.keeps_marks = true;
+        cluster.keeps_tokens = true;
         let n = cluster.rng.usize(seats / 2..seats);
         (0..seats / 2).for_each(|n| cluster.power_off(n));
         let old = cluster.machines[n].disk.saved.clone();
@@ -231,10 +231,10 @@ fn a_spare_in_a_free_domain_replaces_a_dead_replica() {
     cluster.kill(3);
     cluster.power_off(0);
     cluster.run(ms(10_000));
-    assert!(!cluster.process(4).consensus.is_seated());
+    assert!(!cluster.process(4).consensus.is_voter());
     cluster.start(3);
     cluster.expect_health(3, ms(1000));
-    assert!(cluster.process(3).consensus.is_seated());
+    assert!(cluster.process(3).consensus.is_voter());
 
     // The bank no longer needs the dead one, not even after a power loss.
     cluster.run(ms(200));

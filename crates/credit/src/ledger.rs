@@ -45,7 +45,7 @@ pub struct Return {
     units: u128,
 }
 
-/// All of a ledger's books for one account, on their way from a retiring bank to its heir.
+/// All of a ledger's books for one account, on their way from a retiring bank to its successor.
 #[derive(Debug, Serialize, Deserialize)]
 #[must_use = "dropped books leave their credit with nowhere to return"]
 pub struct Books {
@@ -272,7 +272,7 @@ impl Ledger {
     }
 
     /// Gives up one account's books, for another bank to [adopt](Ledger::adopt). Settle first.
-    pub fn bequeath(&mut self) -> Option<Books> {
+    pub fn transfer_accounts(&mut self) -> Option<Books> {
         let &(account, _) = self.books.keys().next()?;
         let books = std::iter::from_fn(|| {
             let entry = self.books.first_entry().filter(|entry| entry.key().0 == account)?;

@@ -11,11 +11,11 @@ use crate::{AccountId, Ledger, Share};
 /// nobody wants goes back to its issuer, and the rest is divided evenly.
 #[derive(Debug, Default)]
 pub struct Pool {
-    accounts: FxHashMap<AccountId, Demand>,
+    accounts: FxHashMap<AccountId, Withdrawals>,
 }
 
 #[derive(Debug, Default)]
-struct Demand {
+struct Withdrawals {
     holders: u32,
     covered: bool,
     share: Option<Share>,

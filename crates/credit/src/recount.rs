@@ -69,32 +69,32 @@ impl Recount {
         }
     }
 
-    /// Once everything is counted: gives `heir` books for the credit that the `lost` banks had
+    /// Once everything is counted: gives `successor` books for the credit that the `lost` banks had
     /// issued, and says what each account has lost.
     ///
     /// A lost bank's notes were backed by a pledge that is gone too. If that were only written off,
-    /// the account would close while the notes are still held. So the heir takes a new pledge.
-    pub fn conclude(self, heir: &mut Ledger, lost: &[BankId]) -> Result<Vec<Loss>, Surplus> {
+    /// the account would close while the notes are still held. So the successor takes a new pledge.
+    pub fn conclude(self, successor: &mut Ledger, lost: &[BankId]) -> Result<Vec<Loss>, Surplus> {
         let mut losses = BTreeMap::new();
         for ((account, issuer), units) in self.0 {
             let none = Loss { account, credit: Vec::new(), pledged: 0 };
             let loss = losses.entry(account).or_insert(none);
             if units > 0 {
                 loss.credit.push(Return::new(account, issuer, units as u128));
-            } else if lost.contains(&issuer.bank(account)) && !heir.has_book(account, issuer) {
+            } else if lost.contains(&issuer.bank(account)) && !successor.has_book(account, issuer) {
                 let pledge = (issuer != Issuer::Account).then(|| {
                     loss.pledged += 1;
                     Share { account, issuer: Issuer::Account, units: 1 }
                 });
-                heir.open_book(account, issuer, units.unsigned_abs(), pledge);
+                successor.open_book(account, issuer, units.unsigned_abs(), pledge);
             } else {
                 return Err(Surplus(account));
             }
         }
         for &account in losses.keys().filter(|account| lost.contains(&account.home())) {
-            if !heir.has_book(account, Issuer::Account) {
+            if !successor.has_book(account, Issuer::Account) {
                 // Only notes are left of it. Their new pledges are about to be added.
-                heir.open_book(account, Issuer::Account, 0, None);
+                successor.open_book(account, Issuer::Account, 0, None);
             }
         }
         Ok(losses.into_values().collect())

@@ -30,7 +30,7 @@ proptest! {
         let mut world = World::new(banks, note_units);
         world.play(&steps, |_| ());
         world.assert_all_closed_once();
-        world.assert_books_are_empty();
+        world.assert_state_is_empty();
     }
 
     /// A snapshot rebuilds the hash maps, and so may change their order.

@@ -41,27 +41,27 @@ fn the_notes_of_a_lost_bank_keep_their_account_open() {
 
 #[test]
 fn a_bank_that_is_lost_while_it_hands_over_leaves_each_account_moved_or_not() {
-    let [mut heir, mut lost] = [0, 1].map(|bank| Ledger::new(BankId(bank), 8));
+    let [mut successor, mut lost] = [0, 1].map(|bank| Ledger::new(BankId(bank), 8));
     let (mut moved, mut stayed) = (lost.open(), lost.open());
     let _gone = [lost.split(&mut moved), lost.split(&mut stayed)];
-    heir.adopt(lost.bequeath().unwrap());
+    successor.adopt(lost.transfer_accounts().unwrap());
 
-    write_off_bank_1(&mut heir, [&moved, &stayed]);
-    assert_eq!(heir.settle(), []);
+    write_off_bank_1(&mut successor, [&moved, &stayed]);
+    assert_eq!(successor.settle(), []);
     for share in [moved, stayed] {
         let account = share.account();
-        heir.give_back(share);
-        assert_eq!(heir.settle(), [account]);
+        successor.give_back(share);
+        assert_eq!(successor.settle(), [account]);
     }
 }
 
-fn write_off_bank_1<const N: usize>(heir: &mut Ledger, left: [&Share; N]) {
+fn write_off_bank_1<const N: usize>(successor: &mut Ledger, left: [&Share; N]) {
     let mut recount = Recount::default();
-    heir.credit_out().for_each(|credit| recount.count_out(credit));
+    successor.credit_out().for_each(|credit| recount.count_out(credit));
     left.iter().for_each(|share| recount.count_held(share.credit()));
-    let losses = recount.conclude(heir, &[BankId(1)]).unwrap();
-    heir.inherit(BankId(1));
-    losses.into_iter().for_each(|loss| heir.write_off(loss).unwrap());
+    let losses = recount.conclude(successor, &[BankId(1)]).unwrap();
+    successor.inherit(BankId(1));
+    losses.into_iter().for_each(|loss| successor.write_off(loss).unwrap());
 }
 
 #[test]

@@ -10,11 +10,11 @@ use crate::{Sample, unix_ms};
 const INTERVAL: Duration = Duration::from_secs(2);
 /// Finished jobs are listed until they are deleted. With more than this, samples get rarer.
 const JOBS_PER_SECOND: f64 = 1000.0;
-/// To explain a job, each bank reads all its books. On average it reads this many entries a second.
+/// To explain a job, each bank reads all its state. On average it reads this many entries a second.
 const ENTRIES_PER_SECOND: f64 = 10_000.0;
 /// Reading more than this at once would hold up a bank's commits noticeably.
 const MOST_ENTRIES: u64 = 250_000;
-/// Even in empty books, a question costs a log entry.
+/// Even at an empty bank, a question costs a log entry.
 const LEAST_ENTRIES: u64 = 5_000;
 
 #[derive(Default)]
@@ -76,7 +76,7 @@ impl Ration {
 }
 
 #[test]
-fn the_fuller_the_books_the_less_often_they_are_read() {
+fn the_fuller_the_state_the_less_often_they_are_read() {
     let readings_in_ten_minutes = |entries| {
         let (mut ration, start) = (Ration::default(), Instant::now());
         let many_jobs = |sample| std::iter::repeat_n(start + INTERVAL * sample, 100);

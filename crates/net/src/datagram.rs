@@ -48,10 +48,10 @@ pub struct Datagrams {
     first_nonce: u128,
     sent: AtomicU64,
     /// The last large datagrams that it has sent.
-    recent: Mutex<VecDeque<Sent>>,
+    recent: Mutex<VecDeque<SentDatagram>>,
 }
 
-struct Sent {
+struct SentDatagram {
     to: SocketAddr,
     datagram: Vec<u8>,
     trailer: Vec<u8>,
@@ -100,7 +100,7 @@ impl Datagrams {
             let trailer = seal(&key, nonce | 1, &[]);
             self.transmit(to, &trailer);
             recent.truncate(RECENT - 1);
-            recent.push_front(Sent { to, datagram, trailer, resends: 0 });
+            recent.push_front(SentDatagram { to, datagram, trailer, resends: 0 });
         }
     }
 

@@ -22,10 +22,10 @@ use crate::{Connection, NetError, Security, Service, connect};
 pub struct Hub {
     service: Service,
     security: Security,
-    links: FxHashMap<LinkId, Link>,
+    links: FxHashMap<LinkId, HubLink>,
     accepted: u64,
     inbox: Inbox,
-    reports: mpsc::UnboundedReceiver<Report>,
+    reports: mpsc::UnboundedReceiver<LinkReport>,
     refusal: Option<NetError>,
 }
 
@@ -57,7 +57,7 @@ impl Hub {
                 } else if link.unsent.swap(GIVEN_UP, Relaxed) < GIVEN_UP {
                     tracing::warn!("closing a link whose peer does not keep up");
                     link.task.abort();
-                    let _ = self.inbox.reports.send(Report::Closed(id, None));
+                    let _ = self.inbox.reports.send(LinkReport::Closed(id, None));
                 }
             }
             LinkCommand::Close(id) => drop(self.links.remove(&id)),
@@ -122,23 +122,23 @@ impl Hub {
             };
             tokio::select! {
                 biased;
-                Err(error) = run => drop(inbox.reports.send(Report::Closed(id, Some(error)))),
+                Err(error) = run => drop(inbox.reports.send(LinkReport::Closed(id, Some(error)))),
                 () = linger => {}
             }
         });
         let known = matches!(id, LinkId::Dialed(_));
         self.links
-            .insert(id, Link { frames, unsent, known, role, task: task.abort_handle(), _open });
+            .insert(id, HubLink { frames, unsent, known, role, task: task.abort_handle(), _open });
     }
 
-    fn accept(&mut self, report: Report) -> Option<LinkEvent> {
+    fn accept(&mut self, report: LinkReport) -> Option<LinkEvent> {
         match report {
-            Report::Frame(id, frame) => {
+            LinkReport::Frame(id, frame) => {
                 self.inbox.room.add_permits(cost(&frame));
                 self.links.get_mut(&id)?.known = true;
                 Some(LinkEvent::Frame(id, frame))
             }
-            Report::Closed(id, error) => {
+            LinkReport::Closed(id, error) => {
                 match error {
                     Some(error) if error.is_refusal() => self.refusal = Some(error),
                     Some(error @ NetError::FrameTooLarge(_)) => {
@@ -163,7 +163,7 @@ const GIVEN_UP: usize = usize::MAX / 2;
 const LINGER: Duration = Duration::from_millis(500);
 
 /// The hub's end of a link. Dropping it closes the link.
-struct Link {
+struct HubLink {
     frames: mpsc::UnboundedSender<Bytes>,
     unsent: Arc<AtomicUsize>,
     /// Whether the core has heard of it.
@@ -180,11 +180,11 @@ struct Outbox {
 
 #[derive(Clone)]
 struct Inbox {
-    reports: mpsc::UnboundedSender<Report>,
+    reports: mpsc::UnboundedSender<LinkReport>,
     room: Arc<Semaphore>,
 }
 
-enum Report {
+enum LinkReport {
     Frame(LinkId, Bytes),
     Closed(LinkId, Option<NetError>),
 }
@@ -210,7 +210,7 @@ async fn carry(
             let frame = incoming.recv().await?;
             let room = inbox.room.acquire_many(cost(&frame) as u32).await;
             room.expect("the semaphore is never closed").forget();
-            let _ = inbox.reports.send(Report::Frame(id, frame));
+            let _ = inbox.reports.send(LinkReport::Frame(id, frame));
         }
     };
     let write = async {

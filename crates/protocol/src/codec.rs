@@ -26,7 +26,7 @@ pub fn append<T: Serialize + ?Sized>(bytes: &mut Vec<u8>, value: &T) {
 /// Encodes any value at the end of `bytes`. After an error, part of it may be there.
 #[inline(always)] // Part of every tiny task.
 pub fn try_append<T: Serialize + ?Sized>(bytes: &mut Vec<u8>, value: &T) -> postcard::Result<()> {
-    value.serialize(&mut postcard::Serializer { output: Append(bytes) })
+    value.serialize(&mut postcard::Serializer { output: VecSink(bytes) })
 }
 
 /// Encodes one of the runtime's own types into `sink`, in very small writes.
@@ -60,9 +60,9 @@ pub fn decode_each<'a, T: Deserialize<'a>>(
 }
 
 /// Postcard's own way to extend a vector copies payloads a byte at a time.
-struct Append<'a>(&'a mut Vec<u8>);
+struct VecSink<'a>(&'a mut Vec<u8>);
 
-impl Flavor for Append<'_> {
+impl Flavor for VecSink<'_> {
     type Output = ();
 
     #[inline]

@@ -8,8 +8,8 @@ use crate::limits::Limit;
 use crate::loan::{Claim, Cleared};
 use crate::membership::Order;
 use crate::nesting::Extent;
-use crate::shelf::Shelf;
 use crate::status::TakeBacks;
+use crate::summary::QueueSummary;
 use crate::tables::Copies;
 use crate::task::{Counters, Kind, Output, Place, Spawn, TableIds, Tally};
 use crate::{AccountId, BankId, JobId, TableId, TaskId};
@@ -55,19 +55,19 @@ pub struct Commit<'a> {
     pub taken_back: TakeBacks,
     /// The last epochs that the worker has cleared.
     pub cleared: Cleared,
-    /// How many of its handles are to blanks that it has not used yet.
-    pub blanks: u32,
+    /// How many of its handles are to reserved ids that it has not used yet.
+    pub reserved_ids: u32,
     /// Copies of this bank's new tables. Nobody else can learn of those before this is applied.
     pub saved: Vec<Copies>,
     /// Each gets a [`Reply`] in the receipt.
     pub requests: Vec<Request>,
     /// How much work the worker can use.
-    pub appetite: Appetite,
+    pub demand: WorkerDemand,
     /// How many more tasks run or wait there than the bank has logged for it. Borrowed tasks add to
     /// this, and those that it has lent or holds back are taken off.
     pub extra_load: i32,
     /// Now and then, what waits on the worker.
-    pub shelf: Option<Shelf>,
+    pub summary: Option<QueueSummary>,
     /// Whether this is the identity's last commit.
     pub leaving: bool,
     /// If it is the last because the process is crashing, the evidence.
@@ -135,7 +135,7 @@ pub struct Part<'a> {
 
 /// How much work a worker can use.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Appetite {
+pub struct WorkerDemand {
     /// How many tasks it runs at once.
     pub width: u32,
     /// How many it should hold so as not to run dry between two commits.
@@ -150,15 +150,15 @@ pub enum Request {
     /// The same for a table that holds something until it is freed.
     OpenTableWith(Contents),
     /// Opens the accounts of tables that have yet to be made, and keeps a handle to each.
-    OpenBlanks {
+    ReserveIds {
         /// The bank that is to be their home.
         home: BankId,
-        /// How many, up to [`MAX_BLANKS`](crate::limits::MAX_BLANKS).
+        /// How many, up to [`MAX_RESERVED_IDS`](crate::limits::MAX_RESERVED_IDS).
         count: u32,
     },
-    /// Tells a blank's home what it contains. Any holder may, and only the first to do so counts.
+    /// Tells a reserved id's home what it contains. Any holder may, and only the first to do so counts.
     Fill {
-        /// The blank, whose account some share must keep open meanwhile.
+        /// The reserved id, whose account some share must keep open meanwhile.
         table: TableId,
         /// The tables that it contains, with their extents. All were made before it.
         references: Vec<(TableId, Extent)>,

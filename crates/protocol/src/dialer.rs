@@ -24,20 +24,20 @@ const REDIAL: Duration = Duration::from_millis(200);
 /// leads or comes to lead answers it, so a new leader has its callers back the moment it is elected.
 #[derive(Debug)]
 pub struct Dialer {
-    replicas: Vec<Replica>,
+    replicas: Vec<Candidate>,
     leader: Option<LinkId>,
     next_link: u64,
     commands: VecDeque<LinkCommand>,
 }
 
 #[derive(Debug)]
-struct Replica {
+struct Candidate {
     address: Address,
-    state: State,
+    state: DialState,
 }
 
 #[derive(Clone, Copy, Debug)]
-enum State {
+enum DialState {
     Closed { redial_at: Time },
     Open { link: LinkId, heard_at: Time, sent_at: Time, pinged_at: Time },
 }
@@ -55,8 +55,8 @@ impl Dialer {
     pub fn learn(&mut self, addresses: &[Address]) {
         for address in addresses {
             if self.replicas.iter().all(|replica| replica.address != *address) {
-                let state = State::Closed { redial_at: Time::ZERO };
-                self.replicas.push(Replica { address: address.clone(), state });
+                let state = DialState::Closed { redial_at: Time::ZERO };
+                self.replicas.push(Candidate { address: address.clone(), state });
             }
         }
     }
@@ -68,7 +68,7 @@ impl Dialer {
 
     /// Every link that is open.
     pub fn links(&self) -> impl Iterator<Item = LinkId> {
-        self.replicas.iter().filter_map(Replica::link)
+        self.replicas.iter().filter_map(Candidate::link)
     }
 
     /// The leader's address, while there is a link to it.
@@ -79,8 +79,8 @@ impl Dialer {
     /// When the leader was last heard, while there is a link to it.
     pub fn heard_at(&self) -> Option<Time> {
         match self.leading()?.state {
-            State::Open { heard_at, .. } => Some(heard_at),
-            State::Closed { .. } => None,
+            DialState::Open { heard_at, .. } => Some(heard_at),
+            DialState::Closed { .. } => None,
         }
     }
 
@@ -88,7 +88,7 @@ impl Dialer {
     pub fn send(&mut self, message: &ToBank, now: Time) {
         let Some(link) = self.leader else { return };
         self.commands.push_back(LinkCommand::Send(link, codec::encode(message)));
-        if let Some(State::Open { sent_at, .. }) = self.state(link) {
+        if let Some(DialState::Open { sent_at, .. }) = self.state(link) {
             *sent_at = now;
         }
     }
@@ -112,7 +112,7 @@ impl Dialer {
         frame: &'a Bytes,
         now: Time,
     ) -> Option<FromBank<'a>> {
-        let Some(State::Open { heard_at, .. }) = self.state(link) else { return None };
+        let Some(DialState::Open { heard_at, .. }) = self.state(link) else { return None };
         *heard_at = now;
         let message = match codec::decode(frame) {
             Ok(message) => message,
@@ -164,19 +164,19 @@ impl Dialer {
             }
             let replica = &mut self.replicas[index];
             match &mut replica.state {
-                State::Closed { .. } => {
+                DialState::Closed { .. } => {
                     let link = LinkId::Dialed(self.next_link);
                     self.next_link += 1;
                     replica.state =
-                        State::Open { link, heard_at: now, sent_at: now, pinged_at: now };
+                        DialState::Open { link, heard_at: now, sent_at: now, pinged_at: now };
                     let hello = codec::encode(&ToBank::Hello(hello()));
                     self.commands.push_back(LinkCommand::Dial(link, replica.address.clone()));
                     self.commands.push_back(LinkCommand::Send(link, hello));
                 }
-                &mut State::Open { link, heard_at, .. } if now >= heard_at + GIVE_UP => {
+                &mut DialState::Open { link, heard_at, .. } if now >= heard_at + GIVE_UP => {
                     self.close(link, now);
                 }
-                State::Open { link, sent_at, pinged_at, .. } => {
+                DialState::Open { link, sent_at, pinged_at, .. } => {
                     (*sent_at, *pinged_at) = (now, now);
                     self.commands.push_back(LinkCommand::Send(*link, codec::encode(&ToBank::Ping)));
                 }
@@ -194,13 +194,13 @@ impl Dialer {
         self.commands.pop_front()
     }
 
-    fn due(&self, replica: &Replica) -> Time {
+    fn due(&self, replica: &Candidate) -> Time {
         match replica.state {
-            State::Closed { redial_at } => {
+            DialState::Closed { redial_at } => {
                 self.heard_at().map_or(redial_at, |heard_at| redial_at.max(heard_at + DOUBT))
             }
             // Each side must hear the other, so silence either way calls for a ping.
-            State::Open { heard_at, sent_at, pinged_at, .. } => {
+            DialState::Open { heard_at, sent_at, pinged_at, .. } => {
                 (heard_at.min(sent_at).max(pinged_at) + PING).min(heard_at + GIVE_UP)
             }
         }
@@ -209,7 +209,7 @@ impl Dialer {
     fn close_followers(&mut self, now: Time) {
         let leader = self.leader;
         while let Some(link) =
-            self.replicas.iter().filter_map(Replica::link).find(|&link| Some(link) != leader)
+            self.replicas.iter().filter_map(Candidate::link).find(|&link| Some(link) != leader)
         {
             self.close(link, now);
         }
@@ -217,28 +217,28 @@ impl Dialer {
 
     fn close(&mut self, link: LinkId, redial_at: Time) {
         if let Some(state) = self.state(link) {
-            *state = State::Closed { redial_at };
+            *state = DialState::Closed { redial_at };
             self.commands.push_back(LinkCommand::Close(link));
             self.leader.take_if(|leader| *leader == link);
         }
     }
 
-    fn leading(&self) -> Option<&Replica> {
+    fn leading(&self) -> Option<&Candidate> {
         let leader = self.leader?;
         self.replicas.iter().find(|replica| replica.link() == Some(leader))
     }
 
-    fn state(&mut self, link: LinkId) -> Option<&mut State> {
+    fn state(&mut self, link: LinkId) -> Option<&mut DialState> {
         let replica = self.replicas.iter_mut().find(|replica| replica.link() == Some(link))?;
         Some(&mut replica.state)
     }
 }
 
-impl Replica {
+impl Candidate {
     fn link(&self) -> Option<LinkId> {
         match self.state {
-            State::Open { link, .. } => Some(link),
-            State::Closed { .. } => None,
+            DialState::Open { link, .. } => Some(link),
+            DialState::Closed { .. } => None,
         }
     }
 }

@@ -96,7 +96,7 @@ pub enum HolderKind {
     Table,
     /// A task, result or return on its way to another bank.
     InTransit,
-    /// A share that a bank holds back after a loss, until no stray run can refer to the table.
+    /// A share that a bank holds back after a loss, until no orphan run can refer to the table.
     HeldBack,
     /// A bank's pledge for notes of its own, which the other holders have.
     Pledge,

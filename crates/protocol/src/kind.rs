@@ -54,7 +54,7 @@ impl Kind {
     }
 
     /// Whether the two probably have the same name. It is good enough for a message, and no more.
-    pub fn is_namesake(self, other: Kind) -> bool {
+    pub fn has_same_name(self, other: Kind) -> bool {
         (self.0 ^ other.0) & NAME_BITS == 0
     }
 }
@@ -137,7 +137,9 @@ impl fmt::Display for Unmatched {
 #[test]
 fn a_change_of_shape_keeps_only_the_name() {
     let [old, new] = ["{ a, b }", "{ b, a }"].map(|shape| Kind::new("split", shape));
-    assert!(old != new && old.is_namesake(new) && !old.is_namesake(Kind::new("join", "{ a, b }")));
+    assert!(
+        old != new && old.has_same_name(new) && !old.has_same_name(Kind::new("join", "{ a, b }"))
+    );
     let types: TaskTypes = [(old, "split")].into_iter().collect();
     assert!(types.contains(old) && types.contains(old.with_results()) && !types.contains(new));
 }

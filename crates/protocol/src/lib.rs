@@ -1,6 +1,7 @@
 //! The ids and messages that allback's nodes exchange, and how they are encoded.
 
 pub mod activity;
+pub mod blob;
 pub mod bound;
 pub mod codec;
 pub mod commit;
@@ -26,11 +27,10 @@ pub mod pack;
 pub mod queue;
 mod restoration;
 pub mod scope;
-pub mod shelf;
 pub mod status;
+pub mod summary;
 pub mod tables;
 pub mod task;
-pub mod volume;
 pub mod wait;
 
 pub use allback_credit::{AccountId, BankId};

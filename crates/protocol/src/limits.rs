@@ -43,16 +43,16 @@ pub const MAX_PINS: usize = 100_000;
 pub const MAX_KEPT_TABLES: usize = 1_000_000;
 /// The most goals that one bank may have accepted for the jobs that have no verdict. Each takes about
 /// 18 bytes of every replica's disk.
-pub const MAX_MARKS: u64 = 4_000_000_000;
-/// The most blanks that one request opens.
-pub const MAX_BLANKS: u32 = 256;
+pub const MAX_SEEN_KEYS: u64 = 4_000_000_000;
+/// The most reserved ids that one request opens.
+pub const MAX_RESERVED_IDS: u32 = 256;
 
 /// How many MiB the unfinished tasks at one bank may count for, unless its replicas are told otherwise.
 pub const DEFAULT_FRONTIER_MB: u32 = 2048;
 /// The same for those that wait on its disk.
 pub const DEFAULT_FRONTIER_DISK_MB: u32 = 32 << 10;
 /// What a file of them counts at least. Each is mapped, and Linux allows 65,530 mappings.
-pub const MIN_VOLUME_BYTES: usize = 1 << 20;
+pub const MIN_BLOB_BYTES: usize = 1 << 20;
 /// What a task counts toward that, besides its payload.
 pub const FRONTIER_TASK_BYTES: usize = 64;
 /// What each of its table references counts, and its being in a scope.
@@ -117,7 +117,7 @@ pub enum Limit {
     KeptTables,
     /// See [`MAX_BOUNDS`].
     Bounds,
-    /// See [`MAX_MARKS`].
+    /// See [`MAX_SEEN_KEYS`].
     Goals,
 }
 
@@ -174,7 +174,7 @@ impl Limit {
                 "drop references, or put them inside a table",
             ),
             Limit::Goals => (
-                Count(MAX_MARKS as usize),
+                Count(MAX_SEEN_KEYS as usize),
                 "unique tasks of running jobs at one bank",
                 "add banks before the job starts, or run fewer jobs at once",
             ),

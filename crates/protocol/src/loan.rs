@@ -1,6 +1,6 @@
 //! Loans: how a task gets to another worker without waiting for any bank.
 //!
-//! A worker **lends** a task in one datagram, and keeps it in its own books, where its bank's shares
+//! A worker **lends** a task in one datagram, and keeps it in its own state, where its bank's shares
 //! cover it. That worker is the loan's **owner**. The borrower runs the task and its descendants, and
 //! may lend those on in the owner's name. When none is left, or the loan's term is over, it sends the
 //! owner a [`Return`], and the owner treats all of it as the work of one of its own tasks.
@@ -23,8 +23,8 @@ use crate::{TableId, WorkerId};
 /// The most that one datagram carries.
 pub const MAX_DATAGRAM_BYTES: usize = 60_000;
 
-/// The most that the drafts in one datagram add up to. A loan leaves further bytes behind.
-pub const MAX_SENT_DRAFTS_BYTES: usize = 17 << 10;
+/// The most that the unsaved tables in one datagram add up to. A loan leaves further bytes behind.
+pub const MAX_SENT_TABLES_BYTES: usize = 17 << 10;
 
 /// Dates work that no bank knows of yet.
 ///
@@ -167,7 +167,7 @@ pub struct Loan<'a> {
     pub id: LoanId,
     /// Who gets the return.
     pub owner: WorkerId,
-    /// The epoch in which the task's line left the books of a bank.
+    /// The epoch in which the task's line left the state of a bank.
     pub epoch: Epoch,
     /// How soon the return is due.
     pub term_us: u32,
@@ -183,19 +183,19 @@ pub struct Loan<'a> {
     #[serde(borrow)]
     pub task: Spawn<'a>,
     /// Those of its tables, and of the tables in those, that are not saved yet.
-    pub drafts: Vec<SentDraft>,
+    pub unsaved_tables: Vec<SentTable>,
 }
 
 /// A table that is not saved yet. In a list, it comes after those that it contains.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SentDraft {
+pub struct SentTable {
     /// Its account, which its putter's bank keeps open.
     pub table: TableId,
     /// As much of it as fits.
     pub contents: SentContents,
 }
 
-/// What a datagram has of a [`SentDraft`].
+/// What a datagram has of a [`SentTable`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SentContents {
     /// Its bytes and its references.
@@ -204,12 +204,12 @@ pub enum SentContents {
     Stub(Saver, Option<Listing>),
 }
 
-/// A worker that has a draft whole, and has promised to save it.
+/// A worker that has an unsaved table whole, and has promised to save it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Saver {
     /// Its identity.
     pub worker: WorkerId,
-    /// The number under which it has the draft.
+    /// The number under which it has the unsaved table.
     pub serial: u64,
     /// Where it serves the bytes meanwhile, if it has a data folder.
     pub disk: Option<Disk>,
@@ -235,15 +235,15 @@ pub struct Return<'a> {
     /// Tasks that it has lent on, and to whom.
     #[serde(borrow)]
     pub lent: Vec<(LoanId, WorkerId, Spawn<'a>)>,
-    /// The drafts that it names, but for the lent task's own.
-    pub drafts: Vec<SentDraft>,
+    /// The unsaved tables that it names, but for the lent task's own.
+    pub unsaved_tables: Vec<SentTable>,
 }
 
 impl<'a> Return<'a> {
     /// Gives a task back that has not run, for a bank to place.
     pub fn refusing(loan: LoanId, epoch: Epoch, task: Spawn<'a>) -> Return<'a> {
-        let (reports, claimed, lent, drafts) = Default::default();
-        Return { loan, epoch, reports, sent: vec![task], claimed, lent, drafts }
+        let (reports, claimed, lent, unsaved_tables) = Default::default();
+        Return { loan, epoch, reports, sent: vec![task], claimed, lent, unsaved_tables }
     }
 
     /// The tasks that are to take the place of the lent one.

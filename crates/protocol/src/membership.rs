@@ -40,7 +40,7 @@ pub enum Removal {
     Retired,
     /// It was declared lost, and the others are counting their credit to find what went with it.
     Recounting,
-    /// What went with it has been taken off the books.
+    /// What went with it has been taken off the ledger.
     WrittenOff,
 }
 

@@ -12,8 +12,8 @@ use crate::goal::{GoalKey, Lemma};
 use crate::kind::{Kind, TaskTypes};
 use crate::link::Address;
 use crate::membership::Membership;
-use crate::shelf::{Pass, Shelf};
 use crate::status::{BankStatus, Event, JobStatus};
+use crate::summary::{Pass, QueueSummary};
 use crate::tables::{Disk, DiskId, FromCatalog, ToCatalog, Usage};
 use crate::task::{Delivery, Label, Output};
 use crate::wait::{Need, Wait};
@@ -71,7 +71,7 @@ pub enum ToBank<'a> {
     /// How much work another bank has.
     Load(Load),
     /// What waits on some of another bank's workers.
-    Shelves(Vec<(WorkerId, Shelf)>),
+    Summaries(Vec<(WorkerId, QueueSummary)>),
     /// To the first bank: on which machines another bank's leader runs, and could.
     Hosts(Hosts),
     /// From the first bank: the replica on this machine should lead.
@@ -128,7 +128,7 @@ pub enum FromBank<'a> {
         /// The pause that lets all of the bank's workers have their turn.
         pace_us: u32,
         /// How busy the cluster is.
-        demand: Demand,
+        demand: ClusterDemand,
         /// One for each of the commit's requests.
         replies: Vec<Reply>,
     },
@@ -147,7 +147,7 @@ pub enum FromBank<'a> {
         /// The worker should give up what waits there until it has so many tasks, running ones included.
         keep: u32,
         /// How busy the cluster is.
-        demand: Demand,
+        demand: ClusterDemand,
     },
     /// Another worker is idle: give up the tasks that wait to [run alone](crate::crash).
     ShedSuspects,
@@ -347,7 +347,7 @@ impl Load {
 
 /// How short of work the whole cluster is. It is a hint too.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Demand {
+pub struct ClusterDemand {
     /// How many of every hundred slots have no task, however many tasks wait elsewhere.
     pub idle_percent: u8,
 }

@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::pack::{MAX_LOOSE, Pack, Pile};
-use crate::shelf::{MAX_JOBS, Shelf, Stock};
+use crate::summary::{JobSummary, MAX_JOBS, QueueSummary};
 use crate::task::Label;
 use crate::{JobId, ScopeId};
 
@@ -151,8 +151,8 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
         None
     }
 
-    /// A summary for a shelf of this `depth`.
-    pub fn shelf(&self, depth: u32) -> Shelf {
+    /// A job's part of a summary of this `depth`.
+    pub fn summary(&self, depth: u32) -> QueueSummary {
         let stock = |job| {
             let (mut tasks, mut floor) = (0, 0);
             for (priority, more) in self.best_first(job) {
@@ -163,9 +163,9 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
                 }
                 tasks += more;
             }
-            Stock { job, tasks: tasks.try_into().unwrap_or(u32::MAX), floor }
+            JobSummary { job, tasks: tasks.try_into().unwrap_or(u32::MAX), floor }
         };
-        Shelf { depth, stocks: self.jobs().take(MAX_JOBS).map(stock).collect() }
+        QueueSummary { depth, stocks: self.jobs().take(MAX_JOBS).map(stock).collect() }
     }
 
     /// Drops every task of `job`.

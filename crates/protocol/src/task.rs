@@ -59,7 +59,7 @@ pub enum Place {
     /// The task is the continuation of a new scope, made of the children that follow it.
     #[doc(hidden)]
     After(Members),
-    /// On the worker that it was [passed](crate::shelf::Pass) to.
+    /// On the worker that it was [passed](crate::summary::Pass) to.
     #[doc(hidden)]
     With(WorkerId),
     /// What `Key` becomes for a task that may read a large table. Only the key's worker can tell what

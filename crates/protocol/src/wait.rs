@@ -1,7 +1,7 @@
 //! What waits for an operator, and the command that ends the wait.
 //!
 //! `status`, `explain` and the status page show every [`Wait`] alike. To add one, add a [`Need`],
-//! and report it from `bank/src/teller/waits.rs`.
+//! and report it from `bank/src/server/waits.rs`.
 
 use std::fmt;
 
@@ -62,7 +62,8 @@ pub enum Need {
     /// A worker is turned away, because its data folder is a copy of another's.
     OwnFolder {
         /// The one that is turned away.
-        twin: String,
+        #[serde(rename = "twin")]
+        duplicate: String,
         /// The one that works.
         holder: String,
     },
@@ -163,8 +164,8 @@ impl Wait {
                  are a majority of bank {bank}",
                 list(blank)
             ),
-            Need::OwnFolder { twin, holder } => format!(
-                "{twin} cannot join bank {bank}: its data folder is a copy of that of {holder}, \
+            Need::OwnFolder { duplicate, holder } => format!(
+                "{duplicate} cannot join bank {bank}: its data folder is a copy of that of {holder}, \
                  which is running"
             ),
             Need::Domains { have, copies } => format!(

@@ -62,10 +62,10 @@ fn converse(
     let words = format!("task {} {} : ", task.name, task.tables.len());
     process.give_task(&[words.as_bytes(), &task.arguments], &|| cx.is_cancelled())?;
     let tables = task.tables.iter().cloned().chain(process.kept.drain(..)).collect();
-    Run { process, program, tables, mapped: Vec::new(), copies: Vec::new() }.obey(cx, 0)
+    Conversation { process, program, tables, mapped: Vec::new(), copies: Vec::new() }.obey(cx, 0)
 }
 
-struct Run<'a> {
+struct Conversation<'a> {
     process: &'a mut Process,
     program: Option<&'a TableRef>,
     /// The prover names tables by their index here.
@@ -84,7 +84,7 @@ enum Output {
     Plain(Value),
 }
 
-impl Run<'_> {
+impl Conversation<'_> {
     /// Until the end of the innermost of `nesting` open scopes, or else of the task.
     fn obey(&mut self, cx: &mut Context, nesting: u32) -> Result<(), Error> {
         loop {

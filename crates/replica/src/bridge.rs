@@ -1,6 +1,6 @@
-//! What the teller and consensus say to each other.
+//! What the server and consensus say to each other.
 
-use allback_bank::{BadSnapshot, Role, Teller};
+use allback_bank::{BadSnapshot, Role, Server};
 use allback_consensus::{Consensus, Output, Term, Ticket};
 use allback_protocol::link::{Address, Time};
 use bytes::Bytes;
@@ -10,73 +10,73 @@ const SHED_BYTES: u64 = 256 << 20;
 /// So is freeing this much memory, unless the snapshot would be much larger.
 const GAINED_BYTES: u64 = 32 << 20;
 
-/// Joins a [`Teller`] to consensus. It does no I/O, so a simulator can use it too.
+/// Joins a [`Server`] to consensus. It does no I/O, so a simulator can use it too.
 #[derive(Debug, Default)]
 pub struct Bridge {
-    /// The term in which the teller believes that it leads.
+    /// The term in which the server believes that it leads.
     term: Option<Term>,
-    /// The most that the volumes have taken since a snapshot was last hastened.
-    most_volume_bytes: u64,
+    /// The most that the blobs have taken since a snapshot was last hastened.
+    most_blob_bytes: u64,
     /// What they took after the last entry, and what they have gained since a snapshot was last hastened.
-    volume_bytes: u64,
+    blob_bytes: u64,
     gained_bytes: u64,
 }
 
 impl Bridge {
-    /// Has the teller do what consensus says, and returns its answer if there is one.
+    /// Has the server do what consensus says, and returns its answer if there is one.
     pub fn tell(
         &mut self,
-        teller: &mut Teller,
+        server: &mut Server,
         output: Output,
         now: Time,
     ) -> Result<Option<Request>, BadSnapshot> {
         match output {
             Output::Apply(entry) => {
-                teller.apply(&entry, now);
-                let is_due = self.has_shed_volumes(teller) | self.has_gained_volumes(teller);
+                server.apply(&entry, now);
+                let is_due = self.has_shed_blobs(server) | self.has_gained_blobs(server);
                 return Ok(is_due.then_some(Request::HastenSnapshot));
             }
-            Output::Restore(snapshot, volumes) => teller.restore(&snapshot, volumes)?,
+            Output::Restore(snapshot, blobs) => server.restore(&snapshot, blobs)?,
             Output::Snapshot(ticket) => {
-                let ticket = ticket.with_volumes(teller.volumes());
-                return Ok(Some(Request::Snapshot(ticket, teller.snapshot().into())));
+                let ticket = ticket.with_blobs(server.blobs());
+                return Ok(Some(Request::Snapshot(ticket, server.snapshot().into())));
             }
             Output::Lead { term, roll_call, lineage } => {
                 self.term = Some(term);
-                teller.handle_role(Role::Leader { roll_call, lineage }, now);
+                server.handle_role(Role::Leader { roll_call, lineage }, now);
             }
             Output::Follow(leader) => {
                 self.term = None;
-                teller.handle_role(Role::Follower { leader }, now);
+                server.handle_role(Role::Follower { leader }, now);
             }
-            Output::Need(need) => teller.handle_need(need),
-            Output::Replicas(replicas) => teller.handle_replicas(replicas),
+            Output::Need(need) => server.handle_need(need),
+            Output::Replicas(replicas) => server.handle_replicas(replicas),
         }
         Ok(None)
     }
 
-    /// The teller's next request.
-    pub fn poll(&self, teller: &mut Teller, now: Time) -> Option<Request> {
+    /// The server's next request.
+    pub fn poll(&self, server: &mut Server, now: Time) -> Option<Request> {
         let term = self.term?;
-        let proposal = teller.poll_proposal(now).map(|entry| Request::Propose(term, entry));
-        proposal.or_else(|| Some(Request::HandOver(term, teller.poll_successor()?)))
+        let proposal = server.poll_proposal(now).map(|entry| Request::Propose(term, entry));
+        proposal.or_else(|| Some(Request::HandOver(term, server.poll_successor()?)))
     }
 
-    /// Whether most of the volumes have gone. Their files stay until the next snapshot, which an idle
+    /// Whether most of the blobs have gone. Their files stay until the next snapshot, which an idle
     /// bank would never take.
-    fn has_shed_volumes(&mut self, teller: &Teller) -> bool {
-        let (left, most) = (teller.bank().volume_bytes(), self.most_volume_bytes);
+    fn has_shed_blobs(&mut self, server: &Server) -> bool {
+        let (left, most) = (server.bank().blob_bytes(), self.most_blob_bytes);
         let has_shed = left < most / 2 && (left == 0 || most - left > SHED_BYTES);
-        self.most_volume_bytes = if has_shed { left } else { most.max(left) };
+        self.most_blob_bytes = if has_shed { left } else { most.max(left) };
         has_shed
     }
 
-    /// Whether new volumes take much memory. They stay there until the next snapshot, and may grow
+    /// Whether new blobs take much memory. They stay there until the next snapshot, and may grow
     /// several times as fast as the log does.
-    fn has_gained_volumes(&mut self, teller: &Teller) -> bool {
-        let before = std::mem::replace(&mut self.volume_bytes, teller.bank().volume_bytes());
-        let gained = self.gained_bytes + self.volume_bytes.saturating_sub(before);
-        let is_much = gained > GAINED_BYTES && gained > teller.bank().bytes() as u64 / 2;
+    fn has_gained_blobs(&mut self, server: &Server) -> bool {
+        let before = std::mem::replace(&mut self.blob_bytes, server.bank().blob_bytes());
+        let gained = self.gained_bytes + self.blob_bytes.saturating_sub(before);
+        let is_much = gained > GAINED_BYTES && gained > server.bank().bytes() as u64 / 2;
         self.gained_bytes = if is_much { 0 } else { gained };
         is_much
     }

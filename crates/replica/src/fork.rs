@@ -1,4 +1,4 @@
-//! Reads the books in a child process, which sees them as they were when it was forked.
+//! Reads the state in a child process, which sees it as it was at the fork.
 //!
 //! Encoding or searching gigabytes takes seconds, in which a leader would serve nobody. A fork only
 //! copies page tables, whatever is in the pages (journal/stalls.md).
@@ -26,7 +26,7 @@ pub type Sink<'a> = BufWriter<&'a File>;
 pub fn fork(
     write: impl FnOnce(&mut Sink) -> io::Result<()>,
 ) -> io::Result<JoinHandle<io::Result<Bytes>>> {
-    let file = File::from(memfd_create("books", MemfdFlags::CLOEXEC)?);
+    let file = File::from(memfd_create("state", MemfdFlags::CLOEXEC)?);
     let parent = std::process::id();
     // SAFETY: the child takes no lock that another thread may have held (allocators reset theirs at
     // a fork), and ends without returning or running a destructor of the parent's.
@@ -131,13 +131,13 @@ mod tests {
     #[tokio::test]
     async fn a_child_sees_the_past_and_keeps_no_socket_open() {
         let (near, mut far) = UnixStream::pair().unwrap();
-        let mut books = b"before".to_vec();
+        let mut state = b"before".to_vec();
         let child = fork(|sink| {
             thread::sleep(Duration::from_secs(2));
-            sink.write_all(&books)
+            sink.write_all(&state)
         });
         let began = Instant::now();
-        books.fill(0);
+        state.fill(0);
         drop(near);
         assert_eq!(far.read(&mut [0]).unwrap(), 0);
         assert!(began.elapsed() < Duration::from_secs(1));

@@ -7,24 +7,24 @@
 //!  workers, banks        other replicas
 //!        │                     │
 //!    ┌───┴────┐  Request  ┌────┴──────┐   Write   ┌────────┐
-//!    │ teller │ ────────► │ consensus │ ────────► │ folder │
+//!    │ server │ ────────► │ consensus │ ────────► │ folder │
 //!    └────────┘ ◄──────── └───────────┘ ◄──────── └────────┘
 //!                 Output                 written
 //! ```
 //!
-//! What reads all of the books, as a snapshot does, is left to a forked child once they are large.
+//! What reads all of the state, as a snapshot does, is left to a forked child once it is large.
 
 mod bridge;
 mod error;
 mod folder;
 mod fork;
 mod gone;
-mod mark;
 mod options;
 mod replication;
+mod restart_token;
 mod room;
+mod server;
 mod surveys;
-mod teller;
 mod turns;
 
 use allback_consensus::{Append, Saved, Write};
@@ -40,7 +40,7 @@ pub use replication::{Outputs, Replication};
 /// Runs a replica until SIGTERM or SIGINT, or until it cannot go on.
 pub fn run(options: Options) -> Result<(), Error> {
     tracing::info!(bank = options.bank, pid = std::process::id(), "a replica starts");
-    turns::runtime()?.block_on(teller::serve(options))
+    turns::runtime()?.block_on(server::serve(options))
 }
 
 /// Creates a bank in the folder of **one** of its replicas. The others start on empty folders.

@@ -1,4 +1,4 @@
-//! The consensus thread and the disk thread, and the teller's handle to them.
+//! The consensus thread and the disk thread, and the server's handle to them.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use allback_protocol::wait::Wait;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
-use crate::mark::MarkFile;
+use crate::restart_token::TokenFile;
 use crate::turns::{self, Alarm};
 use crate::{Error, Folder, Options, Request, random};
 
@@ -46,14 +46,14 @@ const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 /// The consensus thread.
 struct Driver {
     consensus: Consensus,
-    mark_file: Option<MarkFile>,
+    token_file: Option<TokenFile>,
     started: Instant,
     listener: Listener,
     hub: Hub,
     requests: UnboundedReceiver<Request>,
     outputs: UnboundedSender<Result<Output, Error>>,
     /// The thread that takes those, which may be [napping](turns::nap).
-    teller: thread::Thread,
+    server: thread::Thread,
     leads: bool,
     unapplied_bytes: Arc<AtomicUsize>,
     callers: UnboundedSender<Connection>,
@@ -81,19 +81,19 @@ impl Replication {
             domain: options.domain.clone().unwrap_or_else(allback_net::host_name),
             peers: options.peers.clone(),
             seed: random(),
-            mark: None,
+            token: None,
             settings: Settings { replace_after, ..Settings::default() },
         };
         tracing::info!(dir = %options.dir.display(), "reading the data folder");
         let (folder, saved) = Folder::open(&options.dir, config.bank)?;
-        let mark_file = MarkFile::open(&options.dir, &config.address)
+        let token_file = TokenFile::open(&options.dir, &config.address)
             .inspect_err(|error| {
                 tracing::warn!(
                     "this replica will have no vote for a moment after each restart: {error}"
                 );
             })
             .ok();
-        config.mark = mark_file.as_ref().and_then(MarkFile::stored);
+        config.token = token_file.as_ref().and_then(TokenFile::stored);
 
         let (requests, requests_in) = unbounded_channel();
         let (outputs_out, queue) = unbounded_channel();
@@ -103,24 +103,24 @@ impl Replication {
         let (written_out, written) = unbounded_channel();
         let (writes, writes_in) = std::sync::mpsc::channel();
         let (listening_out, listening) = tokio::sync::oneshot::channel();
-        let (listen, tellers_runtime) = (options.listen.clone(), Handle::current());
-        let teller = thread::current();
+        let (listen, servers_runtime) = (options.listen.clone(), Handle::current());
+        let server = thread::current();
         let drive = async move {
             let mut listener = match Listener::bind(&listen, security.clone()).await {
                 Ok(listener) => listener,
                 Err(error) => return drop(listening_out.send(Err(error))),
             };
             let _ = listening_out.send(Ok(()));
-            listener.serve_on(Service::Bank, tellers_runtime);
+            listener.serve_on(Service::Bank, servers_runtime);
             let driver = Driver {
                 consensus: Consensus::new(config, saved, Duration::ZERO),
-                mark_file,
+                token_file,
                 started: Instant::now(),
                 listener,
                 hub: Hub::new(Service::Consensus, security),
                 requests: requests_in,
                 outputs: outputs_out.clone(),
-                teller,
+                server,
                 leads: false,
                 unapplied_bytes,
                 callers: callers_out,
@@ -234,7 +234,7 @@ impl Driver {
         let outputs: Vec<_> = std::iter::from_fn(|| self.consensus.poll_output()).collect();
         let commands: Vec<_> = std::iter::from_fn(|| self.consensus.poll_link()).collect();
         // Both may vouch for something that the next process must not forget.
-        self.mark_file.as_mut().map_or(Ok(()), |file| file.store(self.consensus.mark()))?;
+        self.token_file.as_mut().map_or(Ok(()), |file| file.store(self.consensus.token()))?;
         for output in outputs {
             match &output {
                 Output::Apply(entry) => _ = self.unapplied_bytes.fetch_add(entry.len(), Relaxed),
@@ -249,7 +249,7 @@ impl Driver {
             let is_awaited = self.leads || !matches!(output, Output::Apply(_));
             let _ = self.outputs.send(Ok(output));
             if is_awaited {
-                self.teller.unpark();
+                self.server.unpark();
             }
         }
         self.consensus.set_congested(self.unapplied_bytes.load(Relaxed) > MAX_UNAPPLIED_BYTES);

@@ -7,16 +7,16 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::Duration;
 
-use allback_bank::Teller;
+use allback_bank::Server;
 use allback_protocol::link::Time;
 
 use crate::{Error, Request};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
-/// The log of a bank with small books, and what a job can add until the leader has heard.
+/// The log of a bank with small state, and what a job can add until the leader has heard.
 const RESERVE_BYTES: u64 = 512 << 20;
-/// The next snapshot, and the log until that is saved, take this many times the books.
-const RESERVE_BOOKS: u64 = 4;
+/// The next snapshot, and the log until that is saved, take this many times the state.
+const RESERVE_STATES: u64 = 4;
 
 pub(crate) struct Room {
     free_bytes: Arc<AtomicU64>,
@@ -42,15 +42,15 @@ impl Room {
     }
 
     /// What to tell consensus, if the disk has become short of room or has ceased to be.
-    pub fn poll(&mut self, teller: &Teller, now: Time) -> Option<Request> {
+    pub fn poll(&mut self, server: &Server, now: Time) -> Option<Request> {
         if now < self.look_at {
             return None;
         }
         self.look_at = now + LOOK_EVERY;
-        let (free, bank) = (self.free_bytes.load(Relaxed), teller.bank());
-        let reserve = RESERVE_BYTES + RESERVE_BOOKS * bank.bytes() as u64;
-        let unsaved = || teller.volumes().iter().map(|it| it.bytes_in_memory() as u64).sum::<u64>();
-        let is_short = free < reserve + bank.volume_bytes() && free < reserve + unsaved();
+        let (free, bank) = (self.free_bytes.load(Relaxed), server.bank());
+        let reserve = RESERVE_BYTES + RESERVE_STATES * bank.bytes() as u64;
+        let unsaved = || server.blobs().iter().map(|it| it.bytes_in_memory() as u64).sum::<u64>();
+        let is_short = free < reserve + bank.blob_bytes() && free < reserve + unsaved();
         let is_news = std::mem::replace(&mut self.is_short, is_short) != is_short;
         if is_news && is_short {
             tracing::warn!("this replica's disk is nearly full: {} MiB are free", free >> 20);

@@ -1,9 +1,9 @@
-//! Snapshots and explanations, which read all of the books. Large books are read in a [child](fork).
+//! Snapshots and explanations, which read all of the state. A large state is read in a [child](fork).
 
 use std::io::{self, Write};
 use std::time::Duration;
 
-use allback_bank::{Inquiry, Teller};
+use allback_bank::{Inquiry, Server};
 use allback_consensus::Ticket;
 use allback_protocol::codec;
 use allback_protocol::link::Time;
@@ -13,12 +13,12 @@ use tokio::task::JoinSet;
 use crate::Request;
 use crate::fork::{fork, prefer_huge_pages};
 
-/// Books up to this size are encoded in a few milliseconds, which is less than a fork costs in
+/// A state up to this size is encoded in a few milliseconds, which is less than a fork costs in
 /// page faults afterwards.
 const SMALL_BYTES: usize = 4 << 20;
 /// After a snapshot has failed, as it does when memory is short, the next waits this long.
 const RETRY: Duration = Duration::from_secs(1);
-/// Books this large get huge pages. Smaller ones fork quickly anyway, and would only waste memory.
+/// A state this large gets huge pages. Smaller ones fork quickly anyway, and would only waste memory.
 const LARGE_BYTES: usize = 128 << 20;
 const ADVISE_EVERY: Duration = Duration::from_millis(100);
 
@@ -37,18 +37,18 @@ pub(crate) enum Survey {
 }
 
 impl Surveys {
-    /// Takes a snapshot of the books as they are now. Gives it, unless that is left to a child.
-    pub fn snapshot(&mut self, teller: &Teller, ticket: Ticket) -> Option<Request> {
-        let (ticket, mut small) = (ticket.with_volumes(teller.volumes()), Small(Vec::new()));
-        if teller.write_snapshot(&mut small).is_ok() {
+    /// Takes a snapshot of the state as it is now. Gives it, unless that is left to a child.
+    pub fn snapshot(&mut self, server: &Server, ticket: Ticket) -> Option<Request> {
+        let (ticket, mut small) = (ticket.with_blobs(server.blobs()), Small(Vec::new()));
+        if server.write_snapshot(&mut small).is_ok() {
             return Some(Request::Snapshot(ticket, small.0.into()));
         }
-        let child = match fork(|sink| teller.write_snapshot(sink)) {
+        let child = match fork(|sink| server.write_snapshot(sink)) {
             Ok(child) => child,
             Err(error) => {
                 // Without snapshots the log would fill the disk, which is worse than a stall.
                 tracing::warn!("cannot fork, so this replica pauses for its snapshot: {error}");
-                return Some(Request::Snapshot(ticket, teller.snapshot().into()));
+                return Some(Request::Snapshot(ticket, server.snapshot().into()));
             }
         };
         self.children.spawn(async move {
@@ -61,23 +61,23 @@ impl Surveys {
         None
     }
 
-    /// Keeps the next fork short as the books grow.
-    pub fn prepare(&mut self, teller: &Teller, now: Time) {
+    /// Keeps the next fork short as the state grows.
+    pub fn prepare(&mut self, server: &Server, now: Time) {
         if now >= self.advise_at {
             self.advise_at = now + ADVISE_EVERY;
-            if teller.bank().bytes() > LARGE_BYTES {
+            if server.bank().bytes() > LARGE_BYTES {
                 prefer_huge_pages();
             }
         }
     }
 
-    /// Starts on the next explanation that the teller has put aside.
-    pub fn explain(&mut self, teller: &mut Teller) {
+    /// Starts on the next explanation that the server has put aside.
+    pub fn explain(&mut self, server: &mut Server) {
         if !self.is_explaining
-            && let Some(inquiry) = teller.poll_inquiry()
+            && let Some(inquiry) = server.poll_inquiry()
         {
             self.is_explaining = true;
-            let child = fork(|sink| sink.write_all(&codec::encode(&teller.explain(&inquiry))));
+            let child = fork(|sink| sink.write_all(&codec::encode(&server.explain(&inquiry))));
             self.children.spawn(async move {
                 let outcome = match child {
                     Ok(child) => child.await,
@@ -94,13 +94,13 @@ impl Surveys {
     }
 
     /// Passes on what a child found. A snapshot is for consensus.
-    pub fn finish(&mut self, survey: Survey, teller: &mut Teller) -> Option<Request> {
+    pub fn finish(&mut self, survey: Survey, server: &mut Server) -> Option<Request> {
         match survey {
             Survey::Snapshot(ticket, Some(state)) => Some(Request::Snapshot(ticket, state)),
             Survey::Snapshot(ticket, None) => Some(Request::NoSnapshot(ticket)),
             Survey::Explanation(inquiry, written) => {
                 self.is_explaining = false;
-                teller.answer(inquiry, written.and_then(|bytes| codec::decode(&bytes).ok()));
+                server.answer(inquiry, written.and_then(|bytes| codec::decode(&bytes).ok()));
                 None
             }
         }

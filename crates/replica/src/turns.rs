@@ -1,4 +1,4 @@
-//! What the teller's thread and the consensus thread share: each runs an I/O-free core in turns.
+//! What the server's thread and the consensus thread share: each runs an I/O-free core in turns.
 
 use std::pin::Pin;
 use std::time::{Duration, Instant};

@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use allback_consensus::{Append, Entry, Position, Saved, Snapshot, Write};
-use allback_protocol::volume::Volume;
+use allback_protocol::blob::Blob;
 use allback_protocol::{BankId, codec};
 use allback_replica::{CreateOptions, Error, Folder, create};
 use tempfile::tempdir;
@@ -24,9 +24,9 @@ fn random_writes_read_back_as_written_and_old_files_go() {
             let base = expected.snapshot.as_ref().map_or(0, |snapshot| snapshot.position.index);
             let (commit, last) = (expected.commit.max(base), base + expected.entries.len() as u64);
             let write = match rng.u8(..20) {
-                0 => Write::Install(with_volumes(last + rng.u64(1..5), rng.usize(..3 << 20))),
+                0 => Write::Install(with_blobs(last + rng.u64(1..5), rng.usize(..3 << 20))),
                 1 | 2 if commit > base => Write::Compact(
-                    compacted.insert(with_volumes(commit, rng.usize(..3 << 20))).clone(),
+                    compacted.insert(with_blobs(commit, rng.usize(..3 << 20))).clone(),
                 ),
                 _ => {
                     let first = rng.u64(commit + 1..=last + 1);
@@ -47,7 +47,7 @@ fn random_writes_read_back_as_written_and_old_files_go() {
                 (folder, expected) = (reopened, found);
             }
         }
-        folder.write([Write::Install(with_volumes(10_000, 10))]).unwrap();
+        folder.write([Write::Install(with_blobs(10_000, 10))]).unwrap();
         drop(folder);
         drop(Folder::open(dir.path(), BANK).unwrap());
         assert_eq!(files(dir.path(), "snapshot-").len(), 1);
@@ -57,24 +57,24 @@ fn random_writes_read_back_as_written_and_old_files_go() {
 }
 
 #[test]
-fn a_volume_leaves_memory_and_is_written_once_and_missed_if_it_is_damaged() {
+fn a_blob_leaves_memory_and_is_written_once_and_missed_if_it_is_damaged() {
     let damages: [fn(&Path); 3] = [
         |path| flip(path, 5000),
         |path| open_file(path).set_len(0).unwrap(),
         |path| fs::remove_file(path).unwrap(),
     ];
     for damage in damages {
-        let (dir, snapshots) = (tempdir().unwrap(), [8, 9].map(|index| with_volumes(index, 10)));
-        let early = snapshots[0].volumes[0].clone();
+        let (dir, snapshots) = (tempdir().unwrap(), [8, 9].map(|index| with_blobs(index, 10)));
+        let early = snapshots[0].blobs[0].clone();
         let path = dir.path().join("volumes").join(early.id().to_string());
         let mut folder = Folder::open(dir.path(), BANK).unwrap().0;
-        folder.write([Write::Volume(early.clone())]).unwrap();
+        folder.write([Write::Blob(early.clone())]).unwrap();
         assert!(early.is_in_file());
         folder.write([Write::Install(snapshots[0].clone())]).unwrap();
         let written_at = fs::metadata(&path).unwrap().modified().unwrap();
         folder.write([Write::Install(snapshots[1].clone())]).unwrap();
         assert_eq!(fs::metadata(&path).unwrap().modified().unwrap(), written_at);
-        assert!(snapshots.iter().flat_map(|it| &it.volumes).all(Volume::is_in_file));
+        assert!(snapshots.iter().flat_map(|it| &it.blobs).all(Blob::is_in_file));
         drop(folder);
 
         assert!(Folder::open(dir.path(), BANK).unwrap().1.snapshot == Some(snapshots[1].clone()));
@@ -212,15 +212,15 @@ fn snapshot(index: u64, bytes: usize) -> Snapshot {
 }
 
 /// Snapshots that follow each other share some.
-fn with_volumes(index: u64, bytes: usize) -> Snapshot {
+fn with_blobs(index: u64, bytes: usize) -> Snapshot {
     let mut snapshot = snapshot(index, bytes);
-    snapshot.volumes = (index / 8..index / 8 + 3).map(volume).collect();
-    snapshot.volumes.sort_by_key(Volume::id);
+    snapshot.blobs = (index / 8..index / 8 + 3).map(blob).collect();
+    snapshot.blobs.sort_by_key(Blob::id);
     snapshot
 }
 
-fn volume(n: u64) -> Volume {
-    Volume::new(n.to_le_bytes().repeat(1000).into())
+fn blob(n: u64) -> Blob {
+    Blob::new(n.to_le_bytes().repeat(1000).into())
 }
 
 fn files(dir: &Path, prefix: &str) -> Vec<PathBuf> {

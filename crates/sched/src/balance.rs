@@ -1,13 +1,13 @@
 //! Evens out queues, for a bank's leader: which of its workers shed tasks, and which banks get them.
 //!
 //! Each worker has a **target**: a task for each slot and its part of all that wait in the cluster, as
-//! far as it has an appetite. Whatever is short of a target is asked of those furthest above theirs.
+//! far as it has demand. Whatever is short of a target is asked of those furthest above theirs.
 
 use std::cmp::Reverse;
 
 use allback_protocol::WorkerId;
-use allback_protocol::commit::Appetite;
-use allback_protocol::message::{Demand, Load};
+use allback_protocol::commit::WorkerDemand;
+use allback_protocol::message::{ClusterDemand, Load};
 
 use crate::tuning::KEYED_QUEUE;
 
@@ -15,7 +15,7 @@ use crate::tuning::KEYED_QUEUE;
 #[derive(Clone, Copy)]
 pub struct WorkerLoad {
     /// How many tasks it runs at once, and how many would last until it is next stocked.
-    pub appetite: Appetite,
+    pub demand: WorkerDemand,
     /// How many run or wait there, or are on their way.
     pub tasks: u32,
 }
@@ -36,7 +36,7 @@ pub struct Survey {
     /// What to tell other banks.
     pub load: Load,
     /// What to tell workers.
-    pub demand: Demand,
+    pub demand: ClusterDemand,
     /// How many tasks those below their target lack.
     pub lack: u64,
     /// Those above it, the furthest first.
@@ -46,19 +46,19 @@ pub struct Survey {
 impl WorkerLoad {
     /// Whether a new task would start at once.
     pub fn has_free_slot(self) -> bool {
-        self.tasks < self.appetite.width
+        self.tasks < self.demand.width
     }
 
     /// Whether a keyed task would wait here for longer than a commit takes. It is then better off in
     /// an idle slot: it may be the one that a long line is waiting for.
     pub fn is_backed_up(self) -> bool {
-        let Appetite { width, want } = self.appetite;
+        let WorkerDemand { width, want } = self.demand;
         self.tasks >= width.saturating_add((want.saturating_sub(width) / 2).max(KEYED_QUEUE))
     }
 
     /// Whether so many `keyed` tasks are all that it wants. More are better off anywhere.
     pub fn is_swamped(self, keyed: u32) -> bool {
-        keyed >= self.appetite.want.max(KEYED_QUEUE)
+        keyed >= self.demand.want.max(KEYED_QUEUE)
     }
 }
 
@@ -70,20 +70,20 @@ impl Survey {
         other_banks: impl Iterator<Item = Load>,
     ) -> Survey {
         let mut load = Load { tasks: queued, ..Load::default() };
-        for (_, WorkerLoad { appetite, tasks }) in workers.clone() {
-            load.width += u64::from(appetite.width);
-            load.idle += u64::from(appetite.width.saturating_sub(tasks));
+        for (_, WorkerLoad { demand, tasks }) in workers.clone() {
+            load.width += u64::from(demand.width);
+            load.idle += u64::from(demand.width.saturating_sub(tasks));
             load.tasks += u64::from(tasks);
         }
         // A bank without workers counts too, or its tasks would be asked for only as slots fall idle.
         let all = other_banks.fold(load, Load::saturating_add);
         let per_slot = |count: u64| count as f64 / all.width.max(1) as f64;
-        let demand = Demand { idle_percent: (100.0 * per_slot(all.idle)) as u8 };
+        let demand = ClusterDemand { idle_percent: (100.0 * per_slot(all.idle)) as u8 };
         let level = per_slot(all.tasks).max(1.0);
 
         let (mut lack, mut above, mut excess) = (0, 0, Vec::new());
-        for (worker, WorkerLoad { appetite, tasks }) in workers {
-            let target = ((f64::from(appetite.width) * level) as u32).min(appetite.want);
+        for (worker, WorkerLoad { demand, tasks }) in workers {
+            let target = ((f64::from(demand.width) * level) as u32).min(demand.want);
             lack += u64::from(target.saturating_sub(tasks));
             if tasks > target {
                 let half = (tasks - target).div_ceil(2);
@@ -126,8 +126,8 @@ mod tests {
     /// Of workers with two slots and so many tasks.
     fn survey(tasks: &[u32], other_banks: &[Load]) -> Survey {
         let workers = (0..).zip(tasks).map(|(serial, &tasks)| {
-            let appetite = Appetite { width: 2, want: 100 };
-            (WorkerId { bank: BankId::FIRST, serial }, WorkerLoad { appetite, tasks })
+            let demand = WorkerDemand { width: 2, want: 100 };
+            (WorkerId { bank: BankId::FIRST, serial }, WorkerLoad { demand, tasks })
         });
         Survey::new(workers, 0, other_banks.iter().copied())
     }

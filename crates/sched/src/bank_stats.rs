@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use allback_protocol::link::Time;
-use allback_protocol::message::Demand;
+use allback_protocol::message::ClusterDemand;
 
 use crate::tuning::{TERMS, TRIPS};
 
@@ -16,7 +16,7 @@ pub struct BankStats {
     pub(crate) round: Duration,
     least_round: Option<Duration>,
     /// How busy the cluster was when the bank last said.
-    pub(crate) demand: Demand,
+    pub(crate) demand: ClusterDemand,
 }
 
 impl Default for BankStats {
@@ -26,7 +26,7 @@ impl Default for BankStats {
             interval: Duration::ZERO,
             round: Duration::from_millis(2),
             least_round: None,
-            demand: Demand { idle_percent: 100 },
+            demand: ClusterDemand { idle_percent: 100 },
         }
     }
 }
@@ -51,7 +51,7 @@ impl BankStats {
     }
 
     /// The bank has said how busy the cluster is.
-    pub fn record_demand(&mut self, demand: Demand) {
+    pub fn record_demand(&mut self, demand: ClusterDemand) {
         self.demand = demand;
     }
 

@@ -5,16 +5,16 @@
 //! this by running every check with a [`Policy`] that tosses coins.
 //!
 //! - A worker asks a [`Policy`], which is [`Soonest`], and [`FairShare`] whose job's turn it is.
-//! - Tasks that read large tables are found by [`Habits`], and dealt out by [`Spread`].
+//! - Tasks that read large tables are found by [`ReadStats`], and dealt out by [`Spread`].
 //! - A bank's leader evens out queues by [`balance`], and their jobs and priorities by [`mixing`].
 //! - [`tuning`] has all the constants.
 
 pub mod balance;
 mod bank_stats;
 mod fair_share;
-mod habits;
 pub mod mixing;
 mod policy;
+mod read_stats;
 mod soonest;
 mod spread;
 mod task_stats;
@@ -22,10 +22,10 @@ pub mod tuning;
 
 pub use bank_stats::BankStats;
 pub use fair_share::FairShare;
-pub use habits::{Carried, Habits};
 pub use policy::{
     Admission, Arrival, Home, News, Outlets, Policy, Prospect, Route, Shed, Situation,
 };
+pub use read_stats::{Carried, ReadStats};
 pub use soonest::Soonest;
-pub use spread::{Backlog, Spread};
+pub use spread::{Spread, WaitingReaders};
 pub use task_stats::TaskStats;

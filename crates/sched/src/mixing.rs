@@ -1,13 +1,13 @@
 //! Mixes the queues of busy workers, for a bank's leader, so that each has some tasks of every job,
 //! and good ones.
 //!
-//! Workers report their [`Shelf`] now and then. Each new report is held against the best offers, and
-//! whatever it wishes for is passed to it. With one job and one priority that is never anything.
+//! Workers report their [`QueueSummary`] now and then. Each new report is held against the best offers,
+//! and whatever it wishes for is passed to it. With one job and one priority that is never anything.
 
 use std::cmp::Reverse;
 
 use allback_protocol::WorkerId;
-use allback_protocol::shelf::{MAX_JOBS, Pass, Shelf, Stock};
+use allback_protocol::summary::{JobSummary, MAX_JOBS, Pass, QueueSummary};
 
 use crate::tuning::BEST_OFFERS;
 
@@ -17,39 +17,39 @@ pub struct Offer {
     /// The worker on which they wait, unless they wait at the bank.
     pub from: Option<WorkerId>,
     /// How many and how good they are.
-    pub stock: Stock,
+    pub stock: JobSummary,
 }
 
-/// Says who should pass what of one job's `offers` to the owners of `shelves`, and adds it to those.
+/// Says who should pass what of one job's `offers` to the owners of `summaries`, and adds it to those.
 pub fn grant(
     mut offers: Vec<Offer>,
-    shelves: &mut [(WorkerId, Shelf)],
+    summaries: &mut [(WorkerId, QueueSummary)],
 ) -> Vec<(Option<WorkerId>, Pass)> {
     let rank = |offer: &Offer| (offer.stock.floor, offer.stock.tasks);
     offers.sort_by_key(|offer| Reverse(rank(offer)));
     offers.truncate(BEST_OFFERS);
-    let grants = shelves.iter_mut().filter_map(|(owner, shelf)| {
+    let grants = summaries.iter_mut().filter_map(|(owner, summary)| {
         let others = offers.iter_mut().filter(|offer| offer.from != Some(*owner));
-        let wishes = others.filter_map(|offer| Some((wish(shelf, *owner, offer)?, offer)));
+        let wishes = others.filter_map(|offer| Some((wish(summary, *owner, offer)?, offer)));
         let (pass, offer) = wishes.max_by_key(|(_, offer)| rank(offer))?;
         offer.stock.tasks -= pass.tasks;
-        expect(shelf, &pass, offer.stock.floor);
+        expect(summary, &pass, offer.stock.floor);
         Some((offer.from, pass))
     });
     grants.collect()
 }
 
-/// What the `owner` of a shelf should be passed of an offer, if anything.
-fn wish(shelf: &Shelf, owner: WorkerId, &Offer { from, stock }: &Offer) -> Option<Pass> {
+/// What the `owner` of a summary should be passed of an offer, if anything.
+fn wish(summary: &QueueSummary, owner: WorkerId, &Offer { from, stock }: &Offer) -> Option<Pass> {
     // A worker keeps half for itself. A bank runs nothing, so it gives even its last task.
     let spare = if from.is_some() { stock.tasks / 2 } else { stock.tasks };
-    let own = shelf.stocks.iter().find(|own| own.job == stock.job);
+    let own = summary.stocks.iter().find(|own| own.job == stock.job);
     let has = own.map_or(0, |own| own.tasks);
-    let has_rival = shelf.stocks.len() > usize::from(own.is_some());
+    let has_rival = summary.stocks.len() > usize::from(own.is_some());
     let (above, tasks) = match own {
-        _ if shelf.stocks.len() >= MAX_JOBS => return None,
-        Some(own) if stock.floor > own.floor => (Some(own.floor), shelf.depth),
-        _ if has_rival && spare > has => (None, shelf.depth.saturating_sub(has)),
+        _ if summary.stocks.len() >= MAX_JOBS => return None,
+        Some(own) if stock.floor > own.floor => (Some(own.floor), summary.depth),
+        _ if has_rival && spare > has => (None, summary.depth.saturating_sub(has)),
         _ => return None,
     };
     let tasks = tasks.min(spare);
@@ -57,24 +57,25 @@ fn wish(shelf: &Shelf, owner: WorkerId, &Offer { from, stock }: &Offer) -> Optio
 }
 
 /// Counts tasks of about this `priority` that are on their way, so as not to wish twice.
-fn expect(shelf: &mut Shelf, &Pass { job, tasks, .. }: &Pass, priority: i32) {
-    match shelf.stocks.iter_mut().find(|stock| stock.job == job) {
+fn expect(summary: &mut QueueSummary, &Pass { job, tasks, .. }: &Pass, priority: i32) {
+    match summary.stocks.iter_mut().find(|stock| stock.job == job) {
         Some(own) => {
             (own.tasks, own.floor) = (own.tasks.saturating_add(tasks), own.floor.max(priority))
         }
-        None => shelf.stocks.push(Stock { job, tasks, floor: priority }),
+        None => summary.stocks.push(JobSummary { job, tasks, floor: priority }),
     }
 }
 
 #[test]
-fn a_shelf_wishes_only_for_better_tasks_or_another_job() {
+fn a_summary_wishes_only_for_better_tasks_or_another_job() {
     use allback_protocol::{BankId, JobId};
 
     let owner = WorkerId { bank: BankId::FIRST, serial: 0 };
-    let stock = |(job, tasks, floor)| Stock { job: JobId::new(BankId::FIRST, job), tasks, floor };
+    let stock =
+        |(job, tasks, floor)| JobSummary { job: JobId::new(BankId::FIRST, job), tasks, floor };
     let wish = |own: &[_], offer| {
-        let shelf = Shelf { depth: 2, stocks: own.iter().copied().map(stock).collect() };
-        let pass = wish(&shelf, owner, &Offer { from: None, stock: stock(offer) });
+        let summary = QueueSummary { depth: 2, stocks: own.iter().copied().map(stock).collect() };
+        let pass = wish(&summary, owner, &Offer { from: None, stock: stock(offer) });
         pass.map(|pass| (pass.above, pass.tasks))
     };
     assert_eq!(wish(&[(0, 1, 0)], (0, 99, 0)), None);

@@ -32,7 +32,7 @@ pub struct Spread {
 
 /// The readers of one table that wait on a worker.
 #[derive(Clone, Copy)]
-pub struct Backlog {
+pub struct WaitingReaders {
     /// That of one of them.
     pub label: Label,
     /// What they read.
@@ -65,7 +65,7 @@ struct Poll {
     about: Option<(Label, TableId)>,
 }
 
-impl Backlog {
+impl WaitingReaders {
     /// The time from one start to the next.
     fn gap(&self) -> Duration {
         self.run / self.width.max(1)
@@ -92,13 +92,13 @@ impl Backlog {
 }
 
 impl Spread {
-    /// Workers with different seeds leave their readers to different heirs.
+    /// Workers with different seeds leave their readers to different successors.
     pub fn new(seed: u64) -> Spread {
         Spread { seed, ..Spread::default() }
     }
 
     /// One place that is as good as any for all the readers of `table` on a worker that is leaving.
-    pub fn heir(&self, table: Option<TableId>) -> Place {
+    pub fn successor(&self, table: Option<TableId>) -> Place {
         Place::Reader(table.map_or(self.seed, Spread::key_of))
     }
 
@@ -124,7 +124,7 @@ impl Spread {
     /// workers still take tasks.
     pub fn poll(
         &mut self,
-        backlog: &Backlog,
+        backlog: &WaitingReaders,
         worker_for: impl Fn(u64) -> Option<WorkerId>,
         is_live: impl Fn(WorkerId) -> bool,
         now: Time,
@@ -168,7 +168,13 @@ impl Spread {
 
     /// How many tasks to give to `worker`, which has answered that so many are `waiting` there. A
     /// neighbour can have any readers, and a helper only those of its table.
-    pub fn deal(&mut self, backlog: &Backlog, to: WorkerId, waiting: usize, now: Time) -> usize {
+    pub fn deal(
+        &mut self,
+        backlog: &WaitingReaders,
+        to: WorkerId,
+        waiting: usize,
+        now: Time,
+    ) -> usize {
         let (gap, near) = (backlog.gap().max(PASS_COST), 1 + self.neighbours.len());
         let helpers = &mut self.helpers.entry(backlog.table).or_default().workers;
         // A helper deals to its own neighbours, which are taken to be as many as here.
@@ -205,11 +211,11 @@ mod tests {
     }
 
     /// Tasks of 10 ms on one slot, whose table takes a second to fetch.
-    fn backlog(tasks: usize) -> Backlog {
+    fn backlog(tasks: usize) -> WaitingReaders {
         let (job, table) = (JobId::new(BankId::FIRST, 0), TableId::new(BankId::FIRST, 1));
         let label = Label { job, scope: None, kind: Kind(0), depth: 0, priority: 0 };
         let (run, fetch) = (Duration::from_millis(10), Duration::from_secs(1));
-        Backlog { label, table, readers: tasks, tasks, run, width: 1, fetch, rent: None }
+        WaitingReaders { label, table, readers: tasks, tasks, run, width: 1, fetch, rent: None }
     }
 
     fn spread(neighbours: u32) -> Spread {
@@ -219,7 +225,7 @@ mod tests {
     /// How many tasks go to neighbours and which helpers get any, if so many are `waiting` at each.
     fn round(
         spread: &mut Spread,
-        backlog: Backlog,
+        backlog: WaitingReaders,
         second: u64,
         waiting: impl Fn(WorkerId) -> usize,
     ) -> (usize, Vec<WorkerId>) {
@@ -237,7 +243,7 @@ mod tests {
         (near, helpers)
     }
 
-    fn deal(spread: &mut Spread, backlog: Backlog, second: u64) -> (usize, usize) {
+    fn deal(spread: &mut Spread, backlog: WaitingReaders, second: u64) -> (usize, usize) {
         let (near, helpers) = round(spread, backlog, second, |_| 0);
         (near, helpers.len())
     }
@@ -254,7 +260,8 @@ mod tests {
         for (second, tasks, helpers) in [(0, 2900, 1), (1, 2900, 3), (2, 2900, 6), (3, 100, 6)] {
             assert_eq!(deal(&mut spread, backlog(tasks), second), (60, helpers));
         }
-        let other = Backlog { table: TableId::new(BankId::FIRST, 2), readers: 50, ..backlog(2900) };
+        let other =
+            WaitingReaders { table: TableId::new(BankId::FIRST, 2), readers: 50, ..backlog(2900) };
         assert_eq!(deal(&mut spread, other, 4), (60, 0));
     }
 
@@ -275,8 +282,10 @@ mod tests {
 
     #[test]
     fn long_tasks_and_those_that_can_rent_find_their_helpers_at_once() {
-        let long = Backlog { run: Duration::from_secs(60), ..backlog(100) };
-        for backlog in [long, Backlog { rent: Some(Duration::from_millis(1)), ..backlog(100) }] {
+        let long = WaitingReaders { run: Duration::from_secs(60), ..backlog(100) };
+        for backlog in
+            [long, WaitingReaders { rent: Some(Duration::from_millis(1)), ..backlog(100) }]
+        {
             let mut spread = spread(0);
             let helpers = (0..6).map(|second| deal(&mut spread, backlog, second).1);
             assert_eq!(Vec::from_iter(helpers), [1, 3, 7, 15, 31, 63]);
@@ -285,7 +294,7 @@ mod tests {
 
     #[test]
     fn tasks_that_cost_more_to_move_than_to_run_stay_until_they_are_a_crowd() {
-        let tiny = |tasks| Backlog { width: 1000, ..backlog(tasks) };
+        let tiny = |tasks| WaitingReaders { width: 1000, ..backlog(tasks) };
         assert_eq!(deal(&mut spread(1), tiny(MAX_READERS), 0), (0, 0));
         assert_eq!(deal(&mut spread(1), tiny(MAX_READERS + 10_000), 0), (10_000, 0));
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use allback_protocol::commit::Appetite;
+use allback_protocol::commit::WorkerDemand;
 use allback_protocol::link::Time;
 
 use crate::tuning::{AHEAD, MAX_PREFETCH, MEMORY, OUTLIER_S, STALL, STALL_WHILE_WAITING, TINY_S};
@@ -125,11 +125,11 @@ impl TaskStats {
     }
 
     /// Enough to keep `width` slots busy for `horizon`.
-    pub fn appetite(&self, width: u32, horizon: Duration) -> Appetite {
+    pub fn demand(&self, width: u32, horizon: Duration) -> WorkerDemand {
         let runs = self
             .run_s
             .map_or(0.0, |run_s| f64::from(width) * horizon.as_secs_f64() / run_s.max(1e-9));
-        Appetite { width, want: width + (runs.ceil() as u32).min(MAX_PREFETCH) }
+        WorkerDemand { width, want: width + (runs.ceil() as u32).min(MAX_PREFETCH) }
     }
 
     /// How many tasks will probably start within `time`, if enough wait.

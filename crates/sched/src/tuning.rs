@@ -62,10 +62,10 @@ pub const MAX_COMMIT_INTERVAL: Duration = Duration::from_millis(100);
 /// Deliveries go at twice the pace of commits, but so many may follow each other after a quiet spell.
 pub const DELIVERY_BURST: u32 = 4;
 
-/// How often a commit says what waits on its worker. A shelf should last for two or three such intervals.
-pub const SHELF_INTERVAL: Duration = Duration::from_millis(50);
+/// How often a commit says what waits on its worker. A summary should last for two or three such intervals.
+pub const SUMMARY_INTERVAL: Duration = Duration::from_millis(50);
 /// But it need hold no more tasks of a job than this.
-pub const MAX_SHELF_DEPTH: u32 = 128;
+pub const MAX_SUMMARY_DEPTH: u32 = 128;
 /// How many jobs a leader mixes at a time. With more, each has less of a worker, so its stock lasts longer.
 pub const JOBS_PER_LOOK: usize = 8;
 /// How many offers of each it considers.

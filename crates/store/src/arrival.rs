@@ -17,7 +17,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::copy_writer::CopyWriter;
 use crate::manifest::Manifest;
-use crate::node::Node;
+use crate::node::StoreState;
 use crate::peers::Exchange;
 use crate::wire::{
     CLIENT_SILENCE, Failure, Refusal, Reply, Request, Save, Step, Wish, busy, recv, recv_chunk,
@@ -31,12 +31,12 @@ pub(crate) struct Arrivals(Mutex<FxHashMap<[u8; 32], Weak<Arrival>>>);
 /// A copy that is saved as soon as every chunk has come. If all its streams end sooner, it is dropped.
 struct Arrival {
     /// A task of its own does the writing, so a stream that breaks off cannot leave a write half done.
-    to_writer: mpsc::Sender<Chunk>,
-    state: watch::Sender<State>,
+    to_writer: mpsc::Sender<ArrivingChunk>,
+    state: watch::Sender<ArrivalState>,
     _writer: AbortOnDropHandle<()>,
 }
 
-struct State {
+struct ArrivalState {
     /// For each chunk, whether the writer has been given it.
     has: Vec<bool>,
     lacking: usize,
@@ -53,16 +53,16 @@ struct Stream {
 
 /// Passes the chunks of one stream on to the partner.
 struct Relay {
-    queue: mpsc::Sender<Chunk>,
+    queue: mpsc::Sender<ArrivingChunk>,
     task: AbortOnDropHandle<()>,
 }
 
-struct Pass {
+struct ChunkPass {
     request: Bytes,
-    queue: mpsc::Receiver<Chunk>,
+    queue: mpsc::Receiver<ArrivingChunk>,
 }
 
-type Chunk = (usize, Bytes);
+type ArrivingChunk = (usize, Bytes);
 
 /// How long partners wait for what is still on its way between them. It is all that a dead one costs.
 const LINGER: Duration = Duration::from_millis(250);
@@ -72,7 +72,7 @@ const WRITER_QUEUE: usize = 4;
 
 /// Serves one stream, and returns its last reply.
 pub(crate) async fn receive(
-    node: &Arc<Node>,
+    node: &Arc<StoreState>,
     table: TableId,
     Save { manifest, partner, is_from_partner }: Save,
     incoming: &mut Incoming,
@@ -89,7 +89,12 @@ pub(crate) async fn receive(
 }
 
 impl Arrivals {
-    fn join(&self, node: &Arc<Node>, table: TableId, manifest: &Arc<Manifest>) -> Arc<Arrival> {
+    fn join(
+        &self,
+        node: &Arc<StoreState>,
+        table: TableId,
+        manifest: &Arc<Manifest>,
+    ) -> Arc<Arrival> {
         let checksum = manifest.digest(table).checksum;
         let mut arrivals = self.0.lock();
         arrivals.retain(|_, arrival| arrival.strong_count() > 0);
@@ -104,10 +109,11 @@ impl Arrivals {
 }
 
 impl Arrival {
-    fn start(node: Arc<Node>, table: TableId, manifest: Arc<Manifest>) -> Arrival {
+    fn start(node: Arc<StoreState>, table: TableId, manifest: Arc<Manifest>) -> Arrival {
         let (lacking, (to_writer, mut chunks)) = (manifest.chunks(), mpsc::channel(WRITER_QUEUE));
         let has = vec![false; lacking];
-        let state = watch::Sender::new(State { has, lacking, from_partner: None, outcome: None });
+        let state =
+            watch::Sender::new(ArrivalState { has, lacking, from_partner: None, outcome: None });
         let write = async move {
             let mut writer = CopyWriter::new(&node, table, &manifest).await?;
             for _ in 0..manifest.chunks() {
@@ -140,10 +146,11 @@ impl Arrival {
     /// Waits until the copy is saved, or says what it lacks.
     async fn finish(&self, has_partner: bool) -> Result<Reply, Refusal> {
         if has_partner {
-            let is_all_here = |it: &State| it.lacking == 0 || it.from_partner == Some(0);
+            let is_all_here = |it: &ArrivalState| it.lacking == 0 || it.from_partner == Some(0);
             _ = timeout(LINGER, self.state.subscribe().wait_for(is_all_here)).await;
         }
-        let lacks = |state: &State| Vec::from_iter((0..state.has.len()).filter(|&n| !state.has[n]));
+        let lacks =
+            |state: &ArrivalState| Vec::from_iter((0..state.has.len()).filter(|&n| !state.has[n]));
         let lacking = lacks(&self.state.borrow());
         if lacking.is_empty() {
             self.outcome().await.map(|()| Reply::Saved)
@@ -201,11 +208,16 @@ impl Drop for Stream {
 }
 
 impl Relay {
-    fn start(node: Arc<Node>, partner: Disk, table: TableId, manifest: &Arc<Manifest>) -> Relay {
+    fn start(
+        node: Arc<StoreState>,
+        partner: Disk,
+        table: TableId,
+        manifest: &Arc<Manifest>,
+    ) -> Relay {
         let save = Save { manifest: manifest.clone(), partner: None, is_from_partner: true };
         let request = encode(&Request { to: node.name(partner.id), table, wish: Wish::Save(save) });
         let (queue, chunks) = mpsc::channel(RELAY_QUEUE);
-        let mut pass = Pass { request, queue: chunks };
+        let mut pass = ChunkPass { request, queue: chunks };
         let task = tokio::spawn(async move { _ = node.peers.call(&partner, &mut pass).await });
         Relay { queue, task: AbortOnDropHandle::new(task) }
     }
@@ -221,7 +233,7 @@ impl Relay {
     }
 }
 
-impl Exchange for Pass {
+impl Exchange for ChunkPass {
     async fn run(&mut self, on: &mut Connection) -> Result<(), Failure> {
         let (from, to) = on.split();
         let send = async {

@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 use tokio::time::{Instant, sleep};
 
 use crate::cache::{Cached, Claim, InHand, Need, Setback, Shortage, Wanted};
-use crate::node::Node;
+use crate::node::StoreState;
 use crate::outline::Outline;
 use crate::source::Source;
 use crate::{StoreError, fetch};
@@ -37,7 +37,7 @@ const MAX_FAILED_FETCHES: u32 = 3;
 
 /// A whole copy of the table, for a reader that has these others `in_hand`.
 pub(crate) async fn get(
-    node: Arc<Node>,
+    node: Arc<StoreState>,
     wanted: Wanted,
     in_hand: InHand,
 ) -> Result<Arc<Cached>, StoreError> {
@@ -85,7 +85,7 @@ pub(crate) async fn get(
 
 /// Fetches a table whose rent has come to its price, if it would stay in memory. Nobody waits for
 /// it, and without it reads go on as before.
-pub(crate) async fn buy(node: Arc<Node>, (table, len): (TableId, u64), job: Option<JobId>) {
+pub(crate) async fn buy(node: Arc<StoreState>, (table, len): (TableId, u64), job: Option<JobId>) {
     let (gate, wanted, began) = (node.gates.of(table), Wanted { table, len, job }, Instant::now());
     while began.elapsed() < EVICTION_WAIT {
         match claim(&node, &gate, wanted, InHand::default(), Need::Optional).await {
@@ -97,7 +97,7 @@ pub(crate) async fn buy(node: Arc<Node>, (table, len): (TableId, u64), job: Opti
 }
 
 /// The whole table, if some worker of this machine has it already.
-pub(crate) async fn nearby(node: &Node, table: TableId, len: u64) -> Option<Arc<Cached>> {
+pub(crate) async fn nearby(node: &StoreState, table: TableId, len: u64) -> Option<Arc<Cached>> {
     node.cache.is_offered(table).then_some(())?;
     let _turn = node.gates.of(table).lock_owned().await;
     if let Some(copy) = node.cache.get(table) {
@@ -108,7 +108,7 @@ pub(crate) async fn nearby(node: &Node, table: TableId, len: u64) -> Option<Arc<
 
 /// A copy that is whole or being filled, unless there is no room for one now.
 async fn claim(
-    node: &Arc<Node>,
+    node: &Arc<StoreState>,
     gate: &Gate,
     wanted: Wanted,
     in_hand: InHand,
@@ -147,14 +147,14 @@ async fn claim(
 }
 
 /// What the table must match. A node that has a saved copy need not ask its home.
-async fn digest(node: &Node, table: TableId, len: u64) -> Result<Digest, StoreError> {
+async fn digest(node: &StoreState, table: TableId, len: u64) -> Result<Digest, StoreError> {
     match fetch::from_own_disk(Source::saved(node, table)).await {
         Ok(own) if own.manifest.len() == len => Ok(own.manifest.digest(table)),
         _ => Ok(outline(node, table, len).await?.digest),
     }
 }
 
-async fn outline(node: &Node, table: TableId, len: u64) -> Result<Arc<Outline>, StoreError> {
+async fn outline(node: &StoreState, table: TableId, len: u64) -> Result<Arc<Outline>, StoreError> {
     node.outlines.get(&node.homes, table, len).await
 }
 

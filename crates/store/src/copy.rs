@@ -23,7 +23,7 @@ use crate::copy_writer::CopyWriter;
 use crate::folder::SavedCopy;
 use crate::given::TableBytes;
 use crate::manifest::{CHUNK_BYTES, Manifest};
-use crate::node::Node;
+use crate::node::StoreState;
 use crate::peers::Exchange;
 use crate::wire::{Failure, Reply, Request, SIGN_OF_LIFE, Save, Step, Wish, recv_reply};
 
@@ -62,7 +62,7 @@ impl Original {
     /// Saves a copy on `disk`, which may be this node's own.
     pub async fn copy_to(
         self: Arc<Self>,
-        node: Arc<Node>,
+        node: Arc<StoreState>,
         disk: Disk,
         table: TableId,
         progress: Arc<Progress>,
@@ -84,7 +84,7 @@ impl Original {
 
 impl Partner {
     /// The partners of those of `disks` that get one, when they save a table of `len` bytes.
-    pub fn pair_up(node: &Node, disks: &[Disk], len: u64) -> BTreeMap<DiskId, Partner> {
+    pub fn pair_up(node: &StoreState, disks: &[Disk], len: u64) -> BTreeMap<DiskId, Partner> {
         let is_worth_it = len >= PARTNERS_FROM_BYTES;
         let others = Vec::from_iter(disks.iter().filter(|disk| is_worth_it && !node.owns(disk.id)));
         let pair = |&[a, b]: &[&Disk; 2]| {
@@ -97,7 +97,7 @@ impl Partner {
 }
 
 struct Transfer {
-    node: Arc<Node>,
+    node: Arc<StoreState>,
     original: Arc<Original>,
     disk: Disk,
     table: TableId,
@@ -113,10 +113,10 @@ struct Round<'a> {
 }
 
 /// The stream that lasts until the copy is saved.
-struct Lead<'a>(Round<'a>);
+struct LeadStream<'a>(Round<'a>);
 
 /// A further stream, for one round.
-struct Help<'a>(&'a Round<'a>);
+struct ExtraStream<'a>(&'a Round<'a>);
 
 impl Transfer {
     async fn run(&self, partner: Option<Partner>) -> Result<(), Failure> {
@@ -132,7 +132,7 @@ impl Transfer {
         let (partner, taken) = partner.map(|it| (it.disk, it.taken)).unzip();
         let (chunks, taken) = (Vec::from_iter(0..manifest.chunks()), taken.unwrap_or_default());
         let first = Round { transfer: self, chunks, taken, partner };
-        self.node.peers.call(&self.disk, &mut Lead(first)).await
+        self.node.peers.call(&self.disk, &mut LeadStream(first)).await
     }
 }
 
@@ -165,8 +165,10 @@ impl Round<'_> {
     async fn help(&self) {
         let streams = (self.chunks.len() * CHUNK_BYTES / BYTES_PER_STREAM).min(MAX_STREAMS);
         let Transfer { node, disk, .. } = self.transfer;
-        join_all((1..streams).map(|_| async { node.peers.call(disk, &mut Help(self)).await }))
-            .await;
+        join_all(
+            (1..streams).map(|_| async { node.peers.call(disk, &mut ExtraStream(self)).await }),
+        )
+        .await;
     }
 
     /// Sends all of this round on the lead stream and beside it.
@@ -190,9 +192,9 @@ impl Round<'_> {
     }
 }
 
-impl Exchange for Lead<'_> {
+impl Exchange for LeadStream<'_> {
     async fn run(&mut self, on: &mut Connection) -> Result<(), Failure> {
-        let ((from, to), Lead(round)) = (on.split(), self);
+        let ((from, to), LeadStream(round)) = (on.split(), self);
         let (transfer, mut frames) = (round.transfer, vec![round.request()]);
         let all = transfer.original.manifest().chunks();
         loop {
@@ -209,7 +211,7 @@ impl Exchange for Lead<'_> {
     }
 }
 
-impl Exchange for Help<'_> {
+impl Exchange for ExtraStream<'_> {
     async fn run(&mut self, on: &mut Connection) -> Result<(), Failure> {
         let (from, to) = on.split();
         let send = async {

@@ -8,9 +8,9 @@ use bytes::Bytes;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::blocking::joined;
-use crate::folder::{Draft, Folder, OWN_FILE_BYTES};
+use crate::folder::{Folder, OWN_FILE_BYTES, PartialCopy};
 use crate::manifest::Manifest;
-use crate::node::Node;
+use crate::node::StoreState;
 use crate::wire::Refusal;
 
 /// Takes each chunk of a table once, in any order.
@@ -28,7 +28,7 @@ enum Target {
 
 /// The next chunk arrives while the last is being written.
 struct FileWriter {
-    draft: Arc<Draft>,
+    partial: Arc<PartialCopy>,
     writing: Option<Pending>,
     syncing: Option<Pending>,
     unsynced: usize,
@@ -42,7 +42,7 @@ const SYNC_BYTES: usize = 8 << 20;
 
 impl CopyWriter {
     pub async fn new(
-        node: &Node,
+        node: &StoreState,
         table: TableId,
         of: &Arc<Manifest>,
     ) -> Result<CopyWriter, Refusal> {
@@ -56,8 +56,8 @@ impl CopyWriter {
             bytes.resize(len as usize, 0);
             Target::Pack(folder, bytes)
         } else {
-            let draft = Arc::new(drive.write(move || folder.draft(table, len)).await?);
-            Target::File(FileWriter { draft, writing: None, syncing: None, unsynced: 0 })
+            let partial = Arc::new(drive.write(move || folder.partial(table, len)).await?);
+            Target::File(FileWriter { partial, writing: None, syncing: None, unsynced: 0 })
         };
         Ok(CopyWriter { table, manifest: of.clone(), target })
     }
@@ -84,10 +84,10 @@ impl FileWriter {
         finish(self.writing.take()).await?;
         if self.unsynced >= SYNC_BYTES {
             finish(self.syncing.take()).await?;
-            (self.syncing, self.unsynced) = (Some(self.start(Draft::sync)), 0);
+            (self.syncing, self.unsynced) = (Some(self.start(PartialCopy::sync)), 0);
         }
         self.unsynced += chunk.len();
-        self.writing = Some(self.start(move |draft| draft.write(offset, &chunk)));
+        self.writing = Some(self.start(move |partial| partial.write(offset, &chunk)));
         Ok(())
     }
 
@@ -95,12 +95,14 @@ impl FileWriter {
         finish(self.writing.take()).await?;
         // A file's failure is reported to only one of its syncs.
         finish(self.syncing.take()).await?;
-        finish(Some(self.start(move |draft| draft.save(&manifest)))).await
+        finish(Some(self.start(move |partial| partial.save(&manifest)))).await
     }
 
-    fn start(&self, work: impl FnOnce(&Draft) -> io::Result<()> + Send + 'static) -> Pending {
-        let (draft, drive) = (self.draft.clone(), self.draft.drive().clone());
-        AbortOnDropHandle::new(tokio::spawn(async move { drive.write(move || work(&draft)).await }))
+    fn start(&self, work: impl FnOnce(&PartialCopy) -> io::Result<()> + Send + 'static) -> Pending {
+        let (partial, drive) = (self.partial.clone(), self.partial.drive().clone());
+        AbortOnDropHandle::new(tokio::spawn(
+            async move { drive.write(move || work(&partial)).await },
+        ))
     }
 }
 

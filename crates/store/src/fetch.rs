@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::cache::{Cached, Filler, Setback, Span};
 use crate::manifest::Manifest;
-use crate::node::Node;
+use crate::node::StoreState;
 use crate::outline::Outline;
 use crate::patience::Patience;
 use crate::peers::{Exchange, Stall};
@@ -51,7 +51,7 @@ pub(crate) struct Failures {
 }
 
 /// Fills a copy for as long as anybody wants it, and tells its readers how that went.
-pub(crate) async fn fill(node: Arc<Node>, filler: Filler) {
+pub(crate) async fn fill(node: Arc<StoreState>, filler: Filler) {
     let (bytes, fetcher) = (filler.copy().len(), node.clone());
     let transfer = async move {
         let outcome = tokio::select! {
@@ -71,7 +71,7 @@ pub(crate) async fn fill(node: Arc<Node>, filler: Filler) {
 
 /// Returns once the table is freed, or no reader on this machine waits for it. Those further down
 /// the tree do not count, or a cancel would take a while for each level: they go to the saved copies.
-async fn unwanted(node: &Node, copy: &Arc<Cached>) {
+async fn unwanted(node: &StoreState, copy: &Arc<Cached>) {
     let mut was_wanted = true;
     loop {
         sleep(WANT_INTERVAL).await;
@@ -91,7 +91,7 @@ pub(crate) async fn from_own_disk<T>(
 }
 
 /// Other sources carry on where one has failed.
-async fn fetch(node: &Node, filler: &Filler) -> Result<(), Setback> {
+async fn fetch(node: &StoreState, filler: &Filler) -> Result<(), Setback> {
     let (table, len) = (filler.copy().table, filler.copy().len());
     let mut failures = Failures::new(table);
     loop {
@@ -137,7 +137,7 @@ impl Failures {
     }
 
     /// Every source has failed, so this waits a little before home is asked for others.
-    pub async fn rest(&mut self, node: &Node) {
+    pub async fn rest(&mut self, node: &StoreState) {
         if self.patience.wears_thin() {
             tracing::warn!("waiting for a copy of table {}: {}", self.table, self.last);
         }
@@ -148,7 +148,7 @@ impl Failures {
 
 /// Fetches from all `sources` at once. If the copy is not full afterwards, some have failed.
 async fn fetch_from<'a>(
-    node: &Node,
+    node: &StoreState,
     sources: &[&'a Disk],
     outline: &Outline,
     filler: &Filler,
@@ -156,9 +156,9 @@ async fn fetch_from<'a>(
     let (mut gets, mut failures) = (FuturesUnordered::new(), Vec::new());
     for (n, &source) in sources.iter().enumerate() {
         let role = match n {
-            _ if sources.len() == 1 => Role::Alone,
-            0 => Role::First,
-            _ => Role::Beside,
+            _ if sources.len() == 1 => SourceRole::Alone,
+            0 => SourceRole::First,
+            _ => SourceRole::Beside,
         };
         let mut get = Get { node, from: source.id, role, outline, filler, setback: None };
         gets.push(async move { (source, node.peers.call(source, &mut get).await, get.setback) });
@@ -173,7 +173,7 @@ async fn fetch_from<'a>(
 }
 
 /// Whom to fetch from. Asking joins the tree of those who feed each other.
-async fn locate(node: &Node, table: TableId, len: u64) -> Result<Arc<Outline>, Setback> {
+async fn locate(node: &StoreState, table: TableId, len: u64) -> Result<Arc<Outline>, Setback> {
     if let Some(outline) = node.outlines.of_unsaved(table).filter(|it| it.digest.len == len) {
         return Ok(outline);
     }
@@ -186,7 +186,7 @@ async fn locate(node: &Node, table: TableId, len: u64) -> Result<Arc<Outline>, S
 }
 
 /// Says whether that was enough.
-async fn read_own_copy(node: &Node, to: &Filler) -> Result<bool, Setback> {
+async fn read_own_copy(node: &StoreState, to: &Filler) -> Result<bool, Setback> {
     let source = from_own_disk(Source::saved(node, to.copy().table)).await.ok();
     let Some(source) = source.filter(|source| source.manifest.len() == to.copy().len()) else {
         return Ok(false);
@@ -221,16 +221,16 @@ pub(crate) async fn recv_manifest<'a>(
     }
 }
 
-fn blame_cache(node: &Node, error: &io::Error) -> Setback {
+fn blame_cache(node: &StoreState, error: &io::Error) -> Setback {
     let reason = node.cache.blame_disk(error);
     tracing::warn!("{reason}");
     Setback::Retry(reason)
 }
 
 struct Get<'a> {
-    node: &'a Node,
+    node: &'a StoreState,
     from: DiskId,
-    role: Role,
+    role: SourceRole,
     outline: &'a Outline,
     filler: &'a Filler,
     /// Set if the fault is this node's own, so that no other source would do better.
@@ -239,7 +239,7 @@ struct Get<'a> {
 
 /// A source's part in a fetch.
 #[derive(Clone, Copy)]
-enum Role {
+enum SourceRole {
     Alone,
     First,
     /// It must answer before it is trusted with any chunks, so that a dead one holds up nothing.
@@ -247,9 +247,9 @@ enum Role {
 }
 
 /// What one source has been asked for, and has yet to send.
-struct Asked<'a> {
+struct Outstanding<'a> {
     filler: &'a Filler,
-    role: Role,
+    role: SourceRole,
     spans: VecDeque<Span<'a>>,
     /// All the chunks that it has ever been asked for.
     total: usize,
@@ -259,7 +259,8 @@ struct Asked<'a> {
 impl Exchange for Get<'_> {
     async fn run(&mut self, on: &mut Connection) -> Result<(), Failure> {
         let &mut Get { node, from, role, outline, filler, .. } = self;
-        let mut asked = Asked { filler, role, spans: VecDeque::new(), total: 0, has_ended: false };
+        let mut asked =
+            Outstanding { filler, role, spans: VecDeque::new(), total: 0, has_ended: false };
         let (digest, has_manifest) = (outline.digest, outline.manifest.get().is_some());
         let wish = Wish::Get { digest, first: asked.first(), has_manifest };
         let table = filler.copy().table;
@@ -286,14 +287,14 @@ impl Exchange for Get<'_> {
     }
 }
 
-impl Asked<'_> {
+impl Outstanding<'_> {
     fn first(&mut self) -> Ask {
-        if let Role::Beside = self.role { self.ask(0) } else { self.more() }
+        if let SourceRole::Beside = self.role { self.ask(0) } else { self.more() }
     }
 
     fn more(&mut self) -> Ask {
         let earned = (self.total / 8).clamp(*CHUNKS_PER_ASK.start(), *CHUNKS_PER_ASK.end());
-        self.ask(if let Role::Alone = self.role { usize::MAX } else { earned })
+        self.ask(if let SourceRole::Alone = self.role { usize::MAX } else { earned })
     }
 
     fn ask(&mut self, most: usize) -> Ask {

@@ -43,7 +43,7 @@ pub(crate) struct Folder {
     /// The size of each copy that has a file of its own. Never locked during a system call.
     saved: Mutex<FxHashMap<TableId, u64>>,
     saved_bytes: AtomicU64,
-    draft_bytes: AtomicU64,
+    unsaved_bytes: AtomicU64,
     /// Locked while a copy's name is given or taken, so that the wrong copy is never deleted.
     names: Mutex<()>,
     dedicated: OnceCell<()>,
@@ -51,7 +51,7 @@ pub(crate) struct Folder {
 }
 
 /// A copy being written. Unless it is saved, dropping it leaves nothing behind.
-pub(crate) struct Draft {
+pub(crate) struct PartialCopy {
     room: Reservation,
     table: TableId,
     path: PathBuf,
@@ -133,22 +133,22 @@ impl Folder {
     }
 
     /// Starts a copy of `len` bytes, if there is room for it.
-    pub fn draft(self: Arc<Self>, table: TableId, len: u64) -> io::Result<Draft> {
+    pub fn partial(self: Arc<Self>, table: TableId, len: u64) -> io::Result<PartialCopy> {
         let path = self.tables.join(format!("{table}.draft-{:x}", fastrand::u64(..)));
         let room = self.reserve(len)?;
         let (file, size) = (File::create_new(&path)?, room.size);
-        let draft = Draft { room, table, path, file, is_named: false.into() };
-        check_room(&draft.file, size)?;
+        let partial = PartialCopy { room, table, path, file, is_named: false.into() };
+        check_room(&partial.file, size)?;
         // Otherwise copies that begin together all count on the same room, and fail half way.
         #[cfg(target_os = "linux")]
         {
             use rustix::fs::{FallocateFlags, fallocate};
-            match fallocate(&draft.file, FallocateFlags::KEEP_SIZE, 0, size) {
+            match fallocate(&partial.file, FallocateFlags::KEEP_SIZE, 0, size) {
                 Ok(()) | Err(rustix::io::Errno::OPNOTSUPP) => {}
                 Err(error) => return Err(error.into()),
             }
         }
-        Ok(draft)
+        Ok(partial)
     }
 
     /// Opens a saved copy, unless the disk hangs.
@@ -182,9 +182,9 @@ impl Folder {
 
     fn reserve(self: Arc<Self>, len: u64) -> io::Result<Reservation> {
         let size = len + Manifest::trailer_len(len);
-        let drafts = self.draft_bytes.fetch_add(size, Relaxed) + size;
+        let partials = self.unsaved_bytes.fetch_add(size, Relaxed) + size;
         let room = Reservation { folder: self, size };
-        if room.folder.saved_bytes() + drafts > room.folder.budget {
+        if room.folder.saved_bytes() + partials > room.folder.budget {
             return Err(io::Error::new(ErrorKind::StorageFull, "its disk budget is used up"));
         }
         Ok(room)
@@ -245,7 +245,7 @@ impl Folder {
             budget,
             saved_bytes: saved.values().sum::<u64>().into(),
             saved: Mutex::new(saved),
-            draft_bytes: 0.into(),
+            unsaved_bytes: 0.into(),
             names: Mutex::new(()),
             dedicated: OnceCell::new(),
             _lock: lock,
@@ -282,7 +282,7 @@ impl Folder {
     }
 }
 
-impl Draft {
+impl PartialCopy {
     pub fn drive(&self) -> &Drive {
         &self.room.folder.drive
     }
@@ -295,7 +295,8 @@ impl Draft {
         self.file.sync_data()
     }
 
-    /// Makes the copy survive a power loss. A failed fsync is never repeated: the draft is dropped.
+    /// Makes the copy survive a power loss. A failed fsync is never repeated: the partial copy is
+    /// dropped.
     pub fn save(&self, manifest: &Manifest) -> io::Result<()> {
         self.write(manifest.len(), &manifest.trailer(self.table))?;
         self.sync()?;
@@ -318,7 +319,7 @@ impl Draft {
     }
 }
 
-impl Drop for Draft {
+impl Drop for PartialCopy {
     fn drop(&mut self) {
         if !*self.is_named.get_mut() {
             // This may be the store's own thread, which must never wait for a disk.
@@ -330,7 +331,7 @@ impl Drop for Draft {
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.folder.draft_bytes.fetch_sub(self.size, Relaxed);
+        self.folder.unsaved_bytes.fetch_sub(self.size, Relaxed);
     }
 }
 

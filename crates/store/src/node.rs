@@ -19,7 +19,7 @@ use crate::serve::Turns;
 use crate::unsaved::Offers;
 
 /// What all of a store's tasks share.
-pub(crate) struct Node {
+pub(crate) struct StoreState {
     pub cluster: OnceLock<ClusterId>,
     pub folder: Option<Arc<Folder>>,
     pub arrivals: Arrivals,
@@ -35,7 +35,7 @@ pub(crate) struct Node {
     pub fetched_bytes: AtomicU64,
 }
 
-impl Node {
+impl StoreState {
     pub fn owns(&self, disk: DiskId) -> bool {
         self.folder.as_ref().is_some_and(|folder| folder.id == disk)
     }

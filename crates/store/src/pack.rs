@@ -18,7 +18,7 @@ const HEADER_BYTES: u64 = 40;
 
 /// A copy in a pack.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Record {
+pub(crate) struct PackRecord {
     pub table: TableId,
     pub offset: u64,
     /// Of the table's bytes and their trailer.
@@ -29,14 +29,14 @@ pub(crate) struct Record {
 
 /// What a pack was found to hold.
 #[derive(Default)]
-pub(crate) struct Contents {
-    pub records: Vec<Record>,
+pub(crate) struct PackContents {
+    pub records: Vec<PackRecord>,
     /// Blocks that take up room and begin no record: what is left of damaged and torn ones.
     pub garbage: Vec<u64>,
     pub len: u64,
 }
 
-impl Record {
+impl PackRecord {
     /// Where the table's bytes and their trailer are.
     pub fn copy(&self) -> Range<u64> {
         self.offset + HEADER_BYTES..self.offset + HEADER_BYTES + self.size
@@ -56,7 +56,7 @@ impl Record {
 
     /// Fails unless the next start would find this record.
     pub fn check_header(&self, pack: &File) -> io::Result<()> {
-        match Record::at(pack, self.offset)? {
+        match PackRecord::at(pack, self.offset)? {
             Some(found) if found == *self => Ok(()),
             _ => Err(damage("its header is wrong")),
         }
@@ -81,12 +81,12 @@ impl Record {
         Ok(unless_damaged(self.read(pack))?.is_some())
     }
 
-    fn at(pack: &File, offset: u64) -> io::Result<Option<Record>> {
+    fn at(pack: &File, offset: u64) -> io::Result<Option<PackRecord>> {
         let mut header = [0; HEADER_BYTES as usize];
         pack.read_exact_at(&mut header, offset)?;
         let words = header.as_chunks().0;
         let [home, serial, size, batch] = [0, 1, 2, 3].map(|n| u64::from_le_bytes(words[n]));
-        Ok((words[4] == check(&header[..32], offset)).then(|| Record {
+        Ok((words[4] == check(&header[..32], offset)).then(|| PackRecord {
             table: TableId::new(BankId(home as _), serial),
             offset,
             size,
@@ -108,11 +108,11 @@ fn check(fields: &[u8], offset: u64) -> [u8; 8] {
 }
 
 /// Lists a pack's records. After a header that is damaged, it looks for the next in every block.
-pub(crate) fn scan(pack: &File) -> io::Result<Contents> {
+pub(crate) fn scan(pack: &File) -> io::Result<PackContents> {
     let len = pack.metadata()?.len();
-    let (mut found, mut offset) = (Contents { len, ..Contents::default() }, 0);
+    let (mut found, mut offset) = (PackContents { len, ..PackContents::default() }, 0);
     while offset < len {
-        match unless_damaged(Record::at(pack, offset))?.flatten() {
+        match unless_damaged(PackRecord::at(pack, offset))?.flatten() {
             Some(record) if record.copy().end <= len => {
                 found.records.push(record);
                 offset = record.end();

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::blocking::joined;
 use crate::copy::{Original, Partner, Progress};
 use crate::drive::HUNG_AFTER;
-use crate::node::Node;
+use crate::node::StoreState;
 use crate::patience::Patience;
 use crate::peers::Stall;
 use crate::wire::Failure;
@@ -29,7 +29,7 @@ const FULL_WAIT: Duration = Duration::from_secs(3);
 const WORTH_A_SPARE: Duration = Duration::from_secs(1);
 
 pub(crate) async fn save(
-    node: Arc<Node>,
+    node: Arc<StoreState>,
     table: TableId,
     bytes: TableBytes,
 ) -> Result<Copies, StoreError> {
@@ -52,13 +52,13 @@ pub(crate) async fn save(
     Ok(Copies { table, digest, disks: put.run().await? })
 }
 
-pub(crate) async fn record(node: Arc<Node>, copies: Copies) -> Result<(), StoreError> {
+pub(crate) async fn record(node: Arc<StoreState>, copies: Copies) -> Result<(), StoreError> {
     let recorded = |answer| (answer == Answer::Recorded).then_some(());
     node.homes.ask(copies.table, ToCatalog::Saved(copies), recorded).await
 }
 
 struct Put {
-    node: Arc<Node>,
+    node: Arc<StoreState>,
     table: TableId,
     bytes: TableBytes,
     original: Arc<Original>,

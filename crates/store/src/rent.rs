@@ -23,7 +23,7 @@ use tokio::sync::oneshot;
 
 use crate::cache::Part;
 use crate::fetch::{Failures, from_own_disk, recv_manifest};
-use crate::node::Node;
+use crate::node::StoreState;
 use crate::outline::Outline;
 use crate::peers::Exchange;
 use crate::source::Source;
@@ -37,11 +37,11 @@ pub(crate) struct Rentals(Mutex<FxHashMap<TableId, Rental>>);
 #[derive(Default)]
 struct Rental {
     /// Those that are in no batch yet.
-    orders: VecDeque<Order>,
+    orders: VecDeque<BlockOrder>,
     batches: usize,
 }
 
-struct Order {
+struct BlockOrder {
     range: Range<usize>,
     reader: oneshot::Sender<Part>,
 }
@@ -52,7 +52,7 @@ pub(crate) const MAX_BATCHES: usize = 4;
 
 /// Fetches `ranges` of a table of `len` bytes for `job`. Each is whole blocks of one chunk.
 pub(crate) async fn parts(
-    node: Arc<Node>,
+    node: Arc<StoreState>,
     (table, len): (TableId, u64),
     job: Option<JobId>,
     ranges: Vec<Range<usize>>,
@@ -76,7 +76,7 @@ pub(crate) async fn parts(
 impl Rentals {
     fn order(
         &self,
-        node: &Arc<Node>,
+        node: &Arc<StoreState>,
         (table, len): (TableId, u64),
         ranges: &[Range<usize>],
     ) -> Vec<oneshot::Receiver<Part>> {
@@ -84,7 +84,7 @@ impl Rentals {
         let (rental, mut answers) = (rentals.entry(table).or_default(), Vec::new());
         for range in ranges {
             let (reader, answer) = oneshot::channel();
-            rental.orders.push_back(Order { range: range.clone(), reader });
+            rental.orders.push_back(BlockOrder { range: range.clone(), reader });
             answers.push(answer);
         }
         while rental.batches < rental.orders.len().div_ceil(BATCH_PARTS).min(MAX_BATCHES) {
@@ -95,7 +95,7 @@ impl Rentals {
     }
 
     /// If there is none, its caller must end.
-    fn next_batch(&self, table: TableId) -> Option<Vec<Order>> {
+    fn next_batch(&self, table: TableId) -> Option<Vec<BlockOrder>> {
         let mut rentals = self.0.lock();
         let rental = rentals.get_mut(&table)?;
         let orders = std::iter::from_fn(|| rental.orders.pop_front());
@@ -108,7 +108,7 @@ impl Rentals {
     }
 }
 
-async fn fetch_batches(node: Arc<Node>, table: TableId, len: u64) {
+async fn fetch_batches(node: Arc<StoreState>, table: TableId, len: u64) {
     while let Some(mut batch) = node.rentals.next_batch(table) {
         let ranges: Vec<_> = batch.iter().map(|order| order.range.clone()).collect();
         let (bytes, fetcher) = (ranges.iter().map(|it| it.len() as u64).sum(), node.clone());
@@ -125,7 +125,7 @@ async fn fetch_batches(node: Arc<Node>, table: TableId, len: u64) {
 
 /// Gets every one of `ranges`: from this node's disk, or else from any saved copy.
 async fn fetch(
-    node: &Node,
+    node: &StoreState,
     (table, len): (TableId, u64),
     ranges: &[Range<usize>],
 ) -> Result<Vec<Part>, StoreError> {
@@ -155,7 +155,7 @@ async fn fetch(
 }
 
 async fn read_own_copy(
-    node: &Node,
+    node: &StoreState,
     (table, len): (TableId, u64),
     ranges: &[Range<usize>],
     parts: &mut Vec<Part>,
@@ -169,7 +169,7 @@ async fn read_own_copy(
 }
 
 struct GetParts<'a> {
-    node: &'a Node,
+    node: &'a StoreState,
     from: DiskId,
     table: TableId,
     outline: &'a Outline,

@@ -13,7 +13,7 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::arrival;
-use crate::node::Node;
+use crate::node::StoreState;
 use crate::rent::BATCH_PARTS;
 use crate::source::Source;
 use crate::wire::{Ask, CLIENT_SILENCE, Failure, Refusal, Reply, Request, Wish, busy, recv, send};
@@ -35,7 +35,7 @@ impl Default for Turns {
     }
 }
 
-pub(crate) async fn serve(node: Arc<Node>, mut listener: Listener) {
+pub(crate) async fn serve(node: Arc<StoreState>, mut listener: Listener) {
     let room = Arc::new(Semaphore::new(MAX_CONNECTIONS));
     loop {
         let (Service::Tables, mut connection) = listener.accept().await else { continue };
@@ -64,7 +64,7 @@ async fn next_request(connection: &mut Connection) -> Result<Request, Failure> {
 }
 
 async fn answer(
-    node: &Arc<Node>,
+    node: &Arc<StoreState>,
     connection: &mut Connection,
     Request { to, table, wish }: Request,
 ) -> Result<(), Failure> {
@@ -112,12 +112,12 @@ async fn answer(
     }
 }
 
-async fn find(node: &Node, table: TableId, digest: Digest) -> Result<Source, Failure> {
+async fn find(node: &StoreState, table: TableId, digest: Digest) -> Result<Source, Failure> {
     let source = Source::any(node, table).await?;
     if source.manifest.digest(table) == digest { Ok(source) } else { Err(Refusal::NoCopy.into()) }
 }
 
-async fn admit(node: &Node, table: TableId) -> Result<Option<Source>, Failure> {
+async fn admit(node: &StoreState, table: TableId) -> Result<Option<Source>, Failure> {
     let Some(unsaved) = node.offers.admit(table) else { return Ok(None) };
     Source::unsaved(unsaved).await.map(Some)
 }
@@ -128,7 +128,7 @@ async fn announce(to: &mut Outgoing, source: &Source, has_manifest: bool) -> Res
 }
 
 async fn send_chunks(
-    node: &Node,
+    node: &StoreState,
     connection: &mut Connection,
     source: &Source,
     mut ask: Ask,

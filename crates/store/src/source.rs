@@ -11,7 +11,7 @@ use tokio::time::timeout;
 use crate::cache::Cached;
 use crate::folder::SavedCopy;
 use crate::manifest::{CHUNK_BYTES, Manifest};
-use crate::node::Node;
+use crate::node::StoreState;
 use crate::proof::prove_in;
 use crate::unsaved::Unsaved;
 use crate::wire::{Failure, Refusal};
@@ -20,11 +20,11 @@ use crate::wire::{Failure, Refusal};
 #[derive(Clone)]
 pub(crate) struct Source {
     pub manifest: Arc<Manifest>,
-    place: Place,
+    place: SourceKey,
 }
 
 #[derive(Clone)]
-enum Place {
+enum SourceKey {
     Saved(Arc<SavedCopy>),
     Unsaved(Unsaved),
     Cached(Arc<Cached>),
@@ -38,29 +38,29 @@ const CHUNKS_PER_READ: usize = 4;
 
 impl Source {
     /// This node's saved copy, or the bytes that it is saving.
-    pub async fn saved(node: &Node, table: TableId) -> Result<Source, Failure> {
+    pub async fn saved(node: &StoreState, table: TableId) -> Result<Source, Failure> {
         if let Some(unsaved) = node.offers.get(table) {
             return Source::unsaved(unsaved).await;
         }
         let folder = node.folder.clone().filter(|folder| folder.contains(table));
         let folder = folder.ok_or(Refusal::NoCopy)?;
         let copy = folder.read(table).await?;
-        Ok(Source { manifest: copy.manifest.clone(), place: Place::Saved(copy) })
+        Ok(Source { manifest: copy.manifest.clone(), place: SourceKey::Saved(copy) })
     }
 
     pub async fn unsaved(unsaved: Unsaved) -> Result<Source, Failure> {
-        Ok(Source { manifest: unsaved.manifest().await?, place: Place::Unsaved(unsaved) })
+        Ok(Source { manifest: unsaved.manifest().await?, place: SourceKey::Unsaved(unsaved) })
     }
 
     /// This node's cached copy, or else its saved one. A cached copy that is still filling is used
     /// only if there is no other, since the chunks that are asked for may be far from its front.
-    pub async fn any(node: &Node, table: TableId) -> Result<Source, Failure> {
+    pub async fn any(node: &StoreState, table: TableId) -> Result<Source, Failure> {
         let is_saved = node.folder.as_ref().is_some_and(|folder| folder.contains(table));
         if let Some(copy) = node.cache.get(table)
             && (copy.is_whole() || !is_saved)
             && let Ok(Some(manifest)) = timeout(STALL, copy.manifest()).await
         {
-            return Ok(Source { manifest, place: Place::Cached(copy) });
+            return Ok(Source { manifest, place: SourceKey::Cached(copy) });
         }
         Source::saved(node, table).await
     }
@@ -69,7 +69,7 @@ impl Source {
     pub async fn first_of(&self, chunks: Range<usize>) -> Result<Vec<Bytes>, Failure> {
         let few = chunks.start..chunks.end.min(chunks.start + CHUNKS_PER_READ);
         match &self.place {
-            Place::Saved(copy) => Ok(copy.read_all(few).await?),
+            SourceKey::Saved(copy) => Ok(copy.read_all(few).await?),
             _ => Ok(vec![self.chunk(chunks.start).await?]),
         }
     }
@@ -78,7 +78,7 @@ impl Source {
     pub async fn parts(&self, ranges: &[Range<usize>]) -> Result<Vec<Vec<u8>>, Failure> {
         let is_inside = |range: &Range<usize>| (range.start as u64) < self.manifest.len();
         ranges.iter().all(is_inside).then_some(()).ok_or(Refusal::NoCopy)?;
-        if let Place::Saved(copy) = &self.place {
+        if let SourceKey::Saved(copy) = &self.place {
             return Ok(copy.prove(ranges.to_vec()).await?);
         }
         let mut parts = Vec::new();
@@ -92,9 +92,9 @@ impl Source {
     /// A chunk that matches the manifest.
     pub async fn chunk(&self, index: usize) -> Result<Bytes, Failure> {
         Ok(match self.place.clone() {
-            Place::Saved(copy) => copy.read(index).await?,
-            Place::Unsaved(unsaved) => unsaved.bytes().chunk(&self.manifest, index).await?,
-            Place::Cached(copy) => {
+            SourceKey::Saved(copy) => copy.read(index).await?,
+            SourceKey::Unsaved(unsaved) => unsaved.bytes().chunk(&self.manifest, index).await?,
+            SourceKey::Cached(copy) => {
                 timeout(STALL, copy.chunk(index)).await?.ok_or(Refusal::NoCopy)?
             }
         })

@@ -26,7 +26,7 @@ use crate::given::Place;
 use crate::home::Homes;
 use crate::manifest::CHUNK_BYTES;
 use crate::movers::Movers;
-use crate::node::Node;
+use crate::node::StoreState;
 use crate::peers::Peers;
 use crate::unsaved::{self, Unsaved};
 use crate::{
@@ -40,7 +40,7 @@ use crate::{
 /// Its futures work on any executor, and dropping one cancels it.
 #[derive(Clone)]
 pub struct Store {
-    node: Arc<Node>,
+    node: Arc<StoreState>,
     disk: Option<Arc<Disk>>,
     orders: mpsc::UnboundedSender<FromCatalog>,
     thread: Arc<Thread>,
@@ -296,7 +296,7 @@ impl Store {
 
     /// How much this node holds now.
     pub fn usage(&self) -> Usage {
-        let Node { folder, cache, fetched_bytes, .. } = &*self.node;
+        let StoreState { folder, cache, fetched_bytes, .. } = &*self.node;
         Usage {
             saved_bytes: folder.as_ref().map_or(0, |folder| folder.saved_bytes()),
             fetched_bytes: fetched_bytes.load(Relaxed),
@@ -312,8 +312,8 @@ async fn open(
     send: SendHome,
     orders: mpsc::UnboundedReceiver<FromCatalog>,
     movers: Arc<Movers>,
-) -> Result<(Arc<Node>, Option<Disk>), StoreError> {
-    let mut node = Node {
+) -> Result<(Arc<StoreState>, Option<Disk>), StoreError> {
+    let mut node = StoreState {
         cluster: Default::default(),
         folder: None,
         arrivals: Default::default(),

@@ -17,7 +17,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::OnceCell;
 
 use crate::manifest::{CHUNK_BYTES, Manifest};
-use crate::node::Node;
+use crate::node::StoreState;
 use crate::peers::Exchange;
 use crate::wire::{Failure, Reply, Request, SERVER_SILENCE, Wish, recv_chunk, recv_reply};
 use crate::{Counted, TableBytes};
@@ -32,9 +32,9 @@ pub(crate) const AT_ONCE_BYTES: u64 = 1 << 20;
 
 /// The bytes of a table that is not saved yet. Those in memory count against the budget while any clone lives.
 #[derive(Clone)]
-pub struct Unsaved(Arc<Held>);
+pub struct Unsaved(Arc<Served>);
 
-struct Held {
+struct Served {
     bytes: TableBytes,
     /// Made for the first reader.
     manifest: OnceCell<Arc<Manifest>>,
@@ -44,12 +44,12 @@ struct Held {
 
 /// The unsaved tables that a node serves.
 #[derive(Default)]
-pub(crate) struct Offers(Mutex<FxHashMap<TableId, Weak<Held>>>);
+pub(crate) struct Offers(Mutex<FxHashMap<TableId, Weak<Served>>>);
 
 impl Unsaved {
-    pub(crate) fn new(node: &Node, bytes: TableBytes) -> Unsaved {
+    pub(crate) fn new(node: &StoreState, bytes: TableBytes) -> Unsaved {
         let _counted = node.cache.count_put(bytes.in_memory().map_or(0, |_| bytes.len()));
-        Unsaved(Arc::new(Held { bytes, manifest: OnceCell::new(), readers: 0.into(), _counted }))
+        Unsaved(Arc::new(Served { bytes, manifest: OnceCell::new(), readers: 0.into(), _counted }))
     }
 
     /// Its bytes, to save them.
@@ -63,7 +63,7 @@ impl Unsaved {
     }
 
     pub(crate) async fn manifest(&self) -> Result<Arc<Manifest>, Failure> {
-        let Held { bytes, manifest, .. } = &*self.0;
+        let Served { bytes, manifest, .. } = &*self.0;
         let hash = async || match bytes.in_memory() {
             Some(bytes) if bytes.len() as u64 <= AT_ONCE_BYTES => Ok(Manifest::of(bytes).into()),
             _ => bytes.manifest().await,
@@ -105,14 +105,14 @@ impl Offers {
 }
 
 /// Asks `saver` to serve a table to this node, and says whether it will.
-pub(crate) async fn find(node: Arc<Node>, access: Access, saver: Disk) -> bool {
+pub(crate) async fn find(node: Arc<StoreState>, access: Access, saver: Disk) -> bool {
     let Access { table, len, is_mapped } = access;
     let _turn = node.gates.of(table).lock_owned().await;
     if node.outlines.of_unsaved(table).is_some() {
         return true;
     }
     let is_whole = len <= if is_mapped { AT_ONCE_BYTES } else { CHUNK_BYTES as u64 };
-    let mut ask = Ask { node: &node, saver: saver.id, table, is_whole, answer: None };
+    let mut ask = Inquiry { node: &node, saver: saver.id, table, is_whole, answer: None };
     let _ = node.peers.call(&saver, &mut ask).await;
     let Some((manifest, chunks)) = ask.answer else { return false };
     if is_whole {
@@ -122,17 +122,17 @@ pub(crate) async fn find(node: Arc<Node>, access: Access, saver: Disk) -> bool {
     true
 }
 
-struct Ask<'a> {
-    node: &'a Node,
+struct Inquiry<'a> {
+    node: &'a StoreState,
     saver: DiskId,
     table: TableId,
     is_whole: bool,
     answer: Option<(Arc<Manifest>, Vec<Bytes>)>,
 }
 
-impl Exchange for Ask<'_> {
+impl Exchange for Inquiry<'_> {
     async fn run(&mut self, on: &mut Connection) -> Result<(), Failure> {
-        let &mut Ask { node, saver, table, is_whole, .. } = self;
+        let &mut Inquiry { node, saver, table, is_whole, .. } = self;
         let wish = Wish::Unsaved { is_whole };
         on.send(&encode(&Request { to: node.name(saver), table, wish })).await?;
         let (incoming, mut chunks) = (on.split().0, Vec::new());

@@ -16,7 +16,7 @@ use crate::blocking::start_blocking;
 use crate::copy::Original;
 use crate::drive::HUNG_AFTER;
 use crate::folder::Folder;
-use crate::node::Node;
+use crate::node::StoreState;
 use crate::patience::Patience;
 use crate::wire::{Failure, Refusal};
 
@@ -35,7 +35,10 @@ const SCRUB_PAUSE: Duration = Duration::from_secs(60);
 /// After each chunk, which makes at most 5 MB a second.
 const SCRUB_REST: Duration = Duration::from_millis(50);
 
-pub(crate) async fn obey_homes(node: Arc<Node>, mut orders: mpsc::UnboundedReceiver<FromCatalog>) {
+pub(crate) async fn obey_homes(
+    node: Arc<StoreState>,
+    mut orders: mpsc::UnboundedReceiver<FromCatalog>,
+) {
     let mut repairs = FxHashMap::<TableId, (Disk, AbortOnDropHandle<()>)>::default();
     while let Some(order) = orders.recv().await {
         match order {
@@ -66,7 +69,7 @@ pub(crate) async fn obey_homes(node: Arc<Node>, mut orders: mpsc::UnboundedRecei
     }
 }
 
-pub(crate) async fn audit_regularly(node: Arc<Node>) {
+pub(crate) async fn audit_regularly(node: Arc<StoreState>) {
     // Workers that started together drift apart.
     let period = || sleep(AUDIT_PERIOD.mul_f32(0.8 + 0.2 * fastrand::f32()));
     let mut due = period();
@@ -81,7 +84,7 @@ pub(crate) async fn audit_regularly(node: Arc<Node>) {
 
 /// Tells each home what this node holds of its tables, which catches missed frees and the remains
 /// of half-finished puts.
-pub(crate) async fn audit(node: &Node) {
+pub(crate) async fn audit(node: &StoreState) {
     let folder = node.folder.as_ref().filter(|folder| !is_given_up(folder));
     let saved = folder.map(|folder| folder.tables()).unwrap_or_default();
     let is_saved: FxHashSet<_> = saved.iter().copied().collect();
@@ -104,7 +107,7 @@ pub(crate) async fn audit(node: &Node) {
 }
 
 /// Warns for as long as the disk hangs, whether or not anything waits for it.
-pub(crate) async fn watch_disk(node: Arc<Node>) {
+pub(crate) async fn watch_disk(node: Arc<StoreState>) {
     let Some(folder) = &node.folder else { return };
     let (dir, mut reminder) = (folder.root().display(), None::<Patience>);
     loop {
@@ -127,7 +130,7 @@ fn is_given_up(folder: &Folder) -> bool {
 }
 
 /// Slowly reads every saved copy, so that damage is found while the other copies are still sound.
-pub(crate) async fn scrub(node: Arc<Node>) {
+pub(crate) async fn scrub(node: Arc<StoreState>) {
     let Some(folder) = &node.folder else { return };
     loop {
         // Most tables are freed before they are worth the trouble.
@@ -148,7 +151,7 @@ pub(crate) async fn scrub(node: Arc<Node>) {
     }
 }
 
-fn free(node: &Node, tables: Vec<TableId>) {
+fn free(node: &StoreState, tables: Vec<TableId>) {
     for &table in &tables {
         node.homes.answer(table, None);
         node.outlines.forget(table);
@@ -160,7 +163,7 @@ fn free(node: &Node, tables: Vec<TableId>) {
     }
 }
 
-async fn repair(node: Arc<Node>, table: TableId, to: Disk) {
+async fn repair(node: Arc<StoreState>, table: TableId, to: Disk) {
     let attempt = async {
         let folder = node.folder.clone().ok_or(Refusal::NoCopy)?;
         let original = Arc::new(Original::Saved(folder.read(table).await?));

@@ -1,4 +1,4 @@
-//! How long it would take a worker to save all of its drafts.
+//! How long it would take a worker to save all of its unsaved tables.
 //!
 //! That is how far its work runs ahead of the disks, and how long a job may have to wait for its verdict
 //! once its last task has returned. So a put waits for whatever it adds beyond [`MAX_BACKLOG`].

@@ -10,11 +10,11 @@ use allback_protocol::{WorkerId, codec};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
-use crate::branch::{Branch, Cover, Ended};
 use crate::call::{Call, Payload};
 use crate::changes::Sent;
 use crate::fleet::Fleet;
 use crate::handles::Handle;
+use crate::speculation::{Cover, Ended, Speculation};
 use crate::tasks::Tasks;
 
 /// A loan and its return are remembered for as long as its owner may ask again.
@@ -26,16 +26,16 @@ const EPOCH_GRACE: Duration = Duration::from_millis(1500);
 #[derive(Default)]
 pub(crate) struct Borrower {
     /// The loans that came lately.
-    recent: FxHashMap<LoanId, Fate>,
+    recent: FxHashMap<LoanId, LoanFate>,
     /// The same in the order of their coming.
     arrivals: VecDeque<(Time, LoanId)>,
     /// Known once the bank has said. Until then no loan is taken.
-    epochs: Option<Epochs>,
+    epochs: Option<EpochCounts>,
     /// It only rises.
     cleared: Cleared,
 }
 
-enum Fate {
+enum LoanFate {
     Running,
     /// With its owner, and the return.
     Returned(WorkerId, Bytes),
@@ -53,7 +53,7 @@ pub(crate) enum Decision {
     Forward(WorkerId),
 }
 
-struct Epochs {
+struct EpochCounts {
     current: Epoch,
     /// The oldest epoch whose loans are taken.
     floor: Epoch,
@@ -67,7 +67,8 @@ impl Borrower {
     }
 
     pub fn handle_epoch(&mut self, epoch: Epoch) {
-        let epochs = self.epochs.get_or_insert(Epochs { current: epoch, floor: epoch, rise: None });
+        let epochs =
+            self.epochs.get_or_insert(EpochCounts { current: epoch, floor: epoch, rise: None });
         epochs.current = epochs.current.max(epoch);
     }
 
@@ -77,22 +78,25 @@ impl Borrower {
     }
 
     /// Clears the epochs that it has stopped relying on.
-    pub fn clear_epochs(&mut self, Tasks { branches, tables, .. }: &Tasks, fleet: &Fleet) {
+    pub fn clear_epochs(&mut self, Tasks { speculations, tables, .. }: &Tasks, fleet: &Fleet) {
         if self.epoch().is_none_or(|epoch| self.cleared.all >= epoch) {
             return;
         }
         let oldest = |counts: &dyn Fn(&Handle) -> bool| {
-            let relied_on = [branches.oldest_epoch(counts), tables.oldest_epoch(counts)];
+            let relied_on = [speculations.oldest_epoch(counts), tables.oldest_epoch(counts)];
             relied_on
                 .into_iter()
                 .flatten()
-                .chain(tables.drafts.oldest_epoch())
+                .chain(tables.unsaved_tables.oldest_epoch())
                 .fold(self.floor(), Epoch::min)
         };
         // A stub may turn out to contain any table.
         let may_lead_inside = |handle: &Handle| {
             fleet.is_in_circle(handle.table().home())
-                || tables.drafts.get(handle).is_some_and(|draft| draft.references.is_none())
+                || tables
+                    .unsaved_tables
+                    .get(handle)
+                    .is_some_and(|unsaved_table| unsaved_table.references.is_none())
         };
         let cleared = Cleared { all: oldest(&|_| true), inside: oldest(&may_lead_inside) };
         self.cleared = self.cleared.max(cleared);
@@ -103,7 +107,7 @@ impl Borrower {
         self.epochs.as_ref().map_or(0, |epochs| epochs.floor)
     }
 
-    /// Begins a branch for a loan, and says where its task is held, if it is new and to be taken.
+    /// Begins a speculation for a loan, and says where its task is held, if it is new and to be taken.
     pub fn handle_loan(
         &mut self,
         tasks: &mut Tasks,
@@ -116,68 +120,74 @@ impl Borrower {
         let Loan { id, owner, epoch, .. } = loan;
         if let Some(fate) = self.recent.get(&id) {
             match fate {
-                Fate::Running => fleet.send(owner, codec::encode(&Datagram::Pending(id))),
-                Fate::Returned(owner, back) => fleet.send(*owner, back.clone()),
-                Fate::Forwarded(to) => forward(fleet, me, *to, loan),
+                LoanFate::Running => fleet.send(owner, codec::encode(&Datagram::Pending(id))),
+                LoanFate::Returned(owner, back) => fleet.send(*owner, back.clone()),
+                LoanFate::Forwarded(to) => forward(fleet, me, *to, loan),
             }
             return None;
         }
         let epochs = self.epochs.as_ref().filter(|_| fleet.is_new(id) && fleet.knows(owner))?;
         self.arrivals.push_back((now, id));
         if let Decision::Forward(to) = decision {
-            self.recent.insert(id, Fate::Forwarded(to));
+            self.recent.insert(id, LoanFate::Forwarded(to));
             forward(fleet, me, to, loan);
             return None;
         }
-        let Loan { term_us, lead_us, breadth, keyed, task, drafts, .. } = loan;
+        let Loan { term_us, lead_us, breadth, keyed, task, unsaved_tables, .. } = loan;
         if matches!(decision, Decision::Refuse) || epoch < epochs.floor {
             self.send_back(fleet, owner, Return::refusing(id, epoch, task));
             return None;
         }
-        self.recent.insert(id, Fate::Running);
+        self.recent.insert(id, LoanFate::Running);
         let Spawn { label, place, tables, payload } = task;
-        let is_plain = |table: &_| drafts.iter().all(|draft| draft.table != *table);
+        let is_plain =
+            |table: &_| unsaved_tables.iter().all(|unsaved_table| unsaved_table.table != *table);
         tasks.tables.note_saved(tables.iter().copied().filter(is_plain));
-        let reached = tasks.tables.unpack(drafts, &tables, now);
+        let reached = tasks.tables.unpack(unsaved_tables, &tables, now);
         let borrowed = tasks.tables.borrow(&tables);
         let call =
             Call { label, place, tables: borrowed.clone(), payload: Payload::from_slice(payload) };
         // If this worker is lost, its bank holds tables back only until the end of its own epoch.
-        let mut branch = Branch::new(
+        let mut speculation = Speculation::new(
             Cover::Loan { id, owner, breadth },
             label,
             borrowed,
             epoch.min(epochs.current),
         );
-        branch.reached = reached;
+        speculation.reached = reached;
         let after = |us: u32| now + Duration::from_micros(us.into()).min(MEMORY / 2);
-        (branch.ends_at, branch.halts_at) = (after(term_us), after(lead_us));
-        Some(tasks.borrow(branch, call, keyed))
+        (speculation.ends_at, speculation.halts_at) = (after(term_us), after(lead_us));
+        Some(tasks.borrow(speculation, call, keyed))
     }
 
-    /// Lets go of the branches that have ended, and returns those that were on loan.
+    /// Lets go of the speculations that have ended, and returns those that were on loan.
     pub fn return_ended(&mut self, tasks: &mut Tasks, fleet: &mut Fleet, me: WorkerId) {
         let tables = &mut tasks.tables;
-        if !tasks.branches.ended.is_empty() {
-            tables.drafts.forget_unused();
+        if !tasks.speculations.ended.is_empty() {
+            tables.unsaved_tables.forget_unused();
         }
-        let free = tasks.branches.ended.extract_if(.., |it| it.branch.give_back(tables));
-        for Ended { branch, claimed, drafts } in free {
-            let (Cover::Loan { id, owner, .. }, Some(claimed)) = (branch.cover, claimed) else {
+        let free = tasks.speculations.ended.extract_if(.., |it| it.speculation.give_back(tables));
+        for Ended { speculation, claimed, unsaved_tables } in free {
+            let (Cover::Loan { id, owner, .. }, Some(claimed)) = (speculation.cover, claimed)
+            else {
                 continue;
             };
             let claim = |serial: &u64| Claim { borrower: me, serial: *serial };
             let back = Return {
                 loan: id,
-                epoch: branch.epoch,
-                drafts,
-                reports: branch.changes.reports.into_values().collect(),
-                sent: branch.changes.sent.iter().map(Sent::spawn).collect(),
+                epoch: speculation.epoch,
+                unsaved_tables,
+                reports: speculation.changes.reports.into_values().collect(),
+                sent: speculation.changes.sent.iter().map(Sent::spawn).collect(),
                 claimed: claimed
                     .iter()
                     .map(|(serial, task)| (claim(serial), task.spawn()))
                     .collect(),
-                lent: branch.lent.iter().map(|(id, to, task)| (*id, *to, task.spawn())).collect(),
+                lent: speculation
+                    .lent
+                    .iter()
+                    .map(|(id, to, task)| (*id, *to, task.spawn()))
+                    .collect(),
             };
             // A return that waited long for shares is past its owner's patience anyway.
             if self.recent.contains_key(&id) {
@@ -215,7 +225,7 @@ impl Borrower {
     fn send_back(&mut self, fleet: &mut Fleet, owner: WorkerId, back: Return) {
         let (loan, back) = (back.loan, codec::encode(&Datagram::Return(back)));
         fleet.send(owner, back.clone());
-        self.recent.insert(loan, Fate::Returned(owner, back));
+        self.recent.insert(loan, LoanFate::Returned(owner, back));
     }
 }
 

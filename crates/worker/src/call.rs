@@ -51,7 +51,7 @@ pub struct Effects {
     pub counters: Counters,
     /// How many tasks it finished, and how deep. A thread may run several as one.
     pub tally: Tally,
-    /// How long a thread was busy with it, if that is known: waiting for the books must not count.
+    /// How long a thread was busy with it, if that is known: waiting for the state must not count.
     pub took: Option<Duration>,
     /// Whether it cancelled its scope.
     pub cancels: bool,

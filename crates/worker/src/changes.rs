@@ -14,7 +14,7 @@ const FULL_BYTES: usize = 4 << 20;
 /// The same while it has so many new tasks. Its bank serves nobody while it takes them in.
 const FULL_SPAWNS: usize = 24 << 10;
 
-/// What the next commit will say, or what a branch will add to it.
+/// What the next commit will say, or what a speculation will add to it.
 #[derive(Default)]
 pub(crate) struct Changes {
     pub finished: Vec<TaskId>,
@@ -79,7 +79,7 @@ impl Changes {
         self.claimed.push((claim, task));
     }
 
-    /// Has the bank keep these tables until no stray run can refer to them.
+    /// Has the bank keep these tables until no orphan run can refer to them.
     pub fn hold_back(&mut self, tables: impl IntoIterator<Item = TableId>) {
         for table in tables {
             self.bytes += 10;
@@ -138,9 +138,9 @@ impl Changes {
         report.cancels |= cancels;
     }
 
-    /// Takes over what a branch has done. Its live tasks are the caller's to move.
-    pub fn absorb(&mut self, branch: Changes) {
-        let Changes { sent, claimed, reports, erred, held_back, .. } = branch;
+    /// Takes over what a speculation has done. Its live tasks are the caller's to move.
+    pub fn absorb(&mut self, speculation: Changes) {
+        let Changes { sent, claimed, reports, erred, held_back, .. } = speculation;
         sent.into_iter().for_each(|task| self.send(task));
         claimed.into_iter().for_each(|(claim, task)| self.pass_claimed(claim, task));
         reports.into_values().for_each(|report| self.add_report(report));

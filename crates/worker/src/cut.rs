@@ -122,7 +122,7 @@ impl Tasks {
     /// Numbers the task in `held[at]`, if it is alive and the bank does not know of it yet.
     fn log(&mut self, at: usize) -> bool {
         let unlogged = self.held.get_mut(at).filter(|task| {
-            task.id.is_none() && task.branch.is_none() && task.state != State::Abandoned
+            task.id.is_none() && task.speculation.is_none() && task.state != State::Abandoned
         });
         let Some(task) = unlogged else { return false };
         task.id = Some(TaskId::local(self.logged));

@@ -33,7 +33,7 @@ pub(crate) struct Fleet {
     /// What it [stamps](loan::stamp) its datagrams with.
     stamp: Epoch,
     buckets: BTreeMap<BankId, Buckets>,
-    peers: FxHashMap<WorkerId, Peer>,
+    peers: FxHashMap<WorkerId, OtherWorker>,
     /// Every worker, to draw from.
     all: Vec<WorkerId>,
     draws: u64,
@@ -49,17 +49,17 @@ struct Buckets {
 }
 
 #[derive(Default)]
-struct Peer {
+struct OtherWorker {
     inbox: Option<Arc<Inbox>>,
     takes_tasks: bool,
     busy_until: Time,
-    shunned: Backoff,
+    shunned: Shunned,
     /// Its loans up to this serial number are no longer remembered, so a repeat could not be told.
     forgotten: u64,
 }
 
 #[derive(Default)]
-struct Backoff {
+struct Shunned {
     until: Time,
     span: Duration,
 }
@@ -224,7 +224,7 @@ impl Fleet {
         let peer = self.peers.get_mut(&worker);
         if let Some(peer) = peer.filter(|peer| peer.takes_tasks && peer.shunned.until <= now) {
             let span = (2 * peer.shunned.span).clamp(SHUN, MAX_SHUN);
-            peer.shunned = Backoff { until: now + span, span };
+            peer.shunned = Shunned { until: now + span, span };
             self.doubt.get_or_insert((now, PING));
         }
     }

@@ -20,12 +20,12 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 
 use allback_protocol::TableId;
 use allback_protocol::link::Time;
-use allback_protocol::loan::{Epoch, SentContents, SentDraft};
+use allback_protocol::loan::{Epoch, SentContents, SentTable};
 use allback_protocol::nesting::Listing;
 use rustc_hash::FxHashMap;
 
 use crate::Handles;
-use crate::drafts::{Body, Drafts, Packing};
+use crate::unsaved_tables::{Body, Packing, UnsavedTables};
 
 /// One commit drops no more tables than this. The next sweep finds the rest.
 const MAX_DROPPED: usize = 32 << 10;
@@ -41,17 +41,18 @@ struct Reach {
     nonce: u64,
     /// How many logged tasks carry the table.
     carriers: AtomicU32,
-    /// How many lists of borrowed tables have it: those of branches, and those of loose handles.
+    /// How many lists of borrowed tables have it: those of speculations, and those of loose handles.
     borrowers: AtomicU32,
     /// Once backed, a table stays so until its last handle is gone.
     is_backed: AtomicBool,
     is_asked_for: AtomicBool,
     /// Whether it is new, and its home does not know yet where its bytes are.
     is_unrecorded: AtomicBool,
-    /// Whether it is in a draft that this worker has promised to save. Others count on it to keep the table.
+    /// Whether it is in an unsaved table that this worker has promised to save. Others count on it to keep
+    /// the table.
     is_promised: AtomicBool,
-    /// The serial number of its draft, or else zero.
-    draft: AtomicU64,
+    /// The serial number of its unsaved table, or else zero.
+    unsaved_table: AtomicU64,
 }
 
 impl allback_sched::Carried for Handle {
@@ -72,7 +73,7 @@ impl Handle {
 
     fn new(table: TableId, nonce: u64) -> Handle {
         let (carriers, borrowers, is_backed, is_asked_for, is_unrecorded) = Default::default();
-        let (is_promised, draft) = Default::default();
+        let (is_promised, unsaved_table) = Default::default();
         let reach = Reach {
             table,
             nonce,
@@ -82,7 +83,7 @@ impl Handle {
             is_asked_for,
             is_unrecorded,
             is_promised,
-            draft,
+            unsaved_table,
         };
         Handle(Arc::new(reach))
     }
@@ -107,25 +108,25 @@ impl Handle {
         self.0.is_backed.load(Relaxed)
     }
 
-    /// Whether the table may be a [draft](crate::Worker::draft_body). If not, it is saved.
+    /// Whether the table may be an [unsaved table](crate::Worker::unsaved_body). If not, it is saved.
     #[inline]
-    pub fn may_be_draft(&self) -> bool {
-        self.draft().is_some()
+    pub fn may_be_unsaved(&self) -> bool {
+        self.unsaved_table().is_some()
     }
 
     /// Whether a commit can name it.
     #[inline]
     pub(crate) fn is_settled(&self) -> bool {
-        self.is_backed() && !self.may_be_draft()
+        self.is_backed() && !self.may_be_unsaved()
     }
 
     #[inline]
-    pub(crate) fn draft(&self) -> Option<u64> {
-        Some(self.0.draft.load(Relaxed)).filter(|&serial| serial > 0)
+    pub(crate) fn unsaved_table(&self) -> Option<u64> {
+        Some(self.0.unsaved_table.load(Relaxed)).filter(|&serial| serial > 0)
     }
 
-    pub(crate) fn set_draft(&self, serial: Option<u64>) {
-        self.0.draft.store(serial.unwrap_or(0), Relaxed);
+    pub(crate) fn set_unsaved_table(&self, serial: Option<u64>) {
+        self.0.unsaved_table.store(serial.unwrap_or(0), Relaxed);
     }
 
     /// How many clones there are, besides those that [`Tables`] and the lists of borrowed tables have.
@@ -150,7 +151,7 @@ pub(crate) struct Tables {
     /// Borrowed tables of which the bank has yet to be asked for a share.
     wanted: Vec<Handle>,
     loose: FxHashMap<TableId, Loose>,
-    pub drafts: Drafts,
+    pub unsaved_tables: UnsavedTables,
 }
 
 /// A borrowed table outside any loan or claim. Its cover or its epoch keeps it.
@@ -171,7 +172,7 @@ impl Tables {
             uncarried: Vec::new(),
             wanted: Vec::new(),
             loose: FxHashMap::default(),
-            drafts: Drafts::default(),
+            unsaved_tables: UnsavedTables::default(),
         }
     }
 
@@ -190,32 +191,39 @@ impl Tables {
         self.handles.entry(table).or_insert_with(|| Handle::new(table, self.nonce)).clone()
     }
 
-    /// Handles for a branch, whose cover keeps these tables until they are [given back](Tables::give_back).
+    /// Handles for a speculation, whose cover keeps these tables until they are [given
+    /// back](Tables::give_back).
     pub fn borrow(&mut self, tables: &[TableId]) -> Handles {
         let handles: Handles = tables.iter().map(|&table| self.reach(table)).collect();
         borrow_again(&handles);
         handles
     }
 
-    /// The drafts for a datagram. Of the tables in one that it promises to save, it needs shares of its own.
-    pub fn pack(&mut self, packing: &Packing, now: Time) -> Vec<SentDraft> {
-        let (sent, promised) = self.drafts.pack(packing, now);
-        for handle in self.drafts.kept_by(&promised) {
+    /// The unsaved tables for a datagram. Of the tables in one that it promises to save, it needs shares of
+    /// its own.
+    pub fn pack(&mut self, packing: &Packing, now: Time) -> Vec<SentTable> {
+        let (sent, promised) = self.unsaved_tables.pack(packing, now);
+        for handle in self.unsaved_tables.kept_by(&promised) {
             handle.0.is_promised.store(true, Relaxed);
             self.want(&handle);
         }
         sent
     }
 
-    /// Takes the drafts in a datagram, and borrows all that they name, and `tables`.
+    /// Takes the unsaved tables in a datagram, and borrows all that they name, and `tables`.
     ///
     /// This comes before any other use of what the datagram names. A table that is in use here without
-    /// a draft is known to be saved, and would be taken for that.
-    pub fn unpack(&mut self, drafts: Vec<SentDraft>, tables: &[TableId], now: Time) -> Handles {
+    /// an unsaved table is known to be saved, and would be taken for that.
+    pub fn unpack(
+        &mut self,
+        unsaved_tables: Vec<SentTable>,
+        tables: &[TableId],
+        now: Time,
+    ) -> Handles {
         let mut reached = Handles::new();
-        for SentDraft { table, contents } in drafts {
+        for SentTable { table, contents } in unsaved_tables {
             let handle = self.reach(table);
-            let is_new = !handle.may_be_draft() && handle.users() == 1;
+            let is_new = !handle.may_be_unsaved() && handle.users() == 1;
             let mut reach = |listing: Listing| {
                 let inner = Vec::from_iter(
                     listing.into_iter().map(|(id, extent)| (self.reach(id), extent)),
@@ -227,12 +235,14 @@ impl Tables {
                 SentContents::Whole(bytes, listing) => {
                     let inner = reach(listing);
                     is_new.then(|| {
-                        self.drafts.insert(handle.clone(), Body::Memory(bytes), inner, now)
+                        self.unsaved_tables.insert(handle.clone(), Body::Memory(bytes), inner, now)
                     });
                 }
                 SentContents::Stub(saver, listing) => {
                     let inner = listing.map(reach);
-                    is_new.then(|| self.drafts.insert_stub(handle.clone(), saver, inner, now));
+                    is_new.then(|| {
+                        self.unsaved_tables.insert_stub(handle.clone(), saver, inner, now)
+                    });
                 }
             }
             reached.push(handle);
@@ -308,9 +318,10 @@ impl Tables {
         handles.filter(|it| counts(it)).filter_map(|handle| self.epoch_of(handle)).min()
     }
 
-    /// Forgets unused drafts and the loose handles that need no cover any more, and asks for shares of the rest.
+    /// Forgets unused unsaved tables and the loose handles that need no cover any more, and asks for shares of
+    /// the rest.
     pub fn tidy(&mut self) {
-        self.drafts.forget_unused();
+        self.unsaved_tables.forget_unused();
         for (table, loose) in std::mem::take(&mut self.loose) {
             let handle = &loose.handle;
             if !handle.is_backed() && handle.users() > 0 {
@@ -327,11 +338,12 @@ impl Tables {
     }
 
     /// Takes out of `borrowed` each table that can do without that cover, and asks for shares of the
-    /// rest. Says whether none is left. Unused drafts must have been forgotten, or they count as users.
+    /// rest. Says whether none is left. Unused unsaved tables must have been forgotten, or they count
+    /// as users.
     pub fn give_back(&mut self, borrowed: &mut Handles) -> bool {
         for handle in std::mem::take(borrowed) {
             let others = handle.0.borrowers.load(Relaxed) - 1;
-            // Any other branch's cover may rest on this worker's promise.
+            // Any other speculation's cover may rest on this worker's promise.
             let is_promised = handle.0.is_promised.load(Relaxed) && !self.is_inside_own(&handle);
             if !handle.is_backed() && (others == 0 || is_promised && handle.users() > 0) {
                 // One clone is this, and one is in the map. A third is in a user's hands.
@@ -357,7 +369,7 @@ impl Tables {
     /// Has the table saved and backed, as far as it is not.
     pub fn settle(&mut self, handle: &Handle, now: Time) {
         self.want(handle);
-        self.drafts.save(handle, now);
+        self.unsaved_tables.save(handle, now);
     }
 
     /// A handle to `table`, if this worker can reach it.
@@ -365,12 +377,15 @@ impl Tables {
         self.handles.get(&table).cloned()
     }
 
-    /// A delivery has named these tables, or a loan that has no drafts of them. So they are saved.
+    /// A delivery has named these tables, or a loan that has no unsaved tables of them. So they are
+    /// saved.
     #[inline]
     pub fn note_saved(&mut self, tables: impl Iterator<Item = TableId>) {
-        if self.drafts.len() > 0 {
+        if self.unsaved_tables.len() > 0 {
             let handles = tables.filter_map(|table| self.handles.get(&table));
-            handles.filter(|it| it.may_be_draft()).for_each(|it| self.drafts.forget_stubs_in(it));
+            handles
+                .filter(|it| it.may_be_unsaved())
+                .for_each(|it| self.unsaved_tables.forget_stubs_in(it));
         }
     }
 
@@ -378,7 +393,7 @@ impl Tables {
     pub fn is_lendable(&self, handle: &Handle) -> bool {
         handle.is_backed()
             && !handle.0.is_unrecorded.load(Relaxed)
-            && self.drafts.saver(handle).is_none()
+            && self.unsaved_tables.saver(handle).is_none()
     }
 
     pub fn wants_any(&self) -> bool {
@@ -420,7 +435,7 @@ impl Tables {
     }
 
     pub fn keeps_any(&self) -> bool {
-        !self.kept.is_empty() || self.drafts.len() > 0 || !self.loose.is_empty()
+        !self.kept.is_empty() || self.unsaved_tables.len() > 0 || !self.loose.is_empty()
     }
 
     /// Whether a commit would drop a table.
@@ -452,7 +467,7 @@ impl Tables {
 }
 
 impl Loose {
-    /// The table has come a second way. Strays may rely on either, unless one is known to contain it.
+    /// The table has come a second way. Orphans may rely on either, unless one is known to contain it.
     fn add_cover(&mut self, cover: &Arc<[Handle]>, epoch: Option<Epoch>) {
         let is_new = |new: &&Handle| self.cover.iter().all(|old| old.table() != new.table());
         self.cover = match (self.epoch, epoch) {
@@ -464,7 +479,7 @@ impl Loose {
     }
 }
 
-/// One more branch has a cover for these tables.
+/// One more speculation has a cover for these tables.
 pub(crate) fn borrow_again(handles: &[Handle]) {
     for Handle(reach) in handles {
         reach.borrowers.store(reach.borrowers.load(Relaxed) + 1, Relaxed);

@@ -2,15 +2,16 @@
 //!
 //! A commit may name only **settled** tables: those that are saved, and of which the worker's bank has
 //! a share. When a run ends with effects that name any other, its task stays unfinished, and the effects
-//! go into a **hold**. That is a [branch](crate::branch), like a loan from the worker to itself: the
-//! children run and are lent at once, and what comes of them goes into the same hold. Once its tables are
-//! settled, the hold is **released**: its task finishes, and all that is in it goes into the next commit.
+//! go into a **hold**. That is a [speculation](crate::speculation), like a loan from the worker to
+//! itself: the children run and are lent at once, and what comes of them goes into the same hold. Once
+//! its tables are settled, the hold is **released**: its task finishes, and all that is in it goes into
+//! the next commit.
 //!
 //! A line that puts a table at every step always has a newer one to wait for. So a hold is soon
 //! **sealed**, which fixes what it waits for. Tables that have died by then are never saved. A later run
 //! in it that needs more begins a hold inside it, so saves overlap and the line is logged in strides.
 //!
-//! What a run cannot leave to a branch, such as a flush, is **postponed** by itself.
+//! What a run cannot leave to a speculation, such as a flush, is **postponed** by itself.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,9 +20,9 @@ use allback_protocol::TableId;
 use allback_protocol::link::Time;
 use allback_protocol::task::{Place, Tally};
 
-use crate::branch::{Branch, BranchNo, Cover};
 use crate::handles::Tables;
-use crate::speculation::CLAIM_BYTES;
+use crate::speculation::{Cover, Speculation, SpeculationId};
+use crate::speculative_tasks::CLAIM_BYTES;
 use crate::tasks::{Staging, State, Tasks, Then};
 use crate::ticket::Ticket;
 use crate::{Emitted, Handle, Handles};
@@ -34,14 +35,14 @@ const SEAL_AFTER: Duration = Duration::from_millis(10);
 #[derive(Default)]
 pub(crate) struct Holds {
     /// Oldest first, so each comes after the one that it is inside.
-    branches: Vec<BranchNo>,
+    speculations: Vec<SpeculationId>,
     /// In the order in which each task must take them.
     postponed: Vec<Postponed>,
     /// When one is to be sealed or can be released, for other reasons than that a table is settled.
     due_at: Option<Time>,
 }
 
-/// Something that a task does outside its branch's changes, or that must come after such a thing.
+/// Something that a task does outside its speculation's changes, or that must come after such a thing.
 pub(crate) enum Step {
     Offer(Emitted),
     Stage(Staging),
@@ -89,11 +90,11 @@ impl Awaited {
 impl Holds {
     /// How many tasks are unfinished only because they are held.
     pub fn len(&self) -> usize {
-        self.branches.len() + self.staging().count()
+        self.speculations.len() + self.staging().count()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.branches.is_empty() && self.postponed.is_empty()
+        self.speculations.is_empty() && self.postponed.is_empty()
     }
 
     pub fn poll_timeout(&self) -> Time {
@@ -134,31 +135,31 @@ impl Tasks {
         now: Time,
     ) {
         let is_awaited_anyway = |table: &Handle| {
-            let awaited = self.branch_of(at).map(|branch| branch.awaited.as_ref());
+            let awaited = self.speculation_of(at).map(|speculation| speculation.awaited.as_ref());
             awaited.is_some_and(|it| it.is_none_or(|it| it.tables.contains_key(&table.table())))
         };
         if !tables.all(|table| table.is_settled() || is_awaited_anyway(table)) {
             std::hint::cold_path();
             let (cover, label) = (Cover::Hold { task: at, since: now }, self.held[at].call.label);
-            let branch = Branch::new(cover, label, Handles::new(), Default::default());
-            let no = self.branches.insert(Branch { ends_at: Time::MAX, ..branch });
+            let speculation = Speculation::new(cover, label, Handles::new(), Default::default());
+            let no = self.speculations.insert(Speculation { ends_at: Time::MAX, ..speculation });
             self.begin_hold(no, now);
         }
     }
 
-    /// Takes on a branch whose cover has just become a hold.
-    pub fn begin_hold(&mut self, no: BranchNo, now: Time) {
-        let Cover::Hold { task, .. } = self.branches[no].cover else { return };
+    /// Takes on a speculation whose cover has just become a hold.
+    pub fn begin_hold(&mut self, no: SpeculationId, now: Time) {
+        let Cover::Hold { task, .. } = self.speculations[no].cover else { return };
         self.held[task].state = State::Held(no);
         self.set_halt(no, now);
-        self.holds.branches.push(no);
+        self.holds.speculations.push(no);
         self.holds.wake_at(now + SEAL_AFTER);
         self.touched.push(no);
     }
 
     /// Seals a hold if it is worth no more waiting: tasks cannot run until it is released, or none is left.
-    pub fn seal_if_pressing(&mut self, no: BranchNo, now: Time) {
-        let Branch { live, changes, .. } = &self.branches[no];
+    pub fn seal_if_pressing(&mut self, no: SpeculationId, now: Time) {
+        let Speculation { live, changes, .. } = &self.speculations[no];
         if *live == 0
             || changes.is_awaited()
             || changes.bytes >= CLAIM_BYTES
@@ -177,26 +178,26 @@ impl Tasks {
         } else {
             self.holds.postponed.push(postponed);
         }
-        self.held.get(at).and_then(|task| task.branch).inspect(|&no| self.seal(no, now));
+        self.held.get(at).and_then(|task| task.speculation).inspect(|&no| self.seal(no, now));
     }
 
     /// Seals the holds that are old enough, releases those that can be, and takes postponed steps.
     pub fn tend_holds(&mut self, now: Time) {
         self.holds.due_at = None;
-        for no in std::mem::take(&mut self.holds.branches) {
-            let Cover::Hold { task, since } = self.branches[no].cover else { continue };
+        for no in std::mem::take(&mut self.holds.speculations) {
+            let Cover::Hold { task, since } = self.speculations[no].cover else { continue };
             if now >= since + SEAL_AFTER {
                 self.seal(no, now);
             }
-            let can_finish = self.held[task].branch.is_none() && !self.changes.is_full();
-            if can_finish && self.branches[no].awaited.as_mut().is_some_and(Awaited::is_over) {
+            let can_finish = self.held[task].speculation.is_none() && !self.changes.is_full();
+            if can_finish && self.speculations[no].awaited.as_mut().is_some_and(Awaited::is_over) {
                 self.release(no, task);
             } else {
                 self.set_halt(no, now);
-                self.holds.branches.push(no);
+                self.holds.speculations.push(no);
             }
         }
-        let open = self.holds.branches.iter().map(|&no| &self.branches[no]);
+        let open = self.holds.speculations.iter().map(|&no| &self.speculations[no]);
         self.holds.due_at = open.filter(|it| it.awaited.is_none()).find_map(|it| match it.cover {
             Cover::Hold { since, .. } => Some(since + SEAL_AFTER),
             _ => None,
@@ -209,12 +210,15 @@ impl Tasks {
         }
     }
 
-    /// What this worker's own tasks are held for. A claim may be a stray, so what it waits for is left out.
+    /// What this worker's own tasks are held for. A claim may be an orphan, so what it waits for is left out.
     pub fn awaited(&self) -> impl Iterator<Item = (usize, &Awaited)> {
-        let of_holds = self.holds.branches.iter().filter_map(|&no| match &self.branches[no] {
-            Branch { cover: Cover::Hold { task, .. }, awaited: Some(it), .. } => Some((*task, it)),
-            _ => None,
-        });
+        let of_holds =
+            self.holds.speculations.iter().filter_map(|&no| match &self.speculations[no] {
+                Speculation { cover: Cover::Hold { task, .. }, awaited: Some(it), .. } => {
+                    Some((*task, it))
+                }
+                _ => None,
+            });
         let postponed = self.holds.postponed.iter().filter(|it| self.is_own(it.at));
         of_holds.chain(postponed.map(|it| (it.at, &it.awaited)))
     }
@@ -232,12 +236,12 @@ impl Tasks {
             let Some((mut at, _)) = hopeless else { return flushes };
             flushes.extend(self.drop_postponed(|_, of| of == at));
             match self.held[at].state {
-                State::Held(no) => flushes.extend(self.drop_branches(vec![no])),
+                State::Held(no) => flushes.extend(self.drop_speculations(vec![no])),
                 State::Running { .. } => at = self.part_from_run(at),
                 _ => {}
             }
-            let (job, branch) = (self.held[at].call.label.job, self.held[at].branch);
-            self.changes_in(branch)
+            let (job, speculation) = (self.held[at].call.label.job, self.held[at].speculation);
+            self.changes_in(speculation)
                 .report(job)
                 .tally
                 .merge(Tally { requeued: 1, ..Tally::default() });
@@ -248,7 +252,7 @@ impl Tasks {
 
     /// Forgets the holds and postponed steps of tasks that will not count. Names the flushes among those.
     pub fn forget_dropped_holds(&mut self) -> Vec<Ticket> {
-        self.holds.branches.retain(|&no| self.branches.get(no).is_some());
+        self.holds.speculations.retain(|&no| self.speculations.get(no).is_some());
         self.drop_postponed(|tasks, at| {
             tasks.held.get(at).is_none_or(|it| it.state == State::Abandoned)
         })
@@ -256,43 +260,46 @@ impl Tasks {
 
     /// Whether no other worker's fate decides whether the task in `held[at]` counts.
     pub fn is_own(&self, at: usize) -> bool {
-        self.branch_of(at).is_none_or(Branch::is_hold)
+        self.speculation_of(at).is_none_or(Speculation::is_hold)
     }
 
     /// The task in `held[at]`, or if that is in a hold, the ancestor of it that commits speak of.
     pub fn outside_holds(&self, mut at: usize) -> usize {
-        while let Some(Cover::Hold { task, .. }) = self.branch_of(at).map(|branch| branch.cover) {
+        while let Some(Cover::Hold { task, .. }) =
+            self.speculation_of(at).map(|speculation| speculation.cover)
+        {
             at = task;
         }
         at
     }
 
-    /// The tables that a commit would name if it took over this branch now.
-    pub fn tables_in(&self, no: BranchNo) -> impl Iterator<Item = &Handle> {
+    /// The tables that a commit would name if it took over this speculation now.
+    pub fn tables_in(&self, no: SpeculationId) -> impl Iterator<Item = &Handle> {
         let carried = self.live_in(no).into_iter().flat_map(|at| &self.held[at].call.tables);
-        self.branches[no].named.iter().chain(carried)
+        self.speculations[no].named.iter().chain(carried)
     }
 
-    fn seal(&mut self, no: BranchNo, now: Time) {
-        if self.branches[no].is_hold() && self.branches[no].awaited.is_none() {
+    fn seal(&mut self, no: SpeculationId, now: Time) {
+        if self.speculations[no].is_hold() && self.speculations[no].awaited.is_none() {
             let unsettled = self.tables_in(no).filter(|table| !table.is_settled());
             let unsettled: Vec<_> = unsettled.cloned().collect();
             if unsettled.is_empty() {
                 self.holds.wake_at(now);
             }
-            self.branches[no].awaited = Some(Awaited::new(unsettled.iter(), &mut self.tables, now));
+            self.speculations[no].awaited =
+                Some(Awaited::new(unsettled.iter(), &mut self.tables, now));
         }
     }
 
-    fn release(&mut self, no: BranchNo, task: usize) {
+    fn release(&mut self, no: SpeculationId, task: usize) {
         let is_logged = self.retire(task).id.is_some();
         self.merge(no, is_logged);
     }
 
     /// A hold's tasks halt when it is old, or the one that it is inside. They go on once that is released.
-    fn set_halt(&mut self, no: BranchNo, now: Time) {
-        let Cover::Hold { task, since } = self.branches[no].cover else { return };
-        let halts_at = self.branch_of(task).map_or(since + MAX_HOLD, |outer| outer.halts_at);
+    fn set_halt(&mut self, no: SpeculationId, now: Time) {
+        let Cover::Hold { task, since } = self.speculations[no].cover else { return };
+        let halts_at = self.speculation_of(task).map_or(since + MAX_HOLD, |outer| outer.halts_at);
         self.postpone_halt(no, halts_at, now);
     }
 
@@ -300,7 +307,7 @@ impl Tasks {
         awaited.is_over()
             && match step {
                 Step::Offer(_) => self.has_room_at(*at),
-                Step::Stage(_) => self.held[*at].branch.is_none(),
+                Step::Stage(_) => self.held[*at].speculation.is_none(),
                 Step::Fail(_) | Step::PassTo(_) => true,
             }
     }
@@ -311,7 +318,7 @@ impl Tasks {
             Step::Stage(staging) => self.staging.push_back(staging),
             Step::Fail(error) => {
                 self.claim(at, now);
-                self.changes_in(self.held[at].branch).add_error(at, error);
+                self.changes_in(self.held[at].speculation).add_error(at, error);
             }
             Step::PassTo(place) => self.pass_to(at, place),
         }

@@ -5,17 +5,17 @@ use std::time::Duration;
 
 use allback_protocol::link::Time;
 use allback_protocol::loan::{
-    Datagram, Epoch, Loan, LoanId, MAX_SENT_DRAFTS_BYTES, Return, SentDraft,
+    Datagram, Epoch, Loan, LoanId, MAX_SENT_TABLES_BYTES, Return, SentTable,
 };
 use allback_protocol::status::TakeBacks;
 use allback_protocol::{WorkerId, codec};
 use bytes::Bytes;
 
-use crate::branch::{Branch, Cover};
 use crate::call::Call;
-use crate::drafts::STUB_BYTES;
 use crate::fleet::Fleet;
+use crate::speculation::{Cover, Speculation};
 use crate::tasks::{State, Tasks};
+use crate::unsaved_tables::STUB_BYTES;
 
 /// No line of descent runs further ahead of the log than this. It bounds the work that a loss wastes.
 pub(crate) const MAX_LEAD: Duration = Duration::from_secs(1);
@@ -28,8 +28,9 @@ const MAX_TASK_BYTES: usize = 16 << 10;
 const REMIND: Duration = Duration::from_millis(50);
 /// After this long the task runs again. It is less than a lease, so a borrower costs no more than that.
 const GIVE_UP: Duration = Duration::from_secs(1);
-/// A line that carries drafts takes so many times as long to pass through the banks, since that saves them.
-const DRAFT_TERMS: u32 = 4;
+/// A line that carries unsaved tables takes so many times as long to pass through the banks, since that
+/// saves them.
+const UNSAVED_TERMS: u32 = 4;
 
 pub(crate) struct Lender {
     /// The serial number of its last loan.
@@ -56,12 +57,12 @@ struct Owned {
     halts_at: Time,
     due_at: Time,
     remind_at: Time,
-    answer: Answer,
+    answer: LoanState,
 }
 
 /// What has come of a loan so far.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Answer {
+enum LoanState {
     None,
     /// Word that the borrower has it.
     Pending,
@@ -69,7 +70,7 @@ enum Answer {
     PutOff,
 }
 
-/// What a loan from this worker's own books would say now.
+/// What a loan from this worker's own state would say now.
 #[derive(Clone, Copy)]
 pub(crate) struct Terms {
     pub lender: WorkerId,
@@ -88,13 +89,13 @@ impl Lender {
 
     /// Whether the task in `held[at]` can be lent.
     pub fn can_lend(tasks: &Tasks, at: usize, now: Time) -> bool {
-        let (call, branch) = (&tasks.held[at].call, tasks.branch_of(at));
-        let drafts = call.tables.iter().filter(|table| table.may_be_draft()).count();
+        let (call, speculation) = (&tasks.held[at].call, tasks.speculation_of(at));
+        let unsaved_tables = call.tables.iter().filter(|table| table.may_be_unsaved()).count();
         tasks.held[at].id.is_none()
             && call.bytes() <= MAX_TASK_BYTES
-            && branch.is_none_or(|branch| now < branch.halts_at)
-            && STUB_BYTES * drafts <= MAX_SENT_DRAFTS_BYTES
-            && call.tables.iter().all(|table| tasks.can_pass_on(branch, table))
+            && speculation.is_none_or(|speculation| now < speculation.halts_at)
+            && STUB_BYTES * unsaved_tables <= MAX_SENT_TABLES_BYTES
+            && call.tables.iter().all(|table| tasks.can_pass_on(speculation, table))
     }
 
     /// Lends a task that no bank knows of yet. One that a bank knows may have flushed or erred, and
@@ -108,30 +109,32 @@ impl Lender {
         now: Time,
     ) {
         debug_assert!(tasks.held[at].id.is_none());
-        let breadth_left = |branch: &Branch| match branch.cover {
-            Cover::Loan { breadth, .. } => (usize::from(breadth) / (branch.lent.len() + 1)) as u8,
+        let breadth_left = |speculation: &Speculation| match speculation.cover {
+            Cover::Loan { breadth, .. } => {
+                (usize::from(breadth) / (speculation.lent.len() + 1)) as u8
+            }
             Cover::Claim(_) | Cover::Hold { .. } => BREADTH,
         };
-        if tasks.branch_of(at).map(breadth_left) == Some(0) {
+        if tasks.speculation_of(at).map(breadth_left) == Some(0) {
             tasks.claim(at, now);
         }
-        let breadth = tasks.branch_of(at).map_or(BREADTH, breadth_left);
-        let drafts = drafts_of(tasks, at, now);
-        if !drafts.is_empty() {
-            terms.term = (DRAFT_TERMS * terms.term).min(MAX_LEAD / 4);
+        let breadth = tasks.speculation_of(at).map_or(BREADTH, breadth_left);
+        let unsaved_tables = unsaved_tables_of(tasks, at, now);
+        if !unsaved_tables.is_empty() {
+            terms.term = (UNSAVED_TERMS * terms.term).min(MAX_LEAD / 4);
         }
         let left = |until: Time| until.saturating_sub(now + terms.trip);
-        let (owner, epoch, term, lead) = match tasks.branch_of(at) {
+        let (owner, epoch, term, lead) = match tasks.speculation_of(at) {
             None => (terms.lender, terms.epoch, terms.term, MAX_LEAD),
             Some(hold) if hold.is_hold() => {
                 (terms.lender, terms.epoch, terms.term, left(hold.halts_at).min(MAX_LEAD))
             }
-            Some(branch) => {
-                let (owner, term) = match branch.cover {
-                    Cover::Loan { owner, .. } => (owner, left(branch.ends_at)),
-                    _ => (terms.lender, terms.term.min(left(branch.halts_at))),
+            Some(speculation) => {
+                let (owner, term) = match speculation.cover {
+                    Cover::Loan { owner, .. } => (owner, left(speculation.ends_at)),
+                    _ => (terms.lender, terms.term.min(left(speculation.halts_at))),
                 };
-                (owner, branch.epoch, term, left(branch.halts_at))
+                (owner, speculation.epoch, term, left(speculation.halts_at))
             }
         };
         self.serial += 1;
@@ -148,7 +151,7 @@ impl Lender {
             keyed,
             forwarders: Vec::new(),
             task: task.spawn(),
-            drafts,
+            unsaved_tables,
         };
         fleet.send(borrower, codec::encode(&Datagram::Loan(loan)));
         if tasks.note_lent(at, id, borrower) {
@@ -162,7 +165,7 @@ impl Lender {
                     halts_at,
                     due_at,
                     remind_at: due_at,
-                    answer: Answer::None,
+                    answer: LoanState::None,
                 },
             );
         }
@@ -195,7 +198,9 @@ impl Lender {
     }
 
     pub fn handle_pending(&mut self, loan: LoanId) {
-        self.owned.entry(loan).and_modify(|owned| owned.answer = owned.answer.max(Answer::Pending));
+        self.owned
+            .entry(loan)
+            .and_modify(|owned| owned.answer = owned.answer.max(LoanState::Pending));
     }
 
     /// How many loans it has taken back since this was last called.
@@ -223,7 +228,7 @@ impl Lender {
         let owned = self.owned.get(&loan).copied().filter(|owned| is_out(tasks, loan, owned));
         let Some(owned @ Owned { at, halts_at, due_at, .. }) = owned else { return Vec::new() };
         if tasks.changes.is_full() {
-            self.owned.insert(loan, Owned { answer: Answer::PutOff, ..owned });
+            self.owned.insert(loan, Owned { answer: LoanState::PutOff, ..owned });
             self.put_off.push(datagram.clone());
             return Vec::new();
         }
@@ -235,7 +240,7 @@ impl Lender {
             return Vec::new();
         }
         for (claim, task) in &back.claimed {
-            tasks.renew(tasks.held[at].branch, *claim, &task.tables, halts_at, now);
+            tasks.renew(tasks.held[at].speculation, *claim, &task.tables, halts_at, now);
         }
         let (mut next, epoch) = (Vec::new(), owned.epoch.min(back.epoch));
         for (loan, borrower, at) in tasks.take_return(at, back, now) {
@@ -265,14 +270,14 @@ impl Lender {
             if !is_out(tasks, id, owned) {
                 return false;
             }
-            if now < remind_at || answer == Answer::PutOff {
+            if now < remind_at || answer == LoanState::PutOff {
                 return true;
             }
             // A worker that was paused itself must ask at least once before it blames another.
             if remind_at >= due_at + GIVE_UP || !fleet.takes_tasks(borrower) {
                 if !fleet.takes_tasks(borrower) {
                     self.taken_back.gone += 1;
-                } else if answer == Answer::Pending {
+                } else if answer == LoanState::Pending {
                     self.taken_back.unready += 1;
                 } else {
                     self.taken_back.silent += 1;
@@ -281,7 +286,7 @@ impl Lender {
                 tasks.take_back(at);
                 return false;
             }
-            let drafts = drafts_of(tasks, at, now);
+            let unsaved_tables = unsaved_tables_of(tasks, at, now);
             let (task, lead_us) = (tasks.held[at].call.spawn(), REMIND.as_micros() as u32);
             let again = Loan {
                 id,
@@ -293,7 +298,7 @@ impl Lender {
                 keyed: false,
                 forwarders: Vec::new(),
                 task,
-                drafts,
+                unsaved_tables,
             };
             fleet.send(borrower, codec::encode(&Datagram::Loan(again)));
             owned.remind_at = (now + (remind_at - due_at)).min(due_at + GIVE_UP).max(now + REMIND);
@@ -314,23 +319,24 @@ impl Lender {
 
     fn own(&mut self, loan: LoanId, owned: Owned) {
         let remind_at = owned.due_at + REMIND;
-        self.owned.insert(loan, Owned { remind_at, answer: Answer::None, ..owned });
+        self.owned.insert(loan, Owned { remind_at, answer: LoanState::None, ..owned });
         self.first_reminder = self.first_reminder.min(remind_at);
     }
 }
 
-/// Whether the task is still waiting for this return. It may have been cancelled, or its branch dropped.
+/// Whether the task is still waiting for this return. It may have been cancelled, or its speculation
+/// dropped.
 fn is_out(tasks: &Tasks, loan: LoanId, owned: &Owned) -> bool {
     tasks.held.get(owned.at).is_some_and(|task| task.state == State::Lent(loan))
 }
 
-/// The drafts that must travel with the task in `held[at]`.
-fn drafts_of(tasks: &mut Tasks, at: usize, now: Time) -> Vec<SentDraft> {
+/// The unsaved tables that must travel with the task in `held[at]`.
+fn unsaved_tables_of(tasks: &mut Tasks, at: usize, now: Time) -> Vec<SentTable> {
     let tables = &tasks.held[at].call.tables;
-    if !tables.iter().any(|table| table.may_be_draft()) {
+    if !tables.iter().any(|table| table.may_be_unsaved()) {
         return Vec::new();
     }
-    let packing = tasks.plan(tasks.branch_of(at), tables, &[]);
+    let packing = tasks.plan(tasks.speculation_of(at), tables, &[]);
     tasks.tables.pack(&packing, now)
 }
 

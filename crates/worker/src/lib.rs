@@ -1,4 +1,4 @@
-//! A worker's books, without sockets, threads or clocks.
+//! A worker's state, without sockets, threads or clocks.
 //!
 //! A [`Worker`] is one identity at one bank. Threads [start](Worker::start) its tasks and
 //! [finish](Worker::finish) them; it tells the bank in commits. It holds no credit itself: the bank
@@ -8,15 +8,12 @@
 
 mod backlog;
 mod backoff;
-mod blanks;
 mod borrower;
 mod bounds;
-mod branch;
 mod call;
 mod cancellations;
 mod changes;
 mod cut;
-mod drafts;
 mod fleet;
 mod handles;
 mod holds;
@@ -26,23 +23,26 @@ mod quarantine;
 mod reader;
 mod renewals;
 mod requests;
+mod reserved_ids;
 mod saves;
 mod session;
 mod slots;
 mod speculation;
+mod speculative_tasks;
 mod stopwatch;
 mod tasks;
 mod ticket;
+mod unsaved_tables;
 mod watch;
 mod worker;
 
 pub use bounds::BoundsView;
 pub use call::{Call, Effects, Emitted, Handles, Payload};
-pub use drafts::{Body, References};
 pub use handles::Handle;
 pub use quarantine::{CRASH_PATIENCE, Origin};
 pub use reader::Reader;
 pub use slots::Leave;
 pub use tasks::Run;
 pub use ticket::Ticket;
+pub use unsaved_tables::{Body, References};
 pub use worker::{Event, Outcome, Put, Worker, WorkerConfig};

@@ -129,7 +129,7 @@ impl Tasks {
     pub fn can_testify(&self) -> bool {
         let is_urgent = self.quarantine.evidence.as_ref().is_some_and(|it| it.is_urgent);
         let can_be_named =
-            |at: usize| self.held[at].branch.is_none() || is_urgent && self.is_own(at);
+            |at: usize| self.held[at].speculation.is_none() || is_urgent && self.is_own(at);
         self.quarantine.suspects(&self.held).all(can_be_named)
     }
 

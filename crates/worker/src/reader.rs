@@ -12,7 +12,7 @@ use allback_protocol::{BankId, ClusterId};
 /// A bank of which no replica has said a word for this long is taken to be down.
 const SILENCE: Duration = Duration::from_millis(1500);
 
-/// A reader that has only been turned away for this long is not just meeting a stray address.
+/// A reader that has only been turned away for this long is not just meeting a wrong address.
 const REJECTION: Duration = Duration::from_secs(3);
 
 /// Puts queries to one bank, and puts them again to each new leader until they are answered.

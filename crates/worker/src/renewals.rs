@@ -12,9 +12,9 @@ use allback_protocol::link::Time;
 use allback_protocol::loan::{Claim, Datagram, Epoch, Renewal};
 use allback_protocol::{TableId, WorkerId, codec};
 
-use crate::branch::{Branch, BranchNo, CLAIM_PATIENCE};
 use crate::fleet::Fleet;
 use crate::lender::MAX_LEAD;
+use crate::speculation::{CLAIM_PATIENCE, Speculation, SpeculationId};
 use crate::tasks::Tasks;
 
 /// Claims are renewed once their line has used up this much of its lead. Most lines end sooner.
@@ -47,24 +47,25 @@ impl Renewals {
 }
 
 impl Tasks {
-    /// Renews a `claim` in `branch`, whose task has these `tables`, if its line would halt much sooner
-    /// than the branch: at `halts_at`.
+    /// Renews a `claim` in `speculation`, whose task has these `tables`, if its line would halt much
+    /// sooner than the speculation: at `halts_at`.
     pub fn renew(
         &mut self,
-        branch: Option<BranchNo>,
+        speculation: Option<SpeculationId>,
         claim: Claim,
         tables: &[TableId],
         halts_at: Time,
         now: Time,
     ) {
-        let branch = branch.map(|no| &self.branches[no]);
-        let lead = branch.map_or(MAX_LEAD, |it| it.halts_at.saturating_sub(now).min(MAX_LEAD));
-        let claimed = branch.filter(|branch| !branch.is_hold());
+        let speculation = speculation.map(|no| &self.speculations[no]);
+        let lead = speculation.map_or(MAX_LEAD, |it| it.halts_at.saturating_sub(now).min(MAX_LEAD));
+        let claimed = speculation.filter(|speculation| !speculation.is_hold());
         // Any other table may be kept by nothing but the claim's old epoch.
         let is_covered = |&table: &TableId| {
             self.tables.get(table).is_some_and(|it| it.is_backed())
-                || claimed
-                    .is_some_and(|branch| branch.borrowed.iter().any(|it| it.table() == table))
+                || claimed.is_some_and(|speculation| {
+                    speculation.borrowed.iter().any(|it| it.table() == table)
+                })
         };
         let (epoch, catch_up) =
             claimed.map_or((self.renewals.epoch, MAX_CATCH_UP), |it| (it.epoch, Duration::ZERO));
@@ -74,16 +75,16 @@ impl Tasks {
         }
     }
 
-    /// Renews the claims in a branch that has just been confirmed.
-    pub fn renew_confirmed(&mut self, no: BranchNo, now: Time) {
-        self.renew_all(no, None, self.branches[no].halts_at, now);
+    /// Renews the claims in a speculation that has just been confirmed.
+    pub fn renew_confirmed(&mut self, no: SpeculationId, now: Time) {
+        self.renew_all(no, None, self.speculations[no].halts_at, now);
     }
 
     /// Keeps the lines below the holds going, for as long as the holds' own tasks may run.
     pub fn renew_holds(&mut self, now: Time) {
         if now >= self.renewals.due_at {
             self.renewals.due_at = now + RENEW_AFTER / 2;
-            for no in self.branches.select(Branch::is_hold) {
+            for no in self.speculations.select(Speculation::is_hold) {
                 self.renew_all(no, Some(no), now, now);
             }
         }
@@ -104,31 +105,40 @@ impl Tasks {
         let catch_up = Duration::from_micros(renewal.catch_up_us.into()).checked_sub(stride);
         let (current, epoch) = (self.renewals.epoch, renewal.epoch.min(self.renewals.epoch));
         for serial in renewal.claims {
-            let Some(no) = self.branches.claimed_as(serial) else { continue };
-            let is_blocked = self.holds.staging().any(|it| self.held[it.parent].branch == Some(no));
-            let branch = &mut self.branches[no];
-            if epoch > branch.epoch && branch.is_renewable() {
-                branch.epoch = epoch;
-            } else if now + lead < branch.halts_at + RENEW_AFTER / 2 {
+            let Some(no) = self.speculations.claimed_as(serial) else { continue };
+            let is_blocked =
+                self.holds.staging().any(|it| self.held[it.parent].speculation == Some(no));
+            let speculation = &mut self.speculations[no];
+            if epoch > speculation.epoch && speculation.is_renewable() {
+                speculation.epoch = epoch;
+            } else if now + lead < speculation.halts_at + RENEW_AFTER / 2 {
                 continue;
             }
             if !is_blocked && !is_draining {
-                branch.ends_at = branch.ends_at.max(now + lead + CLAIM_PATIENCE - MAX_LEAD);
+                speculation.ends_at =
+                    speculation.ends_at.max(now + lead + CLAIM_PATIENCE - MAX_LEAD);
             }
-            for (catch_up, (claim, _)) in catch_up.iter().cycle().zip(&branch.changes.claimed) {
-                self.renewals.add(*claim, branch.epoch, lead, *catch_up);
+            for (catch_up, (claim, _)) in catch_up.iter().cycle().zip(&speculation.changes.claimed)
+            {
+                self.renewals.add(*claim, speculation.epoch, lead, *catch_up);
             }
             // A line that went on in an old epoch would soon have its loans and returns refused.
-            if branch.epoch == current {
+            if speculation.epoch == current {
                 self.postpone_halt(no, now + lead, now);
-            } else if !branch.is_renewable() {
-                branch.reached.iter().for_each(|table| self.tables.want(table));
+            } else if !speculation.is_renewable() {
+                speculation.reached.iter().for_each(|table| self.tables.want(table));
             }
         }
     }
 
-    fn renew_all(&mut self, no: BranchNo, covered_by: Option<BranchNo>, halts_at: Time, now: Time) {
-        let claimed = self.branches[no].changes.claimed.iter();
+    fn renew_all(
+        &mut self,
+        no: SpeculationId,
+        covered_by: Option<SpeculationId>,
+        halts_at: Time,
+        now: Time,
+    ) {
+        let claimed = self.speculations[no].changes.claimed.iter();
         for (claim, tables) in
             Vec::from_iter(claimed.map(|(claim, it)| (*claim, it.spawn().tables)))
         {

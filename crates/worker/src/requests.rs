@@ -49,7 +49,7 @@ impl Requests {
 
     /// Lets those go whose tables have been settled meanwhile.
     pub fn release_settled(&mut self) {
-        // The tables in a draft are saved beside it, so its own request needs only their shares.
+        // The tables in an unsaved table are saved beside it, so its own request needs only their shares.
         let can_go = |asked: &mut Asked| match asked.ticket {
             Ticket::OWN => asked.tables.iter().all(Handle::is_backed),
             _ => asked.tables.iter().all(Handle::is_settled),
@@ -109,7 +109,7 @@ fn a_request_is_answered_once_however_often_it_is_put_off() {
     let mut requests = Requests::default();
     let [first, second] = [1, 2].map(|count| {
         let (ticket, home) = (requests.new_ticket(), allback_protocol::BankId::FIRST);
-        requests.add(ticket, Request::OpenBlanks { home, count }, Handles::new());
+        requests.add(ticket, Request::ReserveIds { home, count }, Handles::new());
         ticket
     });
     let round = |requests: &mut Requests, replies: Vec<Reply>| {

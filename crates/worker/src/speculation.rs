@@ -1,467 +1,264 @@
-//! How tasks enter and leave [branches](crate::branch).
+//! Speculations: work on this worker that its bank does not know of, and that may never count.
+//!
+//! A speculation begins with one task that came in a loan, or with the effects of a run that is
+//! [held](crate::holds), and has their descendants for as long as they stay here. It keeps its own
+//! [`Changes`], so that it can be returned to the loan's owner, merged into this worker's state, or
+//! dropped, each as a whole.
 
+use std::time::Duration;
+
+use allback_protocol::WorkerId;
 use allback_protocol::link::Time;
-use allback_protocol::loan::{LoanId, MAX_SENT_DRAFTS_BYTES, Return};
-use allback_protocol::task::{Delivery, Place, Spawn, Tally};
-use allback_protocol::{TableId, TaskId, WorkerId};
+use allback_protocol::loan::{Epoch, LoanId, SentTable};
+use allback_protocol::task::Label;
 use rustc_hash::FxHashMap;
+use slab::Slab;
 
-use crate::branch::{Branch, BranchNo, Cover, Ended};
-use crate::call::{self, Call, Effects, Payload};
-use crate::changes::Sent;
-use crate::drafts::{Draft, Packing, STUB_BYTES};
-use crate::tasks::{Held, State, Tasks};
-use crate::ticket::Ticket;
-use crate::{Handle, Handles, handles};
+use crate::call::Handles;
+use crate::changes::{Changes, Sent};
+use crate::handles::Tables;
+use crate::holds::Awaited;
+use crate::{Handle, handles};
 
-/// A branch on loan is returned before its changes are larger than this. They must fit in a datagram.
-const LOAN_BYTES: usize = 24 << 10;
-/// A table in a return is freed only an epoch later. One that is larger than this takes so long to
-/// make that a claim costs its line nothing.
-const RETURNED_TABLE_BYTES: usize = 4 << 20;
-/// What a claimed branch makes beyond this waits until it is confirmed.
-pub(crate) const CLAIM_BYTES: usize = 256 << 10;
+/// A claim that is not confirmed in this time probably never will be. If it is, its task runs again.
+pub(crate) const CLAIM_PATIENCE: Duration = Duration::from_secs(4);
 
-impl Tasks {
-    /// Begins `branch` with its first task, which the caller must queue or place.
-    pub fn borrow(&mut self, branch: Branch, task: Call, keyed: bool) -> usize {
-        let no = self.branches.insert(branch);
-        let at = self.bear(task, State::Placing, Some(no));
-        (self.held[at].keyed, self.held[at].moved) = (keyed, true);
-        self.branches[no].first = Some(at);
-        at
-    }
+/// Names a speculation for as long as it lasts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct SpeculationId(u32);
 
-    /// Ends the loan of the task in `held[at]` if its owner could not take these `effects`. They must
-    /// fit in one datagram, and name only tables that the loan or this worker's own shares keep.
-    pub fn make_room_for(&mut self, at: usize, effects: &Effects, next: Option<&Call>, now: Time) {
-        let Some(no) = self.held[at].branch.filter(|&no| self.branches[no].is_on_loan()) else {
-            return;
-        };
-        let tables = || effects.tables().chain(next.iter().flat_map(|it| &it.tables));
-        let bytes = effects.bytes() + effects.counters.bytes() + next.map_or(0, Call::bytes);
-        let branch = &mut self.branches[no];
-        branch.drafts_bytes += STUB_BYTES * tables().filter(|it| it.may_be_draft()).count();
-        let is_small = |table| {
-            self.tables
-                .drafts
-                .get(table)
-                .and_then(Draft::body)
-                .is_none_or(|it| it.size() <= RETURNED_TABLE_BYTES)
-        };
-        let can_go =
-            |table| branch.has_borrowed(table) || self.tables.is_lendable(table) && is_small(table);
-        if branch.changes.bytes + bytes > LOAN_BYTES
-            || branch.drafts_bytes > MAX_SENT_DRAFTS_BYTES
-            || !tables().all(can_go)
-        {
-            self.end_loan(no, now);
+pub(crate) struct Speculation {
+    pub cover: Cover,
+    /// That of its first task. All of its tasks have the same job and scope.
+    pub label: Label,
+    pub epoch: Epoch,
+    /// From then on it starts and lends no tasks: it is too far ahead of the log.
+    pub halts_at: Time,
+    /// When a loan is returned, or a claim given up.
+    pub ends_at: Time,
+    /// Where its first task is, while that is alive.
+    pub first: Option<usize>,
+    /// How many of its tasks are alive.
+    pub live: u32,
+    /// The tables of its first task, which somebody else's shares keep.
+    pub borrowed: Handles,
+    /// Other tables that the same shares keep: those inside the first task's, and those of returns.
+    pub reached: Handles,
+    /// The tables that its changes name.
+    pub named: Vec<Handle>,
+    /// At most what the unsaved tables that its return names add up to, as stubs.
+    pub total_unsaved_bytes: usize,
+    pub changes: Changes,
+    /// What a hold waits for, once it is sealed.
+    pub awaited: Option<Awaited>,
+    /// What a speculation on loan has lent on.
+    pub lent: Vec<(LoanId, WorkerId, Sent)>,
+}
+
+/// Whose shares keep a speculation's job and tables.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Cover {
+    /// Those of a task in the state of `owner`, which waits for the return.
+    Loan { id: LoanId, owner: WorkerId, breadth: u8 },
+    /// Those of the first task itself, which is on its way here under a claim with this serial number.
+    Claim(u64),
+    /// This worker's own, through the task in `held[task]`, which stays unfinished meanwhile.
+    Hold { task: usize, since: Time },
+}
+
+/// A speculation that has ended without becoming this worker's own.
+///
+/// Its cover may go as soon as it is returned, or its epoch cleared. So both wait until every borrowed
+/// handle is gone, or has a share.
+pub(crate) struct Ended {
+    pub speculation: Speculation,
+    /// For a speculation that is to be returned: the tasks that it claims, by serial number.
+    pub claimed: Option<Vec<(u64, Sent)>>,
+    pub unsaved_tables: Vec<SentTable>,
+}
+
+pub(crate) struct Speculations {
+    open: Slab<Speculation>,
+    by_claim: FxHashMap<u64, SpeculationId>,
+    /// The serial number of the last claim.
+    claims: u64,
+    /// No open speculation ends before this.
+    first_end: Time,
+    pub ended: Vec<Ended>,
+}
+
+impl Speculation {
+    pub fn new(cover: Cover, label: Label, borrowed: Handles, epoch: Epoch) -> Speculation {
+        let (halts_at, ends_at, first, live, changes, awaited, lent) = Default::default();
+        let (reached, named, total_unsaved_bytes) = Default::default();
+        Speculation {
+            cover,
+            label,
+            epoch,
+            halts_at,
+            ends_at,
+            first,
+            live,
+            borrowed,
+            reached,
+            named,
+            total_unsaved_bytes,
+            changes,
+            awaited,
+            lent,
         }
     }
 
-    /// Whether the changes that `held[at]` belongs to can take one more task or result, of any size.
-    pub fn has_room_at(&self, at: usize) -> bool {
-        self.branch_of(at).map_or(!self.changes.is_full(), |it| it.changes.bytes < CLAIM_BYTES)
+    pub fn is_on_loan(&self) -> bool {
+        matches!(self.cover, Cover::Loan { .. })
     }
 
-    /// Handles to the `inner` tables of `outer`, if what keeps that will last as long as they need it.
-    pub fn follow(&mut self, at: usize, outer: &Handle, inner: &[TableId]) -> Option<Handles> {
-        let Some(no) = self.held[at].branch.filter(|_| !self.is_own(at)) else {
-            return self.tables.borrow_inside(outer, inner);
-        };
-        let branch = &mut self.branches[no];
-        let handles = branch.has_borrowed(outer).then(|| self.tables.borrow(inner))?;
-        branch.reached.extend(handles.iter().cloned());
-        Some(handles)
+    pub fn is_hold(&self) -> bool {
+        matches!(self.cover, Cover::Hold { .. })
     }
 
-    /// Ends the loan that `held[at]` is in, if any, because that task needs its own bank.
-    pub fn claim(&mut self, at: usize, now: Time) {
-        if let Some(no) = self.held[at].branch.filter(|&no| self.branches[no].is_on_loan()) {
-            self.end_loan(no, now);
-        }
+    pub fn has_borrowed(&self, handle: &Handle) -> bool {
+        self.borrowed.iter().chain(&self.reached).any(|borrowed| borrowed.table() == handle.table())
     }
 
-    /// Decides how `tables` go from `branch` to a worker that has those of `known` already.
-    pub fn plan(&self, branch: Option<&Branch>, tables: &[Handle], known: &[Handle]) -> Packing {
-        self.tables.drafts.plan(tables, known, |table| self.can_pass_on(branch, table))
+    /// Whether its cover or a share keeps all that it has reached, so that its epoch can be renewed. Only the epoch
+    /// keeps a table that came in a return, or one that is inside a table whose home is written off.
+    pub fn is_renewable(&self) -> bool {
+        let is_covered = |it: &Handle| self.borrowed.iter().any(|own| own.table() == it.table());
+        self.reached.iter().all(|table| table.is_backed() || is_covered(table))
     }
 
-    /// Whether another worker can be given `table` from `branch`: a loss would hold it back, and its bytes
-    /// can be had for as long as the receiver's run may count.
-    pub fn can_pass_on(&self, branch: Option<&Branch>, table: &Handle) -> bool {
-        self.tables.is_lendable(table)
-            || match branch.filter(|branch| !branch.is_hold()) {
-                Some(branch) => branch.has_borrowed(table),
-                None => self.tables.is_inside_own(table),
-            }
-    }
-
-    /// Readies a branch for its return. Each task that is still alive goes on in a branch of its own.
-    fn end_loan(&mut self, no: BranchNo, now: Time) {
-        let (live, mut claimed) = (self.live_in(no), Vec::new());
-        live.iter().for_each(|&at| self.branches[no].name(&self.held[at].call.tables));
-        // The owner gets these without shares, and passes them on to lines that this worker will never
-        // hear of. They all end with the epoch.
-        let mut branch = self.branches.remove(no);
-        let packing = self.plan(Some(&branch), &branch.named, &branch.borrowed);
-        let own = packing.named.iter().filter(|table| !branch.has_borrowed(table));
-        self.changes.hold_back(own.map(Handle::table));
-        let drafts = self.tables.pack(&packing, now);
-        branch.named.clear();
-        for at in live {
-            let (claim, call) = (self.branches.next_claim(), &self.held[at].call);
-            claimed.push((claim, Sent::from(call.spawn())));
-            let mut own = branch.split_off(claim, call.label, &call.tables, now);
-            (own.first, own.live) = (Some(at), 1);
-            own.changes.bear(at, call.bytes());
-            own.reached =
-                self.tables.drafts.closure(call.tables.iter().filter(|it| it.may_be_draft()));
-            own.reached.retain(|it| {
-                packing
-                    .named
-                    .iter()
-                    .chain(&branch.borrowed)
-                    .any(|named| named.table() == it.table())
-            });
-            handles::borrow_again(&own.reached);
-            self.held[at].branch = Some(self.branches.insert(own));
-        }
-        self.branches.ended.push(Ended { branch, claimed: Some(claimed), drafts });
-    }
-
-    /// Ends the loans that have no task left or whose term is over, and gives up on old claims.
-    /// Names the flushes that were waiting in those.
-    pub fn end_branches(&mut self, now: Time) -> Vec<Ticket> {
-        while let Some(no) = self.touched.pop() {
-            match self.branches.get(no) {
-                Some(branch) if branch.is_on_loan() && branch.live == 0 => self.end_loan(no, now),
-                Some(branch) if branch.is_hold() => self.seal_if_pressing(no, now),
-                _ => {}
+    /// Keeps the tables that one of its changes names.
+    pub fn name(&mut self, tables: &[Handle]) {
+        for handle in tables {
+            // Siblings mostly have the same few tables.
+            if self.named.iter().rev().take(4).all(|it| it.table() != handle.table()) {
+                self.named.push(handle.clone());
             }
         }
-        let (loans, claims): (Vec<_>, _) =
-            self.branches.take_due(now).into_iter().partition(|&no| self.branches[no].is_on_loan());
-        loans.into_iter().for_each(|no| self.end_loan(no, now));
-        self.drop_branches(claims)
     }
 
-    /// The branch that has claimed this delivery, unless it was dropped or cannot be merged now.
-    pub fn claimant(&mut self, delivery: &Delivery) -> Option<BranchNo> {
-        self.branches.claimed_as(delivery.claim?).filter(|&no| {
-            let Branch { label, borrowed, .. } = &self.branches[no];
-            *label == delivery.label
-                && call::ids(borrowed) == delivery.tables
-                && !self.changes.is_full()
-        })
+    /// Lets go of its cover, as far as it can. Says whether it needs it no more.
+    pub fn give_back(&mut self, tables: &mut Tables) -> bool {
+        self.borrowed.append(&mut self.reached);
+        tables.give_back(&mut self.borrowed)
     }
 
-    /// The task that a branch claimed has been delivered as `id`. All that the branch has done since
-    /// is now this worker's own, and is held if it names tables that are not settled.
-    pub fn confirm(&mut self, no: BranchNo, id: TaskId, now: Time) {
-        let Branch { borrowed, reached, named, epoch, label, first, .. } = &mut self.branches[no];
-        let (label, first) = (*label, *first);
-        let tables: Handles = borrowed.iter().map(|it| self.tables.handle(it.table())).collect();
-        self.tables.carry(&tables);
-        self.tables.loosen(std::mem::take(reached), tables.iter().chain(&*named), Some(*epoch));
-        let are_backed = self.tables.give_back(borrowed);
-        debug_assert!(are_backed, "the delivery brought shares of them");
-        self.renew_confirmed(no, now);
-        if let Some(first) = first {
-            self.held[first].id = Some(id);
-            return self.merge(no, false);
-        }
-        // Only its bank will ever run this task again, so it needs no payload here.
-        let call = Call { label, place: Place::Anywhere, tables, payload: Payload::new() };
-        let (id, state, (branch, keyed, moved, is_reader, hindered)) =
-            (Some(id), State::Ending, Default::default());
-        let task =
-            self.held.insert(Held { call, id, state, branch, keyed, moved, is_reader, hindered });
-        if self.tables_in(no).all(Handle::is_settled) {
-            self.retire(task);
-            self.merge(no, true);
-        } else {
-            self.branches.end_claim(no, Cover::Hold { task, since: now });
-            self.begin_hold(no, now);
-        }
-    }
-
-    /// Makes a branch part of the next commit. `ends_logged` says whether that finishes a logged task for it.
-    pub fn merge(&mut self, no: BranchNo, ends_logged: bool) {
-        for at in self.live_in(no) {
-            let task = &mut self.held[at];
-            task.branch = None;
-            if task.id.is_none() {
-                self.changes.bear(at, task.call.bytes());
-            }
-            self.resume(at);
-        }
-        let Branch { changes, label, .. } = self.branches.remove(no);
-        if ends_logged && changes.reports.values().any(|it| it.tally.finished > 0) {
-            self.changes.report(label.job).tally.logged += 1;
-        }
-        self.changes.absorb(changes);
-    }
-
-    /// Lets a branch run until `halts_at`, if that is later than before.
-    pub fn postpone_halt(&mut self, no: BranchNo, halts_at: Time, now: Time) {
-        let branch = &mut self.branches[no];
-        let was_halted = branch.halts_at <= now;
-        branch.halts_at = branch.halts_at.max(halts_at);
-        if was_halted && now < halts_at {
-            self.live_in(no).into_iter().for_each(|at| self.resume(at));
-        }
-    }
-
-    fn resume(&mut self, at: usize) {
-        let task = &mut self.held[at];
-        if task.state == State::Halted {
-            task.state = State::Waiting;
-            self.queue.push(&task.call.label, at);
-        }
-    }
-
-    /// Forgets branches that will not count, and the holds inside them. Names the flushes that were
-    /// waiting in them. The task of a hold is the caller's to deal with.
-    pub fn drop_branches(&mut self, mut branches: Vec<BranchNo>) -> Vec<Ticket> {
-        if branches.is_empty() {
-            return Vec::new();
-        }
-        let mut has_queued = false;
-        while let Some(no) = branches.pop() {
-            if self.branches.get(no).is_none() {
-                continue;
-            }
-            for at in self.live_in(no) {
-                if let State::Held(inner) = self.held[at].state {
-                    branches.push(inner);
-                }
-                if let State::Lent(_) = self.held[at].state {
-                    self.branches[no].name(&self.held[at].call.tables);
-                }
-                has_queued |= self.held[at].state == State::Waiting;
-                self.held[at].branch = None;
-                self.abandon(at);
-            }
-            // What it lent may be running still. Its cover's loss will see to the borrowed tables.
-            // Not to all that it has reached, though: its own may have come back in a return.
-            let Branch { named, borrowed, .. } = &self.branches[no];
-            let mut own = self.tables.cover_of(self.tables.drafts.closure(named).iter());
-            own.retain(|it| borrowed.iter().all(|borrowed| borrowed.table() != it.table()));
-            self.changes.hold_back(own.iter().map(Handle::table));
-            drop(own);
-            let mut branch = self.branches.remove(no);
-            branch.named.clear();
-            branch.awaited = None;
-            self.branches.ended.push(Ended { branch, claimed: None, drafts: Vec::new() });
-        }
-        if has_queued {
-            std::mem::take(&mut self.queue).visit(|&at| {
-                if let Some(task) = self.held.get(at) {
-                    self.queue.push(&task.call.label, at);
-                }
-            });
-        }
-        self.forget_dropped_holds()
-    }
-
-    /// Takes the return of the lent task in `held[at]`, as if that task had done all of it here.
-    /// Gives the loans that are out in its place.
-    pub fn take_return(
-        &mut self,
-        at: usize,
-        mut back: Return,
-        now: Time,
-    ) -> Vec<(LoanId, WorkerId, usize)> {
-        let (job, carried) = (self.held[at].call.label.job, self.held[at].call.tables.clone());
-        let is_new = |table: &TableId| carried.iter().all(|it| it.table() != *table);
-        let new: Vec<_> = back.tables().filter(is_new).collect();
-        let reached = self.tables.unpack(std::mem::take(&mut back.drafts), &new, now);
-        self.tables.drafts.set_returned(&reached, true);
-        let mut handles = FxHashMap::default();
-        handles.extend(carried.iter().chain(&reached).map(|it| (it.table(), it.clone())));
-        match self.held[at].branch.filter(|_| !self.is_own(at)) {
-            _ if reached.is_empty() => {}
-            Some(no) => {
-                // They may be inside a table of the lent task that this worker put, and would now drop.
-                let own = self.not_borrowed(no, &carried);
-                let branch = &mut self.branches[no];
-                branch.name(&own);
-                branch.epoch = branch.epoch.min(back.epoch);
-                branch.reached.extend(reached);
-            }
-            None => self.tables.loosen(reached, carried.iter(), Some(back.epoch)),
-        }
-        self.hold_for(at, back.tables().map(|table| &handles[&table]), now);
-        let (branch, is_logged) = self.end(at);
-        // A task that is lent on keeps its handles. Most end before any cut, and their drafts with them.
-        let lent = std::mem::take(&mut back.lent);
-        back.tables().for_each(|table| self.name(std::slice::from_ref(&handles[&table]), branch));
-
-        let Return { reports, sent, claimed, .. } = back;
-        let changes = self.changes_in(branch);
-        if is_logged && reports.iter().any(|it| it.tally.finished > 0) {
-            changes.report(job).tally.logged += 1;
-        }
-        reports.into_iter().for_each(|report| changes.add_report(report));
-        sent.into_iter().for_each(|task| changes.send(task.into()));
-        claimed.into_iter().for_each(|(claim, task)| changes.pass_claimed(claim, task.into()));
-        let hold = |(loan, borrower, Spawn { label, place, tables, payload })| {
-            let tables = tables.iter().map(|table| handles[table].clone()).collect();
-            let call = Call { label, place, tables, payload: Payload::from_slice(payload) };
-            (loan, borrower, self.bear(call, State::Lent(loan), branch))
-        };
-        lent.into_iter().map(hold).collect()
-    }
-
-    /// Gives up on the loan of `held[at]`, and has a bank place the task instead.
-    pub fn take_back(&mut self, at: usize) {
-        let Held { call, branch, .. } = &self.held[at];
-        let (job, place, tables) = (call.label.job, call.place, call::ids(&call.tables));
-        let changes = self.changes_in(*branch);
-        changes.hold_back(tables);
-        changes.report(job).tally.merge(Tally { requeued: 1, ..Tally::default() });
-        self.pass_to(at, place);
-    }
-
-    /// The loan, claim or hold that `held[at]` is in, if any.
-    pub fn branch_of(&self, at: usize) -> Option<&Branch> {
-        self.held[at].branch.map(|no| &self.branches[no])
-    }
-
-    /// Notes that `held[at]` is now with `borrower`. Says whether this worker owns that loan.
-    pub fn note_lent(&mut self, at: usize, loan: LoanId, borrower: WorkerId) -> bool {
-        let cover = self.held[at].branch.map(|no| (no, self.branches[no].cover));
-        let Some((no, Cover::Loan { .. })) = cover else {
-            self.held[at].state = State::Lent(loan);
-            return true;
-        };
-        let call = self.remove(at).call;
-        self.branches[no].name(&call.tables);
-        let task = Sent::from(call);
-        self.branches[no].changes.bytes += size_of::<LoanId>() + task.bytes();
-        self.branches[no].lent.push((loan, borrower, task));
-        false
-    }
-
-    /// Those of `tables`, and of the tables in their drafts, that the cover of a branch does not keep.
-    fn not_borrowed<'a>(
-        &'a self,
-        no: BranchNo,
-        tables: impl IntoIterator<Item = &'a Handle>,
-    ) -> Handles {
-        let is_own = |handle: &Handle| !self.branches[no].has_borrowed(handle);
-        let mut own = self.tables.drafts.closure(tables.into_iter().filter(|it| is_own(it)));
-        own.retain(|handle| is_own(handle));
-        own
-    }
-
-    pub fn live_in(&self, no: BranchNo) -> Vec<usize> {
-        let is_in_it = |at: &usize| self.held.get(*at).is_some_and(|it| it.branch == Some(no));
-        let branch = &self.branches[no];
-        let born = if branch.live == 0 { &[] } else { &branch.changes.born[..] };
-        let mut live: Vec<_> = born.iter().copied().filter(is_in_it).collect();
-        live.sort_unstable();
-        live.dedup();
-        live
+    /// A speculation of its own for one of its live tasks, which has this `label` and these `tables`.
+    pub fn split_off(&self, claim: u64, label: Label, tables: &Handles, now: Time) -> Speculation {
+        handles::borrow_again(tables);
+        let speculation = Speculation::new(Cover::Claim(claim), label, tables.clone(), self.epoch);
+        Speculation { halts_at: self.halts_at, ends_at: now + CLAIM_PATIENCE, ..speculation }
     }
 }
 
-/// Races that seeds meet too seldom.
-#[cfg(test)]
-mod tests {
-    use allback_protocol::kind::TaskTypes;
-    use allback_protocol::loan::{SentContents, SentDraft};
-    use allback_protocol::task::{Kind, Label, Place};
-    use allback_protocol::{BankId, JobId};
-
-    use super::*;
-
-    const NOW: Time = Time::ZERO;
-    const PEER: WorkerId = WorkerId { bank: BankId::FIRST, serial: 1 };
-    const LOAN: LoanId = LoanId { lender: PEER, serial: 1 };
-    const EMPTY: bytes::Bytes = bytes::Bytes::new();
-    const OUTER: TableId = TableId::new(BankId::FIRST, 1);
-    const INNER: TableId = TableId::new(BankId::FIRST, 2);
-
-    fn call(tables: impl IntoIterator<Item = Handle>) -> Call {
-        let job = JobId::new(BankId::FIRST, 0);
-        let label = Label { job, scope: None, kind: Kind(0), depth: 0, priority: 0 };
-        let tables = tables.into_iter().collect();
-        Call { label, place: Place::Anywhere, tables, payload: Payload::new() }
+impl Speculations {
+    /// Claims are numbered on from `serial`.
+    pub fn new(serial: u64) -> Speculations {
+        let (open, by_claim, ended) = Default::default();
+        Speculations { open, by_claim, claims: serial, first_end: Time::MAX, ended }
     }
 
-    fn claimed_branch(tasks: &mut Tasks) -> BranchNo {
-        tasks.branches.insert(Branch::new(Cover::Claim(1), call([]).label, Handles::new(), 3))
+    pub fn next_claim(&mut self) -> u64 {
+        self.claims += 1;
+        self.claims
     }
 
-    /// Lends a task with a table of this worker's, and takes a return that names another table.
-    fn get_inner_back(tasks: &mut Tasks, branch: Option<BranchNo>) {
-        let (lent, child) = (call([tasks.tables.keep(OUTER)]), call([]));
-        let at = tasks.bear(lent, State::Lent(LOAN), branch);
-        let child = Spawn { tables: [INNER].into_iter().collect(), ..child.spawn() };
-        tasks.take_return(at, Return::refusing(LOAN, 3, child), NOW);
+    pub fn insert(&mut self, speculation: Speculation) -> SpeculationId {
+        let no = SpeculationId(self.open.vacant_key() as u32);
+        if let Cover::Claim(serial) = speculation.cover {
+            self.by_claim.insert(serial, no);
+        }
+        self.first_end = self.first_end.min(speculation.ends_at);
+        self.open.insert(speculation);
+        no
     }
 
-    #[test]
-    fn an_owner_clears_no_epoch_until_it_has_a_share_of_what_was_returned() {
-        let mut tasks = Tasks::new(0, TaskTypes::default());
-        get_inner_back(&mut tasks, None);
-        assert_eq!(tasks.tables.oldest_epoch(|_| true), Some(3));
-        tasks.end_branches(NOW);
-        tasks.tend_holds(NOW);
-        tasks.cut(Default::default());
-        assert_eq!(tasks.holds.len(), 1);
-        assert_eq!(tasks.tables.oldest_epoch(|_| true), Some(3));
-        tasks.tables.keep(INNER);
-        tasks.tend_holds(NOW);
-        assert_eq!((tasks.holds.len(), tasks.tables.oldest_epoch(|_| true)), (0, None));
+    pub fn remove(&mut self, no: SpeculationId) -> Speculation {
+        let speculation = self.open.remove(no.0 as usize);
+        if let Cover::Claim(serial) = speculation.cover {
+            self.by_claim.remove(&serial);
+        }
+        if self.open.is_empty() {
+            self.first_end = Time::MAX;
+        }
+        speculation
     }
 
-    #[test]
-    fn a_branch_is_not_renewed_once_it_relies_on_what_is_inside_its_table() {
-        let mut tasks = Tasks::new(0, TaskTypes::default());
-        let (branch, borrowed) = (claimed_branch(&mut tasks), tasks.tables.borrow(&[OUTER]));
-        tasks.branches[branch].borrowed = borrowed.clone();
-        let at = tasks.bear(call(borrowed.clone()), State::Waiting, Some(branch));
-        assert!(tasks.branches[branch].is_renewable());
-        tasks.follow(at, &borrowed[0], &[INNER]).unwrap();
-        assert!(!tasks.branches[branch].is_renewable());
+    /// A claim has been confirmed, and goes on under another `cover`.
+    pub fn end_claim(&mut self, no: SpeculationId, cover: Cover) {
+        self[no].ends_at = Time::MAX;
+        if let Cover::Claim(serial) = std::mem::replace(&mut self[no].cover, cover) {
+            self.by_claim.remove(&serial);
+        }
     }
 
-    #[test]
-    fn a_claimed_branch_keeps_its_own_table_while_it_relies_on_what_is_inside() {
-        let mut tasks = Tasks::new(0, TaskTypes::default());
-        let branch = claimed_branch(&mut tasks);
-        get_inner_back(&mut tasks, Some(branch));
-        assert!(!tasks.tables.can_drop());
+    pub fn get(&self, no: SpeculationId) -> Option<&Speculation> {
+        self.open.get(no.0 as usize)
     }
 
-    #[test]
-    fn a_branch_that_is_dropped_holds_back_its_own_table_that_came_back_in_a_draft() {
-        let mut tasks = Tasks::new(0, TaskTypes::default());
-        let branch = claimed_branch(&mut tasks);
-        let (lent, child) = (call([tasks.tables.keep(INNER)]), call([]));
-        let at = tasks.bear(lent, State::Lent(LOAN), Some(branch));
-        let child = Spawn { tables: [OUTER].into_iter().collect(), ..child.spawn() };
-        let mut back = Return::refusing(LOAN, 3, child);
-        let references = vec![(INNER, Default::default())];
-        back.drafts
-            .push(SentDraft { table: OUTER, contents: SentContents::Whole(EMPTY, references) });
-        tasks.take_return(at, back, NOW);
-        tasks.drop_branches(vec![branch]);
-        assert_eq!(tasks.changes.held_back, [INNER]);
+    pub fn claimed_as(&self, serial: u64) -> Option<SpeculationId> {
+        self.by_claim.get(&serial).copied()
     }
 
-    #[test]
-    fn a_branch_that_is_dropped_holds_back_the_drafts_that_it_has_lent() {
-        let mut tasks = Tasks::new(0, TaskTypes::default());
-        let branch = claimed_branch(&mut tasks);
-        let [outer, inner] = [OUTER, INNER].map(|table| tasks.tables.keep(table));
-        let references = vec![(inner, Default::default())];
-        tasks.tables.drafts.insert(outer.clone(), crate::Body::Memory(EMPTY), references, NOW);
-        tasks.bear(call([outer]), State::Lent(LOAN), Some(branch));
-        tasks.drop_branches(vec![branch]);
-        assert_eq!(tasks.changes.held_back, [OUTER, INNER]);
+    pub fn select(&self, which: impl Fn(&Speculation) -> bool) -> Vec<SpeculationId> {
+        let chosen = self.open.iter().filter(|(_, speculation)| which(speculation));
+        chosen.map(|(no, _)| SpeculationId(no as u32)).collect()
+    }
+
+    pub fn labels(&self) -> impl Iterator<Item = &Label> {
+        self.open.iter().map(|(_, speculation)| &speculation.label)
+    }
+
+    /// The speculations whose time is up. The caller must end them.
+    pub fn take_due(&mut self, now: Time) -> Vec<SpeculationId> {
+        if now < self.first_end {
+            return Vec::new();
+        }
+        let ends = self.open.iter().map(|(_, speculation)| speculation.ends_at);
+        self.first_end = ends.filter(|&end| end > now).min().unwrap_or(Time::MAX);
+        self.select(|speculation| speculation.ends_at <= now)
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        self.first_end
+    }
+
+    /// The oldest epoch whose covers this worker still relies on, for any table that `counts`. A speculation
+    /// that has not ended may yet come by any.
+    pub fn oldest_epoch(&self, counts: impl Fn(&Handle) -> bool) -> Option<Epoch> {
+        let ended = self.ended.iter().map(|ended| &ended.speculation);
+        let ended = ended.filter(|speculation| {
+            speculation.borrowed.iter().chain(&speculation.reached).any(&counts)
+        });
+        let open = self
+            .open
+            .iter()
+            .map(|(_, speculation)| speculation)
+            .filter(|speculation| !speculation.is_hold());
+        open.chain(ended).map(|speculation| speculation.epoch).min()
+    }
+
+    /// How many tasks are alive in all of them.
+    pub fn live(&self) -> usize {
+        self.open.iter().map(|(_, speculation)| speculation.live as usize).sum()
+    }
+
+    pub fn len(&self) -> usize {
+        self.open.len() + self.ended.len()
+    }
+}
+
+impl std::ops::Index<SpeculationId> for Speculations {
+    type Output = Speculation;
+
+    fn index(&self, no: SpeculationId) -> &Speculation {
+        &self.open[no.0 as usize]
+    }
+}
+
+impl std::ops::IndexMut<SpeculationId> for Speculations {
+    fn index_mut(&mut self, no: SpeculationId) -> &mut Speculation {
+        &mut self.open[no.0 as usize]
     }
 }

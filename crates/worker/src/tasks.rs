@@ -6,20 +6,20 @@ use allback_protocol::kind::TaskTypes;
 use allback_protocol::link::Time;
 use allback_protocol::loan::LoanId;
 use allback_protocol::queue::{End, Queue};
-use allback_protocol::shelf::{MAX_JOBS, Pass};
+use allback_protocol::summary::{MAX_JOBS, Pass};
 use allback_protocol::task::{Delivery, Label, Members, Place, Tally};
 use allback_protocol::{AccountId, JobId, TaskId};
-use allback_sched::{FairShare, Habits, Outlets};
+use allback_sched::{FairShare, Outlets, ReadStats};
 use slab::Slab;
 
-use crate::branch::{BranchNo, Branches};
 use crate::call::{self, Call, Effects, Emitted, Payload};
 use crate::changes::{Cancelled, Changes};
 use crate::handles::{Handle, Tables};
 use crate::holds::{Holds, Step};
 use crate::quarantine::Quarantine;
 use crate::renewals::Renewals;
-use crate::speculation::CLAIM_BYTES;
+use crate::speculation::{SpeculationId, Speculations};
+use crate::speculative_tasks::CLAIM_BYTES;
 use crate::stopwatch::Stopwatch;
 use crate::ticket::Ticket;
 
@@ -51,7 +51,7 @@ pub(crate) struct Tasks {
     pub quarantine: Quarantine,
     pub stopwatch: Stopwatch,
     pub turns: FairShare,
-    pub habits: Habits,
+    pub read_stats: ReadStats,
     pub tables: Tables,
     /// How many slots are taken, and how many of those by abandoned tasks.
     pub running: u32,
@@ -62,11 +62,11 @@ pub(crate) struct Tasks {
     pub logged: u64,
     pub staging: VecDeque<Staging>,
     pub changes: Changes,
-    pub branches: Branches,
+    pub speculations: Speculations,
     pub holds: Holds,
     pub renewals: Renewals,
     /// Loans whose last task has ended, and holds that may have to be sealed.
-    pub touched: Vec<BranchNo>,
+    pub touched: Vec<SpeculationId>,
     /// New tasks that are to be lent, if they can be.
     pub placing: Vec<usize>,
 }
@@ -76,8 +76,8 @@ pub(crate) struct Held {
     /// Given once the bank knows of the task. Until then an ancestor's shares cover it.
     pub id: Option<TaskId>,
     pub state: State,
-    /// While it is in a branch, no commit speaks of it.
-    pub branch: Option<BranchNo>,
+    /// While it is in a speculation, no commit speaks of it.
+    pub speculation: Option<SpeculationId>,
     pub keyed: bool,
     pub moved: bool,
     /// Whether it came as a [reader](Place::Reader).
@@ -91,7 +91,7 @@ pub(crate) enum State {
     /// About to be queued, lent or sent.
     Placing,
     Waiting,
-    /// Out of the queue until its branch is confirmed, renewed or released.
+    /// Out of the queue until its speculation is confirmed, renewed or released.
     Halted,
     /// With another worker, until the return.
     Lent(LoanId),
@@ -99,10 +99,11 @@ pub(crate) enum State {
         since: Time,
     },
     /// Its run is over, and what came of it is in this [hold](crate::holds).
-    Held(BranchNo),
+    Held(SpeculationId),
     /// Its run is over, but the bank must be told more before it is gone.
     Ending,
-    /// Its job or scope was cancelled while it ran, or its branch dropped. It will not count, but it still takes up a slot.
+    /// Its job or scope was cancelled while it ran, or its speculation dropped. It will not count, but it still takes up a
+    /// slot.
     Abandoned,
 }
 
@@ -132,7 +133,7 @@ impl Tasks {
             quarantine: Quarantine::default(),
             stopwatch: Stopwatch::default(),
             turns: FairShare::default(),
-            habits: Habits::default(),
+            read_stats: ReadStats::default(),
             tables: Tables::new(nonce),
             running: 0,
             abandoned: 0,
@@ -140,7 +141,7 @@ impl Tasks {
             logged: 0,
             staging,
             changes,
-            branches: Branches::new(first_serial(nonce)),
+            speculations: Speculations::new(first_serial(nonce)),
             holds: Holds::default(),
             renewals: Renewals::default(),
             touched,
@@ -155,13 +156,13 @@ impl Tasks {
             Call { label, place: Place::Anywhere, tables, payload: Payload::from_slice(payload) };
         self.tables.carry(&call.tables);
         if is_reader {
-            self.habits.note_reader(&label, &call.tables);
+            self.read_stats.note_reader(&label, &call.tables);
         }
         let at = self.held.insert(Held {
             call,
             id: Some(id),
             state: State::Waiting,
-            branch: None,
+            speculation: None,
             keyed,
             is_reader,
             moved,
@@ -203,7 +204,7 @@ impl Tasks {
         let at = loop {
             let at = self.pop(&mut pick)?;
             if self
-                .branch_of(at)
+                .speculation_of(at)
                 .is_none_or(|it| now < it.halts_at && it.changes.bytes < CLAIM_BYTES)
             {
                 break at;
@@ -240,7 +241,7 @@ impl Tasks {
         self.hold_for(at, effects.tables().chain(&next.tables), now);
         self.running += 1;
         self.turns.start(next.label.job);
-        let run = Run(self.bear(next, State::Running { since: now }, self.branch_after(at)));
+        let run = Run(self.bear(next, State::Running { since: now }, self.speculation_after(at)));
         self.finish(at, effects, Outlets::NONE);
         run
     }
@@ -269,8 +270,8 @@ impl Tasks {
     /// Finishes a task in the next commit, or in a later one if its effects are large.
     pub fn finish_or_stage(&mut self, at: usize, effects: &mut Effects, to: Outlets, now: Time) {
         self.make_room_for(at, effects, None, now);
-        let fits = match self.branch_of(at) {
-            Some(branch) => branch.changes.bytes + effects.bytes() <= CLAIM_BYTES,
+        let fits = match self.speculation_of(at) {
+            Some(speculation) => speculation.changes.bytes + effects.bytes() <= CLAIM_BYTES,
             None => effects.bytes() <= STAGE_BYTES && !self.changes.is_full(),
         };
         if fits && !self.holds.has_postponed(at) {
@@ -300,7 +301,7 @@ impl Tasks {
             self.note_prolific(at);
         }
         let Held { call: Call { label, .. }, moved, .. } = self.held[at];
-        let (branch, is_logged) = self.end(at);
+        let (speculation, is_logged) = self.end(at);
         // The members of a new scope go to the bank with its continuation: only a bank can open it.
         let mut members = 0_u32;
         let is_throttled = self.throttled.binary_search(&label.job).is_ok();
@@ -310,11 +311,11 @@ impl Tasks {
                 Place::Anywhere if is_free && outlets.room > 0 => {
                     outlets.room -= 1;
                     let label = child.label;
-                    let at = self.bear(child, State::Waiting, branch);
+                    let at = self.bear(child, State::Waiting, speculation);
                     self.queue.push(&label, at);
                 }
                 Place::Anywhere | Place::Key(_) | Place::Away(_) if is_free && outlets.lends => {
-                    let at = self.bear(child, State::Placing, branch);
+                    let at = self.bear(child, State::Placing, speculation);
                     self.placing.push(at);
                 }
                 place => {
@@ -322,12 +323,12 @@ impl Tasks {
                     if let Place::After(Members(more)) = place {
                         members = members.max(more);
                     }
-                    self.send(child, branch);
+                    self.send(child, speculation);
                 }
             }
         }
-        effects.emitted.iter().for_each(|result| self.name(&result.tables, branch));
-        let changes = self.changes_in(branch);
+        effects.emitted.iter().for_each(|result| self.name(&result.tables, speculation));
+        let changes = self.changes_in(speculation);
         let mut tally = effects.tally;
         tally.merge(Tally { logged: is_logged.into(), moved: moved.into(), ..Tally::default() });
         changes.count(label.job, tally, &effects.counters);
@@ -342,21 +343,21 @@ impl Tasks {
 
     /// Adds an offer of the task in `held[at]` to the changes that it belongs to.
     pub fn add_offer(&mut self, at: usize, offer: Emitted) {
-        let (job, branch) = (self.held[at].call.label.job, self.held[at].branch);
-        self.name(&offer.tables, branch);
-        self.changes_in(branch).offer(job, offer.into_output());
+        let (job, speculation) = (self.held[at].call.label.job, self.held[at].speculation);
+        self.name(&offer.tables, speculation);
+        self.changes_in(speculation).offer(job, offer.into_output());
     }
 
     /// Ends a task, unless it is held. Says where its effects go, and whether a logged task has ended.
     #[inline]
-    pub fn end(&mut self, at: usize) -> (Option<BranchNo>, bool) {
-        let branch = self.branch_after(at);
-        (branch, branch == self.held[at].branch && self.retire(at).id.is_some())
+    pub fn end(&mut self, at: usize) -> (Option<SpeculationId>, bool) {
+        let speculation = self.speculation_after(at);
+        (speculation, speculation == self.held[at].speculation && self.retire(at).id.is_some())
     }
 
     #[inline]
-    fn branch_after(&self, at: usize) -> Option<BranchNo> {
-        if let State::Held(no) = self.held[at].state { Some(no) } else { self.held[at].branch }
+    fn speculation_after(&self, at: usize) -> Option<SpeculationId> {
+        if let State::Held(no) = self.held[at].state { Some(no) } else { self.held[at].speculation }
     }
 
     /// Has a task that is neither running nor queued wait its turn here.
@@ -368,10 +369,10 @@ impl Tasks {
 
     /// Hands a task that is not running or queued back to the bank.
     pub fn give_up(&mut self, at: usize) {
-        let Held { call, id, branch, .. } = self.remove(at);
+        let Held { call, id, speculation, .. } = self.remove(at);
         match id {
             Some(id) => self.changes.given_up.push(id),
-            None => self.send(call, branch),
+            None => self.send(call, speculation),
         }
     }
 
@@ -393,7 +394,7 @@ impl Tasks {
 
     /// Whether a task probably reads a large table that this machine has, and others have not.
     pub fn is_tied(&self, at: usize) -> bool {
-        self.held[at].is_reader && !self.habits.passes_on(&self.held[at].call.label, 1)
+        self.held[at].is_reader && !self.read_stats.passes_on(&self.held[at].call.label, 1)
     }
 
     /// Gives up the waiting tasks of throttled jobs. Tied ones stay for as long as their job makes
@@ -465,10 +466,10 @@ impl Tasks {
 
     /// Has the bank place a task that is not running or queued.
     pub fn pass_to(&mut self, at: usize, place: Place) {
-        let Held { call, id, branch, .. } = self.remove(at);
+        let Held { call, id, speculation, .. } = self.remove(at);
         match id {
             Some(id) => self.changes.passed.push((id, place)),
-            None => self.send(Call { place, ..call }, branch),
+            None => self.send(Call { place, ..call }, speculation),
         }
     }
 
@@ -477,8 +478,9 @@ impl Tasks {
     pub fn drop_cancelled(&mut self, cancelled: &[AccountId]) -> Vec<Ticket> {
         cancelled.iter().for_each(|&job| self.queue.remove_job(job));
         self.queue.take_of_scopes(|scope| cancelled.binary_search(&scope).is_ok(), usize::MAX);
-        let mut flushes =
-            self.drop_branches(self.branches.select(|branch| is_in(&branch.label, cancelled)));
+        let mut flushes = self.drop_speculations(
+            self.speculations.select(|speculation| is_in(&speculation.label, cancelled)),
+        );
         let is_dropped = |at: usize| is_in(&self.held[at].call.label, cancelled);
         self.changes.erred.retain(|&(at, _)| !is_dropped(at));
         self.quarantine.release(is_dropped);
@@ -531,15 +533,15 @@ impl Tasks {
     /// Abandons the run in `held[at]`, but not its task. The run knows its place, so it is the task
     /// that moves to another, which this gives.
     pub fn part_from_run(&mut self, at: usize) -> usize {
-        let Held { call: Call { label, place, .. }, state, branch, id, .. } = self.held[at];
+        let Held { call: Call { label, place, .. }, state, speculation, id, .. } = self.held[at];
         let call = Call { label, place, tables: Default::default(), payload: Payload::new() };
-        let run = Held { call, id: None, state, branch: None, ..self.held[at] };
+        let run = Held { call, id: None, state, speculation: None, ..self.held[at] };
         let task = std::mem::replace(&mut self.held[at], run);
         self.abandon(at);
         let moved_to = self.held.insert(Held { state: State::Ending, ..task });
-        self.changes_in(branch).born.extend(id.is_none().then_some(moved_to));
+        self.changes_in(speculation).born.extend(id.is_none().then_some(moved_to));
         self.holds.follow_move(at, moved_to);
-        if let Some(first) = branch.map(|no| &mut self.branches[no].first)
+        if let Some(first) = speculation.map(|no| &mut self.speculations[no].first)
             && *first == Some(at)
         {
             *first = Some(moved_to);
@@ -560,54 +562,55 @@ impl Tasks {
         let task = self.held.remove(at);
         match task.id {
             Some(_) => self.tables.uncarry(&task.call.tables),
-            None => self.changes_in(task.branch).unbear(&task.call),
+            None => self.changes_in(task.speculation).unbear(&task.call),
         }
-        if let Some(no) = task.branch {
-            let branch = &mut self.branches[no];
-            branch.first.take_if(|first| *first == at);
-            branch.live -= 1;
-            let is_emptied = branch.live == 0 && branch.is_on_loan();
-            self.touched.extend((is_emptied || branch.is_hold()).then_some(no));
+        if let Some(no) = task.speculation {
+            let speculation = &mut self.speculations[no];
+            speculation.first.take_if(|first| *first == at);
+            speculation.live -= 1;
+            let is_emptied = speculation.live == 0 && speculation.is_on_loan();
+            self.touched.extend((is_emptied || speculation.is_hold()).then_some(no));
         }
         task
     }
 
-    /// Holds a new task, in a branch or else in the worker's own books.
-    pub fn bear(&mut self, call: Call, state: State, branch: Option<BranchNo>) -> usize {
+    /// Holds a new task, in a speculation or else in the worker's own state.
+    pub fn bear(&mut self, call: Call, state: State, speculation: Option<SpeculationId>) -> usize {
         let bytes = call.bytes();
         let at = self.held.insert(Held {
             call,
             id: None,
             state,
-            branch,
+            speculation,
             keyed: false,
             is_reader: false,
             moved: false,
             hindered: 0,
         });
-        branch.inspect(|&no| self.branches[no].live += 1);
-        self.changes_in(branch).bear(at, bytes);
+        speculation.inspect(|&no| self.speculations[no].live += 1);
+        self.changes_in(speculation).bear(at, bytes);
         at
     }
 
     #[inline]
-    pub fn changes_in(&mut self, branch: Option<BranchNo>) -> &mut Changes {
-        match branch {
-            Some(no) => &mut self.branches[no].changes,
+    pub fn changes_in(&mut self, speculation: Option<SpeculationId>) -> &mut Changes {
+        match speculation {
+            Some(no) => &mut self.speculations[no].changes,
             None => &mut self.changes,
         }
     }
 
-    fn send(&mut self, call: Call, branch: Option<BranchNo>) {
-        self.name(&call.tables, branch);
-        self.changes_in(branch).send(call.into());
+    fn send(&mut self, call: Call, speculation: Option<SpeculationId>) {
+        self.name(&call.tables, speculation);
+        self.changes_in(speculation).send(call.into());
     }
 
-    /// Changes are about to name these tables by their ids alone. A branch keeps them until a commit can.
+    /// Changes are about to name these tables by their ids alone. A speculation keeps them until a commit
+    /// can.
     #[inline]
-    pub fn name(&mut self, tables: &[Handle], branch: Option<BranchNo>) {
-        match branch {
-            Some(no) => self.branches[no].name(tables),
+    pub fn name(&mut self, tables: &[Handle], speculation: Option<SpeculationId>) {
+        match speculation {
+            Some(no) => self.speculations[no].name(tables),
             None => debug_assert!(tables.iter().all(Handle::is_backed)),
         }
     }

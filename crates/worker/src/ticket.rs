@@ -5,6 +5,6 @@
 pub struct Ticket(pub(crate) u64);
 
 impl Ticket {
-    /// For a request that the books make for themselves. No caller is given this one.
+    /// For a request that the state makes for itself. No caller is given this one.
     pub(crate) const OWN: Ticket = Ticket(0);
 }

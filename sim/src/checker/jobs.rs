@@ -46,7 +46,7 @@ impl Checker {
         self.clock.trace(format_args!("{worker:?} starts task {task} of job {job}"));
         self.report.runs += 1;
         self.report.speculative_runs += u64::from(is_speculative);
-        // A stray may end at any time, but its line must not go on for ever.
+        // An orphan may end at any time, but its line must not go on for ever.
         let announced_at = self.job(job).announced_at;
         let is_recent = self.since(announced_at) <= 2 * VERDICT_LIMIT;
         self.is_running(worker, is_speculative && is_recent, job, task);
@@ -111,10 +111,10 @@ impl Checker {
             *verdict == Some(Verdict::Done) && !optional.contains(&task) && self.is_live(worker);
         // Like a fenced worker's run, one on a loan that was lost may go on. Exact counts show that
         // it did not count.
-        let is_stray = is_speculative && self.may_have_lost_a_loan();
-        self.report.stray_runs += u64::from(is_late && is_stray);
+        let is_orphan = is_speculative && self.may_have_lost_a_loan();
+        self.report.orphan_runs += u64::from(is_late && is_orphan);
         self.demand(
-            !is_late || is_stray,
+            !is_late || is_orphan,
             format_args!("P1: task {task} ran after job {job} was done"),
         );
     }

@@ -3,7 +3,6 @@
 //! From the banks it takes only their announcements (verdicts, frees and fences), at the moment
 //! that the first replica applies them.
 
-mod books;
 pub(crate) mod bounds;
 mod fingerprint;
 mod jobs;
@@ -11,6 +10,7 @@ mod limits;
 mod removals;
 mod scopes;
 mod searches;
+mod state;
 
 use std::fmt;
 use std::rc::{Rc, Weak};
@@ -22,12 +22,12 @@ use allback_protocol::status::EventKind;
 use allback_protocol::{BankId, JobId, TableId, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use self::books::Books;
 use self::jobs::Job;
 pub(crate) use self::jobs::job_name;
 use self::removals::Removals;
 use self::scopes::Contents;
 pub(crate) use self::searches::{ANSWERS, Conclusion, SEARCH_TASKS, expansions_of};
+use self::state::Books;
 use crate::clock::Clock;
 use crate::program::Program;
 use crate::{Report, Shape, TaskNo};
@@ -39,7 +39,7 @@ const FREE_LIMIT: Duration = Duration::from_secs(30);
 pub(crate) struct Checker {
     pub program: Program,
     pub report: Report,
-    pub books: Books,
+    pub state: Books,
     job_results_bytes: usize,
     loses_datagrams: bool,
     clock: Rc<Clock>,
@@ -83,7 +83,7 @@ impl Checker {
         Checker {
             program: Program::default(),
             report: Report::default(),
-            books: Books::new(shape.banks.len()),
+            state: Books::new(shape.banks.len()),
             job_results_bytes: shape.job_results_bytes,
             loses_datagrams: shape.datagram_trouble.is_some(),
             clock,
@@ -132,13 +132,13 @@ impl Checker {
         }
     }
 
-    /// A replica has applied `entry`, and its books are now `replica`.
+    /// A replica has applied `entry`, and its state is now `replica`.
     pub fn applied(&mut self, bank: BankId, replica: &Bank, entry: &[u8]) {
         if !self.is_strict() {
             return;
         }
         self.note_committed_bounds(replica);
-        for event in self.books.compare(bank, replica, entry, &mut self.report) {
+        for event in self.state.compare(bank, replica, entry, &mut self.report) {
             self.clock.trace(format_args!("bank {bank}: {event}"));
             match event.kind {
                 EventKind::Removal { bank, stage } => self.removal_reached(bank, stage),
@@ -230,7 +230,7 @@ impl Checker {
     /// A worker that leaves throws all its runs away. No wait for a bank or a disk is a reason for that.
     fn left(&mut self, worker: WorkerId) {
         let why = format_args!("P6: {worker} left, though no table can have died with its putter");
-        self.demand(self.leavers.contains(&worker) || self.may_have_lost_draft(), why);
+        self.demand(self.leavers.contains(&worker) || self.may_have_lost_unsaved_table(), why);
         self.report.departures += 1;
         self.retired.insert(worker);
     }
@@ -239,7 +239,7 @@ impl Checker {
     pub fn check_take_backs(&self, banks: usize) {
         let is_calm = self.report.faults + self.report.crashes == 0 && !self.loses_datagrams;
         for bank in (0..banks as u16).map(BankId).filter(|_| is_calm) {
-            let loans = self.books.bank(bank).totals().loans_taken_back;
+            let loans = self.state.bank(bank).totals().loans_taken_back;
             // A worker may drain without a fault, to get rid of a run that does not return.
             let count = loans.silent + loans.unready + loans.expired;
             assert_eq!(count, 0, "loans were taken back though nothing was wrong: {loans:?}");
@@ -270,7 +270,7 @@ impl Checker {
         for holder in self.holds.remove(&table).into_iter().flatten().filter_map(|h| h.upgrade()) {
             assert!(!self.is_live(*holder), "P3: table {table} was freed while {holder:?} held it");
         }
-        for outer in self.drafts_around(table) {
+        for outer in self.unsaved_tables_around(table) {
             let holds = self.holds.get(&outer).into_iter().flatten();
             for holder in Vec::from_iter(holds.filter_map(Weak::upgrade)) {
                 let why = format_args!("P3: table {table} was freed while {holder:?} held {outer}");
@@ -279,8 +279,8 @@ impl Checker {
         }
     }
 
-    fn may_have_lost_draft(&self) -> bool {
-        !self.retired.is_empty() || self.report.unreadable_drafts > 0 || self.has_removals()
+    fn may_have_lost_unsaved_table(&self) -> bool {
+        !self.retired.is_empty() || self.report.unreadable_tables > 0 || self.has_removals()
     }
 
     fn is_live(&self, holder: Option<WorkerId>) -> bool {

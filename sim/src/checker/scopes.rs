@@ -14,11 +14,11 @@ use crate::program::ResultName;
 pub(super) struct Contents {
     /// What each open table contains. The holds last until it is freed.
     references: FxHashMap<TableId, Vec<(TableId, Hold)>>,
-    /// The same for tables that were put as drafts. Their homes may never hear what they contain, so
-    /// they keep it only for as long as somebody holds them.
-    drafted: FxHashMap<TableId, Vec<TableId>>,
-    /// The drafts that each table was put in.
-    drafted_in: FxHashMap<TableId, Vec<TableId>>,
+    /// The same for tables that were put as unsaved tables. Their homes may never hear what they
+    /// contain, so they keep it only for as long as somebody holds them.
+    put_unsaved: FxHashMap<TableId, Vec<TableId>>,
+    /// The unsaved tables that each table was put in.
+    put_in: FxHashMap<TableId, Vec<TableId>>,
     objects: Vec<Object>,
 }
 
@@ -66,7 +66,10 @@ impl Checker {
         possible.retain(|result| got.contains(result));
         possible.sort_unstable();
         got.sort_unstable();
-        assert!(got == possible, "scope: continuation {then} got a stray or double in {got:?}");
+        assert!(
+            got == possible,
+            "scope: continuation {then} got a foreign or double result in {got:?}"
+        );
     }
 
     /// The bank has opened `table`, which contains `references`.
@@ -79,10 +82,10 @@ impl Checker {
     }
 
     /// A task has put `table`, which contains `references`, without waiting.
-    pub fn drafted(&mut self, table: TableId, references: &[TableId]) {
-        self.contents.drafted.insert(table, references.into());
+    pub fn put_unsaved(&mut self, table: TableId, references: &[TableId]) {
+        self.contents.put_unsaved.insert(table, references.into());
         for &inner in references {
-            self.contents.drafted_in.entry(inner).or_default().push(table);
+            self.contents.put_in.entry(inner).or_default().push(table);
         }
     }
 
@@ -92,15 +95,15 @@ impl Checker {
 
     fn put_in(&self, table: TableId) -> Vec<TableId> {
         let opened = self.contents.references.get(&table).into_iter().flatten();
-        let drafted = self.contents.drafted.get(&table).into_iter().flatten();
-        opened.map(|(inner, _)| inner).chain(drafted).copied().collect()
+        let put_unsaved = self.contents.put_unsaved.get(&table).into_iter().flatten();
+        opened.map(|(inner, _)| inner).chain(put_unsaved).copied().collect()
     }
 
-    /// The tables that were put as drafts and lead to `table`, unless their contents were lost.
-    pub(super) fn drafts_around(&self, table: TableId) -> BTreeSet<TableId> {
+    /// The tables that were put as unsaved tables and lead to `table`, unless their contents were lost.
+    pub(super) fn unsaved_tables_around(&self, table: TableId) -> BTreeSet<TableId> {
         let (mut around, mut next) = (BTreeSet::new(), vec![table]);
         while let Some(inner) = next.pop() {
-            let outer = self.contents.drafted_in.get(&inner).into_iter().flatten().copied();
+            let outer = self.contents.put_in.get(&inner).into_iter().flatten().copied();
             next.extend(outer.filter(|&outer| !self.is_lost(outer.home()) && around.insert(outer)));
         }
         around

@@ -15,10 +15,10 @@ use crate::ms;
 pub(super) const CLEANUP: Kind = Kind::of("cleanup");
 
 impl Identity {
-    pub(super) async fn draft_with(&self, inner: &[Table]) -> Option<Table> {
-        let draft = self.draft(self.draw_len(), inner).await?;
-        self.shared.checker().drafted(draft.handle.table(), &ids(inner));
-        Some(draft)
+    pub(super) async fn unsaved_table_with(&self, inner: &[Table]) -> Option<Table> {
+        let unsaved_table = self.unsaved_table(self.draw_len(), inner).await?;
+        self.shared.checker().put_unsaved(unsaved_table.handle.table(), &ids(inner));
+        Some(unsaved_table)
     }
 
     pub(super) async fn put_with(&self, inner: &[Table]) -> Option<Table> {
@@ -27,7 +27,7 @@ impl Identity {
         // No simulated chain is deep enough to need a home beside its last link, so toss a coin.
         let table = match inner.first().filter(|_| self.shared.rng().bool()) {
             Some(beside) => {
-                self.fill_blank(beside.handle.table().home(), references, inner).await?
+                self.fill_reserved_id(beside.handle.table().home(), references, inner).await?
             }
             None => {
                 let contents = Contents { references, cleanup: None };
@@ -57,7 +57,7 @@ impl Identity {
     /// Takes a task's references out of `outer`, with no request if it can.
     pub(super) async fn follow(&self, slot: usize, outer: Table) -> Result<Vec<Table>, Lost> {
         let id = outer.handle.table();
-        let mut inner = self.state().worker.draft_references(&outer.handle);
+        let mut inner = self.state().worker.unsaved_references(&outer.handle);
         // A real reference says whether its table contains anything.
         if inner.is_none() && self.shared.checker().is_nested(id) {
             let listing = loop {
@@ -103,25 +103,26 @@ impl Identity {
 
     /// Nothing else may cancel a request.
     fn has_file_failed(&self) -> bool {
-        self.shared.checker().report.unreadable_drafts > 0
+        self.shared.checker().report.unreadable_tables > 0
     }
 
-    async fn fill_blank(
+    async fn fill_reserved_id(
         &self,
         home: BankId,
         references: Vec<(TableId, Extent)>,
         inner: &[Table],
     ) -> Option<Table> {
-        let opened = self.request(Request::OpenBlanks { home, count: 1 }, &[]).await;
-        let Outcome::Tables(mut blanks) = opened else { return None };
-        let blank = self.hold(blanks.pop()?.0);
-        let filled = self.request(Request::Fill { table: blank.handle.table(), references }, inner);
+        let opened = self.request(Request::ReserveIds { home, count: 1 }, &[]).await;
+        let Outcome::Tables(mut reserved_ids) = opened else { return None };
+        let reserved_id = self.hold(reserved_ids.pop()?.0);
+        let filled =
+            self.request(Request::Fill { table: reserved_id.handle.table(), references }, inner);
         let is_filled = match filled.await {
             Outcome::Cancelled if self.has_file_failed() => return None,
             outcome => matches!(outcome, Outcome::Ok),
         };
-        self.shared.checker().demand(is_filled, format_args!("a blank was not filled"));
-        Some(blank)
+        self.shared.checker().demand(is_filled, format_args!("a reserved id was not filled"));
+        Some(reserved_id)
     }
 
     async fn open_with(&self, request: Request, named: &[Table]) -> Option<Table> {

@@ -1,4 +1,4 @@
-//! A worker's or client's process: the production books, driven as the `allback` crate drives them.
+//! A worker's or client's process: the production state, driven as the `allback` crate drives it.
 //!
 //! What would be threads there are futures here. All of them are polled at each turn, and all are
 //! dropped when the identity ends.
@@ -88,7 +88,7 @@ struct State {
     ahead: Vec<allback_worker::Run>,
     /// The handles that tasks have left behind, and until when.
     kept: Vec<(Time, Table)>,
-    /// The drafts whose saving the books have asked for, until each has a thread.
+    /// The unsaved tables whose saving the state has asked for, until each has a thread.
     saves: Vec<(TableId, Body)>,
     outcomes: BTreeMap<Ticket, Outcome>,
     queries: Vec<(u64, Query)>,
@@ -145,7 +145,7 @@ impl Node {
         self.duty = duty;
     }
 
-    /// How much its books still hold.
+    /// How much its state still holds.
     pub fn remembered(&self) -> usize {
         self.identity.as_ref().map_or(0, |identity| identity.state().worker.remembered())
     }
@@ -328,7 +328,7 @@ impl Node {
         let mut context = Context::from_waker(Waker::noop());
         loop {
             for (table, body) in std::mem::take(&mut identity.state().saves) {
-                self.threads.push(Box::pin(identity.clone().save_draft(table, body)));
+                self.threads.push(Box::pin(identity.clone().save_table(table, body)));
             }
             identity.state().wake_at = Time::MAX;
             self.threads.retain_mut(|thread| thread.as_mut().poll(&mut context).is_pending());
@@ -345,7 +345,7 @@ impl Node {
 }
 
 impl Identity {
-    /// The driver's turn with the books, if one is due. Says whether the identity has ended.
+    /// The driver's turn with the state, if one is due. Says whether the identity has ended.
     fn drive(&self, arrived: &[LinkEvent]) -> bool {
         let (state, now) = (&mut *self.state(), self.now());
         let is_wanted = std::mem::take(&mut state.wants_driver);

@@ -18,7 +18,7 @@ use crate::{ms, one_in, pick};
 const DIGEST: Digest = Digest { len: 1 << 20, checksum: [0; 32] };
 static ZEROS: [u8; 8 << 20] = [0; _];
 
-/// A draft of this size is in a file, which may fail.
+/// An unsaved table of this size is in a file, which may fail.
 const FILE_BYTES: usize = 300_000;
 
 /// A table was written off.
@@ -29,7 +29,8 @@ impl Identity {
         self.put_sized(self.draw_len()).await
     }
 
-    /// Some travel with their tasks, some do only alone, some only as stubs, and some are no drafts at all.
+    /// Some travel with their tasks, some do only alone, some only as stubs, and some are no unsaved tables
+    /// at all.
     pub(super) fn draw_len(&self) -> usize {
         pick(
             &mut self.shared.rng(),
@@ -38,8 +39,8 @@ impl Identity {
     }
 
     pub(super) async fn put_sized(&self, len: usize) -> Option<Table> {
-        if let Some(draft) = self.draft(len, &[]).await {
-            return Some(draft);
+        if let Some(unsaved_table) = self.unsaved_table(len, &[]).await {
+            return Some(unsaved_table);
         }
         let opened = self.request_table(Request::OpenTable).await;
         self.shared.checker().demand(opened.is_some(), format_args!("a table was not opened"));
@@ -47,8 +48,8 @@ impl Identity {
         opened
     }
 
-    /// Puts a task's table without waiting, unless it is too large for memory or the books refuse.
-    pub(super) async fn draft(&self, len: usize, inner: &[Table]) -> Option<Table> {
+    /// Puts a task's table without waiting, unless it is too large for memory or the state refuses.
+    pub(super) async fn unsaved_table(&self, len: usize, inner: &[Table]) -> Option<Table> {
         // No simulated chain is deep enough to need a home beside its last link, so toss a coin.
         let extent =
             Extent { len: 0, nesting: self.shared.rng().choice([0, 0, 0, 0, 0, ROAMING_LEVELS])? };
@@ -58,20 +59,21 @@ impl Identity {
             FILE_BYTES => Body::File(len, Arc::new(())),
             _ => Body::Memory(Bytes::from_static(&ZEROS[..len])),
         })?;
-        let put = || self.state().worker.draft(bytes.clone(), references.clone(), self.now());
+        let put =
+            || self.state().worker.unsaved_table(bytes.clone(), references.clone(), self.now());
         let mut outcome = put();
-        if let Put::NeedsBlank(home) = outcome {
-            let ticket = self.state().worker.await_blank(home, self.now());
+        if let Put::NeedsReservedId(home) = outcome {
+            let ticket = self.state().worker.await_reserved_id(home, self.now());
             self.outcome(ticket).await;
             outcome = put();
         }
         let Put::Made(handle, _) = outcome else { return None };
-        self.shared.checker().report.drafts += 1;
+        self.shared.checker().report.unsaved_tables += 1;
         Some(self.hold(handle))
     }
 
-    pub(super) async fn save_draft(self, table: TableId, body: Body) {
-        self.shared.checker().report.saved_drafts += 1;
+    pub(super) async fn save_table(self, table: TableId, body: Body) {
+        self.shared.checker().report.newly_saved += 1;
         let own = self.shared.disks.borrow().get(&self.machine).map(|disk| disk.id);
         let offer = Rc::new(());
         self.shared
@@ -83,7 +85,7 @@ impl Identity {
         self.sleep(time).await;
         let may_fail = self.shared.checker().is_stormy();
         if may_fail && matches!(body, Body::File(..)) && one_in(&mut self.shared.rng(), 8) {
-            self.shared.checker().report.unreadable_drafts += 1;
+            self.shared.checker().report.unreadable_tables += 1;
             return self.state().worker.handle_unreadable(table);
         }
         if let Ok(copies) = self.save_copies(table).await {
@@ -153,7 +155,7 @@ impl Identity {
 
     /// Waits until a copy can be read, which is for ever if all were deleted, or lost and not written off.
     pub(super) async fn map(&self, table: &Table) -> Result<(), Lost> {
-        if table.handle.may_be_draft() {
+        if table.handle.may_be_unsaved() {
             return Ok(());
         }
         let table = table.handle.table();

@@ -19,12 +19,12 @@ use crate::{Step, TaskNo, ms, one_in};
 
 const BURST_BYTES: usize = 32 << 10;
 
-/// What a thread has done that the books do not show yet.
+/// What a thread has done that the state does not show yet.
 #[derive(Default)]
 pub(super) struct Burst {
-    /// The task that the books think is running.
+    /// The task that the state thinks is running.
     run: Option<Run>,
-    /// Whether that began on a loan or under a claim. No other run can become a stray.
+    /// Whether that began on a loan or under a claim. No other run can become an orphan.
     began_speculative: bool,
     done: Effects,
     /// The descendant that is really running.
@@ -53,7 +53,7 @@ impl Identity {
             self.until(|state| state.crashed_at.is_none().then_some(())).await;
             let state = &mut *self.state();
             state.bursts[slot].report(end, effects, &mut state.worker, self.now());
-            // The books must cope with runs ahead at any time, not only when they would advise one.
+            // The state must cope with runs ahead at any time, not only when it would advise one.
             if one_in(&mut self.shared.rng(), 16) {
                 state.ahead.extend(state.worker.start_ahead(self.now()));
             }
@@ -65,7 +65,7 @@ impl Identity {
             let ahead = state.worker.seat_run_ahead(|| state.ahead.pop());
             let run = ahead.or_else(|| state.worker.start(self.now()))?;
             let call = state.worker.call(&run).clone();
-            // The books must cope with a burst at any time, not only when they would advise one.
+            // The state must cope with a burst at any time, not only when it would advise one.
             let is_allowed = state.worker.allows_burst()
                 || self.shared.forces_bursts
                     && one_in(&mut self.shared.rng(), 3)
@@ -129,24 +129,25 @@ impl Identity {
                     self.sleep(time).await;
                 }
                 Step::Put => tables.extend(self.off_the_clock(slot, self.put()).await),
-                Step::Draft(len) => {
+                Step::UnsavedTable(len) => {
                     tables.extend(self.off_the_clock(slot, self.put_sized(len)).await)
                 }
                 Step::PutWith => {
                     let inner = tables.split_off(tables.len().saturating_sub(2));
-                    let table = match self.off_the_clock(slot, self.draft_with(&inner)).await {
-                        Some(draft) => Some(draft),
-                        None => {
-                            self.await_stubs_in(slot, &inner).await?;
-                            self.put_with(&inner).await
-                        }
-                    };
+                    let table =
+                        match self.off_the_clock(slot, self.unsaved_table_with(&inner)).await {
+                            Some(unsaved_table) => Some(unsaved_table),
+                            None => {
+                                self.await_stubs_in(slot, &inner).await?;
+                                self.put_with(&inner).await
+                            }
+                        };
                     tables.extend(table);
                 }
                 Step::References => {
                     if let Some(outer) = tables.pop() {
                         let has_list =
-                            self.state().worker.draft_references(&outer.handle).is_some();
+                            self.state().worker.unsaved_references(&outer.handle).is_some();
                         self.await_save(slot, &outer.handle, || has_list).await?;
                         tables.extend(self.follow(slot, outer).await.map_err(met_loss)?);
                     }
@@ -362,7 +363,7 @@ impl Burst {
         self.run.as_ref().expect("its thread has a task")
     }
 
-    /// Puts the finished tasks in the books, and says whether there were any.
+    /// Puts the finished tasks in the state, and says whether there were any.
     pub fn harvest(&mut self, worker: &mut Worker, now: Time) -> bool {
         let Some(current) = self.current.take() else { return false };
         self.run = self.run.take().map(|run| worker.hand_over(run, &mut self.done, current, now));

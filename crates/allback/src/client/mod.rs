@@ -38,9 +38,9 @@ use crate::{ClientOptions, Error, TableBytes, TableRef, TableWriter, Task, paylo
 /// it. Its own table references do not, and also end if the cluster does not hear from it for a
 /// few seconds: see [`Error::Fenced`].
 #[derive(Clone)]
-pub struct Client(Arc<Shared>);
+pub struct Client(Arc<ClientState>);
 
-struct Shared {
+struct ClientState {
     /// Made when first needed: a client that only asks questions needs no identity.
     succession: Mutex<Option<Succession>>,
     /// Set and read only while `succession` is locked.
@@ -66,7 +66,7 @@ impl Client {
             async move { Queries::connect(&options, None, &security, is_hasty).await }
         })?;
         let (succession, has_left, other_banks) = Default::default();
-        Ok(Client(Arc::new(Shared {
+        Ok(Client(Arc::new(ClientState {
             succession,
             has_left,
             first_bank,

@@ -9,7 +9,7 @@ use allback_protocol::BankId;
 use allback_store::Role;
 use parking_lot::Mutex;
 
-use super::Shared;
+use super::ClientState;
 use crate::node::{Identity, Node, Post};
 use crate::{Error, TableOptions};
 
@@ -25,7 +25,7 @@ pub(super) struct Succession {
 }
 
 impl Succession {
-    pub fn start(client: &Shared) -> Result<Succession, Error> {
+    pub fn start(client: &ClientState) -> Result<Succession, Error> {
         // A client maps what its user asks for, and nothing competes with that.
         let options = TableOptions { memory_budget: 16 << 30, ..TableOptions::default() };
         let mut node =

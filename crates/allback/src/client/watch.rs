@@ -38,7 +38,7 @@ impl Client {
 
     /// Why a job has no verdict yet, or a table is not freed: who holds its credit, at every bank.
     ///
-    /// Each bank reads all of its books for this, so it is meant for people and not for polling.
+    /// Each bank reads all of its state for this, so it is meant for people and not for polling.
     ///
     /// ```no_run
     /// # fn show(client: allback::Client) -> Result<(), allback::Error> {

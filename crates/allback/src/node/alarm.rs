@@ -19,7 +19,7 @@ const GRAIN: Duration = Duration::from_millis(1);
 pub(super) struct Alarm(AsyncFd<OwnedFd>);
 
 /// When the driver will next take a turn by itself.
-pub(super) struct Turns {
+pub(super) struct DriverTurns {
     by_timer: Time,
     by_alarm: Time,
 }
@@ -58,9 +58,9 @@ impl Alarm {
     }
 }
 
-impl Turns {
-    pub fn new() -> Turns {
-        Turns { by_timer: Time::ZERO, by_alarm: Time::MAX }
+impl DriverTurns {
+    pub fn new() -> DriverTurns {
+        DriverTurns { by_timer: Time::ZERO, by_alarm: Time::MAX }
     }
 
     /// The driver has taken a turn, and sets its timer for the next.
@@ -73,7 +73,7 @@ impl Turns {
 
     /// The driver is being woken. An alarm that was set may ring all the same.
     pub fn summon(&mut self) {
-        *self = Turns::new();
+        *self = DriverTurns::new();
     }
 
     /// Something falls due at `due_at`, and nothing before. A busy worker's deadlines change with every
@@ -95,7 +95,7 @@ impl Turns {
 
 #[test]
 fn a_deadline_that_comes_and_goes_wakes_nobody() {
-    let (mut turns, ms) = (Turns::new(), Time::from_millis);
+    let (mut turns, ms) = (DriverTurns::new(), Time::from_millis);
     turns.record(ms(400), ms(0));
     assert_eq!(turns.plan(ms(20), false, ms(1)), Some(Summons::At(ms(20))));
     assert_eq!(turns.plan(ms(30), false, ms(2)), None, "a turn too early does no harm");

@@ -1,4 +1,4 @@
-//! One identity's books, shared by the thread that drives them and the threads that use them.
+//! One identity's state, shared by the thread that drives it and the threads that use it.
 
 use std::ops::RangeInclusive;
 use std::os::fd::AsFd;
@@ -16,7 +16,7 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::{Notify, Semaphore, oneshot, watch};
 
-use super::alarm::{Alarm, Summons, Turns};
+use super::alarm::{Alarm, DriverTurns, Summons};
 use super::mailbox::{Listeners, Mailbox};
 use crate::Error;
 use crate::hot_lock::HotLock;
@@ -36,7 +36,7 @@ pub(crate) struct Identity {
     /// A client has none.
     pub mailbox: Option<Mailbox>,
     pub(super) pool: Option<Box<dyn Pool>>,
-    /// One for each draft that may be on its way to the disks at once.
+    /// One for each unsaved table that may be on its way to the disks at once.
     pub(super) saves: Semaphore,
     stir: Notify,
     /// Without one, as in a client, the driver is stirred to set its own timer.
@@ -54,23 +54,23 @@ pub(crate) struct State {
     pub worker: Worker,
     waiting: FxHashMap<Ticket, oneshot::Sender<Outcome>>,
     pub listeners: Listeners,
-    turns: Turns,
+    turns: DriverTurns,
 }
 
 /// The threads that run a worker's tasks.
 pub(crate) trait Pool: Send + Sync {
     /// The tasks that it can run.
     fn types(&self) -> TaskTypes;
-    /// Brings into the books whatever the threads have done by themselves.
+    /// Brings into the state whatever the threads have done by themselves.
     fn harvest(&self, worker: &mut Worker, now: Time);
     /// Wakes as many threads as there is work for.
-    fn rouse(&self, identity: &Arc<Identity>, demand: Demand);
+    fn rouse(&self, identity: &Arc<Identity>, demand: ThreadDemand);
     /// The identity has ended.
     fn dismiss(&self);
 }
 
-/// What the books said about work for threads, when they were last unlocked.
-pub(crate) struct Demand {
+/// What the state said about work for threads, when it was last unlocked.
+pub(crate) struct ThreadDemand {
     pub now: Instant,
     pub startable: usize,
     pub free_threads: usize,
@@ -93,7 +93,7 @@ impl Identity {
                 worker: Worker::new(config),
                 waiting: FxHashMap::default(),
                 listeners: Listeners::new(),
-                turns: Turns::new(),
+                turns: DriverTurns::new(),
             }),
             born: Instant::now(),
             id: OnceLock::new(),
@@ -110,7 +110,7 @@ impl Identity {
         })
     }
 
-    /// Uses the books, then wakes whoever has something to do as a result.
+    /// Uses the state, then wakes whoever has something to do as a result.
     pub fn with<R>(self: &Arc<Self>, work: impl FnOnce(&mut State, Time) -> R) -> R {
         probe_stack();
         self.visit(work)
@@ -121,7 +121,7 @@ impl Identity {
         self.use_locked(self.state.lock(), work)
     }
 
-    /// The same, but does nothing if another thread has the books.
+    /// The same, but does nothing if another thread has the state.
     pub fn visit_if_free(self: &Arc<Self>, work: impl FnOnce(&mut State, Time)) {
         if let Some(state) = self.state.try_lock() {
             self.use_locked(state, work);
@@ -141,7 +141,7 @@ impl Identity {
         }
         let outgoing = state.worker.take_datagrams();
         let State { worker, listeners, turns, .. } = &mut *state;
-        let demand = Demand {
+        let demand = ThreadDemand {
             now: self.instant(now),
             startable: worker.startable(now),
             free_threads: worker.free_threads(),
@@ -228,12 +228,12 @@ impl Identity {
         }
     }
 
-    /// The moment that the books call `time`.
+    /// The moment that the state calls `time`.
     pub fn instant(&self, time: Time) -> Instant {
         self.born + time
     }
 
-    /// The driver's turn with the books. Says when the next is due.
+    /// The driver's turn with the state. Says when the next is due.
     pub(super) fn step(self: &Arc<Self>, work: impl FnOnce(&mut State, Time)) -> Instant {
         self.visit(|state, now| {
             if let Some(pool) = &self.pool {
@@ -374,7 +374,7 @@ impl Identity {
     }
 }
 
-/// Has a task that is nearly out of stack overflow now. With the books locked, the crash could not be reported.
+/// Has a task that is nearly out of stack overflow now. With the state locked, the crash could not be reported.
 #[inline(never)]
 fn probe_stack() {
     let mut frame = std::mem::MaybeUninit::<[u8; 32 << 10]>::uninit();

@@ -1,7 +1,7 @@
 //! What workers and clients have in common: a table store, and one identity after another.
 
 mod alarm;
-mod chores;
+mod housekeeping;
 mod identity;
 mod mailbox;
 mod queries;
@@ -22,8 +22,8 @@ use allback_worker::{Event, WorkerConfig};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
-use self::chores::Chores;
-pub(crate) use self::identity::{Demand, Identity, Pool, State};
+use self::housekeeping::Housekeeping;
+pub(crate) use self::identity::{Identity, Pool, State, ThreadDemand};
 pub(crate) use self::mailbox::Mailbox;
 pub(crate) use self::queries::Queries;
 pub(crate) use self::tables::{NewTable, Putting};
@@ -142,7 +142,7 @@ impl Node {
     pub async fn drive(&mut self, identity: &Arc<Identity>, post: &mut Post) -> Result<(), Error> {
         let mut hub = Hub::new(Service::Bank, self.security.clone());
         let (mut arrived, mut happened) = (Vec::new(), Vec::new());
-        let (mut chores, mut saves) = (Chores::new(), JoinSet::new());
+        let (mut housekeeping, mut saves) = (Housekeeping::new(), JoinSet::new());
         let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
         loop {
             let wake_at = identity.step(|state, now| {
@@ -162,7 +162,7 @@ impl Node {
                     Event::Answered(ticket, outcome) => identity.answer(ticket, outcome),
                     Event::Save(table, bytes) => {
                         while saves.try_join_next().is_some() {}
-                        saves.spawn(identity.clone().save_draft(table, bytes));
+                        saves.spawn(identity.clone().save_table(table, bytes));
                     }
                     Event::Catalog(message) => self.store.handle(message),
                     Event::TurnedAway(reason) => tracing::warn!("turned away: {reason}"),
@@ -178,7 +178,7 @@ impl Node {
                 Some(refusal) => tracing::warn!("{refusal}"),
                 None => {}
             }
-            chores.run(self, identity, post);
+            housekeeping.run(self, identity, post);
 
             if timer.deadline() != wake_at.into() {
                 timer.as_mut().reset(wake_at.into());

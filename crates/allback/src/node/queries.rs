@@ -25,18 +25,18 @@ const REFUSALS: Duration = Duration::from_millis(2500);
 /// A line to one bank. It closes when the last clone is dropped.
 #[derive(Clone)]
 pub(crate) struct Queries {
-    orders: mpsc::UnboundedSender<Order>,
-    news: watch::Receiver<News>,
+    orders: mpsc::UnboundedSender<Instruction>,
+    news: watch::Receiver<BankNews>,
 }
 
 /// What the line knows of its bank, beside the answers.
 #[derive(Clone, Default, PartialEq)]
-struct News {
+struct BankNews {
     wait: Option<Wait>,
     estrangement: Option<String>,
 }
 
-enum Order {
+enum Instruction {
     Ask(Query, oneshot::Sender<Answer>),
     Learn(Vec<Address>),
     /// Asks for the cluster's id once a leader has answered, or the first sign that none will.
@@ -52,7 +52,7 @@ impl Queries {
         security: &Security,
     ) -> Queries {
         let (orders, inbox) = mpsc::unbounded_channel();
-        let (report, news) = watch::channel(News::default());
+        let (report, news) = watch::channel(BankNews::default());
         tokio::spawn(serve(
             Reader::new(bank, replicas, cluster),
             Hub::new(Service::Bank, security.clone()),
@@ -74,7 +74,7 @@ impl Queries {
     ) -> Result<(Queries, ClusterId), Error> {
         let queries = Queries::start(BankId::FIRST, &options.join, cluster, security);
         let (asker, greeting) = oneshot::channel();
-        let _ = queries.orders.send(Order::Greet(asker));
+        let _ = queries.orders.send(Instruction::Greet(asker));
         let (began, causes) = (Instant::now(), Mutex::new(Vec::new()));
         let unreachable = |timeout| {
             // Silence is as likely to mean wrong addresses, which the error names anyway.
@@ -120,7 +120,7 @@ impl Queries {
     /// Waits for the answer for as long as it takes. Dropping the future withdraws the question.
     pub async fn ask(&self, query: Query) -> Answer {
         let (asker, answer) = oneshot::channel();
-        let _ = self.orders.send(Order::Ask(query, asker));
+        let _ = self.orders.send(Instruction::Ask(query, asker));
         match answer.await {
             Ok(answer) => answer,
             // The runtime is shutting down, and will drop this future too.
@@ -157,7 +157,7 @@ impl Queries {
     }
 
     pub fn learn_replicas(&self, replicas: Vec<Address>) {
-        let _ = self.orders.send(Order::Learn(replicas));
+        let _ = self.orders.send(Instruction::Learn(replicas));
     }
 }
 
@@ -173,8 +173,8 @@ async fn probe(addresses: &[Address], security: &Security) -> Vec<NetError> {
 async fn serve(
     mut reader: Reader<oneshot::Sender<Answer>>,
     mut hub: Hub,
-    mut orders: mpsc::UnboundedReceiver<Order>,
-    report: watch::Sender<News>,
+    mut orders: mpsc::UnboundedReceiver<Instruction>,
+    report: watch::Sender<BankNews>,
 ) {
     let (born, mut greeter) = (Instant::now(), None::<oneshot::Sender<_>>);
     let mut revoked = None;
@@ -183,7 +183,7 @@ async fn serve(
         reader.withdraw(oneshot::Sender::is_closed, now);
         reader.handle_timeout(now);
         let estrangement = revoked.clone().or(reader.estrangement().map(Into::into));
-        let news = News { wait: reader.wait(now), estrangement };
+        let news = BankNews { wait: reader.wait(now), estrangement };
         if *report.borrow() != news {
             let is_telling = |wait: &&Wait| !matches!(wait.need, Need::AnyReplica(_));
             news.wait.iter().filter(is_telling).for_each(|wait| tracing::warn!("{wait}"));
@@ -195,9 +195,9 @@ async fn serve(
         tokio::select! {
             biased;
             order = orders.recv() => match order {
-                Some(Order::Ask(query, asker)) => reader.ask(query, asker, born.elapsed()),
-                Some(Order::Learn(replicas)) => reader.learn_replicas(&replicas),
-                Some(Order::Greet(asker)) => greeter = Some(asker),
+                Some(Instruction::Ask(query, asker)) => reader.ask(query, asker, born.elapsed()),
+                Some(Instruction::Learn(replicas)) => reader.learn_replicas(&replicas),
+                Some(Instruction::Greet(asker)) => greeter = Some(asker),
                 None => return,
             },
             event = hub.next() => {

@@ -26,7 +26,7 @@ pub(crate) struct NewTable {
 
 /// After this long without room for its table, a task is better off on another machine.
 const WAIT_FOR_ROOM: Duration = Duration::from_secs(10);
-/// How long a draft whose save has failed waits for the next try.
+/// How long an unsaved table whose save has failed waits for the next try.
 const SAVE_RETRY: Duration = Duration::from_millis(250);
 
 /// How often a put that waits for the disks looks whether its table is saved.
@@ -81,19 +81,19 @@ impl Identity {
 
     /// Makes a task's table without waiting for its save, unless it cannot stay in memory or saves are
     /// overdue. Also says how long the task must [let the disks catch up](Identity::catch_up).
-    pub fn draft(
+    pub fn unsaved_table(
         self: &Arc<Self>,
         bytes: &TableBytes,
         new: &NewTable,
     ) -> Result<Option<(TableRef, Duration)>, Error> {
         self.check(&new.tables)?;
         if !self.store.has_room_for_unsaved(bytes) {
-            self.with(|state, now| state.worker.make_room_for_drafts(now));
+            self.with(|state, now| state.worker.make_room_for_unsaved_tables(now));
         }
-        let may_draft = new.contents.cleanup.is_none()
+        let may_leave_unsaved = new.contents.cleanup.is_none()
             && !self.has_ended()
             && self.store.has_room_for_unsaved(bytes);
-        let Some(unsaved) = may_draft.then(|| self.store.take_over(bytes)).flatten() else {
+        let Some(unsaved) = may_leave_unsaved.then(|| self.store.take_over(bytes)).flatten() else {
             return Ok(None);
         };
         let extent = Extent::of(bytes.len(), &new.contents.references);
@@ -105,13 +105,15 @@ impl Identity {
         let body = unsaved.in_memory().map_or_else(in_file, Body::Memory);
         // Other tasks may take the ids that come, or the bank may give none.
         for _ in 0..3 {
-            match self.with(|state, now| state.worker.draft(body.clone(), references(), now)) {
+            match self
+                .with(|state, now| state.worker.unsaved_table(body.clone(), references(), now))
+            {
                 Put::Made(handle, delay) => {
                     self.store.offer(handle.table(), &unsaved);
                     return Ok(Some((TableRef::new(handle, extent), delay)));
                 }
-                Put::NeedsBlank(home) => {
-                    _ = self.ask(|worker, now| worker.await_blank(home, now))?
+                Put::NeedsReservedId(home) => {
+                    _ = self.ask(|worker, now| worker.await_reserved_id(home, now))?
                 }
                 Put::Refused => break,
             }
@@ -119,17 +121,17 @@ impl Identity {
         Ok(None)
     }
 
-    /// Waits until a draft is saved, but no longer than `delay`.
+    /// Waits until an unsaved table is saved, but no longer than `delay`.
     pub fn catch_up(
         self: &Arc<Self>,
-        draft: &TableRef,
+        unsaved_table: &TableRef,
         delay: Duration,
         is_wanted: &dyn Fn() -> bool,
     ) -> Result<(), Error> {
         let began = Instant::now();
         let wait = async {
             while let Some(left) =
-                delay.checked_sub(began.elapsed()).filter(|_| draft.handle.may_be_draft())
+                delay.checked_sub(began.elapsed()).filter(|_| unsaved_table.handle.may_be_unsaved())
             {
                 self.store.sleep(left.min(CATCH_UP_INTERVAL)).await;
             }
@@ -147,8 +149,8 @@ impl Identity {
         self.wait_for_bytes(self.store.find_unsaved(access, saver), is_wanted)
     }
 
-    /// Saves a draft, however long that takes.
-    pub(super) async fn save_draft(self: Arc<Self>, table: TableId, body: Body) {
+    /// Saves an unsaved table, however long that takes.
+    pub(super) async fn save_table(self: Arc<Self>, table: TableId, body: Body) {
         let unsaved = self.keep_on_offer(table, body);
         let _turn = self.saves.acquire().await;
         loop {
@@ -173,12 +175,12 @@ impl Identity {
         }
     }
 
-    /// Has the store serve a draft for as long as the result lives.
+    /// Has the store serve an unsaved table for as long as the result lives.
     fn keep_on_offer(&self, table: TableId, body: Body) -> Unsaved {
         let bytes = match &body {
             Body::Memory(bytes) => bytes.clone().into(),
             Body::File(_, it) => {
-                it.downcast_ref::<Unsaved>().expect("`draft` made it").bytes().clone()
+                it.downcast_ref::<Unsaved>().expect("`unsaved_table` made it").bytes().clone()
             }
         };
         self.store.keep_on_offer(table, bytes)
@@ -235,16 +237,16 @@ impl Identity {
             };
             return Ok(handle);
         };
-        let request = Request::OpenBlanks { home, count: 1 };
-        let Outcome::Tables(mut blanks) = self.request(request, Handles::new())? else {
+        let request = Request::ReserveIds { home, count: 1 };
+        let Outcome::Tables(mut reserved_ids) = self.request(request, Handles::new())? else {
             return Err(Error::Protocol);
         };
-        let (blank, _) = blanks.pop().ok_or(Error::Protocol)?;
+        let (reserved_id, _) = reserved_ids.pop().ok_or(Error::Protocol)?;
         self.request(
-            Request::Fill { table: blank.table(), references: contents.references },
+            Request::Fill { table: reserved_id.table(), references: contents.references },
             tables,
         )?;
-        Ok(blank)
+        Ok(reserved_id)
     }
 
     /// A task's references in `table`, without a wait for any log. If `follow` can make no handles for
@@ -259,7 +261,7 @@ impl Identity {
         if table.nesting == 0 {
             return Ok(Vec::new());
         }
-        let mut inner = self.with(|state, _| state.worker.draft_references(&table.handle));
+        let mut inner = self.with(|state, _| state.worker.unsaved_references(&table.handle));
         if inner.is_none() {
             let ask = async || self.store.references(table.id()).await;
             let listing = self.fetch(false, is_wanted, ask)?;
@@ -287,7 +289,7 @@ impl Identity {
     /// Maps a table, if that needs no wait.
     pub fn try_map(self: &Arc<Self>, reader: &mut Reader, table: &TableRef) -> Option<Mapped> {
         self.check(std::slice::from_ref(&table.handle)).ok()?;
-        let bytes = self.draft_bytes(table);
+        let bytes = self.unsaved_bytes(table);
         let private = bytes.and_then(|bytes| self.store.map_unsaved(reader, table.id(), &bytes));
         private.or_else(|| self.store.try_map_for(reader, table.id()))
     }
@@ -301,7 +303,7 @@ impl Identity {
     ) -> Option<Bytes> {
         self.store.note_read(reader, table.id(), table.len);
         self.check(std::slice::from_ref(&table.handle)).ok()?;
-        match self.draft_bytes(table) {
+        match self.unsaved_bytes(table) {
             Some(bytes) => {
                 Some(Bytes::copy_from_slice(bytes.get(range.start as usize..range.end as usize)?))
             }
@@ -309,12 +311,12 @@ impl Identity {
         }
     }
 
-    fn draft_bytes(self: &Arc<Self>, table: &TableRef) -> Option<Bytes> {
-        if let Body::Memory(bytes) = self.draft_body(table)? { Some(bytes) } else { None }
+    fn unsaved_bytes(self: &Arc<Self>, table: &TableRef) -> Option<Bytes> {
+        if let Body::Memory(bytes) = self.unsaved_body(table)? { Some(bytes) } else { None }
     }
 
-    fn draft_body(self: &Arc<Self>, TableRef { handle, .. }: &TableRef) -> Option<Body> {
-        handle.may_be_draft().then(|| self.with(|state, _| state.worker.draft_body(handle)))?
+    fn unsaved_body(self: &Arc<Self>, TableRef { handle, .. }: &TableRef) -> Option<Body> {
+        handle.may_be_unsaved().then(|| self.with(|state, _| state.worker.unsaved_body(handle)))?
     }
 
     /// Maps a table. While it waits, it looks now and then whether that `is_wanted` any more.
@@ -326,7 +328,7 @@ impl Identity {
     ) -> Result<Mapped, Error> {
         self.check(std::slice::from_ref(&table.handle))?;
         let holds_any = reader.holds_any();
-        let _offer = self.draft_body(table).map(|body| self.keep_on_offer(table.id(), body));
+        let _offer = self.unsaved_body(table).map(|body| self.keep_on_offer(table.id(), body));
         self.fetch(holds_any, is_wanted, async || {
             self.store.map_for(reader, table.id(), table.len).await
         })

@@ -1,8 +1,8 @@
-//! Runs tiny tasks without the books.
+//! Runs tiny tasks without the state.
 //!
-//! Going to the worker's books for each task costs more than a tiny task does. So a thread runs
+//! Going to the worker's state for each task costs more than a tiny task does. So a thread runs
 //! tiny tasks in a **burst**: it keeps their children on a stack of its own and runs those too, and
-//! to the books all of that is one long run. The driver harvests every burst before it commits, so
+//! to the state all of that is one long run. The driver harvests every burst before it commits, so
 //! a task that turns out to take an hour holds nothing back.
 
 use allback_protocol::link::Time;
@@ -18,10 +18,10 @@ const FULL_COUNTERS: usize = 256;
 /// waiter to sleep, it is released by a plain store.
 pub(super) type BurstLock = spin::mutex::SpinMutex<Burst, spin::Yield>;
 
-/// What a thread has done that the books do not show yet.
+/// What a thread has done that the state does not show yet.
 #[derive(Default)]
 pub(super) struct Burst {
-    /// The task that the books think is running.
+    /// The task that the state thinks is running.
     pub run: Option<Run>,
     /// The label of the task that it began with, for as long as it may go on.
     ancestor: Option<Label>,
@@ -76,7 +76,7 @@ impl Burst {
         self.stack.top()
     }
 
-    /// Puts the finished tasks in the books, so that the one that is running becomes the run.
+    /// Puts the finished tasks in the state, so that the one that is running becomes the run.
     pub fn harvest(&mut self, worker: &mut Worker, now: Time) {
         if let Some(current) = self.unpack() {
             self.run =
@@ -102,7 +102,7 @@ impl Burst {
         }
     }
 
-    /// The running task has finished. If the books know it as the run, and `next` has another, this ends
+    /// The running task has finished. If the state knows it as the run, and `next` has another, this ends
     /// the burst without them, and gives both.
     pub fn swap<T>(&mut self, next: impl FnOnce() -> Option<T>) -> Option<(Run, T)> {
         let next = self.stack.is_empty().then(next)??;
@@ -122,7 +122,7 @@ impl Burst {
 
     /// If a descendant is running, gives that, and moves those that wait to `done`.
     ///
-    /// The burst then goes no further: the books may have something more pressing by now.
+    /// The burst then goes no further: the state may have something more pressing by now.
     fn unpack(&mut self) -> Option<Call> {
         let ancestor = self.ancestor.take_if(|_| !self.stack.is_empty())?;
         self.stack.unpack(ancestor, &mut self.done.children);

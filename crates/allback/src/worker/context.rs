@@ -206,7 +206,8 @@ impl Context {
     pub fn references(&mut self, table: &TableRef) -> Result<Vec<TableRef>, Error> {
         let references = self.off_the_clock(|cx| {
             let is_listed = || {
-                cx.identity.with(|state, _| state.worker.draft_references(&table.handle).is_some())
+                cx.identity
+                    .with(|state, _| state.worker.unsaved_references(&table.handle).is_some())
             };
             await_save(&cx.identity, &cx.burst, &table.handle, || Ok(is_listed()))?;
             cx.identity.follow_references(table, &|| !cx.is_cancelled(), |worker, inner| {

@@ -48,7 +48,7 @@ impl Context {
         let has_left = self.identity.with(|state, now| {
             let mut burst = self.burst.lock();
             burst.harvest(&mut state.worker, now);
-            let may_leave = may_leave && state.worker.draft_body(&table.handle).is_none();
+            let may_leave = may_leave && state.worker.unsaved_body(&table.handle).is_none();
             let has_left = may_leave && state.worker.follow_table(run(&burst), access, now);
             state.worker.note_mapped(&self.label, Some(access));
             has_left
@@ -92,7 +92,7 @@ impl Context {
                 source.map_or(Ok(false), |it| node.find_unsaved(access, it, is_wanted))
             })?;
             transfer(node, reader, &|| {
-                if handle.may_be_draft() {
+                if handle.may_be_unsaved() {
                     node.with(|state, now| {
                         state.worker.watch_stub(run(&burst.lock()), handle, now)
                     });
@@ -146,7 +146,8 @@ pub(super) fn await_save(
     can_go_on: impl Fn() -> Result<bool, Error>,
 ) -> Result<(), Error> {
     identity.check(std::slice::from_ref(table))?;
-    let is_stub = || table.may_be_draft() && identity.with(|state, _| state.worker.is_stub(table));
+    let is_stub =
+        || table.may_be_unsaved() && identity.with(|state, _| state.worker.is_stub(table));
     while is_stub() && !can_go_on()? {
         identity.ask(|worker, now| worker.await_save(run(&burst.lock()), table, now))?;
     }

@@ -27,7 +27,7 @@ pub(super) struct Handlers {
 
 pub(super) struct Handler {
     name: &'static str,
-    run: Box<Run>,
+    run: Box<RunFn>,
     form: Form,
 }
 
@@ -40,7 +40,7 @@ enum Form {
     Json,
 }
 
-type Run = dyn Fn(&[u8], &mut Handles, &mut Context) -> Result<(), TaskError> + Send + Sync;
+type RunFn = dyn Fn(&[u8], &mut Handles, &mut Context) -> Result<(), TaskError> + Send + Sync;
 
 impl Handlers {
     pub fn add<T: Task>(&mut self) {
@@ -131,8 +131,8 @@ impl Handlers {
         name: &'static str,
         shape: String,
         form: Form,
-        run: Box<Run>,
-        run_json: Box<Run>,
+        run: Box<RunFn>,
+        run_json: Box<RunFn>,
     ) {
         let json = (Kind::of_json(name), run_json, Form::Json);
         for (kind, run, form) in [(Kind::new(name, &shape), run, form), json] {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use super::context::{Pause, Then};
 use super::pause::{self, Paused, Pauses};
 use crate::hot_lock::HotLock;
-use crate::node::{Demand, Identity, Mailbox};
+use crate::node::{Identity, Mailbox, ThreadDemand};
 
 /// No thread is started while this many have yet to look for work: they are short of cores, and more
 /// threads would not help. Each recruits again when it arrives.
@@ -17,7 +17,7 @@ const MAX_ON_THEIR_WAY: usize = 2;
 const RETIRE_AFTER: Duration = Duration::from_secs(5);
 
 /// Threads sign in and out here, and it says which to wake.
-pub(super) struct IdleList(HotLock<Waiting>);
+pub(super) struct IdleList(HotLock<IdleThreads>);
 
 /// How to get one more thread to look for work.
 pub(super) enum Recruit {
@@ -36,7 +36,7 @@ pub(super) enum Waking {
     End,
 }
 
-struct Waiting {
+struct IdleThreads {
     /// How many threads there are, and how many there may be while no run is out of its slot.
     threads: u32,
     slots: u32,
@@ -55,7 +55,7 @@ struct Waiting {
 impl IdleList {
     /// None yet. There will be at most one for each slot, and for each run that has left its slot.
     pub fn new(slots: u32, keeps_threads: bool) -> IdleList {
-        IdleList(HotLock::new(Waiting {
+        IdleList(HotLock::new(IdleThreads {
             threads: 0,
             slots,
             keeps_threads,
@@ -69,7 +69,7 @@ impl IdleList {
     }
 
     /// One more thread, if there is work for it. It counts as on its way from now on.
-    pub fn recruit(&self, demand: &Demand) -> Option<Recruit> {
+    pub fn recruit(&self, demand: &ThreadDemand) -> Option<Recruit> {
         let mut waiting = self.0.lock();
         let resumable = waiting.pauses.resumable(waiting.waking + 1, demand.now);
         let watchers = usize::from(!demand.has_brisk_thread && waiting.unwatched_end().is_some());
@@ -105,7 +105,7 @@ impl IdleList {
         waiting.asleep.drain(..).for_each(|thread| thread.unpark());
     }
 
-    /// The calling thread was woken, and is looking for work. Call it with the books locked.
+    /// The calling thread was woken, and is looking for work. Call it with the state locked.
     pub fn arrive(&self) {
         self.0.lock().waking -= 1;
     }
@@ -130,7 +130,7 @@ impl IdleList {
         if waiting.is_dismissed { None } else { waiting.pauses.resume(now) }
     }
 
-    /// The calling thread found no work. Call it with the books locked, so that none is missed.
+    /// The calling thread found no work. Call it with the state locked, so that none is missed.
     pub fn lie_down(&self, is_listener: bool) {
         let (mut waiting, me) = (self.0.lock(), thread::current());
         waiting.alarm = waiting.unwatched_end().map(|until| (me.id(), until)).or(waiting.alarm);
@@ -174,7 +174,7 @@ impl IdleList {
     }
 }
 
-impl Waiting {
+impl IdleThreads {
     /// When the next pause ends, if no thread is going to wake by then.
     fn unwatched_end(&self) -> Option<Instant> {
         self.pauses.next_end().filter(|&end| self.alarm.is_none_or(|(_, until)| until > end))
@@ -197,7 +197,7 @@ impl Waiting {
 #[test]
 fn threads_start_no_faster_than_they_arrive() {
     let idle_list = IdleList::new(1000, false);
-    let demand = Demand {
+    let demand = ThreadDemand {
         now: Instant::now(),
         startable: 1000,
         free_threads: 1000,
@@ -213,11 +213,16 @@ fn threads_start_no_faster_than_they_arrive() {
 #[test]
 fn a_stale_demand_starts_no_thread_beyond_the_slots() {
     let (idle_list, now) = (IdleList::new(1, true), Instant::now());
-    let demand =
-        Demand { now, startable: 1, free_threads: 1, out_of_slots: 0, has_brisk_thread: false };
+    let demand = ThreadDemand {
+        now,
+        startable: 1,
+        free_threads: 1,
+        out_of_slots: 0,
+        has_brisk_thread: false,
+    };
     assert!(idle_list.recruit(&demand).is_some());
     // The thread takes the task before another who saw it waiting gets to recruit.
     idle_list.arrive();
     assert!(idle_list.recruit(&demand).is_none());
-    assert!(idle_list.recruit(&Demand { out_of_slots: 1, ..demand }).is_some());
+    assert!(idle_list.recruit(&ThreadDemand { out_of_slots: 1, ..demand }).is_some());
 }

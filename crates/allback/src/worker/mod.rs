@@ -227,7 +227,7 @@ impl Worker {
                 };
                 continue;
             }
-            // It has no id if a twin's hello overtook the answer to its own.
+            // It has no id if a duplicate's hello overtook the answer to its own.
             let worker = identity.id_if_joined().map(tracing::field::display);
             tracing::warn!(worker, "fenced: dropping all tasks and joining anew");
         }

@@ -1,6 +1,6 @@
 //! Starts and wakes a worker's threads. They last while they are needed, so an idle worker is small.
 //!
-//! A slot is a place for one running task, and the books count those. A task needs a thread only
+//! A slot is a place for one running task, and the state counts those. A task needs a thread only
 //! while it is not paused, so there are often far fewer threads than slots.
 
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use super::handlers::Handlers;
 use super::idle_list::{IdleList, Recruit};
 use super::run_queues::RunQueues;
 use super::runner::Runner;
-use crate::node::{Demand, Identity, Mailbox, Pool};
+use crate::node::{Identity, Mailbox, Pool, ThreadDemand};
 
 /// Provers recurse deeply, and a stack costs only what is used of it.
 const STACK_BYTES: usize = 16 << 20;
@@ -92,7 +92,7 @@ impl Pool for ThreadPool {
         });
     }
 
-    fn rouse(&self, identity: &Arc<Identity>, demand: Demand) {
+    fn rouse(&self, identity: &Arc<Identity>, demand: ThreadDemand) {
         for recruit in std::iter::from_fn(|| self.idle_list.recruit(&demand)).take(FAN_OUT) {
             match recruit {
                 Recruit::Wake(thread) => thread.unpark(),
@@ -108,7 +108,7 @@ impl Pool for ThreadPool {
 }
 
 /// Tells the kernel that this thread computes, and need not take a core from another when it wakes.
-/// That other may hold the books' lock, or be carrying tasks to idle workers. Its share of the cores
+/// That other may hold the state's lock, or be carrying tasks to idle workers. Its share of the cores
 /// stays the same. A policy that the operator has chosen is left alone.
 fn run_as_batch() {
     #[cfg(target_os = "linux")]

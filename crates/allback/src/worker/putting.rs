@@ -49,8 +49,8 @@ impl Context {
         bytes: TableBytes,
         new: NewTable,
     ) -> Result<TableRef, Error> {
-        let draft = self.off_the_clock(|cx| cx.identity.draft(&bytes, &new));
-        let Some((table, delay)) = self.watch(draft)? else {
+        let unsaved_table = self.off_the_clock(|cx| cx.identity.unsaved_table(&bytes, &new));
+        let Some((table, delay)) = self.watch(unsaved_table)? else {
             let pending = self.start_table(bytes, new)?;
             return self.finish_put(pending);
         };
@@ -64,7 +64,7 @@ impl Context {
 
     fn start_table(&mut self, bytes: TableBytes, new: NewTable) -> Result<PendingTable, Error> {
         let put = self.off_the_clock(|cx| {
-            if new.tables().iter().any(Handle::may_be_draft) {
+            if new.tables().iter().any(Handle::may_be_unsaved) {
                 let stubs = cx.identity.with(|state, _| state.worker.stubs_in(new.tables()));
                 stubs
                     .iter()

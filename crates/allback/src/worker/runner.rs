@@ -1,4 +1,4 @@
-//! What each of a worker's threads does: takes a task from the books, runs it, and reports back.
+//! What each of a worker's threads does: takes a task from the state, runs it, and reports back.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -36,7 +36,7 @@ enum Work {
 }
 
 /// Why a run left its thread.
-enum End {
+enum RunEnd {
     Finished,
     Paused(Pause),
     Erred(String),
@@ -60,12 +60,12 @@ impl Runner {
             };
             let ended = conclude(result, &mut cx);
             cx.effects.took = Some(before + began.elapsed());
-            next = if let End::Finished = ended { self.swap(&mut cx) } else { None };
+            next = if let RunEnd::Finished = ended { self.swap(&mut cx) } else { None };
             end = Some(ended);
         }
     }
 
-    /// Goes from a run that has finished to one that is ready, without waiting for the books.
+    /// Goes from a run that has finished to one that is ready, without waiting for the state.
     fn swap(&self, cx: &mut Context) -> Option<Work> {
         crash::halt_if_crashed();
         let mut burst = self.burst.lock();
@@ -85,7 +85,7 @@ impl Runner {
     /// Reports how the last run ended, and sleeps until there is another. `mail` is only a buffer.
     fn wait_for_work(
         &self,
-        mut end: Option<End>,
+        mut end: Option<RunEnd>,
         cx: &mut Context,
         mail: &mut Vec<Bytes>,
     ) -> Option<Work> {
@@ -172,15 +172,15 @@ impl Runner {
         }
     }
 
-    /// Tells the books how the run ended.
-    fn report(&self, end: End, cx: &mut Context, worker: &mut Worker, now: Time) {
+    /// Tells the state how the run ended.
+    fn report(&self, end: RunEnd, cx: &mut Context, worker: &mut Worker, now: Time) {
         let (mut burst, label, effects) = (self.burst.lock(), cx.label, &mut cx.effects);
         match end {
-            End::Finished => {
+            RunEnd::Finished => {
                 worker.note_mapped(&label, cx.reader.largest());
                 return burst.finish(effects, worker, now);
             }
-            End::Paused(pause) => {
+            RunEnd::Paused(pause) => {
                 let run = burst.interrupt(worker, now);
                 drop(burst);
                 worker.step_aside();
@@ -189,11 +189,11 @@ impl Runner {
                 let paused = Paused { run, label, effects, took };
                 return self.idle_list.pause(&self.identity, paused, pause);
             }
-            End::Erred(error) => {
+            RunEnd::Erred(error) => {
                 let run = burst.interrupt(worker, now);
                 worker.fail(run, error, now);
             }
-            End::Hindered(reason) => {
+            RunEnd::Hindered(reason) => {
                 let run = burst.interrupt(worker, now);
                 worker.give_up(run, reason, now);
             }
@@ -203,19 +203,19 @@ impl Runner {
 }
 
 /// What it means that the user's code returned.
-fn conclude(result: Result<(), String>, cx: &mut Context) -> End {
+fn conclude(result: Result<(), String>, cx: &mut Context) -> RunEnd {
     cx.children();
     match (cx.check_mapped().map_err(|error| error.to_string()).and(result), cx.pause.take()) {
         (Ok(()), None) => {
             cx.effects.count_task(cx.label.depth);
-            End::Finished
+            RunEnd::Finished
         }
-        (Ok(()), Some(pause)) => End::Paused(pause),
+        (Ok(()), Some(pause)) => RunEnd::Paused(pause),
         (Err(error), _) if cx.was_hindered => {
             tracing::info!("{error}; it will run again");
             std::thread::sleep(BACKOFF);
-            End::Hindered(error)
+            RunEnd::Hindered(error)
         }
-        (Err(error), _) => End::Erred(error),
+        (Err(error), _) => RunEnd::Erred(error),
     }
 }

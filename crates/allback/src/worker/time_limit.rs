@@ -78,7 +78,7 @@ impl Context {
         result
     }
 
-    /// Uses the books once this task is a run of its own there, and no part of a burst.
+    /// Uses the state once this task is a run of its own there, and no part of a burst.
     pub(super) fn with_own_run<T>(&self, work: impl FnOnce(&mut Worker, &Run, Time) -> T) -> T {
         self.identity.with(|state, now| {
             let mut burst = self.burst.lock();

@@ -12,9 +12,9 @@ use allback_protocol::{BankId, JobId, ScopeId, TableId, WorkerId};
 use super::Bank;
 use super::events::Stamp;
 use super::identities::Staged;
-use super::parcel::Parcel;
-use super::surplus::Surplus;
+use super::ready_queue::ReadyQueue;
 use super::task::Task;
+use super::task_report::TaskReport;
 
 /// Where in a bank a piece of credit is.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -74,28 +74,28 @@ impl Bank {
     /// How much it keeps for jobs, tables and tasks. Once those are gone, all of this is zero.
     pub fn remembered(&self) -> Vec<(&'static str, usize)> {
         let identities = || self.identities.live.values();
-        // An idle worker keeps a few blanks, all of its own bank.
-        let blanks: usize = identities().map(|identity| identity.blanks as usize).sum();
+        // An idle worker keeps a few reserved ids, all of its own bank.
+        let reserved_ids: usize = identities().map(|identity| identity.reserved_ids as usize).sum();
         vec![
             ("jobs", self.jobs.items()),
             ("bytes of jobs", self.jobs.bytes()),
             ("tables", self.catalog.len()),
             ("bytes of tables", self.catalog.bytes() as usize),
-            ("shares", self.credit_held(|_, _| 0).len().abs_diff(blanks)),
+            ("shares", self.credit_held(|_, _| 0).len().abs_diff(reserved_ids)),
             ("balances", usize::from(!self.channels.balance.now().is_empty())),
-            ("open books", self.ledger.credit_out().count().abs_diff(blanks)),
+            ("open books", self.ledger.credit_out().count().abs_diff(reserved_ids)),
             ("staged tasks", identities().map(|identity| identity.staged.len()).sum()),
             ("keyed tasks", identities().map(|identity| identity.keyed as usize).sum()),
             ("cancelled jobs and scopes", self.cancelled.accounts().len()),
-            ("arrears", self.arrears.len() + usize::from(self.cancelled.needs_sweeping())),
+            ("deferred work", self.deferred.len() + usize::from(self.cancelled.needs_sweeping())),
             ("bytes of the frontier", self.frontier_bytes()),
             ("scopes", self.scopes.remembered()),
             ("goals", self.goals.remembered()),
-            ("bytes of volumes", self.volume_bytes() as usize),
+            ("bytes of blobs", self.blob_bytes() as usize),
             ("shared goals", self.shared.remembered()),
             ("lemmas", self.lemmas.remembered()),
             ("contents of tables", self.contents.iter().len()),
-            ("errands", identities().map(|identity| identity.errands.len()).sum()),
+            ("remote calls", identities().map(|identity| identity.remote_calls.len()).sum()),
             ("throttled jobs", self.throttle.jobs().len()),
             ("items for other banks", self.channels.in_transit(|_, _| 0).count()),
         ]
@@ -115,7 +115,7 @@ impl Bank {
         held
     }
 
-    /// Whether the balance, on which a census rests, is what a search of all the books finds.
+    /// Whether the balance, on which a recount rests, is what a search of all the books finds.
     pub fn is_in_balance(&self) -> bool {
         let mut found = Recount::default();
         let all_sent = |_, _| u64::MAX;
@@ -145,18 +145,22 @@ impl Bank {
 
     /// The shares of the tasks that are on disk, or were dropped there.
     pub(super) fn bundles(&self) -> impl Iterator<Item = &Bundle> {
-        self.spills().flat_map(|(_, spill)| spill.bundles()).chain(self.arrears.bundles())
+        self.spills().flat_map(|(_, spill)| spill.bundles()).chain(self.deferred.bundles())
     }
 
     /// Every pack of tasks here, with where it is.
     pub(super) fn packs(&self) -> impl Iterator<Item = (&Pack<Task>, Spot<'_>)> {
         let staged = self.identities.live.iter().flat_map(|(&id, identity)| {
-            let broods = identity.staged.values().flat_map(|staged| &staged.children);
-            broods.map(move |brood| (&brood.tasks, Spot::Staged(id)))
+            let child_batches = identity.staged.values().flat_map(|staged| &staged.children);
+            child_batches.map(move |child_batch| (&child_batch.tasks, Spot::Staged(id)))
         });
         let queued = self.queues.all().flat_map(|tasks| tasks.in_memory().packs());
-        let broods = self.backlog.broods().chain(self.arrears.broods()).map(|brood| &brood.tasks);
-        staged.chain(queued.chain(broods).map(|pack| (pack, Spot::Queued)))
+        let child_batches = self
+            .unplaced
+            .child_batches()
+            .chain(self.deferred.child_batches())
+            .map(|child_batch| &child_batch.tasks);
+        staged.chain(queued.chain(child_batches).map(|pack| (pack, Spot::Queued)))
     }
 
     /// The same as [`Bank::visit_credit`], without packs and channels.
@@ -170,21 +174,21 @@ impl Bank {
                 .tasks
                 .values()
                 .for_each(|task| all(&mut task.shares(), Spot::Task(id), task.since));
-            for Staged { parcels, .. } in identity.staged.values() {
-                all(&mut parcels.iter().flat_map(Parcel::shares), Spot::Staged(id), unknown);
+            for Staged { reports, .. } in identity.staged.values() {
+                all(&mut reports.iter().flat_map(TaskReport::shares), Spot::Staged(id), unknown);
             }
             for (share, since) in identity.handles.values() {
                 all(&mut once(share), Spot::Handle(id), *since);
             }
-            let fetched = identity.errands.values().flatten().flatten();
+            let fetched = identity.remote_calls.values().flatten().flatten();
             all(&mut fetched.map(|(share, _)| share), Spot::Handle(id), unknown);
         }
-        for tasks in self.queues.all().map(Surplus::in_memory) {
+        for tasks in self.queues.all().map(ReadyQueue::in_memory) {
             tasks.loose().for_each(|task| all(&mut task.shares(), Spot::Queued, task.since));
         }
         self.goals.waiting().for_each(|task| all(&mut task.shares(), Spot::Queued, task.since));
-        self.arrears.visit_shares(|share| all(&mut once(share), Spot::Queued, unknown));
-        all(&mut self.backlog.shares(), Spot::Queued, unknown);
+        self.deferred.visit_shares(|share| all(&mut once(share), Spot::Queued, unknown));
+        all(&mut self.unplaced.shares(), Spot::Queued, unknown);
         self.scopes
             .shares()
             .for_each(|(id, share, since)| all(&mut once(share), Spot::Scope(id), since));

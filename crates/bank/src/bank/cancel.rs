@@ -6,10 +6,10 @@ use allback_protocol::task::Label;
 use allback_protocol::{AccountId, JobId};
 
 use super::Bank;
-use super::arrears::Allowance;
 use super::channel::Item;
-use super::parcel::Parcel;
+use super::deferred::Budget;
 use super::task::Task;
+use super::task_report::TaskReport;
 
 impl Bank {
     /// Has every bank drop the job's tasks, unless it is ending already.
@@ -34,43 +34,43 @@ impl Bank {
     /// Drops some of what is here of cancelled accounts. Millions at once would take seconds.
     ///
     /// A task that is handed out before its turn comes is given back by its worker.
-    pub(super) fn sweep(&mut self, allowance: &mut Allowance) {
-        while !allowance.is_spent()
+    pub(super) fn sweep(&mut self, budget: &mut Budget) {
+        while !budget.is_spent()
             && let Some(account) = self.cancelled.next_to_sweep()
         {
             let spills: Vec<_> =
                 self.queues.iter_mut().filter_map(|it| it.take_spill(account)).collect();
-            spills.into_iter().for_each(|spill| self.arrears.add(spill.into_chores()));
-            while !allowance.is_spent() {
+            spills.into_iter().for_each(|spill| self.deferred.add(spill.into_deferred()));
+            while !budget.is_spent() {
                 let task = self.queues.iter_mut().find_map(|tasks| tasks.pop_next_of(account));
                 let Some(task) = task else { break };
-                allowance.spend(1, task.footprint().1);
+                budget.spend(1, task.memory_size().1);
                 self.drop_task(task);
             }
-            self.drop_continuations(account, allowance);
-            if allowance.is_spent() {
+            self.drop_continuations(account, budget);
+            if budget.is_spent() {
                 self.cancelled.sweep_again(account);
             }
         }
-        if self.cancelled.needs_sweeping() && !allowance.is_spent() {
-            self.sweep_members(allowance);
+        if self.cancelled.needs_sweeping() && !budget.is_spent() {
+            self.sweep_members(budget);
         }
     }
 
-    fn sweep_members(&mut self, allowance: &mut Allowance) {
+    fn sweep_members(&mut self, budget: &mut Budget) {
         let is_cancelled = |scope| self.cancelled.contains(&scope);
         let has_spills = self.queues.all().any(|tasks| tasks.spills().next().is_some());
         let (mut members, mut has_read) = (Vec::new(), false);
         for tasks in self.queues.iter_mut() {
-            members.extend(tasks.take_of_scopes(is_cancelled, allowance.left() - members.len()));
+            members.extend(tasks.take_of_scopes(is_cancelled, budget.left() - members.len()));
             if members.is_empty() && !has_read && tasks.recall_members(is_cancelled) {
-                (members, has_read) = (tasks.take_of_scopes(is_cancelled, allowance.left()), true);
+                (members, has_read) = (tasks.take_of_scopes(is_cancelled, budget.left()), true);
             }
         }
         // More may be on disk, or have just come from there in the place of these.
         let must_look_again = has_read || has_spills && !members.is_empty();
-        allowance.spend(if must_look_again { allowance.left() } else { members.len() }, 0);
-        if !allowance.is_spent() {
+        budget.spend(if must_look_again { budget.left() } else { members.len() }, 0);
+        if !budget.is_spent() {
             self.cancelled.swept_members();
         }
         members.into_iter().for_each(|task| self.drop_task(task));
@@ -106,7 +106,7 @@ impl Bank {
         if self.cancelled.contains(&scope.account()) {
             self.ledger.give_back(scope);
         } else {
-            self.send_home(Parcel::abandoning(scope));
+            self.send_home(TaskReport::abandoning(scope));
         }
     }
 }

@@ -20,12 +20,12 @@ use serde_bytes::ByteBuf;
 
 use super::directory::Directory;
 use super::epochs::EpochNews;
-use super::errand::Errand;
 use super::job_queues::JobQueues;
-use super::parcel::Parcel;
-use super::removal::Notice;
-use super::shared::Letter;
+use super::remote_call::RemoteCall;
+use super::removal::RemovalMessage;
+use super::shared::GraphMessage;
 use super::task::Task;
+use super::task_report::TaskReport;
 
 /// A batch this large is sealed without waiting.
 pub(super) const BATCH_BYTES: usize = 512 << 10;
@@ -47,18 +47,18 @@ pub(super) enum Item {
     Swamped(JobId, bool),
     /// From the first bank: a job that had goals is over.
     ForgetGoals(JobId),
-    Parcel(Box<Parcel>),
+    TaskReport(Box<TaskReport>),
     Return(Return),
     /// The job or scope is ending early: drop its tasks.
     Cancel(AccountId),
     /// The cancelled job or scope is over.
     Forget(AccountId),
-    Errand(Errand),
-    Shared(Box<Letter>),
+    RemoteCall(RemoteCall),
+    Shared(Box<GraphMessage>),
     Epochs(EpochNews),
     /// From a retiring bank: a share that it was holding back.
     HeldBack(Share),
-    Notice(Box<Notice>),
+    RemovalMessage(Box<RemovalMessage>),
 }
 
 impl Item {
@@ -66,8 +66,8 @@ impl Item {
     fn job(&self) -> Option<JobId> {
         match self {
             Item::Task(_, task) | Item::Claimed(.., task) | Item::Goal(_, task) => Some(task.job()),
-            Item::Parcel(parcel) => parcel.job,
-            Item::Shared(letter) => letter.job(),
+            Item::TaskReport(report) => report.job,
+            Item::Shared(message) => message.job(),
             _ => None,
         }
     }
@@ -77,11 +77,13 @@ impl Item {
             Item::Task(_, task) | Item::Claimed(.., task) | Item::Goal(_, task) => {
                 task.shares().map(Share::credit).collect()
             }
-            Item::Parcel(parcel) => parcel.shares().map(Share::credit).collect(),
-            Item::Errand(errand) => errand.shares().into_iter().map(Share::credit).collect(),
-            Item::Shared(letter) => letter.shares().map(Share::credit).collect(),
+            Item::TaskReport(report) => report.shares().map(Share::credit).collect(),
+            Item::RemoteCall(remote_call) => {
+                remote_call.shares().into_iter().map(Share::credit).collect()
+            }
+            Item::Shared(message) => message.shares().map(Share::credit).collect(),
             Item::Return(sum) => vec![sum.credit()],
-            Item::Notice(notice) => notice.credit_held(),
+            Item::RemovalMessage(message) => message.credit_held(),
             Item::HeldBack(share) => vec![share.credit()],
             Item::Owners(..) | Item::Swamped(..) | Item::ForgetGoals(_) => Vec::new(),
             Item::Cancel(_) | Item::Forget(_) | Item::Epochs(_) => Vec::new(),
@@ -90,7 +92,7 @@ impl Item {
 
     /// Books travel too, when a bank is removed.
     pub fn credit_out(&self) -> Vec<Credit> {
-        if let Item::Notice(notice) = self { notice.credit_out() } else { Vec::new() }
+        if let Item::RemovalMessage(message) = self { message.credit_out() } else { Vec::new() }
     }
 
     /// Shows `held` the credit that it holds, and `out` what its books say is out.
@@ -110,7 +112,8 @@ impl Item {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Channels {
     by_bank: BTreeMap<BankId, Channel>,
-    /// What is addressed to a bank that takes no more. It is never sent, but waits for that bank's heir.
+    /// What is addressed to a bank that takes no more. It is never sent, but waits for that bank's
+    /// successor.
     parked: BTreeMap<BankId, Channel>,
     /// Of all that has been sent and received. What is parked has not left yet.
     pub(super) balance: Balance,
@@ -206,7 +209,7 @@ impl Channels {
         }
     }
 
-    /// From now on, keeps what is addressed to `bank` for its heir.
+    /// From now on, keeps what is addressed to `bank` for its successor.
     pub(super) fn park(&mut self, bank: BankId) {
         self.parked.entry(bank).or_default();
         self.by_bank.entry(bank).and_modify(|channel| channel.owed = 0);
@@ -238,13 +241,13 @@ impl Channels {
     pub(super) fn has_parked(&self, directory: &Directory) -> bool {
         self.parked
             .iter()
-            .any(|(&bank, it)| directory.heir(bank) == BankId::FIRST && !it.is_empty())
+            .any(|(&bank, it)| directory.successor(bank) == BankId::FIRST && !it.is_empty())
     }
 
-    /// Takes the oldest batch in each lane of what is parked for banks that have an heir by now.
+    /// Takes the oldest batch in each lane of what is parked for banks that have a successor by now.
     pub(super) fn take_parked(&mut self, directory: &Directory) -> Vec<(Lane, ByteBuf)> {
         let due =
-            self.parked.iter_mut().filter(|(bank, _)| directory.heir(**bank) == BankId::FIRST);
+            self.parked.iter_mut().filter(|(bank, _)| directory.successor(**bank) == BankId::FIRST);
         let outboxes = due.flat_map(|(_, channel)| {
             channel.results.clear();
             channel.outboxes.iter_mut().zip(Lane::ALL)
@@ -487,14 +490,14 @@ fn a_wait_comes_before_its_continuation_though_another_job_overtakes_both() {
     let (born, scope) = (WorkerId { bank: BankId(1), serial: 0 }, busy.account());
     let second = Task::first(ledger.split(&mut other), Kind(0), Vec::new(), &[], born);
     let mut next = || Task::first(ledger.split(&mut busy), Kind(0), Vec::new(), &[], born);
-    let letter = |step| Item::Shared(Box::new(Letter::ForGraph(step)));
+    let message = |step| Item::Shared(Box::new(GraphMessage::ForGraph(step)));
 
     let mut channels = Channels::new(1);
     let mut channel = channels.with(to);
     (0..3).for_each(|_| channel.push(Lane::Work, &Item::Task(Place::Anywhere, next())));
     let wait = Step::Wait { key: GoalKey::of(b"goal"), role: Role::Plain, task: next() };
-    channel.push(Lane::Work, &letter(wait));
-    channel.push(Lane::Work, &letter(Step::Lift { scope, continuation: next() }));
+    channel.push(Lane::Work, &message(wait));
+    channel.push(Lane::Work, &message(Step::Lift { scope, continuation: next() }));
     channel.push(Lane::Work, &Item::Goal(GoalKey::of(b"other"), second));
 
     let mut order = String::new();
@@ -503,7 +506,9 @@ fn a_wait_comes_before_its_continuation_though_another_job_overtakes_both() {
         let outbox = &channels.by_bank[&to].outboxes[Lane::Work as usize];
         for item in codec::decode_each(outbox.batch(outbox.sealed()).unwrap()).flatten() {
             order += match item {
-                Item::Shared(letter) if matches!(*letter, Letter::ForGraph(Step::Wait { .. })) => {
+                Item::Shared(message)
+                    if matches!(*message, GraphMessage::ForGraph(Step::Wait { .. })) =>
+                {
                     "wait "
                 }
                 Item::Shared(_) => "continuation ",

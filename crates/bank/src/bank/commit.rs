@@ -6,18 +6,18 @@ use allback_protocol::commit::{Commit, Part, Report};
 use allback_protocol::credential::Role;
 use allback_protocol::limits::{Limit, MAX_FLUSHES};
 use allback_protocol::loan::Claim;
-use allback_protocol::shelf::MAX_JOBS;
+use allback_protocol::summary::MAX_JOBS;
 use allback_protocol::task::{Place, Spawn};
 use allback_protocol::{AccountId, TaskId, WorkerId, codec};
 use rustc_hash::FxHashMap;
 
-use super::arrears::{Arrears, Chore};
-use super::brood::Brood;
+use super::child_batch::ChildBatch;
+use super::deferred::{Deferred, DeferredWork};
 use super::events::Stamp;
-use super::identities::{Identity, Lender};
-use super::parcel::Parcel;
+use super::identities::{Identity, ShareSource};
 use super::scopes::Opening;
 use super::task::Task;
+use super::task_report::TaskReport;
 use super::vetting::{Breach, spawns, vet};
 use super::{Bank, Effect};
 
@@ -60,22 +60,23 @@ impl Bank {
         worker: WorkerId,
         role: Role,
         mut commit: Commit,
-        lenders: Vec<(AccountId, Lender)>,
+        lenders: Vec<(AccountId, ShareSource)>,
     ) {
         let now = self.events.now();
-        let Bank { identities, pool, ledger, totals, backlog, arrears, cancelled, epochs, .. } =
-            self;
+        let Bank {
+            identities, pool, ledger, totals, unplaced, deferred, cancelled, epochs, ..
+        } = self;
         let identity = identities.committing(worker);
         (identity.commits, identity.delivered_at_roll_call) = (identity.commits + 1, None);
-        let appetite = identity.profile.runs_tasks().then_some(commit.appetite);
-        (identity.appetite, identity.absence) = (appetite.unwrap_or_default(), None);
+        let demand = identity.profile.runs_tasks().then_some(commit.demand);
+        (identity.demand, identity.absence) = (demand.unwrap_or_default(), None);
         identity.extra_load = commit.extra_load;
         identity.cleared = identity.cleared.max(commit.cleared);
-        if let Some(mut shelf) = commit.shelf.take() {
-            shelf.stocks.truncate(MAX_JOBS);
-            identity.shelf = (identity.commits, shelf);
+        if let Some(mut summary) = commit.summary.take() {
+            summary.stocks.truncate(MAX_JOBS);
+            identity.summary = (identity.commits, summary);
         }
-        identity.blanks = commit.blanks;
+        identity.reserved_ids = commit.reserved_ids;
         totals.commits += 1;
         totals.loans_taken_back += commit.taken_back;
         totals.tasks_logged += spawns(&commit).count() as u64;
@@ -85,22 +86,22 @@ impl Bank {
             let share = ledger.split(identity.lend(lender, account));
             pool.deposit(ledger, share);
         }
-        let (mut parcels, mut jobs_of_scopes) = (Vec::new(), FxHashMap::default());
+        let (mut reports, mut jobs_of_scopes) = (Vec::new(), FxHashMap::default());
         for id in commit.finished {
             let Some(mut task) = identity.remove(id) else { continue };
             jobs_of_scopes.extend(task.scope().map(|scope| (scope, task.job())));
             // The worker may have dropped children of this task that were never logged.
             if task.is_scoped && cancelled.contains(&task.job()) {
                 let share = task.scope_mut().map(|scope| ledger.split(scope));
-                parcels.extend(share.map(Parcel::abandoning));
+                reports.extend(share.map(TaskReport::abandoning));
             }
             for share in task.into_shares() {
                 totals.shares_returned += 1;
                 pool.deposit(ledger, share);
             }
             if let Some(staged) = identity.staged.remove(&id) {
-                backlog.extend(staged.children);
-                arrears.add(staged.parcels.into_iter().map(Chore::Send));
+                unplaced.extend(staged.children);
+                deferred.add(staged.reports.into_iter().map(Deferred::Send));
             }
         }
         for (share, _) in commit.dropped.iter().filter_map(|table| identity.handles.remove(table)) {
@@ -119,7 +120,7 @@ impl Bank {
         epochs.hold_back(commit.held_back.iter().map(|&table| pool.withdraw(ledger, table)));
         for report in commit.reports {
             let job = jobs_of_scopes.get(&report.account).copied().unwrap_or(report.account);
-            parcels.push(Parcel::accept(report, job, pool, ledger));
+            reports.push(TaskReport::accept(report, job, pool, ledger));
         }
         for table in commit.kept {
             identity.keep(pool.withdraw(ledger, table), now, ledger);
@@ -130,12 +131,12 @@ impl Bank {
 
         // Shares that only move.
         for (parent, name) in commit.flushed {
-            backlog.extend(flush(identity, parent, name, arrears));
+            unplaced.extend(flush(identity, parent, name, deferred));
             let task = identity.tasks.get_mut(&parent).filter(|task| task.flushes() > MAX_FLUSHES);
-            parcels.extend(task.map(|task| Parcel::over_limit(task, Limit::Flushes, ledger)));
+            reports.extend(task.map(|task| TaskReport::over_limit(task, Limit::Flushes, ledger)));
         }
         commit.hindrances.into_iter().for_each(|hindrance| identity.note_hindrance(hindrance));
-        let mut take_back = |id| identity.take_back(id, arrears);
+        let mut take_back = |id| identity.take_back(id, deferred);
         let given_up: Vec<_> = commit.given_up.into_iter().filter_map(&mut take_back).collect();
         let passed = commit.passed.into_iter().filter_map(|(id, to)| Some((to, take_back(id)?)));
         let passed: Vec<_> = passed.collect();
@@ -158,7 +159,7 @@ impl Bank {
         let mut opening = Opening::default();
         self.place_children(sent, &mut opening);
         opening.end(&mut self.ledger);
-        parcels.into_iter().for_each(|parcel| self.send_home(parcel));
+        reports.into_iter().for_each(|report| self.send_home(report));
 
         self.serve(worker, role, commit.requests);
         if let Some(crash) = commit.crash {
@@ -180,21 +181,26 @@ fn stage(
     let Part { parent, account, children, outputs } = part;
     let job = identity.tasks.get(&parent).map_or(account, Task::job);
     let staged = identity.staged.entry(parent).or_default();
-    staged.children.push(Brood::accept(&children, born, now, pool, ledger));
+    staged.children.push(ChildBatch::accept(&children, born, now, pool, ledger));
     if !outputs.is_empty() {
         let report = Report { outputs, ..Report::empty(account) };
-        staged.parcels.push(Parcel::accept(report, job, pool, ledger));
+        staged.reports.push(TaskReport::accept(report, job, pool, ledger));
     }
 }
 
 /// Releases the children that `parent` has staged, unless an earlier run flushed this name.
-fn flush(identity: &mut Identity, parent: TaskId, name: u64, arrears: &mut Arrears) -> Vec<Brood> {
+fn flush(
+    identity: &mut Identity,
+    parent: TaskId,
+    name: u64,
+    deferred: &mut DeferredWork,
+) -> Vec<ChildBatch> {
     let Some(task) = identity.tasks.get_mut(&parent) else { return Vec::new() };
     let staged = identity.staged.get_mut(&parent);
     let children = staged.map(|staged| std::mem::take(&mut staged.children)).unwrap_or_default();
     if task.history.get_or_insert_default().flushed.insert(name) {
         return children;
     }
-    arrears.add(children.into_iter().map(Chore::Discard));
+    deferred.add(children.into_iter().map(Deferred::Discard));
     Vec::new()
 }

@@ -4,11 +4,11 @@ use allback_protocol::task::{Members, Place};
 use allback_protocol::{AccountId, ScopeId};
 
 use super::Bank;
-use super::arrears::Allowance;
-use super::parcel::Parcel;
+use super::deferred::Budget;
 use super::scopes::{Closed, Filed, Opening, Scope};
 use super::shared::Step;
 use super::task::{Placed, Task};
+use super::task_report::TaskReport;
 
 /// Ending a scope takes about as long as dropping this many tasks.
 const SCOPE_UNITS: usize = 4;
@@ -40,21 +40,21 @@ impl Bank {
         self.scopes.insert(id, scope);
     }
 
-    pub(super) fn file_for_scope(&mut self, parcel: Parcel) {
-        let id = parcel.share.account();
-        match self.scopes.file(parcel, &mut self.ledger) {
+    pub(super) fn file_for_scope(&mut self, report: TaskReport) {
+        let id = report.share.account();
+        match self.scopes.file(report, &mut self.ledger) {
             Filed::Cancel if !self.cancelled.contains(&id) => self.cancel(id),
-            Filed::Failure(parcel) => self.send_home(parcel),
+            Filed::Failure(report) => self.send_home(report),
             Filed::Cancel | Filed::Nothing => {}
         }
     }
 
     /// Drops the continuations that wait here and belong to a cancelled job or scope.
-    pub(super) fn drop_continuations(&mut self, cancelled: AccountId, allowance: &mut Allowance) {
-        while !allowance.is_spent()
+    pub(super) fn drop_continuations(&mut self, cancelled: AccountId, budget: &mut Budget) {
+        while !budget.is_spent()
             && let Some((id, task)) = self.scopes.take_within(cancelled)
         {
-            allowance.spend(SCOPE_UNITS, task.footprint().1);
+            budget.spend(SCOPE_UNITS, task.memory_size().1);
             // A job's cancellation reaches its tasks at every depth by itself.
             if !self.cancelled.contains(&task.job()) && !self.cancelled.contains(&id) {
                 self.cancel(id);

@@ -6,8 +6,8 @@ use allback_protocol::limits;
 
 use super::Bank;
 use super::identities::{Identities, Identity};
-use super::parcel::{Failure, Parcel};
 use super::task::Task;
+use super::task_report::{Failure, TaskReport};
 
 impl Bank {
     /// Ends the identity of a worker whose last commit says that its process is crashing.
@@ -37,11 +37,11 @@ impl Bank {
                 name.map_or("?", |(_, name)| name),
                 identity.profile.host,
             );
-            let task = identity.take_back(id, &mut self.arrears).expect("it was just seen");
+            let task = identity.take_back(id, &mut self.deferred).expect("it was just seen");
             let job = self.abandon(task);
-            self.send_home(Parcel {
+            self.send_home(TaskReport {
                 failure: Some(Failure { errors: 0, error }),
-                ..Parcel::empty(job)
+                ..TaskReport::empty(job)
             });
         }
         self.fence(worker, format!("its process crashed: {cause}"));
@@ -54,7 +54,7 @@ impl Bank {
         };
         // A worker that has a suspect wants no other tasks.
         let closed =
-            self.identities.live.iter().filter(|(_, it)| it.appetite.want == 0 && it.held() > 1);
+            self.identities.live.iter().filter(|(_, it)| it.demand.want == 0 && it.held() > 1);
         closed
             .filter(move |(_, it)| {
                 it.tasks.values().any(|task| task.is_suspect() && has_idle_worker(task))
@@ -68,6 +68,6 @@ pub(super) fn emptiest<'a>(
     identities: &'a Identities,
     task: &Task,
 ) -> Option<(WorkerId, &'a Identity)> {
-    let open = identities.live.iter().filter(|(_, it)| it.appetite.want > 0 && it.can_run(task));
+    let open = identities.live.iter().filter(|(_, it)| it.demand.want > 0 && it.can_run(task));
     open.map(|(&worker, identity)| (worker, identity)).min_by_key(|(_, identity)| identity.held())
 }

@@ -69,7 +69,7 @@ impl Directory {
     }
 
     /// The bank that answers for `bank`: the first once its removal is complete, and else itself.
-    pub fn heir(&self, bank: BankId) -> BankId {
+    pub fn successor(&self, bank: BankId) -> BankId {
         if self.removal(bank).is_some_and(Removal::is_complete) { BankId::FIRST } else { bank }
     }
 

@@ -1,4 +1,4 @@
-//! Holds tables back after a loss, until no stray run on any worker can refer to them.
+//! Holds tables back after a loss, until no orphan run on any worker can refer to them.
 //!
 //! A task that was [lent](allback_protocol::loan) may be running on a worker that nobody can name:
 //! A lent to B, B lent on to C, and B died. The task is rerun at once, and its job does not wait. But C
@@ -32,14 +32,14 @@ pub(crate) struct Epochs {
     /// Shares, by the epoch that must be cleared before they go.
     held_back: BTreeMap<Epoch, Vec<Share>>,
     /// What the other banks were last told.
-    told: Progress,
+    told: EpochProgress,
     /// What each of them has last said.
-    heard: BTreeMap<BankId, Progress>,
+    heard: BTreeMap<BankId, EpochProgress>,
 }
 
 /// How far a bank has come.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-struct Progress {
+struct EpochProgress {
     current: Epoch,
     /// What all of its workers have cleared.
     cleared: Cleared,
@@ -66,7 +66,7 @@ struct NewTables {
 /// What one bank tells the others whenever it changes.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct EpochNews {
-    progress: Progress,
+    progress: EpochProgress,
     /// The banks whose workers its own may have lent to. The receiver may not know them all yet.
     banks: Vec<BankId>,
 }
@@ -152,8 +152,11 @@ impl Epochs {
         } else {
             free.extend(self.advance_in_circle(next, cleared_here).into_iter().flatten());
         }
-        let progress =
-            Progress { current: self.current, cleared: cleared_here, circle: self.circle.clone() };
+        let progress = EpochProgress {
+            current: self.current,
+            cleared: cleared_here,
+            circle: self.circle.clone(),
+        };
         let is_news = std::mem::replace(&mut self.told, progress) != self.told;
         (free, is_news.then(|| self.news(directory)).flatten())
     }
@@ -213,8 +216,8 @@ impl Epochs {
         self.held_back.values().flatten()
     }
 
-    /// Gives up a share, for the heir of a retiring bank to hold back instead.
-    pub(super) fn bequeath(&mut self) -> Option<Share> {
+    /// Gives up a share, for the successor of a retiring bank to hold back instead.
+    pub(super) fn transfer_accounts(&mut self) -> Option<Share> {
         let mut epoch = self.held_back.first_entry()?;
         let share = epoch.get_mut().pop();
         if epoch.get().is_empty() {

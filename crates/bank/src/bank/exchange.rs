@@ -34,7 +34,7 @@ impl Bank {
             return;
         }
         if self.directory.learn(info) && bank != self.id {
-            let is_home = |job: &&AccountId| self.directory.heir(job.home()) == self.id;
+            let is_home = |job: &&AccountId| self.directory.successor(job.home()) == self.id;
             for &job in self.cancelled.accounts().iter().filter(is_home) {
                 self.channels.with(bank).push(Lane::Credit, &Item::Cancel(job));
             }
@@ -94,18 +94,18 @@ impl Bank {
             Item::ForgetGoals(job) => _ = self.goals.forget(job),
             Item::Epochs(news) => self.epochs.handle_news(from, news),
             Item::HeldBack(share) => self.epochs.hold_back_for_another([share]),
-            Item::Parcel(parcel) => self.send_home(*parcel),
+            Item::TaskReport(report) => self.send_home(*report),
             Item::Return(credit) if self.ledger.expects(&credit) => self.ledger.accept(credit),
             Item::Cancel(account) => self.handle_cancel(account),
             Item::Forget(account) => _ = self.cancelled.remove(&account),
-            Item::Shared(letter) => self.handle_letter(*letter),
-            Item::Errand(errand) => self.run_errand(errand),
+            Item::Shared(message) => self.handle_graph_message(*message),
+            Item::RemoteCall(remote_call) => self.run_remote_call(remote_call),
             Item::Return(credit) => {
                 let (account, ..) = credit.credit();
                 let reason = format!("bank {from} returned credit of {account} that is not out");
                 self.halt = Some(Halt(reason));
             }
-            Item::Notice(notice) => self.handle_notice(from, lane, *notice),
+            Item::RemovalMessage(message) => self.handle_removal_message(from, lane, *message),
         }
     }
 

@@ -1,4 +1,4 @@
-//! Says who at this bank holds an account's credit. It reads all the books, so it is for people.
+//! Says who at this bank holds an account's credit. It reads all the state, so it is for people.
 
 use std::collections::BTreeMap;
 
@@ -18,7 +18,7 @@ impl Bank {
         let handles: usize = self.identities.live.values().map(|it| it.handles.len()).sum();
         let tasks = (self.frontier_bytes() + self.shared.bytes()) / FRONTIER_TASK_BYTES;
         tasks + handles + self.jobs.items() + self.catalog.len() > QUICK_ITEMS
-            || self.arrears.len() > 0
+            || self.deferred.len() > 0
     }
 
     pub(crate) fn explain(&self, account: AccountId) -> Explanation {

@@ -7,8 +7,8 @@ use allback_protocol::message::Profile;
 use allback_protocol::status::{EventKind, Fence};
 use allback_protocol::task::Place;
 
-use super::parcel::{Failure, Parcel};
 use super::task::Task;
+use super::task_report::{Failure, TaskReport};
 use super::{Bank, Halt};
 
 impl Bank {
@@ -16,7 +16,7 @@ impl Bank {
         if self.identities.with_nonce(profile.nonce).is_some() || self.removal(self.id).is_some() {
             return;
         }
-        // The teller has seen that the folder's last worker is gone, so why wait for its lease?
+        // The server has seen that the folder's last worker is gone, so why wait for its lease?
         let disk_of = |profile: &Profile| profile.disk.as_ref().map(|disk| disk.id);
         let same_disk =
             |other: &Profile| disk_of(other).is_some() && disk_of(other) == disk_of(&profile);
@@ -79,7 +79,7 @@ impl Bank {
         }
         let failure = Failure { errors: *errors, error };
         let job = self.abandon(task);
-        self.send_home(Parcel { failure: Some(failure), ..Parcel::empty(job) });
+        self.send_home(TaskReport { failure: Some(failure), ..TaskReport::empty(job) });
     }
 
     fn retire(&mut self, worker: WorkerId) {
@@ -88,7 +88,7 @@ impl Bank {
         // It may have lent any of its tables, and their borrowers may have lent them on.
         let (has_lent, mut held_back) = (identity.profile.inbox.is_some(), BTreeSet::new());
         for id in identity.task_ids() {
-            let mut task = identity.take_back(id, &mut self.arrears).expect("it was just listed");
+            let mut task = identity.take_back(id, &mut self.deferred).expect("it was just listed");
             let tables = task.tables_mut().filter(|it| has_lent && held_back.insert(it.account()));
             self.epochs.hold_back(tables.map(|share| self.ledger.split(share)));
             self.requeue(task);
@@ -97,16 +97,16 @@ impl Bank {
         if has_lent {
             self.epochs.hold_back(kept)
         } else {
-            self.arrears.give_back(kept)
+            self.deferred.give_back(kept)
         }
-        let fetched = identity.errands.into_values().flatten().flatten();
+        let fetched = identity.remote_calls.into_values().flatten().flatten();
         fetched.for_each(|(share, _)| self.ledger.give_back(share));
     }
 
     fn requeue(&mut self, mut task: Task) {
-        let mut parcel = Parcel::empty(self.ledger.split(&mut task.job));
-        parcel.tally.requeued = 1;
-        self.send_home(parcel);
+        let mut report = TaskReport::empty(self.ledger.split(&mut task.job));
+        report.tally.requeued = 1;
+        self.send_home(report);
         match task.tables.last().filter(|_| task.is_reader && !task.is_suspect()) {
             // Readers of one table stay together, or every worker would fetch it.
             Some(table) => self.place(Place::Reader(table.account().serial()), task),

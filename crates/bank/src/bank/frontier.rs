@@ -5,23 +5,23 @@
 
 use allback_credit::Share;
 use allback_protocol::JobId;
-use allback_protocol::limits::MIN_VOLUME_BYTES;
-use allback_protocol::volume::Volume;
+use allback_protocol::blob::Blob;
+use allback_protocol::limits::MIN_BLOB_BYTES;
 
 use super::Bank;
-use super::brood::Brood;
-use super::footprints::{Footprint, Footprints};
-use super::parcel::{Ending, Failure, Parcel};
+use super::blobs::{Blobs, MissingBlob};
+use super::child_batch::ChildBatch;
+use super::ready_queue::ReadyQueue;
+use super::sizes::{MemorySize, SizesByJob};
 use super::spill::Spill;
-use super::surplus::Surplus;
-use super::volumes::{MissingVolume, Volumes};
+use super::task_report::{Ending, Failure, TaskReport};
 use crate::command::Shortage;
 
 /// About what a table takes in the catalog and the ledger.
 const TABLE_BYTES: usize = 256;
 
 impl Bank {
-    /// Roughly the memory that the books take.
+    /// Roughly the memory that the state takes.
     pub fn bytes(&self) -> usize {
         self.frontier_bytes()
             + self.shared.bytes()
@@ -30,9 +30,9 @@ impl Bank {
             + self.catalog.len() * TABLE_BYTES
     }
 
-    /// The size of the parts of the books that are kept on disk.
-    pub fn volume_bytes(&self) -> u64 {
-        self.volume_stores().map(Volumes::bytes).sum()
+    /// The size of the parts of the state that are kept on disk.
+    pub fn blob_bytes(&self) -> u64 {
+        self.blob_stores().map(Blobs::bytes).sum()
     }
 
     /// How many tasks wait on disk.
@@ -42,13 +42,13 @@ impl Bank {
 
     /// What the tasks here count against the limit on memory, those of jobs that are ending included.
     pub(crate) fn frontier_bytes(&self) -> usize {
-        let counted = self.counted_footprints().map(Footprints::total);
-        counted.chain(self.other_footprints().map(|(_, bytes)| bytes)).sum()
+        let counted = self.counted_sizes().map(SizesByJob::total);
+        counted.chain(self.other_sizes().map(|(_, bytes)| bytes)).sum()
     }
 
     /// What each job's tasks count against the limit on disk.
-    pub(crate) fn disk_footprints(&self) -> impl Iterator<Item = Footprint> {
-        let bytes = |it: &Spill| (it.volumes.bytes() as usize).max(it.runs() * MIN_VOLUME_BYTES);
+    pub(crate) fn disk_sizes(&self) -> impl Iterator<Item = MemorySize> {
+        let bytes = |it: &Spill| (it.blobs.bytes() as usize).max(it.runs() * MIN_BLOB_BYTES);
         self.spills().map(move |(job, spill)| (job, bytes(spill)))
     }
 
@@ -57,42 +57,42 @@ impl Bank {
         if self.frontier_bytes() <= limit {
             return None;
         }
-        let counted = self.counted_footprints().flat_map(Footprints::iter);
-        Some(self.largest_job(counted.chain(self.other_footprints()), limit)?.0)
+        let counted = self.counted_sizes().flat_map(SizesByJob::iter);
+        Some(self.largest_job(counted.chain(self.other_sizes()), limit)?.0)
     }
 
     /// The same for the tasks on disk.
     pub(crate) fn job_over_disk_limit(&self, limit: usize) -> Option<JobId> {
-        Some(self.largest_job(self.disk_footprints(), limit)?.0)
+        Some(self.largest_job(self.disk_sizes(), limit)?.0)
     }
 
-    /// The job that has the most on disk, as tasks, marks and lemmas, unless that is next to nothing.
+    /// The job that has the most on disk, as tasks, seen keys and lemmas, unless that is next to nothing.
     pub(crate) fn job_that_fills_the_disk(&self) -> Option<JobId> {
-        let lemmas = self.lemmas.disk_footprints().filter(|&(job, _)| self.jobs.is_open(job));
-        let all = self.disk_footprints().chain(self.goals.disk_footprints()).chain(lemmas);
-        Some(self.largest_job(all, 0).filter(|&(_, bytes)| bytes >= MIN_VOLUME_BYTES)?.0)
+        let lemmas = self.lemmas.disk_sizes().filter(|&(job, _)| self.jobs.is_open(job));
+        let all = self.disk_sizes().chain(self.goals.disk_sizes()).chain(lemmas);
+        Some(self.largest_job(all, 0).filter(|&(_, bytes)| bytes >= MIN_BLOB_BYTES)?.0)
     }
 
     /// What must go with a snapshot that is taken now, in order of id.
-    pub(crate) fn all_volumes(&self) -> Vec<Volume> {
-        let mut all: Vec<_> = self.volume_stores().flat_map(Volumes::all).collect();
-        all.sort_unstable_by_key(Volume::id);
+    pub(crate) fn all_blobs(&self) -> Vec<Blob> {
+        let mut all: Vec<_> = self.blob_stores().flat_map(Blobs::all).collect();
+        all.sort_unstable_by_key(Blob::id);
         all.dedup();
         all
     }
 
     /// Takes what came with the snapshot that this was decoded from.
-    pub(crate) fn attach(&mut self, volumes: &[Volume]) -> Result<(), MissingVolume> {
+    pub(crate) fn attach(&mut self, blobs: &[Blob]) -> Result<(), MissingBlob> {
         let queues = self.queues.all_mut();
         let mut stores = queues
-            .flat_map(Surplus::volumes_mut)
-            .chain([self.goals.volumes_mut(), self.lemmas.volumes_mut()]);
-        stores.try_for_each(|store| store.attach(volumes.to_vec()))
+            .flat_map(ReadyQueue::blobs_mut)
+            .chain([self.goals.blobs_mut(), self.lemmas.blobs_mut()]);
+        stores.try_for_each(|store| store.attach(blobs.to_vec()))
     }
 
     /// Fails a job, and drops its tasks here without waiting for its home, which may be down.
     pub(super) fn overflow(&mut self, job: JobId, shortage: Shortage) {
-        if self.cancelled.contains(&job) || self.removals.is_bequeathing() {
+        if self.cancelled.contains(&job) || self.removals.is_transferring() {
             return;
         }
         // The failure holds a share, so the dropped tasks cannot make the job look done.
@@ -116,40 +116,45 @@ impl Bank {
             ),
         };
         let (failure, ending) = (Some(Failure { errors: 0, error }), Some(Ending::Abandoned));
-        self.send_home(Parcel { failure, ending, ..Parcel::empty(share) });
+        self.send_home(TaskReport { failure, ending, ..TaskReport::empty(share) });
         self.handle_cancel(job);
     }
 
     pub(super) fn spills(&self) -> impl Iterator<Item = (JobId, &Spill)> {
-        self.queues.all().flat_map(Surplus::spills)
+        self.queues.all().flat_map(ReadyQueue::spills)
     }
 
-    fn volume_stores(&self) -> impl Iterator<Item = &Volumes> {
+    fn blob_stores(&self) -> impl Iterator<Item = &Blobs> {
         self.spills()
-            .map(|(_, spill)| &spill.volumes)
-            .chain([self.goals.volumes(), self.lemmas.volumes()])
+            .map(|(_, spill)| &spill.blobs)
+            .chain([self.goals.blobs(), self.lemmas.blobs()])
     }
 
     /// Of the jobs that are not ending, if they exceed `limit` together.
-    fn largest_job(&self, all: impl Iterator<Item = Footprint>, limit: usize) -> Option<Footprint> {
-        let mut jobs = Footprints::default();
+    fn largest_job(
+        &self,
+        all: impl Iterator<Item = MemorySize>,
+        limit: usize,
+    ) -> Option<MemorySize> {
+        let mut jobs = SizesByJob::default();
         all.filter(|(job, _)| !self.cancelled.contains(job)).for_each(|it| jobs.add(it));
         jobs.iter().max_by_key(|&(_, bytes)| bytes).filter(|_| jobs.total() > limit)
     }
 
-    fn counted_footprints(&self) -> impl Iterator<Item = &Footprints> {
-        let held = self.identities.live.values().map(|identity| &identity.footprints);
-        held.chain([self.scopes.footprints(), self.goals.footprints()])
+    fn counted_sizes(&self) -> impl Iterator<Item = &SizesByJob> {
+        let held = self.identities.live.values().map(|identity| &identity.sizes);
+        held.chain([self.scopes.sizes(), self.goals.sizes()])
     }
 
-    fn other_footprints(&self) -> impl Iterator<Item = Footprint> {
+    fn other_sizes(&self) -> impl Iterator<Item = MemorySize> {
         let staged = self.identities.live.values().flat_map(|identity| identity.staged.values());
-        let broods = staged.flat_map(|staged| &staged.children).chain(self.backlog.broods());
-        let queued = self.queues.all().flat_map(|it| it.footprints().chain(it.spill_footprints()));
-        broods.filter_map(Brood::footprint).chain(queued)
+        let child_batches =
+            staged.flat_map(|staged| &staged.children).chain(self.unplaced.child_batches());
+        let queued = self.queues.all().flat_map(|it| it.sizes().chain(it.spill_sizes()));
+        child_batches.filter_map(ChildBatch::memory_size).chain(queued)
     }
 
-    /// Splits a share off one of the job's tasks. Any that are only in the backlog soon come out.
+    /// Splits a share off one of the job's tasks. Any that are not placed yet soon come out.
     fn share_of_job(&mut self, job: JobId) -> Option<Share> {
         let waiting = self.queues.iter_mut().find_map(|tasks| tasks.pop_next_of(job));
         if let Some(task) = waiting {
@@ -159,7 +164,7 @@ impl Bank {
             return Some(self.ledger.split(share));
         }
         let mut holders = self.identities.live.values_mut();
-        let holder = holders.find(|it| it.footprints.iter().any(|(held, _)| held == job));
+        let holder = holders.find(|it| it.sizes.iter().any(|(held, _)| held == job));
         let held = holder.and_then(|identity| {
             let tasks = identity.tasks.iter_mut().filter(|(_, task)| task.job() == job);
             tasks.min_by_key(|&(id, _)| id).map(|(_, task)| task)

@@ -1,4 +1,4 @@
-//! Takes a parcel to the home of its job or scope.
+//! Takes a report to the home of its job or scope.
 
 use allback_protocol::limits::MAX_JOB_RESULTS_BYTES;
 use allback_protocol::message::Lane;
@@ -6,42 +6,42 @@ use allback_protocol::status::Verdict;
 
 use super::Bank;
 use super::channel::{BATCH_BYTES, Item};
-use super::parcel::Parcel;
+use super::task_report::TaskReport;
 
 impl Bank {
-    pub(super) fn send_home(&mut self, mut parcel: Parcel) {
-        let account = parcel.share.account();
+    pub(super) fn send_home(&mut self, mut report: TaskReport) {
+        let account = report.share.account();
         if self.scopes.contains(account) {
-            return self.file_for_scope(parcel);
+            return self.file_for_scope(report);
         }
-        if self.directory.heir(account.home()) == self.id {
-            return self.file_for_job(parcel);
+        if self.directory.successor(account.home()) == self.id {
+            return self.file_for_job(report);
         }
-        let (mut channel, bytes) = (self.channels.with(account.home()), parcel.results_bytes());
+        let (mut channel, bytes) = (self.channels.with(account.home()), report.results_bytes());
         // While home is down nobody stops the job, and its results would fill this bank's memory.
         if bytes > 0 && channel.count_results(account, bytes) > MAX_JOB_RESULTS_BYTES {
-            parcel.overflow(&mut self.ledger);
+            report.overflow(&mut self.ledger);
         } else if bytes > BATCH_BYTES {
-            for part in parcel.split_results(BATCH_BYTES, &mut self.ledger) {
-                channel.push(Lane::Work, &Item::Parcel(Box::new(part)));
+            for part in report.split_results(BATCH_BYTES, &mut self.ledger) {
+                channel.push(Lane::Work, &Item::TaskReport(Box::new(part)));
             }
         }
-        if !parcel.outputs.is_empty() || parcel.failure.is_some() || parcel.ending.is_some() {
-            return channel.push(Lane::Work, &Item::Parcel(Box::new(parcel)));
+        if !report.outputs.is_empty() || report.failure.is_some() || report.ending.is_some() {
+            return channel.push(Lane::Work, &Item::TaskReport(Box::new(report)));
         }
         // Mere counts can wait, and add up meanwhile.
-        self.sums.add_counts(parcel, &mut self.ledger);
+        self.sums.add_counts(report, &mut self.ledger);
     }
 
-    /// Files a parcel's contents, and only then takes its share back.
-    fn file_for_job(&mut self, mut parcel: Parcel) {
-        let job = parcel.share.account();
+    /// Files a report's contents, and only then takes its share back.
+    fn file_for_job(&mut self, mut report: TaskReport) {
+        let job = report.share.account();
         if !self.jobs.contains(job) {
-            return self.file_for_cleanup(parcel);
+            return self.file_for_cleanup(report);
         }
-        if let Some(reason) = self.jobs.file(&mut parcel, &self.rules) {
+        if let Some(reason) = self.jobs.file(&mut report, &self.rules) {
             self.end_early(job, Verdict::Failed { reason });
         }
-        parcel.discard(&mut self.ledger);
+        report.discard(&mut self.ledger);
     }
 }

@@ -4,25 +4,25 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use allback_credit::{Ledger, Share};
-use allback_protocol::commit::{Appetite, Hindrance, OFTEN_HINDERED, Reply};
+use allback_protocol::commit::{Hindrance, OFTEN_HINDERED, Reply, WorkerDemand};
 use allback_protocol::fleet::Member;
 use allback_protocol::kind::TaskTypes;
 use allback_protocol::loan::{Cleared, Epoch};
 use allback_protocol::message::Profile;
-use allback_protocol::shelf::Shelf;
+use allback_protocol::summary::QueueSummary;
 use allback_protocol::{AccountId, JobId, ScopeId, TableId, TaskId, WorkerId};
 use allback_sched::balance::WorkerLoad;
 use serde::{Deserialize, Serialize};
 
-use super::arrears::{Arrears, Chore};
-use super::brood::Brood;
+use super::child_batch::ChildBatch;
 use super::contents::References;
-use super::errand::Purpose;
+use super::deferred::{Deferred, DeferredWork};
 use super::events::Stamp;
-use super::footprints::Footprints;
-use super::parcel::Parcel;
+use super::remote_call::Purpose;
+use super::sizes::SizesByJob;
 use super::task::{History, Task};
 use super::task_map::TaskMap;
+use super::task_report::TaskReport;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Identities {
@@ -39,13 +39,13 @@ pub(crate) struct Identity {
     pub profile: Profile,
     /// Types that it has spawned and cannot run.
     pub(super) named: TaskTypes,
-    pub appetite: Appetite,
+    pub demand: WorkerDemand,
     /// How many more tasks ran or waited on it than it held, at its last commit.
     pub(super) extra_load: i32,
-    /// While it is absent its appetite is none, and this is what it was before.
-    pub absence: Option<Appetite>,
+    /// While it is absent its demand is none, and this is what it was before.
+    pub absence: Option<WorkerDemand>,
     /// What waited on it at the commit of this number.
-    pub shelf: (u64, Shelf),
+    pub summary: (u64, QueueSummary),
     /// How many of its commits have been applied.
     pub commits: u64,
     /// The replies to its last commit, for as long as the receipt may have to be sent again.
@@ -64,31 +64,31 @@ pub(crate) struct Identity {
     hindered: BTreeSet<TaskId>,
     /// The last epochs that it has cleared.
     pub(super) cleared: Cleared,
-    pub(super) footprints: Footprints,
+    pub(super) sizes: SizesByJob,
     /// How many of `tasks` are in each scope.
     scopes: BTreeMap<ScopeId, u32>,
     /// How many of `tasks` are here for their key.
     pub(super) keyed: u32,
     pub handles: BTreeMap<TableId, (Share, Stamp)>,
-    /// How many of those are to blanks that it has not used yet.
-    pub(super) blanks: u32,
+    /// How many of those are to reserved ids that it has not used yet.
+    pub(super) reserved_ids: u32,
     /// What it has asked other banks for, with the shares once they have come.
-    pub(super) errands: BTreeMap<Purpose, Option<References>>,
-    /// How many of its errands have come back.
-    pub errands_back: u64,
+    pub(super) remote_calls: BTreeMap<Purpose, Option<References>>,
+    /// How many of its remote calls have come back.
+    pub remote_calls_back: u64,
     pub(super) staged: BTreeMap<TaskId, Staged>,
 }
 
 /// What an unfinished task has made. It is undone if the task has to run again.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Staged {
-    pub children: Vec<Brood>,
-    pub parcels: Vec<Parcel>,
+    pub children: Vec<ChildBatch>,
+    pub reports: Vec<TaskReport>,
 }
 
 /// Where an identity has a share of an account, from which another can be split.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Lender {
+pub(super) enum ShareSource {
     Handle,
     /// A task, and which of its shares.
     Task(TaskId, usize),
@@ -116,7 +116,7 @@ impl Identities {
     pub fn members(&self) -> impl ExactSizeIterator<Item = Option<Member>> {
         self.buckets.iter().map(|bucket| {
             let (id, identity) = bucket.map(|id| (id, &self.live[&id]))?;
-            let (inbox, takes_tasks) = (identity.profile.inbox.clone(), identity.appetite.want > 0);
+            let (inbox, takes_tasks) = (identity.profile.inbox.clone(), identity.demand.want > 0);
             Some(Member { id, inbox, takes_tasks })
         })
     }
@@ -137,11 +137,11 @@ impl Identities {
             }
         }
         let identity = Identity {
-            appetite: Appetite { width: slots, want: slots },
+            demand: WorkerDemand { width: slots, want: slots },
             extra_load: 0,
             profile,
             named: TaskTypes::default(),
-            shelf: Default::default(),
+            summary: Default::default(),
             absence: None,
             commits: 0,
             replies: Vec::new(),
@@ -152,13 +152,13 @@ impl Identities {
             claims: BTreeMap::new(),
             hindered: BTreeSet::new(),
             cleared: Cleared::at(epoch),
-            footprints: Footprints::default(),
+            sizes: SizesByJob::default(),
             scopes: BTreeMap::new(),
             keyed: 0,
             handles: BTreeMap::new(),
-            blanks: 0,
-            errands: BTreeMap::new(),
-            errands_back: 0,
+            reserved_ids: 0,
+            remote_calls: BTreeMap::new(),
+            remote_calls_back: 0,
             staged: BTreeMap::new(),
         };
         self.live.insert(id, identity);
@@ -176,18 +176,18 @@ impl Identities {
     }
 
     /// Has every worker ask again for what another bank has not sent yet: that bank may be lost.
-    pub(super) fn abandon_errands(&mut self) {
+    pub(super) fn abandon_remote_calls(&mut self) {
         for identity in self.live.values_mut() {
-            identity.errands.retain(|_, shares| shares.is_some());
-            identity.errands_back += 1;
+            identity.remote_calls.retain(|_, shares| shares.is_some());
+            identity.remote_calls_back += 1;
         }
     }
 
     pub(super) fn attend(&mut self, id: WorkerId, is_absent: bool) {
         let Some(identity) = self.live.get_mut(&id) else { return };
-        let appetite = identity.absence.take().unwrap_or(identity.appetite);
-        (identity.appetite, identity.absence) =
-            if is_absent { (Appetite::default(), Some(appetite)) } else { (appetite, None) };
+        let demand = identity.absence.take().unwrap_or(identity.demand);
+        (identity.demand, identity.absence) =
+            if is_absent { (WorkerDemand::default(), Some(demand)) } else { (demand, None) };
     }
 
     pub(super) fn remove(&mut self, id: WorkerId) -> Option<Identity> {
@@ -206,7 +206,7 @@ impl Identity {
     /// How many tasks want its slots, as far as is known.
     pub fn load(&self) -> WorkerLoad {
         WorkerLoad {
-            appetite: self.appetite,
+            demand: self.demand,
             tasks: self.held().saturating_add_signed(self.extra_load),
         }
     }
@@ -217,7 +217,7 @@ impl Identity {
 
     /// Those of `accounts` that are the job or scope of a task that it holds.
     pub fn accounts_among(&self, accounts: &BTreeSet<AccountId>) -> Vec<AccountId> {
-        let jobs = self.footprints.iter().map(|(job, _)| job).filter(|job| accounts.contains(job));
+        let jobs = self.sizes.iter().map(|(job, _)| job).filter(|job| accounts.contains(job));
         // Either may have tens of thousands, so go through the smaller.
         if accounts.len() < self.scopes.len() {
             jobs.chain(accounts.iter().copied().filter(|it| self.scopes.contains_key(it))).collect()
@@ -228,12 +228,12 @@ impl Identity {
 
     /// To how many tables it keeps a handle.
     pub fn kept(&self) -> u64 {
-        (self.handles.len() as u64).saturating_sub(self.blanks.into())
+        (self.handles.len() as u64).saturating_sub(self.reserved_ids.into())
     }
 
     /// How many children its unfinished tasks have staged.
     pub fn staged_children(&self) -> usize {
-        self.staged.values().flat_map(|staged| &staged.children).map(Brood::len).sum()
+        self.staged.values().flat_map(|staged| &staged.children).map(ChildBatch::len).sum()
     }
 
     /// How many deliveries may be sent. Until the worker is back from a roll call, a hello that shows
@@ -242,7 +242,7 @@ impl Identity {
         self.delivered_at_roll_call.unwrap_or(self.delivered)
     }
 
-    /// Hands it a task. The teller sends it, and sends it again until the worker has it.
+    /// Hands it a task. The server sends it, and sends it again until the worker has it.
     pub(super) fn deliver(&mut self, mut task: Task, keyed: bool) {
         task.keyed = keyed;
         self.keyed += u32::from(keyed);
@@ -262,7 +262,7 @@ impl Identity {
     }
 
     fn insert(&mut self, id: TaskId, task: Task) {
-        self.footprints.add(task.footprint());
+        self.sizes.add(task.memory_size());
         task.scope().inspect(|&scope| *self.scopes.entry(scope).or_default() += 1);
         self.hindered.extend((task.hindered() >= OFTEN_HINDERED.into()).then_some(id));
         self.tasks.insert(id, task);
@@ -272,7 +272,7 @@ impl Identity {
         let task = self.tasks.remove(&id)?;
         self.claims.remove(&id);
         self.hindered.remove(&id);
-        self.footprints.remove(task.footprint());
+        self.sizes.remove(task.memory_size());
         if let Some(Entry::Occupied(mut members)) = task.scope().map(|it| self.scopes.entry(it)) {
             *members.get_mut() -= 1;
             if *members.get() == 0 {
@@ -291,10 +291,10 @@ impl Identity {
     }
 
     /// Takes a task back unfinished, and undoes what its run staged.
-    pub(super) fn take_back(&mut self, id: TaskId, arrears: &mut Arrears) -> Option<Task> {
-        if let Some(Staged { children, parcels }) = self.staged.remove(&id) {
-            let children = children.into_iter().map(Chore::Discard);
-            arrears.add(children.chain(parcels.into_iter().map(Chore::Undo)));
+    pub(super) fn take_back(&mut self, id: TaskId, deferred: &mut DeferredWork) -> Option<Task> {
+        if let Some(Staged { children, reports }) = self.staged.remove(&id) {
+            let children = children.into_iter().map(Deferred::Discard);
+            deferred.add(children.chain(reports.into_iter().map(Deferred::Undo)));
         }
         self.remove(id)
     }
@@ -318,10 +318,10 @@ impl Identity {
         shares.min_by_key(|&(id, _)| id).map(|(_, share)| share)
     }
 
-    /// Ends an errand if it has come back, and gives the shares that it brought.
+    /// Ends a remote call if it has come back, and gives the shares that it brought.
     pub(super) fn collect(&mut self, purpose: Purpose) -> Option<References> {
-        let shares = self.errands.get_mut(&purpose)?.take()?;
-        self.errands.remove(&purpose);
+        let shares = self.remote_calls.get_mut(&purpose)?.take()?;
+        self.remote_calls.remove(&purpose);
         Some(shares)
     }
 
@@ -331,15 +331,15 @@ impl Identity {
     pub(super) fn lenders(
         &self,
         accounts: impl IntoIterator<Item = AccountId>,
-    ) -> Result<BTreeMap<AccountId, Lender>, AccountId> {
-        let kept = |account| (account, self.handles.get(&account).map(|_| Lender::Handle));
+    ) -> Result<BTreeMap<AccountId, ShareSource>, AccountId> {
+        let kept = |account| (account, self.handles.get(&account).map(|_| ShareSource::Handle));
         let mut lenders: BTreeMap<_, _> = accounts.into_iter().map(kept).collect();
         if lenders.values().any(Option::is_none) {
             for (&id, task) in &self.tasks {
                 for (at, share) in task.shares().enumerate() {
                     let Some(found) = lenders.get_mut(&share.account()) else { continue };
                     // The least, so that every replica takes the same.
-                    *found = found.iter().copied().chain([Lender::Task(id, at)]).min();
+                    *found = found.iter().copied().chain([ShareSource::Task(id, at)]).min();
                 }
             }
         }
@@ -347,10 +347,12 @@ impl Identity {
     }
 
     /// The share that [`Identity::lenders`] found.
-    pub(super) fn lend(&mut self, lender: Lender, account: AccountId) -> &mut Share {
+    pub(super) fn lend(&mut self, lender: ShareSource, account: AccountId) -> &mut Share {
         let share = match lender {
-            Lender::Handle => self.handles.get_mut(&account).map(|(share, _)| share),
-            Lender::Task(id, at) => self.tasks.get_mut(&id).and_then(|it| it.shares_mut().nth(at)),
+            ShareSource::Handle => self.handles.get_mut(&account).map(|(share, _)| share),
+            ShareSource::Task(id, at) => {
+                self.tasks.get_mut(&id).and_then(|it| it.shares_mut().nth(at))
+            }
         };
         share.expect("it was just found")
     }
@@ -373,5 +375,5 @@ fn a_worker_that_knows_no_type_gets_no_keys_and_so_no_loans() {
         Profile { nonce: 1, host, pid: 1, slots: 1, disk, inbox, types },
         Epoch::default(),
     );
-    assert_eq!((identities.members().len(), identities.live[&id].appetite.want), (0, 0));
+    assert_eq!((identities.members().len(), identities.live[&id].demand.want), (0, 0));
 }

@@ -12,18 +12,18 @@ use serde_bytes::ByteBuf;
 
 /// Encoded items. Jobs take turns, and the items of one job keep their order.
 ///
-/// Items that belong to no job, such as errands, share the queue of `None`.
+/// Items that belong to no job, such as remote calls, share the queue of `None`.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct JobQueues {
     /// None is empty.
-    queues: BTreeMap<Option<JobId>, Queue>,
+    queues: BTreeMap<Option<JobId>, JobQueue>,
     /// Whose turn it was last.
     served: Option<JobId>,
     bytes: usize,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
-struct Queue {
+struct JobQueue {
     /// Each holds whole items, and leaves in one turn.
     turns: VecDeque<ByteBuf>,
     bytes: usize,

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::offers::Offers;
 use super::outputs::Outputs;
-use super::parcel::{Failure, Parcel};
+use super::task_report::{Failure, TaskReport};
 use crate::Rules;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -122,20 +122,20 @@ impl Job {
         self.results_bytes + self.counters.bytes() + self.offers.bytes()
     }
 
-    /// Takes a parcel's counts and, if there is room, its results. Says which limit it has gone over.
+    /// Takes a report's counts and, if there is room, its results. Says which limit it has gone over.
     ///
-    /// `others` is what the other jobs take up, and `before` what it had grown by without the parcel.
+    /// `others` is what the other jobs take up, and `before` what it had grown by without the report.
     fn take(
         &mut self,
-        parcel: &mut Parcel,
+        report: &mut TaskReport,
         others: usize,
         before: usize,
         rules: &Rules,
     ) -> Option<Limit> {
-        let more = parcel.results_bytes();
-        self.tally.merge(parcel.tally);
-        self.counters.merge(&parcel.counters);
-        if parcel.has_overflowed || self.results_bytes + more > rules.job_results_bytes {
+        let more = report.results_bytes();
+        self.tally.merge(report.tally);
+        self.counters.merge(&report.counters);
+        if report.has_overflowed || self.results_bytes + more > rules.job_results_bytes {
             return Some(Limit::JobResults);
         }
         let grows_large = self.grown_bytes() + more > before.max(JOB_ALLOWANCE_BYTES);
@@ -143,10 +143,10 @@ impl Job {
             return Some(Limit::AllJobs);
         }
         self.results_bytes += more;
-        self.outputs.extend(std::mem::take(&mut parcel.outputs));
-        // One share of each table is enough. The spare ones are left in the parcel.
-        let spare = parcel.tables.drain(..).flat_map(|it| self.tables.insert(it.account(), it));
-        parcel.tables = spare.collect();
+        self.outputs.extend(std::mem::take(&mut report.outputs));
+        // One share of each table is enough. The spare ones are left in the report.
+        let spare = report.tables.drain(..).flat_map(|it| self.tables.insert(it.account(), it));
+        report.tables = spare.collect();
         (self.counters.names() > MAX_COUNTERS).then_some(Limit::Counters)
     }
 
@@ -253,18 +253,18 @@ impl Jobs {
         self.by_id.insert(id, job);
     }
 
-    /// Takes what it keeps out of a parcel, and leaves the shares that are to go back. If the job must
+    /// Takes what it keeps out of a report, and leaves the shares that are to go back. If the job must
     /// fail, says why.
-    pub(super) fn file(&mut self, parcel: &mut Parcel, rules: &Rules) -> Option<String> {
-        let id = parcel.share.account();
+    pub(super) fn file(&mut self, report: &mut TaskReport, rules: &Rules) -> Option<String> {
+        let id = report.share.account();
         let job = self.by_id.get_mut(&id)?;
         let (others, before) = (self.bytes - job.bytes(), job.grown_bytes());
-        let offers = job.offers.file(parcel);
-        let limit = job.take(parcel, others, before, rules);
+        let offers = job.offers.file(report);
+        let limit = job.take(report, others, before, rules);
         self.bytes = others + job.bytes();
         self.news.extend(offers.has_improved.then_some(id));
-        parcel.tables.extend(offers.spare);
-        let failure = parcel.failure.take().map(Failure::into_reason).or(offers.failure);
+        report.tables.extend(offers.spare);
+        let failure = report.failure.take().map(Failure::into_reason).or(offers.failure);
         failure.or_else(|| Some(format!("the job went {}", limit?)))
     }
 

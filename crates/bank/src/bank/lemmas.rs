@@ -1,22 +1,22 @@
 //! Lemmas: the shared goals that have finished, with their results.
 //!
 //! A lemma never changes, so it need not stay in memory. A job's lemmas are a log in the order in which
-//! they finished, whose full pages are volumes, and an [index](super::index) says where each key's is.
+//! they finished, whose full pages are blobs, and an [index](super::index) says where each key's is.
 //! Only a share of each table that they refer to is always in memory.
 
 use std::collections::BTreeMap;
 
 use allback_credit::{Ledger, Share};
+use allback_protocol::blob::BlobId;
 use allback_protocol::goal::{GoalKey, Lemma};
-use allback_protocol::limits::{LEMMA_TABLE_BYTES, MIN_VOLUME_BYTES};
-use allback_protocol::volume::VolumeId;
+use allback_protocol::limits::{LEMMA_TABLE_BYTES, MIN_BLOB_BYTES};
 use allback_protocol::{JobId, TableId, codec};
 use serde::{Deserialize, Serialize};
 
-use super::footprints::Footprint;
+use super::blobs::Blobs;
 use super::index::Index;
 use super::results::Results;
-use super::volumes::Volumes;
+use super::sizes::MemorySize;
 use crate::Rules;
 
 /// About what a key takes in the index. A full page is as large as a run of those.
@@ -28,11 +28,11 @@ const MODEST_JOBS: usize = 4000;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Lemmas {
-    logs: BTreeMap<JobId, Log>,
+    logs: BTreeMap<JobId, LemmaLog>,
     /// Gives the number of a lemma's page in the upper half, and where it begins there in the lower.
     index: Index<u64>,
-    volumes: Volumes,
-    /// The size of the pages that are in no volume yet.
+    blobs: Blobs,
+    /// The size of the pages that are in no blob yet.
     open_bytes: usize,
     /// What all logs count against their limit.
     disk_bytes: usize,
@@ -40,9 +40,9 @@ pub(crate) struct Lemmas {
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
-struct Log {
+struct LemmaLog {
     /// Each with the number of the first lemma after it.
-    pages: Vec<(VolumeId, u64)>,
+    pages: Vec<(BlobId, u64)>,
     #[serde(with = "serde_bytes")]
     open_page: Vec<u8>,
     disk_bytes: usize,
@@ -55,8 +55,8 @@ impl Lemmas {
     }
 
     pub fn get(&self, job: JobId, key: GoalKey) -> Option<Lemma> {
-        let (place, log) = (self.index.get(job, key, &self.volumes)?, &self.logs[&job]);
-        let page = log.pages.get((place >> 32) as usize).map(|&(id, _)| self.volumes.consult(id));
+        let (place, log) = (self.index.get(job, key, &self.blobs)?, &self.logs[&job]);
+        let page = log.pages.get((place >> 32) as usize).map(|&(id, _)| self.blobs.consult(id));
         let bytes = &page.as_deref().unwrap_or(&log.open_page)[place as u32 as usize..];
         Some(codec::decode_first(bytes).expect("it was encoded here").0)
     }
@@ -71,7 +71,7 @@ impl Lemmas {
         let Some(log) = self.logs.get(&job) else { return read(&mut std::iter::empty()) };
         let at = log.pages.partition_point(|&(_, end)| end <= from);
         let first = log.pages[..at].last().map_or(0, |&(_, end)| end);
-        let page = log.pages.get(at).map(|&(id, _)| self.volumes.read(id));
+        let page = log.pages.get(at).map(|&(id, _)| self.blobs.read(id));
         let lemmas = codec::decode_each(page.as_deref().unwrap_or(&log.open_page));
         read(&mut lemmas.skip((from - first) as usize).map(|it| it.expect("it was encoded here")))
     }
@@ -103,7 +103,7 @@ impl Lemmas {
         key: GoalKey,
         ledger: &mut Ledger,
     ) -> Option<(Results, bool)> {
-        self.lookups += u64::from(self.volumes.bytes() > 0);
+        self.lookups += u64::from(self.blobs.bytes() > 0);
         let Lemma { results, is_provisional, .. } = self.get(job, key)?;
         let tables = results.iter().flat_map(|output| &output.tables);
         let mut split = |table| ledger.split(self.share_of(job, table).expect("it was kept"));
@@ -120,9 +120,9 @@ impl Lemmas {
         self.logs.get_mut(&job)?.tables.get_mut(&table)
     }
 
-    /// Moves some of what is in memory into volumes.
+    /// Moves some of what is in memory into blobs.
     pub(super) fn tidy(&mut self, rules: &Rules) {
-        self.index.tidy(rules.run_keys as usize, &mut self.volumes);
+        self.index.tidy(rules.run_keys as usize, &mut self.blobs);
         let full = rules.run_keys as usize * INDEX_BYTES;
         while self.open_bytes >= full
             && let Some((&job, log)) =
@@ -130,19 +130,19 @@ impl Lemmas {
             && (log.open_page.len() >= full || self.open_bytes >= OPEN_PAGES * full)
         {
             let page = std::mem::take(&mut log.open_page);
-            let counted = page.len().max(MIN_VOLUME_BYTES.min(full));
+            let counted = page.len().max(MIN_BLOB_BYTES.min(full));
             self.open_bytes -= page.len();
             self.disk_bytes += counted;
             log.disk_bytes += counted;
-            log.pages.push((self.volumes.add(page), self.index.len_of(job)));
+            log.pages.push((self.blobs.add(page), self.index.len_of(job)));
         }
     }
 
     /// Gives the shares of the job's lemmas.
     pub(super) fn forget(&mut self, job: JobId) -> impl Iterator<Item = Share> + use<> {
         let log = self.logs.remove(&job).unwrap_or_default();
-        self.index.forget(job, &mut self.volumes);
-        log.pages.into_iter().for_each(|(page, _)| self.volumes.remove(page));
+        self.index.forget(job, &mut self.blobs);
+        log.pages.into_iter().for_each(|(page, _)| self.blobs.remove(page));
         self.open_bytes -= log.open_page.len();
         self.disk_bytes -= log.disk_bytes;
         log.tables.into_values()
@@ -150,7 +150,7 @@ impl Lemmas {
 
     /// Whether the job has too many. A modest job is never failed for what others have taken.
     pub(super) fn is_over_limit(&self, job: JobId, rules: &Rules) -> bool {
-        let is_large = |log: &Log| log.disk_bytes > rules.lemma_bytes / MODEST_JOBS;
+        let is_large = |log: &LemmaLog| log.disk_bytes > rules.lemma_bytes / MODEST_JOBS;
         self.disk_bytes > rules.lemma_bytes && self.logs.get(&job).is_some_and(is_large)
     }
 
@@ -159,7 +159,7 @@ impl Lemmas {
         self.logs.get(&job).map_or(0, |log| log.tables.len() * LEMMA_TABLE_BYTES)
     }
 
-    pub(super) fn disk_footprints(&self) -> impl Iterator<Item = Footprint> {
+    pub(super) fn disk_sizes(&self) -> impl Iterator<Item = MemorySize> {
         self.logs.iter().map(|(&job, log)| (job, log.disk_bytes))
     }
 
@@ -167,12 +167,12 @@ impl Lemmas {
         self.logs.values().flat_map(|log| log.tables.values())
     }
 
-    pub(super) fn volumes(&self) -> &Volumes {
-        &self.volumes
+    pub(super) fn blobs(&self) -> &Blobs {
+        &self.blobs
     }
 
-    pub(super) fn volumes_mut(&mut self) -> &mut Volumes {
-        &mut self.volumes
+    pub(super) fn blobs_mut(&mut self) -> &mut Blobs {
+        &mut self.blobs
     }
 
     pub(super) fn remembered(&self) -> usize {
@@ -208,5 +208,5 @@ fn lemmas_are_found_and_listed_wherever_they_are_and_leave_nothing_behind() {
     }
     assert_eq!(lemmas.read(job(0), COUNT / 2, |rest| rest.count()), 0);
     (0..2).for_each(|n| _ = lemmas.forget(job(n)));
-    assert_eq!((lemmas.remembered(), lemmas.volumes.bytes()), (0, 0));
+    assert_eq!((lemmas.remembered(), lemmas.blobs.bytes()), (0, 0));
 }

@@ -1,8 +1,8 @@
-//! The limits that are too costly to reach on a running cluster, each reached on one bank's books.
+//! The limits that are too costly to reach on a running cluster, each reached on one bank's state.
 
 use std::time::Duration;
 
-use allback_protocol::commit::{Appetite, Commit, Contents, Refusal, Reply, Report, Request};
+use allback_protocol::commit::{Commit, Contents, Refusal, Reply, Report, Request, WorkerDemand};
 use allback_protocol::credential::Credential;
 use allback_protocol::limits::*;
 use allback_protocol::message::{Lane, Profile};
@@ -11,7 +11,7 @@ use allback_protocol::task::{Kind, Label, Output, Place, Spawn};
 use allback_protocol::{BankId, JobId, TableId, TaskId, WorkerId, codec};
 
 use super::Bank;
-use super::parcel::Parcel;
+use super::task_report::TaskReport;
 use crate::Rules;
 use crate::command::Command;
 
@@ -41,9 +41,9 @@ impl Story {
     }
 
     fn commit(&mut self, commit: Commit) -> Vec<Reply> {
-        let (worker, appetite) = (self.worker, Appetite { width: 8, want: 8 });
+        let (worker, demand) = (self.worker, WorkerDemand { width: 8, want: 8 });
         let seq = self.bank.identities.live[&worker].commits + 1;
-        let commit = &codec::encode(&Commit { appetite, ..commit });
+        let commit = &codec::encode(&Commit { demand, ..commit });
         self.apply(Command::Commit { worker, role: Credential::PLAIN_TEXT.role, seq, commit });
         self.bank.identities.live[&worker].replies.clone()
     }
@@ -155,7 +155,7 @@ fn a_receipt_takes_a_page_of_references_and_has_the_rest_asked_for_again() {
     let replies = story.ask(vec![Request::KeepReferences(outer); 100]);
     assert!(matches!(replies[..2], [Reply::Tables(_), Reply::Later]));
     assert!(codec::encode(&replies).len() < 3 * PAGE_BYTES);
-    assert!(story.bank.identities.live[&story.worker].errands_back > 0);
+    assert!(story.bank.identities.live[&story.worker].remote_calls_back > 0);
 }
 
 #[test]
@@ -182,8 +182,8 @@ fn results_for_a_home_that_is_down_pile_up_only_until_their_job_must_fail() {
     let task = home.bank.identities.live.get_mut(&home.worker).unwrap().tasks.values_mut().next();
     let mut share = home.bank.ledger.split(&mut task.unwrap().job);
     for _ in 0..2 * (MAX_JOB_RESULTS_BYTES >> 20) {
-        let parcel = Parcel::empty(other.ledger.split(&mut share));
-        other.send_home(Parcel { outputs: vec![output((1 << 20) - 64)], ..parcel });
+        let report = TaskReport::empty(other.ledger.split(&mut share));
+        other.send_home(TaskReport { outputs: vec![output((1 << 20) - 64)], ..report });
     }
     other.ledger.give_back(share);
 

@@ -76,7 +76,7 @@ impl Bank {
             .map(|route| (&route.types, format!("bank {}", route.info.id)));
         let mut others = BTreeMap::new();
         for (types, who) in here.chain(elsewhere) {
-            for (other, its_name) in types.iter().filter(|(other, _)| other.is_namesake(kind)) {
+            for (other, its_name) in types.iter().filter(|(other, _)| other.has_same_name(kind)) {
                 if *name.get_or_insert(its_name) == its_name && other != Kind::of_json(its_name) {
                     others.entry(other.to_string()).or_insert_with(|| who.clone());
                 }
@@ -87,11 +87,11 @@ impl Bank {
     }
 
     pub(super) fn place_displaced(&mut self) {
-        let mut allowance = self.allowance();
-        while !allowance.is_spent()
+        let mut budget = self.budget();
+        while !budget.is_spent()
             && let Some(task) = self.queues.pop_displaced()
         {
-            allowance.spend(1, task.footprint().1);
+            budget.spend(1, task.memory_size().1);
             self.place_here(Place::Anywhere, task);
         }
     }

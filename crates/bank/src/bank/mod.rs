@@ -3,25 +3,23 @@
 //! Everything here must be deterministic, and must not depend on the order of a hash map: a replica
 //! that was restored from a snapshot has the same contents in another order.
 
-mod arrears;
 mod audit;
-mod backlog;
-mod brood;
+pub(crate) mod blobs;
 mod cancel;
 pub(crate) mod cancelled;
 pub(crate) mod channel;
+mod child_batch;
 mod commit;
 mod contents;
 mod continuations;
 mod crash;
+mod deferred;
 pub(crate) mod directory;
 pub(crate) mod epochs;
-mod errand;
 mod events;
 mod exchange;
 mod explain;
 mod fence;
-mod footprints;
 mod frontier;
 mod goals;
 mod homeward;
@@ -35,24 +33,26 @@ mod limit_stories;
 mod matching;
 mod offers;
 mod outputs;
-mod parcel;
 mod pins;
 mod placement;
 mod queues;
+mod ready_queue;
+mod remote_call;
 mod removal;
 mod requests;
 mod results;
 mod scopes;
 mod shared;
+mod sizes;
 mod spill;
 mod sums;
-mod surplus;
 mod tables;
 mod task;
 mod task_map;
+mod task_report;
 mod throttle;
+mod unplaced;
 mod vetting;
-pub(crate) mod volumes;
 
 use std::collections::BTreeSet;
 
@@ -64,11 +64,10 @@ use allback_protocol::task::Label;
 use allback_protocol::{AccountId, BankId, ClusterId, JobId, Restoration, TableId, codec};
 use serde::{Deserialize, Serialize};
 
-use self::arrears::{Allowance, Arrears};
-use self::backlog::Backlog;
 use self::cancelled::Cancelled;
 use self::channel::{Channels, Item};
 use self::contents::Containers;
+use self::deferred::{Budget, DeferredWork};
 use self::directory::Directory;
 use self::epochs::Epochs;
 use self::events::Events;
@@ -83,13 +82,14 @@ use self::scopes::Scopes;
 use self::shared::Shared;
 use self::sums::Sums;
 use self::throttle::Throttle;
+use self::unplaced::Unplaced;
 use self::vetting::Breach;
 use crate::command::{Command, Rules};
 
 /// Closing an account takes about as long as dropping this many tasks.
 const CLOSING_UNITS: usize = 4;
 
-/// A bank's books: its workers, their tasks and handles, and the accounts that it is home to.
+/// A bank's state: its workers, their tasks and handles, and the accounts that it is home to.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Bank {
     pub(crate) id: BankId,
@@ -106,9 +106,9 @@ pub struct Bank {
 
     pub(crate) identities: Identities,
     pub(crate) queues: Queues,
-    pub(crate) backlog: Backlog,
+    pub(crate) unplaced: Unplaced,
     pub(crate) cancelled: Cancelled,
-    arrears: Arrears,
+    deferred: DeferredWork,
     sums: Sums,
 
     pub(crate) jobs: Jobs,
@@ -171,7 +171,7 @@ impl Bank {
             ledger: Ledger::new(id, rules.note_units),
             identities: Identities::default(),
             queues: Queues::default(),
-            backlog: Backlog::default(),
+            unplaced: Unplaced::default(),
             cancelled: Cancelled::default(),
             sums: Sums::default(),
             jobs: Jobs::default(),
@@ -190,7 +190,7 @@ impl Bank {
             events: Events::new(id),
             totals: Totals::default(),
             pool: Pool::default(),
-            arrears: Arrears::default(),
+            deferred: DeferredWork::default(),
             is_credit_urgent: false,
         }
     }
@@ -201,7 +201,7 @@ impl Bank {
         let mut effects = Vec::new();
         let mut seal: PerLane<bool> = [false; 2];
         for command in codec::decode_each(entry) {
-            match command.expect("the log holds only what a teller encoded") {
+            match command.expect("the log holds only what a server encoded") {
                 _ if self.halt.is_some() => return effects,
                 Command::Clock { unix_ms } => self.events.unix_ms = unix_ms,
                 Command::Found { nonce, rules } => self.found(nonce, rules),
@@ -229,7 +229,7 @@ impl Bank {
                 }
                 Command::Attend { worker, is_absent } => self.identities.attend(worker, is_absent),
                 Command::Fence(worker) => self.fence(worker, "it missed its lease".into()),
-                Command::FenceTwin(worker) => {
+                Command::FenceDuplicate(worker) => {
                     self.fence(worker, "another worker has a copy of its data folder".into())
                 }
                 Command::Oversized { worker, bytes } => self.refuse(worker, Breach::Commit(bytes)),
@@ -250,9 +250,9 @@ impl Bank {
         self.advance_epochs();
         self.queues.rematch(&self.identities, &self.directory);
         self.place_displaced();
-        self.place_backlog();
+        self.place_unplaced();
         self.sift_goals();
-        self.do_chores();
+        self.do_deferred_work();
         self.route_steps();
         let mut for_graphs = self.turn_of_graphs();
         self.advance_graphs(&mut for_graphs);
@@ -264,10 +264,10 @@ impl Bank {
         self.lemmas.tidy(&self.rules);
         self.retire_self();
         self.throttle.review(&self.channels);
-        self.share_surplus();
+        self.hand_out_ready_tasks();
         self.refill_windows();
         // This is outside the budget: it must move more than an entry brings, or memory would fill.
-        let to_spill = Allowance::new(2 * self.rules.work_per_entry as usize);
+        let to_spill = Budget::new(2 * self.rules.work_per_entry as usize);
         self.queues.spill(&self.cancelled, to_spill, self.position);
         seal[Lane::Credit as usize] |= std::mem::take(&mut self.is_credit_urgent);
         for lane in Lane::ALL.into_iter().filter(|&lane| seal[lane as usize]) {
@@ -282,7 +282,7 @@ impl Bank {
     fn advance_epochs(&mut self) {
         let (next, cleared) = (self.ledger.next_account(), self.identities.cleared());
         let (free, news) = self.epochs.advance(next, cleared, &self.directory);
-        self.arrears.give_back(free.into_iter());
+        self.deferred.give_back(free.into_iter());
         let Some(news) = news.map(Item::Epochs) else { return };
         // A bank that is shut out needs only the latest, which it gets when the circle is opened.
         for bank in self.directory.ids().filter(|&it| it != self.id && !self.epochs.shuts_out(it)) {
@@ -291,24 +291,24 @@ impl Bank {
     }
 
     fn change_catalog(&mut self, change: Change) -> Effect {
-        let blanks = self.catalog.blanks();
+        let reserved_ids = self.catalog.reserved_ids();
         self.catalog.apply(change.clone());
-        self.totals.tables_created += (blanks - self.catalog.blanks()) as u64;
+        self.totals.tables_created += (reserved_ids - self.catalog.reserved_ids()) as u64;
         Effect::Changed(change)
     }
 
     /// Closes the accounts whose credit is all back, and those that close as a result. If they are
     /// very many, the rest close in the next entries.
     fn settle(&mut self, effects: &mut Vec<Effect>) {
-        let (mut cleanups, mut drops, mut closings) = (None, self.allowance(), self.allowance());
+        let (mut cleanups, mut drops, mut closings) = (None, self.budget(), self.budget());
         loop {
             self.sweep(&mut drops);
             for account in self.ledger.settle() {
-                self.arrears.close(account, self.catalog.contains(account));
+                self.deferred.close(account, self.catalog.contains(account));
             }
             let left = closings.left();
             while !closings.is_spent()
-                && let Some(account) = self.arrears.next_closing()
+                && let Some(account) = self.deferred.next_closing()
             {
                 let inside = self.contents.get(account).map_or(0, |it| it.shares().count());
                 closings.spend(CLOSING_UNITS + inside, 0);
@@ -324,7 +324,7 @@ impl Bank {
     /// All of an account's credit is back. Here, and only here, jobs, scopes and tables differ.
     fn close(&mut self, account: AccountId, cleanups: &mut Option<Share>) -> Option<Effect> {
         if let Some(record) = self.catalog.close(account) {
-            self.totals.tables_freed += u64::from(!record.is_blank);
+            self.totals.tables_freed += u64::from(!record.is_reserved);
             self.events.push(EventKind::TableFreed { table: account });
             self.release(account, cleanups);
             return Some(Effect::Closed(account, record));

@@ -9,20 +9,20 @@ use allback_protocol::limits::{Limit, MAX_BOUNDS, MAX_NAME_BYTES, result_bytes};
 use allback_protocol::task::Output;
 use serde::{Deserialize, Serialize};
 
-use super::parcel::Parcel;
+use super::task_report::TaskReport;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Offers(BTreeMap<String, Offer>);
+pub(crate) struct Offers(BTreeMap<String, BestOffer>);
 
 #[derive(Debug, Serialize, Deserialize)]
-struct Offer {
+struct BestOffer {
     bound: Bound,
     result: Output,
     /// A share for each reference in the result.
     tables: Vec<Share>,
 }
 
-/// What the offers in a parcel came to.
+/// What the offers in a report came to.
 #[derive(Default)]
 pub(super) struct Filed {
     pub has_improved: bool,
@@ -33,21 +33,21 @@ pub(super) struct Filed {
 }
 
 impl Offers {
-    /// Takes the offers out of a parcel, and keeps those that are the best so far.
-    pub(super) fn file(&mut self, parcel: &mut Parcel) -> Filed {
+    /// Takes the offers out of a report, and keeps those that are the best so far.
+    pub(super) fn file(&mut self, report: &mut TaskReport) -> Filed {
         let mut filed = Filed::default();
-        if parcel.outputs.iter().all(|output| output.bound.is_none()) {
+        if report.outputs.iter().all(|output| output.bound.is_none()) {
             return filed;
         }
-        let mut shares = std::mem::take(&mut parcel.tables).into_iter();
-        for mut result in std::mem::take(&mut parcel.outputs) {
+        let mut shares = std::mem::take(&mut report.tables).into_iter();
+        for mut result in std::mem::take(&mut report.outputs) {
             let tables = shares.by_ref().take(result.tables.len());
             let Some(bound) = result.bound.take() else {
-                parcel.tables.extend(tables);
-                parcel.outputs.push(result);
+                report.tables.extend(tables);
+                report.outputs.push(result);
                 continue;
             };
-            let offer = Offer { bound: *bound, result, tables: tables.collect() };
+            let offer = BestOffer { bound: *bound, result, tables: tables.collect() };
             let loser = match self.judge(&offer.bound) {
                 Ok(true) => {
                     filed.has_improved = true;
@@ -70,13 +70,13 @@ impl Offers {
 
     /// The best offer under a name, as it was made.
     pub fn best(&self, name: &str) -> Option<Output> {
-        let Offer { bound, result, .. } = self.0.get(name)?;
+        let BestOffer { bound, result, .. } = self.0.get(name)?;
         Some(Output { bound: Some(bound.clone().into()), ..result.clone() })
     }
 
     /// Roughly the memory that they take.
     pub(super) fn bytes(&self) -> usize {
-        let bytes = |it: &Offer| result_bytes(&it.result.payload, it.tables.len());
+        let bytes = |it: &BestOffer| result_bytes(&it.result.payload, it.tables.len());
         self.0.iter().map(|(name, offer)| 2 * name.len() + bytes(offer)).sum()
     }
 

@@ -3,7 +3,7 @@
 use allback_protocol::fleet::{self, mix};
 use allback_protocol::loan::{Claim, Epoch};
 use allback_protocol::message::Lane;
-use allback_protocol::shelf::Pass;
+use allback_protocol::summary::Pass;
 use allback_protocol::task::{Kind, Place};
 use allback_protocol::{BankId, WorkerId};
 use allback_sched::tuning::TRIES;
@@ -12,8 +12,8 @@ use super::Bank;
 use super::channel::Item;
 use super::crash::emptiest;
 use super::identities::{Identities, Identity};
+use super::ready_queue::ReadyQueue;
 use super::shared::Step;
-use super::surplus::Surplus;
 use super::task::Task;
 use super::throttle::Throttle;
 
@@ -37,7 +37,7 @@ impl Bank {
         }
     }
 
-    /// Gives a task to the worker that its key maps to, or else to the surplus.
+    /// Gives a task to the worker that its key maps to, or else to the ready queue.
     pub(super) fn place_here(&mut self, place: Place, mut task: Task) {
         if self.is_cancelled(&task.label()) {
             return self.drop_task(task);
@@ -45,7 +45,7 @@ impl Bank {
         task.since = self.events.now();
         task.is_reader = matches!(place, Place::Reader(_) | Place::Beside(_));
         let worker = match place {
-            // A reader would lose its place in the surplus. Its worker gives it back if it must.
+            // A reader would lose its place in the ready queue. Its worker gives it back if it must.
             _ if self.throttle.holds(task.job()) && !task.is_reader => None,
             Place::Anywhere if task.is_suspect() => {
                 emptiest(&self.identities, &task).map(|(worker, _)| worker)
@@ -90,7 +90,7 @@ impl Bank {
         }
     }
 
-    /// Passes tasks from the surplus to a worker, though it has enough of other jobs or priorities.
+    /// Passes tasks from the ready queue to a worker, though it has enough of other jobs or priorities.
     pub(super) fn pass(&mut self, Pass { job, above, tasks, to }: Pass) {
         if self.throttle.holds(job) {
             return;
@@ -114,29 +114,29 @@ impl Bank {
         passed.into_iter().for_each(|task| self.place(Place::With(to), task));
     }
 
-    pub(super) fn place_backlog(&mut self) {
-        let mut allowance = self.allowance();
-        while !allowance.is_spent()
-            && let Some((brood, mut opening)) = self.backlog.pop()
+    pub(super) fn place_unplaced(&mut self) {
+        let mut budget = self.budget();
+        while !budget.is_spent()
+            && let Some((child_batch, mut opening)) = self.unplaced.pop()
         {
-            let alike = brood.alike.filter(|label| self.queues.is_common(label.kind));
+            let alike = child_batch.alike.filter(|label| self.queues.is_common(label.kind));
             match alike.filter(|label| opening.is_empty() && !self.is_cancelled(label)) {
                 // One by one they would all end up there anyway.
-                Some(label) => self.queues.push_brood(&label, brood),
+                Some(label) => self.queues.push_children(&label, child_batch),
                 None => {
-                    allowance.spend(brood.len(), 0);
-                    self.place_children(brood.unpack(), &mut opening);
+                    budget.spend(child_batch.len(), 0);
+                    self.place_children(child_batch.unpack(), &mut opening);
                 }
             }
-            self.backlog.resume(opening, &mut self.ledger);
+            self.unplaced.resume(opening, &mut self.ledger);
         }
     }
 
-    /// Hands out the surplus: to idle slots here, to banks that are owed, then to fill queues here.
-    pub(super) fn share_surplus(&mut self) {
-        self.feed(|identity| identity.appetite.width);
+    /// Hands out the ready queue: to idle slots here, to banks that are owed, then to fill queues here.
+    pub(super) fn hand_out_ready_tasks(&mut self) {
+        self.feed(|identity| identity.demand.width);
         self.pay_owed();
-        self.feed(|identity| identity.appetite.want);
+        self.feed(|identity| identity.demand.want);
     }
 
     fn pay_owed(&mut self) {
@@ -227,7 +227,7 @@ impl Bank {
             after.iter().chain(before).flatten().filter(move |&&worker| Some(worker) != avoid);
         workers
             .map(|worker| (*worker, &self.identities.live[worker]))
-            .filter(|(_, identity)| identity.appetite.want > 0 && identity.can_run(task))
+            .filter(|(_, identity)| identity.demand.want > 0 && identity.can_run(task))
     }
 }
 
@@ -235,7 +235,7 @@ impl Bank {
 ///
 /// Gives back the tasks that came up for the very worker that they are to keep away from.
 fn feed_from(
-    tasks: &mut Surplus,
+    tasks: &mut ReadyQueue,
     kind: Option<Kind>,
     throttle: &Throttle,
     identities: &mut Identities,

@@ -10,12 +10,12 @@ use allback_protocol::task::{Kind, Label};
 use allback_protocol::{BankId, JobId, WorkerId};
 use serde::{Deserialize, Serialize};
 
-use super::arrears::Allowance;
-use super::brood::Brood;
 use super::cancelled::Cancelled;
+use super::child_batch::ChildBatch;
+use super::deferred::Budget;
 use super::directory::{Directory, Route};
 use super::identities::{Identities, Identity};
-use super::surplus::Surplus;
+use super::ready_queue::ReadyQueue;
 use super::task::Task;
 
 /// A job that has less than this part of what may wait in memory would make only tiny files.
@@ -28,10 +28,10 @@ pub(crate) struct Queues {
     /// Those that all of them know. A bank without workers goes by the other banks, and if
     /// they have none either, every type is common.
     common_types: Option<TaskTypes>,
-    common: Surplus,
-    by_kind: BTreeMap<Kind, Surplus>,
+    common: ReadyQueue,
+    by_kind: BTreeMap<Kind, ReadyQueue>,
     /// Tasks that have a better place to wait now. They may be millions, and move a part at a time.
-    displaced: Vec<Surplus>,
+    displaced: Vec<ReadyQueue>,
     /// Once the tasks in memory count for this many bytes, the worst go to disk.
     spill_above: Option<usize>,
     /// Whether a worker or a route has changed in this entry.
@@ -63,40 +63,40 @@ impl Queues {
 
     /// How many tasks wait here.
     pub fn len(&self) -> usize {
-        self.all().map(Surplus::len).sum()
+        self.all().map(ReadyQueue::len).sum()
     }
 
-    pub fn common(&self) -> &Surplus {
+    pub fn common(&self) -> &ReadyQueue {
         &self.common
     }
 
     /// The queues whose tasks some worker of this bank can run.
-    pub fn runnable(&self) -> impl Iterator<Item = &Surplus> {
+    pub fn runnable(&self) -> impl Iterator<Item = &ReadyQueue> {
         let known = self.by_kind.iter().filter(|(kind, _)| self.known.contains(**kind));
         known.map(|(_, tasks)| tasks).chain([&self.common])
     }
 
     /// The others.
-    pub(super) fn unmatched(&self) -> impl Iterator<Item = (&Kind, &Surplus)> {
+    pub(super) fn unmatched(&self) -> impl Iterator<Item = (&Kind, &ReadyQueue)> {
         self.by_kind.iter().filter(|(kind, _)| !self.known.contains(**kind))
     }
 
     /// Every queue, those whose tasks are on their way to another included.
-    pub(super) fn all(&self) -> impl Iterator<Item = &Surplus> {
+    pub(super) fn all(&self) -> impl Iterator<Item = &ReadyQueue> {
         self.by_kind.values().chain(&self.displaced).chain([&self.common])
     }
 
-    pub(super) fn all_mut(&mut self) -> impl Iterator<Item = &mut Surplus> {
+    pub(super) fn all_mut(&mut self) -> impl Iterator<Item = &mut ReadyQueue> {
         self.by_kind.values_mut().chain(&mut self.displaced).chain([&mut self.common])
     }
 
     /// The queues that tasks are handed out from, each with its kind unless it is the common one.
-    pub(super) fn by_kind_mut(&mut self) -> impl Iterator<Item = (Option<Kind>, &mut Surplus)> {
+    pub(super) fn by_kind_mut(&mut self) -> impl Iterator<Item = (Option<Kind>, &mut ReadyQueue)> {
         let by_kind = self.by_kind.iter_mut().map(|(&kind, tasks)| (Some(kind), tasks));
         by_kind.chain([(None, &mut self.common)])
     }
 
-    pub(super) fn iter_mut(&mut self) -> impl Iterator<Item = &mut Surplus> {
+    pub(super) fn iter_mut(&mut self) -> impl Iterator<Item = &mut ReadyQueue> {
         self.by_kind_mut().map(|(_, tasks)| tasks)
     }
 
@@ -109,8 +109,8 @@ impl Queues {
     }
 
     /// Adds children of a common kind that all have this label, without unpacking them.
-    pub(super) fn push_brood(&mut self, label: &Label, brood: Brood) {
-        self.common.push_brood(label, brood);
+    pub(super) fn push_children(&mut self, label: &Label, child_batch: ChildBatch) {
+        self.common.push_children(label, child_batch);
     }
 
     /// A worker has joined or gone, or something has changed at another bank.
@@ -164,10 +164,10 @@ impl Queues {
     }
 
     /// Moves one run of tasks to disk, if too many wait in memory.
-    pub(super) fn spill(&mut self, cancelled: &Cancelled, allowance: Allowance, turn: u64) {
+    pub(super) fn spill(&mut self, cancelled: &Cancelled, budget: Budget, turn: u64) {
         match self.next_to_spill(cancelled) {
             Some((queue, job)) => {
-                self.iter_mut().nth(queue).expect("it was just seen").spill(job, allowance)
+                self.iter_mut().nth(queue).expect("it was just seen").spill(job, budget)
             }
             None => self.iter_mut().for_each(|tasks| tasks.recall_worn(turn)),
         }
@@ -182,7 +182,7 @@ impl Queues {
         }
         let (mut total, mut largest) = (0, None);
         for (queue, tasks) in queues() {
-            for (job, bytes) in tasks.footprints().filter(|(job, _)| !cancelled.contains(job)) {
+            for (job, bytes) in tasks.sizes().filter(|(job, _)| !cancelled.contains(job)) {
                 total += bytes;
                 if bytes >= most / SMALLEST_PART && tasks.in_memory().count(job, None, 2) >= 2 {
                     largest = largest.max(Some((bytes, queue, job)));

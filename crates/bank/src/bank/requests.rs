@@ -10,9 +10,9 @@ use allback_protocol::task::Place;
 use allback_protocol::{BankId, JobId, TableId, WorkerId};
 
 use super::Bank;
-use super::errand::Purpose;
 use super::identities::Identity;
 use super::jobs::FirstTask;
+use super::remote_call::Purpose;
 use super::task::Task;
 
 impl Bank {
@@ -20,8 +20,8 @@ impl Bank {
         let (mut replies, mut room) = (Vec::new(), PAGE_BYTES);
         for request in requests {
             let reply = if room == 0 {
-                // Each reply can list 100,000 tables. The teller has the worker ask again at once.
-                self.identities.committing(worker).errands_back += 1;
+                // Each reply can list 100,000 tables. The server has the worker ask again at once.
+                self.identities.committing(worker).remote_calls_back += 1;
                 Reply::Later
             } else if !role.may_request(&request) {
                 Reply::Refused(Refusal::NotAllowed(role))
@@ -49,7 +49,7 @@ impl Bank {
                 let share = self.open_table(Some(contents));
                 Ok(Reply::Table(self.hand_out(worker, share), Extent::default()))
             }
-            Request::OpenBlanks { home, count } => Ok(self.keep_blanks(worker, home, count)),
+            Request::ReserveIds { home, count } => Ok(self.keep_reserved_ids(worker, home, count)),
             Request::Fill { table, references } => self.fill(worker, table, references),
             Request::KeepReferences(table) => self.keep_references(worker, table),
             Request::KeepBorrowed(table) => self.keep_borrowed(worker, table),
@@ -121,7 +121,7 @@ impl Bank {
     }
 
     pub(super) fn delete(&mut self, job: JobId) -> Result<Reply, Refusal> {
-        self.arrears.give_back(self.jobs.delete(job)?.chain(self.lemmas.forget(job)));
+        self.deferred.give_back(self.jobs.delete(job)?.chain(self.lemmas.forget(job)));
         Ok(Reply::Ok)
     }
 
@@ -141,11 +141,11 @@ impl Bank {
 
 /// Whether the request is for more handles, from an identity that has all that it may have.
 fn keeps_too_many(identity: &Identity, request: &Request) -> bool {
-    // The shares that an errand has fetched stay with the identity until it collects them.
-    let is_new = |purpose| !identity.errands.contains_key(&purpose);
+    // The shares that a remote call has fetched stay with the identity until it collects them.
+    let is_new = |purpose| !identity.remote_calls.contains_key(&purpose);
     identity.handles.len() >= MAX_KEPT_TABLES
         && match *request {
-            Request::OpenBlanks { home, .. } => is_new(Purpose::Blanks(home)),
+            Request::ReserveIds { home, .. } => is_new(Purpose::ReservedIds(home)),
             Request::KeepReferences(table) => is_new(Purpose::References(table)),
             Request::OpenTable
             | Request::OpenTableWith(_)

@@ -15,10 +15,10 @@ use allback_protocol::{AccountId, BankId, ScopeId};
 use serde::{Deserialize, Serialize};
 
 use super::events::Stamp;
-use super::footprints::{Footprint, Footprints};
-use super::parcel::{Ending, Failure, Parcel};
 use super::results::Results;
+use super::sizes::{MemorySize, SizesByJob};
 use super::task::Task;
+use super::task_report::{Ending, Failure, TaskReport};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Scopes {
@@ -26,7 +26,7 @@ pub(super) struct Scopes {
     /// Each scope that has a continuation, under that task's job and under its scope.
     within: BTreeSet<(AccountId, ScopeId)>,
     /// Of the scopes that have a continuation.
-    footprints: Footprints,
+    sizes: SizesByJob,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -39,13 +39,13 @@ pub(super) struct Scope {
     is_part: bool,
 }
 
-/// What a parcel for a scope calls for.
+/// What a report for a scope calls for.
 pub(super) enum Filed {
     Nothing,
     /// The scope's other tasks are to be dropped.
     Cancel,
     /// This must go to the home of the scope's job.
-    Failure(Parcel),
+    Failure(TaskReport),
 }
 
 /// What follows a scope whose account has closed.
@@ -123,39 +123,43 @@ impl Scopes {
     pub fn insert(&mut self, id: ScopeId, scope: Scope) {
         self.within.extend(scope.enclosing().map(|account| (account, id)));
         if let Some(continuation) = &scope.continuation {
-            self.footprints.add(footprint(continuation, scope.results.bytes()));
+            self.sizes.add(memory_size(continuation, scope.results.bytes()));
         }
         self.open.insert(id, scope);
     }
 
-    /// Files a parcel's contents, and only then takes its share back.
-    pub fn file(&mut self, parcel: Parcel, ledger: &mut Ledger) -> Filed {
-        let scope = self.open.get_mut(&parcel.share.account()).expect("the caller found it");
+    /// Files a report's contents, and only then takes its share back.
+    pub fn file(&mut self, report: TaskReport, ledger: &mut Ledger) -> Filed {
+        let scope = self.open.get_mut(&report.share.account()).expect("the caller found it");
         let (Some(continuation), None | Some(Ending::Cancelled)) =
             (&mut scope.continuation, scope.ending)
         else {
-            parcel.discard(ledger);
+            report.discard(ledger);
             return Filed::Nothing;
         };
-        let results = Results::new(parcel.outputs, parcel.tables);
-        self.footprints.add((continuation.job(), results.bytes()));
+        let results = Results::new(report.outputs, report.tables);
+        self.sizes.add((continuation.job(), results.bytes()));
         scope.results.append(results);
-        scope.ending = scope.ending.max(parcel.ending);
-        ledger.give_back(parcel.share);
+        scope.ending = scope.ending.max(report.ending);
+        ledger.give_back(report.share);
 
-        if scope.results.bytes() > MAX_RESULTS_BYTES || parcel.has_overflowed {
+        if scope.results.bytes() > MAX_RESULTS_BYTES || report.has_overflowed {
             scope.ending = Some(Ending::Abandoned);
-            return Filed::Failure(Parcel::over_limit(continuation, Limit::ScopeResults, ledger));
+            return Filed::Failure(TaskReport::over_limit(
+                continuation,
+                Limit::ScopeResults,
+                ledger,
+            ));
         }
-        if parcel.ending == Some(Ending::Cancelled) { Filed::Cancel } else { Filed::Nothing }
+        if report.ending == Some(Ending::Cancelled) { Filed::Cancel } else { Filed::Nothing }
     }
 
     /// The continuation must not run on the results that the scope has. Gives what fails its job.
-    pub fn fail(&mut self, id: ScopeId, error: String, ledger: &mut Ledger) -> Option<Parcel> {
+    pub fn fail(&mut self, id: ScopeId, error: String, ledger: &mut Ledger) -> Option<TaskReport> {
         let scope = self.open.get_mut(&id)?;
         scope.ending = Some(Ending::Abandoned);
         let job = ledger.split(&mut scope.continuation.as_mut()?.job);
-        Some(Parcel { failure: Some(Failure { errors: 0, error }), ..Parcel::empty(job) })
+        Some(TaskReport { failure: Some(Failure { errors: 0, error }), ..TaskReport::empty(job) })
     }
 
     /// The scope's account has closed.
@@ -218,11 +222,11 @@ impl Scopes {
     }
 
     pub fn remembered(&self) -> usize {
-        self.len() + self.within.len() + self.footprints.total()
+        self.len() + self.within.len() + self.sizes.total()
     }
 
-    pub fn footprints(&self) -> &Footprints {
-        &self.footprints
+    pub fn sizes(&self) -> &SizesByJob {
+        &self.sizes
     }
 
     /// One of the continuations that belong to a job or scope.
@@ -239,14 +243,14 @@ impl Scopes {
     fn take_continuation(&mut self, id: ScopeId) -> Option<Task> {
         let scope = self.open.get_mut(&id)?;
         let task = scope.continuation.take()?;
-        self.footprints.remove(footprint(&task, scope.results.bytes()));
+        self.sizes.remove(memory_size(&task, scope.results.bytes()));
         enclosing(&task).for_each(|account| _ = self.within.remove(&(account, id)));
         Some(task)
     }
 }
 
-fn footprint(continuation: &Task, result_bytes: usize) -> Footprint {
-    let (job, bytes) = continuation.footprint();
+fn memory_size(continuation: &Task, result_bytes: usize) -> MemorySize {
+    let (job, bytes) = continuation.memory_size();
     (job, FRONTIER_LEVEL_BYTES + bytes + result_bytes)
 }
 
@@ -273,8 +277,9 @@ fn a_continuation_runs_after_a_cancellation_but_never_after_a_task_was_abandoned
         let mut scope = ledger.open();
         scopes.insert(scope.account(), Scope::before(continuation));
         for &ending in endings {
-            let parcel = Parcel { ending: Some(ending), ..Parcel::empty(ledger.split(&mut scope)) };
-            scopes.file(parcel, &mut ledger);
+            let report =
+                TaskReport { ending: Some(ending), ..TaskReport::empty(ledger.split(&mut scope)) };
+            scopes.file(report, &mut ledger);
         }
         match scopes.close(scope.account(), &mut ledger) {
             Some(Closed::Run(_)) => assert!(!endings.contains(&Abandoned)),

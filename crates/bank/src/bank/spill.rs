@@ -1,21 +1,21 @@
 //! The tasks of one job that wait on disk: an external priority queue, made of sorted runs.
 //!
-//! Each run is a [volume](Volumes), so the replica decides when its bytes leave memory, and the books
+//! Each run is a [blob](Blobs), so the replica decides when its bytes leave memory, and the state
 //! are the same either way. `journal/spill.md` has the reasons.
 
 use std::collections::BTreeMap;
 
 use allback_credit::Bundle;
-use allback_protocol::volume::{Volume, VolumeId};
+use allback_protocol::blob::{Blob, BlobId};
 use allback_protocol::{ScopeId, codec};
 use serde::{Deserialize, Serialize};
 
-use super::arrears::{Allowance, Chore};
+use super::blobs::Blobs;
+use super::deferred::{Budget, Deferred};
 use super::task::Task;
-use super::volumes::Volumes;
 
-/// Letting go of a volume may take as long as dropping some hundreds of tasks.
-const VOLUMES_PER_CHORE: usize = 16;
+/// Letting go of a blob may take as long as dropping some hundreds of tasks.
+const BLOBS_PER_ITEM: usize = 16;
 
 /// Each time that so much of a run has been read, the disk is asked for twice as much.
 const STRIDE_BYTES: usize = 64 << 10;
@@ -26,12 +26,12 @@ pub(super) type Rank = (i32, u32);
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Spill {
     /// By the rank of their next task, and then by age.
-    runs: BTreeMap<(Rank, u64), Run>,
+    runs: BTreeMap<(Rank, u64), TaskRun>,
     /// How many runs there have been.
     written: u64,
-    pub(super) volumes: Volumes,
+    pub(super) blobs: Blobs,
     tasks: usize,
-    /// The size of those tasks. The rest of the volumes has been read.
+    /// The size of those tasks. The rest of the blobs has been read.
     unread_bytes: u64,
     /// Their shares of scopes, and all their others. So they can be dropped without being read.
     scopes: Bundle,
@@ -40,8 +40,8 @@ pub(super) struct Spill {
 
 /// Tasks in the order in which they should run.
 #[derive(Debug, Serialize, Deserialize)]
-struct Run {
-    volume: VolumeId,
+struct TaskRun {
+    blob: BlobId,
     /// Where the first that has not been read begins, and how many are left from there on.
     offset: usize,
     tasks: usize,
@@ -94,20 +94,20 @@ impl Spill {
         bytes.shrink_to_fit();
         self.unread_bytes += bytes.len() as u64;
         (self.written, self.tasks) = (self.written + 1, self.tasks + count);
-        let volume = self.volumes.add(bytes);
+        let blob = self.blobs.add(bytes);
         self.runs
-            .insert(key, Run { volume, offset: 0, tasks: count, lowest_priority, has_members });
+            .insert(key, TaskRun { blob, offset: 0, tasks: count, lowest_priority, has_members });
     }
 
-    /// Gives `take` the best tasks, for as long as `allowance` lasts.
-    pub fn read_best(&mut self, allowance: &mut Allowance, mut take: impl FnMut(Task)) {
-        while !allowance.is_spent()
+    /// Gives `take` the best tasks, for as long as `budget` lasts.
+    pub fn read_best(&mut self, budget: &mut Budget, mut take: impl FnMut(Task)) {
+        while !budget.is_spent()
             && let Some(((_, serial), run)) = self.runs.pop_last()
         {
             let rival = self.best();
             self.read(serial, run, &mut take, |task| {
-                let is_due = Some(task.rank()) >= rival && !allowance.is_spent();
-                allowance.spend(is_due.into(), if is_due { task.payload.len() } else { 0 });
+                let is_due = Some(task.rank()) >= rival && !budget.is_spent();
+                budget.spend(is_due.into(), if is_due { task.payload.len() } else { 0 });
                 is_due
             });
         }
@@ -125,21 +125,24 @@ impl Spill {
         self.read_whole(oldest, take);
     }
 
-    /// If most of the volumes has been read, gives `take` what is left of the run that wastes most.
+    /// If most of the blobs has been read, gives `take` what is left of the run that wastes most.
     ///
     /// A best-first search reads the beginnings of all runs, and would keep their files to its end.
     pub fn read_worn(&mut self, take: impl FnMut(Task)) {
-        if self.volumes.bytes() > 2 * self.unread_bytes {
+        if self.blobs.bytes() > 2 * self.unread_bytes {
             let most_worn = self.runs.iter().max_by_key(|(_, run)| run.offset);
             self.read_whole(most_worn.map(|(&key, _)| key), take);
         }
     }
 
     /// Ends tasks that will not run.
-    pub fn into_chores(self) -> Vec<Chore> {
-        let volumes: Vec<Volume> = self.volumes.all();
-        let unmap = volumes.chunks(VOLUMES_PER_CHORE).map(|some| Chore::Unmap(some.to_vec()));
-        [Chore::Abandon(self.scopes), Chore::Spend(self.others)].into_iter().chain(unmap).collect()
+    pub fn into_deferred(self) -> Vec<Deferred> {
+        let blobs: Vec<Blob> = self.blobs.all();
+        let unmap = blobs.chunks(BLOBS_PER_ITEM).map(|some| Deferred::Unmap(some.to_vec()));
+        [Deferred::Abandon(self.scopes), Deferred::Spend(self.others)]
+            .into_iter()
+            .chain(unmap)
+            .collect()
     }
 
     fn read_whole(&mut self, key: Option<(Rank, u64)>, take: impl FnMut(Task)) {
@@ -152,13 +155,13 @@ impl Spill {
     fn read(
         &mut self,
         serial: u64,
-        mut run: Run,
+        mut run: TaskRun,
         mut take: impl FnMut(Task),
         mut is_due: impl FnMut(&Task) -> bool,
     ) {
-        let bytes = self.volumes.read(run.volume);
+        let bytes = self.blobs.read(run.blob);
         if run.offset == 0 {
-            self.volumes.read_ahead(run.volume, 0..2 * STRIDE_BYTES);
+            self.blobs.read_ahead(run.blob, 0..2 * STRIDE_BYTES);
         }
         while run.tasks > 0 {
             let (task, len): (Task, _) =
@@ -173,12 +176,12 @@ impl Spill {
             tables.iter().chain([&task.job]).for_each(|share| self.others.remove(share));
             if run.offset % STRIDE_BYTES + len >= STRIDE_BYTES {
                 let start = (run.offset + len) / STRIDE_BYTES * STRIDE_BYTES;
-                self.volumes.read_ahead(run.volume, start..start + 2 * STRIDE_BYTES.max(len));
+                self.blobs.read_ahead(run.blob, start..start + 2 * STRIDE_BYTES.max(len));
             }
             (run.offset, run.tasks) = (run.offset + len, run.tasks - 1);
             (self.unread_bytes, self.tasks) = (self.unread_bytes - len as u64, self.tasks - 1);
             take(task);
         }
-        self.volumes.remove(run.volume);
+        self.blobs.remove(run.blob);
     }
 }

@@ -11,7 +11,7 @@ use allback_protocol::{AccountId, BankId};
 use serde::{Deserialize, Serialize};
 
 use super::channel::Item;
-use super::parcel::Parcel;
+use super::task_report::TaskReport;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Sums {
@@ -21,21 +21,21 @@ pub(super) struct Sums {
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Owed {
-    counts: BTreeMap<AccountId, Parcel>,
+    counts: BTreeMap<AccountId, TaskReport>,
     returns: BTreeMap<(AccountId, Issuer), Return>,
 }
 
 impl Sums {
-    /// Takes a parcel that has nothing but counts.
-    pub fn add_counts(&mut self, parcel: Parcel, ledger: &mut Ledger) {
-        let account = parcel.share.account();
+    /// Takes a report that has nothing but counts.
+    pub fn add_counts(&mut self, report: TaskReport, ledger: &mut Ledger) {
+        let account = report.share.account();
         match self.by_bank.entry(account.home()).or_default().counts.entry(account) {
-            Entry::Vacant(entry) => _ = entry.insert(parcel),
+            Entry::Vacant(entry) => _ = entry.insert(report),
             Entry::Occupied(mut sum) => {
-                sum.get_mut().tally.merge(parcel.tally);
-                sum.get_mut().counters.merge(&parcel.counters);
-                sum.get_mut().has_overflowed |= parcel.has_overflowed;
-                parcel.discard(ledger);
+                sum.get_mut().tally.merge(report.tally);
+                sum.get_mut().counters.merge(&report.counters);
+                sum.get_mut().has_overflowed |= report.has_overflowed;
+                report.discard(ledger);
             }
         }
     }
@@ -58,14 +58,14 @@ impl Sums {
     /// Gives up all that waits for `bank`.
     pub fn take(&mut self, bank: BankId) -> impl Iterator<Item = Item> + use<> {
         let Owed { counts, returns } = self.by_bank.remove(&bank).unwrap_or_default();
-        let counts = counts.into_values().map(|parcel| Item::Parcel(Box::new(parcel)));
+        let counts = counts.into_values().map(|report| Item::TaskReport(Box::new(report)));
         counts.chain(returns.into_values().map(Item::Return))
     }
 
     /// All the credit here, with the bank that it is for.
     pub fn credit(&self) -> impl Iterator<Item = (BankId, Credit)> {
         self.by_bank.iter().flat_map(|(&bank, owed)| {
-            let shares = owed.counts.values().flat_map(Parcel::shares).map(Share::credit);
+            let shares = owed.counts.values().flat_map(TaskReport::shares).map(Share::credit);
             shares.chain(owed.returns.values().map(Return::credit)).map(move |it| (bank, it))
         })
     }

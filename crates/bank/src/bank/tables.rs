@@ -2,7 +2,7 @@
 
 use allback_credit::Share;
 use allback_protocol::commit::{self, Refusal, Reply};
-use allback_protocol::limits::{MAX_BLANKS, MAX_PAYLOAD_BYTES};
+use allback_protocol::limits::{MAX_PAYLOAD_BYTES, MAX_RESERVED_IDS};
 use allback_protocol::membership::Removal;
 use allback_protocol::message::Lane;
 use allback_protocol::nesting::Extent;
@@ -14,10 +14,10 @@ use allback_protocol::{BankId, TableId, WorkerId};
 use super::Bank;
 use super::channel::Item;
 use super::contents::{Cleanup, Contents, References};
-use super::errand::{Errand, Purpose};
 use super::identities::Identity;
-use super::parcel::Parcel;
+use super::remote_call::{Purpose, RemoteCall};
 use super::task::Task;
+use super::task_report::TaskReport;
 
 impl Bank {
     /// Opens a table here. Its `contents`, if any, are kept until it is freed.
@@ -29,20 +29,30 @@ impl Bank {
         share
     }
 
-    /// Gives the worker handles to new blanks of `home`, or sends there for them.
-    pub(super) fn keep_blanks(&mut self, worker: WorkerId, home: BankId, count: u32) -> Reply {
-        let (purpose, identity) = (Purpose::Blanks(home), self.identities.committing(worker));
-        let blanks = if home == self.id {
-            Some(self.open_blanks(count))
-        } else if identity.errands.contains_key(&purpose) {
+    /// Gives the worker handles to new reserved ids of `home`, or sends there for them.
+    pub(super) fn keep_reserved_ids(
+        &mut self,
+        worker: WorkerId,
+        home: BankId,
+        count: u32,
+    ) -> Reply {
+        let (purpose, identity) = (Purpose::ReservedIds(home), self.identities.committing(worker));
+        let reserved_ids = if home == self.id {
+            Some(self.reserve_ids(count))
+        } else if identity.remote_calls.contains_key(&purpose) {
             identity.collect(purpose)
         } else {
-            return self.send_errand(worker, purpose, home, Errand::Open { worker, home, count });
+            return self.send_remote_call(
+                worker,
+                purpose,
+                home,
+                RemoteCall::Open { worker, home, count },
+            );
         };
-        blanks.map_or(Reply::Later, |blanks| self.hand_out_all(worker, blanks))
+        reserved_ids.map_or(Reply::Later, |reserved_ids| self.hand_out_all(worker, reserved_ids))
     }
 
-    /// Has the home of the blank `table` keep `references` in it.
+    /// Has the home of the reserved id `table` keep `references` in it.
     pub(super) fn fill(
         &mut self,
         worker: WorkerId,
@@ -50,7 +60,7 @@ impl Bank {
         references: Vec<(TableId, Extent)>,
     ) -> Result<Reply, Refusal> {
         let (purpose, identity) = (Purpose::Fill(table), self.identities.committing(worker));
-        if identity.errands.contains_key(&purpose) {
+        if identity.remote_calls.contains_key(&purpose) {
             return Ok(identity.collect(purpose).map_or(Reply::Later, |_| Reply::Ok));
         }
         let contents = self.gather(worker, commit::Contents { references, cleanup: None })?;
@@ -58,8 +68,8 @@ impl Bank {
             self.keep_contents(table, contents);
             return Ok(Reply::Ok);
         }
-        let errand = Errand::Fill { worker, table, contents: contents.into() };
-        Ok(self.send_errand(worker, purpose, table.home(), errand))
+        let remote_call = RemoteCall::Fill { worker, table, contents: contents.into() };
+        Ok(self.send_remote_call(worker, purpose, table.home(), remote_call))
     }
 
     /// Splits shares off the worker's for all that a new table is to hold.
@@ -105,15 +115,15 @@ impl Bank {
         let references = if table.home() == self.id {
             identity.share_of(table).ok_or(Refusal::NoSuchTable)?;
             self.contents.split(table, &mut self.ledger)
-        } else if identity.errands.contains_key(&purpose) {
+        } else if identity.remote_calls.contains_key(&purpose) {
             let Some(references) = identity.collect(purpose) else { return Ok(Reply::Later) };
             references
         } else if self.directory.removal(table.home()).is_some_and(Removal::is_loss) {
             return Err(Refusal::ContentsLost(table));
         } else {
             let share = self.ledger.split(identity.share_of(table).ok_or(Refusal::NoSuchTable)?);
-            let errand = Errand::Out { worker, table: share };
-            return Ok(self.send_errand(worker, purpose, table.home(), errand));
+            let remote_call = RemoteCall::Out { worker, table: share };
+            return Ok(self.send_remote_call(worker, purpose, table.home(), remote_call));
         };
         Ok(self.hand_out_all(worker, references))
     }
@@ -127,18 +137,18 @@ impl Bank {
         let (identity, purpose) = (self.identities.committing(worker), Purpose::Borrowed(table));
         let mut issued = if table.home() == self.id {
             self.issue(table)
-        } else if identity.errands.contains_key(&purpose) {
+        } else if identity.remote_calls.contains_key(&purpose) {
             let Some(issued) = identity.collect(purpose) else { return Ok(Reply::Later) };
             issued
         } else {
-            let errand = Errand::Issue { worker, table };
-            return Ok(self.send_errand(worker, purpose, table.home(), errand));
+            let remote_call = RemoteCall::Issue { worker, table };
+            return Ok(self.send_remote_call(worker, purpose, table.home(), remote_call));
         };
         let (share, extent) = issued.pop().ok_or(Refusal::NoSuchTable)?;
         Ok(Reply::Table(self.hand_out(worker, share), extent))
     }
 
-    /// One more share of a table whose books are here, if it is open.
+    /// One more share of a table whose account is here, if it is open.
     fn issue(&mut self, table: TableId) -> References {
         if self.catalog.is_orphan(table) {
             // The count found no share of it. Without one, the borrower would clear its epoch and
@@ -169,33 +179,34 @@ impl Bank {
         }
     }
 
-    pub(super) fn run_errand(&mut self, errand: Errand) {
-        match errand {
-            Errand::Out { worker, table: share } => {
+    pub(super) fn run_remote_call(&mut self, remote_call: RemoteCall) {
+        match remote_call {
+            RemoteCall::Out { worker, table: share } => {
                 let table = share.account();
                 let references = self.contents.split(table, &mut self.ledger);
-                self.answer_errand(worker, Purpose::References(table), references);
+                self.answer_remote_call(worker, Purpose::References(table), references);
                 self.ledger.give_back(share);
             }
-            Errand::Issue { worker, table } => {
+            RemoteCall::Issue { worker, table } => {
                 let issued = self.issue(table);
-                self.answer_errand(worker, Purpose::Borrowed(table), issued);
+                self.answer_remote_call(worker, Purpose::Borrowed(table), issued);
             }
-            Errand::Open { worker, home, count } => {
-                let blanks = self.open_blanks(count);
-                self.answer_errand(worker, Purpose::Blanks(home), blanks);
+            RemoteCall::Open { worker, home, count } => {
+                let reserved_ids = self.reserve_ids(count);
+                self.answer_remote_call(worker, Purpose::ReservedIds(home), reserved_ids);
             }
-            Errand::Fill { worker, table, contents } => {
+            RemoteCall::Fill { worker, table, contents } => {
                 self.keep_contents(table, *contents);
-                self.answer_errand(worker, Purpose::Fill(table), Vec::new());
+                self.answer_remote_call(worker, Purpose::Fill(table), Vec::new());
             }
-            Errand::Back { worker, purpose, references } => {
-                // An errand that was abandoned and made again comes back twice.
-                let awaits = |it: &&mut Identity| matches!(it.errands.get(&purpose), Some(None));
+            RemoteCall::Back { worker, purpose, references } => {
+                // A remote call that was abandoned and made again comes back twice.
+                let awaits =
+                    |it: &&mut Identity| matches!(it.remote_calls.get(&purpose), Some(None));
                 match self.identities.live.get_mut(&worker).filter(awaits) {
                     Some(identity) => {
-                        identity.errands.insert(purpose, Some(references));
-                        identity.errands_back += 1;
+                        identity.remote_calls.insert(purpose, Some(references));
+                        identity.remote_calls_back += 1;
                     }
                     None => {
                         references.into_iter().for_each(|(share, _)| self.ledger.give_back(share))
@@ -227,26 +238,27 @@ impl Bank {
 
     /// Nobody reads what a clean-up task reports, and its failure stops no other, unless they have
     /// outgrown a bank.
-    pub(super) fn file_for_cleanup(&mut self, mut parcel: Parcel) {
-        if parcel.ending.is_some() {
-            self.cancel(parcel.share.account());
+    pub(super) fn file_for_cleanup(&mut self, mut report: TaskReport) {
+        if report.ending.is_some() {
+            self.cancel(report.share.account());
         }
-        if let Some(failure) = parcel.failure.take() {
+        if let Some(failure) = report.failure.take() {
             self.events.push(EventKind::CleanupFailed { error: failure.error });
         }
-        parcel.discard(&mut self.ledger);
+        report.discard(&mut self.ledger);
     }
 
-    fn open_blanks(&mut self, count: u32) -> References {
-        let blanks: Vec<_> = (0..count.min(MAX_BLANKS)).map(|_| self.ledger.open()).collect();
-        blanks.iter().for_each(|share| self.catalog.open_blank(share.account()));
-        blanks.into_iter().map(|share| (share, Extent::default())).collect()
+    fn reserve_ids(&mut self, count: u32) -> References {
+        let reserved_ids: Vec<_> =
+            (0..count.min(MAX_RESERVED_IDS)).map(|_| self.ledger.open()).collect();
+        reserved_ids.iter().for_each(|share| self.catalog.reserve_id(share.account()));
+        reserved_ids.into_iter().map(|share| (share, Extent::default())).collect()
     }
 
     /// Keeps `contents` until `table` is freed, unless it is freed already or has them already.
     fn keep_contents(&mut self, table: TableId, contents: Contents) {
         if self.catalog.is_orphan(table) {
-            // A lost table keeps nothing, but whoever was lent it as a draft counts on that.
+            // A lost table keeps nothing, but whoever was lent it as an unsaved table counts on that.
             return self
                 .epochs
                 .hold_back_for_another(contents.references.into_iter().map(|it| it.0));
@@ -257,15 +269,21 @@ impl Bank {
         }
     }
 
-    fn send_errand(&mut self, worker: WorkerId, why: Purpose, to: BankId, errand: Errand) -> Reply {
-        self.identities.committing(worker).errands.insert(why, None);
-        self.channels.with(to).push(Lane::Work, &Item::Errand(errand));
+    fn send_remote_call(
+        &mut self,
+        worker: WorkerId,
+        why: Purpose,
+        to: BankId,
+        remote_call: RemoteCall,
+    ) -> Reply {
+        self.identities.committing(worker).remote_calls.insert(why, None);
+        self.channels.with(to).push(Lane::Work, &Item::RemoteCall(remote_call));
         Reply::Later
     }
 
-    fn answer_errand(&mut self, worker: WorkerId, purpose: Purpose, references: References) {
-        let errand = Errand::Back { worker, purpose, references };
-        self.channels.with(worker.bank).push(Lane::Work, &Item::Errand(errand));
+    fn answer_remote_call(&mut self, worker: WorkerId, purpose: Purpose, references: References) {
+        let remote_call = RemoteCall::Back { worker, purpose, references };
+        self.channels.with(worker.bank).push(Lane::Work, &Item::RemoteCall(remote_call));
     }
 
     fn hand_out_all(&mut self, worker: WorkerId, shares: References) -> Reply {
@@ -275,7 +293,7 @@ impl Bank {
 }
 
 #[test]
-fn what_is_put_in_a_draft_whose_home_was_written_off_is_held_back() {
+fn what_is_put_in_an_unsaved_table_whose_home_was_written_off_is_held_back() {
     let (mut bank, outer) = (Bank::new(BankId::FIRST), TableId::new(BankId(1), 0));
     bank.catalog.adopt(outer, None);
     let (inner, born) = (bank.open_table(None), WorkerId { bank: BankId::FIRST, serial: 0 });

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::events::Stamp;
-use super::footprints::Footprint;
+use super::sizes::MemorySize;
 
 /// After this many fences, people are told of a task.
 const SUSPECT_FENCES: u32 = 3;
@@ -121,7 +121,7 @@ impl Task {
     }
 
     /// What it counts against the limit on a bank's frontier.
-    pub fn footprint(&self) -> Footprint {
+    pub fn memory_size(&self) -> MemorySize {
         let shares = FRONTIER_SHARE_BYTES * self.tables.len();
         (self.job(), FRONTIER_TASK_BYTES + shares + self.payload.len())
     }

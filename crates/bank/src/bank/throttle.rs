@@ -1,8 +1,8 @@
 //! Keeps the outboxes within a limit, by starting no tasks of the jobs that fill them.
 //!
 //! While another bank is down or slow, what is addressed to it piles up here. Refusing commits would
-//! stop every job on a worker. Instead a **throttled** job's tasks wait in the surplus, where they make
-//! nothing new. Runs that have begun go on, and are committed as usual.
+//! stop every job on a worker. Instead a **throttled** job's tasks wait in the ready queue, where they
+//! make nothing new. Runs that have begun go on, and are committed as usual.
 //!
 //! This cannot deadlock: a channel empties without any task running.
 

@@ -9,7 +9,7 @@ use allback_protocol::limits::{MAX_COMMIT_BYTES, MAX_PAYLOAD_BYTES};
 use allback_protocol::task::{Output, Spawn};
 use allback_protocol::{AccountId, TaskId, codec};
 
-use super::identities::{Identity, Lender};
+use super::identities::{Identity, ShareSource};
 
 /// Why a commit is refused and its sender fenced. A correct worker never causes one.
 #[derive(Debug, thiserror::Error)]
@@ -34,7 +34,7 @@ pub(super) fn vet(
     role: Role,
     commit: &Commit,
     pool: &mut Pool,
-) -> Result<Vec<(AccountId, Lender)>, Breach> {
+) -> Result<Vec<(AccountId, ShareSource)>, Breach> {
     if !role.may_commit(commit) {
         return Err(Breach::NotAllowed(role));
     }
@@ -100,7 +100,7 @@ fn cover_with_what_ended(
 }
 
 /// Rarely, what ended does not cover what began: a task flushed, or passed on a kept handle.
-fn find_lenders(identity: &Identity, pool: &Pool) -> Result<Vec<(AccountId, Lender)>, Breach> {
+fn find_lenders(identity: &Identity, pool: &Pool) -> Result<Vec<(AccountId, ShareSource)>, Breach> {
     let lenders = identity.lenders(pool.uncovered()).map_err(Breach::NoShare)?;
     Ok(lenders.into_iter().collect())
 }

@@ -156,7 +156,7 @@ fn measure(
         })?,
     };
     let client = connected.get_or_init(|| client);
-    let mut run = Run {
+    let mut run = Benchmark {
         client,
         cluster: cluster.as_ref(),
         dir: cluster.as_ref().map(|cluster| cluster.dir.as_path()).or(args.dir.as_deref()),
@@ -175,7 +175,7 @@ fn measure(
 }
 
 /// Does what belongs to the timed span: progress, faults, and reading the costs at both ends.
-struct Run<'a> {
+struct Benchmark<'a> {
     client: &'a Client,
     cluster: Option<&'a Cluster>,
     dir: Option<&'a Path>,
@@ -194,7 +194,7 @@ struct Costs {
     cpu: Option<[Duration; 2]>,
 }
 
-impl Observer for Run<'_> {
+impl Observer for Benchmark<'_> {
     fn submitting(&mut self, name: &str, tasks: u64) {
         *self.current.lock() = Some((self.client.clone(), name.into()));
         if self.costs.is_empty() {
@@ -225,7 +225,7 @@ impl Observer for Run<'_> {
     }
 }
 
-impl Run<'_> {
+impl Benchmark<'_> {
     fn read_costs(&mut self) {
         self.costs.push(Costs {
             cpu: self

@@ -1,4 +1,4 @@
-//! Tiny tasks, which a thread runs one after the other without the books.
+//! Tiny tasks, which a thread runs one after the other without the state.
 
 use crate::harness::*;
 use crate::tasks::{Do, Gate, pattern};

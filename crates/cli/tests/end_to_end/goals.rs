@@ -103,7 +103,7 @@ fn a_goal_belongs_to_its_job_and_a_duplicate_lets_go_of_its_tables() {
 }
 
 #[test]
-fn marks_on_disk_outlast_empty_disks_and_a_restore_and_go_with_their_job() {
+fn seen_keys_on_disk_outlast_empty_disks_and_a_restore_and_go_with_their_job() {
     let turn = Turn::take();
     let (mut site, gate) = (Site::start(&turn, 1), Gate::new(&turn, "gate"));
     let (worker, client) = (site.test_worker(), connect(&site.join()));
@@ -112,12 +112,12 @@ fn marks_on_disk_outlast_empty_disks_and_a_restore_and_go_with_their_job() {
     // The rest of the log, so that no replica can catch up without a snapshot.
     done(&client.submit("filler", &Search::Every).unwrap());
 
-    // In the end no replica has a mark that it has not been sent.
+    // In the end no replica has a seen key that it has not been sent.
     for seat in 0..3 {
         site.stop(0, seat);
         fs::remove_dir_all(site.dir(0, seat)).unwrap();
         site.run(0, seat);
-        eventually("it has the volumes", || volumes(&site.dir(0, seat)) > 0);
+        eventually("it has the blobs", || blobs(&site.dir(0, seat)) > 0);
         eventually("it has caught up", || all_are_healthy(&client));
     }
 
@@ -132,7 +132,7 @@ fn marks_on_disk_outlast_empty_disks_and_a_restore_and_go_with_their_job() {
     let counters = done(&client.job("job").unwrap()).counters;
     let many = u64::from(MANY);
     assert_eq!((counters["numbers"], counters["sum"]), (many, many * (many - 1) / 2));
-    eventually("the volumes are deleted", || (0..3).all(|seat| volumes(&site.dir(0, seat)) == 0));
+    eventually("the blobs are deleted", || (0..3).all(|seat| blobs(&site.dir(0, seat)) == 0));
 }
 
 #[test]
@@ -154,7 +154,7 @@ fn numbers(job: &Job) -> u64 {
     job.status().unwrap().counters.get("numbers").copied().unwrap_or(0)
 }
 
-fn volumes(folder: &Path) -> usize {
+fn blobs(folder: &Path) -> usize {
     fs::read_dir(folder.join("volumes")).map_or(0, Iterator::count)
 }
 

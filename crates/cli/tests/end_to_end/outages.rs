@@ -165,8 +165,8 @@ fn carry_on_without(bank: u16) {
     let up = Up::with_test_tasks(&turn, "--banks 3 --workers 6 --slots 20");
     let client = up.client();
     client.submit("chains", &Unattended::Spread(turn.path(""))).unwrap();
-    // A task that has only been lent is still in the first bank's books, and so needs that bank.
-    eventually("each is in the books of its worker's bank", || {
+    // A task that has only been lent is still in the first bank's state, and so needs that bank.
+    eventually("each is in the state of its worker's bank", || {
         let banks = client.status().unwrap().banks;
         let held: Vec<u64> =
             banks.iter().map(|bank| bank.workers.iter().map(|it| it.tasks).sum()).collect();

@@ -67,12 +67,12 @@ fn a_missing_bank_and_one_of_another_cluster_are_shown_as_waits() {
 fn a_new_bank_whose_number_is_taken_and_one_that_has_halted_are_shown_as_waits() {
     let turn = Turn::take();
     let mut site = Site::start(&turn, 2);
-    let (address, dir) = (free_address(), turn.path("namesake"));
+    let (address, dir) = (free_address(), turn.path("duplicate-bank"));
     run(allback(&format!("bank create --bank 1 --peers {address} --dir")).arg(&dir));
-    let mut namesake = site.command(&format!("bank --bank 1 --listen {address} --dir"));
-    let namesake = Process::start(namesake.arg(&dir));
+    let mut duplicate_bank = site.command(&format!("bank --bank 1 --listen {address} --dir"));
+    let duplicate_bank = Process::start(duplicate_bank.arg(&dir));
     assert!(site.expect_wait("status", "own_number")["what"].as_str().unwrap().contains(&address));
-    drop(namesake);
+    drop(duplicate_bank);
     eventually("nothing waits", || site.ask("status --json").json()["waits"] == json!([]));
 
     site.back_up();

@@ -56,7 +56,7 @@ fn bank(client: &Client) -> BankStatus {
     statuses.find_map(|status| status.banks.into_iter().next()).unwrap()
 }
 
-fn volume_bytes(up: &Up) -> u64 {
+fn blob_bytes(up: &Up) -> u64 {
     let folders = fs::read_dir(&up.dir).unwrap().map(|entry| entry.unwrap().path());
     let files = folders.filter_map(|folder| fs::read_dir(folder.join("volumes")).ok()).flatten();
     files.filter_map(|file| file.ok()?.metadata().ok()).map(|file| file.len()).sum()
@@ -123,7 +123,7 @@ fn a_breadth_first_search_of_several_times_the_memory_is_exact_through_faults() 
     until("it is done", &|_| job.status().unwrap().verdict.is_some());
     let counters = done(&job).counters;
     assert_eq!((counters["leaves"], counters["sum"]), (leaves, leaves * (leaves - 1) / 2));
-    eventually("the files are gone", || volume_bytes(&up) == 0);
+    eventually("the files are gone", || blob_bytes(&up) == 0);
 }
 
 #[test]
@@ -144,7 +144,7 @@ fn a_job_that_is_over_the_limit_on_disk_fails_and_one_that_is_cancelled_leaves_n
     let verdict = job.wait_timeout(Duration::from_secs(120)).unwrap().verdict;
     assert_eq!(verdict, Some(Verdict::Cancelled));
     assert_eq!(total(&client, |bank| bank.frontier_bytes + bank.frontier_disk_bytes), 0);
-    eventually("the files are gone", || volume_bytes(&up) == 0);
+    eventually("the files are gone", || blob_bytes(&up) == 0);
 }
 
 /// Gives this thread, and the processes that it starts, a small disk at `dir`. That takes root.
@@ -180,7 +180,7 @@ fn fill_a_disk(turn: &Turn) {
     let address = small["address"].as_str().unwrap();
     assert!(reason.contains(&format!("its disk, which is nearly full at {address}")), "{reason}");
     assert_eq!(done(&honest).counters["tasks"], 1023);
-    eventually("the files are gone", || volume_bytes(&up) == 0);
+    eventually("the files are gone", || blob_bytes(&up) == 0);
     eventually("it has room", || bank(&client).replicas.iter().all(|it| !it.is_short_of_room));
     assert_eq!(up.pids("bank"), replicas);
 }

@@ -172,7 +172,7 @@ fn results_and_frontier_both_at_their_limits() {
 }
 
 #[test]
-fn a_replica_that_lost_its_folder_is_sent_large_books() {
+fn a_replica_that_lost_its_folder_is_sent_large_state() {
     let (watched, tasks) = (Watched::new("--banks 1 --workers 2 --slots 2"), scaled(2_000_000));
     let job = watched.client.submit("wide", &many(tasks / 5000, Growth::Waiters(5000, 1))).unwrap();
     watched.until_frontier(tasks);
@@ -190,7 +190,7 @@ fn a_replica_that_lost_its_folder_is_sent_large_books() {
     let cpu_ms = total(&watched.client, |bank| bank.longest_stall.cpu_ms.into());
     assert!(cpu_ms < 200, "the leader computed for {cpu_ms} ms without serving");
 
-    // The job ends only if the books that count from now on have every share.
+    // The job ends only if the state that counts from now on has every share.
     watched.up.kill_worker_and_leader(&watched.client, 0, 0);
     watched.cancel(&job);
 }
@@ -254,7 +254,7 @@ pub fn many_scopes_are_cancelled() {
 
 #[test]
 #[ignore = "at scale 5 it saves 100,000 tables, which takes minutes"]
-fn banks_with_large_books_are_retired_and_written_off() {
+fn banks_with_large_state_is_retired_and_written_off() {
     let watched = Watched::new("--banks 3 --workers 3 --slots 16 ALLBACK_COPIES=1");
     let (tables, scopes, tasks) = (scaled(20_000), scaled(60_000), scaled(2_000_000));
     let submit = |name, task| watched.client.submit(name, &task).unwrap();
@@ -265,8 +265,8 @@ fn banks_with_large_books_are_retired_and_written_off() {
     let wide = submit("wide", many(tasks / 5000, Growth::Waiters(5000, 1)));
     within(100, "it has grown", || sum(|bank| bank.tasks_surplus) >= tasks / 10 * 9);
     let banks = watched.client.status().unwrap().banks;
-    let books = banks.iter().map(|bank| (bank.tables_live, bank.tasks_surplus, bank.tasks_on_disk));
-    println!("tables, tasks, and those on disk: {:?}", books.collect::<Vec<_>>());
+    let state = banks.iter().map(|bank| (bank.tables_live, bank.tasks_surplus, bank.tasks_on_disk));
+    println!("tables, tasks, and those on disk: {:?}", state.collect::<Vec<_>>());
 
     let remove = |command: &str| {
         let began = Instant::now();

@@ -12,7 +12,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::bounds::Bid;
 use crate::contents::Link;
-use crate::drafts::{Handover, Small};
 use crate::goals::Search;
 use crate::harness::{Turn, eventually, signal};
 use crate::limits::Greed;
@@ -25,6 +24,7 @@ use crate::shared::Share;
 use crate::spill::Breadth;
 use crate::stalls::Growth;
 use crate::time_limits::Timed;
+use crate::unsaved_tables::{Handover, Small};
 
 #[test]
 #[ignore = "not a test: `allback up` runs it as a worker"]

@@ -8,7 +8,7 @@ use allback_protocol::wait::Need;
 use raft::INVALID_ID;
 
 use super::Consensus;
-use crate::seating::Id;
+use crate::configuration::Id;
 use crate::wire::Name;
 use crate::{Output, Term};
 
@@ -118,7 +118,7 @@ impl Consensus {
             let log = &self.node.raft.raft_log;
             let is_stuck =
                 log.committed > log.persisted && now >= self.disk.moved_at + DISK_PATIENCE;
-            let is_hopeless = !self.is_seated() || !self.may_have_quorum(&self.seating);
+            let is_hopeless = !self.is_voter() || !self.may_have_quorum(&self.configuration);
             if self.has_taken_seats() && (is_stuck || is_hopeless) {
                 self.step_down();
             }
@@ -148,16 +148,16 @@ impl Consensus {
             self.wait_for_election();
         }
         let is_calling = self.tend_roll_call(is_due);
-        if is_due && !is_calling && self.is_seated() && self.may_elect(self.applied) {
-            // After a roll call that came to nothing, Raft may still count by its seating.
-            self.configure_raft(&self.seating.clone());
+        if is_due && !is_calling && self.is_voter() && self.may_elect(self.applied) {
+            // After a roll call that came to nothing, Raft may still count by its configuration.
+            self.configure_raft(&self.configuration.clone());
             self.node.campaign().expect("a local message is never refused");
         }
     }
 
     fn forget_leader(&mut self) {
         let leader = std::mem::replace(&mut self.node.raft.leader_id, INVALID_ID);
-        let followers = self.seating.voters.iter().filter(|voter| voter.id != leader);
+        let followers = self.configuration.voters.iter().filter(|voter| voter.id != leader);
         let turn = followers.take_while(|voter| voter.id != self.id()).count() as u64;
         let wait = Duration::from_millis(turn * TURN_MS + self.rng.u64(FIRST_TRY_MS));
         self.election.retry_at = self.clock.now + wait;

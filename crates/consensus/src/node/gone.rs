@@ -16,7 +16,7 @@ impl Consensus {
         if self.peers.at(address).is_some() {
             return Seat::Answers;
         }
-        let has_seat = self.roll().seated().any(|seat| seat.address == *address);
+        let has_seat = self.roll().all_voters().any(|seat| seat.address == *address);
         if has_seat {
             if self.gone.insert(address.clone()) {
                 tracing::warn!("an operator has declared the disk at {address} gone");
@@ -35,7 +35,8 @@ impl Consensus {
         if !self.gone.is_empty() {
             let roll = self.roll();
             self.gone.retain(|address| {
-                self.peers.at(address).is_none() && roll.seated().any(|it| it.address == *address)
+                self.peers.at(address).is_none()
+                    && roll.all_voters().any(|it| it.address == *address)
             });
         }
     }

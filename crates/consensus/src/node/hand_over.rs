@@ -8,9 +8,9 @@ use std::time::Duration;
 use allback_protocol::link::Time;
 use bytes::Bytes;
 
-use super::{Consensus, Role};
+use super::{Consensus, RaftRole};
 use crate::Term;
-use crate::seating::Id;
+use crate::configuration::Id;
 use crate::wire::Message;
 
 /// The longest that the log stands still for the successor. One that needs more would lead badly.
@@ -28,9 +28,9 @@ pub struct HandOver {
 impl Consensus {
     /// Tries to have the voter at `address` lead instead, if this replica still leads in `term`.
     pub fn hand_over(&mut self, term: Term, address: &str) {
-        let mut others = self.seating.voters.iter().filter(|voter| voter.id != self.id());
+        let mut others = self.configuration.voters.iter().filter(|voter| voter.id != self.id());
         if let Some(successor) = others.find(|voter| voter.address == address)
-            && self.role == Role::Leader(term)
+            && self.role == RaftRole::Leader(term)
             && self.hand_over.is_none()
         {
             let give_up_at = self.clock.now + MAX_PAUSE;
@@ -49,9 +49,9 @@ impl Consensus {
         }
         let (raft, last) = (&self.node.raft, self.last().index);
         let has_all = raft.prs().get(successor).is_some_and(|progress| progress.matched == last);
-        if has_all && self.applied.index == last && !self.seating.is_joint() {
+        if has_all && self.applied.index == last && !self.configuration.is_joint() {
             tracing::info!(term, "handing the lead over");
-            for voter in &self.seating.voters {
+            for voter in &self.configuration.voters {
                 self.peers.send(voter.id, Message::Resigned { term, successor });
             }
             self.make_way(successor);

@@ -5,7 +5,7 @@ mod divergence;
 mod election;
 mod gone;
 mod hand_over;
-mod letters;
+mod messages;
 mod ready;
 mod roll_call;
 mod seats;
@@ -20,11 +20,11 @@ use raft::{INVALID_ID, RawNode, StateRole};
 
 use self::clock::{Clock, TICK};
 use self::writes::Disk;
+use crate::configuration::{Configuration, FIRST_REAL_ID, Id};
 use crate::log::Log;
 use crate::peers::{News, Peers};
-use crate::seating::{FIRST_REAL_ID, Id, Seating};
-use crate::wire::{Answer, Name, Presence};
-use crate::{Append, Config, Diverged, Entry, Mark, Output, Position, Saved, Term, Write};
+use crate::wire::{Name, PeerAnswer, Presence};
+use crate::{Append, Config, Diverged, Entry, Output, Position, RestartToken, Saved, Term, Write};
 
 /// One replica's part in keeping a bank's log.
 ///
@@ -38,11 +38,11 @@ pub struct Consensus {
     peers: Peers,
     rng: fastrand::Rng,
     clock: Clock,
-    /// The last entry that was put out, and the seating as of that entry.
+    /// The last entry that was put out, and the configuration as of that entry.
     applied: Position,
-    seating: Seating,
+    configuration: Configuration,
     /// The last [`Output::Lead`] or [`Output::Follow`].
-    role: Role,
+    role: RaftRole,
     election: election::Election,
     complaint: election::Complaint,
     hand_over: Option<hand_over::HandOver>,
@@ -67,7 +67,7 @@ const QUORUM_TICKS: usize = 8;
 const MAX_APPENDS_IN_FLIGHT: usize = 64;
 
 #[derive(Clone, PartialEq)]
-enum Role {
+enum RaftRole {
     Leader(Term),
     Follower(Option<Address>),
 }
@@ -77,15 +77,15 @@ impl Consensus {
     pub fn new(config: Config, saved: Saved, now: Time) -> Consensus {
         assert!(saved.is_whole(), "a log with gaps must be refused when it is read");
         let mut rng = fastrand::Rng::with_seed(config.seed);
-        let mark = config.mark.filter(|mark| mark.fits(&saved));
-        let id = mark.map_or_else(|| rng.u64(FIRST_REAL_ID..), |mark| mark.id);
+        let token = config.token.filter(|token| token.fits(&saved));
+        let id = token.map_or_else(|| rng.u64(FIRST_REAL_ID..), |token| token.id);
         let Saved { term: saved_term, commit, snapshot, entries } = saved;
         let applied = snapshot.as_ref().map_or(Position::default(), |s| s.position);
         let last = entries.last().map_or(applied, |entry| entry.position);
-        let term = saved_term.max(last.term).max(mark.map_or(0, |mark| mark.term));
-        let vote = mark.filter(|mark| mark.term == term).map_or(INVALID_ID, |mark| mark.vote);
+        let term = saved_term.max(last.term).max(token.map_or(0, |token| token.term));
+        let vote = token.filter(|token| token.term == term).map_or(INVALID_ID, |token| token.vote);
         let mut disk = Disk { term: saved_term, last, ..Disk::default() };
-        if mark.is_some() {
+        if token.is_some() {
             tracing::info!(
                 "this replica has forgotten nothing since it last ran, and keeps its vote"
             );
@@ -129,12 +129,12 @@ impl Consensus {
             }),
             clock: Clock { now: Time::ZERO, outside: now, tick_at: TICK },
             applied,
-            seating: Seating::default(),
-            role: Role::Follower(None),
+            configuration: Configuration::default(),
+            role: RaftRole::Follower(None),
             election: Default::default(),
             complaint: Default::default(),
             hand_over: None,
-            roll_call: roll_call::RollCall::new(mark.map_or(0, |mark| mark.promised)),
+            roll_call: roll_call::RollCall::new(token.map_or(0, |token| token.promised)),
             seats: Default::default(),
             gone: BTreeSet::new(),
             snapshots: snapshots::Snapshots::new(&mut rng),
@@ -162,10 +162,10 @@ impl Consensus {
         self.is_dirty = true;
         match self.peers.handle_link(event, self.clock.now) {
             _ if self.diverged.is_some() => {}
-            Some(News::Letter(from, message)) => self.handle_letter(from, message),
+            Some(News::Message(from, message)) => self.handle_message(from, message),
             Some(News::Gone(link, address)) => {
                 let seat = self.declare_gone(&address);
-                self.peers.answer(link, &Answer::Seat(seat));
+                self.peers.answer(link, &PeerAnswer::Seat(seat));
             }
             Some(News::About(address)) => {
                 self.is_stirred = true;
@@ -219,11 +219,15 @@ impl Consensus {
     /// in the `term` that [`Output::Lead`] gave.
     pub fn propose(&mut self, term: Term, entry: Bytes) {
         assert!(!entry.is_empty(), "an empty entry would never be applied");
-        if self.role == Role::Leader(term) && self.is_leader() && self.term() == term {
+        if self.role == RaftRole::Leader(term) && self.is_leader() && self.term() == term {
             if let Some(hand_over) = &mut self.hand_over {
                 return hand_over.held.push(entry);
             }
-            self.append(Entry { position: Position::default(), is_seating: false, data: entry });
+            self.append(Entry {
+                position: Position::default(),
+                is_configuration: false,
+                data: entry,
+            });
         }
     }
 
@@ -255,10 +259,10 @@ impl Consensus {
     }
 
     /// All that has been vouched for so far. Keep it before passing on what has been polled.
-    pub fn mark(&self) -> Mark {
-        Mark {
+    pub fn token(&self) -> RestartToken {
+        RestartToken {
             id: self.id(),
-            lineage: self.seating.lineage,
+            lineage: self.configuration.lineage,
             term: self.term(),
             vote: self.node.raft.vote,
             promised: self.roll_call.promised(),
@@ -272,8 +276,8 @@ impl Consensus {
     }
 
     /// Whether this run of the replica has caught up and been given its seat.
-    pub fn is_seated(&self) -> bool {
-        self.seating.is_seated(self.id())
+    pub fn is_voter(&self) -> bool {
+        self.configuration.is_voter(self.id())
     }
 
     /// Does everything that has become possible.
@@ -300,8 +304,8 @@ impl Consensus {
     }
 
     fn is_unsettled(&self) -> bool {
-        self.role == Role::Follower(None)
-            || self.seating.is_joint()
+        self.role == RaftRole::Follower(None)
+            || self.configuration.is_joint()
             || self.has_learners()
             || self.hand_over.is_some()
     }
@@ -314,14 +318,17 @@ impl Consensus {
 
     fn keep_links(&mut self) {
         let roll = self.roll();
-        let seated = roll.seated().chain(self.seating.seated()).map(|replica| &replica.address);
-        let wanted = seated.chain(&self.config.peers).cloned().collect();
+        let all_voters = roll
+            .all_voters()
+            .chain(self.configuration.all_voters())
+            .map(|replica| &replica.address);
+        let wanted = all_voters.chain(&self.config.peers).cloned().collect();
         self.peers.keep(wanted, self.clock.now);
     }
 
     fn presence(&self) -> Presence {
         let (last, is_blank) = (self.last(), self.node.raft.raft_log.persisted == 0);
-        let lineage = (!self.seating.voters.is_empty()).then_some(self.seating.lineage);
+        let lineage = (!self.configuration.voters.is_empty()).then_some(self.configuration.lineage);
         let address = self.config.address.clone();
         Presence {
             name: Name { bank: self.config.bank, lineage, address, id: self.id() },
@@ -331,7 +338,7 @@ impl Consensus {
             blank: is_blank,
             last,
             committed: self.committed(),
-            founding: (self.term() == 1 && lineage.is_some()).then(|| self.seating.clone()),
+            founding: (self.term() == 1 && lineage.is_some()).then(|| self.configuration.clone()),
             gone: self.gone.clone(),
             is_short_of_room: self.is_short_of_room,
             is_swamped: !self.disk.is_idle() && self.snapshots.has_much_unwritten(),

@@ -3,8 +3,8 @@
 use raft::eraftpb::{self, MessageType};
 
 use super::writes::Held;
-use super::{Consensus, Role};
-use crate::seating::Seating;
+use super::{Consensus, RaftRole};
+use crate::configuration::Configuration;
 use crate::wire::{Message, RaftMessage};
 use crate::{Append, Entry, Output, Write};
 
@@ -27,16 +27,16 @@ impl Consensus {
             }
             let entries: Vec<Entry> = ready.take_entries().into_iter().map(Into::into).collect();
             self.node.mut_store().append(&entries);
-            let mut seating_changed = false;
+            let mut configuration_changed = false;
             for entry in ready.take_committed_entries() {
-                seating_changed |= entry.entry_type != eraftpb::EntryType::EntryNormal;
+                configuration_changed |= entry.entry_type != eraftpb::EntryType::EntryNormal;
                 self.apply(entry.into());
             }
-            // The commit index on disk may lag, but not behind a change of seating, or else a roll
+            // The commit index on disk may lag, but not behind a change of configuration, or else a roll
             // call would wait for replicas that are long gone.
             let (term, commit) =
                 (ready.hs().map_or(self.disk.term, |hs| hs.term), self.committed());
-            if !entries.is_empty() || term != self.disk.term || seating_changed {
+            if !entries.is_empty() || term != self.disk.term || configuration_changed {
                 self.disk.term = term;
                 self.disk.write(Write::Append(Append { term, commit: commit.index, entries }));
             }
@@ -50,7 +50,7 @@ impl Consensus {
                 } else {
                     let to = message.to;
                     self.disk
-                        .hold(Held::Letter(to, Message::Raft(RaftMessage::from_raft(message))));
+                        .hold(Held::Message(to, Message::Raft(RaftMessage::from_raft(message))));
                 }
             }
             self.node.advance_append_async(ready);
@@ -59,9 +59,9 @@ impl Consensus {
 
     pub(super) fn announce_role(&mut self) {
         let role = if self.is_leader() && self.applied.term == self.term() {
-            Role::Leader(self.term())
+            RaftRole::Leader(self.term())
         } else {
-            Role::Follower(self.leader_address().filter(|_| !self.is_leader()).cloned())
+            RaftRole::Follower(self.leader_address().filter(|_| !self.is_leader()).cloned())
         };
         if role == self.role {
             return;
@@ -69,16 +69,16 @@ impl Consensus {
         tracing::debug!(term = self.term(), leader = ?self.leader_address(), "the leader changed");
         self.is_stirred = true;
         match &role {
-            Role::Leader(term) => {
-                if matches!(self.role, Role::Leader(_)) {
+            RaftRole::Leader(term) => {
+                if matches!(self.role, RaftRole::Leader(_)) {
                     self.outputs.push_back(Output::Follow(None));
                 }
                 self.seats.take_office(self.clock.now);
                 self.report_replicas();
-                let Seating { roll_call, lineage, .. } = self.seating;
+                let Configuration { roll_call, lineage, .. } = self.configuration;
                 self.outputs.push_back(Output::Lead { term: *term, roll_call, lineage });
             }
-            Role::Follower(leader) => self.outputs.push_back(Output::Follow(leader.clone())),
+            RaftRole::Follower(leader) => self.outputs.push_back(Output::Follow(leader.clone())),
         }
         self.role = role;
     }
@@ -89,7 +89,7 @@ impl Consensus {
             match held {
                 Held::Ready(number) => self.node.on_persist_ready(number),
                 Held::Last(last) => self.disk.last = last,
-                Held::Letter(to, message) => _ = self.peers.send(to, message),
+                Held::Message(to, message) => _ = self.peers.send(to, message),
             }
         }
         if self.applied.index <= self.node.raft.raft_log.persisted {
@@ -111,8 +111,8 @@ impl Consensus {
     fn apply(&mut self, entry: Entry) {
         self.applied = entry.position;
         self.snapshots.count(&entry, &self.config.settings);
-        if let Some(seating) = entry.seating() {
-            self.set_seating(seating);
+        if let Some(configuration) = entry.configuration() {
+            self.set_configuration(configuration);
         } else if !entry.data.is_empty() {
             self.outputs.push_back(Output::Apply(entry.data));
         }

@@ -9,7 +9,7 @@
 //! 2. Each answers only if the term is new to it and the caller's log is at least as good as its
 //!    own. It saves the term first.
 //! 3. Having answered, it takes no part in electing anyone who has not seen an entry of that term
-//!    or a later one committed. That ends the old seating, whose ids may be partly alive.
+//!    or a later one committed. That ends the old configuration, whose ids may be partly alive.
 //! 4. With every answer in, the caller leads. Its first entry gives the seats to those who
 //!    answered, and is committed by a majority of them.
 //!
@@ -26,7 +26,7 @@ use raft::INVALID_ID;
 
 use super::Consensus;
 use super::writes::Held;
-use crate::seating::{FIRST_REAL_ID, Id, Replica, Seating};
+use crate::configuration::{Configuration, FIRST_REAL_ID, Id, Replica};
 use crate::wire::{Message, Presence};
 use crate::{Entry, Position, Term};
 
@@ -38,13 +38,13 @@ pub struct RollCall {
     promised: Term,
     /// Since when every seat has been present and without a leader.
     possible_since: Option<Time>,
-    call: Option<Call>,
+    call: Option<OpenCall>,
 }
 
-struct Call {
+struct OpenCall {
     term: Term,
-    /// The seating if it succeeds.
-    seating: Seating,
+    /// The configuration if it succeeds.
+    configuration: Configuration,
     unanswered: BTreeSet<Id>,
 }
 
@@ -56,7 +56,7 @@ impl Consensus {
         }
         let roll = self.roll();
         let seats = |test: &dyn Fn(&Address) -> bool| -> Vec<Address> {
-            let addresses: BTreeSet<_> = roll.seated().map(|seat| &seat.address).collect();
+            let addresses: BTreeSet<_> = roll.all_voters().map(|seat| &seat.address).collect();
             addresses.into_iter().filter(|address| test(address)).cloned().collect()
         };
         let is_blank = |address: &Address| {
@@ -77,12 +77,12 @@ impl Consensus {
 
     /// The seats that a roll call must hear from.
     ///
-    /// The last change of seating in our log may or may not have been committed, so the roll must
-    /// cover the seatings from before it and after it. If they differ, one of the two is joint and
+    /// The last change of configuration in our log may or may not have been committed, so the roll must
+    /// cover the configurations from before it and after it. If they differ, one of the two is joint and
     /// includes the other.
-    pub(super) fn roll(&self) -> Seating {
-        let changes = self.node.store().after(self.applied.index).filter_map(Entry::seating);
-        changes.fold(self.seating.clone(), |roll, next| {
+    pub(super) fn roll(&self) -> Configuration {
+        let changes = self.node.store().after(self.applied.index).filter_map(Entry::configuration);
+        changes.fold(self.configuration.clone(), |roll, next| {
             if roll.is_joint() && !next.is_joint() { roll } else { next }
         })
     }
@@ -98,8 +98,8 @@ impl Consensus {
     }
 
     /// False if so many of these ids have been succeeded that the rest can never be a majority.
-    pub(super) fn may_have_quorum(&self, seating: &Seating) -> bool {
-        seating.has_quorum(|r| {
+    pub(super) fn may_have_quorum(&self, configuration: &Configuration) -> bool {
+        configuration.has_quorum(|r| {
             self.peers
                 .at(&r.address)
                 .map_or(!self.gone.contains(&r.address), |there| there.name.id == r.id)
@@ -111,8 +111,8 @@ impl Consensus {
         let is_there = |r: &Replica| self.peers.at(&r.address).is_some_and(|p| p.name.id == r.id);
         let call = self.roll_call.call.take().filter(|call| call.term == self.term());
         match call {
-            Some(call) if call.unanswered.is_empty() => self.win_roll_call(&call.seating),
-            Some(call) if !is_overdue && call.seating.held().all(is_there) => {
+            Some(call) if call.unanswered.is_empty() => self.win_roll_call(&call.configuration),
+            Some(call) if !is_overdue && call.configuration.held().all(is_there) => {
                 self.roll_call.call = Some(call);
             }
             _ => return self.consider_roll_call(),
@@ -125,7 +125,7 @@ impl Consensus {
         let Some(call) = &self.roll_call.call else { return };
         for &id in &call.unanswered {
             let message = Message::RollCall { term: call.term, last: self.last() };
-            self.disk.hold(Held::Letter(id, message));
+            self.disk.hold(Held::Message(id, message));
         }
     }
 
@@ -136,7 +136,7 @@ impl Consensus {
         } else if !(is_repeat && self.node.raft.vote == caller) {
             return;
         }
-        self.disk.hold(Held::Letter(caller, Message::Present { term }));
+        self.disk.hold(Held::Message(caller, Message::Present { term }));
     }
 
     pub(super) fn count_present(&mut self, id: Id, term: Term) {
@@ -150,8 +150,9 @@ impl Consensus {
         if self.last().index > 0 || self.term() > 1 {
             return;
         }
-        let has_our_seat = |seating: &&Seating| {
-            seating.is_valid() && seating.seated().any(|seat| seat.address == self.config.address)
+        let has_our_seat = |configuration: &&Configuration| {
+            configuration.is_valid()
+                && configuration.all_voters().any(|seat| seat.address == self.config.address)
         };
         let offered = self.peers.present().filter_map(|p| p.founding.as_ref()).find(has_our_seat);
         if let Some(entry) = offered.map(Entry::founding) {
@@ -180,11 +181,11 @@ impl Consensus {
         if !(is_best && (has_seat && is_needed || self.clock.now >= since + LAST_RESORT)) {
             return false;
         }
-        let seating = Seating { roll_call: term, ..self.reseat(roll) };
-        let unanswered = seating.held().map(|r| r.id).filter(|&id| id != self.id()).collect();
+        let configuration = Configuration { roll_call: term, ..self.reseat(roll) };
+        let unanswered = configuration.held().map(|r| r.id).filter(|&id| id != self.id()).collect();
         tracing::info!(term, "holding a roll call");
         self.promise(term, self.id());
-        self.roll_call.call = Some(Call { term, seating, unanswered });
+        self.roll_call.call = Some(OpenCall { term, configuration, unanswered });
         self.is_stirred = true;
         self.repeat_roll_call();
         self.release_held();
@@ -192,36 +193,39 @@ impl Consensus {
     }
 
     /// Who is at each seat, if all answer, none has a leader and enough of them have data.
-    fn all_present(&self, roll: &Seating) -> Option<Vec<&Presence>> {
-        let called = roll.seated().filter(|r| !self.is_left_out(&r.address, roll));
+    fn all_present(&self, roll: &Configuration) -> Option<Vec<&Presence>> {
+        let called = roll.all_voters().filter(|r| !self.is_left_out(&r.address, roll));
         let present: Vec<_> = called.map(|r| self.peers.at(&r.address)).collect::<Option<_>>()?;
         let has_data = |r: &Replica| self.peers.at(&r.address).is_some_and(|there| !there.blank);
         // In a new bank, wait until all have the first entry: they cannot copy it once we vote.
-        let enough_data =
-            if self.term() == 1 { roll.seated().all(has_data) } else { roll.has_quorum(has_data) };
+        let enough_data = if self.term() == 1 {
+            roll.all_voters().all(has_data)
+        } else {
+            roll.has_quorum(has_data)
+        };
         (!present.is_empty() && enough_data && present.iter().all(|p| p.leader.is_none()))
             .then_some(present)
     }
 
     /// Whether we and all who answer at a seat have been told that the disk at `address` is gone.
-    fn is_left_out(&self, address: &Address, roll: &Seating) -> bool {
-        let mut present = roll.seated().filter_map(|r| self.peers.at(&r.address));
+    fn is_left_out(&self, address: &Address, roll: &Configuration) -> bool {
+        let mut present = roll.all_voters().filter_map(|r| self.peers.at(&r.address));
         self.gone.contains(address) && present.all(|there| there.gone.contains(address))
     }
 
     /// Gives each seat to the process that is there now.
-    fn reseat(&self, mut seating: Seating) -> Seating {
-        for seat in seating.voters.iter_mut().chain(&mut seating.outgoing) {
+    fn reseat(&self, mut configuration: Configuration) -> Configuration {
+        for seat in configuration.voters.iter_mut().chain(&mut configuration.outgoing) {
             match self.gone.iter().position(|address| *address == seat.address) {
                 Some(nth) => seat.id = FIRST_REAL_ID - 1 - nth as Id,
                 None => *seat = self.peers.at(&seat.address).expect("all are present").into(),
             }
         }
-        seating.learners.clear();
-        if !seating.is_seated(self.id()) {
-            seating.learners.push((&self.presence()).into());
+        configuration.learners.clear();
+        if !configuration.is_voter(self.id()) {
+            configuration.learners.push((&self.presence()).into());
         }
-        seating
+        configuration
     }
 
     fn promise(&mut self, term: Term, caller: Id) {
@@ -232,15 +236,15 @@ impl Consensus {
         self.drain_raft();
     }
 
-    fn win_roll_call(&mut self, seating: &Seating) {
-        self.configure_raft(seating);
+    fn win_roll_call(&mut self, configuration: &Configuration) {
+        self.configure_raft(configuration);
         let raft = &mut self.node.raft;
         raft.state = raft::StateRole::Candidate;
         raft.become_leader();
         // The change takes the place of Raft's empty first entry, so that no entry of this term can
         // be committed without it.
         let position = Position { term: raft.term, index: raft.raft_log.last_index() };
-        raft.raft_log.append(&[Entry::of_seating(position, seating).into()]);
+        raft.raft_log.append(&[Entry::of_configuration(position, configuration).into()]);
         raft.pending_conf_index = position.index;
         raft.bcast_append();
     }

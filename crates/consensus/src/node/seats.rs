@@ -12,8 +12,8 @@ use allback_protocol::link::Time;
 use allback_protocol::status::ReplicaStatus;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2};
 
-use super::{Consensus, Role};
-use crate::seating::{Id, Replica, Seating};
+use super::{Consensus, RaftRole};
+use crate::configuration::{Configuration, Id, Replica};
 use crate::wire::Presence;
 use crate::{Entry, Output, Position};
 
@@ -38,67 +38,72 @@ impl Seats {
 
 impl Consensus {
     pub(super) fn has_learners(&self) -> bool {
-        !self.seating.learners.is_empty()
+        !self.configuration.learners.is_empty()
     }
 
-    /// Adopts the seating of an entry or a snapshot that is being applied.
-    pub(super) fn set_seating(&mut self, seating: Seating) {
+    /// Adopts the configuration of an entry or a snapshot that is being applied.
+    pub(super) fn set_configuration(&mut self, configuration: Configuration) {
         // The winner of a roll call counts by its own first entry already, not by earlier ones.
         if !self.is_leader() || self.has_taken_seats() {
-            self.configure_raft(&seating);
+            self.configure_raft(&configuration);
         }
-        self.seating = seating;
+        self.configuration = configuration;
         self.seats.catch_up_to = self.applied.index;
         self.is_stirred = true;
-        if self.is_leader() && self.has_taken_seats() && !self.is_seated() {
+        if self.is_leader() && self.has_taken_seats() && !self.is_voter() {
             self.step_down();
         }
     }
 
-    /// Proposes the next change of seating, if we lead and one is due.
+    /// Proposes the next change of configuration, if we lead and one is due.
     pub(super) fn fill_seats(&mut self) {
-        if self.role != Role::Leader(self.term()) || !self.is_leader() {
+        if self.role != RaftRole::Leader(self.term()) || !self.is_leader() {
             return;
         }
         self.report_replicas();
         if self.node.raft.has_pending_conf() {
             return;
         }
-        let next = self.next_seating();
-        if next != self.seating && next.is_valid() {
+        let next = self.next_configuration();
+        if next != self.configuration && next.is_valid() {
             let addresses = |side: &[Replica]| side.iter().map(|r| r.address.clone()).collect();
             let [voters, learners]: [Vec<_>; 2] =
                 [&next.voters, &next.learners].map(|s| addresses(s));
-            tracing::info!(?voters, ?learners, joint = next.is_joint(), "changing the seating");
+            tracing::info!(
+                ?voters,
+                ?learners,
+                joint = next.is_joint(),
+                "changing the configuration"
+            );
             self.node.raft.pending_conf_index = self.last().index + 1;
-            self.append(Entry::of_seating(Position::default(), &next));
+            self.append(Entry::of_configuration(Position::default(), &next));
         }
     }
 
-    /// Makes Raft count by `seating`. Raft only takes differences, so this goes by way of joint
-    /// consensus. On a leader, whose seating changes one step at a time, it comes to that one step.
-    pub(super) fn configure_raft(&mut self, seating: &Seating) {
+    /// Makes Raft count by `configuration`. Raft only takes differences, so this goes by way of joint
+    /// consensus. On a leader, whose configuration changes one step at a time, it comes to that one step.
+    pub(super) fn configure_raft(&mut self, configuration: &Configuration) {
         let ids = |side: &[Replica]| side.iter().map(|replica| replica.id).collect::<BTreeSet<_>>();
-        let (voters, outgoing) = (ids(&seating.voters), ids(&seating.outgoing));
+        let (voters, outgoing) = (ids(&configuration.voters), ids(&configuration.outgoing));
         let before = self.node.raft.prs().conf().to_conf_state();
-        if seating.is_joint()
+        if configuration.is_joint()
             && voters == before.voters.iter().copied().collect()
             && outgoing == before.voters_outgoing.iter().copied().collect()
-            && seating.learners.iter().map(|learner| &learner.id).eq(&before.learners)
+            && configuration.learners.iter().map(|learner| &learner.id).eq(&before.learners)
         {
             // The winner of a roll call has these already, and must not leave them even briefly.
             return;
         }
         if before.voters.is_empty() {
-            let first = [(ConfChangeType::AddNode, seating.voters[0].id)];
+            let first = [(ConfChangeType::AddNode, configuration.voters[0].id)];
             self.change_raft(ConfChangeTransition::Auto, first);
         } else if !before.voters_outgoing.is_empty() {
             self.change_raft(ConfChangeTransition::Auto, []);
         }
-        if self.enter_joint(if seating.is_joint() { &outgoing } else { &voters }) {
+        if self.enter_joint(if configuration.is_joint() { &outgoing } else { &voters }) {
             self.change_raft(ConfChangeTransition::Auto, []);
         }
-        let learners = ids(&seating.learners);
+        let learners = ids(&configuration.learners);
         for id in self.node.raft.prs().conf().to_conf_state().learners {
             if !learners.contains(&id) && !voters.contains(&id) {
                 self.change_raft(ConfChangeTransition::Auto, [(ConfChangeType::RemoveNode, id)]);
@@ -135,12 +140,12 @@ impl Consensus {
         };
         let changes = changes.into_iter().map(single).collect();
         let change = ConfChangeV2 { transition, changes, ..Default::default() };
-        self.node.apply_conf_change(&change).expect("the seating was checked to be valid");
+        self.node.apply_conf_change(&change).expect("the configuration was checked to be valid");
     }
 
-    fn next_seating(&self) -> Seating {
-        let mut next = Seating { outgoing: Vec::new(), ..self.seating.clone() };
-        if self.seating.is_joint() {
+    fn next_configuration(&self) -> Configuration {
+        let mut next = Configuration { outgoing: Vec::new(), ..self.configuration.clone() };
+        if self.configuration.is_joint() {
             return next;
         }
         next.learners.clear();
@@ -150,7 +155,7 @@ impl Consensus {
             let Some(successor) = self.successor(&planned, seat) else { continue };
             planned[seat] = successor.clone();
             if self.has_caught_up(&successor) {
-                next.outgoing.clone_from(&self.seating.voters);
+                next.outgoing.clone_from(&self.configuration.voters);
                 next.voters[seat] = successor;
             } else {
                 next.learners.push(successor);
@@ -177,7 +182,7 @@ impl Consensus {
             voters.iter().all(|voter| voter.address != spare.name.address)
                 && (!is_shared(&spare.domain) || is_shared(&holder.domain))
         });
-        let is_learner = |id| self.seating.learners.iter().any(|learner| learner.id == id);
+        let is_learner = |id| self.configuration.learners.iter().any(|learner| learner.id == id);
         spares
             .max_by_key(|spare| (is_learner(spare.name.id), !is_shared(&spare.domain)))
             .map(Into::into)
@@ -185,7 +190,7 @@ impl Consensus {
 
     fn spares(&self) -> impl Iterator<Item = &Presence> {
         let has_seat =
-            |p: &Presence| self.seating.voters.iter().any(|r| r.address == p.name.address);
+            |p: &Presence| self.configuration.voters.iter().any(|r| r.address == p.name.address);
         self.peers.present().filter(move |presence| !has_seat(presence))
     }
 
@@ -195,13 +200,13 @@ impl Consensus {
     }
 
     pub(super) fn report_replicas(&mut self) {
-        let voters = self.seating.voters.iter().map(|voter| ReplicaStatus {
+        let voters = self.configuration.voters.iter().map(|voter| ReplicaStatus {
             address: voter.address.clone(),
             domain: voter.domain.clone(),
             voter: true,
             leads: voter.id == self.id(),
             healthy: self.peers.at(&voter.address).is_some_and(|there| there.name.id == voter.id)
-                && (!self.seating.is_joint() || self.seating.outgoing.contains(voter)),
+                && (!self.configuration.is_joint() || self.configuration.outgoing.contains(voter)),
             is_short_of_room: self.peers.at(&voter.address).is_some_and(|it| it.is_short_of_room),
         });
         let spares = self.spares().map(|spare| ReplicaStatus {

@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use allback_protocol::blob::Blob;
 use allback_protocol::link::{LinkId, Time};
-use allback_protocol::volume::Volume;
 use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use raft::{ProgressState, SnapshotStatus};
 
 use super::Consensus;
-use crate::seating::Id;
+use crate::configuration::Id;
 use crate::wire::{Chunk, Message, Name};
 use crate::{Entry, Output, Settings, Snapshot, Term, Ticket, Write};
 
@@ -30,21 +30,21 @@ pub struct Snapshots {
     /// The size of the last snapshot, and of the entries applied since.
     last_bytes: usize,
     log_bytes: usize,
-    /// The size of its volumes, which cost nothing to save again, but take time to send.
-    volume_bytes: usize,
+    /// The size of its blobs, which cost nothing to save again, but take time to send.
+    blob_bytes: usize,
     /// Up to a quarter more, so that a bank's replicas do not all stop for a snapshot at once.
     stretch: f64,
     /// The index at which the state machine is taking one.
     taking: Option<u64>,
     offer_ends_at: Time,
-    sending: BTreeMap<Id, Transfer>,
-    /// The snapshot that is arriving, with its whole volumes, and the bytes so far of its next part.
+    sending: BTreeMap<Id, SnapshotTransfer>,
+    /// The snapshot that is arriving, with its whole blobs, and the bytes so far of its next part.
     arriving: Option<(Snapshot, Vec<u8>)>,
     /// The snapshot that Raft is deciding on.
     installing: Option<Snapshot>,
 }
 
-struct Transfer {
+struct SnapshotTransfer {
     snapshot: Snapshot,
     term: Term,
     link: LinkId,
@@ -57,10 +57,10 @@ impl Snapshots {
         Snapshots { stretch: 1.0 + rng.f64() / 4.0, ..Snapshots::default() }
     }
 
-    /// Whether the volumes of a snapshot that arrives are piling up in memory. They are written in order.
+    /// Whether the blobs of a snapshot that arrives are piling up in memory. They are written in order.
     pub fn has_much_unwritten(&self) -> bool {
-        let newest_first = self.arriving.iter().flat_map(|(it, _)| it.volumes.iter().rev());
-        let unwritten = newest_first.map(Volume::bytes_in_memory).take_while(|&bytes| bytes > 0);
+        let newest_first = self.arriving.iter().flat_map(|(it, _)| it.blobs.iter().rev());
+        let unwritten = newest_first.map(Blob::bytes_in_memory).take_while(|&bytes| bytes > 0);
         unwritten.sum::<usize>() > MAX_UNWRITTEN_BYTES
     }
 
@@ -76,8 +76,9 @@ impl Snapshots {
             self.arriving = Some((of.clone(), Vec::new()));
         }
         let (snapshot, bytes) = self.arriving.as_mut()?;
-        let is_same = (snapshot.position, &snapshot.seating) == (of.position, &of.seating);
-        if !is_same || (snapshot.volumes.len(), bytes.len()) != (chunk.part, chunk.offset) {
+        let is_same =
+            (snapshot.position, &snapshot.configuration) == (of.position, &of.configuration);
+        if !is_same || (snapshot.blobs.len(), bytes.len()) != (chunk.part, chunk.offset) {
             return None;
         }
         // Growing step by step would copy gigabytes between two heartbeats.
@@ -88,7 +89,7 @@ impl Snapshots {
 
     fn note_size(&mut self, snapshot: &Snapshot) {
         self.last_bytes = snapshot.data.len();
-        self.volume_bytes = snapshot.volumes.iter().map(|it| it.bytes().len()).sum();
+        self.blob_bytes = snapshot.blobs.iter().map(|it| it.bytes().len()).sum();
     }
 }
 
@@ -96,8 +97,8 @@ impl Consensus {
     /// Takes the snapshot that [`Output::Snapshot`] asked for.
     pub fn handle_snapshot(&mut self, ticket: Ticket, data: Bytes) {
         self.snapshots.taking = None;
-        let Ticket { position, seating, volumes } = ticket;
-        let snapshot = Snapshot { position, seating, data, volumes };
+        let Ticket { position, configuration, blobs } = ticket;
+        let snapshot = Snapshot { position, configuration, data, blobs };
         self.snapshots.note_size(&snapshot);
         if self.node.store().snapshot_wanted.take() && self.is_leader() {
             self.node.mut_store().on_offer = Some(snapshot.clone());
@@ -136,14 +137,14 @@ impl Consensus {
         let is_due = snapshots.log_bytes as f64 > due_bytes;
         if (is_due || self.node.store().snapshot_wanted.get()) && snapshots.taking.is_none() {
             (snapshots.taking, snapshots.log_bytes) = (Some(self.applied.index), 0);
-            let (position, seating) = (self.applied, self.seating.clone());
-            let ticket = Ticket { position, seating, volumes: Vec::new() };
+            let (position, configuration) = (self.applied, self.configuration.clone());
+            let ticket = Ticket { position, configuration, blobs: Vec::new() };
             self.outputs.push_back(Output::Snapshot(ticket));
         }
 
         // Keep a little for whoever may turn out to be behind, and much more for those known to be.
         let applied = self.node.raft.raft_log.applied;
-        let to_send = 2 * snapshots.last_bytes + snapshots.volume_bytes / 4;
+        let to_send = 2 * snapshots.last_bytes + snapshots.blob_bytes / 4;
         let most_bytes = (4 * base_bytes).max(to_send).min(MAX_KEPT_BYTES);
         let unneeded = self.oldest_needed().min(applied);
         self.node.mut_store().trim(unneeded, base_bytes / 2);
@@ -153,7 +154,8 @@ impl Consensus {
     pub(super) fn start_transfer(&mut self, to: Id) {
         match (self.node.store().on_offer.clone(), self.peers.backlog(to)) {
             (Some(snapshot), Some((link, _))) => {
-                let transfer = Transfer { snapshot, term: self.term(), link, next: Some((0, 0)) };
+                let transfer =
+                    SnapshotTransfer { snapshot, term: self.term(), link, next: Some((0, 0)) };
                 self.snapshots.sending.insert(to, transfer);
             }
             _ => self.node.report_snapshot(to, SnapshotStatus::Failure),
@@ -165,9 +167,9 @@ impl Consensus {
         if let Some((snapshot, _)) = self.snapshots.arriving.take_if(|_| chunk.is_last_part) {
             self.install(leader, term, Snapshot { data: part, ..snapshot });
         } else if let Some((snapshot, _)) = &mut self.snapshots.arriving {
-            let volume = Volume::new(part);
-            snapshot.volumes.push(volume.clone());
-            self.disk.write(Write::Volume(volume));
+            let blob = Blob::new(part);
+            snapshot.blobs.push(blob.clone());
+            self.disk.write(Write::Blob(blob));
         }
     }
 
@@ -179,8 +181,8 @@ impl Consensus {
         if self.contradicts_commit(snapshot.position) {
             return self.halt(self.config.address.clone(), snapshot.position.index);
         }
-        // Raft refuses a snapshot whose seating does not include us, as one from before a roll call
-        // would not. The real seating is put back before Raft can act on this.
+        // Raft refuses a snapshot whose configuration does not include us, as one from before a roll call
+        // would not. The real configuration is put back before Raft can act on this.
         let mut stand_in = eraftpb::Snapshot::from(snapshot.position);
         stand_in.mut_metadata().mut_conf_state().voters.push(self.id());
         let msg_type = MessageType::MsgSnapshot;
@@ -207,14 +209,14 @@ impl Consensus {
         self.snapshots.note_size(&snapshot);
         self.snapshots.log_bytes = 0;
         self.applied = snapshot.position;
-        self.set_seating(snapshot.seating);
-        self.outputs.push_back(Output::Restore(snapshot.data, snapshot.volumes));
+        self.set_configuration(snapshot.configuration);
+        self.outputs.push_back(Output::Restore(snapshot.data, snapshot.blobs));
     }
 
     /// Sends as much as the window allows, and hands back the transfer unless it is over.
-    fn send_chunks(&mut self, to: Id, mut transfer: Transfer) -> Option<Transfer> {
-        let Transfer { snapshot, term, link, next } = &mut transfer;
-        let Snapshot { position, seating, data, volumes } = &*snapshot;
+    fn send_chunks(&mut self, to: Id, mut transfer: SnapshotTransfer) -> Option<SnapshotTransfer> {
+        let SnapshotTransfer { snapshot, term, link, next } = &mut transfer;
+        let Snapshot { position, configuration, data, blobs } = &*snapshot;
         let state = self.node.raft.prs().get(to)?.state;
         if *term != self.term() || state != ProgressState::Snapshot {
             return None;
@@ -229,17 +231,18 @@ impl Consensus {
                 (Some((_, WINDOW_BYTES..)), _) => return Some(transfer),
                 (Some(_), _) if is_swamped => return Some(transfer),
                 (Some(_), Some((part, offset))) => {
-                    let volume = volumes.get(part).map(if offset == 0 {
-                        Volume::all_bytes
+                    let blob = blobs.get(part).map(if offset == 0 {
+                        Blob::all_bytes
                     } else {
-                        Volume::bytes
+                        Blob::bytes
                     });
-                    let (is_last_part, all) = (volume.is_none(), volume.unwrap_or(data.clone()));
+                    let (is_last_part, all) = (blob.is_none(), blob.unwrap_or(data.clone()));
                     let end = all.len().min(offset + self.config.settings.chunk_bytes);
                     let (part_bytes, bytes) = (all.len(), all.slice(offset..end));
                     let chunk = Box::new(Chunk { part, is_last_part, part_bytes, offset, bytes });
-                    let (seating, data, volumes) = (seating.clone(), Bytes::new(), Vec::new());
-                    let of = Snapshot { position: *position, seating, data, volumes };
+                    let (configuration, data, blobs) =
+                        (configuration.clone(), Bytes::new(), Vec::new());
+                    let of = Snapshot { position: *position, configuration, data, blobs };
                     self.peers.send(to, Message::Chunk { term: *term, of, chunk });
                     let next_part = (!is_last_part).then_some((part + 1, 0));
                     *next = if end < part_bytes { Some((part, end)) } else { next_part };

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use allback_protocol::link::Time;
 
-use crate::seating::Id;
+use crate::configuration::Id;
 use crate::wire::Message;
 use crate::{Position, Term, Write};
 
@@ -28,7 +28,7 @@ pub enum Held {
     Ready(u64),
     /// The log on disk now ends here.
     Last(Position),
-    Letter(Id, Message),
+    Message(Id, Message),
 }
 
 impl Disk {
@@ -36,7 +36,7 @@ impl Disk {
         let last = match &write {
             Write::Append(append) => append.entries.last().map(|entry| entry.position),
             Write::Install(snapshot) => Some(snapshot.position),
-            Write::Compact(_) | Write::Volume(_) => None,
+            Write::Compact(_) | Write::Blob(_) => None,
         };
         self.queue.push_back(write);
         self.issued += 1;

@@ -5,7 +5,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use allback_consensus::{Config, Consensus, Mark, MemoryDisk, Output, Saved, Settings, Term};
+use allback_consensus::{
+    Config, Consensus, MemoryDisk, Output, RestartToken, Saved, Settings, Term,
+};
 use allback_protocol::link::{LinkCommand, LinkEvent, LinkId, Time};
 use allback_protocol::{BankId, codec};
 use bytes::Bytes;
@@ -22,8 +24,8 @@ pub struct Cluster {
     pub cuts: BTreeSet<(usize, usize)>,
     pub settings: Settings,
     pub max_delay: Duration,
-    /// Whether machines keep a [`Mark`] from one process to the next.
-    pub keeps_marks: bool,
+    /// Whether machines keep a [`RestartToken`] from one process to the next.
+    pub keeps_tokens: bool,
     /// Whether leaders propose.
     pub busy: bool,
     /// Whether a replica may halt, because the test destroys more than a bank can bear.
@@ -46,7 +48,7 @@ pub struct Machine {
     pub domain: String,
     pub paused: bool,
     pub sync_time: Duration,
-    mark: Option<Mark>,
+    token: Option<RestartToken>,
     synced_at: Time,
     starts: u64,
 }
@@ -93,7 +95,7 @@ impl Cluster {
                 replace_after: ms(3000),
             },
             max_delay: ms(2),
-            keeps_marks: false,
+            keeps_tokens: false,
             busy: true,
             may_halt: false,
             history: Vec::new(),
@@ -126,7 +128,7 @@ impl Cluster {
             domain: machine.domain.clone(),
             peers,
             seed: self.rng.u64(..),
-            mark: machine.mark.filter(|_| self.keeps_marks),
+            token: machine.token.filter(|_| self.keeps_tokens),
             settings: self.settings.clone(),
         };
         (machine.starts, machine.paused) = (machine.starts + 1, false);
@@ -142,9 +144,9 @@ impl Cluster {
 
     /// Ends a process. Its links close.
     pub fn kill(&mut self, n: usize) {
-        let mark = self.machines[n].mark;
+        let token = self.machines[n].token;
         self.power_off(n);
-        self.machines[n].mark = mark;
+        self.machines[n].token = token;
         for link in &mut self.links {
             for side in (0..2).filter(|&side| link.ends[side].machine == n).collect::<Vec<_>>() {
                 link.close(side, self.now);
@@ -155,7 +157,7 @@ impl Cluster {
     /// Ends a process without a word to its peers. Some of its last writes are lost.
     pub fn power_off(&mut self, n: usize) {
         let machine = &mut self.machines[n];
-        (machine.process, machine.mark) = (None, None);
+        (machine.process, machine.token) = (None, None);
         machine.disk.sync(self.rng.usize(..=machine.disk.unsynced()));
         machine.disk.crash();
     }
@@ -234,7 +236,7 @@ impl Cluster {
             let is_well = |&n: &usize| {
                 c.process(leader).healthy_voters.contains(&address(n))
                     && c.machines[n].process.as_ref().is_some_and(|process| {
-                        process.consensus.is_seated() && process.state.len() >= known
+                        process.consensus.is_voter() && process.state.len() >= known
                     })
             };
             (0..c.machines.len()).filter(is_well).count() == seats
@@ -244,7 +246,7 @@ impl Cluster {
 
     fn describe(&self) -> String {
         let describe = |p: &Process| {
-            let seated = p.consensus.is_seated();
+            let seated = p.consensus.is_voter();
             format!("{:?} {seated} {} {:?}", p.leads, p.state.len(), p.consensus.need())
         };
         let machines = self.machines.iter().map(|machine| machine.process.as_ref().map(describe));
@@ -365,7 +367,7 @@ impl Cluster {
         }
         let start = Some(machine.starts);
         let commands: Vec<_> = std::iter::from_fn(|| process.consensus.poll_link()).collect();
-        machine.mark = Some(process.consensus.mark());
+        machine.token = Some(process.consensus.token());
         let machines: BTreeMap<_, _> =
             match commands.iter().any(|c| matches!(c, LinkCommand::Dial(..))) {
                 true => (0..self.machines.len()).map(|n| (address(n), n)).collect(),

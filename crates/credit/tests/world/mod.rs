@@ -140,7 +140,7 @@ impl World {
         assert!(opened.is_sorted_by(|a, b| a < b), "an account's id was reused");
     }
 
-    pub fn assert_books_are_empty(&self) {
+    pub fn assert_state_is_empty(&self) {
         assert!(self.in_transit.is_empty());
         for ledger in &self.ledgers {
             assert_eq!(ledger.credit_out().chain(ledger.credit_held()).next(), None);

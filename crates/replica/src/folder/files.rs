@@ -8,7 +8,7 @@ use crate::error::{At, Error};
 pub const LOG: &str = "log-";
 pub const SNAPSHOT: &str = "snapshot-";
 pub const SET_ASIDE: &str = "damaged-";
-pub const VOLUMES: &str = "volumes";
+pub const BLOBS: &str = "volumes";
 
 pub enum ReadError {
     /// The file is not as it was written.
@@ -40,8 +40,8 @@ pub fn lock(dir: &Path) -> Result<File, Error> {
 pub fn set_aside(dir: &Path) -> Result<PathBuf, Error> {
     let kept = file(dir, SET_ASIDE, numbers(dir, SET_ASIDE)?.last().map_or(1, |last| last + 1));
     fs::create_dir(&kept).at(&kept)?;
-    if dir.join(VOLUMES).exists() {
-        fs::rename(dir.join(VOLUMES), kept.join(VOLUMES)).at(dir)?;
+    if dir.join(BLOBS).exists() {
+        fs::rename(dir.join(BLOBS), kept.join(BLOBS)).at(dir)?;
     }
     for prefix in [SNAPSHOT, LOG] {
         for number in numbers(dir, prefix)? {

@@ -1,15 +1,15 @@
 //! A replica's data folder: a log in numbered segments, the snapshot that it follows, and the
-//! volumes of that.
+//! blobs of that.
 //!
 //! The log alone says which snapshot counts, so a file that it does not name yet, or any more, is
 //! only litter. Every record repeats all that is not an entry, so old segments can simply go.
 
+mod blobs;
 mod files;
 mod recovery;
 mod restore;
 mod segment;
 mod snapshot;
-mod volumes;
 
 use std::collections::VecDeque;
 use std::fs::{self, File};
@@ -47,7 +47,7 @@ pub struct Folder {
 
 /// How long the log may grow, beyond a few times the snapshot, while one snapshot waits for another.
 const LONG_LOG_BYTES: u64 = 512 << 20;
-/// How much of its volumes may be in memory while a snapshot waits for the last one to be saved.
+/// How much of its blobs may be in memory while a snapshot waits for the last one to be saved.
 const MAX_UNSAVED_BYTES: usize = 1 << 30;
 const SEGMENT_BYTES: u64 = 16 << 20;
 /// Writes that queued up are joined into one record, up to about this size.
@@ -116,15 +116,15 @@ impl Folder {
                 self.sync_record()?;
             }
             must_sync |= matches!(write, Write::Append(_) | Write::Install(_));
-            if let Write::Install(_) | Write::Volume(_) = write {
-                // It may be about to delete a volume that would be taken for written.
+            if let Write::Install(_) | Write::Blob(_) = write {
+                // It may be about to delete a blob that would be taken for written.
                 must_sync |= self.finish_chore()?;
             }
             match write {
                 Write::Append(append) => self.record.append.extend(append),
                 Write::Install(snapshot) => self.install(&snapshot)?,
                 Write::Compact(snapshot) => self.unsaved = Some(snapshot),
-                Write::Volume(volume) => volumes::write(&self.dir, &volume)?,
+                Write::Blob(blob) => blobs::write(&self.dir, &blob)?,
             }
         }
         if must_sync {
@@ -147,11 +147,11 @@ impl Folder {
             .is_some_and(|it| log_bytes > LONG_LOG_BYTES + 4 * it.data.len() as u64)
     }
 
-    /// Whether volumes are made faster than the disk takes them. The log must then wait for it, which
+    /// Whether blobs are made faster than the disk takes them. The log must then wait for it, which
     /// slows whoever makes them.
     fn is_far_behind(&self) -> bool {
-        let volumes = self.unsaved.iter().flat_map(|snapshot| &snapshot.volumes);
-        volumes.map(|volume| volume.bytes_in_memory()).sum::<usize>() > MAX_UNSAVED_BYTES
+        let blobs = self.unsaved.iter().flat_map(|snapshot| &snapshot.blobs);
+        blobs.map(|blob| blob.bytes_in_memory()).sum::<usize>() > MAX_UNSAVED_BYTES
     }
 
     fn install(&mut self, snapshot: &Snapshot) -> Result<(), Error> {
@@ -217,7 +217,7 @@ impl Folder {
         let snapshots = snapshots.filter(|&index| index != self.record.snapshot);
         let logs = logs.map(|number| file(&self.dir, LOG, number));
         let snapshots = snapshots.map(|index| file(&self.dir, SNAPSHOT, index));
-        Ok(logs.chain(snapshots).chain(volumes::others(&self.dir, &self.stored.volumes)?).collect())
+        Ok(logs.chain(snapshots).chain(blobs::others(&self.dir, &self.stored.blobs)?).collect())
     }
 }
 

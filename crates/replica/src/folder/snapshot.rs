@@ -1,4 +1,4 @@
-//! A snapshot's file: the state, a description with the names of its volumes, the state's length, and a checksum of all three.
+//! A snapshot's file: the state, a description with the names of its blobs, the state's length, and a checksum of all three.
 
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -6,12 +6,12 @@ use std::io::{self, Write};
 use std::path::Path;
 
 use allback_consensus::Snapshot;
+use allback_protocol::blob::{Blob, BlobId};
 use allback_protocol::codec;
-use allback_protocol::volume::{Volume, VolumeId};
 use bytes::Bytes;
 
+use super::blobs;
 use super::files::{ReadError, SNAPSHOT, file, sync_dir};
-use super::volumes;
 use crate::error::{At, Error};
 
 /// A snapshot is synced piece by piece, or the log's next sync could wait behind all of it.
@@ -21,20 +21,20 @@ const PIECE_BYTES: usize = 2 << 20;
 #[derive(Clone, Default)]
 pub struct Stored {
     pub index: u64,
-    pub volumes: BTreeSet<VolumeId>,
+    pub blobs: BTreeSet<BlobId>,
 }
 
 impl Stored {
     pub fn of(snapshot: &Snapshot) -> Stored {
-        let volumes = snapshot.volumes.iter().map(Volume::id).collect();
-        Stored { index: snapshot.position.index, volumes }
+        let blobs = snapshot.blobs.iter().map(Blob::id).collect();
+        Stored { index: snapshot.position.index, blobs }
     }
 }
 
-/// Saves a snapshot, and those of its volumes that the `last` did not have.
+/// Saves a snapshot, and those of its blobs that the `last` did not have.
 pub fn save(dir: &Path, snapshot: &Snapshot, last: &Stored) -> Result<Stored, Error> {
     let stored = Stored::of(snapshot);
-    volumes::save(dir, &snapshot.volumes, &last.volumes)?;
+    blobs::save(dir, &snapshot.blobs, &last.blobs)?;
     let path = file(dir, SNAPSHOT, snapshot.position.index);
     let write = || -> io::Result<()> {
         let mut file = File::create(&path)?;
@@ -46,7 +46,7 @@ pub fn save(dir: &Path, snapshot: &Snapshot, last: &Stored) -> Result<Stored, Er
             checksum.update(piece);
             file.write_all(piece)?;
         }
-        let mut end = codec::encode(&(snapshot, &stored.volumes)).to_vec();
+        let mut end = codec::encode(&(snapshot, &stored.blobs)).to_vec();
         end.extend((snapshot.data.len() as u64).to_le_bytes());
         checksum.update(&end);
         end.extend(checksum.finalize().to_le_bytes());
@@ -65,22 +65,21 @@ pub fn load(dir: &Path, index: u64) -> Result<Snapshot, ReadError> {
     };
     let parsed = parse(&bytes.into()).filter(|(snapshot, _)| snapshot.position.index == index);
     let (mut snapshot, ids) = parsed.ok_or(ReadError::Damaged(path))?;
-    snapshot.volumes =
-        ids.into_iter().map(|id| volumes::load(dir, id)).collect::<Result<_, _>>()?;
+    snapshot.blobs = ids.into_iter().map(|id| blobs::load(dir, id)).collect::<Result<_, _>>()?;
     Ok(snapshot)
 }
 
-fn parse(bytes: &Bytes) -> Option<(Snapshot, Vec<VolumeId>)> {
+fn parse(bytes: &Bytes) -> Option<(Snapshot, Vec<BlobId>)> {
     let (checked, checksum) = bytes.split_last_chunk()?;
     if crc32fast::hash(checked) != u32::from_le_bytes(*checksum) {
         return None;
     }
     let (rest, length) = checked.split_last_chunk()?;
     let (state, description) = rest.split_at_checked(u64::from_le_bytes(*length) as usize)?;
-    // One from before there were volumes is not damaged, and must not be set aside as if it were.
-    let without_volumes = |_| codec::decode(description).map(|snapshot| (snapshot, Vec::new()));
+    // One from before there were blobs is not damaged, and must not be set aside as if it were.
+    let without_blobs = |_| codec::decode(description).map(|snapshot| (snapshot, Vec::new()));
     let (mut snapshot, ids): (Snapshot, _) =
-        codec::decode(description).or_else(without_volumes).ok()?;
+        codec::decode(description).or_else(without_blobs).ok()?;
     snapshot.data = bytes.slice_ref(state);
     Some((snapshot, ids))
 }

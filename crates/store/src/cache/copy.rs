@@ -29,7 +29,7 @@ pub(crate) struct Cached {
     backing: Backing,
     /// Only the node that fills a copy has its manifest, and so only that one can serve it.
     manifest: OnceLock<Arc<Manifest>>,
-    progress: watch::Receiver<Progress>,
+    progress: watch::Receiver<FillProgress>,
     /// Set once it is whole.
     whole: OnceLock<Whole>,
     /// Last, so that the budget is given back after the memory.
@@ -39,7 +39,7 @@ pub(crate) struct Cached {
 /// The sole right to write a copy.
 pub(crate) struct Filler {
     copy: Arc<Cached>,
-    progress: watch::Sender<Progress>,
+    progress: watch::Sender<FillProgress>,
     /// For a copy on disk.
     writer: Option<Arc<Aside<File>>>,
     /// The chunks that are neither written nor in a [`Span`], with the first ones last.
@@ -73,7 +73,7 @@ pub(super) enum Charge {
 pub struct Counted(Arc<AtomicU64>, u64);
 
 #[derive(Default)]
-struct Progress {
+struct FillProgress {
     /// This prefix is checked, and is never written again.
     bytes: usize,
     /// Where the chunks begin that have been written beyond the prefix.
@@ -140,7 +140,7 @@ impl Cached {
             true => {
                 blocking(move || copy.on_disk()?.read(&manifest, index).ok()).await.map(Bytes::from)
             }
-            false => Some(Bytes::from_owner(Prefix(copy, range.end)).slice(range)),
+            false => Some(Bytes::from_owner(Filled(copy, range.end)).slice(range)),
         }
     }
 
@@ -169,7 +169,7 @@ impl Cached {
         self.whole.get_or_init(|| Whole { digest, was_leased });
     }
 
-    async fn wait(&self, mut reached: impl FnMut(&Progress) -> bool) -> Result<(), Setback> {
+    async fn wait(&self, mut reached: impl FnMut(&FillProgress) -> bool) -> Result<(), Setback> {
         let mut progress = self.progress.clone();
         if progress.wait_for(&mut reached).await.is_ok() {
             return Ok(());
@@ -186,7 +186,7 @@ impl Filler {
         writer: Option<File>,
         charge: Charge,
     ) -> Self {
-        let (sender, progress) = watch::channel(Progress::default());
+        let (sender, progress) = watch::channel(FillProgress::default());
         let (manifest, whole) = Default::default();
         let copy = Arc::new(Cached { table, backing, manifest, progress, whole, charge });
         let chunks = 0..(copy.len() as usize).div_ceil(CHUNK_BYTES);
@@ -322,7 +322,7 @@ impl Span<'_> {
     fn advance(&mut self) {
         let (written, len) = (self.offset(), self.filler.copy.len() as usize);
         self.chunks.start += 1;
-        self.filler.progress.send_if_modified(|Progress { bytes, ahead, .. }| {
+        self.filler.progress.send_if_modified(|FillProgress { bytes, ahead, .. }| {
             if written != *bytes {
                 ahead.insert(written);
                 return false;
@@ -369,9 +369,9 @@ impl Drop for Counted {
 }
 
 /// The first so many bytes of a copy in memory, which have been filled.
-struct Prefix(Arc<Cached>, usize);
+struct Filled(Arc<Cached>, usize);
 
-impl AsRef<[u8]> for Prefix {
+impl AsRef<[u8]> for Filled {
     fn as_ref(&self) -> &[u8] {
         // SAFETY: the filler has published this prefix, and never writes to it again.
         unsafe { std::slice::from_raw_parts(self.0.backing.memory().as_ptr(), self.1) }

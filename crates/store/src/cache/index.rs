@@ -24,16 +24,16 @@ use super::files::descriptor_path;
 use super::machine::{Badge, Machine, Uptime};
 
 #[derive(Default)]
-pub(super) struct Index {
+pub(super) struct CacheIndex {
     /// Without it this node is alone, and has the whole budget to itself.
-    shared: Option<Shared>,
+    shared: Option<SharedFile>,
     /// What was last seen in the file. It stands in when there is none, or it cannot be used.
     latest: Mutex<(Checksum, Arc<Machine>)>,
 }
 
 type Checksum = [u8; 32];
 
-struct Shared {
+struct SharedFile {
     path: PathBuf,
     badge: Badge,
     _badge_file: File,
@@ -55,11 +55,11 @@ pub(crate) fn uptime() -> Uptime {
     Uptime::new(now.tv_sec as u64, now.tv_nsec as u32)
 }
 
-impl Index {
+impl CacheIndex {
     /// The index that this user's processes know by `name`.
-    pub fn join(name: &str) -> Index {
-        let shared = Shared::join(name).inspect_err(warn_alone).ok();
-        Index { shared, latest: Mutex::default() }
+    pub fn join(name: &str) -> CacheIndex {
+        let shared = SharedFile::join(name).inspect_err(warn_alone).ok();
+        CacheIndex { shared, latest: Mutex::default() }
     }
 
     pub fn badge(&self) -> Badge {
@@ -125,8 +125,8 @@ impl Index {
     }
 }
 
-impl Shared {
-    fn join(name: &str) -> io::Result<Shared> {
+impl SharedFile {
+    fn join(name: &str) -> io::Result<SharedFile> {
         let user = rustix::process::geteuid().as_raw();
         let folder = PathBuf::from(format!("/dev/shm/allback-{user}"));
         DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
@@ -145,7 +145,7 @@ impl Shared {
         if !badge.is_alive() {
             return Err(io::Error::other("/proc does not show this process's files"));
         }
-        Ok(Shared { path: folder.join(name.replace('/', "-")), badge, _badge_file: file })
+        Ok(SharedFile { path: folder.join(name.replace('/', "-")), badge, _badge_file: file })
     }
 
     async fn lock(&self) -> io::Result<File> {
@@ -179,7 +179,7 @@ impl Shared {
     }
 }
 
-impl Drop for Shared {
+impl Drop for SharedFile {
     /// The last to leave takes the file away.
     fn drop(&mut self) {
         let is_other = |badge: Badge| badge != self.badge && badge.is_alive();

@@ -43,7 +43,7 @@ pub use self::copy::Counted;
 pub(crate) use self::copy::{Cached, Filler, Setback, Span};
 use self::copy::{Charge, DISK_PATIENCE, on_disk};
 use self::files::{Backing, Overflow};
-use self::index::{Index, uptime};
+use self::index::{CacheIndex, uptime};
 use self::machine::{
     Budget, Holding, Machine, Member, Offer, Placement, Room, State, Tier, Uptime,
 };
@@ -65,7 +65,7 @@ pub(crate) struct Cache {
     /// What tells this cache from others of the same cluster. A client shares with nobody.
     name: Option<String>,
     /// Set once the node knows its cluster, before which it reads nothing.
-    index: OnceLock<Index>,
+    index: OnceLock<CacheIndex>,
     own: Mutex<Own>,
     small_bytes: Arc<AtomicU64>,
     putting_bytes: Arc<AtomicU64>,
@@ -80,10 +80,10 @@ struct Own {
     parts: Parts,
     shared: Copies,
     /// The rooms of all its shared copies, even those that are yet to be made or have been retired.
-    rooms: Vec<(Weak<Room>, Stage)>,
+    rooms: Vec<(Weak<Room>, CopyStage)>,
     /// When each reader began that holds a table and waits for room for another.
     waiters: Vec<Weak<Uptime>>,
-    disk_trouble: Option<Trouble>,
+    disk_trouble: Option<DiskTrouble>,
     /// The tables that it waits for another member to fetch.
     follows: Vec<Weak<TableId>>,
     /// The rent for each table that it has yet to add to the index.
@@ -93,7 +93,7 @@ struct Own {
 
 /// What was last wrong with the disk.
 #[derive(Clone)]
-struct Trouble {
+struct DiskTrouble {
     reason: String,
     is_full: bool,
     /// Until when the disk is left alone.
@@ -104,7 +104,7 @@ struct Trouble {
 type Copies = LruCache<TableId, (Arc<Cached>, Uptime), FxBuildHasher>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Stage {
+enum CopyStage {
     /// Its file is being made.
     Reserved,
     Made,
@@ -212,7 +212,7 @@ impl Cache {
     /// Begins to share with the machine's other workers of `cluster`.
     pub fn join(&self, cluster: ClusterId, worker: WorkerId) {
         self.own.lock().worker = Some(worker);
-        let join = |name| Index::join(&format!("{cluster}{name}"));
+        let join = |name| CacheIndex::join(&format!("{cluster}{name}"));
         self.index.get_or_init(|| self.name.as_ref().map(join).unwrap_or_default());
         self.changed.notify_one();
     }
@@ -413,7 +413,7 @@ impl Cache {
         let (now, trouble) = (uptime(), self.own.lock().disk_trouble.clone());
         // Each further call to a disk that hangs would take one more thread for good.
         let still_hangs =
-            |trouble: &Trouble| !trouble.is_full && Arc::strong_count(&self.making) > 1;
+            |trouble: &DiskTrouble| !trouble.is_full && Arc::strong_count(&self.making) > 1;
         let trouble = trouble.filter(|trouble| now < trouble.until || still_hangs(trouble));
         let decision = self.update(|machine| {
             // The lock may have taken a while.
@@ -443,14 +443,15 @@ impl Cache {
                         made_at: now,
                         tier,
                     });
-                    self.own.lock().rooms.push((Arc::downgrade(&room), Stage::Reserved));
+                    self.own.lock().rooms.push((Arc::downgrade(&room), CopyStage::Reserved));
                     Ok(room)
                 }
                 Some(Placement::Soon) => {
                     Err(Claim::passing("other workers are making room".into()))
                 }
                 Some(Placement::Nowhere) | None => {
-                    let is_at_fault = |it: &Trouble| !it.is_full || machine.used(Tier::Disk) == 0;
+                    let is_at_fault =
+                        |it: &DiskTrouble| !it.is_full || machine.used(Tier::Disk) == 0;
                     let is_hopeless = !is_behind && trouble.as_ref().is_some_and(is_at_fault);
                     let full = "tables in use fill this machine's cache".into();
                     let reason = trouble.as_ref().map_or(full, |trouble| trouble.reason.clone());
@@ -523,7 +524,7 @@ impl Cache {
         let reason = format!("cannot cache tables in {}: {error}", self.overflow.0.display());
         let is_full = error.kind() == ErrorKind::StorageFull;
         let until = uptime() + if is_full { 4 * TICK } else { DISK_PATIENCE };
-        self.own.lock().disk_trouble = Some(Trouble { reason: reason.clone(), is_full, until });
+        self.own.lock().disk_trouble = Some(DiskTrouble { reason: reason.clone(), is_full, until });
         reason
     }
 
@@ -622,8 +623,8 @@ impl Cache {
         TICK * (self.own.lock().seen.members / 12).clamp(1, 4) as u32
     }
 
-    fn index(&self) -> &Index {
-        self.index.get_or_init(Index::default)
+    fn index(&self) -> &CacheIndex {
+        self.index.get_or_init(CacheIndex::default)
     }
 
     fn over_budget(&self, len: u64) -> StoreError {
@@ -656,7 +657,7 @@ impl Cache {
     fn keep(&self, room: &Arc<Room>, copy: &Arc<Cached>) {
         let (mut own, room) = (self.own.lock(), Arc::downgrade(room));
         own.rooms.retain(|(other, _)| !other.ptr_eq(&room));
-        own.rooms.push((room, Stage::Made));
+        own.rooms.push((room, CopyStage::Made));
         own.shared.put(copy.table, (copy.clone(), uptime()));
         self.changed.notify_one();
     }
@@ -712,7 +713,7 @@ impl Cache {
         own.rooms.retain(|(room, _)| room.strong_count() > 0);
         own.waiters.retain(|waiter| waiter.strong_count() > 0);
         own.follows.retain(|table| table.strong_count() > 0);
-        let holding = |(room, stage): &(Weak<Room>, Stage)| {
+        let holding = |(room, stage): &(Weak<Room>, CopyStage)| {
             let room = room.upgrade()?;
             let is_in = |copy: &Cached| matches!(&copy.charge, Charge::Shared(its) if Arc::ptr_eq(its, &room));
             let (state, idle_since) = match own.shared.peek(&room.table) {
@@ -720,7 +721,7 @@ impl Cache {
                     (State::Whole(copy.file()?.as_raw_fd()), is_idle(copy).then_some(*used_at))
                 }
                 Some((copy, _)) if is_in(copy) => (State::Filling, None),
-                _ if *stage == Stage::Reserved => (State::Filling, None),
+                _ if *stage == CopyStage::Reserved => (State::Filling, None),
                 _ => (State::Retired, None),
             };
             Some(Holding { room: *room, state, idle_since })

@@ -6,22 +6,22 @@ use std::ops::Range;
 use allback_protocol::TableId;
 use rustc_hash::FxHashMap;
 
-use crate::pack::{BLOCK, Record};
+use crate::pack::{BLOCK, PackRecord};
 
 /// Where a small copy is. No two copies ever have the same while a worker runs.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Location {
     pub pack: PackId,
-    pub record: Record,
+    pub record: PackRecord,
 }
 
 /// They ascend, so of two records of a table the later is known.
 pub(crate) type PackId = u64;
 
 #[derive(Default)]
-pub(super) struct Index {
+pub(super) struct PackIndex {
     tables: FxHashMap<TableId, Location>,
-    packs: BTreeMap<PackId, Pack>,
+    packs: BTreeMap<PackId, PackFile>,
     /// For each pack, offsets at which there is room to give back.
     garbage: BTreeMap<PackId, BTreeSet<u64>>,
     /// The pack that takes the next batch. One that an earlier process wrote never does.
@@ -33,9 +33,9 @@ pub(super) struct Index {
 }
 
 #[derive(Default)]
-struct Pack {
+struct PackFile {
     /// The live records, by offset.
-    records: BTreeMap<u64, Record>,
+    records: BTreeMap<u64, PackRecord>,
     len: u64,
 }
 
@@ -44,10 +44,11 @@ pub(super) const PACK_BYTES: u64 = 16 << 20;
 /// About what a disk can read and write again in the time that it takes to punch one hole.
 const BYTES_PER_HOLE: u64 = 32 << 10;
 
-impl Index {
+impl PackIndex {
     /// Learns of a pack that an earlier process wrote. They must come in ascending order.
     pub fn adopt(&mut self, pack: PackId, len: u64) {
-        self.packs.insert(pack, Pack { len: len.next_multiple_of(BLOCK), ..Pack::default() });
+        self.packs
+            .insert(pack, PackFile { len: len.next_multiple_of(BLOCK), ..PackFile::default() });
         self.next = pack + 1;
     }
 
@@ -109,7 +110,7 @@ impl Index {
         self.garbage.entry(pack).or_default().insert(offset);
     }
 
-    fn pack(&mut self, pack: PackId) -> &mut Pack {
+    fn pack(&mut self, pack: PackId) -> &mut PackFile {
         self.packs.get_mut(&pack).expect("a pack is forgotten only once nothing refers to it")
     }
 
@@ -128,14 +129,14 @@ impl Index {
     }
 
     /// Has a pack take no more batches, and lists its live records.
-    pub fn close(&mut self, pack: PackId) -> Vec<Record> {
+    pub fn close(&mut self, pack: PackId) -> Vec<PackRecord> {
         self.open.take_if(|open| *open == pack);
         self.pack(pack).records.values().copied().collect()
     }
 
     /// The gaps between a pack's live records that have garbage in them.
     fn holes(&self, pack: PackId) -> Vec<Range<u64>> {
-        let (Pack { records, len }, mut holes) = (&self.packs[&pack], Vec::<Range<u64>>::new());
+        let (PackFile { records, len }, mut holes) = (&self.packs[&pack], Vec::<Range<u64>>::new());
         for &offset in self.garbage.get(&pack).into_iter().flatten() {
             if holes.last().is_none_or(|hole| hole.end <= offset) {
                 let start = records.range(..offset).next_back().map_or(0, |(_, it)| it.end());

@@ -24,23 +24,23 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::sleep;
 
 use crate::drive::{Drive, TURNS, check_room};
-use crate::pack::{self, BLOCK, Record, is_damage, unless_damaged};
+use crate::pack::{self, BLOCK, PackRecord, is_damage, unless_damaged};
 pub(crate) use index::Location;
-use index::{Index, PACK_BYTES, PackId};
+use index::{PACK_BYTES, PackId, PackIndex};
 
 pub(crate) struct Packs {
     folder: PathBuf,
     drive: Drive,
     /// Never locked during a system call.
-    index: Mutex<Index>,
-    waiting: Mutex<VecDeque<Append>>,
+    index: Mutex<PackIndex>,
+    waiting: Mutex<VecDeque<PendingCopy>>,
     /// Held while a batch is written and synced.
     writing: Arc<tokio::sync::Mutex<()>>,
     has_garbage: Notify,
 }
 
 /// A copy that waits for its batch.
-struct Append {
+struct PendingCopy {
     table: TableId,
     copy: Vec<u8>,
     /// Where it is now, if it is only being moved.
@@ -62,7 +62,7 @@ impl Packs {
             let name = entry?.file_name();
             ids.extend(name.to_str().and_then(|it| it.strip_prefix("pack-")?.parse::<u64>().ok()));
         }
-        let mut index = Index::default();
+        let mut index = PackIndex::default();
         for pack in ids {
             let Some(file) = unless_damaged(File::open(path(folder, pack)))? else {
                 index.adopt(pack, 0);
@@ -71,7 +71,7 @@ impl Packs {
             };
             // The last run may have died between writing a batch and syncing it.
             file.sync_data()?;
-            let pack::Contents { records, mut garbage, len } = pack::scan(&file)?;
+            let pack::PackContents { records, mut garbage, len } = pack::scan(&file)?;
             index.adopt(pack, len);
             garbage.extend(records.is_empty().then_some(0));
             for record in records {
@@ -152,14 +152,14 @@ impl Packs {
         }
     }
 
-    fn enqueue(&self, table: TableId, copy: Vec<u8>, from: Option<Location>) -> Outcome {
+    fn enqueue(&self, table: TableId, copy: Vec<u8>, from: Option<Location>) -> AppendOutcome {
         let (done, outcome) = oneshot::channel();
-        self.waiting.lock().push_back(Append { table, copy, from, done });
+        self.waiting.lock().push_back(PendingCopy { table, copy, from, done });
         outcome
     }
 
     /// Whoever waits takes a turn at writing, so a copy that finds the disk idle goes at once.
-    async fn wait_for(self: &Arc<Self>, mut outcome: Outcome) -> io::Result<()> {
+    async fn wait_for(self: &Arc<Self>, mut outcome: AppendOutcome) -> io::Result<()> {
         loop {
             let turn = tokio::select! {
                 biased;
@@ -185,7 +185,7 @@ impl Packs {
         }
     }
 
-    fn take_batch(&self) -> Vec<Append> {
+    fn take_batch(&self) -> Vec<PendingCopy> {
         let (mut waiting, mut batch, mut bytes) = (self.waiting.lock(), Vec::new(), 0);
         while bytes < PACK_BYTES
             && let Some(append) = waiting.pop_front()
@@ -198,12 +198,13 @@ impl Packs {
         batch
     }
 
-    fn append(&self, batch: &[Append]) -> io::Result<()> {
+    fn append(&self, batch: &[PendingCopy]) -> io::Result<()> {
         let (pack, start) = self.index.lock().begin_batch();
         let (mut bytes, mut records) = (Vec::new(), Vec::new());
-        for Append { table, copy, .. } in batch {
+        for PendingCopy { table, copy, .. } in batch {
             let offset = start + bytes.len() as u64;
-            let record = Record { table: *table, offset, size: copy.len() as u64, batch: start };
+            let record =
+                PackRecord { table: *table, offset, size: copy.len() as u64, batch: start };
             record.encode(copy, &mut bytes);
             records.push(record);
         }
@@ -263,7 +264,7 @@ impl Packs {
         let (records, packs) = (self.index.lock().close(pack), self.clone());
         let read = move || {
             let file = File::open(path(&packs.folder, pack))?;
-            let read = |record: Record| {
+            let read = |record: PackRecord| {
                 let at = Location { pack, record };
                 Some((at, record.read(&file).inspect_err(|error| packs.judge(at, error)).ok()?))
             };
@@ -320,9 +321,9 @@ impl Packs {
     }
 }
 
-type Outcome = oneshot::Receiver<io::Result<()>>;
+type AppendOutcome = oneshot::Receiver<io::Result<()>>;
 
-fn answer(appends: Vec<Append>, outcome: &io::Result<()>) {
+fn answer(appends: Vec<PendingCopy>, outcome: &io::Result<()>) {
     for append in appends {
         let copy = |error: &io::Error| io::Error::new(error.kind(), error.to_string());
         _ = append.done.send(outcome.as_ref().map_err(copy).copied());

@@ -90,9 +90,9 @@ async fn a_machine_fetches_a_table_once_and_frees_it_without_the_worker_that_did
 async fn a_cache_of_the_same_name_in_a_copied_cluster_is_not_believed() {
     let (cluster, twin) = (Cluster::new(), Cluster::new());
     let (_keepers, tables) = library(&cluster, &[MB]).await;
-    let twin_keepers = twin.workers(3).await;
+    let owners_of_duplicates = twin.workers(3).await;
     let other = Table { id: twin.open(), bytes: vec![1; MB].into() };
-    twin_keepers[0].store.save(other.id, other.bytes.clone()).await.unwrap();
+    owners_of_duplicates[0].store.save(other.id, other.bytes.clone()).await.unwrap();
     assert_eq!(other.id, tables[0].id);
 
     let nodes = machine(&cluster, 1, 100, 0).await;

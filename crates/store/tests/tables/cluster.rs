@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use allback_catalog::{Action, Catalog, Change, Librarian};
+use allback_catalog::{Action, Catalog, Change, Placer};
 use allback_net::{Security, make_credentials};
 use allback_protocol::credential;
 use allback_protocol::link::Time;
@@ -36,11 +36,11 @@ pub struct Home {
     pub catalog: Catalog,
     /// The share of messages that are lost, and of those that are late and repeated.
     pub loss: f32,
-    /// How far the librarian's clock has been put forward.
+    /// How far the placer's clock has been put forward.
     pub skipped: Time,
-    pub librarian: Librarian,
+    pub placer: Placer,
     stores: BTreeMap<WorkerId, Store>,
-    roster: BTreeMap<WorkerId, Disk>,
+    disk_list: BTreeMap<WorkerId, Disk>,
     inbox: Arc<Mutex<Vec<(WorkerId, ToCatalog)>>>,
     late: Vec<(WorkerId, FromCatalog)>,
     log: VecDeque<Change>,
@@ -64,9 +64,9 @@ impl Cluster {
             catalog: Catalog::default(),
             loss: 0.0,
             skipped: Time::ZERO,
-            librarian: Librarian::new(BankId::FIRST, 3, 1, Time::ZERO),
+            placer: Placer::new(BankId::FIRST, 3, 1, Time::ZERO),
             stores: BTreeMap::new(),
-            roster: BTreeMap::new(),
+            disk_list: BTreeMap::new(),
             inbox: Arc::default(),
             late: Vec::new(),
             log: VecDeque::new(),
@@ -127,12 +127,12 @@ impl Cluster {
         Ok(Node { id, store, options })
     }
 
-    /// Puts a disk on the roster, or takes it off as a fence would.
+    /// Puts a disk on the disk list, or takes it off as a fence would.
     pub fn list(&self, id: WorkerId, disk: Option<Disk>) {
         let mut home = self.home.lock();
-        home.roster.remove(&id);
-        home.roster.extend(disk.map(|disk| (id, disk)));
-        home.tell_roster();
+        home.disk_list.remove(&id);
+        home.disk_list.extend(disk.map(|disk| (id, disk)));
+        home.tell_disk_list();
     }
 
     /// Stops a node without fencing it.
@@ -149,9 +149,9 @@ impl Cluster {
     /// A new leader, which knows only the catalog. Changes that were not applied are lost.
     pub fn change_leader(&self) {
         let mut home = self.home.lock();
-        home.librarian = Librarian::new(BankId::FIRST, 3, home.rng.u64(..), home.now());
+        home.placer = Placer::new(BankId::FIRST, 3, home.rng.u64(..), home.now());
         home.log.clear();
-        home.tell_roster();
+        home.tell_disk_list();
     }
 
     pub fn open(&self) -> TableId {
@@ -165,7 +165,7 @@ impl Cluster {
     pub fn close(&self, table: TableId) {
         let mut home = self.home.lock();
         let (record, now) = (home.catalog.close(table).unwrap(), home.now());
-        home.librarian.handle_closed(table, record, now);
+        home.placer.handle_closed(table, record, now);
     }
 
     pub async fn put(&self, by: &Node, len: usize) -> Table {
@@ -204,25 +204,25 @@ impl Home {
         self.started.elapsed() + self.skipped
     }
 
-    fn tell_roster(&mut self) {
-        let roster = self.roster.clone().into_iter().collect();
-        self.librarian.handle_roster(BankId::FIRST, roster);
+    fn tell_disk_list(&mut self) {
+        let disk_list = self.disk_list.clone().into_iter().collect();
+        self.placer.handle_disk_list(BankId::FIRST, disk_list);
     }
 
     fn step(&mut self) {
         let now = self.now();
         while let Some(change) = self.log.pop_front() {
             self.catalog.apply(change.clone());
-            self.librarian.handle_applied(&change, &self.catalog);
+            self.placer.handle_applied(&change, &self.catalog);
         }
         for (from, message) in std::mem::take(&mut *self.inbox.clone().lock()) {
             if self.rng.f32() >= self.loss {
-                self.librarian.handle_message(from, message, &self.catalog, now);
+                self.placer.handle_message(from, message, &self.catalog, now);
             }
         }
-        self.librarian.handle_timeout(&self.catalog, now);
+        self.placer.handle_timeout(&self.catalog, now);
         let mut due: Vec<_> = self.late.extract_if(.., |_| self.rng.f32() < 0.01).collect();
-        while let Some(action) = self.librarian.poll() {
+        while let Some(action) = self.placer.poll() {
             match action {
                 Action::Propose(change) => self.log.push_back(change),
                 Action::Send(_, _) if self.rng.f32() < self.loss => {}

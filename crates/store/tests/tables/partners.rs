@@ -160,6 +160,6 @@ async fn partners_keep_nothing_of_a_put_that_is_given_up_half_way() {
         _ = nodes[0].store.save(table.id, table.bytes.clone()) => panic!("it is over too soon"),
         () = begun => {}
     }
-    let is_draft = |file: &std::path::PathBuf| file.to_string_lossy().contains(".draft");
-    within(5, "the drafts are gone", || !cluster.files(table.id).iter().any(is_draft)).await;
+    let is_unsaved = |file: &std::path::PathBuf| file.to_string_lossy().contains(".draft");
+    within(5, "the drafts are gone", || !cluster.files(table.id).iter().any(is_unsaved)).await;
 }

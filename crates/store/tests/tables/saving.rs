@@ -73,7 +73,7 @@ async fn a_hung_disk_holds_up_no_put_not_even_its_own_worker_s() {
 async fn a_put_that_needs_a_hung_disk_or_another_domain_says_so_and_goes_on_later() {
     let cluster = Cluster::new();
     let nodes = cluster.workers(2).await;
-    let shortage = || cluster.home.lock().librarian.shortage();
+    let shortage = || cluster.home.lock().placer.shortage();
     let mut put = pin!(cluster.put(&nodes[0], MB));
     let operator = async {
         within(20, "the wait", || shortage() == Some(Need::Domains { have: 2, copies: 3 })).await;

@@ -1,9 +1,9 @@
 //! When the worker commits, and what it says besides its tasks.
 
-use allback_protocol::commit::{Appetite, Commit, Request};
+use allback_protocol::commit::{Commit, Request, WorkerDemand};
 use allback_protocol::link::Time;
-use allback_protocol::shelf::Shelf;
-use allback_sched::tuning::{MAX_SHELF_DEPTH, SHELF_INTERVAL};
+use allback_protocol::summary::QueueSummary;
+use allback_sched::tuning::{MAX_SUMMARY_DEPTH, SUMMARY_INTERVAL};
 use allback_sched::{News, Shed};
 
 use super::{Stage, Told, Worker};
@@ -35,13 +35,13 @@ impl Worker {
         let has_any = has_caller
             || !changes.is_empty()
             || self.can_drop
-            || self.blanks.len() != self.told.blanks
+            || self.reserved_ids.len() != self.told.reserved_ids
             || self.saves.has_unrecorded()
             || self.borrower.cleared() != self.told.cleared
             || self.session.is_link_new()
             || has_less
             || self.keep.is_some()
-            || self.appetite_changed();
+            || self.demand_changed();
         has_any.then(|| News {
             has_caller,
             is_pressing: changes.is_pressing(),
@@ -51,7 +51,7 @@ impl Worker {
             has_born: !changes.born.is_empty(),
             is_one_job: changes.reports.len() == 1
                 && queue.jobs().eq(changes.reports.keys().copied()),
-            told_spare: self.told.load > self.told.appetite.width as usize,
+            told_spare: self.told.load > self.told.demand.width as usize,
             was_fed: self.was_fed,
         })
     }
@@ -77,22 +77,22 @@ impl Worker {
     pub(super) fn commit(&mut self, now: Time) {
         self.shed(now);
         let mut commit = Commit {
-            appetite: self.appetite(),
-            shelf: self.shelf(now),
+            demand: self.demand(),
+            summary: self.summary(now),
             leaving: self.can_leave(),
             cleared: self.borrower.cleared(),
             taken_back: self.lender.take_counts(),
             hindrances: self.backoff.take_hindrances(),
-            blanks: self.blanks.len(),
+            reserved_ids: self.reserved_ids.len(),
             saved: self.saves.take_for_commit(),
             requests: self.take_requests(),
             ..Commit::default()
         };
         self.tasks.shed_throttled();
         self.poll_takers(false, now);
-        self.tasks.spill(MAX_WAITING.max(4 * commit.appetite.want as usize));
-        let Commit { appetite, cleared, blanks, .. } = commit;
-        self.told = Told { appetite, load: self.load(), blanks, cleared };
+        self.tasks.spill(MAX_WAITING.max(4 * commit.demand.want as usize));
+        let Commit { demand, cleared, reserved_ids, .. } = commit;
+        self.told = Told { demand, load: self.load(), reserved_ids, cleared };
         commit.extra_load = self.extra_load();
         let cut = self.tasks.cut(commit);
         self.requests.await_flushes(cut.flushes);
@@ -111,8 +111,8 @@ impl Worker {
         self.requests.take_for_commit()
     }
 
-    fn appetite(&self) -> Appetite {
-        self.timing.appetite(self.width(), self.policy.horizon(&self.situation()))
+    fn demand(&self) -> WorkerDemand {
+        self.timing.demand(self.width(), self.policy.horizon(&self.situation()))
     }
 
     /// How many tasks run or wait here.
@@ -122,26 +122,26 @@ impl Worker {
 
     /// How far that is from the number of tasks that the bank will have here after this commit.
     fn extra_load(&self) -> i32 {
-        let Tasks { held, abandoned, branches, holds, .. } = &self.tasks;
-        let logged = held.len() - *abandoned as usize - branches.live();
+        let Tasks { held, abandoned, speculations, holds, .. } = &self.tasks;
+        let logged = held.len() - *abandoned as usize - speculations.live();
         let stuck = (holds.len() + self.backoff.len()).saturating_sub(MAX_HELD);
         (self.load() + stuck) as i32 - logged as i32
     }
 
     /// What waits here, if it is time to say so.
-    fn shelf(&mut self, now: Time) -> Option<Shelf> {
+    fn summary(&mut self, now: Time) -> Option<QueueSummary> {
         // The last word before a silence must be that nothing waits.
-        if now < self.shelf_at && !self.tasks.queue.is_empty() {
+        if now < self.summary_at && !self.tasks.queue.is_empty() {
             return None;
         }
-        self.shelf_at = now + SHELF_INTERVAL;
+        self.summary_at = now + SUMMARY_INTERVAL;
         self.tasks.turns.retain(self.tasks.queue.jobs());
-        let Appetite { width, want } = self.timing.appetite(self.width(), 3 * SHELF_INTERVAL);
-        Some(self.tasks.queue.shelf((want - width).clamp(1, MAX_SHELF_DEPTH.max(width))))
+        let WorkerDemand { width, want } = self.timing.demand(self.width(), 3 * SUMMARY_INTERVAL);
+        Some(self.tasks.queue.summary((want - width).clamp(1, MAX_SUMMARY_DEPTH.max(width))))
     }
 
-    fn appetite_changed(&self) -> bool {
-        let (now, told) = (self.appetite(), self.told.appetite);
+    fn demand_changed(&self) -> bool {
+        let (now, told) = (self.demand(), self.told.demand);
         now.width != told.width || now.want < told.want / 2
     }
 }

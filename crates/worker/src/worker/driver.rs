@@ -32,9 +32,9 @@ impl Worker {
                 self.watch.handle_new_link(now);
                 if self.session.handle_welcome(cluster, position, worker, now) {
                     self.events.push_back(Event::Joined(cluster, worker));
-                    self.tasks.tables.drafts.me = Some((worker, self.session.disk()));
+                    self.tasks.tables.unsaved_tables.me = Some((worker, self.session.disk()));
                     if self.timing.slots() > 0 {
-                        self.order_blanks(worker.bank, now);
+                        self.order_reserved_ids(worker.bank, now);
                     }
                 }
                 if self.session.has_inbox() {
@@ -81,7 +81,7 @@ impl Worker {
             }
             Some(FromBank::Pass(pass)) => {
                 self.tasks.pass(pass);
-                self.shelf_at = now;
+                self.summary_at = now;
             }
             Some(FromBank::Recall(labels)) => labels.iter().for_each(|it| self.tasks.recall(it)),
             Some(FromBank::AskAgain) => self.requests.ask_again(),
@@ -127,14 +127,14 @@ impl Worker {
             self.tasks.shed_suspects();
         }
         self.tend_loans(now);
-        if let Some(accounts) = self.watch.poll(self.tasks.branches.labels(), now) {
+        if let Some(accounts) = self.watch.poll(self.tasks.speculations.labels(), now) {
             self.session.send(&ToBank::Watch(accounts), now);
         }
         self.tend_tables(now);
         if self.lifecycle.is_draining() {
-            let Tasks { held, abandoned, branches, tables, .. } = &self.tasks;
-            let is_saving = self.saves_are_quick && tables.drafts.has_promises();
-            if held.len() == *abandoned as usize && branches.len() == 0 && !is_saving {
+            let Tasks { held, abandoned, speculations, tables, .. } = &self.tasks;
+            let is_saving = self.saves_are_quick && tables.unsaved_tables.has_promises();
+            if held.len() == *abandoned as usize && speculations.len() == 0 && !is_saving {
                 self.lifecycle.advance(Stage::Leaving);
             }
         }
@@ -148,7 +148,7 @@ impl Worker {
         let stall_at = self.has_brisk_thread().then(|| self.timing.stall_at());
         let sweep_at =
             (self.needs_sweeps() || self.lifecycle.is_draining()).then_some(self.sweep_at);
-        let has_news = self.tasks.tables.drafts.has_errands() || !self.events.is_empty();
+        let has_news = self.tasks.tables.unsaved_tables.has_save_steps() || !self.events.is_empty();
         let tables_at = if has_news { Time::ZERO } else { self.tasks.holds.poll_timeout() };
         let first = self.session.poll_timeout().min(self.tasks.stopwatch.poll_timeout());
         let first = first.min(self.backoff.poll_timeout());
@@ -177,7 +177,7 @@ impl Worker {
         let Tasks { held, queue, tables, staging, changes, .. } = &self.tasks;
         let tasks = held.len() + queue.len() + staging.len() + changes.bytes;
         let loans =
-            self.lender.remembered() + self.borrower.remembered() + self.tasks.branches.len();
+            self.lender.remembered() + self.borrower.remembered() + self.tasks.speculations.len();
         tasks + loans + tables.remembered() + self.cancellations.len() + self.bounds.remembered()
     }
 
@@ -210,14 +210,14 @@ impl Worker {
         for task in tasks {
             self.tasks.tables.note_saved(task.tables.iter().copied());
             let id = self.session.next_delivery();
-            if let Some(branch) = self.tasks.claimant(&task) {
-                self.tasks.confirm(branch, id, now);
+            if let Some(speculation) = self.tasks.claimant(&task) {
+                self.tasks.confirm(speculation, id, now);
                 continue;
             }
             if let Some(serial) = task.claim {
-                // The branch that ran it is lost, but what that lent to others may be running still.
-                let lost = self.tasks.branches.claimed_as(serial);
-                let flushes = self.tasks.drop_branches(lost.into_iter().collect());
+                // The speculation that ran it is lost, but what that lent to others may be running still.
+                let lost = self.tasks.speculations.claimed_as(serial);
+                let flushes = self.tasks.drop_speculations(lost.into_iter().collect());
                 self.refuse_flushes(flushes);
                 self.tasks.changes.hold_back(task.tables.iter().copied());
             }

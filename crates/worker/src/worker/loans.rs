@@ -14,11 +14,11 @@ use bytes::Bytes;
 use super::{Stage, Worker};
 use crate::Call;
 use crate::borrower::Decision;
-use crate::drafts::Fate;
 use crate::lender::{Lender, Terms};
+use crate::unsaved_tables::Fate;
 
-/// A worker that has so many branches takes no more loans.
-const MAX_BRANCHES: usize = 4096;
+/// A worker that has so many speculations takes no more loans.
+const MAX_SPECULATIONS: usize = 4096;
 
 impl Worker {
     /// Takes a datagram from another worker.
@@ -79,8 +79,8 @@ impl Worker {
             self.place(at, me, now);
         }
         self.tasks.renewals.send(&mut self.fleet);
-        if self.tasks.branches.len() > 0 {
-            let flushes = self.tasks.end_branches(now);
+        if self.tasks.speculations.len() > 0 {
+            let flushes = self.tasks.end_speculations(now);
             self.refuse_flushes(flushes);
             self.borrower.return_ended(&mut self.tasks, &mut self.fleet, me);
         }
@@ -93,14 +93,14 @@ impl Worker {
         self.lender.resume(&mut self.tasks, self.borrower.floor(), now);
         self.lender.handle_timeout(&mut self.tasks, &mut self.fleet, me, now);
         self.borrower.handle_timeout(&mut self.fleet, now);
-        self.tasks.tables.drafts.floor = self.borrower.floor();
+        self.tasks.tables.unsaved_tables.floor = self.borrower.floor();
         self.settle_loans(now);
         self.borrower.clear_epochs(&self.tasks, &self.fleet);
     }
 
     pub(super) fn loans_due_at(&self) -> Time {
         let Worker { fleet, lender, borrower, tasks, .. } = self;
-        let ends = tasks.branches.poll_timeout().min(lender.poll_timeout());
+        let ends = tasks.speculations.poll_timeout().min(lender.poll_timeout());
         ends.min(fleet.poll_timeout()).min(borrower.poll_timeout())
     }
 
@@ -140,7 +140,7 @@ impl Worker {
             && self.fleet.trades_with(lender.bank)
             && self.session.has_lease(now)
             && !self.cancellations.covers(&label)
-            && self.tasks.branches.len() < MAX_BRANCHES;
+            && self.tasks.speculations.len() < MAX_SPECULATIONS;
         let mut decision = if is_wanted { Decision::Take } else { Decision::Refuse };
         if is_wanted {
             let (policy, here) = self.consult();

@@ -1,4 +1,4 @@
-//! One identity's books, and what it can ask of its bank.
+//! One identity's state, and what it can ask of its bank.
 
 mod ahead;
 mod commits;
@@ -15,7 +15,7 @@ mod waiting;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use allback_protocol::commit::{Appetite, Refusal, Request};
+use allback_protocol::commit::{Refusal, Request, WorkerDemand};
 use allback_protocol::credential::Credential;
 use allback_protocol::dialer::Dialer;
 use allback_protocol::link::{Address, Time};
@@ -29,7 +29,6 @@ use allback_sched::{BankStats, Policy, Situation, Soonest, Spread, TaskStats};
 
 pub use self::tables::Put;
 use crate::backoff::Backoff;
-use crate::blanks::Blanks;
 use crate::borrower::Borrower;
 use crate::bounds::Bounds;
 use crate::cancellations::Cancellations;
@@ -37,6 +36,7 @@ use crate::fleet::Fleet;
 use crate::lender::Lender;
 use crate::lifecycle::{Lifecycle, Stage};
 use crate::requests::Requests;
+use crate::reserved_ids::ReservedIds;
 use crate::saves::Saves;
 use crate::session::Session;
 use crate::slots::Slots;
@@ -45,7 +45,7 @@ use crate::ticket::Ticket;
 use crate::watch::Watch;
 use crate::{Body, Handle, Handles, Origin};
 
-/// One identity's books. Once it is [fenced](Event::Fenced), drop it and make another.
+/// One identity's state. Once it is [fenced](Event::Fenced), drop it and make another.
 pub struct Worker {
     session: Session,
     tasks: Tasks,
@@ -63,7 +63,7 @@ pub struct Worker {
     spread: Spread,
     watch: Watch,
     bounds: Arc<Bounds>,
-    blanks: Blanks,
+    reserved_ids: ReservedIds,
     backoff: Backoff,
     saves_are_quick: bool,
     /// Sends each task that is given up somewhere else.
@@ -72,10 +72,10 @@ pub struct Worker {
     told: Told,
     /// How many tasks its bank has asked it to keep, if it has yet to shed the others.
     keep: Option<u32>,
-    shelf_at: Time,
+    summary_at: Time,
     sweep_at: Time,
     can_drop: bool,
-    /// Whether the bank has sent tasks from its surplus since the last commit, and so may have more.
+    /// Whether the bank has sent tasks from its ready queue since the last commit, and so may have more.
     was_fed: bool,
     events: VecDeque<Event>,
 }
@@ -132,9 +132,9 @@ pub enum Outcome {
 }
 
 struct Told {
-    appetite: Appetite,
+    demand: WorkerDemand,
     load: usize,
-    blanks: u32,
+    reserved_ids: u32,
     cleared: Cleared,
 }
 
@@ -167,16 +167,16 @@ impl Worker {
             bank_stats: BankStats::default(),
             watch: Watch::default(),
             bounds: Arc::default(),
-            blanks: Blanks::default(),
+            reserved_ids: ReservedIds::default(),
             saves_are_quick: true,
             keep: None,
             told: Told {
-                appetite: Appetite { width: slots, want: slots },
+                demand: WorkerDemand { width: slots, want: slots },
                 load: 0,
-                blanks: 0,
+                reserved_ids: 0,
                 cleared: Cleared::default(),
             },
-            shelf_at: Time::ZERO,
+            summary_at: Time::ZERO,
             sweep_at: Time::ZERO,
             can_drop: false,
             was_fed: false,
@@ -193,7 +193,7 @@ impl Worker {
     /// Asks something of the bank. `tables` are those that the request names.
     pub fn request(&mut self, request: Request, tables: Handles, now: Time) -> Ticket {
         let ticket = self.requests.new_ticket();
-        tables.iter().for_each(|table| self.tasks.tables.drafts.save(table, now));
+        tables.iter().for_each(|table| self.tasks.tables.unsaved_tables.save(table, now));
         self.ask(ticket, request, tables);
         ticket
     }
@@ -240,7 +240,7 @@ impl Worker {
     /// The process is crashing. Like [`Worker::leave`], but tells the bank who may be to blame.
     ///
     /// A bank can blame only a task that it knows. So a suspect that is here on loan is claimed, and
-    /// the last commit waits until it has been passed here, or is known to be a stray.
+    /// the last commit waits until it has been passed here, or is known to be an orphan.
     pub fn crash(&mut self, cause: &str, origin: Origin, now: Time) {
         self.tasks.quarantine.record_crash(cause, origin, now);
         self.leave();

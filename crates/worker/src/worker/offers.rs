@@ -31,7 +31,7 @@ impl Worker {
             let mut effects = Effects { emitted: vec![offer], ..Effects::default() };
             tasks.make_room_for(at, &effects, None, now);
             effects.emitted.drain(..).for_each(|offer| tasks.add_offer(at, offer));
-            tasks.touched.extend(tasks.held[at].branch);
+            tasks.touched.extend(tasks.held[at].speculation);
         } else {
             tasks.take_step(at, Step::Offer(offer), now);
         }

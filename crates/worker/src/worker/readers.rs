@@ -8,7 +8,7 @@ use allback_protocol::tables::Access;
 use allback_protocol::task::{Label, Place};
 use allback_protocol::{TableId, WorkerId, codec};
 use allback_sched::tuning::ENOUGH_RUNS;
-use allback_sched::{Backlog, Spread};
+use allback_sched::{Spread, WaitingReaders};
 
 use super::Worker;
 use crate::holds::Step;
@@ -21,7 +21,7 @@ const LOOKS: usize = 16;
 impl Worker {
     /// Notes the largest table that a run has read, or is waiting to.
     pub fn note_mapped(&mut self, label: &Label, largest: Option<Access>) {
-        self.tasks.habits.note(label, largest);
+        self.tasks.read_stats.note(label, largest);
     }
 
     /// `run` wants to map a table that this machine lacks. Says whether it was abandoned for that, and its
@@ -35,7 +35,7 @@ impl Worker {
         let home = self.fleet.worker_for(Spread::key_of(access.table), me, false);
         let is_far = home.is_some_and(|it| it != me && !self.spread.neighbours.contains(&it));
         let follows =
-            is_far && !task.is_reader && self.tasks.habits.should_follow(&label, access, cost);
+            is_far && !task.is_reader && self.tasks.read_stats.should_follow(&label, access, cost);
         follows && self.restart_at(run, Place::Reader(Spread::key_of(access.table)), now)
     }
 
@@ -64,7 +64,7 @@ impl Worker {
         let runs = children.len().min(ENOUGH_RUNS as usize) as u32;
         for child in children {
             if let Place::Reader(key) = child.place
-                && self.tasks.habits.passes_on(&child.label, runs)
+                && self.tasks.read_stats.passes_on(&child.label, runs)
             {
                 child.place = Place::Key(key);
             }
@@ -75,12 +75,12 @@ impl Worker {
     ///
     /// If datagrams do not get through, it can only go by its bank's word that others `are_short`.
     pub(super) fn poll_takers(&mut self, are_short: bool, now: Time) {
-        let (habits, is_blind) = (&self.tasks.habits, !self.fleet.is_in_reach());
+        let (read_stats, is_blind) = (&self.tasks.read_stats, !self.fleet.is_in_reach());
         let Some(me) = self.session.id().filter(|_| are_short || !is_blind) else { return };
-        if !self.spread.begin_round(|table| habits.tables().any(|(_, it)| it == table), now) {
+        if !self.spread.begin_round(|table| read_stats.tables().any(|(_, it)| it == table), now) {
             return;
         }
-        let backlogs = habits.tables().filter_map(|about| self.backlog(about, now));
+        let backlogs = read_stats.tables().filter_map(|about| self.backlog(about, now));
         let mut backlogs: Vec<_> = backlogs.collect();
         backlogs.sort_by_key(|backlog| Reverse(backlog.readers));
         for backlog in backlogs {
@@ -115,7 +115,7 @@ impl Worker {
         let is_neighbour = self.spread.neighbours.contains(&to);
         for _ in 0..LOOKS * ration {
             let Some(at) = self.tasks.queue.pop_last_of(backlog.label.job) else { break };
-            let table = || self.tasks.habits.table_of(&self.tasks.held[at].call.tables);
+            let table = || self.tasks.read_stats.table_of(&self.tasks.held[at].call.tables);
             if self.tasks.is_tied(at) && (is_neighbour || table() == Some(backlog.table)) {
                 self.tasks.pass_to(at, Place::Beside(to));
                 ration -= 1;
@@ -129,22 +129,22 @@ impl Worker {
         kept.into_iter().for_each(|at| self.tasks.queue.push(&self.tasks.held[at].call.label, at));
     }
 
-    fn backlog(&self, (label, table): (Label, TableId), now: Time) -> Option<Backlog> {
-        let (habits, carriers) = (&self.tasks.habits, self.tasks.tables.carriers(table));
-        (carriers > 0 && !habits.passes_on(&label, 1)).then_some(())?;
+    fn backlog(&self, (label, table): (Label, TableId), now: Time) -> Option<WaitingReaders> {
+        let (read_stats, carriers) = (&self.tasks.read_stats, self.tasks.tables.carriers(table));
+        (carriers > 0 && !read_stats.passes_on(&label, 1)).then_some(())?;
         // Until one has ended, they take at least this long. Waiting for bytes is not being swamped.
         let so_far = (!self.slots.is_fetching() && self.tasks.running > 0)
             .then(|| now.saturating_sub(self.timing.last_start()));
         let tasks = self.tasks.queue.count(label.job, None, self.spare()).min(self.spare());
-        Some(Backlog {
+        Some(WaitingReaders {
             label,
             table,
             readers: tasks.min(carriers as usize),
             tasks,
-            run: habits.run(&label).or(so_far).unwrap_or_default(),
+            run: read_stats.run(&label).or(so_far).unwrap_or_default(),
             width: self.timing.width(0),
-            fetch: habits.fetch(&label, table),
-            rent: habits.rent(&label),
+            fetch: read_stats.fetch(&label, table),
+            rent: read_stats.rent(&label),
         })
     }
 
@@ -153,8 +153,8 @@ impl Worker {
         while let Some(at) = self.tasks.queue.pop_last() {
             match self.tasks.is_tied(at) {
                 true => {
-                    let table = self.tasks.habits.table_of(&self.tasks.held[at].call.tables);
-                    self.tasks.pass_to(at, self.spread.heir(table))
+                    let table = self.tasks.read_stats.table_of(&self.tasks.held[at].call.tables);
+                    self.tasks.pass_to(at, self.spread.successor(table))
                 }
                 false => self.tasks.give_up(at),
             }

@@ -93,7 +93,7 @@ impl Worker {
     /// Whether `run` is in a loan, a claim or a hold. It may then turn out to be in vain, though its
     /// worker stays live.
     pub fn is_speculative(&self, run: &Run) -> bool {
-        self.tasks.held[run.0].branch.is_some() || self.is_abandoned(run)
+        self.tasks.held[run.0].speculation.is_some() || self.is_abandoned(run)
     }
 
     /// Whether a thread may run the children of its task by itself, and report them as one run.
@@ -116,7 +116,7 @@ impl Worker {
             );
             if self.tasks.held[at].is_reader {
                 let each = lasted.div_f64(effects.tally.finished.max(1) as f64);
-                self.tasks.habits.time(&self.tasks.held[at].call.label, each);
+                self.tasks.read_stats.time(&self.tasks.held[at].call.label, each);
             }
             self.untie(&mut effects.children);
             let outlets = if effects.children.is_empty() {

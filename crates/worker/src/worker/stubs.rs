@@ -1,7 +1,7 @@
-//! What a worker does when it needs a [draft](crate::drafts) that another is saving.
+//! What a worker does when it needs an [unsaved table](crate::unsaved_tables) that another is saving.
 //!
-//! If the saver dies first, the bytes are nowhere. The runs that were lent the stub are then strays, and
-//! are abandoned, and a hold that got it in a return is given up. But a stray may have left its reference
+//! If the saver dies first, the bytes are nowhere. The runs that were lent the stub are then orphans, and
+//! are abandoned, and a hold that got it in a return is given up. But an orphan may have left its reference
 //! on the worker, for a run that counts. Such a run can neither go on nor be blamed, and the next would
 //! find the reference again. So the worker leaves, which voids all of its references.
 
@@ -11,26 +11,26 @@ use allback_protocol::tables::{Answer, Disk, ToCatalog};
 use allback_protocol::{TableId, WorkerId, codec};
 
 use super::{Event, Outcome, Worker};
-use crate::drafts::Fate;
 use crate::ticket::Ticket;
+use crate::unsaved_tables::Fate;
 use crate::{Handle, Handles, Run};
 
 impl Worker {
     /// Whether `table` can be read neither here nor, as far as is known, from a disk.
     pub fn is_stub(&self, table: &Handle) -> bool {
-        self.tasks.tables.drafts.saver(table).is_some()
+        self.tasks.tables.unsaved_tables.saver(table).is_some()
     }
 
     /// Where the bytes of a stub can be read, if its saver is live and serves any.
     pub fn source_of(&self, table: &Handle) -> Option<Disk> {
-        let saver = self.tasks.tables.drafts.saver(table)?;
+        let saver = self.tasks.tables.unsaved_tables.saver(table)?;
         saver.disk.clone().filter(|_| self.fleet.knows(saver.worker))
     }
 
     /// The stubs that `tables` reach. A run must [await](Worker::await_save) them before it makes a
     /// request that names those tables, or it might wait for ever.
     pub fn stubs_in(&self, tables: &[Handle]) -> Vec<Handle> {
-        let reached = self.tasks.tables.drafts.closure(tables);
+        let reached = self.tasks.tables.unsaved_tables.closure(tables);
         reached.into_iter().filter(|table| self.is_stub(table)).collect()
     }
 
@@ -40,7 +40,7 @@ impl Worker {
         if self.is_abandoned(run) {
             self.refuse_flushes(vec![ticket]);
         } else {
-            self.tasks.tables.drafts.save(table, now);
+            self.tasks.tables.unsaved_tables.save(table, now);
             self.watch_stub(run, table, now);
             self.saves.wait_for(table.clone(), ticket);
         }
@@ -50,19 +50,19 @@ impl Worker {
     /// While `run` waits for the bytes of `table`, call this whenever [`Worker::abandonments`] has risen.
     /// They may never come.
     pub fn watch_stub(&mut self, run: &Run, table: &Handle, now: Time) {
-        let drafts = &mut self.tasks.tables.drafts;
-        if drafts.saver(table).is_some_and(|saver| !self.fleet.knows(saver.worker)) {
-            drafts.save(table, now);
+        let unsaved_tables = &mut self.tasks.tables.unsaved_tables;
+        if unsaved_tables.saver(table).is_some_and(|saver| !self.fleet.knows(saver.worker)) {
+            unsaved_tables.save(table, now);
         }
-        let is_lost = drafts.saver(table).is_some() && drafts.is_lost(table);
+        let is_lost = unsaved_tables.saver(table).is_some() && unsaved_tables.is_lost(table);
         if !is_lost || self.is_abandoned(run) {
             return;
         }
-        // A stray must not keep its slot until its claim is given up, which late renewals put off.
+        // An orphan must not keep its slot until its claim is given up, which late renewals put off.
         self.tasks.claim(run.0, now);
-        match self.tasks.held[run.0].branch.filter(|_| !self.tasks.is_own(run.0)) {
+        match self.tasks.held[run.0].speculation.filter(|_| !self.tasks.is_own(run.0)) {
             Some(claim) => {
-                let flushes = self.tasks.drop_branches(vec![claim]);
+                let flushes = self.tasks.drop_speculations(vec![claim]);
                 self.refuse_flushes(flushes);
             }
             None => self.leave(),
@@ -76,14 +76,14 @@ impl Worker {
     }
 
     pub(super) fn handle_inquiry(&mut self, table: TableId, serial: u64, asker: WorkerId) {
-        if let Some(fate) = self.tasks.tables.drafts.handle_inquiry(serial, asker) {
+        if let Some(fate) = self.tasks.tables.unsaved_tables.handle_inquiry(serial, asker) {
             self.tell(asker, table, fate);
         }
     }
 
     pub(super) fn handle_fate(&mut self, table: TableId, fate: Fate, now: Time) {
         if let Some(stub) = self.tasks.tables.get(table) {
-            self.tasks.tables.drafts.handle_fate(&stub, fate);
+            self.tasks.tables.unsaved_tables.handle_fate(&stub, fate);
         }
         self.tend_tables(now);
     }
@@ -92,48 +92,51 @@ impl Worker {
     /// A table that is written off is settled like its home's others.
     pub(super) fn handle_answer(&mut self, table: TableId, answer: &Answer) {
         let Some(stub) = self.tasks.tables.get(table) else { return };
-        let drafts = &mut self.tasks.tables.drafts;
+        let unsaved_tables = &mut self.tasks.tables.unsaved_tables;
         if matches!(answer, Answer::Sources { .. } | Answer::Lost)
-            && drafts.get(&stub).is_some_and(|it| it.is_leaf())
+            && unsaved_tables.get(&stub).is_some_and(|it| it.is_leaf())
         {
-            drafts.handle_fate(&stub, Fate::Saved);
+            unsaved_tables.handle_fate(&stub, Fate::Saved);
         }
     }
 
-    /// Passes on what has become of drafts, to other workers and to the runs that wait here.
+    /// Passes on what has become of unsaved tables, to other workers and to the runs that wait here.
     pub(super) fn tend_stubs(&mut self) {
-        for (askers, table, fate) in self.tasks.tables.drafts.take_answers() {
+        for (askers, table, fate) in self.tasks.tables.unsaved_tables.take_answers() {
             askers.into_iter().for_each(|asker| self.tell(asker, table.table(), fate));
         }
-        let saved = self.saves.wake(|table| !table.may_be_draft());
+        let saved = self.saves.wake(|table| !table.may_be_unsaved());
         self.events.extend(saved.map(|ticket| Event::Answered(ticket, Outcome::Ok)));
     }
 
     /// Asks again about stubs, and ends the holds that wait for lost ones.
     pub(super) fn review_stubs(&mut self, now: Time) {
-        for leaf in self.tasks.tables.drafts.review(|saver| !self.fleet.knows(saver), now) {
+        for leaf in self.tasks.tables.unsaved_tables.review(|saver| !self.fleet.knows(saver), now) {
             self.send_to_catalog(leaf.table().home(), ToCatalog::Find(leaf.table()), now);
         }
-        if self.tasks.tables.drafts.has_doubtful_stub(|saver| !self.fleet.knows(saver)) {
+        if self.tasks.tables.unsaved_tables.has_doubtful_stub(|saver| !self.fleet.knows(saver)) {
             self.tasks.abandonments += 1;
         }
         let waiting = self.saves.wake(|_| true);
         self.events.extend(waiting.map(|ticket| Event::Answered(ticket, Outcome::Ok)));
 
-        // Only a draft whose file has failed can be lost under a request.
-        let drafts = &self.tasks.tables.drafts;
-        let refused = self.requests.refuse(|table| drafts.is_lost(table));
+        // Only an unsaved table whose file has failed can be lost under a request.
+        let unsaved_tables = &self.tasks.tables.unsaved_tables;
+        let refused = self.requests.refuse(|table| unsaved_tables.is_lost(table));
         self.events.extend(refused.map(|ticket| Event::Answered(ticket, Outcome::Cancelled)));
 
         let awaited = self.tasks.awaited().flat_map(|(_, awaited)| awaited.handles());
-        let mut lost: Handles = drafts.closure(awaited.filter(|table| drafts.is_lost(table)));
-        lost.retain(|table| drafts.is_lost(table) && drafts.saver(table).is_some());
-        if drafts.has_orphan() {
+        let mut lost: Handles =
+            unsaved_tables.closure(awaited.filter(|table| unsaved_tables.is_lost(table)));
+        lost.retain(|table| unsaved_tables.is_lost(table) && unsaved_tables.saver(table).is_some());
+        if unsaved_tables.has_orphan() {
             self.leave();
         } else if lost.is_empty() {
-        } else if lost.iter().any(|stub| drafts.is_returned(stub)) {
-            self.give_up_holds(|tables, it| it.handles().any(|table| tables.drafts.is_lost(table)));
-            self.tasks.tables.drafts.set_returned(&lost, false);
+        } else if lost.iter().any(|stub| unsaved_tables.is_returned(stub)) {
+            self.give_up_holds(|tables, it| {
+                it.handles().any(|table| tables.unsaved_tables.is_lost(table))
+            });
+            self.tasks.tables.unsaved_tables.set_returned(&lost, false);
         } else {
             self.leave();
         }

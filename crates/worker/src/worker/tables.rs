@@ -9,67 +9,69 @@ use allback_protocol::nesting::{Listing, required_home};
 use allback_protocol::{BankId, TableId};
 
 use super::{Event, Outcome, Stage, Worker};
-use crate::drafts::Errand;
 use crate::handles::Tables;
 use crate::holds::Awaited;
 use crate::ticket::Ticket;
+use crate::unsaved_tables::SaveStep;
 use crate::{Body, Handle, References, Run};
 
 /// How a task's put goes on.
 pub enum Put {
-    /// The table is made. The task must wait this long first, or until it is no draft any more.
+    /// The table is made. The task must wait this long first, or until it is no unsaved table any more.
     Made(Handle, Duration),
-    /// It must [wait for a blank](Worker::await_blank) of this bank, and try again.
-    NeedsBlank(BankId),
+    /// It must [wait for a reserved id](Worker::await_reserved_id) of this bank, and try again.
+    NeedsReservedId(BankId),
     /// Saves are overdue. The task must open and save the table itself, and so learn what is wrong.
     Refused,
 }
 
 impl Worker {
-    /// Makes a table at once, as a draft.
-    pub fn draft(&mut self, body: Body, references: References, now: Time) -> Put {
+    /// Makes a table at once, as an unsaved table.
+    pub fn unsaved_table(&mut self, body: Body, references: References, now: Time) -> Put {
         let Some(me) = self.session.id().filter(|_| self.saves_are_quick) else {
             return Put::Refused;
         };
         let listing: Listing =
             references.iter().map(|(it, extent)| (it.table(), *extent)).collect();
         let home = required_home(&listing).unwrap_or(me.bank);
-        let blank = self.blanks.take(home);
-        self.order_blanks(home, now);
-        let Some(blank) = blank else { return Put::NeedsBlank(home) };
-        let handle = self.tasks.tables.keep(blank);
-        let drafts = &mut self.tasks.tables.drafts;
-        drafts.insert(handle.clone(), body, references, now);
-        if !drafts.backlog.excess().is_zero() {
-            self.make_room_for_drafts(now);
+        let reserved_id = self.reserved_ids.take(home);
+        self.order_reserved_ids(home, now);
+        let Some(reserved_id) = reserved_id else { return Put::NeedsReservedId(home) };
+        let handle = self.tasks.tables.keep(reserved_id);
+        let unsaved_tables = &mut self.tasks.tables.unsaved_tables;
+        unsaved_tables.insert(handle.clone(), body, references, now);
+        if !unsaved_tables.backlog.excess().is_zero() {
+            self.make_room_for_unsaved_tables(now);
         }
-        Put::Made(handle, self.tasks.tables.drafts.backlog.excess())
+        Put::Made(handle, self.tasks.tables.unsaved_tables.backlog.excess())
     }
 
-    /// Answers once more blanks of `home` may have come.
-    pub fn await_blank(&mut self, home: BankId, now: Time) -> Ticket {
+    /// Answers once more reserved ids of `home` may have come.
+    pub fn await_reserved_id(&mut self, home: BankId, now: Time) -> Ticket {
         let ticket = self.requests.new_ticket();
-        self.order_blanks(home, now);
-        if !self.blanks.wait_for(home, ticket) {
+        self.order_reserved_ids(home, now);
+        if !self.reserved_ids.wait_for(home, ticket) {
             self.events.push_back(Event::Answered(ticket, Outcome::Ok));
         }
         ticket
     }
 
-    /// Drops the drafts that have died, and begins to save the rest.
-    pub fn make_room_for_drafts(&mut self, now: Time) {
+    /// Drops the unsaved tables that have died, and begins to save the rest.
+    pub fn make_room_for_unsaved_tables(&mut self, now: Time) {
         self.tasks.tables.tidy();
-        self.tasks.tables.drafts.save_older_than(Duration::ZERO, now);
+        self.tasks.tables.unsaved_tables.save_older_than(Duration::ZERO, now);
     }
 
-    /// The bytes of `table`, if they are here as a draft. If not, they are saved, or it is a [stub](Worker::is_stub).
-    pub fn draft_body(&self, table: &Handle) -> Option<Body> {
-        self.tasks.tables.drafts.get(table)?.body().cloned()
+    /// The bytes of `table`, if they are here as an unsaved table. If not, they are saved, or it is a
+    /// [stub](Worker::is_stub).
+    pub fn unsaved_body(&self, table: &Handle) -> Option<Body> {
+        self.tasks.tables.unsaved_tables.get(table)?.body().cloned()
     }
 
-    /// The references in `table`, if they are here with its draft. If not, its home has them once it is no stub.
-    pub fn draft_references(&self, table: &Handle) -> Option<References> {
-        self.tasks.tables.drafts.get(table)?.references.clone()
+    /// The references in `table`, if they are here with its unsaved table. If not, its home has them once it is
+    /// no stub.
+    pub fn unsaved_references(&self, table: &Handle) -> Option<References> {
+        self.tasks.tables.unsaved_tables.get(table)?.references.clone()
     }
 
     /// Gives `run` handles to the tables that home has listed in `outer`, with no shares of their own
@@ -83,8 +85,8 @@ impl Worker {
     /// Answers [`Event::Save`]: the copies are on their disks, and home has recorded that. Or home
     /// was written off, and the table is lost like its others.
     pub fn handle_saved(&mut self, table: TableId, now: Time) {
-        if let Some(draft) = self.tasks.tables.get(table) {
-            self.tasks.tables.drafts.handle_copies_saved(&draft, now);
+        if let Some(unsaved_table) = self.tasks.tables.get(table) {
+            self.tasks.tables.unsaved_tables.handle_copies_saved(&unsaved_table, now);
         }
         self.tend_tables(now);
         self.settle_loans(now);
@@ -92,16 +94,17 @@ impl Worker {
 
     /// The other answer to [`Event::Save`]: its file cannot be read. Whatever needs it runs again.
     pub fn handle_unreadable(&mut self, table: TableId) {
-        if let Some(draft) = self.tasks.tables.get(table) {
-            self.tasks.tables.drafts.handle_unreadable(&draft);
+        if let Some(unsaved_table) = self.tasks.tables.get(table) {
+            self.tasks.tables.unsaved_tables.handle_unreadable(&unsaved_table);
         }
     }
 
-    /// This worker cannot reach the disks for the draft `table`, though others may. The tasks that are
-    /// held for it run again elsewhere. Its save goes on, since borrowers may be waiting for that.
+    /// This worker cannot reach the disks for the unsaved table `table`, though others may. The tasks
+    /// that are held for it run again elsewhere. Its save goes on, since borrowers may be waiting for
+    /// that.
     pub fn handle_stalled(&mut self, table: TableId) {
         self.give_up_holds(|tables, awaited| {
-            tables.drafts.closure(awaited.handles()).iter().any(|it| it.table() == table)
+            tables.unsaved_tables.closure(awaited.handles()).iter().any(|it| it.table() == table)
         });
     }
 
@@ -109,12 +112,12 @@ impl Worker {
     pub(super) fn tend_tables(&mut self, now: Time) {
         self.tasks.tend_holds(now);
         self.tend_stubs();
-        for (draft, errand) in self.tasks.tables.drafts.take_errands() {
-            let table = draft.table();
-            match errand {
-                Errand::SaveBytes(bytes) => self.events.push_back(Event::Save(table, bytes)),
-                Errand::Inquire(saver) => self.inquire(table, saver),
-                Errand::SendListing(references, inner) => {
+        for (unsaved_table, save_step) in self.tasks.tables.unsaved_tables.take_save_steps() {
+            let table = unsaved_table.table();
+            match save_step {
+                SaveStep::SaveBytes(bytes) => self.events.push_back(Event::Save(table, bytes)),
+                SaveStep::Inquire(saver) => self.inquire(table, saver),
+                SaveStep::SendListing(references, inner) => {
                     self.ask(Ticket::OWN, Request::Fill { table, references }, inner)
                 }
             }
@@ -125,12 +128,12 @@ impl Worker {
     /// What is worth doing only now and then.
     pub(super) fn sweep_tables(&mut self, now: Time) {
         self.tasks.tables.tidy();
-        self.saves_are_quick = self.tasks.tables.drafts.are_saves_on_time(now);
+        self.saves_are_quick = self.tasks.tables.unsaved_tables.are_saves_on_time(now);
         self.review_stubs(now);
         self.review_holds(now);
         if let Some(me) = self.session.id() {
             // With no handle left, the next commit drops them.
-            let excess = self.blanks.take_excess(me.bank, now);
+            let excess = self.reserved_ids.take_excess(me.bank, now);
             excess.into_iter().for_each(|table| drop(self.tasks.tables.keep(table)));
         }
         self.can_drop = self.tasks.tables.can_drop();
@@ -146,9 +149,10 @@ impl Worker {
         let (floor, is_draining) =
             (self.borrower.floor(), self.lifecycle.stage() == Stage::Draining);
         let is_in_the_way = |tables: &Tables, awaited: &Awaited| {
-            let reached = tables.drafts.closure(awaited.handles());
+            let reached = tables.unsaved_tables.closure(awaited.handles());
             let is_old = |table| tables.epoch_of(table).is_some_and(|epoch| epoch < floor);
-            is_draining || reached.iter().any(|it| is_old(it) || tables.drafts.is_returned(it))
+            is_draining
+                || reached.iter().any(|it| is_old(it) || tables.unsaved_tables.is_returned(it))
         };
         if self.has_lease(now) {
             self.give_up_holds(|tables, it| it.is_overdue(now) && is_in_the_way(tables, it));
@@ -165,31 +169,31 @@ impl Worker {
             || !self.saves_are_quick
             || self.saves.is_awaited()
             || !self.tasks.holds.is_empty()
-            || self.session.id().is_some_and(|me| self.blanks.has_excess(me.bank))
+            || self.session.id().is_some_and(|me| self.reserved_ids.has_excess(me.bank))
     }
 
-    pub(super) fn order_blanks(&mut self, home: BankId, now: Time) {
-        if let Some(count) = self.blanks.order(home, now) {
-            self.ask(Ticket::OWN, Request::OpenBlanks { home, count }, Default::default());
+    pub(super) fn order_reserved_ids(&mut self, home: BankId, now: Time) {
+        if let Some(count) = self.reserved_ids.order(home, now) {
+            self.ask(Ticket::OWN, Request::ReserveIds { home, count }, Default::default());
         }
     }
 
-    /// Takes the reply to a request that the books made for themselves.
+    /// Takes the reply to a request that the state made for itself.
     pub(super) fn handle_own_reply(&mut self, request: Request, reply: Reply) {
-        if let Request::OpenBlanks { .. } = request {
-            let waiting = self.blanks.wake();
+        if let Request::ReserveIds { .. } = request {
+            let waiting = self.reserved_ids.wake();
             self.events.extend(waiting.map(|ticket| Event::Answered(ticket, Outcome::Ok)));
         }
         match (request, reply) {
             // Only a table that was written off can be refused. Using it then gets this worker fenced.
             (Request::KeepBorrowed(table), _) => drop(self.tasks.tables.keep(table)),
-            (Request::OpenBlanks { home, .. }, Reply::Tables(blanks)) => {
-                self.blanks.add(home, blanks.into_iter().map(|(table, _)| table))
+            (Request::ReserveIds { home, .. }, Reply::Tables(reserved_ids)) => {
+                self.reserved_ids.add(home, reserved_ids.into_iter().map(|(table, _)| table))
             }
-            (Request::OpenBlanks { home, .. }, _) => self.blanks.add(home, []),
+            (Request::ReserveIds { home, .. }, _) => self.reserved_ids.add(home, []),
             (Request::Fill { table, .. }, Reply::Ok) => {
-                if let Some(draft) = self.tasks.tables.get(table) {
-                    self.tasks.tables.drafts.handle_listing_saved(&draft);
+                if let Some(unsaved_table) = self.tasks.tables.get(table) {
+                    self.tasks.tables.unsaved_tables.handle_listing_saved(&unsaved_table);
                 }
             }
             _ => {}

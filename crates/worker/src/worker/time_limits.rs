@@ -1,6 +1,6 @@
 //! Runs that have a time limit, and runs that will not return.
 //!
-//! The books cannot stop a thread. So a run that is over its limit is split in two: its task finishes,
+//! The state cannot stop a thread. So a run that is over its limit is split in two: its task finishes,
 //! with the task to run instead as its only effect, and the run itself goes on as an abandoned one.
 
 use std::time::Duration;

@@ -19,7 +19,7 @@ impl Worker {
             ((self.tasks.running, self.timing.slots()), self.is_abandoned(run));
         let (left_at, has_bytes_since) = self.slots.come_back(leave, counts, is_abandoned, now)?;
         let tables = &self.tasks.held[run.0].call.tables;
-        self.tasks.habits.time_wait(tables, has_bytes_since.saturating_sub(left_at));
+        self.tasks.read_stats.time_wait(tables, has_bytes_since.saturating_sub(left_at));
         // The wait says nothing of how long such tasks take, and so of how much work waits here.
         if let State::Running { since } = &mut self.tasks.held[run.0].state {
             *since = now.min(*since + now.saturating_sub(left_at));

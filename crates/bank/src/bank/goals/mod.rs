@@ -1,9 +1,9 @@
 //! Goals: tasks that are spawned under a key, of which only one counts in a job.
 //!
-//! A key has one *owner* for as long as its job runs. That bank marks the key and accepts the task in
-//! one step of its log, so no fault can separate the two, and it gives back the shares of every later
-//! task with that key. Marks never move: a bank is not retired while it is an owner, and a job fails
-//! if one of its owners is written off. `journal/goals.md` has the reasons.
+//! A key has one *owner* for as long as its job runs. That bank notes the key as seen, and accepts the
+//! task in one step of its log, so no fault can separate the two, and it gives back the shares of every
+//! later task with that key. Seen keys never move: a bank is not retired while it is an owner, and a
+//! job fails if one of its owners is written off. `journal/goals.md` has the reasons.
 
 mod state;
 #[cfg(test)]
@@ -20,13 +20,13 @@ use allback_protocol::{BankId, JobId};
 pub(super) use self::state::Goals;
 use super::Bank;
 use super::channel::Item;
-use super::parcel::{Failure, Parcel};
 use super::task::Task;
+use super::task_report::{Failure, TaskReport};
 
 impl Bank {
     /// Takes a new goal out of its spawner's scope, and sends it to the owner of its key.
     ///
-    /// If it stayed in the scope, cancelling that would drop it, and its mark would keep everyone
+    /// If it stayed in the scope, cancelling that would drop it, and its seen key would keep everyone
     /// else from spawning it.
     pub(super) fn place_goal(&mut self, key: GoalKey, mut task: Task) {
         task.leave_scope().into_iter().for_each(|share| self.ledger.give_back(share));
@@ -52,7 +52,7 @@ impl Bank {
                 let error = "a clean-up task spawned a goal, but is in no job".into();
                 let failure = Some(Failure { errors: 0, error });
                 let share = self.ledger.split(&mut task.job);
-                self.send_home(Parcel { failure, ..Parcel::empty(share) });
+                self.send_home(TaskReport { failure, ..TaskReport::empty(share) });
                 self.drop_task(task);
             }
             owner => {
@@ -77,10 +77,10 @@ impl Bank {
         self.goals.owner(job, key)
     }
 
-    /// Accepts those of the waiting goals whose keys have no mark, as far as one entry may.
+    /// Accepts those of the waiting goals whose keys have not been seen, as far as one entry may.
     pub(super) fn sift_goals(&mut self) {
         let jobs: Vec<_> = self.goals.due(self.id, &self.cancelled).collect();
-        let (most, (_, most_lookups)) = (self.allowance().left(), self.lookups());
+        let (most, (_, most_lookups)) = (self.budget().left(), self.lookups());
         for &job in &jobs {
             if self.cancelled.contains(&job) {
                 self.goals
@@ -107,7 +107,7 @@ impl Bank {
 
     fn accept_goal(&mut self, mut task: Task) {
         if self.goals.is_over_limit(task.job(), &self.rules) {
-            let failure = Parcel::over_limit(&mut task, Limit::Goals, &mut self.ledger);
+            let failure = TaskReport::over_limit(&mut task, Limit::Goals, &mut self.ledger);
             self.send_home(failure);
             return self.drop_task(task);
         }
@@ -121,12 +121,13 @@ impl Bank {
         }
     }
 
-    /// At the first bank: fails the jobs that had marks at a lost bank. Their goals could count twice.
-    pub(super) fn lose_marks(&mut self, lost: BankId) {
+    /// At the first bank: fails the jobs that had seen keys at a lost bank. Their goals could count
+    /// twice.
+    pub(super) fn lose_seen_keys(&mut self, lost: BankId) {
         let bereft = self.goals.owners().iter().filter(|(_, owners)| owners.contains(&lost));
         for job in bereft.map(|(&job, _)| job).collect::<Vec<_>>() {
             let reason =
-                format!("the marks of its goals were lost with bank {lost}, which was written off");
+                format!("the keys of its goals were lost with bank {lost}, which was written off");
             self.end_early(job, Verdict::Failed { reason });
         }
     }

@@ -9,16 +9,16 @@ use serde::{Deserialize, Serialize};
 
 use super::waiting::Waiting;
 use crate::Rules;
+use crate::bank::blobs::Blobs;
 use crate::bank::cancelled::Cancelled;
-use crate::bank::footprints::Footprints;
 use crate::bank::index::Index;
+use crate::bank::sizes::SizesByJob;
 use crate::bank::task::Task;
-use crate::bank::volumes::Volumes;
 
 /// An owner is *swamped* from when it has goals waiting for more entries than the first number, until
 /// it has them for fewer than the second. The others then wait for it likewise.
 const SWAMPED_ENTRIES: (usize, usize) = (8, 2);
-/// A job is modest if so many of its size would be within the limit on marks.
+/// A job is modest if so many of its size would be within the limit on seen keys.
 const MODEST_JOBS: u64 = 4000;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -26,9 +26,9 @@ pub(in crate::bank) struct Goals {
     /// The banks among which each job's keys are divided. The first bank decides, and tells the rest.
     owners: BTreeMap<JobId, Vec<BankId>>,
     waiting: Waiting,
-    marks: Index<()>,
-    /// The older marks.
-    volumes: Volumes,
+    seen_keys: Index<()>,
+    /// The older seen keys.
+    blobs: Blobs,
     /// The owners that are swamped with goals to look up, job by job. This bank may be one.
     swamped: BTreeSet<(JobId, BankId)>,
     /// How many keys one entry looks up, if the leader has found its disk too slow for the usual number.
@@ -37,7 +37,7 @@ pub(in crate::bank) struct Goals {
 }
 
 impl Goals {
-    /// Whether some job that has no verdict yet keeps marks at `bank`.
+    /// Whether some job that has no verdict yet keeps seen keys at `bank`.
     pub fn is_owner(&self, bank: BankId) -> bool {
         self.owners.values().any(|owners| owners.contains(&bank))
     }
@@ -98,7 +98,8 @@ impl Goals {
         self.waiting.take(job, most).into_iter().flatten().map(|(_, task)| task)
     }
 
-    /// Takes waiting goals and marks their keys. Says of each whether it is the first with its key.
+    /// Takes waiting goals and notes their keys as seen. Says of each whether it is the first with its
+    /// key.
     pub fn look_up(
         &mut self,
         job: JobId,
@@ -107,13 +108,14 @@ impl Goals {
         let goals = self.waiting.take(job, most);
         let keys: Vec<_> = goals.iter().flatten().map(|&(key, _)| key).collect();
         self.lookups += keys.len() as u64;
-        let are_new = self.marks.insert(job, &keys, &self.volumes);
+        let are_new = self.seen_keys.insert(job, &keys, &self.blobs);
         goals.into_iter().flatten().map(|(_, task)| task).zip(are_new)
     }
 
-    /// Whether the job has too many marks. A modest job is never failed for what others have taken.
+    /// Whether the job has too many seen keys. A modest job is never failed for what others have taken.
     pub fn is_over_limit(&self, job: JobId, rules: &Rules) -> bool {
-        self.marks() > rules.marks && self.marks.len_of(job) > rules.marks / MODEST_JOBS
+        self.seen_keys() > rules.seen_keys
+            && self.seen_keys.len_of(job) > rules.seen_keys / MODEST_JOBS
     }
 
     /// Says whether this bank is now swamped with the job's goals, if that has changed.
@@ -125,27 +127,27 @@ impl Goals {
         (is_swamped != was_swamped).then_some(is_swamped)
     }
 
-    /// Moves some marks into volumes, or from larger volumes into more.
+    /// Moves some seen keys into blobs, or from larger blobs into more.
     pub fn tidy(&mut self, rules: &Rules) {
-        self.marks.tidy(rules.run_keys as usize, &mut self.volumes);
+        self.seen_keys.tidy(rules.run_keys as usize, &mut self.blobs);
     }
 
     /// The job's account has closed, so none of its goals can come any more. Says whether it had any.
     pub fn forget(&mut self, job: JobId) -> bool {
-        self.marks.forget(job, &mut self.volumes);
+        self.seen_keys.forget(job, &mut self.blobs);
         self.owners.remove(&job).is_some()
     }
 
-    pub fn marks(&self) -> u64 {
-        self.marks.len()
+    pub fn seen_keys(&self) -> u64 {
+        self.seen_keys.len()
     }
 
-    pub fn volumes(&self) -> &Volumes {
-        &self.volumes
+    pub fn blobs(&self) -> &Blobs {
+        &self.blobs
     }
 
-    pub fn volumes_mut(&mut self) -> &mut Volumes {
-        &mut self.volumes
+    pub fn blobs_mut(&mut self) -> &mut Blobs {
+        &mut self.blobs
     }
 
     pub fn waiting(&self) -> impl Iterator<Item = &Task> {
@@ -157,19 +159,21 @@ impl Goals {
         self.waiting.first_of(job).map(|task| &mut task.job)
     }
 
-    pub fn footprints(&self) -> &Footprints {
-        self.waiting.footprints()
+    pub fn sizes(&self) -> &SizesByJob {
+        self.waiting.sizes()
     }
 
-    /// About what each job's marks take.
-    pub fn disk_footprints(&self) -> impl Iterator<Item = (JobId, usize)> {
-        self.owners.keys().map(|&job| (job, self.marks.len_of(job) as usize * size_of::<GoalKey>()))
+    /// About what each job's seen keys take.
+    pub fn disk_sizes(&self) -> impl Iterator<Item = (JobId, usize)> {
+        self.owners
+            .keys()
+            .map(|&job| (job, self.seen_keys.len_of(job) as usize * size_of::<GoalKey>()))
     }
 
     pub fn remembered(&self) -> usize {
         self.owners.len()
             + self.swamped.len()
             + self.waiting.jobs().len()
-            + self.marks.len() as usize
+            + self.seen_keys.len() as usize
     }
 }

@@ -12,7 +12,7 @@ use crate::bank::task::Task;
 const OTHER: BankId = BankId(1);
 const CLIENT: WorkerId = WorkerId { bank: BankId::FIRST, serial: 0 };
 
-/// The first bank of so many. It has no workers, so what it accepts stays in its surplus.
+/// The first bank of so many. It has no workers, so what it accepts stays in its ready queue.
 fn first_of(banks: u16, rules: Rules) -> Bank {
     let mut bank = Bank::new(BankId::FIRST);
     bank.found(1, rules);
@@ -67,15 +67,15 @@ fn a_search_waits_for_an_owner_that_takes_nothing_or_is_swamped() {
     catch_up(&mut bank);
     assert!(bank.throttle.holds(parent.job()) && bank.ready_tasks() == 0);
     take_all(&mut bank, OTHER);
-    assert_eq!((bank.goals.marks(), bank.ready_tasks()), (1, 1));
+    assert_eq!((bank.goals.seen_keys(), bank.ready_tasks()), (1, 1));
 
     bank.handle_item(OTHER, Lane::Credit, Item::Swamped(parent.job(), true));
     spawn(&mut bank, &mut parent, [2].into_iter(), &[]);
     catch_up(&mut bank);
-    assert_eq!(bank.goals.marks(), 1);
+    assert_eq!(bank.goals.seen_keys(), 1);
     bank.handle_item(OTHER, Lane::Credit, Item::Swamped(parent.job(), false));
     catch_up(&mut bank);
-    assert_eq!(bank.goals.marks(), 2);
+    assert_eq!(bank.goals.seen_keys(), 2);
 }
 
 #[test]
@@ -110,15 +110,15 @@ fn no_entry_looks_up_more_than_the_leader_allows() {
     let mut parent = start(&mut bank, "job");
     spawn(&mut bank, &mut parent, 0..100_000, &[]);
     bank.apply(&[]);
-    assert_eq!(bank.goals.marks(), 32_000);
+    assert_eq!(bank.goals.seen_keys(), 32_000);
     bank.goals.limit_lookups(100);
     bank.apply(&[]);
-    assert_eq!(bank.goals.marks(), 32_100);
+    assert_eq!(bank.goals.seen_keys(), 32_100);
 }
 
 #[test]
 fn a_job_with_too_many_goals_fails_and_a_modest_one_beside_it_does_not() {
-    let mut bank = first_of(1, Rules { marks: 8000, ..Rules::default() });
+    let mut bank = first_of(1, Rules { seen_keys: 8000, ..Rules::default() });
     let (mut greedy, mut modest) = (start(&mut bank, "greedy"), start(&mut bank, "modest"));
     spawn(&mut bank, &mut greedy, (0..8000).chain(0..8000), &[]);
     catch_up(&mut bank);
@@ -132,15 +132,15 @@ fn a_job_with_too_many_goals_fails_and_a_modest_one_beside_it_does_not() {
     catch_up(&mut bank);
     let reason = bank.jobs.verdict(job).and_then(Verdict::reason).unwrap();
     assert!(reason.contains(&Limit::Goals.to_string()), "{reason}");
-    assert!(bank.cancelled.accounts().is_empty() && bank.goals.marks() == 2);
+    assert!(bank.cancelled.accounts().is_empty() && bank.goals.seen_keys() == 2);
 }
 
 #[test]
-fn a_snapshot_has_only_the_latest_marks() {
+fn a_snapshot_has_only_the_latest_seen_keys() {
     let mut bank = first_of(1, Rules { run_keys: 1000, work_per_entry: 100, ..Rules::default() });
     let mut parent = start(&mut bank, "job");
     spawn(&mut bank, &mut parent, 0..100_000, &[]);
     catch_up(&mut bank);
-    assert!(bank.volume_bytes() >= 16 * 99_000);
+    assert!(bank.blob_bytes() >= 16 * 99_000);
     assert!(allback_protocol::codec::encode(&bank.goals).len() < 20_000);
 }

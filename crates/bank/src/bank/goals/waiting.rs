@@ -6,7 +6,7 @@ use allback_protocol::JobId;
 use allback_protocol::goal::GoalKey;
 use serde::{Deserialize, Serialize};
 
-use crate::bank::footprints::Footprints;
+use crate::bank::sizes::SizesByJob;
 use crate::bank::task::Task;
 
 type Goal = (GoalKey, Task);
@@ -14,21 +14,21 @@ type Goal = (GoalKey, Task);
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Waiting {
     /// Nothing in it is empty.
-    by_job: BTreeMap<JobId, Levels>,
-    footprints: Footprints,
+    by_job: BTreeMap<JobId, GoalLevels>,
+    sizes: SizesByJob,
 }
 
 /// By priority and depth, as tasks run. If lookups are what limits a search, taking the oldest first
 /// would make it a breadth-first one, with a frontier to match.
 #[derive(Debug, Default, Serialize, Deserialize)]
-struct Levels {
+struct GoalLevels {
     goals: BTreeMap<(i32, u32), Vec<Goal>>,
     len: usize,
 }
 
 impl Waiting {
     pub fn push(&mut self, key: GoalKey, task: Task) {
-        self.footprints.add(task.footprint());
+        self.sizes.add(task.memory_size());
         let levels = self.by_job.entry(task.job()).or_default();
         levels.len += 1;
         levels.goals.entry((task.priority, task.depth)).or_default().push((key, task));
@@ -47,7 +47,7 @@ impl Waiting {
                 left => level.get_mut().split_off(left),
             };
             (most, levels.len) = (most - goals.len(), levels.len - goals.len());
-            self.footprints.remove((job, goals.iter().map(|(_, task)| task.footprint().1).sum()));
+            self.sizes.remove((job, goals.iter().map(|(_, task)| task.memory_size().1).sum()));
             taken.push(goals);
         }
         if levels.len == 0 {
@@ -74,7 +74,7 @@ impl Waiting {
         Some(task)
     }
 
-    pub fn footprints(&self) -> &Footprints {
-        &self.footprints
+    pub fn sizes(&self) -> &SizesByJob {
+        &self.sizes
     }
 }

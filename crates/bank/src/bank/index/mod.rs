@@ -1,7 +1,7 @@
-//! Keys of goals, job by job, each with a small value: the latest in memory, and the rest in volumes.
+//! Keys of goals, job by job, each with a small value: the latest in memory, and the rest in blobs.
 //!
-//! The volumes of one job form an LSM-trie (Wu and others, USENIX ATC 2015). Recent keys are sorted
-//! into a [run](Run) at the root. Four runs at one node are merged, and split by the next two bits of
+//! The blobs of one job form an LSM-trie (Wu and others, USENIX ATC 2015). Recent keys are sorted
+//! into a [run](KeyRun) at the root. Four runs at one node are merged, and split by the next two bits of
 //! their keys into one run for each of four children. So all runs have about the same size, no step
 //! takes longer as the set grows, and a key is written once for each level.
 
@@ -10,13 +10,13 @@ mod run;
 use std::collections::{BTreeMap, BTreeSet};
 
 use allback_protocol::JobId;
+use allback_protocol::blob::BlobId;
 use allback_protocol::goal::GoalKey;
-use allback_protocol::volume::VolumeId;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use self::run::{Run, Value};
-use super::volumes::Volumes;
+use self::run::{KeyRun, Value};
+use super::blobs::Blobs;
 
 const BITS_PER_LEVEL: u32 = 2;
 const FAN_OUT: usize = 1 << BITS_PER_LEVEL;
@@ -40,9 +40,9 @@ pub(super) struct Index<V> {
 struct Trie<V> {
     recent: FxHashMap<GoalKey, V>,
     /// The runs of each node that has any, oldest first.
-    runs: FxHashMap<Node, Vec<VolumeId>>,
+    runs: FxHashMap<TrieNode, Vec<BlobId>>,
     /// The nodes that have enough runs to be split.
-    full: BTreeSet<Node>,
+    full: BTreeSet<TrieNode>,
     /// The level of the deepest node.
     depth: u32,
     len: u64,
@@ -50,16 +50,16 @@ struct Trie<V> {
 
 /// The keys that begin with the same `level` × [`BITS_PER_LEVEL`] bits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-struct Node {
+struct TrieNode {
     level: u32,
     prefix: u64,
 }
 
 impl Index<()> {
-    /// Marks keys, and says of each in turn whether it had no mark.
-    pub fn insert(&mut self, job: JobId, keys: &[GoalKey], volumes: &Volumes) -> Vec<bool> {
+    /// Notes keys as seen, and says of each in turn whether it is new.
+    pub fn insert(&mut self, job: JobId, keys: &[GoalKey], blobs: &Blobs) -> Vec<bool> {
         let trie = self.by_job.entry(job).or_default();
-        let are_in_runs = trie.find_in_runs(keys, volumes);
+        let are_in_runs = trie.find_in_runs(keys, blobs);
         let is_new =
             |(&key, is_in_run): (_, bool)| !is_in_run && trie.recent.insert(key, ()).is_none();
         let are_new: Vec<_> = keys.iter().zip(are_in_runs).map(is_new).collect();
@@ -86,30 +86,30 @@ impl<V: Value> Index<V> {
         (trie.len, self.len, self.recent) = (trie.len + 1, self.len + 1, self.recent + 1);
     }
 
-    pub fn get(&self, job: JobId, key: GoalKey, volumes: &Volumes) -> Option<V> {
+    pub fn get(&self, job: JobId, key: GoalKey, blobs: &Blobs) -> Option<V> {
         let trie = self.by_job.get(&job)?;
-        let in_node = |node: Node| {
+        let in_node = |node: TrieNode| {
             let mut runs = trie.runs.get(&node)?.iter();
-            runs.find_map(|&run| node.run(&volumes.consult(run)).get(key))
+            runs.find_map(|&run| node.run(&blobs.consult(run)).get(key))
         };
-        let in_runs = || (0..=trie.depth).find_map(|level| in_node(Node::of(key, level)));
+        let in_runs = || (0..=trie.depth).find_map(|level| in_node(TrieNode::of(key, level)));
         trie.recent.get(&key).copied().or_else(in_runs)
     }
 
     /// Moves recent keys into runs of `run_keys`, or else splits about one node of such runs.
-    pub fn tidy(&mut self, run_keys: usize, volumes: &mut Volumes) {
+    pub fn tidy(&mut self, run_keys: usize, blobs: &mut Blobs) {
         let mut moved = 0;
         while self.recent >= run_keys
             && let Some(largest) = self.by_job.values_mut().max_by_key(|trie| trie.recent.len())
             && (largest.recent.len() >= run_keys || self.recent >= RECENT_RUNS * run_keys)
         {
-            let keys = largest.make_run(volumes);
+            let keys = largest.make_run(blobs);
             (self.recent, moved) = (self.recent - keys, moved + keys);
             self.to_split += LEVELS * keys;
         }
         while self.to_split > if moved < run_keys { 0 } else { 2 * LEVELS * run_keys } {
             let neediest = self.by_job.values_mut().max_by_key(|trie| trie.full.len());
-            match neediest.and_then(|trie| trie.split(run_keys, volumes)) {
+            match neediest.and_then(|trie| trie.split(run_keys, blobs)) {
                 Some(keys) => {
                     (self.to_split, moved) = (self.to_split.saturating_sub(keys), moved + keys)
                 }
@@ -118,29 +118,29 @@ impl<V: Value> Index<V> {
         }
     }
 
-    pub fn forget(&mut self, job: JobId, volumes: &mut Volumes) {
+    pub fn forget(&mut self, job: JobId, blobs: &mut Blobs) {
         let Some(trie) = self.by_job.remove(&job) else { return };
         (self.len, self.recent) = (self.len - trie.len, self.recent - trie.recent.len());
-        trie.runs.into_values().flatten().for_each(|run| volumes.remove(run));
+        trie.runs.into_values().flatten().for_each(|run| blobs.remove(run));
     }
 }
 
 impl<V: Value> Trie<V> {
-    /// Looks level by level, from the root, so that a key that came lately touches no old volume.
-    fn find_in_runs(&self, keys: &[GoalKey], volumes: &Volumes) -> Vec<bool> {
+    /// Looks level by level, from the root, so that a key that came lately touches no old blob.
+    fn find_in_runs(&self, keys: &[GoalKey], blobs: &Blobs) -> Vec<bool> {
         let mut are_found = vec![false; keys.len()];
         let mut sought: Vec<_> = (0..keys.len()).collect();
         sought.retain(|&at| !self.recent.contains_key(&keys[at]));
         sought.sort_unstable_by_key(|&at| keys[at].high);
         for level in 0..=self.depth {
-            let node_of = |at: usize| Node::of(keys[at], level);
+            let node_of = |at: usize| TrieNode::of(keys[at], level);
             for group in sought.chunk_by(|&a, &b| node_of(a) == node_of(b)) {
                 let node = node_of(group[0]);
                 let Some(runs) = self.runs.get(&node) else { continue };
                 let keys: Vec<_> = group.iter().map(|&at| keys[at]).collect();
                 let mut are_here = vec![false; keys.len()];
                 for &run in runs {
-                    node.run::<V>(&volumes.consult(run)).find(&keys, &mut are_here);
+                    node.run::<V>(&blobs.consult(run)).find(&keys, &mut are_here);
                 }
                 group.iter().zip(are_here).for_each(|(&at, is_here)| are_found[at] = is_here);
             }
@@ -150,22 +150,22 @@ impl<V: Value> Trie<V> {
     }
 
     /// Says how many keys it has moved.
-    fn make_run(&mut self, volumes: &mut Volumes) -> usize {
+    fn make_run(&mut self, blobs: &mut Blobs) -> usize {
         let mut keys: Vec<_> = std::mem::take(&mut self.recent).into_iter().collect();
         keys.sort_unstable_by_key(|&(key, _)| key);
-        self.add_run(0, &keys, volumes);
+        self.add_run(0, &keys, blobs);
         keys.len()
     }
 
     /// Splits the highest full node, which is the one that most lookups pass. Says how many keys it
     /// has moved.
-    fn split(&mut self, run_keys: usize, volumes: &mut Volumes) -> Option<usize> {
+    fn split(&mut self, run_keys: usize, blobs: &mut Blobs) -> Option<usize> {
         let node = self.full.pop_first()?;
         let runs = self.runs.get_mut(&node).expect("it is full");
         let mut keys = Vec::new();
         for run in runs.drain(..FAN_OUT) {
-            keys.extend(node.run::<V>(&volumes.read(run)).entries());
-            volumes.remove(run);
+            keys.extend(node.run::<V>(&blobs.read(run)).entries());
+            blobs.remove(run);
         }
         match runs.len() {
             0 => _ = self.runs.remove(&node),
@@ -176,16 +176,16 @@ impl<V: Value> Trie<V> {
         keys.sort_by_key(|&(key, _)| key);
         // Runs that were made small, among many jobs, grow first. Each takes a file and a mapping.
         let level = node.level + u32::from(keys.len() >= 2 * run_keys);
-        for keys in keys.chunk_by(|a, b| Node::of(a.0, level) == Node::of(b.0, level)) {
-            self.add_run(level, keys, volumes);
+        for keys in keys.chunk_by(|a, b| TrieNode::of(a.0, level) == TrieNode::of(b.0, level)) {
+            self.add_run(level, keys, blobs);
         }
         Some(keys.len())
     }
 
-    fn add_run(&mut self, level: u32, sorted: &[(GoalKey, V)], volumes: &mut Volumes) {
-        let node = Node::of(sorted[0].0, level);
+    fn add_run(&mut self, level: u32, sorted: &[(GoalKey, V)], blobs: &mut Blobs) {
+        let node = TrieNode::of(sorted[0].0, level);
         let runs = self.runs.entry(node).or_default();
-        runs.push(volumes.add(Run::encode(sorted, node.bits())));
+        runs.push(blobs.add(KeyRun::encode(sorted, node.bits())));
         if runs.len() >= FAN_OUT {
             self.full.insert(node);
         }
@@ -193,17 +193,17 @@ impl<V: Value> Trie<V> {
     }
 }
 
-impl Node {
-    fn of(key: GoalKey, level: u32) -> Node {
-        Node { level, prefix: key.high.unbounded_shr(64 - level * BITS_PER_LEVEL) }
+impl TrieNode {
+    fn of(key: GoalKey, level: u32) -> TrieNode {
+        TrieNode { level, prefix: key.high.unbounded_shr(64 - level * BITS_PER_LEVEL) }
     }
 
     fn bits(self) -> u32 {
         self.level * BITS_PER_LEVEL
     }
 
-    fn run<V: Value>(self, bytes: &[u8]) -> Run<'_, V> {
-        Run::new(bytes, self.bits())
+    fn run<V: Value>(self, bytes: &[u8]) -> KeyRun<'_, V> {
+        KeyRun::new(bytes, self.bits())
     }
 }
 
@@ -220,9 +220,9 @@ mod tests {
     }
 
     #[test]
-    fn marks_agree_with_a_plain_set_and_leave_nothing_behind() {
+    fn seen_keys_agree_with_a_plain_set_and_leave_nothing_behind() {
         for run_keys in [2, 7, 64, 1000] {
-            let (mut marks, mut volumes) = (Index::default(), Volumes::default());
+            let (mut seen_keys, mut blobs) = (Index::default(), Blobs::default());
             let (mut rng, mut plain) = (fastrand::Rng::with_seed(run_keys as u64), HashSet::new());
             let jobs = [0, 1].map(|serial| JobId::new(BankId::FIRST, serial));
             for _ in 0..40_000 {
@@ -231,41 +231,41 @@ mod tests {
                     (0..rng.usize(1..=run_keys.min(9))).map(|_| key(rng.u64(..60_000))).collect();
                 keys.push(keys[0]);
                 let are_new: Vec<_> = keys.iter().map(|&key| plain.insert((job, key))).collect();
-                assert_eq!(marks.insert(job, &keys, &volumes), are_new);
-                marks.tidy(run_keys, &mut volumes);
+                assert_eq!(seen_keys.insert(job, &keys, &blobs), are_new);
+                seen_keys.tidy(run_keys, &mut blobs);
             }
-            assert!(marks.len() == plain.len() as u64 && marks.recent < 2 * run_keys);
-            let runs = marks.by_job.values().flat_map(|trie| trie.runs.values());
+            assert!(seen_keys.len() == plain.len() as u64 && seen_keys.recent < 2 * run_keys);
+            let runs = seen_keys.by_job.values().flat_map(|trie| trie.runs.values());
             assert!(runs.map(Vec::len).max().unwrap() <= 3 * FAN_OUT, "splits keep up");
-            jobs.into_iter().for_each(|job| marks.forget(job, &mut volumes));
-            assert_eq!((marks.len(), marks.recent, volumes.bytes()), (0, 0, 0));
+            jobs.into_iter().for_each(|job| seen_keys.forget(job, &mut blobs));
+            assert_eq!((seen_keys.len(), seen_keys.recent, blobs.bytes()), (0, 0, 0));
         }
     }
 
     #[test]
-    fn many_jobs_at_once_take_neither_much_memory_nor_many_volumes() {
+    fn many_jobs_at_once_take_neither_much_memory_nor_many_blobs() {
         const RUN_KEYS: usize = 500;
-        let (mut marks, mut volumes) = (Index::default(), Volumes::default());
+        let (mut seen_keys, mut blobs) = (Index::default(), Blobs::default());
         for n in 0..400_000_u64 {
             let job = JobId::new(BankId::FIRST, n % 100);
-            assert_eq!(marks.insert(job, &[key(n)], &volumes), [true]);
+            assert_eq!(seen_keys.insert(job, &[key(n)], &blobs), [true]);
             if n % 80 == 0 {
-                marks.tidy(RUN_KEYS, &mut volumes);
-                assert!(marks.recent < RECENT_RUNS * RUN_KEYS);
+                seen_keys.tidy(RUN_KEYS, &mut blobs);
+                assert!(seen_keys.recent < RECENT_RUNS * RUN_KEYS);
             }
         }
-        assert!(volumes.all().len() < 4 * 400_000 / RUN_KEYS, "{}", volumes.all().len());
+        assert!(blobs.all().len() < 4 * 400_000 / RUN_KEYS, "{}", blobs.all().len());
     }
 
     #[test]
     fn keys_that_differ_in_any_one_bit_are_different() {
-        let (mut marks, mut volumes) = (Index::default(), Volumes::default());
+        let (mut seen_keys, mut blobs) = (Index::default(), Blobs::default());
         let job = JobId::new(BankId::FIRST, 0);
         for is_new in [true, false] {
             for bit in 0..128 {
                 let key = GoalKey::from_bytes(&(1_u128 << bit).to_le_bytes());
-                assert_eq!(marks.insert(job, &[key], &volumes), [is_new]);
-                marks.tidy(5, &mut volumes);
+                assert_eq!(seen_keys.insert(job, &[key], &blobs), [is_new]);
+                seen_keys.tidy(5, &mut blobs);
             }
         }
     }

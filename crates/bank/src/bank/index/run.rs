@@ -1,4 +1,4 @@
-//! A run: sorted keys and their values in one volume, behind a Bloom filter.
+//! A run: sorted keys and their values in one blob, behind a Bloom filter.
 //!
 //! Keys are hashes, so they are spread evenly, and where one must be can be worked out. A lookup
 //! touches one word of the filter and, if the key may be there, about one page of keys.
@@ -40,7 +40,7 @@ impl Value for u64 {
     }
 }
 
-pub(super) struct Run<'a, V> {
+pub(super) struct KeyRun<'a, V> {
     filter: &'a [[u8; WORD_BYTES]],
     keys: &'a [[u8; KEY_BYTES]],
     values: &'a [u8],
@@ -49,7 +49,7 @@ pub(super) struct Run<'a, V> {
     value: PhantomData<V>,
 }
 
-impl<'a, V: Value> Run<'a, V> {
+impl<'a, V: Value> KeyRun<'a, V> {
     const ENTRY_BYTES: usize = KEY_BYTES + V::BYTES;
 
     pub fn encode(sorted: &[(GoalKey, V)], shared_bits: u32) -> Vec<u8> {
@@ -72,7 +72,7 @@ impl<'a, V: Value> Run<'a, V> {
         let (entries, filter) = bytes.split_at(bytes.len() - words * WORD_BYTES);
         let (keys, values) = entries.split_at(entries.len() / Self::ENTRY_BYTES * KEY_BYTES);
         let (filter, keys) = (filter.as_chunks().0, keys.as_chunks().0);
-        Run { filter, keys, values, shared_bits, value: PhantomData }
+        KeyRun { filter, keys, values, shared_bits, value: PhantomData }
     }
 
     pub fn entries(&self) -> impl Iterator<Item = (GoalKey, V)> {

@@ -1,10 +1,10 @@
-//! Takes a bank out of the cluster: a live one by `retirement`, a lost one by a `census`.
+//! Takes a bank out of the cluster: a live one by `retirement`, a lost one by a `recount`.
 //!
-//! The first bank decides each step, and is the heir: it ends up with the books of the removed bank,
+//! The first bank decides each step, and is the successor: it ends up with the books of the removed bank,
 //! and with all that is addressed to it. Every step follows from replicated state, so one that is
 //! interrupted goes on by itself. `journal/removing-banks.md` has the reasons.
 
-mod census;
+mod recount;
 mod retirement;
 #[cfg(test)]
 mod stories;
@@ -20,8 +20,8 @@ use allback_protocol::status::EventKind;
 use allback_protocol::{AccountId, BankId, codec};
 use serde::{Deserialize, Serialize};
 
-use self::census::Census;
-use self::retirement::{Bequest, Retirement};
+use self::recount::Recounter;
+use self::retirement::{Retirement, TransferredAccount};
 use super::channel::Item;
 use super::{Bank, Halt};
 
@@ -32,7 +32,7 @@ const MAX_WRITTEN_OFF: usize = 100_000;
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Removals {
     retirement: Retirement,
-    census: Option<Census>,
+    recount: Option<Recounter>,
     /// At the first bank: the accounts that stand for what was borrowed from lost banks.
     borrowed: BTreeMap<AccountId, BankId>,
     /// At the first bank: the losses of accounts whose books a retiring bank is handing over, each with
@@ -45,13 +45,13 @@ pub(super) struct Removals {
 
 /// What banks tell each other about a removal, in order with their tasks and credit.
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) enum Notice {
+pub(super) enum RemovalMessage {
     /// From a retiring bank to the first: its last worker has gone.
     Vacated,
     /// To a retiring bank: no more tasks or credit will come in this lane.
     Last,
     /// From a retiring bank to the first: one of its accounts.
-    Bequest(Box<Bequest>),
+    TransferredAccount(Box<TransferredAccount>),
     /// From a retiring bank to the first: all that it ever sent has arrived.
     Finished,
     /// The sender has counted its credit. What follows in this lane was in that count.
@@ -65,14 +65,14 @@ pub(super) enum Notice {
 }
 
 impl Removals {
-    /// Whether this bank has sent some of its accounts to its heir, and not all.
-    pub fn is_bequeathing(&self) -> bool {
-        self.retirement.is_bequeathing()
+    /// Whether this bank has sent some of its accounts to its successor, and not all.
+    pub fn is_transferring(&self) -> bool {
+        self.retirement.is_transferring()
     }
 
-    /// Whether a census must count what arrives in this lane.
+    /// Whether a recount must count what arrives in this lane.
     pub fn awaits(&self, from: BankId, lane: Lane) -> bool {
-        self.census.as_ref().is_some_and(|census| census.awaits(from, lane))
+        self.recount.as_ref().is_some_and(|recount| recount.awaits(from, lane))
     }
 
     /// The losses that wait for their accounts' books.
@@ -81,19 +81,19 @@ impl Removals {
     }
 }
 
-impl Notice {
+impl RemovalMessage {
     pub fn credit_held(&self) -> Vec<Credit> {
         match self {
-            Notice::Bequest(bequest) => bequest.credit_held(),
-            Notice::Loss(loss, _) => loss.credit_held().collect(),
+            RemovalMessage::TransferredAccount(transfer) => transfer.credit_held(),
+            RemovalMessage::Loss(loss, _) => loss.credit_held().collect(),
             _ => Vec::new(),
         }
     }
 
     pub fn credit_out(&self) -> Vec<Credit> {
         match self {
-            Notice::Bequest(bequest) => bequest.credit_out(),
-            Notice::Loss(loss, _) => vec![loss.credit_out()],
+            RemovalMessage::TransferredAccount(transfer) => transfer.credit_out(),
+            RemovalMessage::Loss(loss, _) => vec![loss.credit_out()],
             _ => Vec::new(),
         }
     }
@@ -138,7 +138,7 @@ impl Bank {
 
     /// Whether a removal needs another entry, and waits for nothing else.
     pub(super) fn can_advance_removals(&self) -> bool {
-        self.can_advance_census()
+        self.can_advance_recount()
             || self.is_handing_over()
             || self.next_to_hand_over().is_some()
             || self.can_end_retirement()
@@ -150,7 +150,7 @@ impl Bank {
             self.obey(order);
         }
         self.count_own();
-        self.conclude_census();
+        self.conclude_recount();
         self.direct_retirements();
         self.forward_parked();
     }
@@ -161,7 +161,7 @@ impl Bank {
                 self.decide(&[bank], Removal::Draining)
             }
             Order::WriteOffBank(bank) if !self.removal(bank).is_some_and(Removal::is_out) => {
-                self.lose_marks(bank);
+                self.lose_seen_keys(bank);
                 self.decide(&[bank], Removal::Recounting)
             }
             Order::WriteOffBytes(more) => {
@@ -220,16 +220,16 @@ impl Bank {
             }
         }
         if membership.at(Removal::Recounting).next().is_none() {
-            self.removals.census = None;
+            self.removals.recount = None;
         } else if membership.losses() > before.losses() {
-            self.begin_census();
+            self.begin_recount();
         }
     }
 
     /// Another bank's removal has reached `stage`.
     fn part_from(&mut self, bank: BankId, stage: Removal) {
         if stage == Removal::HandingOver {
-            self.channels.push_in_both_lanes(bank, &Notice::Last.into());
+            self.channels.push_in_both_lanes(bank, &RemovalMessage::Last.into());
             self.channels.park(bank);
         } else if stage.is_out() {
             self.channels.close(bank);
@@ -237,14 +237,14 @@ impl Bank {
         }
         if stage.is_complete() && self.id == BankId::FIRST {
             self.ledger.inherit(bank);
-            // Errands to that bank now end here, and so do the answers for workers of this one.
+            // Remote calls to that bank now end here, and so do the answers for workers of this one.
             self.channels.park(self.id);
             // The bank may have closed a cancelled scope, and not told everyone.
             let is_over = |id: &AccountId| id.home() == bank && !self.scopes.contains(*id);
             self.cancelled.retain(|id| !is_over(id) || self.catalog.is_orphan(*id));
             let scopes =
                 self.cancelled.accounts().iter().copied().filter(|id| id.home() == bank).collect();
-            self.broadcast(&Notice::Cancelled { home: bank, scopes }.into());
+            self.broadcast(&RemovalMessage::Cancelled { home: bank, scopes }.into());
             if stage.is_loss() { self.await_borrowers(bank) } else { self.catalog.inherit(bank) }
         }
     }
@@ -265,7 +265,7 @@ impl Bank {
         }
     }
 
-    /// Passes on to the heir some of what was addressed to banks whose removal is complete.
+    /// Passes on to the successor some of what was addressed to banks whose removal is complete.
     fn forward_parked(&mut self) {
         let batches = self.channels.take_parked(&self.directory);
         let items = batches.iter().flat_map(|(lane, batch)| {
@@ -273,7 +273,7 @@ impl Bank {
         });
         for (lane, item) in items {
             match item {
-                // The heir has had its own.
+                // The successor has had its own.
                 Item::Cancel(_) | Item::Forget(_) | Item::Epochs(_) => {}
                 Item::Owners(..) | Item::Swamped(..) | Item::ForgetGoals(_) => {}
                 item if self.id == BankId::FIRST => self.handle_item(self.id, lane, item),
@@ -282,31 +282,36 @@ impl Bank {
         }
     }
 
-    pub(super) fn handle_notice(&mut self, from: BankId, lane: Lane, notice: Notice) {
-        match notice {
-            Notice::Vacated => self.removals.retirement.vacated(from),
-            Notice::Last => self.removals.retirement.heard_last(from, lane),
-            Notice::Bequest(bequest) => self.accept_bequest(*bequest),
-            Notice::Finished => self.removals.retirement.finished(from),
-            Notice::Counted(membership) => {
+    pub(super) fn handle_removal_message(
+        &mut self,
+        from: BankId,
+        lane: Lane,
+        message: RemovalMessage,
+    ) {
+        match message {
+            RemovalMessage::Vacated => self.removals.retirement.vacated(from),
+            RemovalMessage::Last => self.removals.retirement.heard_last(from, lane),
+            RemovalMessage::TransferredAccount(transfer) => self.accept_transfer(*transfer),
+            RemovalMessage::Finished => self.removals.retirement.finished(from),
+            RemovalMessage::Counted(membership) => {
                 let number = membership.losses();
                 self.hear_of(membership);
                 self.handle_counted(from, lane, number);
             }
-            Notice::Count { number, part } => self.handle_count(from, number, part),
-            Notice::Loss(loss, banks) => self.bear(loss, &banks),
-            Notice::Cancelled { home, scopes } => {
+            RemovalMessage::Count { number, part } => self.handle_count(from, number, part),
+            RemovalMessage::Loss(loss, banks) => self.bear(loss, &banks),
+            RemovalMessage::Cancelled { home, scopes } => {
                 self.cancelled.retain(|id| id.home() != home);
                 scopes.into_iter().for_each(|scope| self.handle_cancel(scope));
             }
         }
     }
 
-    fn tell_first_bank(&mut self, notice: Notice) {
+    fn tell_first_bank(&mut self, message: RemovalMessage) {
         if self.id == BankId::FIRST {
-            self.handle_notice(self.id, Lane::Credit, notice);
+            self.handle_removal_message(self.id, Lane::Credit, message);
         } else {
-            self.channels.with(BankId::FIRST).push(Lane::Credit, &notice.into());
+            self.channels.with(BankId::FIRST).push(Lane::Credit, &message.into());
         }
     }
 
@@ -317,8 +322,8 @@ impl Bank {
     }
 }
 
-impl From<Notice> for Item {
-    fn from(notice: Notice) -> Item {
-        Item::Notice(Box::new(notice))
+impl From<RemovalMessage> for Item {
+    fn from(message: RemovalMessage) -> Item {
+        Item::RemovalMessage(Box::new(message))
     }
 }

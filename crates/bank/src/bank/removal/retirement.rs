@@ -14,22 +14,23 @@ use allback_protocol::message::Lane;
 use allback_protocol::task::Place;
 use serde::{Deserialize, Serialize};
 
-use super::Notice;
+use super::RemovalMessage;
 use crate::Bank;
-use crate::bank::arrears::Allowance;
 use crate::bank::channel::Item;
 use crate::bank::contents::Contents;
+use crate::bank::deferred::Budget;
 use crate::bank::scopes::Scope;
 
 /// Sending an account takes about as long as sending this many tasks.
-const BEQUEST_UNITS: usize = 4;
-/// With this much on its way to the heir, the bank waits. All that is on its disk might not fit in its memory.
+const TRANSFER_UNITS: usize = 4;
+/// With this much on its way to the successor, the bank waits. All that is on its disk might not fit in its
+/// memory.
 const MAX_UNTAKEN_BYTES: usize = 32 << 20;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Retirement {
     /// At the retiring bank: what it has told the first bank so far.
-    told: Told,
+    told: Farewell,
     /// At the retiring bank: the lanes in which nothing more will come.
     ended: BTreeSet<(BankId, Lane)>,
     /// At the retiring bank, while it sends its accounts: the records of those that are left. Its own
@@ -42,18 +43,18 @@ pub(super) struct Retirement {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-enum Told {
+enum Farewell {
     #[default]
     Nothing,
     Vacated,
-    Bequests,
+    TransferredAccounts,
     Finished,
 }
 
 /// All that a retiring bank keeps for one account. It travels whole, so that if the bank is lost half
 /// way, each account has either moved or not.
 #[derive(Debug, Serialize, Deserialize)]
-pub(in crate::bank) struct Bequest {
+pub(in crate::bank) struct TransferredAccount {
     books: Books,
     record: Option<Record>,
     contents: Option<Contents>,
@@ -62,7 +63,7 @@ pub(in crate::bank) struct Bequest {
 
 impl Retirement {
     /// Whether some of this bank's books have gone, so that no credit may move in the rest.
-    pub fn is_bequeathing(&self) -> bool {
+    pub fn is_transferring(&self) -> bool {
         self.estate.is_some()
     }
 
@@ -79,7 +80,7 @@ impl Retirement {
     }
 }
 
-impl Bequest {
+impl TransferredAccount {
     pub fn credit_held(&self) -> Vec<Credit> {
         self.shares().map(Share::credit).collect()
     }
@@ -96,9 +97,9 @@ impl Bequest {
 
 impl Bank {
     /// At the first bank: lets one bank at a time hand over, since each must have passed on all that
-    /// it has parked. A census needs the same members from its start to its end, so it goes first.
+    /// it has parked. A recount needs the same members from its start to its end, so it goes first.
     pub(super) fn direct_retirements(&mut self) {
-        if self.removals.census.is_some() {
+        if self.removals.recount.is_some() {
             return;
         }
         while let Some(&bank) = self.removals.retirement.finished.first() {
@@ -122,12 +123,12 @@ impl Bank {
     pub(super) fn next_to_hand_over(&self) -> Option<BankId> {
         let mut vacated = self.removals.retirement.vacated.iter().copied();
         let next = vacated.find(|&bank| !self.goals.is_owner(bank))?;
-        (self.removals.census.is_none() && self.directory.admits_banks()).then_some(next)
+        (self.removals.recount.is_none() && self.directory.admits_banks()).then_some(next)
     }
 
     /// At the first bank: whether a retiring bank has sent everything, and waits only for this one.
     pub(super) fn can_end_retirement(&self) -> bool {
-        self.removals.census.is_none() && !self.removals.retirement.finished.is_empty()
+        self.removals.recount.is_none() && !self.removals.retirement.finished.is_empty()
     }
 
     /// Goes on with this bank's own retirement, as far as it can. Its accounts must have been settled.
@@ -139,16 +140,18 @@ impl Bank {
         }
     }
 
-    fn take_next_step(&mut self) -> Option<Told> {
+    fn take_next_step(&mut self) -> Option<Farewell> {
         match self.removals.retirement.told {
-            Told::Nothing if self.identities.live.is_empty() => {
-                self.tell_first_bank(Notice::Vacated);
-                Some(Told::Vacated)
+            Farewell::Nothing if self.identities.live.is_empty() => {
+                self.tell_first_bank(RemovalMessage::Vacated);
+                Some(Farewell::Vacated)
             }
-            Told::Vacated if self.is_handing_over() => self.hand_over().then_some(Told::Bequests),
-            Told::Bequests if self.channels.are_empty() => {
-                self.tell_first_bank(Notice::Finished);
-                Some(Told::Finished)
+            Farewell::Vacated if self.is_handing_over() => {
+                self.hand_over().then_some(Farewell::TransferredAccounts)
+            }
+            Farewell::TransferredAccounts if self.channels.are_empty() => {
+                self.tell_first_bank(RemovalMessage::Finished);
+                Some(Farewell::Finished)
             }
             _ => None,
         }
@@ -159,50 +162,51 @@ impl Bank {
         let Retirement { told, ended, .. } = &self.removals.retirement;
         let is_cut_off = || self.incoming_lanes().all(|lane| ended.contains(&lane));
         let is_its_turn =
-            self.removal(self.id) == Some(Removal::HandingOver) && self.removals.census.is_none();
+            self.removal(self.id) == Some(Removal::HandingOver) && self.removals.recount.is_none();
         let is_ahead = self.channels.untaken_bytes(BankId::FIRST) > MAX_UNTAKEN_BYTES;
         let is_its_turn = is_its_turn && !is_ahead;
-        *told == Told::Vacated && is_its_turn && is_cut_off()
+        *told == Farewell::Vacated && is_its_turn && is_cut_off()
     }
 
     /// Sends as much as one entry may, and says whether nothing is left.
     fn hand_over(&mut self) -> bool {
-        let mut allowance = self.allowance();
-        if !self.removals.retirement.is_bequeathing() {
-            self.send_tasks_away(&mut allowance);
+        let mut budget = self.budget();
+        if !self.removals.retirement.is_transferring() {
+            self.send_tasks_away(&mut budget);
             self.seal(Lane::Credit);
-            if allowance.is_spent() || self.has_arrears() {
+            if budget.is_spent() || self.has_deferred_work() {
                 return false;
             }
         }
         let estate = self.removals.retirement.estate.take();
         let mut estate = estate.unwrap_or_else(|| std::mem::take(&mut self.catalog));
-        while !allowance.is_spent() {
-            let Some(books) = self.ledger.bequeath() else { return true };
+        while !budget.is_spent() {
+            let Some(books) = self.ledger.transfer_accounts() else { return true };
             let account = books.account();
             let (record, contents) = (estate.close(account), self.contents.remove(account));
-            let bequest = Bequest { books, record, contents, scope: self.scopes.remove(account) };
-            let bytes = bequest.scope.as_ref().map_or(0, Scope::bytes)
-                + bequest.contents.as_ref().map_or(0, Contents::bytes);
-            allowance.spend(BEQUEST_UNITS + bequest.shares().count(), bytes);
-            self.tell_first_bank(Notice::Bequest(bequest.into()));
+            let transfer =
+                TransferredAccount { books, record, contents, scope: self.scopes.remove(account) };
+            let bytes = transfer.scope.as_ref().map_or(0, Scope::bytes)
+                + transfer.contents.as_ref().map_or(0, Contents::bytes);
+            budget.spend(TRANSFER_UNITS + transfer.shares().count(), bytes);
+            self.tell_first_bank(RemovalMessage::TransferredAccount(transfer.into()));
         }
         self.removals.retirement.estate = Some(estate);
         false
     }
 
     /// The shares that are held back go too.
-    fn send_tasks_away(&mut self, allowance: &mut Allowance) {
-        let mut heir = self.channels.with(BankId::FIRST);
+    fn send_tasks_away(&mut self, budget: &mut Budget) {
+        let mut successor = self.channels.with(BankId::FIRST);
         let queues = self.queues.iter_mut();
         let mut waiting = queues.flat_map(|tasks| std::iter::from_fn(|| tasks.pop_next()));
-        while !allowance.is_spent() {
+        while !budget.is_spent() {
             if let Some(task) = waiting.next() {
-                allowance.spend(1, task.footprint().1);
-                heir.push(Lane::Work, &Item::Task(Place::Anywhere, task));
-            } else if let Some(share) = self.epochs.bequeath() {
-                allowance.spend(1, 0);
-                heir.push(Lane::Credit, &Item::HeldBack(share));
+                budget.spend(1, task.memory_size().1);
+                successor.push(Lane::Work, &Item::Task(Place::Anywhere, task));
+            } else if let Some(share) = self.epochs.transfer_accounts() {
+                budget.spend(1, 0);
+                successor.push(Lane::Credit, &Item::HeldBack(share));
             } else {
                 return;
             }
@@ -210,7 +214,10 @@ impl Bank {
     }
 
     /// The account cannot close here until the retirement is complete: its returns are parked.
-    pub(super) fn accept_bequest(&mut self, Bequest { books, record, contents, scope }: Bequest) {
+    pub(super) fn accept_transfer(
+        &mut self,
+        TransferredAccount { books, record, contents, scope }: TransferredAccount,
+    ) {
         let account = books.account();
         self.ledger.adopt(books);
         if record.is_some() {

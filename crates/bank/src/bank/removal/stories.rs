@@ -1,4 +1,4 @@
-//! Banks with large books are removed, and no entry deals with all of their accounts.
+//! Banks with many accounts are removed, and no entry deals with all of their accounts.
 //!
 //! `ALLBACK_TEST_SCALE=10`, with `--nocapture`, gives the figures in `journal/removing-banks.md`.
 
@@ -30,7 +30,7 @@ struct Story {
 impl Story {
     /// The bank to be removed is home to tables and scopes, which the others hold. It holds as many
     /// tables of the first bank, where tasks wait.
-    fn with_large_books() -> Story {
+    fn with_many_accounts() -> Story {
         let scale = std::env::var("ALLBACK_TEST_SCALE").map_or(1, |it| it.parse().unwrap());
         let (tables, scopes, tasks) = (100_000 * scale, 30_000 * scale, 300_000 * scale);
         let mut banks = Vec::from([0, 1, 2].map(|id| Bank::new(BankId(id))));
@@ -84,18 +84,18 @@ impl Story {
     }
 
     fn apply(&mut self, at: usize, entry: &[u8]) {
-        let books = |bank: &Bank| bank.ledger.credit_out().size_hint().0;
+        let state = |bank: &Bank| bank.ledger.credit_out().size_hint().0;
         let bank = &mut self.banks[at];
-        let (before, had_heard) = (books(bank), bank.removal(BankId(REMOVED as u16)).is_some());
+        let (before, had_heard) = (state(bank), bank.removal(BankId(REMOVED as u16)).is_some());
         let began = time_on_a_core();
         bank.apply(entry);
         let longest = &mut self.longest[at][usize::from(had_heard)];
         *longest = (time_on_a_core() - began).max(*longest);
-        assert!(books(bank).abs_diff(before) <= MAX_BOOKS, "{before} to {}", books(bank));
+        assert!(state(bank).abs_diff(before) <= MAX_BOOKS, "{before} to {}", state(bank));
         assert!(at == REMOVED || bank.halt.is_none(), "{:?}", bank.halt);
     }
 
-    /// Does what the tellers would, until the removal is over and no bank has anything left to do.
+    /// Does what the servers would, until the removal is over and no bank has anything left to do.
     fn carry_out(&mut self, order: Order, end: Removal) {
         self.banks[0].take_order(order).unwrap();
         let stayers: Vec<_> = [0, 2].into_iter().filter(|&at| self.lost != Some(at)).collect();
@@ -144,8 +144,8 @@ fn time_on_a_core() -> Duration {
 }
 
 #[test]
-fn a_bank_with_large_books_is_retired_a_part_at_a_time() {
-    let mut story = Story::with_large_books();
+fn a_bank_with_large_state_is_retired_a_part_at_a_time() {
+    let mut story = Story::with_many_accounts();
     let tables = story.banks.iter().map(|bank| bank.catalog.len()).sum::<usize>();
     let scopes = story.banks[REMOVED].scopes.len();
     story.carry_out(Order::Retire(BankId(REMOVED as u16)), Removal::Retired);
@@ -155,7 +155,7 @@ fn a_bank_with_large_books_is_retired_a_part_at_a_time() {
 /// The lost bank's client held the retiring bank's tables, so each of them has a loss to bear.
 #[test]
 fn so_is_a_bank_whose_accounts_lose_credit_as_it_hands_over() {
-    let mut story = Story::with_large_books();
+    let mut story = Story::with_many_accounts();
     story.lost = Some(2);
     story.banks[0].take_order(Order::Retire(BankId(REMOVED as u16))).unwrap();
     while story.banks[0].removal(BankId(REMOVED as u16)) != Some(Removal::HandingOver) {
@@ -167,8 +167,8 @@ fn so_is_a_bank_whose_accounts_lose_credit_as_it_hands_over() {
 }
 
 #[test]
-fn a_bank_with_large_books_is_written_off_a_part_at_a_time() {
-    let mut story = Story::with_large_books();
+fn a_bank_with_large_state_is_written_off_a_part_at_a_time() {
+    let mut story = Story::with_many_accounts();
     story.lost = Some(REMOVED);
     story.carry_out(Order::WriteOffBank(BankId(REMOVED as u16)), Removal::WrittenOff);
     let handles = &story.banks[2].identities.live.values().next().unwrap().handles;

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::step::Step;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(super) struct Inbox {
+pub(super) struct StepQueue {
     /// In the order of their turns.
     lots: VecDeque<VecDeque<Step>>,
     /// Those that came before the `Lift` of their scope, which may take another way.
@@ -20,7 +20,7 @@ fn size(step: &Step) -> usize {
     size_of::<Step>() + step.bytes()
 }
 
-impl Inbox {
+impl StepQueue {
     pub fn push(&mut self, step: Step) {
         self.bytes += size(&step);
         match self.lots.back_mut() {
@@ -36,7 +36,7 @@ impl Inbox {
         Some(step)
     }
 
-    /// Keeps a step until its scope is [released](Inbox::release).
+    /// Keeps a step until its scope is [released](StepQueue::release).
     pub fn set_aside(&mut self, scope: ScopeId, step: Step) {
         self.bytes += size(&step);
         self.early.entry(scope).or_default().push_back(step);
@@ -48,7 +48,7 @@ impl Inbox {
         }
     }
 
-    /// Like [`Inbox::pop`], but gives those that are set aside too.
+    /// Like [`StepQueue::pop`], but gives those that are set aside too.
     pub fn pop_any(&mut self) -> Option<Step> {
         if let Some(&scope) = self.early.keys().next() {
             self.release(scope);

@@ -11,7 +11,7 @@ use std::collections::{BTreeSet, VecDeque};
 use allback_protocol::task::{rank, unrank};
 use serde::{Deserialize, Serialize};
 
-use super::nodes::{Edge, EdgeId, Need, NodeId, Nodes, Way};
+use super::nodes::{Edge, EdgeId, Interest, NodeId, Nodes, Way};
 
 /// A node that has a priority again asks at most this many more waiters for a better one. Otherwise a
 /// million waiters that withdraw in turn, the best first, would each have it ask all the rest.
@@ -23,7 +23,7 @@ const MOST_ASKED: u32 = 256;
 pub(super) struct Needs {
     /// Whether it has begun on what follows. Edges must then stay as they are until it has finished.
     is_settling: bool,
-    sweep: Option<(Sweep, EdgeId)>,
+    sweep: Option<(EdgeSweep, EdgeId)>,
     /// Nodes that have lost their want or their priority, and have yet to pass that on.
     lost: Vec<NodeId>,
     /// Those that have, and have yet to ask their waiters.
@@ -40,20 +40,20 @@ pub(super) struct Needs {
 
 /// What is being done with each edge in one of a node's lists.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-enum Sweep {
+enum EdgeSweep {
     Lose,
     Ask { left: u32 },
     Offer,
 }
 
-impl Need {
+impl Interest {
     /// That of a scope outside the goals. It leaves the priorities of its waits as they are.
-    pub fn of_root() -> Need {
-        Need { is_wanted: true, priority: Some(i32::MIN), ..Need::unwanted(i32::MIN) }
+    pub fn of_root() -> Interest {
+        Interest { is_wanted: true, priority: Some(i32::MIN), ..Interest::unwanted(i32::MIN) }
     }
 
-    pub fn unwanted(first_priority: i32) -> Need {
-        Need { first_priority, ..Need::default() }
+    pub fn unwanted(first_priority: i32) -> Interest {
+        Interest { first_priority, ..Interest::default() }
     }
 
     /// The priority that this node gives to a wait whose task has the priority `own`.
@@ -107,16 +107,16 @@ impl Needs {
             self.sweep = self.sweep_one(sweep, edge, nodes);
         } else if let Some(id) = self.lost.pop() {
             self.asking.extend(nodes.get(id).map(|_| id));
-            self.begin(Sweep::Lose, id, Way::Out, nodes);
+            self.begin(EdgeSweep::Lose, id, Way::Out, nodes);
         } else if let Some(id) = self.asking.pop_front() {
             self.note_change(id, nodes);
-            self.begin(Sweep::Ask { left: MOST_ASKED }, id, Way::In, nodes);
+            self.begin(EdgeSweep::Ask { left: MOST_ASKED }, id, Way::In, nodes);
         } else if let Some(edge) = self.new_edges.pop_front() {
             if nodes.has_edge(edge) {
                 self.offer(edge, nodes);
             }
         } else if let Some(id) = self.gained.pop_front() {
-            self.begin(Sweep::Offer, id, Way::Out, nodes);
+            self.begin(EdgeSweep::Offer, id, Way::Out, nodes);
         } else {
             self.is_settling = !self.changed.is_empty();
             return self.changed.pop();
@@ -129,30 +129,30 @@ impl Needs {
         self.raised.pop_last();
     }
 
-    fn begin(&mut self, sweep: Sweep, id: NodeId, way: Way, nodes: &Nodes) {
+    fn begin(&mut self, sweep: EdgeSweep, id: NodeId, way: Way, nodes: &Nodes) {
         self.sweep = nodes.get(id).and_then(|node| Some((sweep, node.first(way)?)));
     }
 
     fn sweep_one(
         &mut self,
-        sweep: Sweep,
+        sweep: EdgeSweep,
         id: EdgeId,
         nodes: &mut Nodes,
-    ) -> Option<(Sweep, EdgeId)> {
+    ) -> Option<(EdgeSweep, EdgeId)> {
         let edge = nodes.edge(id);
         match sweep {
-            Sweep::Lose => {
+            EdgeSweep::Lose => {
                 let kept = &nodes[edge.from].need;
                 let kept = (kept.is_wanted, kept.priority.is_some());
                 self.withdraw(id, edge.to, nodes, kept);
                 Some((sweep, edge.next(Way::Out)?))
             }
-            Sweep::Ask { left } => {
+            EdgeSweep::Ask { left } => {
                 self.offer(id, nodes);
                 let left = left.checked_sub(nodes[edge.to].need.priority.is_some().into())?;
-                Some((Sweep::Ask { left }, edge.next(Way::In)?))
+                Some((EdgeSweep::Ask { left }, edge.next(Way::In)?))
             }
-            Sweep::Offer => {
+            EdgeSweep::Offer => {
                 self.offer(id, nodes);
                 Some((sweep, edge.next(Way::Out)?))
             }
@@ -169,7 +169,7 @@ impl Needs {
     ) {
         let need = &mut nodes[to].need;
         if !passes_want && need.wanted_by == Some(edge) {
-            *need = Need::unwanted(need.first_priority);
+            *need = Interest::unwanted(need.first_priority);
         } else if !passes_priority && need.priority_from == Some(edge) {
             (need.priority, need.priority_from) = (None, None);
         } else {

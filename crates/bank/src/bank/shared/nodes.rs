@@ -21,14 +21,14 @@ pub(super) type EdgeId = Key;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Nodes {
-    nodes: Arena<Node>,
+    nodes: Arena<WaitNode>,
     edges: Arena<Edge>,
     /// How far [`Nodes::give_up_some`] has come with each of those.
     given_up: [Option<Key>; 2],
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Node {
+pub(super) struct WaitNode {
     pub owner: Owner,
     /// A scope's continuation, or a goal's own task while that is in no queue.
     pub task: Option<Box<Task>>,
@@ -39,7 +39,7 @@ pub(super) struct Node {
     pub is_refuted: bool,
     /// The priority and depth at which a goal is [ready](super::ready), until its first part closes.
     pub rank: Option<(i32, u32)>,
-    pub need: Need,
+    pub need: Interest,
     pub visit: Visit,
     /// The newest edge of each of its lists.
     first: [Option<EdgeId>; 2],
@@ -60,7 +60,7 @@ pub(super) enum Owner {
 
 /// What [`Needs`](super::needs::Needs) knows of a node.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(super) struct Need {
+pub(super) struct Interest {
     pub is_wanted: bool,
     /// The edge through which it came to be wanted. Following these always leads to a root.
     pub wanted_by: Option<EdgeId>,
@@ -102,11 +102,11 @@ pub(super) enum Way {
     In,
 }
 
-impl Node {
-    pub fn new(owner: Owner, task: Option<Task>, need: Need) -> Node {
+impl WaitNode {
+    pub fn new(owner: Owner, task: Option<Task>, need: Interest) -> WaitNode {
         let (open_parts, results, closing, is_refuted, rank, visit, first) = Default::default();
         let task = task.map(Box::new);
-        Node { owner, task, open_parts, results, closing, is_refuted, rank, need, visit, first }
+        WaitNode { owner, task, open_parts, results, closing, is_refuted, rank, need, visit, first }
     }
 
     pub fn first(&self, way: Way) -> Option<EdgeId> {
@@ -147,21 +147,21 @@ impl Nodes {
         (self.nodes.len(), self.edges.len())
     }
 
-    pub fn insert(&mut self, node: Node) -> NodeId {
+    pub fn insert(&mut self, node: WaitNode) -> NodeId {
         self.nodes.insert(node)
     }
 
-    pub fn remove(&mut self, id: NodeId) -> Node {
+    pub fn remove(&mut self, id: NodeId) -> WaitNode {
         let node = self.nodes.remove(id);
         assert!(node.first == [None; 2], "a node outlasts its edges");
         node
     }
 
-    pub fn get(&self, id: NodeId) -> Option<&Node> {
+    pub fn get(&self, id: NodeId) -> Option<&WaitNode> {
         self.nodes.get(id)
     }
 
-    pub fn get_mut(&mut self, id: NodeId) -> Option<&mut Node> {
+    pub fn get_mut(&mut self, id: NodeId) -> Option<&mut WaitNode> {
         self.nodes.get_mut(id)
     }
 
@@ -169,7 +169,7 @@ impl Nodes {
         self.nodes.key_after(id)
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &Node> {
+    pub fn iter(&self) -> impl Iterator<Item = &WaitNode> {
         self.nodes.values()
     }
 
@@ -220,7 +220,7 @@ impl Nodes {
     }
 
     /// Takes a node and an edge out of a graph that is ending. Its lists are of no use afterwards.
-    pub fn give_up_some(&mut self) -> Option<Node> {
+    pub fn give_up_some(&mut self) -> Option<WaitNode> {
         let [node, edge] = &mut self.given_up;
         self.edges.remove_after(edge);
         self.nodes.remove_after(node)
@@ -228,15 +228,15 @@ impl Nodes {
 }
 
 impl Index<NodeId> for Nodes {
-    type Output = Node;
+    type Output = WaitNode;
 
-    fn index(&self, id: NodeId) -> &Node {
+    fn index(&self, id: NodeId) -> &WaitNode {
         &self.nodes[id]
     }
 }
 
 impl IndexMut<NodeId> for Nodes {
-    fn index_mut(&mut self, id: NodeId) -> &mut Node {
+    fn index_mut(&mut self, id: NodeId) -> &mut WaitNode {
         &mut self.nodes[id]
     }
 }

@@ -15,18 +15,18 @@ use super::nodes::NodeId;
 const MOST_HELD_BYTES: usize = 256 << 20;
 
 /// A goal's priority and depth, and its node.
-pub(super) type Ticket = ((i32, u32), NodeId);
+pub(super) type ReadyKey = ((i32, u32), NodeId);
 
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(super) struct Ready {
+pub(super) struct ReadyGoals {
     window: usize,
     /// Each with the size of its task.
-    held: BTreeMap<Ticket, usize>,
+    held: BTreeMap<ReadyKey, usize>,
     held_bytes: usize,
     /// These were put in the queue. A worker may have had them since.
-    queued: BTreeMap<Ticket, Label>,
+    queued: BTreeMap<ReadyKey, Label>,
     /// These have left the queue, and may or may not have started.
-    handed_out: BTreeMap<Ticket, Label>,
+    handed_out: BTreeMap<ReadyKey, Label>,
 }
 
 /// What would bring the queue closer to having the best goals.
@@ -35,9 +35,9 @@ pub(super) enum Move {
     TakeBack(NodeId),
 }
 
-impl Ready {
-    pub fn new(window: usize) -> Ready {
-        Ready { window, ..Ready::default() }
+impl ReadyGoals {
+    pub fn new(window: usize) -> ReadyGoals {
+        ReadyGoals { window, ..ReadyGoals::default() }
     }
 
     pub fn window(&self) -> usize {
@@ -48,22 +48,22 @@ impl Ready {
         !self.held.is_empty()
     }
 
-    pub fn hold(&mut self, ticket: Ticket, bytes: usize) {
+    pub fn hold(&mut self, ticket: ReadyKey, bytes: usize) {
         self.held_bytes += bytes;
         self.held.insert(ticket, bytes);
     }
 
-    pub fn note_queued(&mut self, ticket: Ticket, label: Label) {
+    pub fn note_queued(&mut self, ticket: ReadyKey, label: Label) {
         self.remove(ticket);
         self.queued.insert(ticket, label);
     }
 
-    pub fn note_handed_out(&mut self, ticket: Ticket, label: Label) {
+    pub fn note_handed_out(&mut self, ticket: ReadyKey, label: Label) {
         self.handed_out.insert(ticket, label);
     }
 
     /// Gives the label under which the goal's task was queued, if it was.
-    pub fn remove(&mut self, ticket: Ticket) -> Option<Label> {
+    pub fn remove(&mut self, ticket: ReadyKey) -> Option<Label> {
         self.held_bytes -= self.held.remove(&ticket).unwrap_or(0);
         self.queued.remove(&ticket).or_else(|| self.handed_out.remove(&ticket))
     }

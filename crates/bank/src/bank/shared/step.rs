@@ -49,7 +49,7 @@ impl Step {
     pub fn bytes(&self) -> usize {
         match self {
             Step::Closed { results, .. } => results.bytes(),
-            _ => self.task().map_or(0, |task| task.footprint().1),
+            _ => self.task().map_or(0, |task| task.memory_size().1),
         }
     }
 

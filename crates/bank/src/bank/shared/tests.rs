@@ -8,7 +8,7 @@ use allback_protocol::task::rank;
 use fastrand::Rng;
 
 use super::needs::Needs;
-use super::nodes::{EdgeId, Need, Node, NodeId, Nodes, Owner, Way};
+use super::nodes::{EdgeId, Interest, NodeId, Nodes, Owner, WaitNode, Way};
 use super::rings::RingSearch;
 
 /// Every goal's task was spawned with this priority, and no wait has a higher one.
@@ -62,8 +62,8 @@ impl Trial {
         let (id, other) = (self.ids[at], self.ids[rng.usize(..self.ids.len())]);
         match rng.u8(..20) {
             0..3 if self.ids.len() < most_nodes => {
-                let need = Need::unwanted(rank(FIRST_PRIORITY));
-                self.ids.push(self.nodes.insert(Node::new(Owner::Nobody, None, need)));
+                let need = Interest::unwanted(rank(FIRST_PRIORITY));
+                self.ids.push(self.nodes.insert(WaitNode::new(Owner::Nobody, None, need)));
             }
             3..14 if other != self.ids[0] => {
                 self.rings.note_change(id, &self.nodes);
@@ -126,7 +126,7 @@ fn needs_and_rings_are_those_of_a_plain_search() {
     let mut rings_found = 0;
     for seed in 0..400 {
         let (rng, mut trial) = (&mut Rng::with_seed(seed), Trial::default());
-        trial.ids.push(trial.nodes.insert(Node::new(Owner::Job, None, Need::of_root())));
+        trial.ids.push(trial.nodes.insert(WaitNode::new(Owner::Job, None, Interest::of_root())));
         let (most_nodes, most_steps) = (rng.usize(3..20), rng.usize(2..30));
         for _ in 0..20 {
             for _ in 0..30 {

@@ -1,0 +1,80 @@
+//! The [blobs](Blob) that the state refers to. A snapshot names them, and does not contain them.
+
+use std::collections::hash_map::Entry;
+
+use allback_protocol::blob::{Blob, BlobId};
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Blobs {
+    /// How often each was added and not removed. Two jobs may well make the same bytes.
+    uses: FxHashMap<BlobId, u32>,
+    /// Their size, each counted once.
+    bytes: u64,
+    #[serde(skip)]
+    by_id: FxHashMap<BlobId, Blob>,
+}
+
+/// A snapshot came without a blob that it names.
+#[derive(Debug, thiserror::Error)]
+#[error("a snapshot lacks its blob {0}")]
+pub struct MissingBlob(BlobId);
+
+impl Blobs {
+    pub fn add(&mut self, bytes: Vec<u8>) -> BlobId {
+        let (len, blob) = (bytes.len() as u64, Blob::new(bytes.into()));
+        let id = blob.id();
+        *self.uses.entry(id).or_default() += 1;
+        if let Entry::Vacant(entry) = self.by_id.entry(id) {
+            self.bytes += len;
+            entry.insert(blob);
+        }
+        id
+    }
+
+    /// Keeping the bytes keeps them in memory, if that is where they are.
+    pub fn read(&self, id: BlobId) -> Bytes {
+        self.by_id[&id].all_bytes()
+    }
+
+    /// The same, for one who will touch only a few pages.
+    pub fn consult(&self, id: BlobId) -> Bytes {
+        self.by_id[&id].bytes()
+    }
+
+    pub fn read_ahead(&self, id: BlobId, part: std::ops::Range<usize>) {
+        self.by_id[&id].read_ahead(part);
+    }
+
+    /// Undoes one [`Blobs::add`].
+    pub fn remove(&mut self, id: BlobId) {
+        let uses = self.uses.get_mut(&id).expect("a blob is removed no more often than added");
+        *uses -= 1;
+        if *uses == 0 {
+            self.bytes -= self.consult(id).len() as u64;
+            self.uses.remove(&id);
+            self.by_id.remove(&id);
+        }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// What must go with a snapshot that is taken now, in order of id.
+    pub fn all(&self) -> Vec<Blob> {
+        let mut all: Vec<_> = self.by_id.values().cloned().collect();
+        all.sort_unstable_by_key(Blob::id);
+        all
+    }
+
+    /// Takes what came with the snapshot that this was decoded from.
+    pub fn attach(&mut self, blobs: Vec<Blob>) -> Result<(), MissingBlob> {
+        let named = blobs.into_iter().filter(|blob| self.uses.contains_key(&blob.id()));
+        self.by_id = named.map(|blob| (blob.id(), blob)).collect();
+        let missing = self.uses.keys().find(|id| !self.by_id.contains_key(id));
+        missing.map_or(Ok(()), |&id| Err(MissingBlob(id)))
+    }
+}

@@ -1,0 +1,71 @@
+//! Children that were staged together. They may be millions, so they stay packed while they wait.
+
+use allback_credit::{Ledger, Pool};
+use allback_protocol::pack::Pack;
+use allback_protocol::task::{Label, Place, Spawn};
+use allback_protocol::{JobId, WorkerId};
+use serde::{Deserialize, Serialize};
+
+use super::events::Stamp;
+use super::sizes::MemorySize;
+use super::task::{Placed, Task};
+
+/// The children of one task that came in one commit.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct ChildBatch {
+    pub(super) tasks: Pack<Task>,
+    /// Where each should run. Those for whom it has none may run anywhere.
+    places: Pack<Place>,
+    /// Their label, if they all have the same and may run anywhere.
+    pub(super) alike: Option<Label>,
+    /// What they count for together.
+    bytes: usize,
+    job: Option<JobId>,
+}
+
+impl ChildBatch {
+    /// Accepts spawns, with shares from `pool`.
+    pub(super) fn accept(
+        spawns: &[Spawn],
+        born: WorkerId,
+        since: Stamp,
+        pool: &mut Pool,
+        ledger: &mut Ledger,
+    ) -> ChildBatch {
+        let accept = |spawn| Task { since, ..Task::accept(spawn, born, pool, ledger) };
+        let is_common = |label: &Label| {
+            spawns.iter().all(|spawn| (spawn.label, spawn.place) == (*label, Place::Anywhere))
+        };
+        let mut bytes = 0;
+        ChildBatch {
+            tasks: spawns
+                .iter()
+                .map(accept)
+                .inspect(|task| bytes += task.memory_size().1)
+                .collect(),
+            bytes,
+            job: spawns.first().map(|spawn| spawn.label.job),
+            places: spawns.iter().map(|spawn| spawn.place).collect(),
+            alike: spawns.first().map(|spawn| spawn.label).filter(is_common),
+        }
+    }
+
+    /// Children are in their parent's job, so they are all in one.
+    pub(super) fn memory_size(&self) -> Option<MemorySize> {
+        Some((self.job?, self.bytes))
+    }
+
+    pub fn len(&self) -> usize {
+        self.tasks.len()
+    }
+
+    pub(super) fn unpack(self) -> impl Iterator<Item = Placed> {
+        let places = self.places.unpack().into_iter().chain(std::iter::repeat(Place::Anywhere));
+        places.zip(self.tasks.unpack())
+    }
+
+    /// Ends children that will not run.
+    pub(super) fn discard(self, ledger: &mut Ledger) {
+        self.tasks.unpack().into_iter().for_each(|child| child.discard(ledger));
+    }
+}

@@ -1,0 +1,290 @@
+//! Work that is too much for one entry, and is done a part at a time in the entries that follow.
+//!
+//! Whatever waits here still holds its shares, so no account closes before its part is done.
+//!
+//! An entry has one budget for all of it. The kinds of work that are waiting get equal parts of that, so
+//! that an entry takes no longer when many are, and none of them starves another.
+
+use std::collections::VecDeque;
+
+use allback_credit::{Bundle, Share};
+use allback_protocol::AccountId;
+use allback_protocol::blob::Blob;
+use serde::{Deserialize, Serialize};
+
+use super::Bank;
+use super::child_batch::ChildBatch;
+use super::task_report::TaskReport;
+
+/// Copying this many bytes takes about as long as dealing with one task.
+const BYTES_PER_UNIT: usize = 128;
+const SHARES_PER_ITEM: usize = 1024;
+
+/// How much more one entry may do of some kind of work. A task, result or share costs one unit.
+pub(super) struct Budget(usize);
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct DeferredWork {
+    /// The lists take turns, so that a short one does not wait for a huge one.
+    items: VecDeque<VecDeque<Deferred>>,
+    /// Jobs and scopes whose credit is all back. They do not wait behind a million tables.
+    closing: VecDeque<AccountId>,
+    closing_tables: VecDeque<AccountId>,
+    /// How many kinds of work share the budget of the entry that is being applied.
+    #[serde(skip)]
+    busy_kinds: usize,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Deferred {
+    /// Take home the results of a task that has finished.
+    Send(TaskReport),
+    /// Undo the results of a run that does not count.
+    Undo(TaskReport),
+    /// End the children of such a run.
+    Discard(ChildBatch),
+    GiveBack(Vec<Share>),
+    /// Give back the shares of tasks that were dropped on disk.
+    Spend(Bundle),
+    /// The same for their shares of scopes, which must not take them for finished.
+    Abandon(Bundle),
+    /// Let go of their blobs. A replica that is restored from a snapshot never has them.
+    Unmap(#[serde(skip)] Vec<Blob>),
+}
+
+impl Budget {
+    pub fn new(units: usize) -> Budget {
+        Budget(units)
+    }
+
+    pub fn left(&self) -> usize {
+        self.0
+    }
+
+    pub fn at_least(self, units: usize) -> Budget {
+        Budget(self.0.max(units))
+    }
+
+    pub fn is_spent(&self) -> bool {
+        self.0 == 0
+    }
+
+    /// What was begun is finished, so this may be more than is left.
+    pub fn spend(&mut self, items: usize, bytes: usize) {
+        self.0 = self.0.saturating_sub(items + bytes / BYTES_PER_UNIT);
+    }
+}
+
+impl DeferredWork {
+    pub fn add(&mut self, items: impl IntoIterator<Item = Deferred>) {
+        let items: VecDeque<_> = items.into_iter().collect();
+        if !items.is_empty() {
+            self.items.push_back(items);
+        }
+    }
+
+    /// Takes shares that are no longer needed, and may be millions.
+    pub fn give_back(&mut self, mut shares: impl Iterator<Item = Share>) {
+        self.add(std::iter::from_fn(|| {
+            let some: Vec<_> = shares.by_ref().take(SHARES_PER_ITEM).collect();
+            (!some.is_empty()).then_some(Deferred::GiveBack(some))
+        }));
+    }
+
+    /// Notes an account whose credit is all back.
+    pub fn close(&mut self, account: AccountId, is_table: bool) {
+        if is_table { &mut self.closing_tables } else { &mut self.closing }.push_back(account);
+    }
+
+    pub fn next_closing(&mut self) -> Option<AccountId> {
+        self.closing.pop_front().or_else(|| self.closing_tables.pop_front())
+    }
+
+    pub fn len(&self) -> usize {
+        self.items.len() + self.closing.len() + self.closing_tables.len()
+    }
+
+    pub fn child_batches(&self) -> impl Iterator<Item = &ChildBatch> {
+        self.items.iter().flatten().filter_map(|item| match item {
+            Deferred::Discard(child_batch) => Some(child_batch),
+            _ => None,
+        })
+    }
+
+    pub fn bundles(&self) -> impl Iterator<Item = &Bundle> {
+        self.items.iter().flatten().filter_map(|item| match item {
+            Deferred::Spend(bundle) | Deferred::Abandon(bundle) => Some(bundle),
+            _ => None,
+        })
+    }
+
+    /// Shows `visit` the shares that are not in its [child batches](DeferredWork::child_batches) or
+    /// bundles.
+    pub fn visit_shares(&self, mut visit: impl FnMut(&Share)) {
+        for item in self.items.iter().flatten() {
+            match item {
+                Deferred::Send(report) | Deferred::Undo(report) => {
+                    report.shares().for_each(&mut visit)
+                }
+                Deferred::Discard(_)
+                | Deferred::Spend(_)
+                | Deferred::Abandon(_)
+                | Deferred::Unmap(_) => {}
+                Deferred::GiveBack(shares) => shares.iter().for_each(&mut visit),
+            }
+        }
+    }
+
+    fn next_item(&mut self) -> Option<Deferred> {
+        let mut list = self.items.pop_front()?;
+        let item = list.pop_front();
+        self.items.extend((!list.is_empty()).then_some(list));
+        item
+    }
+}
+
+impl Bank {
+    /// Whether earlier entries have left work, so that it needs another though nobody asks.
+    pub(crate) fn is_behind(&self) -> bool {
+        self.has_deferred_work()
+            || self.can_advance_removals()
+            || self.queues.must_spill(&self.cancelled)
+    }
+
+    /// Whether credit is still to move here, though nothing new comes.
+    pub(super) fn has_deferred_work(&self) -> bool {
+        self.waiting_work().contains(&true)
+    }
+
+    /// Says of each kind of deferred work that moves credit whether any waits.
+    fn waiting_work(&self) -> [bool; 8] {
+        [
+            !self.unplaced.is_empty(),
+            !self.deferred.items.is_empty(),
+            !self.deferred.closing.is_empty() || !self.deferred.closing_tables.is_empty(),
+            self.goals.due(self.id, &self.cancelled).next().is_some(),
+            self.shared.has_work(),
+            self.queues.has_displaced(),
+            self.channels.has_parked(&self.directory),
+            self.cancelled.needs_sweeping(),
+        ]
+    }
+
+    /// Divides this entry's budget among the kinds of work that wait once its commands are applied.
+    pub(super) fn divide_budget(&mut self) {
+        let waiting = self.waiting_work().into_iter().chain([self.can_advance_removals()]);
+        self.deferred.busy_kinds = waiting.filter(|&waits| waits).count();
+    }
+
+    /// One kind's part of this entry's budget.
+    pub(super) fn budget(&self) -> Budget {
+        Budget((self.rules.work_per_entry as usize).div_ceil(self.deferred.busy_kinds.max(1)))
+    }
+
+    pub(super) fn do_deferred_work(&mut self) {
+        let mut budget = self.budget();
+        let size = |report: &TaskReport| {
+            let bytes = report.outputs.iter().map(|output| output.payload.len()).sum();
+            (1 + report.outputs.len() + report.tables.len(), bytes)
+        };
+        while !budget.is_spent()
+            && let Some(item) = self.deferred.next_item()
+        {
+            let (items, bytes) = match &item {
+                Deferred::Send(report) | Deferred::Undo(report) => size(report),
+                Deferred::Discard(child_batch) => {
+                    (1, child_batch.memory_size().map_or(0, |(_, bytes)| bytes))
+                }
+                Deferred::GiveBack(shares) => (shares.len(), 0),
+                Deferred::Spend(sums) | Deferred::Abandon(sums) => {
+                    (sums.len().min(SHARES_PER_ITEM), 0)
+                }
+                Deferred::Unmap(_) => (4 * SHARES_PER_ITEM, 0),
+            };
+            budget.spend(items, bytes);
+            match item {
+                Deferred::Send(report) => self.send_home(report),
+                Deferred::Undo(report) => report.discard(&mut self.ledger),
+                Deferred::Discard(child_batch) => child_batch.discard(&mut self.ledger),
+                Deferred::GiveBack(all) => all.into_iter().for_each(|it| self.ledger.give_back(it)),
+                Deferred::Spend(bundle) => self.spend(bundle, Deferred::Spend, |bank, share| {
+                    bank.ledger.give_back(share);
+                }),
+                Deferred::Abandon(bundle) => {
+                    self.spend(bundle, Deferred::Abandon, Bank::abandon_scope)
+                }
+                Deferred::Unmap(blobs) => drop(blobs),
+            }
+        }
+    }
+
+    /// Gives back a part of a bundle, and has `end` deal with the last unit of each sum.
+    fn spend(&mut self, mut sums: Bundle, rest: fn(Bundle) -> Deferred, end: fn(&mut Bank, Share)) {
+        for _ in 0..SHARES_PER_ITEM {
+            let Some(share) = sums.spend(&mut self.ledger) else { return };
+            end(self, share);
+        }
+        self.deferred.add([rest(sums)]);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use allback_protocol::task::{Kind, Place};
+    use allback_protocol::{BankId, WorkerId};
+
+    use super::super::contents::Contents;
+    use super::super::task::Task;
+    use super::*;
+
+    const TABLES: usize = 200_000;
+
+    /// Applies entries until the bank has caught up, and checks that none of them frees many tables.
+    fn expect_all_freed_in_parts(mut bank: Bank) {
+        let mut freed = Vec::new();
+        while bank.is_behind() {
+            freed.push(bank.apply(&[]).len());
+        }
+        assert_eq!(freed.iter().sum::<usize>(), TABLES);
+        assert!(freed.iter().all(|&tables| tables <= 10_000), "{freed:?}");
+        assert!(bank.remembered().iter().all(|&(_, count)| count == 0));
+    }
+
+    #[test]
+    fn very_many_tables_are_freed_a_part_at_a_time() {
+        let mut bank = Bank::new(BankId::FIRST);
+        let shares: Vec<_> = (0..TABLES).map(|_| bank.open_table(None)).collect();
+        bank.deferred.give_back(shares.into_iter());
+        expect_all_freed_in_parts(bank);
+    }
+
+    #[test]
+    fn so_is_a_very_long_chain() {
+        let mut bank = Bank::new(BankId::FIRST);
+        let born = WorkerId { bank: BankId::FIRST, serial: 0 };
+        let head = (1..TABLES).fold(bank.open_table(None), |inner, _| {
+            let (references, since) = (vec![(inner, Default::default())], Default::default());
+            bank.open_table(Some(Contents { references, cleanup: None, born, since }))
+        });
+        bank.deferred.give_back([head].into_iter());
+        expect_all_freed_in_parts(bank);
+    }
+
+    #[test]
+    fn two_kinds_of_work_that_wait_get_half_of_an_entry_each() {
+        let mut bank = Bank::new(BankId::FIRST);
+        let (born, mut job) = (WorkerId { bank: BankId::FIRST, serial: 0 }, bank.ledger.open());
+        for _ in 0..TABLES {
+            let task = Task::first(bank.ledger.split(&mut job), Kind(0), Vec::new(), &[], born);
+            bank.place_here(Place::Anywhere, task);
+        }
+        let shares: Vec<_> = (0..TABLES).map(|_| bank.ledger.split(&mut job)).collect();
+        bank.deferred.give_back(shares.into_iter());
+        bank.handle_cancel(job.account());
+        bank.apply(&[]);
+        let (mut shares_left, half) = (0, bank.rules.work_per_entry as usize / 2);
+        bank.deferred.visit_shares(|_| shares_left += 1);
+        assert_eq!(TABLES - shares_left, half.next_multiple_of(SHARES_PER_ITEM));
+        assert_eq!(TABLES - bank.queues.common().len(), half);
+    }
+}

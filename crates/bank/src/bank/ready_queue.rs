@@ -1,0 +1,299 @@
+//! The tasks at a bank that no worker holds.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
+use allback_protocol::limits::FRONTIER_LEVEL_BYTES;
+use allback_protocol::queue::Queue;
+use allback_protocol::task::Label;
+use allback_protocol::{JobId, ScopeId};
+use serde::{Deserialize, Serialize};
+
+use super::blobs::Blobs;
+use super::child_batch::ChildBatch;
+use super::deferred::Budget;
+use super::sizes::{MemorySize, SizesByJob};
+use super::spill::Spill;
+use super::task::Task;
+use super::throttle::Throttle;
+
+/// About what one of a spill's sums takes in memory.
+const SUM_BYTES: usize = 64;
+/// Beside a throttled job, the tasks of each other one are counted only so far.
+const PLENTY: usize = 1 << 14;
+
+/// A [`Queue`] that knows how much memory each job takes in it, and can keep the worst tasks on disk.
+///
+/// The task that a job should run next is always in memory.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ReadyQueue {
+    queue: Queue<Task>,
+    sizes: SizesByJob,
+    /// None is empty.
+    spills: BTreeMap<JobId, Spill>,
+    /// How much is read back at a time.
+    refill: usize,
+}
+
+impl ReadyQueue {
+    pub fn len(&self) -> usize {
+        self.queue.len() + self.spills.values().map(Spill::len).sum::<usize>()
+    }
+
+    /// About how many tasks may be handed out.
+    pub fn ready(&self, throttle: &Throttle) -> usize {
+        if throttle.jobs().all(|job| self.queue.best_of(job).is_none()) {
+            return self.len();
+        }
+        let jobs = self.queue.jobs().filter(|&job| !throttle.holds(job));
+        jobs.map(|job| self.count(job, None, PLENTY)).sum()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+
+    /// The tasks that are not on disk. They include some of every job, and its best.
+    pub fn in_memory(&self) -> &Queue<Task> {
+        &self.queue
+    }
+
+    /// At least so many tasks of `job` have a priority over `above`. It stops counting at `enough`.
+    pub fn count(&self, job: JobId, above: Option<i32>, enough: usize) -> usize {
+        let spilled = self.spills.get(&job).map_or(0, |spill| spill.count(above, enough));
+        self.queue.count(job, above, enough) + spilled
+    }
+
+    pub(super) fn spills(&self) -> impl Iterator<Item = (JobId, &Spill)> {
+        self.spills.iter().map(|(&job, spill)| (job, spill))
+    }
+
+    pub(super) fn blobs_mut(&mut self) -> impl Iterator<Item = &mut Blobs> {
+        self.spills.values_mut().map(|spill| &mut spill.blobs)
+    }
+
+    /// The memory that each job's tasks and their levels take. That is what a spill can free.
+    pub(super) fn sizes(&self) -> impl Iterator<Item = MemorySize> {
+        let levels = |job| self.queue.levels(job) * FRONTIER_LEVEL_BYTES;
+        self.sizes.iter().map(move |(job, bytes)| (job, bytes + levels(job)))
+    }
+
+    /// No less than the sum of those, and quicker to work out.
+    pub(super) fn most_bytes(&self) -> usize {
+        self.sizes.total() + self.queue.len() * FRONTIER_LEVEL_BYTES
+    }
+
+    /// The memory that it takes to keep track of the tasks on disk.
+    pub(super) fn spill_sizes(&self) -> impl Iterator<Item = MemorySize> {
+        self.spills().map(|(job, spill)| {
+            let sums: usize = spill.bundles().map(|bundle| bundle.len()).iter().sum();
+            (job, spill.runs() * FRONTIER_LEVEL_BYTES + sums * SUM_BYTES)
+        })
+    }
+
+    pub(super) fn push(&mut self, label: &Label, task: Task) {
+        self.sizes.add(task.memory_size());
+        self.queue.push(label, task);
+    }
+
+    /// Adds children that all have this label, without unpacking them.
+    pub(super) fn push_children(&mut self, label: &Label, child_batch: ChildBatch) {
+        child_batch.memory_size().inspect(|&memory_size| self.sizes.add(memory_size));
+        self.queue.push_pack(label, child_batch.tasks);
+    }
+
+    pub(super) fn pop_next(&mut self) -> Option<Task> {
+        self.take(Queue::pop_next)
+    }
+
+    pub(super) fn pop_next_of(&mut self, job: JobId) -> Option<Task> {
+        self.take(|queue| queue.pop_next_of(job))
+    }
+
+    /// Takes the task that a worker should have next.
+    pub(super) fn pop_ready(&mut self, throttle: &Throttle) -> Option<Task> {
+        let job = self.take_turn(throttle)?;
+        self.pop_next_of(job)
+    }
+
+    /// Takes the task that another bank should have next.
+    pub(super) fn pop_spare(&mut self, throttle: &Throttle) -> Option<Task> {
+        let job = self.take_turn(throttle)?;
+        self.take(|queue| queue.pop_last_of(job))
+    }
+
+    fn take_turn(&mut self, throttle: &Throttle) -> Option<JobId> {
+        let turns = 0..self.queue.jobs().len();
+        turns.filter_map(|_| self.queue.take_turn()).find(|&job| !throttle.holds(job))
+    }
+
+    /// Takes a task with this label, unless an earlier run of it may have left something behind.
+    pub(super) fn take_untried(&mut self, label: &Label) -> Option<Task> {
+        let task = self.take(|queue| queue.pop_labelled(label))?;
+        if task.history.is_some() {
+            self.push(label, task);
+            return None;
+        }
+        Some(task)
+    }
+
+    /// Takes at most `most` of the tasks in memory whose scope is one of `scopes`.
+    pub(super) fn take_of_scopes(
+        &mut self,
+        scopes: impl Fn(ScopeId) -> bool,
+        most: usize,
+    ) -> Vec<Task> {
+        let tasks = self.queue.take_of_scopes(scopes, most);
+        tasks.iter().for_each(|task| self.sizes.remove(task.memory_size()));
+        for job in self.spills.keys().copied().collect::<Vec<_>>() {
+            self.keep_best_in_memory(job);
+        }
+        tasks
+    }
+
+    /// Moves the worst tasks of `job` to disk: as many as `budget` lets it, and half at most.
+    pub(super) fn spill(&mut self, job: JobId, mut budget: Budget) {
+        // Little enough that what was read and is not needed yet does not call for the next spill.
+        self.refill = budget.left().div_ceil(64);
+        let half = self.queue.count(job, None, 2 * budget.left()) / 2;
+        let mut worst = Vec::new();
+        while !budget.is_spent()
+            && worst.len() < half
+            && let Some(task) = self.queue.pop_worst_of(job)
+        {
+            budget.spend(task.shares().count(), task.payload.len());
+            self.sizes.remove(task.memory_size());
+            worst.push(task);
+        }
+        if !worst.is_empty() {
+            self.spills.entry(job).or_default().write(worst);
+        }
+    }
+
+    /// Takes the tasks of `job` that are on disk, all at once.
+    pub(super) fn take_spill(&mut self, job: JobId) -> Option<Spill> {
+        self.spills.remove(&job)
+    }
+
+    /// If members of `scopes` are on disk, reads a run that may have some, and says so.
+    ///
+    /// What is written again comes last, so doing this often enough finds them all.
+    pub(super) fn recall_members(&mut self, scopes: impl Fn(ScopeId) -> bool) -> bool {
+        let job = self.spills().find(|(_, spill)| spill.has_members_of(&scopes)).map(|it| it.0);
+        job.inspect(|&job| self.read(job, |spill, take| spill.read_members(take))).is_some()
+    }
+
+    /// Frees some of the disk that is taken by tasks which have been read.
+    pub(super) fn recall_worn(&mut self, turn: u64) {
+        if let Some(&job) = self.spills.keys().nth(turn as usize % self.spills.len().max(1)) {
+            self.read(job, |spill, take| spill.read_worn(take));
+        }
+    }
+
+    fn take(&mut self, pop: impl FnOnce(&mut Queue<Task>) -> Option<Task>) -> Option<Task> {
+        let task = pop(&mut self.queue)?;
+        self.sizes.remove(task.memory_size());
+        if !self.spills.is_empty() {
+            self.keep_best_in_memory(task.job());
+        }
+        Some(task)
+    }
+
+    fn keep_best_in_memory(&mut self, job: JobId) {
+        if self.spills.get(&job).is_some_and(|spill| spill.best() > self.queue.best_of(job)) {
+            let mut budget = Budget::new(self.refill);
+            self.read(job, |spill, take| spill.read_best(&mut budget, take));
+        }
+    }
+
+    /// Queues the tasks that `read` takes from the job's spill.
+    fn read(&mut self, job: JobId, read: impl FnOnce(&mut Spill, &mut dyn FnMut(Task))) {
+        let Entry::Occupied(mut spill) = self.spills.entry(job) else { return };
+        read(spill.get_mut(), &mut |task| {
+            self.sizes.add(task.memory_size());
+            self.queue.push(&task.label(), task);
+        });
+        if spill.get().len() == 0 {
+            spill.remove();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use allback_credit::{Ledger, Share};
+    use allback_protocol::task::Kind;
+    use allback_protocol::{BankId, WorkerId, codec};
+
+    use super::*;
+
+    fn push(ready_queue: &mut ReadyQueue, job: Share, priority: i32, depth: u32) {
+        let born = WorkerId { bank: BankId::FIRST, serial: 0 };
+        let task =
+            Task { priority, depth, ..Task::first(job, Kind(8), Vec::new(), &[7; 20], born) };
+        ready_queue.push(&task.label(), task);
+    }
+
+    fn through_a_snapshot(ready_queue: &ReadyQueue) -> ReadyQueue {
+        let blobs: Vec<_> = ready_queue.spills().flat_map(|(_, it)| it.blobs.all()).collect();
+        let mut copy: ReadyQueue = codec::decode(&codec::encode(ready_queue)).unwrap();
+        copy.blobs_mut().for_each(|store| store.attach(blobs.clone()).unwrap());
+        copy
+    }
+
+    #[test]
+    fn tasks_come_out_in_the_same_order_as_if_none_had_been_on_disk() {
+        for seed in 0..40 {
+            let (mut rng, mut ledger) = (fastrand::Rng::with_seed(seed), Ledger::new(BankId(0), 9));
+            let (mut share, priorities) = (ledger.open(), [1, 5, 100_000][seed as usize % 3]);
+            let (job, mut ready_queue, mut ranks) =
+                (share.account(), ReadyQueue::default(), Vec::new());
+            for round in 0..300 {
+                for _ in 0..if round < 200 { rng.usize(..100) } else { 0 } {
+                    ranks.push((rng.i32(0..priorities), rng.u32(..3)));
+                    let &(priority, depth) = ranks.last().unwrap();
+                    push(&mut ready_queue, ledger.split(&mut share), priority, depth);
+                }
+                match rng.u8(..10) {
+                    0 => ready_queue = through_a_snapshot(&ready_queue),
+                    1 => ready_queue.recall_worn(0),
+                    _ => ready_queue.spill(job, Budget::new(rng.usize(1..500))),
+                }
+                ranks.sort_unstable();
+                let above = Some(rng.i32(0..priorities));
+                let better = ranks.iter().filter(|(priority, _)| Some(*priority) > above).count();
+                assert!(ready_queue.count(job, above, usize::MAX) <= better);
+                assert_eq!(
+                    (ready_queue.len(), ready_queue.count(job, None, usize::MAX)),
+                    (ranks.len(), ranks.len())
+                );
+                for _ in 0..if round < 299 { rng.usize(..60) } else { ranks.len() } {
+                    let task = ready_queue.pop_next();
+                    assert_eq!(task.as_ref().map(Task::rank), ranks.pop());
+                    task.into_iter().for_each(|task| task.discard(&mut ledger));
+                }
+            }
+            ledger.give_back(share);
+            assert_eq!((ledger.settle(), ready_queue.spills().count()), (vec![job], 0));
+        }
+    }
+
+    #[test]
+    fn runs_that_are_mostly_read_do_not_keep_their_disk() {
+        let (mut ledger, mut ready_queue) =
+            (Ledger::new(BankId(0), u32::MAX), ReadyQueue::default());
+        let mut share = ledger.open();
+        for _ in 0..50 {
+            (0..1000)
+                .for_each(|priority| push(&mut ready_queue, ledger.split(&mut share), priority, 0));
+            ready_queue.spill(share.account(), Budget::new(1000));
+        }
+        let on_disk = |it: &ReadyQueue| it.spills().map(|(_, it)| it.blobs.bytes()).sum::<u64>();
+        let before = on_disk(&ready_queue);
+        while ready_queue.len() > 500 {
+            ready_queue.pop_next().unwrap().discard(&mut ledger);
+            ready_queue.recall_worn(0);
+        }
+        assert!(on_disk(&ready_queue) < before / 20, "{} of {before}", on_disk(&ready_queue));
+    }
+}

@@ -1,0 +1,144 @@
+//! Results, counters and failures on their way to the home of a job or scope.
+
+use allback_credit::{Ledger, Pool, Share};
+use allback_protocol::JobId;
+use allback_protocol::commit::Report;
+use allback_protocol::limits::{Limit, result_bytes};
+use allback_protocol::task::{Counters, Output, Tally};
+use serde::{Deserialize, Serialize};
+
+use super::task::Task;
+
+/// News for the home of a job or scope. It holds a share, so the closing cannot overtake it.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct TaskReport {
+    pub share: Share,
+    /// The job in whose turn it travels. A scope's report without results may not know.
+    pub job: Option<JobId>,
+    pub tally: Tally,
+    pub counters: Counters,
+    pub outputs: Vec<Output>,
+    /// A share for each reference in `outputs`.
+    pub tables: Vec<Share>,
+    /// Whether results were dropped on the way, because there were more than any job or scope may have.
+    pub has_overflowed: bool,
+    /// For a job.
+    pub failure: Option<Failure>,
+    /// For a scope, or for a job whose tasks a bank has begun to drop.
+    pub ending: Option<Ending>,
+}
+
+/// A task that erred too often, or with no `errors`, one that cannot run at all.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Failure {
+    pub errors: u32,
+    pub error: String,
+}
+
+/// Why not all of a scope's tasks will finish. The later variant prevails.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Ending {
+    /// One of them asked for that. The continuation runs, and is told.
+    Cancelled,
+    /// The job is ending early. The continuation must not run on a part of the results.
+    Abandoned,
+}
+
+impl Failure {
+    pub fn into_reason(self) -> String {
+        let Failure { errors, error } = self;
+        if errors == 0 { error } else { format!("{error} ({errors} attempts)") }
+    }
+}
+
+impl TaskReport {
+    pub fn empty(share: Share) -> TaskReport {
+        let (tally, counters, outputs, tables) = Default::default();
+        TaskReport {
+            job: Some(share.account()),
+            share,
+            tally,
+            counters,
+            outputs,
+            tables,
+            has_overflowed: false,
+            failure: None,
+            ending: None,
+        }
+    }
+
+    /// Tells a scope that one of its tasks will never finish.
+    pub fn abandoning(scope: Share) -> TaskReport {
+        TaskReport { job: None, ending: Some(Ending::Abandoned), ..TaskReport::empty(scope) }
+    }
+
+    /// Fails the job of a task that has gone over a limit.
+    pub fn over_limit(task: &mut Task, limit: Limit, ledger: &mut Ledger) -> TaskReport {
+        let error = format!("a task at depth {} went {limit}", task.depth);
+        let failure = Some(Failure { errors: 0, error });
+        TaskReport { failure, ..TaskReport::empty(ledger.split(&mut task.job)) }
+    }
+
+    /// Gives a report its shares, from `pool`.
+    pub fn accept(report: Report, job: JobId, pool: &mut Pool, ledger: &mut Ledger) -> TaskReport {
+        let Report { account, tally, counters, outputs, cancels } = report;
+        let tables = outputs.iter().flat_map(|output| &output.tables);
+        let tables = tables.map(|&table| pool.withdraw(ledger, table)).collect();
+        let (share, ending) =
+            (pool.withdraw(ledger, account), cancels.then_some(Ending::Cancelled));
+        TaskReport {
+            job: Some(job),
+            share,
+            tally,
+            counters,
+            outputs,
+            tables,
+            has_overflowed: false,
+            failure: None,
+            ending,
+        }
+    }
+
+    /// What its results count for toward the limits of a job.
+    pub fn results_bytes(&self) -> usize {
+        self.outputs.iter().map(output_bytes).sum()
+    }
+
+    /// Moves the results into reports of their own, each of which stops growing at `enough_bytes`.
+    pub fn split_results(&mut self, enough_bytes: usize, ledger: &mut Ledger) -> Vec<TaskReport> {
+        let (mut parts, mut room, mut tables) = (Vec::new(), 0, self.tables.drain(..));
+        for output in self.outputs.drain(..) {
+            if room == 0 {
+                parts.push(TaskReport {
+                    job: self.job,
+                    ..TaskReport::empty(ledger.split(&mut self.share))
+                });
+                room = enough_bytes;
+            }
+            room = room.saturating_sub(output_bytes(&output));
+            let part = parts.last_mut().expect("the first result made one");
+            part.tables.extend(tables.by_ref().take(output.tables.len()));
+            part.outputs.push(output);
+        }
+        parts
+    }
+
+    /// Drops the results, and has the report tell its home that there were too many.
+    pub fn overflow(&mut self, ledger: &mut Ledger) {
+        (self.outputs, self.has_overflowed) = (Vec::new(), true);
+        self.tables.drain(..).for_each(|share| ledger.give_back(share));
+    }
+
+    pub fn shares(&self) -> impl Iterator<Item = &Share> {
+        self.tables.iter().chain([&self.share])
+    }
+
+    /// Gives back the shares of a report that has been filed, or must not arrive.
+    pub fn discard(self, ledger: &mut Ledger) {
+        self.tables.into_iter().chain([self.share]).for_each(|share| ledger.give_back(share));
+    }
+}
+
+fn output_bytes(output: &Output) -> usize {
+    result_bytes(&output.payload, output.tables.len())
+}

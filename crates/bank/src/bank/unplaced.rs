@@ -1,0 +1,56 @@
+//! The children of very wide tasks, which are placed a part at a time.
+//!
+//! They come out in the order of their spawning, since a scope's members are the children that follow it.
+
+use std::collections::VecDeque;
+
+use allback_credit::{Ledger, Share};
+use serde::{Deserialize, Serialize};
+
+use super::child_batch::ChildBatch;
+use super::scopes::Opening;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Unplaced {
+    child_batches: VecDeque<ChildBatch>,
+    /// The scopes whose members are among those. There are none once the last child batch has been
+    /// placed.
+    opening: Opening,
+}
+
+impl Unplaced {
+    pub fn is_empty(&self) -> bool {
+        self.child_batches.is_empty()
+    }
+
+    /// How many children wait.
+    pub fn len(&self) -> usize {
+        self.child_batches.iter().map(ChildBatch::len).sum()
+    }
+
+    pub(super) fn extend(&mut self, child_batches: impl IntoIterator<Item = ChildBatch>) {
+        self.child_batches.extend(child_batches);
+    }
+
+    /// The next children, and the scopes to enclose them in. Hand those to [`Unplaced::resume`] afterwards.
+    pub(super) fn pop(&mut self) -> Option<(ChildBatch, Opening)> {
+        Some((self.child_batches.pop_front()?, std::mem::take(&mut self.opening)))
+    }
+
+    /// Takes the scopes that are still short of members.
+    pub(super) fn resume(&mut self, opening: Opening, ledger: &mut Ledger) {
+        self.opening = opening;
+        if self.child_batches.is_empty() {
+            self.opening.end(ledger);
+        }
+    }
+
+    pub(super) fn child_batches(&self) -> impl Iterator<Item = &ChildBatch> {
+        self.child_batches.iter()
+    }
+
+    /// The shares that are not in its child batches.
+    pub(super) fn shares(&self) -> impl Iterator<Item = &Share> {
+        self.opening.shares()
+    }
+}

@@ -1,0 +1,111 @@
+//! What the leader keeps for each identity: how long it has been silent, and what it has been sent.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use allback_protocol::link::{LinkId, Time};
+use allback_protocol::message::ClusterDemand;
+use allback_protocol::message::FromBank;
+use allback_protocol::pace::Pace;
+use allback_protocol::tables::{FromCatalog, Usage};
+use allback_protocol::{AccountId, JobId, TaskId, WorkerId};
+
+use super::cancellations::Watcher;
+use super::links::Links;
+use super::news::Follower;
+use crate::bank::identities::Identity;
+
+/// A frame of deliveries this large takes no more.
+const FRAME_BYTES: usize = 256 << 10;
+/// No more is delivered while this much is unread.
+const WINDOW_BYTES: usize = 4 << 20;
+
+/// What the leader has heard from a live identity during this term.
+#[derive(Default)]
+pub(super) struct Attendance {
+    pub silent_for: Duration,
+    pub line: Option<WorkerLink>,
+    pub usage: Usage,
+    /// How many tasks it was asked to shed, and until when they are expected.
+    pub shedding: (u32, Time),
+    /// The commit whose summary was last looked at.
+    pub mixed_at: u64,
+}
+
+/// A worker's link, and how far what was sent on it has come.
+pub(super) struct WorkerLink {
+    pub link: LinkId,
+    pub proposed: u64,
+    pub receipts: u64,
+    pub deliveries: u64,
+    pub unread_bytes: usize,
+    pub pace: Pace,
+    pub watcher: Watcher,
+    /// The jobs that it was last told to start no tasks of.
+    pub throttled: Vec<JobId>,
+    pub remote_calls_back: u64,
+    /// What it has been told of the feeds. One that takes loans first says how far it has heard.
+    pub follower: Option<Follower>,
+    /// How many of its runs do not return.
+    pub stuck: u32,
+    /// How many revoked credentials it has been told of.
+    pub revoked: Option<usize>,
+}
+
+impl Attendance {
+    pub fn link(&self) -> Option<LinkId> {
+        self.line.as_ref().map(|line| line.link)
+    }
+
+    pub fn send_from_catalog(&self, links: &mut Links, message: FromCatalog) {
+        if let Some(link) = self.link() {
+            links.send(link, &FromBank::Catalog(message));
+        }
+    }
+}
+
+impl WorkerLink {
+    pub fn send_receipt(
+        &mut self,
+        links: &mut Links,
+        position: u64,
+        pace_us: u32,
+        demand: ClusterDemand,
+        identity: &Identity,
+    ) {
+        self.receipts = identity.commits;
+        let (seq, replies) = (identity.commits, identity.replies.clone());
+        links.send(self.link, &FromBank::Receipt { seq, position, pace_us, demand, replies });
+    }
+
+    pub fn send_deliveries(
+        &mut self,
+        links: &mut Links,
+        worker: WorkerId,
+        identity: &Identity,
+        cancelled: &BTreeSet<AccountId>,
+    ) {
+        while self.deliveries < identity.sendable() && self.unread_bytes < WINDOW_BYTES {
+            let (first, mut tasks, mut bytes) = (self.deliveries, Vec::new(), 0);
+            while self.deliveries < identity.sendable() && bytes < FRAME_BYTES {
+                // A worker cannot have finished what it never received, unless it lied.
+                let id = TaskId::delivered(self.deliveries);
+                let Some(task) = identity.tasks.get(&id) else {
+                    return links.refuse(self.link, "a finished task that was never delivered");
+                };
+                bytes += 16 + task.payload.len() + 8 * task.tables.len();
+                tasks.push(task.delivery(worker, identity.claims.get(&id).copied()));
+                self.deliveries += 1;
+            }
+            // A task may be handed out before its turn to be dropped comes.
+            let labels = tasks.iter().map(|task| task.label);
+            let accounts = labels.flat_map(|label| label.scope.into_iter().chain([label.job]));
+            self.watcher.tell(
+                links,
+                self.link,
+                accounts.filter(|it| cancelled.contains(it)).collect(),
+            );
+            self.unread_bytes += links.send(self.link, &FromBank::Deliveries { first, tasks });
+        }
+    }
+}

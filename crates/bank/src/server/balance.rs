@@ -1,0 +1,110 @@
+//! Moves work to where [the scheduler](Survey) says that it is needed: asks busy workers to shed tasks,
+//! and owes some to other banks.
+
+use allback_protocol::BankId;
+use allback_protocol::link::Time;
+use allback_protocol::message::{FromBank, Load, ToBank};
+use allback_sched::balance::{self, Excess, Survey};
+use allback_sched::tuning::{LOAD_REFRESH, LOOK_COST, SHED_PATIENCE, SURVEY_SAVINGS, TELL_COST};
+
+use super::ServerState;
+use super::leader::Leader;
+use crate::command::Command;
+
+impl Leader {
+    pub fn handle_load(&mut self, state: &mut ServerState, from: BankId, load: Load, now: Time) {
+        let Some(peer) = self.peers.get_mut(&from) else { return };
+        peer.load = load;
+        if load.lack() == 0 && owed(state, from) > 0 {
+            self.proposals.push(&Command::Owe { to: from, tasks: 0 });
+        }
+        self.balance.is_stale |= load.lack() > 0;
+        self.rebalance(state, now);
+    }
+
+    pub fn rebalance(&mut self, state: &mut ServerState, now: Time) {
+        if self.balance.poll_timeout() > now {
+            return;
+        }
+        let workers = state.bank.identities.live.iter().map(|(&worker, it)| (worker, it.load()));
+        let mut survey = Survey::new(workers, state.bank.ready_tasks() as u64, self.loads(now));
+        self.keep_wanted(&state.bank, &mut survey.excess, now);
+        self.balance.demand = survey.demand;
+        let owed = self.owe_other_banks(state, &survey, now);
+        let told = self.tell_load(survey.load, now);
+        let queued = state.bank.queues.common().ready(&state.bank.throttle) as u64;
+        self.ask_to_shed(state, survey.excess, (survey.lack + owed).saturating_sub(queued), now);
+
+        let looked = (self.workers.len() + self.peers.len()) as u32;
+        self.balance.pace.spend(LOOK_COST * looked + TELL_COST * told, SURVEY_SAVINGS, now);
+        self.balance.is_stale = false;
+    }
+
+    /// Those of the other banks that are heard from.
+    fn loads(&self, now: Time) -> impl Iterator<Item = Load> {
+        self.peers.values().filter(move |peer| peer.is_heard(now)).map(|peer| peer.load)
+    }
+
+    /// Takes this bank's part in what other banks lack, and says how much it now owes in all.
+    fn owe_other_banks(&mut self, state: &ServerState, survey: &Survey, now: Time) -> u64 {
+        let part = survey.part_to_give(self.loads(now));
+        let (mut total, mut left) = (0, survey.load.spare.clamp(0, u32::MAX.into()) as u32);
+        for (&to, peer) in &mut self.peers {
+            let lack = if peer.is_open(now) { peer.load.lack() } else { 0 };
+            let tasks = ((lack as f64 * part).ceil() as u32).min(left);
+            if tasks > 0 {
+                self.proposals.push(&Command::Owe { to, tasks });
+                // Its lack is met until it says otherwise.
+                (peer.load.spare, left) = (0, left - tasks);
+            } else if !peer.is_open(now) && owed(state, to) > 0 {
+                self.proposals.push(&Command::Owe { to, tasks: 0 });
+            }
+            total += u64::from(tasks.max(owed(state, to)));
+        }
+        total
+    }
+
+    /// Says how many banks were told.
+    fn tell_load(&mut self, load: Load, now: Time) -> u32 {
+        let mut told = 0;
+        for peer in self.peers.values_mut() {
+            let is_due = peer.told_load.is_none_or(|(last, told_at)| {
+                let is_stale = now >= told_at + LOAD_REFRESH && (load.lack() > 0 || last != load);
+                is_stale || balance::is_news(load, last)
+            });
+            if is_due {
+                peer.dialer.send(&ToBank::Load(load), now);
+                peer.told_load = Some((load, now));
+                told += 1;
+            }
+        }
+        told
+    }
+
+    /// Asks those with the most `excess`, until as many tasks are expected as the bank is `short` of.
+    fn ask_to_shed(
+        &mut self,
+        state: &mut ServerState,
+        excess: Vec<Excess>,
+        mut short: u64,
+        now: Time,
+    ) {
+        let expected = |(tasks, until): (u32, Time)| if now < until { tasks.into() } else { 0 };
+        short = short.saturating_sub(self.workers.values().map(|it| expected(it.shedding)).sum());
+        for Excess { worker, tasks, keep } in excess {
+            let Some(attendance) = self.workers.get_mut(&worker) else { continue };
+            if let Some(link) = attendance.link()
+                && short > 0
+                && expected(attendance.shedding) == 0
+            {
+                state.links.send(link, &FromBank::Shed { keep, demand: self.balance.demand });
+                attendance.shedding = (tasks, now + SHED_PATIENCE);
+                short = short.saturating_sub(tasks.into());
+            }
+        }
+    }
+}
+
+fn owed(state: &ServerState, to: BankId) -> u32 {
+    state.bank.channels.owed(to)
+}

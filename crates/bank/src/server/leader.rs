@@ -1,0 +1,86 @@
+//! All that a leader keeps beside the state. It is forgotten when the term ends.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use allback_catalog::Placer;
+use allback_protocol::link::Time;
+use allback_protocol::message::ClusterDemand;
+use allback_protocol::pace::Pace;
+use allback_protocol::tables::Disk;
+use allback_protocol::{BankId, WorkerId};
+
+use super::activity::Reports;
+use super::attendance::Attendance;
+use super::cancellations::RecentCancellations;
+use super::duplicate_banks::DuplicateBanks;
+use super::duplicate_disks::DuplicateDisks;
+use super::frontier::FrontierWatch;
+use super::lookups::Lookups;
+use super::news::Feeds;
+use super::peer::Peer;
+use super::planner::Planner;
+use super::proposals::Proposals;
+use super::readers::Readers;
+use super::stalls::Stalls;
+use crate::command::Command;
+
+pub(super) struct Leader {
+    pub proposals: Proposals,
+    pub workers: BTreeMap<WorkerId, Attendance>,
+    /// When the first of the deliveries that wait for their pace may go.
+    pub deliveries_due: Time,
+    pub peers: BTreeMap<BankId, Peer>,
+    /// The last roll call, until the other banks have vouched for what this one took from its disks.
+    pub doubted_roll_call: Option<u64>,
+    pub balance: Rebalancing,
+    pub feeds: Feeds,
+    pub cancellations: RecentCancellations,
+    pub readers: Readers,
+    pub reports: Reports,
+    /// Only the first bank's is told anything.
+    pub planner: Planner,
+    /// While the banks have uneven numbers of workers: when to ask some to move.
+    pub relocate_at: Option<Time>,
+    pub frontier: FrontierWatch,
+    pub stalls: Stalls,
+    pub lookups: Lookups,
+    pub duplicate_disks: DuplicateDisks,
+    pub duplicate_banks: DuplicateBanks,
+    pub placer: Placer,
+    /// The disks of every bank's workers, as last heard.
+    pub disk_lists: BTreeMap<BankId, Vec<(WorkerId, Disk)>>,
+    /// The other banks whose feeds have changed since, in the order of their turns.
+    pub stale_disk_lists: VecDeque<BankId>,
+}
+
+/// When work may next be moved to where it is needed.
+#[derive(Default)]
+pub(super) struct Rebalancing {
+    /// Whether anything changed since the last look.
+    pub is_stale: bool,
+    pub pace: Pace,
+    /// How busy the cluster was at the last look.
+    pub demand: ClusterDemand,
+}
+
+impl Rebalancing {
+    pub fn poll_timeout(&self) -> Time {
+        if self.is_stale { self.pace.ready_at() } else { Time::MAX }
+    }
+}
+
+impl Leader {
+    /// Whether batches are held back, both ways.
+    pub fn doubts(&self) -> bool {
+        self.doubted_roll_call.is_some()
+    }
+
+    pub fn halt_for_amnesia(&mut self, proof: &str) {
+        let reason = format!("it has lost state that it acknowledged ({proof})");
+        self.proposals.push(&Command::Halt(reason));
+    }
+}
+
+pub(super) fn unknown_batches(bank: BankId) -> String {
+    format!("bank {bank} has batches that it does not know of")
+}

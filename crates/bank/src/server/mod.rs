@@ -1,0 +1,458 @@
+//! What a replica does with links and time. Only the leader does more than keep callers waiting.
+//!
+//! A leader's state is in `leader`, which is made of `attendance`, `peer`, `readers` and `proposals`.
+//! The other modules each add one duty to it, and `term` calls them.
+
+mod activity;
+mod admission;
+mod attendance;
+mod balance;
+mod cancellations;
+mod doubt;
+mod duplicate_banks;
+mod duplicate_disks;
+mod feed;
+mod frontier;
+mod leader;
+mod links;
+mod lookups;
+mod matching;
+mod mixing;
+mod news;
+mod peer;
+mod peers;
+mod planner;
+mod proposals;
+mod queries;
+mod readers;
+mod relocation;
+mod removals;
+mod spread;
+mod stalls;
+mod tables;
+mod term;
+mod waits;
+mod workers;
+
+use std::time::Duration;
+
+use allback_protocol::BankId;
+use allback_protocol::blob::Blob;
+use allback_protocol::codec::{self, Malformed};
+use allback_protocol::commit::Refusal;
+use allback_protocol::credential::{self, Credential};
+use allback_protocol::dialer::GIVE_UP;
+use allback_protocol::limits::{DEFAULT_FRONTIER_DISK_MB, DEFAULT_FRONTIER_MB};
+use allback_protocol::link::{Address, LinkCommand, LinkEvent, LinkId, Time};
+use allback_protocol::membership::Removal;
+use allback_protocol::message::{Caller, FromBank, ToBank};
+use allback_protocol::status::{Explanation, ReplicaStatus, Stall};
+use allback_protocol::wait::Need;
+use bytes::Bytes;
+
+use self::leader::Leader;
+use self::links::{Links, Standing};
+pub use self::readers::Inquiry;
+use self::spread::Successors;
+use crate::bank::blobs::MissingBlob;
+use crate::command::Command;
+use crate::{Bank, Halt, Rules};
+
+/// How often leases are counted and other upkeep is done.
+const TICK: Duration = Duration::from_millis(50);
+/// A new leader leaves every worker this much of its lease. A cut may have ended just now, and a worker
+/// must first give up its old link and dial another.
+const LEAST_GRACE: Duration = GIVE_UP.saturating_add(Duration::from_millis(300));
+
+/// One replica's bank, and its dealings with callers and with the log.
+pub struct Server {
+    state: ServerState,
+    leader: Option<Leader>,
+    ticked_at: Time,
+    /// Since when it has known of no leader.
+    leaderless_since: Option<Time>,
+}
+
+/// What a server starts with.
+#[derive(Clone, Debug)]
+pub struct ServerConfig {
+    /// Which bank this is a replica of.
+    pub bank: BankId,
+    /// Where to find the first bank, if this is another.
+    pub first_bank: Vec<Address>,
+    /// The source of all its randomness. It must differ from start to start.
+    pub seed: u64,
+    /// The rest.
+    pub settings: Settings,
+}
+
+/// What an operator or a test may change.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// A worker that is silent for this long, while the leader listens, is fenced.
+    pub lease: Duration,
+    /// In how many failure domains a table is saved.
+    pub copies: usize,
+    /// How many MiB the unfinished tasks here may count for, before the job with the most fails.
+    pub frontier_mb: u32,
+    /// The same for those on disk.
+    pub frontier_disk_mb: u32,
+    /// Once the tasks that wait here count for this many bytes, the worst go to disk.
+    pub spill_above: Option<usize>,
+    /// The wall clock at `Time::ZERO`, for the time stamps of events.
+    pub epoch_unix_ms: u64,
+    /// Used if this replica is the one that founds the bank.
+    pub rules: Rules,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        let lease = Duration::from_millis(2500);
+        Settings {
+            lease,
+            copies: 3,
+            frontier_mb: DEFAULT_FRONTIER_MB,
+            frontier_disk_mb: DEFAULT_FRONTIER_DISK_MB,
+            spill_above: None,
+            epoch_unix_ms: 0,
+            rules: Rules::default(),
+        }
+    }
+}
+
+/// What consensus says that this replica is.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// It leads, and has applied every earlier entry. Its proposals are applied in order, each
+    /// once, until it is told that it follows.
+    Leader {
+        /// The term of the last roll call, in which the bank had to trust its disks.
+        roll_call: u64,
+        /// Tells its log from any other. It changes only when a backup is restored.
+        lineage: u64,
+    },
+    /// It does not lead.
+    Follower {
+        /// Who does, if that is known.
+        leader: Option<Address>,
+    },
+}
+
+/// Why a snapshot cannot be restored.
+#[derive(Debug, thiserror::Error)]
+pub enum BadSnapshot {
+    /// It is not the encoding of any state.
+    #[error(transparent)]
+    Malformed(#[from] Malformed),
+    /// Its sender's copy of that blob may be damaged.
+    #[error(transparent)]
+    Incomplete(#[from] MissingBlob),
+}
+
+/// What a server has whether it leads or not.
+struct ServerState {
+    config: ServerConfig,
+    bank: Bank,
+    links: Links,
+    replicas: Vec<ReplicaStatus>,
+    /// Whom it follows. Callers may not know that address: the leader may have been a spare.
+    leader: Option<Address>,
+    /// Without what the bank cannot choose a leader.
+    need: Option<Need>,
+    successors: Successors,
+    /// The lineage of the log in which it last led.
+    lineage: u64,
+    random: fastrand::Rng,
+}
+
+impl Server {
+    /// A follower with empty state.
+    pub fn new(config: ServerConfig) -> Self {
+        let (bank, random) = (Bank::new(config.bank), fastrand::Rng::with_seed(config.seed));
+        let (links, replicas, leader, need, successors, lineage) = Default::default();
+        let state = ServerState {
+            config,
+            bank,
+            links,
+            replicas,
+            leader,
+            need,
+            successors,
+            lineage,
+            random,
+        };
+        Server { state, leader: None, ticked_at: Time::ZERO, leaderless_since: None }
+    }
+
+    /// The state, as of the last entry applied.
+    pub fn bank(&self) -> &Bank {
+        &self.state.bank
+    }
+
+    /// How much a leader keeps, beside the state, for tables, readers and identities that have ended.
+    pub fn remembered(&self) -> usize {
+        self.leader.as_ref().map_or(0, |leader| {
+            let gone = leader
+                .workers
+                .keys()
+                .filter(|id| !self.state.bank.identities.live.contains_key(id));
+            gone.count()
+                + leader.feeds.remembered()
+                + leader.readers.waiting.len()
+                + leader.placer.remembered()
+        })
+    }
+
+    /// Whether it leads, and exchanges batches with the other banks: it is not in doubt.
+    pub fn trades(&self) -> bool {
+        self.leader.as_ref().is_some_and(|leader| !leader.doubts())
+    }
+
+    /// Why the bank has stopped for good, if it has.
+    pub fn halted(&self) -> Option<&Halt> {
+        self.state.bank.halt.as_ref()
+    }
+
+    /// Applies the next entry of the log.
+    pub fn apply(&mut self, entry: &[u8], now: Time) {
+        let had_halted = self.halted().is_some();
+        let effects = self.state.bank.apply(entry);
+        if let Some(Halt(reason)) = &self.state.bank.halt {
+            let is_out = self.state.bank.removal(self.state.bank.id).is_some_and(Removal::is_out);
+            if !had_halted && !is_out {
+                self.state.links.broadcast(&FromBank::Leaderless(Need::SoundDisks(reason.clone())));
+            }
+            self.step_down();
+        }
+        if let Some(leader) = &mut self.leader {
+            leader.handle_applied(&mut self.state, effects, now);
+        }
+    }
+
+    /// The state, encoded.
+    pub fn snapshot(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        codec::append(&mut bytes, &self.state.bank);
+        bytes
+    }
+
+    /// What a snapshot that is taken now names, and does not contain.
+    pub fn blobs(&self) -> Vec<Blob> {
+        self.state.bank.all_blobs()
+    }
+
+    /// Encodes the state into `sink`.
+    pub fn write_snapshot(&self, sink: &mut impl std::io::Write) -> std::io::Result<()> {
+        codec::write(sink, &self.state.bank)
+    }
+
+    /// The next explanation to make elsewhere than on this thread, from a copy of the server.
+    pub fn poll_inquiry(&mut self) -> Option<Inquiry> {
+        let inquiries = &mut self.leader.as_mut()?.readers.inquiries;
+        std::iter::from_fn(|| inquiries.pop_front()).find(|it| self.state.links.is_open(it.link))
+    }
+
+    /// Reads all the state, which takes seconds.
+    pub fn explain(&self, inquiry: &Inquiry) -> Explanation {
+        self.state.bank.explain(inquiry.account)
+    }
+
+    /// Sends an explanation, or else says that this bank could give none.
+    pub fn answer(&mut self, inquiry: Inquiry, explanation: Option<Explanation>) {
+        let (Some(leader), Inquiry { link, id, account }) = (&self.leader, inquiry) else { return };
+        let none =
+            || Explanation { unreachable: vec![self.state.bank.id], ..Explanation::new(account) };
+        let answer = leader.complete(&self.state, explanation.unwrap_or_else(none));
+        self.state.links.send(link, &FromBank::Answer { id, answer });
+    }
+
+    /// Replaces the state with a snapshot.
+    pub fn restore(&mut self, snapshot: &[u8], blobs: Vec<Blob>) -> Result<(), BadSnapshot> {
+        self.step_down();
+        let mut bank: Bank = codec::decode(snapshot)?;
+        bank.attach(&blobs)?;
+        self.state.bank = bank;
+        Ok(())
+    }
+
+    /// Takes a change of role.
+    pub fn handle_role(&mut self, role: Role, now: Time) {
+        match role {
+            Role::Follower { leader } => {
+                self.step_down();
+                self.state.leader = leader;
+                if self.state.leader.is_some() {
+                    self.leaderless_since = None;
+                    self.state.links.broadcast(&FromBank::Replicas(self.state.addresses()));
+                }
+            }
+            Role::Leader { roll_call, lineage }
+                if self.leader.is_none() && self.halted().is_none() =>
+            {
+                (self.ticked_at, self.state.leader) = (now, None);
+                self.state.lineage = lineage;
+                // Workers without a leader call every replica, so this one has been listening already.
+                // To start each lease afresh would add all of it to a slow election.
+                let waited = now - self.leaderless_since.take().unwrap_or(now);
+                let listened =
+                    waited.min(self.state.config.settings.lease.saturating_sub(LEAST_GRACE));
+                self.leader = Some(Leader::new(&mut self.state, roll_call, listened, now));
+            }
+            Role::Leader { .. } => {}
+        }
+    }
+
+    /// Takes a change in the bank's replicas.
+    pub fn handle_replicas(&mut self, replicas: Vec<ReplicaStatus>) {
+        let before = self.state.addresses();
+        self.state.replicas = replicas;
+        if self.state.addresses() != before {
+            self.state.links.broadcast(&FromBank::Replicas(self.state.addresses()));
+        }
+    }
+
+    /// Takes a change in what the bank needs in order to have a leader.
+    pub fn handle_need(&mut self, need: Option<Need>) {
+        self.state.need = need;
+    }
+
+    /// Takes what happened on a link, in a cluster without credentials.
+    pub fn handle_link(&mut self, event: LinkEvent, now: Time) {
+        self.handle_link_of(Credential::PLAIN_TEXT.role, event, now);
+    }
+
+    /// Takes what happened on a link whose other end has proved to have `role`.
+    pub fn handle_link_of(&mut self, role: credential::Role, event: LinkEvent, now: Time) {
+        match (&event, &mut self.leader) {
+            (LinkEvent::Frame(link @ LinkId::Accepted(_), frame), _) => {
+                self.handle_frame(*link, role, frame, now)
+            }
+            (LinkEvent::Closed(link @ LinkId::Accepted(_)), _) => self.state.links.close(*link),
+            (_, Some(leader)) => leader.handle_dialed(&mut self.state, &event, now),
+            (_, None) => {}
+        }
+    }
+
+    fn handle_frame(&mut self, link: LinkId, role: credential::Role, frame: &[u8], now: Time) {
+        let state = &mut self.state;
+        match (state.links.hear(link, now), codec::decode(frame), &mut self.leader) {
+            (None, Ok(ToBank::Hello(hello)), _) if !role.may_call_as(&hello.caller) => {
+                let reason = Refusal::NotAllowed(role).to_string();
+                state.links.dismiss(link, &FromBank::TurnedAway(reason));
+            }
+            (_, Ok(message), _) if !role.may_send(&message) => {
+                state.links.refuse(link, format_args!("a message that is not for the role {role}"));
+            }
+            (None, Ok(ToBank::Hello(hello)), leader) => {
+                state.links.open(link, hello, role, now);
+                state.links.send(link, &FromBank::Replicas(state.addresses()));
+                if let Some(leader) = leader {
+                    leader.consider(state, link, now);
+                }
+            }
+            (Some(standing), Ok(message), leader) => {
+                if let ToBank::Ping = message {
+                    state.links.send(link, &state.sign_of_life(link));
+                }
+                if let Some(leader) = leader {
+                    leader.handle_message(state, link, standing, message, now);
+                }
+            }
+            (_, Err(malformed), _) => state.links.refuse(link, malformed),
+            // It was on its way when this replica closed the link.
+            (None, Ok(_), _) => state.links.close(link),
+        }
+    }
+
+    /// Does what has fallen due. It is cheap to call early.
+    pub fn handle_timeout(&mut self, now: Time) {
+        // A leader that was paused or busy did not listen, and must not hold that against anyone.
+        let listened = (now >= self.ticked_at + TICK).then(|| (now - self.ticked_at).min(2 * TICK));
+        if listened.is_some() {
+            self.ticked_at = now;
+            self.state.links.close_silent(now);
+        }
+        if let Some(leader) = &mut self.leader {
+            leader.handle_timeout(&mut self.state, listened, now);
+        } else if self.state.leader.is_none() {
+            self.leaderless_since.get_or_insert(now);
+        }
+    }
+
+    /// Takes how long its thread has just been busy without a break.
+    pub fn handle_stall(&mut self, stall: Stall, now: Time) {
+        if let Some(leader) = &mut self.leader {
+            leader.stalls.record(stall, now);
+        }
+    }
+
+    /// Takes how long a turn took, and whether any of it went to reading mapped files from the disk.
+    pub fn handle_reading(&mut self, took: Duration, has_read: bool) {
+        let (made, limit) = self.state.bank.lookups();
+        if let Some(leader) = &mut self.leader
+            && let Some(limit) = leader.lookups.review(made, limit, took, has_read)
+        {
+            leader.proposals.push(&Command::LimitLookups(limit));
+        }
+    }
+
+    /// When [`Server::handle_timeout`] and [`Server::poll_proposal`] should next be called.
+    pub fn poll_timeout(&self) -> Time {
+        match &self.leader {
+            Some(leader) => leader.poll_timeout(&self.state.bank).min(self.ticked_at + TICK),
+            None => self.ticked_at + 10 * TICK,
+        }
+    }
+
+    /// If it leads: until when it gathers commits for the next entry, and so need not hear of each.
+    pub fn lingers_until(&self) -> Option<Time> {
+        self.leader.as_ref().map(|leader| leader.proposals.lingers_until())
+    }
+
+    /// What to ask of the network.
+    pub fn poll_link(&mut self) -> Option<LinkCommand> {
+        self.state.links.poll().or_else(|| self.leader.as_mut()?.poll_dialers())
+    }
+
+    /// The next entry for the log.
+    pub fn poll_proposal(&mut self, now: Time) -> Option<Bytes> {
+        let unix_ms = self.state.config.settings.epoch_unix_ms + now.as_millis() as u64;
+        self.leader.as_mut()?.proposals.poll(&self.state.bank, unix_ms, now)
+    }
+
+    /// The replica that should lead instead, so that the banks' leaders are spread evenly.
+    pub fn poll_successor(&mut self) -> Option<Address> {
+        self.state.successors.poll()
+    }
+
+    /// Proposals may now be lost, so every caller must start over with the next leader.
+    fn step_down(&mut self) {
+        if let Some(leader) = self.leader.take() {
+            self.state.successors.end_term();
+            leader.hang_up(&mut self.state.links);
+            self.state.links.close_all(|standing| standing != Standing::Waiting);
+        }
+    }
+}
+
+impl ServerState {
+    /// Whether the bank may deal with others: it is listed and, if it was restored, knows that.
+    fn is_open(&self) -> bool {
+        self.bank.directory.get(self.bank.id).is_some() && self.bank.lineage == Some(self.lineage)
+    }
+
+    fn sign_of_life(&self, link: LinkId) -> FromBank<'static> {
+        match (&self.need, self.links.hello(link).map(|hello| &hello.caller)) {
+            (Some(need), Some(Caller::Reader)) => FromBank::Leaderless(need.clone()),
+            _ => FromBank::Pong,
+        }
+    }
+
+    fn addresses(&self) -> Vec<Address> {
+        let replicas = self.replicas.iter().map(|replica| &replica.address);
+        let mut addresses: Vec<_> = replicas.chain(&self.leader).cloned().collect();
+        addresses.sort();
+        addresses.dedup();
+        addresses
+    }
+}

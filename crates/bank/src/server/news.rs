@@ -1,0 +1,191 @@
+//! Publishes this bank's [`Feed`], keeps copies of the other banks', and passes them on to its workers.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use allback_protocol::feed::{Changes, Fact, News, Subject, Version};
+use allback_protocol::kind::TaskTypes;
+use allback_protocol::link::Time;
+use allback_protocol::loan::Epoch;
+use allback_protocol::message::Profile;
+use allback_protocol::tables::Disk;
+use allback_protocol::{BankId, JobId, WorkerId};
+
+use super::feed::{Cursor, Feed};
+use crate::Bank;
+
+/// Bounds that improve faster than this are told together.
+const BOUNDS_INTERVAL: Duration = Duration::from_millis(20);
+/// A worker is told of epochs, routes and other banks' workers at most this often.
+const NEWS_INTERVAL: Duration = Duration::from_millis(140);
+/// The same for jobs that end. Each time takes a list of all that is left.
+const ENDINGS_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(super) struct Feeds {
+    own: BankId,
+    by_bank: BTreeMap<BankId, Feed>,
+    has_new_bounds: bool,
+    told_bounds_at: Time,
+    ended_at: Time,
+}
+
+/// What one worker has been told.
+#[derive(Default)]
+pub(super) struct Follower {
+    cursors: BTreeMap<BankId, Cursor>,
+    banks: Vec<(BankId, bool)>,
+    epoch: Option<Epoch>,
+    due_at: Time,
+}
+
+impl Feeds {
+    pub fn new(bank: &Bank) -> Feeds {
+        let by_bank = [(bank.id, Feed::new(bank.position))].into();
+        let (has_new_bounds, told_bounds_at, ended_at) = Default::default();
+        let mut feeds = Feeds { own: bank.id, by_bank, has_new_bounds, told_bounds_at, ended_at };
+        bank.jobs.from(None).for_each(|(job, _)| feeds.publish_bounds(bank, job));
+        feeds
+    }
+
+    pub fn publish_bounds(&mut self, bank: &Bank, job: JobId) {
+        if bank.jobs.is_open(job) && bank.bounds(job).next().is_some() {
+            self.own().publish(Fact::Bounds(job, bank.bounds(job).cloned().collect()));
+            self.has_new_bounds = true;
+        }
+    }
+
+    /// Once a tick: publishes all else that has changed in the state.
+    pub fn publish(&mut self, bank: &Bank, now: Time) {
+        let tells_endings = now >= self.ended_at + ENDINGS_INTERVAL;
+        self.ended_at = if tells_endings { now } else { self.ended_at };
+        let (feed, live, mut members) =
+            (self.own(), &bank.identities.live, bank.identities.members());
+        for bucket in 0.. {
+            match members.next() {
+                None if feed.get(Subject::Bucket(bucket)).is_none() => break,
+                member => feed.publish(Fact::Bucket(bucket, member.flatten())),
+            }
+        }
+        for (&worker, identity) in live {
+            identity
+                .profile
+                .disk
+                .clone()
+                .into_iter()
+                .for_each(|it| feed.publish(Fact::Disk(worker, it)));
+        }
+        feed.publish(Fact::Types(bank.queues.known().clone()));
+        feed.withdraw(|subject| match subject {
+            Subject::Disk(worker) => !live.contains_key(&worker),
+            Subject::Bounds(job) => tells_endings && !bank.jobs.is_open(job),
+            Subject::Bucket(_) | Subject::Types => false,
+        });
+    }
+
+    /// Takes what another bank has published.
+    pub fn handle_changes(&mut self, from: BankId, changes: Changes) {
+        self.has_new_bounds |= changes.facts.iter().any(|(_, it)| matches!(it, Fact::Bounds(..)));
+        self.by_bank.entry(from).or_default().handle_changes(changes);
+    }
+
+    pub fn remove(&mut self, bank: BankId) {
+        self.by_bank.remove(&bank);
+    }
+
+    /// What the workers of `bank` can run, once it has said.
+    pub fn types(&self, bank: BankId) -> Option<&TaskTypes> {
+        match self.by_bank.get(&bank)?.get(Subject::Types)? {
+            Fact::Types(types) => Some(types),
+            _ => None,
+        }
+    }
+
+    /// The disks of the workers of `bank`, once it has said.
+    pub fn disks(&self, bank: BankId) -> Option<impl Iterator<Item = (WorkerId, &Disk)> + Clone> {
+        let feed = self.by_bank.get(&bank).filter(|feed| feed.is_complete())?;
+        Some(feed.facts().filter_map(|fact| match fact {
+            Fact::Disk(worker, disk) => Some((*worker, disk)),
+            _ => None,
+        }))
+    }
+
+    /// How many workers `bank` has, once it has said.
+    pub fn workers(&self, bank: BankId) -> Option<usize> {
+        let feed = self.by_bank.get(&bank).filter(|feed| feed.is_complete())?;
+        Some(feed.facts().filter(|fact| matches!(fact, Fact::Bucket(_, Some(_)))).count())
+    }
+
+    /// When listeners should be told of new bounds, which do not wait for a tick.
+    pub fn poll_timeout(&self) -> Time {
+        if self.has_new_bounds { self.told_bounds_at + BOUNDS_INTERVAL } else { Time::MAX }
+    }
+
+    /// Every listener is about to be asked for.
+    pub fn begin_round(&mut self, now: Time) {
+        if std::mem::take(&mut self.has_new_bounds) {
+            self.told_bounds_at = now;
+        }
+    }
+
+    /// What another bank has yet to hear, if anything.
+    pub fn for_peer(&self, cursor: &mut Cursor) -> Option<Changes> {
+        self.by_bank[&self.own].changes(cursor, |_| true)
+    }
+
+    /// What a worker is to hear now, if anything. Unless the bank `trades`, no route is open.
+    pub fn for_worker(
+        &self,
+        (follower, profile): (&mut Follower, &Profile),
+        bank: &Bank,
+        trades: bool,
+        now: Time,
+    ) -> Option<News> {
+        // Bounds, which are in the first bank's feed, are not held back.
+        let first = self.by_bank.get(&BankId::FIRST).zip(follower.cursors.get(&BankId::FIRST));
+        if now < follower.due_at && first.is_some_and(|(feed, cursor)| !feed.has_bounds_for(cursor))
+        {
+            return None;
+        }
+        let wants = |subject| match subject {
+            Subject::Bucket(_) => profile.inbox.is_some(),
+            Subject::Bounds(_) => !profile.is_client(),
+            Subject::Disk(_) | Subject::Types => false,
+        };
+        let changes = bank.directory.ids().filter_map(|id| {
+            Some((
+                id,
+                self.by_bank.get(&id)?.changes(follower.cursors.entry(id).or_default(), wants)?,
+            ))
+        });
+        let (changes, epoch): (Vec<_>, _) = (changes.collect(), bank.epochs.current());
+        let banks = bank.directory.openness().map(|(id, is_open)| (id, is_open && trades));
+        let is_told =
+            follower.epoch == Some(epoch) && banks.clone().eq(follower.banks.iter().copied());
+        if is_told && changes.is_empty() {
+            return None;
+        }
+        (follower.banks, follower.epoch) = (banks.collect(), Some(epoch));
+        follower.due_at = now + NEWS_INTERVAL;
+        // The circle changes only with the epoch.
+        let circle = bank.epochs.circle().map(Vec::from);
+        Some(News { banks: follower.banks.clone(), changes, epoch, circle })
+    }
+
+    /// How many jobs it keeps bounds of.
+    pub fn remembered(&self) -> usize {
+        let facts = self.by_bank.values().flat_map(Feed::facts);
+        facts.filter(|fact| matches!(fact, Fact::Bounds(..))).count()
+    }
+
+    fn own(&mut self) -> &mut Feed {
+        self.by_bank.get_mut(&self.own).expect("a bank that is removed has no leader")
+    }
+}
+
+impl Follower {
+    /// One that has heard so far of each bank.
+    pub fn new(versions: Vec<(BankId, Version)>) -> Follower {
+        let cursors = versions.into_iter().map(|(bank, version)| (bank, Cursor::at(version)));
+        Follower { cursors: cursors.collect(), ..Follower::default() }
+    }
+}

@@ -1,0 +1,236 @@
+//! The leader's side of each other bank. Each of two banks dials the other, and sends on that link.
+
+use allback_protocol::BankId;
+use allback_protocol::limits::MAX_BATCH_BYTES;
+use allback_protocol::link::{LinkCommand, LinkEvent, LinkId, Time};
+use allback_protocol::message::{Caller, FromBank, Hello, ToBank};
+use allback_protocol::wait::Need;
+
+use super::ServerState;
+use super::leader::{Leader, unknown_batches};
+use super::links::Links;
+use super::peer::{Incoming, Peer, WINDOW_BYTES};
+use crate::command::Command;
+
+/// Batches are acknowledged once a tick, or after this much.
+const ACK_BYTES: usize = WINDOW_BYTES / 4;
+
+impl Leader {
+    pub fn connect_peer(&mut self, state: &mut ServerState, bank: BankId, link: LinkId, now: Time) {
+        self.meet_peers(state);
+        let Some(peer) = self.peers.get_mut(&bank) else { return };
+        let incoming = Incoming { link, acked: None, unacked_bytes: 0, was_ignored: false };
+        if let Some(old) = peer.incoming.replace(incoming) {
+            state.links.close(old.link);
+        }
+        peer.acknowledge(state.bank.channels.received(bank), state.bank.position, &mut state.links);
+        self.dial_peers(state, now);
+    }
+
+    /// Takes what another bank sent on the link that it dialed.
+    pub fn handle_peer(
+        &mut self,
+        state: &mut ServerState,
+        from: BankId,
+        link: LinkId,
+        message: ToBank,
+        now: Time,
+    ) {
+        let doubts = self.doubts();
+        let Some(peer) = self.peers.get_mut(&from) else { return };
+        let Some(incoming) = peer.incoming.as_mut().filter(|incoming| incoming.link == link) else {
+            return;
+        };
+        match message {
+            ToBank::Ping => {}
+            ToBank::Batch { .. } if doubts => incoming.was_ignored = true,
+            ToBank::Batch { items, .. } if items.len() > MAX_BATCH_BYTES => {
+                state.links.refuse(link, format_args!("a batch of {} bytes", items.len()));
+            }
+            ToBank::Batch { lane, seq, items } => {
+                if seq == peer.proposed[lane as usize] + 1 {
+                    peer.proposed[lane as usize] = seq;
+                    incoming.unacked_bytes += items.len();
+                    self.proposals.push(&Command::Batch { from, lane, seq, items });
+                }
+            }
+            ToBank::Load(load) => self.handle_load(state, from, load, now),
+            ToBank::Summaries(mut summaries) => self.grant_wishes(state, &mut summaries),
+            ToBank::Directory(banks) => {
+                peer.knows = Some(banks.iter().map(|info| info.id).collect());
+                let news = |info: &_| state.bank.directory.is_news(info);
+                for info in banks.into_iter().filter(news).filter(|info| info.id != state.bank.id) {
+                    self.proposals.push(&Command::Learn(info));
+                }
+            }
+            ToBank::Hosts(hosts) => self.planner.hear(from, hosts, now),
+            ToBank::LeadOn(host) => state.successors.choose(&host, now),
+            ToBank::Membership(membership) => self.handle_membership(state, membership),
+            ToBank::Feed(changes) => {
+                self.feeds.handle_changes(from, changes);
+                self.note_stale_disk_list(from);
+            }
+            ToBank::FromWorker(worker, message) => {
+                self.pass_to_catalog(state, worker, state.bank.id, message, now)
+            }
+            ToBank::ToWorker(worker, message) if worker.bank == state.bank.id => {
+                self.pass_to_worker(state, worker, message, now);
+            }
+            _ => state.links.refuse(link, "a message that is not a bank's"),
+        }
+    }
+
+    /// Takes what happened on a link that this bank dialed.
+    pub fn handle_dialed(&mut self, state: &mut ServerState, event: &LinkEvent, now: Time) {
+        let doubts = self.doubts();
+        let mut peers = self.peers.iter_mut();
+        let Some((id, message, peer)) =
+            peers.find_map(|(&id, peer)| Some((id, peer.dialer.handle_link(event, now)?, peer)))
+        else {
+            return;
+        };
+        let bank = &state.bank;
+        match message {
+            FromBank::Welcome { cluster, .. } => {
+                (peer.outgoing, peer.told_load, peer.told_directory) = (None, None, None);
+                (peer.cursor, peer.halt) = Default::default();
+                if bank.cluster.is_none() {
+                    self.proposals.push(&Command::Enroll(cluster));
+                }
+            }
+            FromBank::Received { received, .. } if !bank.channels.has_sent(id, received) => {
+                self.halt_for_amnesia(&unknown_batches(id));
+            }
+            FromBank::Received { received, position } => {
+                peer.position = peer.position.max(position);
+                let batches = received.map(|prefix| prefix.batches);
+                let channel = bank.channels.get(id);
+                peer.handle_received(channel, batches);
+                if let Some(channel) = channel.filter(|_| !doubts && !bank.epochs.shuts_out(id)) {
+                    peer.send_batches(channel, now);
+                    // Only a trim makes room for what is queued, so it must not wait for the tick.
+                    if channel.has_queued() {
+                        self.proposals.push(&Command::Trim { to: id, batches });
+                    }
+                }
+            }
+            FromBank::SendAgain => {
+                peer.rewind();
+                self.update_peers(state, now);
+            }
+            FromBank::Membership(membership) => self.handle_membership(state, membership),
+            FromBank::Leaderless(need @ Need::SoundDisks(_)) => peer.halt = Some(need),
+            FromBank::TurnedAway(reason) => {
+                tracing::error!(%reason, "bank {id} turned this bank away")
+            }
+            _ => {}
+        }
+    }
+
+    /// Sends new batches, and acknowledges those that fill a window.
+    pub fn update_peers(&mut self, state: &mut ServerState, now: Time) {
+        if self.doubts() {
+            return;
+        }
+        for (id, peer) in &mut self.peers {
+            let Some(channel) = state.bank.channels.get(*id) else { continue };
+            if !state.bank.epochs.shuts_out(*id) {
+                peer.send_batches(channel, now);
+            }
+            if peer.incoming.as_ref().is_some_and(|incoming| incoming.unacked_bytes >= ACK_BYTES) {
+                let received = state.bank.channels.received(*id);
+                peer.acknowledge(received, state.bank.position, &mut state.links);
+            }
+        }
+    }
+
+    /// The work of each tick.
+    pub fn tend_peers(&mut self, state: &mut ServerState, now: Time) {
+        self.meet_peers(state);
+        self.duplicate_banks.forget_the_silent(now);
+        self.draw_circle(state, now);
+        let (ServerState { bank, links, .. }, doubts) = (state, self.doubts());
+        self.placer.handle_away(bank.directory.ids().filter(|&id| bank.epochs.shuts_out(id)));
+        for (&id, peer) in &mut self.peers {
+            if bank.channels.get(id).is_some() {
+                peer.acknowledge(bank.channels.received(id), bank.position, links);
+                let replicated =
+                    peer.outgoing.map_or([0; 2], |lanes| lanes.map(|lane| lane.replicated));
+                let trimmed = bank.channels.trimmed(id);
+                if trimmed.into_iter().zip(replicated).any(|(trimmed, upto)| trimmed < upto) {
+                    self.proposals.push(&Command::Trim { to: id, batches: replicated });
+                }
+            }
+            if let Some((types, route)) = self.feeds.types(id).zip(bank.directory.get(id))
+                && *types != route.types
+            {
+                self.proposals.push(&Command::Types { bank: id, types: types.clone() });
+            }
+            let open = peer.is_open(now) && !doubts;
+            let reachable = peer.is_heard(now) && !doubts;
+            if bank.directory.get(id).is_some_and(|it| (it.reachable, it.open) != (reachable, open))
+            {
+                self.proposals.push(&Command::Route { bank: id, reachable, open });
+            }
+            if peer.told_directory.replace(bank.directory.version) != Some(bank.directory.version) {
+                peer.dialer.send(&ToBank::Membership(bank.directory.membership().clone()), now);
+                peer.dialer.send(&ToBank::Directory(bank.directory.infos()), now);
+            }
+        }
+    }
+
+    /// Leaves out the banks that are away, so that the rest can free their new tables without them.
+    fn draw_circle(&mut self, ServerState { bank, .. }: &ServerState, now: Time) {
+        let mut is_away = |id| {
+            self.peers.get_mut(&id).is_some_and(|peer| peer.is_away(bank.epochs.shuts_out(id), now))
+        };
+        let near: Vec<_> = bank.directory.ids().filter(|&id| !is_away(id)).collect();
+        let circle = (near.len() < bank.directory.routes().len()).then_some(near);
+        if circle.as_deref() != bank.epochs.circle() && !self.doubts() {
+            self.proposals.push(&Command::Circle(circle));
+        }
+    }
+
+    pub fn dial_peers(&mut self, state: &ServerState, now: Time) {
+        let bank = &state.bank;
+        let Some(own) = bank.directory.get(bank.id) else { return };
+        for (&id, peer) in &mut self.peers {
+            peer.dialer.handle_timeout(now, || {
+                let batches = bank.channels.trimmed(id);
+                let position = if bank.cluster.is_some() { peer.position } else { 0 };
+                let (info, received) = (own.info.clone(), bank.channels.received(id));
+                let caller = Caller::Bank { info, batches, received };
+                Hello { cluster: bank.cluster, bank: id, position, caller }
+            });
+        }
+    }
+
+    pub fn poll_dialers(&mut self) -> Option<LinkCommand> {
+        self.peers.values_mut().find_map(|peer| peer.dialer.poll_link())
+    }
+
+    /// Closes every link that this term dialed.
+    pub fn hang_up(self, links: &mut Links) {
+        self.peers.values().flat_map(|peer| peer.dialer.links()).for_each(|link| links.close(link));
+    }
+
+    /// Makes sure that there is a peer for every bank known, with its latest addresses.
+    fn meet_peers(&mut self, state: &mut ServerState) {
+        if !state.is_open() {
+            return;
+        }
+        let ServerState { bank, links, config, .. } = state;
+        let listed =
+            bank.directory.routes().iter().map(|route| (route.info.id, &route.info.replicas));
+        for (id, addresses) in
+            listed.chain([(BankId::FIRST, &config.first_bank)]).filter(|(id, _)| *id != bank.id)
+        {
+            let peer = self.peers.entry(id).or_insert_with(|| {
+                Peer::new(addresses, links.reserve_dialed(), bank.channels.received(id))
+            });
+            if peer.dialer.leader().is_none() {
+                peer.dialer.learn(addresses);
+            }
+        }
+    }
+}

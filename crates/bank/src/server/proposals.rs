@@ -1,0 +1,176 @@
+//! Gathers commands into log entries: at once when the log is idle, in batches when it is not.
+//!
+//! An entry wakes three threads and syncs a disk on every replica, which costs as much as applying some
+//! twenty small commits. So while many callers come of their own accord, they are made to share entries.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use allback_protocol::codec;
+use allback_protocol::link::{LinkId, Time};
+use allback_protocol::message::{Lane, PerLane, Query};
+use allback_protocol::pace::Pace;
+use bytes::Bytes;
+
+use crate::Bank;
+use crate::command::Command;
+
+/// While this many entries are being replicated, commands gather for the next.
+const MAX_IN_FLIGHT: usize = 3;
+/// An entry this large takes no more commands. It may hold 30,000 tasks, and the leader serves
+/// nobody while it applies them.
+const ENTRY_BYTES: usize = 512 << 10;
+/// For each commit or batch in an entry besides the first, the next entry waits this long. So a caller
+/// that is alone, and may be waiting for each answer before it goes on, never waits.
+const LINGER: Duration = Duration::from_millis(2);
+/// But only so long for each worker, which is a small part of the time between a worker's commits.
+const LINGER_PER_WORKER: Duration = Duration::from_micros(50);
+/// A timer cannot keep a shorter wait than the first, and the second is felt by those who put tables.
+const LINGER_RANGE: (Duration, Duration) = (Duration::from_millis(1), Duration::from_millis(10));
+/// What each batch to another bank uses up of its lane's pace. Credit can wait longer than work,
+/// and the longer it waits, the more of it adds up.
+const BATCH_INTERVAL: PerLane<Duration> = [Duration::from_millis(4), Duration::from_micros(250)];
+const SAVINGS: PerLane<Duration> = [Duration::from_millis(40), Duration::from_millis(4)];
+/// Batches that the bank seals out of turn must not hold the others back for longer than this.
+const MAX_DEBT: PerLane<Duration> = [Duration::from_millis(40), Duration::from_millis(12)];
+
+pub(super) struct Proposals {
+    gathering: VecDeque<NextEntry>,
+    in_flight: VecDeque<Vec<Waiter>>,
+    /// Until then, only an entry that is full or catches up on deferred work is proposed.
+    linger_until: Time,
+    paces: PerLane<Pace>,
+    /// How many batches each lane had sealed after the last entry.
+    sealed: PerLane<u64>,
+}
+
+#[derive(Default)]
+struct NextEntry {
+    commands: Vec<u8>,
+    /// How many of those are commits or batches.
+    callers: u32,
+    waiters: Vec<Waiter>,
+}
+
+/// Waits for an entry proposed after it arrived. Once that is applied, this replica is known to
+/// have led in the meantime, so its state holds everything that was acknowledged before.
+pub(super) enum Waiter {
+    Hello(LinkId),
+    Query(LinkId, u64, Query),
+}
+
+impl Proposals {
+    pub fn new(bank: &Bank) -> Self {
+        let (gathering, in_flight, linger_until) = Default::default();
+        let sealed = Lane::ALL.map(|lane| bank.channels.sealed(lane));
+        Proposals { gathering, in_flight, linger_until, paces: Default::default(), sealed }
+    }
+
+    pub fn push(&mut self, command: &Command) {
+        let next_entry = self.next_entry();
+        codec::append(&mut next_entry.commands, command);
+        next_entry.callers +=
+            u32::from(matches!(command, Command::Commit { .. } | Command::Batch { .. }));
+    }
+
+    pub fn wait(&mut self, waiter: Waiter) {
+        self.next_entry().waiters.push(waiter);
+    }
+
+    pub fn poll(&mut self, bank: &Bank, unix_ms: u64, now: Time) -> Option<Bytes> {
+        if self.poll_timeout(bank) > now {
+            return None;
+        }
+        let mut next_entry = self.gathering.pop_front().unwrap_or_default();
+        let most = (LINGER_PER_WORKER * bank.identities() as u32).min(LINGER_RANGE.1);
+        if most >= LINGER_RANGE.0 {
+            self.linger_until = now + most.min(LINGER * next_entry.callers.saturating_sub(1));
+        }
+        let mut entry = Vec::with_capacity(next_entry.commands.len() + 16);
+        codec::append(&mut entry, &Command::Clock { unix_ms });
+        entry.append(&mut next_entry.commands);
+        for lane in
+            Lane::ALL.into_iter().filter(|&lane| self.paces[lane as usize].ready_at() <= now)
+        {
+            codec::append(&mut entry, &Command::Seal(lane));
+        }
+        self.in_flight.push_back(next_entry.waiters);
+        Some(entry.into())
+    }
+
+    /// When the next entry is due. The bank may need one though nobody has asked for anything.
+    pub fn poll_timeout(&self, bank: &Bank) -> Time {
+        match self.gathering.front() {
+            _ if self.in_flight.len() >= MAX_IN_FLIGHT => Time::MAX,
+            Some(next_entry) if next_entry.commands.len() >= ENTRY_BYTES => Time::ZERO,
+            _ if self.in_flight.is_empty() && bank.is_behind() => Time::ZERO,
+            Some(_) => self.linger_until,
+            None if self.in_flight.is_empty() => {
+                let unsealed = Lane::ALL.into_iter().filter(|&lane| bank.has_unsealed(lane));
+                let seals = unsealed.map(|lane| self.paces[lane as usize].ready_at());
+                seals.min().map_or(Time::MAX, |seal_at| seal_at.max(self.linger_until))
+            }
+            None => Time::MAX,
+        }
+    }
+
+    pub fn lingers_until(&self) -> Time {
+        self.linger_until
+    }
+
+    /// Gives those who waited for the entry that was just applied.
+    pub fn handle_applied(&mut self, bank: &Bank, now: Time) -> Vec<Waiter> {
+        for lane in Lane::ALL {
+            let (index, sealed) = (lane as usize, bank.channels.sealed(lane));
+            // The sum falls when the channel to a removed bank is dropped.
+            let batches = sealed.saturating_sub(std::mem::replace(&mut self.sealed[index], sealed));
+            if self.paces[index].ready_at() <= now + MAX_DEBT[index] {
+                self.paces[index].spend(
+                    BATCH_INTERVAL[index] * batches as u32,
+                    SAVINGS[index],
+                    now,
+                );
+            }
+        }
+        self.in_flight.pop_front().unwrap_or_default()
+    }
+
+    fn next_entry(&mut self) -> &mut NextEntry {
+        if self.gathering.back().is_none_or(|next_entry| next_entry.commands.len() >= ENTRY_BYTES) {
+            self.gathering.push_back(NextEntry::default());
+        }
+        self.gathering.back_mut().expect("one was just made")
+    }
+}
+
+#[test]
+fn a_lone_caller_never_waits_and_a_crowd_shares_entries() {
+    use allback_protocol::credential::Role;
+    use allback_protocol::message::Profile;
+    use allback_protocol::{BankId, WorkerId};
+
+    let mut bank = Bank::new(BankId::FIRST);
+    for nonce in 0..200 {
+        let (host, disk, inbox, types) = Default::default();
+        let profile = Profile { nonce, host, pid: 0, slots: 1, disk, inbox, types };
+        bank.apply(&codec::encode(&Command::Join(profile)));
+    }
+    let worker = WorkerId { bank: BankId::FIRST, serial: 0 };
+    let entries_in_a_second = |commits_at_once| {
+        let mut proposals = Proposals::new(&bank);
+        let is_proposed = |&now: &Time| {
+            for _ in 0..commits_at_once {
+                proposals.push(&Command::Commit {
+                    worker,
+                    role: Role::Worker,
+                    seq: 0,
+                    commit: &[],
+                });
+            }
+            proposals.poll(&bank, 0, now).map(|_| proposals.handle_applied(&bank, now)).is_some()
+        };
+        (0..1000).map(Time::from_millis).filter(is_proposed).count()
+    };
+    assert_eq!(entries_in_a_second(1), 1000);
+    assert_eq!(entries_in_a_second(8), 100);
+}

@@ -1,0 +1,235 @@
+//! Answers readers from the state. Some queries wait until there is something to say.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use allback_protocol::BankId;
+use allback_protocol::activity::MAX_JOBS_ASKED;
+use allback_protocol::goal::Lemma;
+use allback_protocol::limits::{PAGE_BYTES, PAGE_ITEMS};
+use allback_protocol::link::Time;
+use allback_protocol::message::{Answer, FromBank, Query};
+use allback_protocol::status::{BankStatus, Explanation, WorkerStatus};
+use allback_protocol::tables::DiskId;
+
+use super::leader::Leader;
+use super::readers::Inquiry;
+use super::{ServerState, waits};
+
+/// A reader that has been sent this much waits for the next tick. If its link were closed for being
+/// too far behind, it would put all its queries again, with the same outcome.
+const TICK_BYTES: usize = 16 << 20;
+/// More queries than this cannot be from well-behaved readers.
+const MAX_WAITING: usize = 100_000;
+/// A referred worker that is not on its bank's disk list by now is not coming, or has no disk.
+const REFERRAL_MEMORY: Duration = Duration::from_secs(30);
+
+impl Leader {
+    pub fn answer_queries(&mut self, state: &mut ServerState, now: Time) {
+        let mut waiting = std::mem::take(&mut self.readers.waiting);
+        self.readers.wishes.clear();
+        if waiting.len() > MAX_WAITING {
+            let mut queries = BTreeMap::<_, usize>::new();
+            waiting.iter().for_each(|&(link, ..)| *queries.entry(link).or_default() += 1);
+            if let Some((link, most)) = queries.into_iter().max_by_key(|&(_, queries)| queries) {
+                state.links.refuse(link, format_args!("{most} queries that wait at once"));
+            }
+        }
+        waiting.retain(|&(link, id, ref query)| {
+            if !state.links.is_open(link) {
+                return false;
+            }
+            if self.readers.answered_bytes.get(&link).is_some_and(|&bytes| bytes >= TICK_BYTES) {
+                return true;
+            }
+            if let &Query::Explain(account) = query
+                && state.bank.is_slow_to_explain()
+            {
+                self.readers.inquiries.push_back(Inquiry { link, id, account });
+                return false;
+            }
+            let Some(answer) = self.answer(state, query, now) else {
+                if let &Query::Referral { wish: Some(bank), .. } = query {
+                    self.readers.wishes.insert(bank);
+                }
+                return true;
+            };
+            let bytes = state.links.send(link, &FromBank::Answer { id, answer });
+            *self.readers.answered_bytes.entry(link).or_default() += bytes;
+            false
+        });
+        self.readers.waiting = waiting;
+    }
+
+    /// Once a tick: lets those readers go on that had been sent too much.
+    pub fn answer_held_back(&mut self, state: &mut ServerState, now: Time) {
+        let answered = std::mem::take(&mut self.readers.answered_bytes);
+        if answered.into_values().any(|bytes| bytes >= TICK_BYTES) {
+            self.answer_queries(state, now);
+        }
+    }
+
+    /// Adds what only the leader knows to what the state says.
+    pub fn complete(&self, state: &ServerState, mut explanation: Explanation) -> Answer {
+        let is_live = |worker: &_| state.bank.identities.live.contains_key(worker);
+        explanation.long_runs = self.reports.long_runs(explanation.account, is_live);
+        explanation.waits = waits::of(self, state);
+        explanation.waits.retain(|wait| wait.may_hold_up(explanation.account));
+        Answer::Explanation(explanation)
+    }
+
+    fn answer(&mut self, state: &ServerState, query: &Query, now: Time) -> Option<Answer> {
+        let bank = &state.bank;
+        let (jobs, unix_ms) = (&bank.jobs, bank.events.unix_ms);
+        let status = |id| jobs.get(id).map(|job| job.status(id, unix_ms));
+        Some(match query {
+            &Query::Referral { wish, disk } => {
+                let wish = wish.filter(|&wish| bank.removal(wish).is_none());
+                let referred = wish.unwrap_or_else(|| self.refer(state, disk, now));
+                Answer::Banks(vec![bank.directory.get(referred)?.info.clone()])
+            }
+            &Query::Explain(account) => self.complete(state, bank.explain(account)),
+            &Query::Lines { job, after } => {
+                let (lines, cursor) = self.reports.lines(job, after);
+                Answer::Lines(lines, cursor)
+            }
+            Query::Activity(jobs) => Answer::Activity(
+                jobs.iter().take(MAX_JOBS_ASKED).map(|&job| self.reports.activity(job)).collect(),
+            ),
+            &Query::CanRun(kind) => Answer::CanRun(
+                bank.identities.live.values().any(|it| it.profile.types.contains(kind)),
+            ),
+            Query::Directory => Answer::Banks(bank.directory.infos()),
+            Query::Membership => Answer::Membership(bank.directory.membership().clone()),
+            Query::Status => Answer::Status(Box::new(self.status(state)), waits::of(self, state)),
+            Query::Jobs { from } => {
+                let rest = jobs.from(*from).take(PAGE_ITEMS);
+                let page = page(rest, |(_, job)| job.status_bytes());
+                Answer::Jobs(page.map(|(id, job)| job.status(id, unix_ms)).collect())
+            }
+            Query::JobNamed(name) => {
+                Answer::Jobs(jobs.named(name).and_then(status).into_iter().collect())
+            }
+            Query::Job { job, wait: true } if jobs.is_open(*job) => {
+                return None;
+            }
+            Query::Job { job, .. } => Answer::Jobs(status(*job).into_iter().collect()),
+            Query::Outputs { job, from } => {
+                let Some(job) = jobs.get(*job) else { return Some(Answer::Jobs(Vec::new())) };
+                if *from >= job.outputs().len() && job.verdict().is_none() {
+                    return None;
+                }
+                let unread = job.outputs().since(*from);
+                let page = page(unread, |it| it.payload.len() + 8 * (1 + it.tables.len()));
+                Answer::Outputs(page.collect())
+            }
+            &Query::Lemmas { job, .. } | &Query::Lemma(job, _) if !jobs.contains(job) => {
+                Answer::Jobs(Vec::new())
+            }
+            &Query::Lemmas { job, from } => {
+                if from >= state.bank.lemmas.len_of(job) && jobs.is_open(job) {
+                    return None;
+                }
+                let read = |rest: &mut dyn Iterator<Item = _>| page(rest, Lemma::bytes).collect();
+                Answer::Lemmas(state.bank.lemmas.read(job, from, read))
+            }
+            &Query::Lemma(job, key) => {
+                Answer::Lemmas(Vec::from_iter(state.bank.lemmas.get(job, key)))
+            }
+            Query::Best { job, name } => match jobs.get(*job) {
+                Some(job) => Answer::Outputs(job.offers().best(name).into_iter().collect()),
+                None => Answer::Jobs(Vec::new()),
+            },
+            Query::Events { from, wait: true } if bank.events.since(*from).next().is_none() => {
+                return None;
+            }
+            Query::Events { from, .. } => {
+                Answer::Events(bank.events.since(*from).take(PAGE_ITEMS).cloned().collect())
+            }
+        })
+    }
+
+    /// The bank that the disk was last seen at, or else the one with the fewest workers.
+    fn refer(&mut self, state: &ServerState, disk: Option<DiskId>, now: Time) -> BankId {
+        let stays = |bank: &BankId| state.bank.removal(*bank).is_none();
+        let mut disk_lists = self.disk_lists.iter().filter(|(bank, _)| stays(bank));
+        if let Some((&bank, _)) = disk_lists
+            .find(|(_, disk_list)| disk_list.iter().any(|(_, known)| Some(known.id) == disk))
+        {
+            return bank;
+        }
+        let referrals = &mut self.readers.referrals;
+        for referred in referrals.values_mut() {
+            while referred.pop_front_if(|(at, _)| now > *at + REFERRAL_MEMORY).is_some() {}
+        }
+        let reachable =
+            |bank: &BankId| self.peers.get(bank).is_none_or(|peer| peer.dialer.leader().is_some());
+        let workers = |bank: &BankId| {
+            let referred = referrals.get(bank).map_or(0, VecDeque::len);
+            self.disk_lists.get(bank).map_or(0, Vec::len) + referred
+        };
+        let bank = state
+            .bank
+            .directory
+            .ids()
+            .filter(stays)
+            .filter(reachable)
+            .min_by_key(workers)
+            .unwrap_or(state.bank.id);
+        referrals.entry(bank).or_default().push_back((now, disk));
+        bank
+    }
+
+    fn status(&self, state: &ServerState) -> BankStatus {
+        let bank = &state.bank;
+        let workers =
+            bank.identities.live.iter().filter(|(_, identity)| identity.profile.slots > 0);
+        let workers = workers.map(|(&id, identity)| WorkerStatus {
+            id,
+            host: identity.profile.host.clone(),
+            pid: identity.profile.pid,
+            slots: identity.profile.slots,
+            task_types: identity.profile.types.iter().len() as u32,
+            tasks: identity.held().into(),
+            stuck: self.workers.get(&id).and_then(|it| it.line.as_ref()).map_or(0, |it| it.stuck),
+            handles: identity.kept(),
+            usage: self.workers.get(&id).map(|attendance| attendance.usage).unwrap_or_default(),
+        });
+        let workers: Vec<_> = workers.collect();
+        BankStatus {
+            id: bank.id,
+            // The reader knows best by which address it reached this replica.
+            leader: None,
+            replicas: state.replicas.clone(),
+            position: bank.position,
+            tasks_surplus: (bank.queues.len() + bank.unplaced.len()) as u64,
+            tasks_staged: bank.identities.live.values().map(|it| it.staged_children() as u64).sum(),
+            frontier_bytes: bank.frontier_bytes() as u64,
+            frontier_limit_bytes: u64::from(state.config.settings.frontier_mb) << 20,
+            tasks_on_disk: bank.spilled_tasks() as u64,
+            frontier_disk_bytes: bank.disk_sizes().map(|(_, bytes)| bytes as u64).sum(),
+            frontier_disk_limit_bytes: u64::from(state.config.settings.frontier_disk_mb) << 20,
+            tasks_held: workers.iter().map(|worker| worker.tasks).sum(),
+            workers,
+            machines: self.reports.machines(),
+            tables_short: self.placer.short_of_copies(),
+            tables_live: bank.catalog.len() as u64,
+            table_bytes: bank.catalog.bytes(),
+            pins: bank.pins.iter().take(PAGE_ITEMS).map(|(name, ..)| name.into()).collect(),
+            pin_count: bank.pins.iter().len() as u64,
+            totals: bank.totals,
+            longest_stall: self.stalls.longest(),
+            fences: bank.events.fences.clone().into(),
+        }
+    }
+}
+
+/// As many of `items` as make a page, and always the first.
+fn page<T>(items: impl Iterator<Item = T>, bytes: impl Fn(&T) -> usize) -> impl Iterator<Item = T> {
+    let mut filled = 0;
+    items.take_while(move |item| {
+        let has_room = filled < PAGE_BYTES;
+        filled += bytes(item);
+        has_room
+    })
+}

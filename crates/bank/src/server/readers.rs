@@ -1,0 +1,48 @@
+//! What the leader keeps for readers.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use allback_protocol::link::{LinkId, Time};
+use allback_protocol::message::Query;
+use allback_protocol::tables::{Disk, DiskId};
+use allback_protocol::{AccountId, BankId, WorkerId};
+
+#[derive(Default)]
+pub(super) struct Readers {
+    /// The queries that have no answer yet, each with its reader's number for it.
+    pub waiting: Vec<(LinkId, u64, Query)>,
+    /// How much each reader has been sent since the last tick.
+    pub answered_bytes: BTreeMap<LinkId, usize>,
+    pub inquiries: VecDeque<Inquiry>,
+    /// The banks that those queries wish to be referred to, and that do not exist.
+    pub wishes: BTreeSet<BankId>,
+    /// The workers that were sent to each bank and are not on its disk list yet, oldest first.
+    pub referrals: BTreeMap<BankId, VecDeque<(Time, Option<DiskId>)>>,
+}
+
+/// A reader's wish for an explanation, when the state is too large to read between two entries.
+#[derive(Debug)]
+pub struct Inquiry {
+    pub(super) link: LinkId,
+    pub(super) id: u64,
+    pub(super) account: AccountId,
+}
+
+impl Readers {
+    pub fn push(&mut self, link: LinkId, id: u64, query: Query) {
+        self.waiting.push((link, id, query));
+    }
+
+    /// Forgets the referrals of those who have arrived at `bank`.
+    pub fn handle_disk_list(&mut self, bank: BankId, disk_list: &[(WorkerId, Disk)]) {
+        if let Some(referrals) = self.referrals.get_mut(&bank) {
+            let arrived: BTreeSet<_> = disk_list.iter().map(|(_, disk)| Some(disk.id)).collect();
+            referrals.retain(|(_, disk)| !arrived.contains(disk));
+        }
+    }
+
+    pub fn withdraw(&mut self, link: LinkId, id: u64) {
+        self.waiting.retain(|waiting| (waiting.0, waiting.1) != (link, id));
+        self.inquiries.retain(|inquiry| (inquiry.link, inquiry.id) != (link, id));
+    }
+}

@@ -1,0 +1,89 @@
+//! Connects the placer to the log, and to the workers of every bank.
+
+use allback_catalog::Action;
+use allback_protocol::link::Time;
+use allback_protocol::message::ToBank;
+use allback_protocol::tables::{FromCatalog, ToCatalog};
+use allback_protocol::{BankId, WorkerId};
+
+use super::ServerState;
+use super::leader::Leader;
+use crate::command::Command;
+
+impl Leader {
+    /// Another bank's feed has changed. While a fleet starts, every bank's does in every tick, and to
+    /// read all their disk lists each time would take all of the leader's. So only the first is read at
+    /// once.
+    pub fn note_stale_disk_list(&mut self, bank: BankId) {
+        if !self.disk_lists.contains_key(&bank) {
+            self.update_disk_list(bank);
+        } else if !self.stale_disk_lists.contains(&bank) {
+            self.stale_disk_lists.push_back(bank);
+        }
+    }
+
+    /// Once a tick: reads this bank's `own` disk list, and one other.
+    pub fn update_disk_lists(&mut self, own: BankId) {
+        self.update_disk_list(own);
+        self.stale_disk_lists.pop_front().inspect(|&bank| self.update_disk_list(bank));
+    }
+
+    /// Acts on any change among the disks in that bank's feed.
+    fn update_disk_list(&mut self, bank: BankId) {
+        let Some(disks) = self.feeds.disks(bank) else { return };
+        let known =
+            self.disk_lists.get(&bank).map(|it| it.iter().map(|(worker, disk)| (*worker, disk)));
+        if known.is_some_and(|known| known.eq(disks.clone())) {
+            return;
+        }
+        let disk_list: Vec<_> = disks.map(|(worker, disk)| (worker, disk.clone())).collect();
+        self.readers.handle_disk_list(bank, &disk_list);
+        self.placer.handle_disk_list(bank, disk_list.clone());
+        self.disk_lists.insert(bank, disk_list);
+        self.duplicate_disks.note_disk_list();
+    }
+
+    /// Passes a worker's message on to the catalog of `home`.
+    pub fn pass_to_catalog(
+        &mut self,
+        state: &mut ServerState,
+        from: WorkerId,
+        home: BankId,
+        message: ToCatalog,
+        now: Time,
+    ) {
+        let home = state.bank.directory.successor(home);
+        if let Some((table, answer)) = state.bank.list_references(&message) {
+            self.pass_to_worker(state, from, FromCatalog::Answer(table, answer), now);
+        } else if home == state.bank.id {
+            self.placer.handle_message(from, message, &state.bank.catalog, now);
+            self.serve_placer(state, now);
+        } else if let Some(peer) = self.peers.get_mut(&home) {
+            peer.dialer.send(&ToBank::FromWorker(from, message), now);
+        }
+    }
+
+    /// Passes a catalog's message on to a worker of any bank.
+    pub fn pass_to_worker(
+        &mut self,
+        state: &mut ServerState,
+        to: WorkerId,
+        message: FromCatalog,
+        now: Time,
+    ) {
+        if let Some(attendance) = self.workers.get(&to) {
+            attendance.send_from_catalog(&mut state.links, message);
+        } else if let Some(peer) = self.peers.get_mut(&to.bank) {
+            peer.dialer.send(&ToBank::ToWorker(to, message), now);
+        }
+    }
+
+    pub fn serve_placer(&mut self, state: &mut ServerState, now: Time) {
+        while let Some(action) = self.placer.poll() {
+            match action {
+                Action::Send(to, message) => self.pass_to_worker(state, to, message, now),
+                Action::Propose(change) => self.proposals.push(&Command::Catalog(change)),
+            }
+        }
+    }
+}

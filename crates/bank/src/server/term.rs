@@ -1,0 +1,197 @@
+//! One term as leader: hands each message, applied entry and tick to the part that deals with it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use allback_catalog::Placer;
+use allback_protocol::link::{LinkId, Time};
+use allback_protocol::message::{BankInfo, FromBank, ToBank};
+
+use super::ServerState;
+use super::leader::{Leader, Rebalancing};
+use super::links::Standing;
+use super::news::Feeds;
+use super::planner::Planner;
+use super::proposals::{Proposals, Waiter};
+use super::readers::Readers;
+use super::spread;
+use crate::Bank;
+use crate::bank::Effect;
+use crate::command::Command;
+
+impl Leader {
+    /// `listened` counts against the lease of every worker that has not called.
+    pub fn new(state: &mut ServerState, roll_call: u64, listened: Duration, now: Time) -> Leader {
+        let ServerState { bank, config, random, lineage, .. } = state;
+        let mut leader = Leader {
+            proposals: Proposals::new(bank),
+            workers: BTreeMap::new(),
+            deliveries_due: Time::MAX,
+            peers: BTreeMap::new(),
+            doubted_roll_call: (roll_call != bank.vouched_roll_call).then_some(roll_call),
+            balance: Rebalancing::default(),
+            feeds: Feeds::new(bank),
+            cancellations: Default::default(),
+            readers: Readers::default(),
+            reports: Default::default(),
+            planner: Planner::default(),
+            relocate_at: None,
+            frontier: Default::default(),
+            stalls: Default::default(),
+            lookups: Default::default(),
+            duplicate_banks: Default::default(),
+            duplicate_disks: Default::default(),
+            placer: Placer::new(bank.id, config.settings.copies, random.u64(..), now),
+            disk_lists: BTreeMap::new(),
+            stale_disk_lists: Default::default(),
+        };
+        if bank.nonce.is_none() {
+            leader
+                .proposals
+                .push(&Command::Found { nonce: random.u64(..), rules: config.settings.rules });
+        }
+        if bank.lineage != Some(*lineage) {
+            leader.proposals.push(&Command::Lineage(*lineage));
+        }
+        if leader.doubts() {
+            leader.proposals.push(&Command::Doubt);
+        }
+        leader.handle_timeout(state, Some(listened), now);
+        leader
+    }
+
+    pub fn handle_message(
+        &mut self,
+        state: &mut ServerState,
+        link: LinkId,
+        from: Standing,
+        message: ToBank,
+        now: Time,
+    ) {
+        match (from, message) {
+            (Standing::Worker(worker), message) => {
+                self.handle_worker(state, worker, link, message, now)
+            }
+            (Standing::Bank(bank), message) => self.handle_peer(state, bank, link, message, now),
+            (Standing::Reader, ToBank::Query { id, query }) => {
+                self.proposals.wait(Waiter::Query(link, id, query));
+            }
+            (Standing::Reader, ToBank::Withdraw(id)) => self.readers.withdraw(link, id),
+            (_, ToBank::Ping) => {}
+            _ => state.links.refuse(link, "a message that is not a reader's"),
+        }
+    }
+
+    /// Tells everyone what the last entry means for them.
+    pub fn handle_applied(&mut self, state: &mut ServerState, effects: Vec<Effect>, now: Time) {
+        self.drop_removed_peers(state);
+        for waiter in self.proposals.handle_applied(&state.bank, now) {
+            match waiter {
+                Waiter::Hello(link) => self.admit(state, link, now),
+                Waiter::Query(link, id, query) => self.readers.push(link, id, query),
+            }
+        }
+        self.update_peers(state, now);
+        self.update_workers(state, now);
+        self.answer_queries(state, now);
+        for effect in effects {
+            match effect {
+                Effect::Changed(change) => self.placer.handle_applied(&change, &state.bank.catalog),
+                Effect::Closed(table, record) => self.placer.handle_closed(table, record, now),
+                Effect::Bounds(job) => self.feeds.publish_bounds(&state.bank, job),
+                Effect::Cancelled(accounts) => self.tell_cancelled(state, &accounts, now),
+                Effect::Recalled(labels) => self.recall(state, &labels),
+            }
+        }
+        self.serve_placer(state, now);
+        self.balance.is_stale = true;
+        self.rebalance(state, now);
+    }
+
+    /// `listened` is given once a tick.
+    pub fn handle_timeout(
+        &mut self,
+        state: &mut ServerState,
+        listened: Option<Duration>,
+        now: Time,
+    ) {
+        if let Some(listened) = listened {
+            self.list_self(state);
+            state.links.waiting().into_iter().for_each(|link| self.consider(state, link, now));
+            self.count_leases(state, listened);
+            self.move_workers(state);
+            self.frontier.tend(state, &mut self.proposals);
+            self.feeds.publish(&state.bank, now);
+            self.update_disk_lists(state.bank.id);
+            self.fence_duplicates(state, now);
+            self.tell_ended(state, now);
+            self.resolve_doubt(state, now);
+            self.tend_peers(state, now);
+            spread::tend(&mut self.planner, &mut self.peers, state, now);
+            self.relocate_workers(state, now);
+            self.mix(state, now);
+            self.move_suspects(state);
+            self.reports.expire(now);
+            self.answer_held_back(state, now);
+            self.placer.handle_timeout(&state.bank.catalog, now);
+            self.serve_placer(state, now);
+            self.balance.is_stale = true;
+        }
+        if listened.is_some() || now >= self.feeds.poll_timeout() {
+            self.tell_news(state, now);
+        }
+        if now >= self.deliveries_due {
+            self.update_workers(state, now);
+        }
+        self.dial_peers(state, now);
+        self.rebalance(state, now);
+    }
+
+    pub fn poll_timeout(&self, bank: &Bank) -> Time {
+        let dialers = self.peers.values().map(|peer| peer.dialer.poll_timeout());
+        let others = [
+            self.proposals.poll_timeout(bank),
+            self.balance.poll_timeout(),
+            self.feeds.poll_timeout(),
+        ];
+        dialers.chain(others).fold(self.deliveries_due, Time::min)
+    }
+
+    /// Tells the other banks and this one's workers what has changed in the feeds.
+    fn tell_news(&mut self, state: &mut ServerState, now: Time) {
+        self.feeds.begin_round(now);
+        for peer in self.peers.values_mut().filter(|peer| peer.dialer.leader().is_some()) {
+            if let Some(changes) = self.feeds.for_peer(&mut peer.cursor) {
+                peer.dialer.send(&ToBank::Feed(changes), now);
+            }
+        }
+        let (ServerState { bank, links, .. }, trades) = (state, !self.doubts());
+        for (worker, identity) in &bank.identities.live {
+            if let Some(line) = self.workers.get_mut(worker).and_then(|it| it.line.as_mut())
+                && let Some(follower) = &mut line.follower
+                && let Some(news) =
+                    self.feeds.for_worker((follower, &identity.profile), bank, trades, now)
+            {
+                links.send(line.link, &FromBank::News(news));
+            }
+        }
+    }
+
+    /// Keeps this bank's entry in the directory up to date.
+    fn list_self(&mut self, state: &ServerState) {
+        let (bank, replicas) = (&state.bank, state.addresses());
+        let listed = bank.directory.get(bank.id).map(|route| &route.info);
+        if let Some(nonce) = bank.nonce
+            && !replicas.is_empty()
+            && listed.is_none_or(|info| info.replicas != replicas)
+        {
+            let version = listed.map_or(0, |info| info.version + 1);
+            self.proposals.push(&Command::Learn(BankInfo {
+                id: bank.id,
+                nonce,
+                version,
+                replicas,
+            }));
+        }
+    }
+}

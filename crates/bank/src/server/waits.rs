@@ -1,0 +1,37 @@
+//! Everything that a leader knows to wait for an operator. `status` and `explain` both ask here.
+
+use allback_protocol::wait::{Need, Wait};
+
+use super::ServerState;
+use super::leader::Leader;
+
+/// A bank names the hindered tasks of so many jobs.
+const MAX_HINDERED: usize = 20;
+
+pub(super) fn of(leader: &Leader, state: &ServerState) -> Vec<Wait> {
+    let mut waits = Vec::new();
+    let witnesses = leader.missing_witnesses(&state.bank);
+    if !witnesses.is_empty() {
+        waits.push(Wait::of_bank(state.bank.id, Need::Witnesses(witnesses)));
+    }
+    let wishes = leader.readers.wishes.iter();
+    waits.extend(wishes.map(|&wish| Wait::of_bank(state.bank.id, Need::Bank(wish))));
+    if !state.bank.queues.common().is_empty() && !state.bank.queues.has_workers() {
+        waits.push(Wait::of_bank(state.bank.id, Need::AnyWorker));
+    }
+    waits.extend(state.bank.unmatched());
+    for (job, (runs, reason)) in state.bank.identities.hindered().into_iter().take(MAX_HINDERED) {
+        let need = Need::Unhindered { runs: *runs, reason: reason.clone() };
+        waits.push(Wait { bank: state.bank.id, account: Some(job), need });
+    }
+    waits.extend(leader.placer.shortage().map(|need| Wait::of_bank(state.bank.id, need)));
+    for table in leader.placer.missed() {
+        let Some(record) = state.bank.catalog.get(table) else { continue };
+        waits.push(Wait::of_bank(state.bank.id, Need::Copy(table, record.disks.clone())));
+    }
+    waits.extend(leader.duplicate_disks.needs().map(|need| Wait::of_bank(state.bank.id, need)));
+    waits.extend(leader.duplicate_banks.waits());
+    let halts = leader.peers.iter().filter_map(|(&bank, peer)| Some((bank, peer.halt.clone()?)));
+    waits.extend(halts.map(|(bank, need)| Wait::of_bank(bank, need)));
+    waits
+}

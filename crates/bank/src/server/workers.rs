@@ -1,0 +1,264 @@
+//! The leader's side of each worker: its lease, and what it has yet to be told.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use allback_protocol::limits::{MAX_COMMIT_BYTES, MAX_LISTED};
+use allback_protocol::link::{LinkId, Time};
+use allback_protocol::message::{FromBank, ToBank};
+use allback_protocol::pace::Pace;
+use allback_protocol::task::Label;
+use allback_protocol::{AccountId, WorkerId};
+use allback_sched::tuning::{COMMIT_COST, DELIVERY_BURST, MAX_COMMIT_INTERVAL};
+
+use super::ServerState;
+use super::attendance::WorkerLink;
+use super::leader::Leader;
+use super::news::Follower;
+use crate::command::Command;
+
+/// A worker that has missed two pings is probably gone, and tasks sent there would wait for its fence.
+pub(super) const ABSENCE: Duration = Duration::from_millis(900);
+/// Once those fenced in one tick held this many tasks, the others wait for the next tick. Taking a
+/// whole rack's tasks back at once would stall the bank.
+const RECLAIMED_PER_TICK: u32 = 32_000;
+
+impl Leader {
+    pub fn connect_worker(
+        &mut self,
+        state: &mut ServerState,
+        worker: WorkerId,
+        link: LinkId,
+        receipts: u64,
+        deliveries: u64,
+    ) {
+        let identity = &state.bank.identities.live[&worker];
+        let follows = identity.profile.inbox.is_none() && !identity.profile.is_client();
+        let mut line = WorkerLink {
+            link,
+            proposed: 0,
+            receipts,
+            deliveries,
+            unread_bytes: 0,
+            pace: Pace::default(),
+            watcher: Default::default(),
+            throttled: Vec::new(),
+            remote_calls_back: 0,
+            follower: follows.then(Follower::default),
+            stuck: 0,
+            revoked: None,
+        };
+        let held = identity.accounts_among(state.bank.cancelled.accounts());
+        line.watcher.tell(&mut state.links, link, held);
+        let attendance = self.workers.entry(worker).or_default();
+        attendance.silent_for = Duration::ZERO;
+        if let Some(old) = attendance.line.replace(line) {
+            state.links.close(old.link);
+        }
+    }
+
+    pub fn renew_lease(&mut self, worker: WorkerId) {
+        if let Some(attendance) = self.workers.get_mut(&worker) {
+            attendance.silent_for = Duration::ZERO;
+        }
+    }
+
+    pub fn handle_worker(
+        &mut self,
+        state: &mut ServerState,
+        worker: WorkerId,
+        link: LinkId,
+        message: ToBank,
+        now: Time,
+    ) {
+        let (Some(attendance), Some(identity)) =
+            (self.workers.get_mut(&worker), state.bank.identities.live.get(&worker))
+        else {
+            return;
+        };
+        let Some(line) = attendance.line.as_mut().filter(|line| line.link == link) else { return };
+        attendance.silent_for = Duration::ZERO;
+        match message {
+            ToBank::Ping => {}
+            ToBank::Commit { commit, .. } if commit.len() > MAX_COMMIT_BYTES => {
+                self.proposals.push(&Command::Oversized { worker, bytes: commit.len() });
+            }
+            ToBank::Commit { seq, commit } => {
+                if seq == identity.commits + 1 && seq > line.proposed {
+                    line.proposed = seq;
+                    let role = state.links.role(link);
+                    self.proposals.push(&Command::Commit { worker, role, seq, commit });
+                }
+            }
+            ToBank::Read(bytes) => {
+                line.unread_bytes = line.unread_bytes.saturating_sub(bytes as usize);
+                line.send_deliveries(
+                    &mut state.links,
+                    worker,
+                    identity,
+                    state.bank.cancelled.accounts(),
+                );
+            }
+            ToBank::Follow(versions) => line.follower = Some(Follower::new(versions)),
+            ToBank::Watch(accounts) if accounts.len() <= MAX_LISTED => {
+                line.watcher.watch(accounts);
+                let cancelled =
+                    line.watcher.watched(|it| self.cancellations.covers(&state.bank, it));
+                line.watcher.tell(&mut state.links, link, cancelled);
+            }
+            ToBank::Report(report) => {
+                self.reports.add(worker, &identity.profile.host, report, state.bank.position, now)
+            }
+            ToBank::Stuck(runs) => line.stuck = runs,
+            ToBank::Usage(usage) => attendance.usage = usage,
+            ToBank::ForCatalog { home, message } => {
+                self.pass_to_catalog(state, worker, home, message, now)
+            }
+            _ => state.links.refuse(link, "a message that is not a worker's"),
+        }
+    }
+
+    /// Fences those whose lease has run out. Only the log entry does it; this merely proposes.
+    pub fn count_leases(&mut self, state: &ServerState, listened: Duration) {
+        let mut reclaimed = 0;
+        for (&worker, identity) in &state.bank.identities.live {
+            let attendance = self.workers.entry(worker).or_default();
+            attendance.silent_for += listened;
+            let has_hung_up = attendance.link().is_some_and(|link| !state.links.is_open(link));
+            let is_absent = has_hung_up || attendance.silent_for > ABSENCE;
+            if is_absent != identity.absence.is_some() {
+                self.proposals.push(&Command::Attend { worker, is_absent });
+            }
+            if attendance.silent_for > state.config.settings.lease && reclaimed < RECLAIMED_PER_TICK
+            {
+                reclaimed += identity.held();
+                attendance.silent_for = Duration::ZERO;
+                match identity.profile.is_client() {
+                    true => tracing::info!(%worker, "fencing a client whose lease ran out"),
+                    false => tracing::warn!(%worker, "fencing a worker whose lease ran out"),
+                }
+                self.proposals.push(&Command::Fence(worker));
+            }
+        }
+    }
+
+    /// Tells those who have tasks of them that these jobs and scopes were just cancelled.
+    pub fn tell_cancelled(
+        &mut self,
+        state: &mut ServerState,
+        accounts: &BTreeSet<AccountId>,
+        now: Time,
+    ) {
+        self.cancellations.add(accounts, now);
+        for (worker, identity) in &state.bank.identities.live {
+            let Some(line) = self.workers.get_mut(worker).and_then(|it| it.line.as_mut()) else {
+                continue;
+            };
+            let mut cancelled = identity.accounts_among(accounts);
+            cancelled.extend(line.watcher.watched(|account| accounts.contains(account)));
+            line.watcher.tell(&mut state.links, line.link, cancelled);
+        }
+    }
+
+    /// Asks those who hold these shared goals to give them back.
+    pub fn recall(&mut self, state: &mut ServerState, labels: &[Label]) {
+        let ServerState { bank, links, .. } = state;
+        let by_part = BTreeMap::from_iter(labels.iter().filter_map(|it| Some((it.scope?, *it))));
+        let parts = by_part.keys().copied().collect();
+        for (&worker, identity) in &bank.identities.live {
+            let line = self.workers.get_mut(&worker).and_then(|it| it.line.as_mut());
+            let Some(line) = line else { continue };
+            let mut held = identity.accounts_among(&parts);
+            held.sort_unstable();
+            for held in held.chunks(MAX_LISTED) {
+                // Their deliveries may be waiting for the pace, and must come first.
+                line.send_deliveries(links, worker, identity, bank.cancelled.accounts());
+                let labels = held.iter().map(|part| by_part[part]).collect();
+                links.send(line.link, &FromBank::Recall(labels));
+            }
+        }
+    }
+
+    /// Once a tick: lets workers forget the cancelled jobs and scopes that have ended.
+    pub fn tell_ended(&mut self, state: &mut ServerState, now: Time) {
+        self.cancellations.expire(now);
+        for line in self.workers.values_mut().filter_map(|attendance| attendance.line.as_mut()) {
+            let has_ended = |account: &_| !self.cancellations.covers(&state.bank, account);
+            line.watcher.tell_ended(&mut state.links, line.link, has_ended);
+        }
+    }
+
+    /// Has suspects go where they can run alone at once.
+    pub fn move_suspects(&self, state: &mut ServerState) {
+        for worker in state.bank.crowded_suspects() {
+            if let Some(link) = self.workers.get(&worker).and_then(|attendance| attendance.link()) {
+                state.links.send(link, &FromBank::ShedSuspects);
+            }
+        }
+    }
+
+    /// Sends each worker whatever the state holds for it that it has not been sent.
+    pub fn update_workers(&mut self, state: &mut ServerState, now: Time) {
+        let ServerState { bank, links, .. } = state;
+        let workers = bank.identities.live.len() as u32;
+        // Deliveries that no receipt carries are paced too, since each costs a packet and wakes a worker.
+        let pace = (COMMIT_COST * workers).min(MAX_COMMIT_INTERVAL);
+        let (pace_us, interval) = (pace.as_micros() as u32, pace / 2);
+        self.deliveries_due = Time::MAX;
+        self.workers.retain(|&worker, attendance| {
+            let identity = bank.identities.live.get(&worker);
+            match (identity, &mut attendance.line) {
+                (Some(identity), Some(line)) => {
+                    let revoked = bank.revoked();
+                    if line.revoked.replace(revoked.len()) != Some(revoked.len()) {
+                        links.send(line.link, &FromBank::Revoked(Vec::from_iter(revoked.clone())));
+                    }
+                    let has_receipt = line.receipts < identity.commits;
+                    if line.deliveries < identity.sendable() {
+                        if has_receipt {
+                            line.send_deliveries(
+                                links,
+                                worker,
+                                identity,
+                                bank.cancelled.accounts(),
+                            );
+                        } else if line.pace.ready_at() <= now {
+                            line.send_deliveries(
+                                links,
+                                worker,
+                                identity,
+                                bank.cancelled.accounts(),
+                            );
+                            line.pace.spend(interval, interval * DELIVERY_BURST, now);
+                        } else {
+                            self.deliveries_due = self.deliveries_due.min(line.pace.ready_at());
+                        }
+                    }
+                    if !bank.throttle.jobs().eq(line.throttled.iter().copied()) {
+                        line.throttled = bank.throttle.jobs().collect();
+                        links.send(line.link, &FromBank::Throttled(line.throttled.clone()));
+                    }
+                    if has_receipt {
+                        line.send_receipt(
+                            links,
+                            bank.position,
+                            pace_us,
+                            self.balance.demand,
+                            identity,
+                        );
+                        attendance.shedding.0 = 0;
+                    }
+                    // After the receipt, which may be the one that puts the request off.
+                    if std::mem::replace(&mut line.remote_calls_back, identity.remote_calls_back)
+                        != identity.remote_calls_back
+                    {
+                        links.send(line.link, &FromBank::AskAgain);
+                    }
+                }
+                (None, Some(line)) => links.dismiss(line.link, &FromBank::Fenced),
+                (_, None) => {}
+            }
+            identity.is_some()
+        });
+    }
+}

@@ -1,0 +1,126 @@
+//! Which disks can be reached now.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use allback_protocol::link::Time;
+use allback_protocol::tables::{Disk, DiskId};
+use allback_protocol::{BankId, WorkerId};
+use fastrand::Rng;
+
+/// The live workers that have disks, in every bank.
+#[derive(Default)]
+pub(crate) struct DiskList {
+    /// Each sorted by worker.
+    banks: BTreeMap<BankId, Vec<DiskOwner>>,
+    /// A restarted worker's disk is here twice, until its old identity is fenced.
+    disks: BTreeMap<DiskId, BTreeSet<WorkerId>>,
+    /// The disks with which a transfer has just failed, and until when each is a last resort.
+    shunned: BTreeMap<DiskId, Time>,
+    /// The banks that are away. Their workers would hear of no free, so their disks are a last resort too.
+    away: BTreeSet<BankId>,
+    turnover: Vec<Turnover>,
+}
+
+/// A worker and its disk.
+pub(crate) type DiskOwner = (WorkerId, Disk);
+
+/// A change in which disks can be reached.
+pub(crate) enum Turnover {
+    /// It is on the first disk list that its bank has sent, so it may have been there for long.
+    Listed(DiskId),
+    Came(Disk),
+    Left(Disk),
+}
+
+const SHUNNED_FOR: Time = Time::from_secs(5);
+
+impl DiskList {
+    pub fn replace(&mut self, bank: BankId, mut owners: Vec<DiskOwner>) {
+        owners.sort_by_key(|(worker, _)| *worker);
+        let before = self.banks.remove(&bank);
+        for (worker, disk) in &owners {
+            let workers = self.disks.entry(disk.id).or_default();
+            if workers.is_empty() {
+                let came = |_| Turnover::Came(disk.clone());
+                self.turnover.push(before.as_ref().map_or(Turnover::Listed(disk.id), came));
+            }
+            workers.insert(*worker);
+        }
+        self.banks.insert(bank, owners);
+        for (worker, disk) in before.into_iter().flatten() {
+            if self.by_worker(worker).is_some_and(|(_, still)| still.id == disk.id) {
+                continue;
+            }
+            let workers = self.disks.entry(disk.id).or_default();
+            workers.remove(&worker);
+            if workers.is_empty() {
+                self.disks.remove(&disk.id);
+                self.turnover.push(Turnover::Left(disk));
+            }
+        }
+    }
+
+    /// The changes since the last call, oldest first.
+    pub fn take_turnover(&mut self) -> Vec<Turnover> {
+        std::mem::take(&mut self.turnover)
+    }
+
+    /// Makes `disk` a last resort for a while.
+    pub fn shun(&mut self, disk: DiskId, now: Time) {
+        self.shunned.insert(disk, now + SHUNNED_FOR);
+    }
+
+    pub fn is_shunned(&self, disk: DiskId) -> bool {
+        self.shunned.contains_key(&disk)
+            || self.by_disk(disk).is_some_and(|(worker, _)| self.away.contains(&worker.bank))
+    }
+
+    pub fn set_away(&mut self, banks: BTreeSet<BankId>) {
+        self.away = banks;
+    }
+
+    /// Gives the disks that have been shunned for long enough another chance.
+    pub fn forgive(&mut self, now: Time) {
+        self.shunned.retain(|_, until| now < *until);
+    }
+
+    pub fn contains(&self, disk: DiskId) -> bool {
+        self.disks.contains_key(&disk)
+    }
+
+    pub fn by_worker(&self, worker: WorkerId) -> Option<&DiskOwner> {
+        let owners = self.banks.get(&worker.bank)?;
+        owners.get(owners.binary_search_by_key(&worker, |(worker, _)| *worker).ok()?)
+    }
+
+    pub fn by_disk(&self, disk: DiskId) -> Option<&DiskOwner> {
+        self.by_worker(*self.disks.get(&disk)?.last()?)
+    }
+
+    /// Draws a disk that `suits`: one that is not shunned, and of the bank `near`, if possible.
+    pub fn draw(
+        &self,
+        near: BankId,
+        rng: &mut Rng,
+        suits: impl Fn(&Disk) -> bool,
+    ) -> Option<&DiskOwner> {
+        let sound = self.draw_any(near, rng, |disk| !self.is_shunned(disk.id) && suits(disk));
+        sound.or_else(|| self.draw_any(near, rng, suits))
+    }
+
+    fn draw_any(
+        &self,
+        near: BankId,
+        rng: &mut Rng,
+        suits: impl Fn(&Disk) -> bool,
+    ) -> Option<&DiskOwner> {
+        let suits = |owner: &&DiskOwner| suits(&owner.1) && self.by_disk(owner.1.id) == Some(owner);
+        let skipped = rng.usize(..=self.banks.len());
+        let others = self.banks.values().cycle().skip(skipped).take(self.banks.len());
+        self.banks.get(&near).into_iter().chain(others).find_map(|owners| {
+            // A few blind draws nearly always do, and take no longer in a large bank.
+            let blind = (0..8).filter_map(|_| rng.choice(owners)).find(suits);
+            blind.or_else(|| rng.choice(owners.iter().filter(suits).collect::<Vec<_>>()))
+        })
+    }
+}

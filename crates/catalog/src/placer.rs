@@ -1,0 +1,451 @@
+//! Answers workers' questions about tables, and tells them what to copy and to delete.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use allback_protocol::limits::MAX_LISTED;
+use allback_protocol::link::Time;
+use allback_protocol::tables::{Answer, Copies, Disk, DiskId, FromCatalog, ToCatalog, Trouble};
+use allback_protocol::wait::Need;
+use allback_protocol::{BankId, TableId, WorkerId};
+use fastrand::Rng;
+
+use crate::disk_list::DiskList;
+use crate::missed::Missed;
+use crate::repair::Repairs;
+use crate::shortage::Shortage;
+use crate::traffic::Traffic;
+use crate::tree::Tree;
+use crate::{Catalog, Change, Record};
+
+/// What a bank's leader does about tables. Make a new one for each term.
+pub struct Placer {
+    bank: BankId,
+    copies: usize,
+    rng: Rng,
+    disk_list: DiskList,
+    repairs: Repairs,
+    missed: Missed,
+    shortage: Shortage,
+    /// What the last whole sweep counted.
+    short_of_copies: u64,
+    /// Who may hold bytes of each open table that its record does not show, and since when.
+    /// They are told of the free at once, where others find out at their next audit.
+    holders: BTreeMap<TableId, BTreeMap<WorkerId, Time>>,
+    trees: BTreeMap<TableId, Tree>,
+    traffic: Traffic,
+    /// Who waits to hear that each table's copies are recorded.
+    savers: BTreeMap<TableId, WorkerId>,
+    /// Frees that leave together at the next timeout.
+    frees: BTreeMap<WorkerId, Vec<TableId>>,
+    sweep: Sweep,
+    repairs_begin: Time,
+    actions: VecDeque<Action>,
+}
+
+/// What the placer asks of its bank.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Send this to a worker or client of any bank. It may be lost.
+    Send(WorkerId, FromCatalog),
+    /// Replicate this, apply it, and call [`Placer::handle_applied`].
+    Propose(Change),
+}
+
+/// A walk through the catalog, a little at each timeout.
+#[derive(Default)]
+struct Sweep {
+    starts: Time,
+    reached: Option<TableId>,
+    /// What each live disk should have.
+    expected: BTreeMap<WorkerId, Vec<TableId>>,
+    short_of_copies: u64,
+}
+
+/// Until the other banks have sent a new leader their disk lists, all their disks look absent.
+const WARM_UP: Time = Time::from_secs(1);
+const SWEEP_PAUSE: Time = Time::from_secs(4);
+const RECORDS_PER_TIMEOUT: usize = 1024;
+/// Several audits, each of which renews a holder.
+const HOLDER_MEMORY: Time = Time::from_secs(30);
+/// After this long without a new reader, the old ones may well have evicted the table.
+const TREE_MEMORY: Time = Time::from_secs(3);
+
+impl Placer {
+    /// A placer that keeps `copies` copies of each table whose home is `bank`.
+    pub fn new(bank: BankId, copies: usize, seed: u64, now: Time) -> Self {
+        let copies = copies.max(1);
+        Placer {
+            bank,
+            copies,
+            rng: Rng::with_seed(seed),
+            disk_list: DiskList::default(),
+            repairs: Repairs::new(bank, copies),
+            missed: Missed::default(),
+            shortage: Shortage::default(),
+            short_of_copies: 0,
+            holders: BTreeMap::new(),
+            trees: BTreeMap::new(),
+            traffic: Traffic::default(),
+            savers: BTreeMap::new(),
+            frees: BTreeMap::new(),
+            sweep: Sweep { starts: now + SWEEP_PAUSE, ..Sweep::default() },
+            repairs_begin: now + WARM_UP,
+            actions: VecDeque::new(),
+        }
+    }
+
+    /// Handles a message from a worker or client of any bank.
+    pub fn handle_message(
+        &mut self,
+        from: WorkerId,
+        message: ToCatalog,
+        catalog: &Catalog,
+        now: Time,
+    ) {
+        match message {
+            ToCatalog::Place { table, .. }
+            | ToCatalog::Saved(Copies { table, .. })
+            | ToCatalog::Locate(table)
+            | ToCatalog::Find(table)
+            | ToCatalog::References(table)
+            | ToCatalog::Contents { table, .. }
+                if catalog.is_orphan(table) =>
+            {
+                self.answer(from, table, Answer::Lost);
+            }
+            ToCatalog::Place { table, covered, avoid } => {
+                match self.look_up(from, table, catalog) {
+                    Some(record)
+                        if record.digest.is_some() && record.disks.len() >= self.copies =>
+                    {
+                        self.answer(from, table, Answer::Recorded)
+                    }
+                    Some(_) => self.place(from, table, covered, &avoid, now),
+                    None => {}
+                }
+            }
+            ToCatalog::Saved(copies) => {
+                if let Some(record) = self.look_up(from, copies.table, catalog) {
+                    self.record(from, copies, record);
+                }
+            }
+            ToCatalog::Locate(table) | ToCatalog::Find(table) => {
+                let passes_on = matches!(message, ToCatalog::Locate(_));
+                if let Some(record) = self.look_up(from, table, catalog) {
+                    if record.disks.iter().all(|&disk| self.disk_list.by_disk(disk).is_none()) {
+                        if catalog.is_written_off(table, record) {
+                            return self.answer(from, table, Answer::Lost);
+                        }
+                        self.missed.note(table, now);
+                    }
+                    self.locate(from, table, record, passes_on, now);
+                }
+            }
+            // The server answers this itself if it can, since only the bank has the list.
+            ToCatalog::References(table) | ToCatalog::Contents { table, .. } => {
+                _ = self.look_up(from, table, catalog)
+            }
+            ToCatalog::Audit { saved, cached } => self.audit(from, saved, cached, catalog, now),
+            ToCatalog::RepairFailed(table, to) => self.repairs.fail(table, to),
+            ToCatalog::Lost(disk, mut tables) => {
+                tables.retain(|&table| catalog.get(table).is_some_and(|r| r.disks.contains(&disk)));
+                if !tables.is_empty() {
+                    self.actions.push_back(Action::Propose(Change::Lost(disk, tables)));
+                }
+            }
+        }
+    }
+
+    /// Learns which workers with disks are now live at `bank`, which may be its own.
+    pub fn handle_disk_list(&mut self, bank: BankId, workers: Vec<(WorkerId, Disk)>) {
+        self.disk_list.replace(bank, workers);
+    }
+
+    /// Learns which banks are away. Their workers are still live, but get new copies only for want of others.
+    pub fn handle_away(&mut self, banks: impl IntoIterator<Item = BankId>) {
+        self.disk_list.set_away(banks.into_iter().collect());
+    }
+
+    /// Learns that `change` has been applied to `catalog`.
+    pub fn handle_applied(&mut self, change: &Change, catalog: &Catalog) {
+        let changed = match change {
+            Change::Saved(copies) => {
+                self.repairs.finish(copies.table);
+                if catalog.get(copies.table).is_some_and(|record| record.covers(copies))
+                    && let Some(saver) = self.savers.remove(&copies.table)
+                {
+                    self.answer(saver, copies.table, Answer::Recorded);
+                }
+                std::slice::from_ref(&copies.table)
+            }
+            Change::Found(_, tables) | Change::Lost(_, tables) => tables,
+            Change::Absent(_) => return,
+        };
+        for &table in changed {
+            if let Some(record) = catalog.get(table) {
+                self.repairs.inspect(table, record, &self.disk_list);
+            }
+        }
+    }
+
+    /// Learns that a table's account has closed.
+    pub fn handle_closed(&mut self, table: TableId, record: Record, now: Time) {
+        let mut holders = self.holders.remove(&table).unwrap_or_default();
+        let owners = record.disks.iter().filter_map(|&disk| self.disk_list.by_disk(disk));
+        holders.extend(owners.map(|&(worker, _)| (worker, now)));
+        for worker in holders.into_keys() {
+            self.frees.entry(worker).or_default().push(table);
+        }
+        self.trees.remove(&table);
+        self.savers.remove(&table);
+    }
+
+    /// Does the regular work. Call it about every 50 ms.
+    pub fn handle_timeout(&mut self, catalog: &Catalog, now: Time) {
+        self.disk_list.forgive(now);
+        self.missed.forget_old(now);
+        self.shortage.forget_old(now);
+        let frees = std::mem::take(&mut self.frees);
+        self.send_lists(frees, FromCatalog::Free);
+        if now >= self.repairs_begin {
+            self.repair(catalog, now);
+        }
+        if now >= self.sweep.starts {
+            self.sweep(catalog, now);
+        }
+    }
+
+    /// Some of the tables that readers have long been asking for, with no copy on a live worker.
+    pub fn missed(&self) -> impl Iterator<Item = TableId> {
+        self.missed.for_long()
+    }
+
+    /// What puts have long been lacking, if anything.
+    pub fn shortage(&self) -> Option<Need> {
+        self.shortage.need()
+    }
+
+    /// How many saved tables had too few copies on live workers, a few seconds ago.
+    pub fn short_of_copies(&self) -> u64 {
+        self.short_of_copies
+    }
+
+    /// How much it keeps about tables. Once they are all freed, this comes down to zero.
+    pub fn remembered(&self) -> usize {
+        let lists = self.holders.len() + self.trees.len() + self.savers.len() + self.frees.len();
+        lists + self.repairs.remembered()
+    }
+
+    /// The next thing to do.
+    pub fn poll(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    /// The record of a table that `from` mentioned. If the table has closed, `from` is told.
+    fn look_up<'a>(
+        &mut self,
+        from: WorkerId,
+        table: TableId,
+        catalog: &'a Catalog,
+    ) -> Option<&'a Record> {
+        let record = catalog.get(table);
+        if record.is_none() && catalog.has_closed(table) {
+            self.frees.entry(from).or_default().push(table);
+        }
+        record
+    }
+
+    fn place(
+        &mut self,
+        from: WorkerId,
+        table: TableId,
+        mut covered: Vec<String>,
+        avoid: &[(DiskId, Trouble)],
+        now: Time,
+    ) {
+        for &(disk, _) in avoid {
+            self.disk_list.shun(disk, now);
+        }
+        let is_avoided = |disk: &Disk| avoid.iter().any(|&(avoided, _)| avoided == disk.id);
+        let mut disks = Vec::<Disk>::new();
+        while covered.len() < self.copies {
+            // Two workers may have copies of one folder, and the catalog would record them as one.
+            let is_new = |disk: &Disk| disks.iter().all(|chosen| chosen.id != disk.id);
+            let suits =
+                |disk: &Disk| !covered.contains(&disk.domain) && !is_avoided(disk) && is_new(disk);
+            // The sender's own disk costs no network, and is where the first readers will be.
+            let own = self.disk_list.by_worker(from).filter(|(_, disk)| suits(disk));
+            let owner = match own {
+                Some((_, disk)) if !self.disk_list.is_shunned(disk.id) => own,
+                _ => self.disk_list.draw(self.bank, &mut self.rng, suits),
+            };
+            let Some((worker, disk)) = owner else {
+                self.note_shortage(&covered, avoid, now);
+                break;
+            };
+            self.holders.entry(table).or_default().insert(*worker, now);
+            covered.push(disk.domain.clone());
+            disks.push(disk.clone());
+        }
+        self.answer(from, table, Answer::Placement { disks, copies: self.copies });
+    }
+
+    /// Notes that no disk is left outside the `covered` domains, but for those to `avoid`.
+    fn note_shortage(&mut self, covered: &[String], avoid: &[(DiskId, Trouble)], now: Time) {
+        let unfit = avoid.iter().filter_map(|&(disk, trouble)| {
+            let (_, disk) = self.disk_list.by_disk(disk)?;
+            (!covered.contains(&disk.domain)).then(|| (disk.address.clone(), trouble))
+        });
+        let unfit: Vec<_> = unfit.collect();
+        if unfit.iter().all(|&(_, trouble)| trouble != Trouble::Slow) {
+            self.shortage.note(covered.len(), self.copies, unfit, now);
+        }
+    }
+
+    fn record(&mut self, from: WorkerId, copies: Copies, record: &Record) {
+        if record.covers(&copies) {
+            self.answer(from, copies.table, Answer::Recorded);
+        } else {
+            self.savers.insert(copies.table, from);
+            self.actions.push_back(Action::Propose(Change::Saved(copies)));
+        }
+    }
+
+    fn locate(
+        &mut self,
+        from: WorkerId,
+        table: TableId,
+        record: &Record,
+        passes_on: bool,
+        now: Time,
+    ) {
+        let Some(digest) = record.digest else { return };
+        self.holders.entry(table).or_default().insert(from, now);
+        let mut sources: Vec<_> =
+            record.disks.iter().filter_map(|&disk| self.disk_list.by_disk(disk)).collect();
+        self.rng.shuffle(&mut sources);
+        sources.sort_by_key(|(_, disk)| self.traffic.of(disk));
+        let mut parent = None;
+        // Only a worker with a disk serves chunks, so only it joins the tree.
+        if let Some((_, reader)) = self.disk_list.by_worker(from)
+            && passes_on
+            && !sources.is_empty()
+        {
+            let roots = sources.iter().map(|(worker, disk)| (*worker, disk.domain.as_str()));
+            let tree = self.trees.entry(table).or_insert_with(|| Tree::new(roots, now));
+            let feeder = tree.join(from, &reader.domain, now);
+            // All saved copies are better than one, unless that one is near.
+            parent = (feeder.and_then(|feeder| self.disk_list.by_worker(feeder)))
+                .filter(|&it| !sources.contains(&it) || it.1.domain == reader.domain)
+                .map(|(_, disk)| disk.clone());
+        }
+        let sources = sources.into_iter().map(|(_, disk)| disk.clone()).collect::<Vec<_>>();
+        let is_own =
+            |disk: &Disk| self.disk_list.by_worker(from).is_some_and(|it| it.1.id == disk.id);
+        let at_once = match &parent {
+            _ if !passes_on || sources.iter().any(is_own) => sources.len(),
+            Some(parent) => {
+                self.traffic.spread(std::slice::from_ref(parent), digest.len);
+                sources.len()
+            }
+            None => self.traffic.spread(&sources, digest.len),
+        };
+        self.answer(from, table, Answer::Sources { digest, parent, sources, at_once });
+    }
+
+    fn audit(
+        &mut self,
+        from: WorkerId,
+        saved: Vec<TableId>,
+        cached: Vec<TableId>,
+        catalog: &Catalog,
+        now: Time,
+    ) {
+        let disk = self.disk_list.by_worker(from).map(|(_, disk)| disk.id);
+        let mut found = Vec::new();
+        for table in saved {
+            if let (Some(record), Some(disk)) = (self.look_up(from, table, catalog), disk)
+                && !record.disks.contains(&disk)
+            {
+                found.push(table);
+            }
+        }
+        if let Some(disk) = disk.filter(|_| !found.is_empty()) {
+            self.actions.push_back(Action::Propose(Change::Found(disk, found)));
+        }
+        for table in cached {
+            if self.look_up(from, table, catalog).is_some() {
+                self.holders.entry(table).or_default().insert(from, now);
+            }
+        }
+    }
+
+    fn sweep(&mut self, catalog: &Catalog, now: Time) {
+        let mut records = catalog.after(self.sweep.reached);
+        for (table, record) in records.by_ref().take(RECORDS_PER_TIMEOUT) {
+            self.sweep.reached = Some(table);
+            self.repairs.inspect(table, record, &self.disk_list);
+            self.review_disks(table, record);
+            if let Some(holders) = self.holders.get_mut(&table) {
+                holders.retain(|_, since| now < *since + HOLDER_MEMORY);
+                if holders.is_empty() {
+                    self.holders.remove(&table);
+                }
+            }
+        }
+        if records.next().is_none() {
+            let next = Sweep { starts: now + SWEEP_PAUSE, ..Sweep::default() };
+            let finished = std::mem::replace(&mut self.sweep, next);
+            self.short_of_copies = finished.short_of_copies;
+            self.send_lists(finished.expected, FromCatalog::Expect);
+            let absences = self.repairs.end_sweep();
+            if absences != catalog.absences {
+                self.actions.push_back(Action::Propose(Change::Absent(absences)));
+            }
+            self.trees.retain(|_, tree| now < tree.last_joined + TREE_MEMORY);
+            self.traffic.fade();
+        }
+    }
+
+    /// Notes what to expect of each live disk, and drops absent ones from a record that has
+    /// outlived many. Should one come back after all, its audit puts it on the record again.
+    fn review_disks(&mut self, table: TableId, record: &Record) {
+        let mut absent = Vec::new();
+        for &disk in &record.disks {
+            match self.disk_list.by_disk(disk) {
+                Some(&(worker, _)) => self.sweep.expected.entry(worker).or_default().push(table),
+                None => absent.push(disk),
+            }
+        }
+        let is_short = record.disks.len() - absent.len() < self.copies;
+        self.sweep.short_of_copies += u64::from(is_short && record.digest.is_some());
+        if absent.len() > self.copies && !is_short {
+            self.actions.push_back(Action::Propose(Change::Lost(absent[0], vec![table])));
+        }
+    }
+
+    fn repair(&mut self, catalog: &Catalog, now: Time) {
+        self.repairs.watch(catalog, &mut self.disk_list, now);
+        for (table, order) in self.repairs.orders(catalog, &mut self.disk_list, &mut self.rng, now)
+        {
+            let (owner, disk) = order.to;
+            self.holders.entry(table).or_default().insert(owner, now);
+            self.actions.push_back(Action::Send(order.source, FromCatalog::Repair(table, disk)));
+        }
+    }
+
+    fn answer(&mut self, to: WorkerId, table: TableId, answer: Answer) {
+        self.actions.push_back(Action::Send(to, FromCatalog::Answer(table, answer)));
+    }
+
+    fn send_lists(
+        &mut self,
+        lists: BTreeMap<WorkerId, Vec<TableId>>,
+        message: fn(Vec<TableId>) -> FromCatalog,
+    ) {
+        for (worker, tables) in lists {
+            let parts = tables.chunks(MAX_LISTED);
+            self.actions.extend(parts.map(|part| Action::Send(worker, message(part.to_vec()))));
+        }
+    }
+}

@@ -1,0 +1,264 @@
+//! The placer's decisions, on a clock that the tests hold.
+
+use std::collections::BTreeSet;
+use std::time::Instant;
+
+use allback_catalog::{Action, Catalog, Change, Placer};
+use allback_protocol::link::Time;
+use allback_protocol::tables::{Answer, Copies, Digest, Disk, DiskId, FromCatalog, ToCatalog};
+use allback_protocol::{BankId, TableId, WorkerId};
+
+const HOME: BankId = BankId::FIRST;
+
+struct Bank {
+    catalog: Catalog,
+    placer: Placer,
+    now: Time,
+}
+
+/// Worker `n` has disk `n`, and is at bank `n / 1000`.
+fn worker(n: u64) -> WorkerId {
+    WorkerId { bank: BankId((n / 1000) as u16), serial: n as u32 }
+}
+
+fn table(serial: u64) -> TableId {
+    TableId::new(HOME, serial)
+}
+
+impl Bank {
+    fn new() -> Bank {
+        let placer = Placer::new(HOME, 3, 1, Time::ZERO);
+        Bank { catalog: Catalog::default(), placer, now: Time::ZERO }
+    }
+
+    fn disk_list(&mut self, workers: impl IntoIterator<Item = u64>, domain: fn(u64) -> u64) {
+        let disk =
+            |n| Disk { id: DiskId(n), address: String::new(), domain: domain(n).to_string() };
+        let disk_list: Vec<_> = workers.into_iter().map(|n| (worker(n), disk(n))).collect();
+        self.placer.handle_disk_list(disk_list[0].0.bank, disk_list);
+    }
+
+    fn save(&mut self, table: TableId, len: u64, disks: [u64; 3]) {
+        self.catalog.open(table);
+        let (digest, disks) = (Digest { len, checksum: [0; 32] }, disks.map(DiskId).into());
+        self.catalog.apply(Change::Saved(Copies { table, digest, disks }));
+    }
+
+    fn tell(&mut self, from: u64, message: ToCatalog) -> Vec<Action> {
+        self.placer.handle_message(worker(from), message, &self.catalog, self.now);
+        self.wait(Time::ZERO)
+    }
+
+    fn wait(&mut self, time: Time) -> Vec<Action> {
+        let end = self.now + time;
+        loop {
+            self.placer.handle_timeout(&self.catalog, self.now);
+            if self.now >= end {
+                return std::iter::from_fn(|| self.placer.poll()).collect();
+            }
+            self.now += Time::from_millis(50);
+        }
+    }
+
+    /// The repairs that are ordered in this time: the table, and from which disk to which.
+    fn orders(&mut self, millis: u64) -> BTreeSet<(TableId, u64, u64)> {
+        let order = |action| match action {
+            Action::Send(from, FromCatalog::Repair(table, to)) => {
+                Some((table, from.serial.into(), to.id.0))
+            }
+            _ => None,
+        };
+        self.wait(Time::from_millis(millis)).into_iter().filter_map(order).collect()
+    }
+
+    fn report_copy(&mut self, table: TableId, disk: u64) {
+        let digest = self.catalog.get(table).unwrap().digest.unwrap();
+        let change = Change::Saved(Copies { table, digest, disks: vec![DiskId(disk)] });
+        self.catalog.apply(change.clone());
+        self.placer.handle_applied(&change, &self.catalog);
+    }
+
+    /// Ten disks in ten domains, and a table on the first three.
+    fn with_a_table() -> Bank {
+        let mut bank = Bank::new();
+        bank.disk_list(0..10, |n| n);
+        bank.save(table(0), 1000, [0, 1, 2]);
+        assert!(bank.orders(6000).is_empty());
+        bank
+    }
+}
+
+#[test]
+fn a_lagging_leader_frees_only_what_it_saw_open() {
+    let mut bank = Bank::new();
+    bank.catalog.open(table(3));
+    bank.catalog.open(table(5));
+    bank.catalog.close(table(5));
+    let cached = vec![table(3), table(5), table(6), TableId::new(BankId(1), 4)];
+    let actions = bank.tell(1, ToCatalog::Audit { saved: vec![], cached });
+    assert_eq!(actions, [Action::Send(worker(1), FromCatalog::Free(vec![table(5)]))]);
+}
+
+#[test]
+fn copies_go_to_other_banks_only_for_want_of_domains() {
+    let mut bank = Bank::new();
+    bank.disk_list(0..50, |n| n % 2);
+    bank.disk_list(1000..1050, |n| n % 3);
+    bank.catalog.open(table(0));
+    for from in 0..50 {
+        let place = ToCatalog::Place { table: table(0), covered: vec![], avoid: vec![] };
+        let [Action::Send(_, FromCatalog::Answer(_, Answer::Placement { disks, .. }))] =
+            &bank.tell(from, place)[..]
+        else {
+            panic!("no placement");
+        };
+        assert_eq!(disks.iter().map(|disk| &disk.domain).collect::<BTreeSet<_>>().len(), 3);
+        assert_eq!(disks[0].id, DiskId(from));
+        assert_eq!(disks.iter().filter(|disk| disk.id.0 >= 1000).count(), 1);
+    }
+}
+
+#[test]
+fn a_put_is_recorded_only_once_its_change_is_applied() {
+    let mut bank = Bank::new();
+    bank.catalog.open(table(0));
+    let digest = Digest { len: 9, checksum: [0; 32] };
+    let copies = Copies { table: table(0), digest, disks: vec![DiskId(1)] };
+    let change = Change::Saved(copies.clone());
+    for _ in 0..2 {
+        let actions = bank.tell(1, ToCatalog::Saved(copies.clone()));
+        assert_eq!(actions, [Action::Propose(change.clone())]);
+    }
+    for _ in 0..2 {
+        bank.catalog.apply(change.clone());
+        bank.placer.handle_applied(&change, &bank.catalog);
+    }
+    let recorded = Action::Send(worker(1), FromCatalog::Answer(table(0), Answer::Recorded));
+    assert_eq!(bank.wait(Time::ZERO), [recorded]);
+    assert_eq!(bank.catalog.bytes(), 9);
+}
+
+#[test]
+fn repair_waits_out_a_restart_and_then_keeps_each_disk_to_one_large_table() {
+    let mut bank = Bank::new();
+    bank.disk_list(0..10, |n| n);
+    (0..1000).for_each(|n| bank.save(table(n), 100_000_000, [0, 1 + n % 3, 4 + n % 2]));
+    for _ in 0..2 {
+        bank.disk_list(1..10, |n| n);
+        assert!(bank.orders(9000).is_empty());
+        bank.disk_list(0..10, |n| n);
+        assert!(bank.orders(10_000).is_empty());
+    }
+    bank.disk_list(1..10, |n| n);
+    let (mut orders, mut repaired) = (bank.orders(11_000), 0);
+    while !orders.is_empty() {
+        let disks: BTreeSet<_> = orders.iter().flat_map(|&(_, from, to)| [from, to]).collect();
+        assert_eq!(disks.len(), 2 * orders.len());
+        assert!(orders.len() >= 2 || repaired > 990, "several disks work at once");
+        repaired += orders.len();
+        orders.into_iter().for_each(|(table, _, to)| bank.report_copy(table, to));
+        orders = bank.orders(0);
+    }
+    assert_eq!(repaired, 1000);
+}
+
+#[test]
+fn a_disk_that_was_replaced_gets_no_grace() {
+    for replacement_comes_first in [true, false] {
+        let mut bank = Bank::with_a_table();
+        bank.disk_list(if replacement_comes_first { 0..11 } else { 1..10 }, |n| n % 10);
+        assert!(bank.orders(2000).is_empty());
+        bank.disk_list(1..11, |n| n % 10);
+        assert_eq!(bank.orders(0).len(), 1);
+    }
+}
+
+#[test]
+fn a_repair_that_fails_or_loses_its_disk_is_tried_elsewhere() {
+    let mut bank = Bank::with_a_table();
+    bank.disk_list(2..10, |n| n);
+    let first = bank.orders(0);
+    assert_eq!(bank.orders(1000), first, "an order is repeated");
+    let (_, from, to) = *first.first().unwrap();
+    bank.tell(from, ToCatalog::RepairFailed(table(0), DiskId(to)));
+    let (_, _, second) = bank.orders(1000).pop_first().unwrap();
+    assert_ne!(second, to);
+    bank.disk_list((2..10).filter(|&n| n != second), |n| n);
+    assert_eq!(bank.orders(0).len(), 1);
+}
+
+#[test]
+fn the_grace_runs_on_while_leaders_come_and_go() {
+    let mut bank = Bank::new();
+    bank.save(table(0), 1000, [0, 1, 2]);
+    let mut term = |first_worker| {
+        bank.placer = Placer::new(HOME, 3, 1, bank.now);
+        bank.disk_list(first_worker..10, |n| n);
+        let mut has_repaired = false;
+        for action in bank.wait(Time::from_millis(4500)) {
+            has_repaired |= matches!(action, Action::Send(_, FromCatalog::Repair(..)));
+            if let Action::Propose(change) = action {
+                bank.catalog.apply(change);
+            }
+        }
+        has_repaired
+    };
+    // A disk that came back gets its whole grace again.
+    assert!(![1, 1, 1, 0, 1, 1, 1].into_iter().any(&mut term));
+    assert!([1].into_iter().any(term));
+}
+
+#[test]
+fn a_last_copy_gets_no_grace() {
+    let mut bank = Bank::with_a_table();
+    bank.disk_list(2..10, |n| n);
+    assert_eq!(bank.orders(0).len(), 1);
+}
+
+#[test]
+fn tables_that_are_short_of_copies_are_counted() {
+    let mut bank = Bank::with_a_table();
+    bank.catalog.open(table(1));
+    bank.disk_list(1..10, |n| n);
+    bank.wait(Time::from_secs(5));
+    assert_eq!(bank.placer.short_of_copies(), 1);
+    bank.report_copy(table(0), 5);
+    bank.wait(Time::from_secs(5));
+    assert_eq!(bank.placer.short_of_copies(), 0);
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn what_a_large_catalog_costs_its_leader() {
+    let mut bank = Bank::new();
+    (0..16).for_each(|b| bank.disk_list(b * 1000..b * 1000 + 250, |n| n % 100));
+    (0..300_000).for_each(|n| bank.save(table(n), 1000, [n, n + 1, n + 2].map(|n| n % 250)));
+    let started = Instant::now();
+    bank.wait(Time::from_secs(100));
+    println!("100 s of sweeping 300,000 tables took {:.2?}", started.elapsed());
+    let started = Instant::now();
+    for n in (0..4000).map(|n| n / 250 * 1000 + n % 250) {
+        let locate = ToCatalog::Locate(table(0));
+        bank.placer.handle_message(worker(n), locate, &bank.catalog, bank.now);
+    }
+    println!("4,000 readers of one table took {:.2?}", started.elapsed());
+}
+
+#[test]
+fn two_workers_with_copies_of_one_folder_are_one_place_for_a_table() {
+    let mut bank = Bank::new();
+    for n in [0, 1000] {
+        let disk = Disk { id: DiskId(7), address: n.to_string(), domain: n.to_string() };
+        bank.placer.handle_disk_list(worker(n).bank, vec![(worker(n), disk)]);
+    }
+    bank.catalog.open(table(0));
+    let (covered, avoid) = Default::default();
+    let actions = bank.tell(0, ToCatalog::Place { table: table(0), covered, avoid });
+    let placed = actions.iter().find_map(|action| match action {
+        Action::Send(_, FromCatalog::Answer(_, Answer::Placement { disks, .. })) => {
+            Some(disks.len())
+        }
+        _ => None,
+    });
+    assert_eq!(placed, Some(1));
+}

@@ -1,0 +1,61 @@
+//! What other replicas send, and which of it Raft may see.
+
+use super::Consensus;
+use crate::Position;
+use crate::wire::{Kind, Message, Name, RaftMessage};
+
+/// A bulk link with more than this on its way is busy enough without repeats.
+const BUSY_BYTES: u64 = 1 << 20;
+
+impl Consensus {
+    pub(super) fn handle_message(&mut self, from: Name, message: Message) {
+        match message {
+            Message::Raft(message) => self.handle_raft(from, message),
+            Message::RollCall { term, last } => self.answer_roll_call(from.id, term, last),
+            Message::Present { term } => self.count_present(from.id, term),
+            Message::Resigned { term, successor } => self.handle_resignation(term, successor),
+            Message::Chunk { term, of, chunk } => self.take_chunk(from, term, of, &chunk),
+        }
+    }
+
+    fn handle_raft(&mut self, from: Name, mut message: RaftMessage) {
+        let last_index = self.last().index;
+        let is_current = message.term >= self.term();
+        match message.kind {
+            Kind::AskPreVote | Kind::AskVote if !self.may_elect(message.commit) => return,
+            // Raft learns the commit index from this, but not the term. A deposed leader that we
+            // still accept could then contradict that index, and look like lost data.
+            Kind::AskPreVote if message.term > self.term() + 1 => {
+                message.commit = Position::default()
+            }
+            Kind::Append | Kind::Heartbeat if message.term == self.election.resigned => return,
+            Kind::Append if self.is_congested => return,
+            Kind::Append if is_current => {
+                if let Some(lost) = message.positions().find(|&at| self.contradicts_commit(at)) {
+                    return self.halt(self.config.address.clone(), lost.index);
+                }
+            }
+            Kind::Heartbeat if is_current && message.commit.index > last_index => return,
+            Kind::Appended if message.term == self.term() && message.at.index > last_index => {
+                return;
+            }
+            // Raft would answer this by sending more, though the last lot has not arrived.
+            Kind::Alive
+                if message.term == self.term()
+                    && self.peers.backlog(from.id).is_some_and(|(_, bytes)| bytes > BUSY_BYTES) =>
+            {
+                if let Some(progress) = self.node.raft.mut_prs().get_mut(from.id) {
+                    progress.recent_active = true;
+                }
+                return;
+            }
+            _ => {}
+        }
+        let is_from_leader = is_current && matches!(message.kind, Kind::Append | Kind::Heartbeat);
+        // The only error is an answer from a process that is no longer in the configuration.
+        let _ = self.node.step(message.into_raft(from.id, self.id()));
+        if is_from_leader {
+            self.heard_from_leader(from);
+        }
+    }
+}

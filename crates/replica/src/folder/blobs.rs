@@ -1,0 +1,90 @@
+//! The files of a snapshot's blobs, each named by its hash. Later snapshots share them.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use allback_protocol::blob::{Blob, BlobId};
+use bytes::Bytes;
+use memmap2::{Advice, Mmap};
+
+use super::files::{BLOBS, ReadError, sync_dir};
+use crate::error::{At, Error};
+
+/// Makes sure that a blob has a file, and frees its memory. The file may not be durable yet.
+pub fn write(dir: &Path, blob: &Blob) -> Result<(), Error> {
+    let path = file(dir, blob.id());
+    let write = || -> io::Result<()> {
+        // What a crash leaves half written is swept before anything comes here again.
+        if !fs::exists(&path)? {
+            fs::create_dir_all(dir.join(BLOBS))?;
+            fs::write(&path, blob.all_bytes())?;
+        } else if blob.is_in_file() {
+            return Ok(());
+        }
+        blob.move_to_file(for_lookups(map(&path)?)?, read_ahead);
+        Ok(())
+    };
+    write().at(&path)
+}
+
+/// Makes `blobs` durable. Those that are `saved` are so already.
+pub fn save(dir: &Path, blobs: &[Blob], saved: &BTreeSet<BlobId>) -> Result<(), Error> {
+    // All are written before any is synced, so that their memory is free however long that takes.
+    blobs.iter().try_for_each(|blob| write(dir, blob))?;
+    for blob in blobs.iter().filter(|blob| !saved.contains(&blob.id())) {
+        let path = file(dir, blob.id());
+        File::open(&path).and_then(|file| file.sync_data()).at(&path)?;
+    }
+    if blobs.is_empty() { Ok(()) } else { sync_dir(&dir.join(BLOBS)) }
+}
+
+/// Reads a blob once, to check it, and leaves it on the disk.
+pub fn load(dir: &Path, id: BlobId) -> Result<Blob, ReadError> {
+    let path = file(dir, id);
+    let blob = match map(&path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+        mapping => Some(Blob::new(Bytes::from_owner(mapping.at(&path)?))),
+    };
+    let blob = blob.filter(|it| it.id() == id).ok_or(ReadError::Damaged(path.clone()))?;
+    blob.move_to_file(map(&path).and_then(for_lookups).at(&path)?, read_ahead);
+    Ok(blob)
+}
+
+/// The files of all blobs but those that are `kept`.
+pub fn others(dir: &Path, kept: &BTreeSet<BlobId>) -> Result<Vec<PathBuf>, Error> {
+    let folder = dir.join(BLOBS);
+    let entries = match fs::read_dir(&folder) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+        entries => entries.at(&folder)?,
+    };
+    let kept: BTreeSet<_> = kept.iter().map(|&id| file(dir, id)).collect();
+    let paths = entries.map(|entry| Ok(entry.at(&folder)?.path()));
+    paths.filter(|path| !path.as_ref().is_ok_and(|path| kept.contains(path))).collect()
+}
+
+fn file(dir: &Path, id: BlobId) -> PathBuf {
+    dir.join(BLOBS).join(id.to_string())
+}
+
+fn map(path: &Path) -> io::Result<Mmap> {
+    // SAFETY: the folder is locked, and a blob's file is never changed once it is written.
+    unsafe { Mmap::map(&File::open(path)?) }
+}
+
+/// Reading ahead of a lookup would push out what other lookups need.
+fn for_lookups(mapping: Mmap) -> io::Result<Bytes> {
+    mapping.advise(Advice::Random)?;
+    Ok(Bytes::from_owner(mapping))
+}
+
+fn read_ahead(mapping: &[u8]) {
+    // The kernel may do no more than this for one call.
+    for piece in mapping.chunks(128 << 10) {
+        // SAFETY: this advice changes no memory.
+        unsafe {
+            libc::madvise(piece.as_ptr().cast_mut().cast(), piece.len(), libc::MADV_WILLNEED)
+        };
+    }
+}

@@ -1,0 +1,136 @@
+//! The server's thread.
+
+use std::time::{Duration, Instant, SystemTime};
+
+use allback_bank::{Server, ServerConfig, Settings};
+use allback_consensus::Output;
+use allback_net::{Hub, Security, Service};
+use allback_protocol::BankId;
+use allback_protocol::credential::Role;
+use allback_protocol::membership::Removal;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::room::Room;
+use crate::surveys::Surveys;
+use crate::turns::{self, Alarm, PageFaults, Stopwatch};
+use crate::{Bridge, Error, Options, Replication, random};
+
+/// How long the server may apply entries before it turns to its links again.
+const MAX_APPLY_TIME: Duration = Duration::from_millis(5);
+/// A follower that has caught up lets new entries gather for this long.
+const FOLLOWERS_NAP: Duration = Duration::from_millis(20);
+/// A leader that is gathering commits lets frames gather for this long. Questions about tables wait too.
+const LEADERS_NAP: Duration = Duration::from_millis(2);
+/// A dial that keeps being turned away must not fill the log.
+const WARN_EVERY: Duration = Duration::from_secs(10);
+
+/// Runs a replica until it is told to stop, or must.
+pub(crate) async fn serve(options: Options) -> Result<(), Error> {
+    let mut terminate = signal(SignalKind::terminate()).map_err(Error::System)?;
+    let mut interrupt = signal(SignalKind::interrupt()).map_err(Error::System)?;
+    let security = Security::load(options.credentials.as_deref(), &[Role::Replica])?;
+    let (mut server, started) = (new_server(&options)?, Instant::now());
+    let mut replication = Replication::start(&options, security.clone()).await?;
+    tracing::info!(bank = options.bank, address = options.listen, "a replica listens");
+    let mut hub = Hub::new(Service::Bank, security.clone());
+    let (mut bridge, mut alarm, mut warn_at) = (Bridge::default(), Alarm::new(started), started);
+    let (mut surveys, mut faults) = (Surveys::default(), PageFaults::default());
+    let mut room = Room::watch(options.dir.clone())?;
+    let mut revoked = 0;
+    loop {
+        let mut next_output = None;
+        tokio::select! {
+            output = replication.outputs.next() => next_output = Some(output),
+            event = hub.next() => server.handle_link_of(hub.role(&event), event, started.elapsed()),
+            Some(connection) = replication.callers.recv() => hub.adopt(connection),
+            Some(survey) = surveys.next() => {
+                surveys.finish(survey, &mut server).into_iter().for_each(|it| replication.request(it));
+            }
+            () = alarm.at(server.poll_timeout()) => {}
+            _ = terminate.recv() => return Ok(()),
+            _ = interrupt.recv() => return Ok(()),
+        }
+        let position = server.bank().position();
+        let (turn, stopwatch) = (Instant::now(), Stopwatch::start());
+        while turn.elapsed() < MAX_APPLY_TIME || next_output.is_some() {
+            let output = next_output.take().or_else(|| replication.outputs.try_next());
+            let Some(output) = output else { break };
+            let answer = match output? {
+                Output::Snapshot(ticket) => surveys.snapshot(&server, ticket),
+                output => bridge.tell(&mut server, output, started.elapsed())?,
+            };
+            if let Some(answer) = answer {
+                replication.request(answer);
+            }
+        }
+        if std::mem::replace(&mut revoked, server.bank().revoked().len()) != revoked {
+            security.revoke(server.bank().revoked().iter().copied());
+        }
+        // Frames come before timeouts: what has arrived may be what a timeout was waiting for.
+        let now = started.elapsed();
+        while let Some(event) = hub.try_next() {
+            server.handle_link_of(hub.role(&event), event, now);
+        }
+        if now >= server.poll_timeout() {
+            server.handle_timeout(now);
+        }
+        while let Some(proposal) = bridge.poll(&mut server, now) {
+            replication.request(proposal);
+        }
+        while let Some(command) = server.poll_link() {
+            hub.execute(command);
+        }
+        room.poll(&server, now).into_iter().for_each(|news| replication.request(news));
+        surveys.prepare(&server, now);
+        surveys.explain(&mut server);
+        if turn >= warn_at
+            && let Some(refusal) = hub.take_refusal()
+        {
+            warn_at = turn + WARN_EVERY;
+            tracing::error!("{refusal}");
+        }
+        if let Some(halt) = server.halted() {
+            // The frames that say so should leave before the process ends.
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            let is_out = server.bank().removal(BankId(options.bank)).is_some_and(Removal::is_out);
+            return Err(if is_out { Error::Removed(halt.clone()) } else { halt.clone().into() });
+        }
+        server.handle_stall(stopwatch.stop(), now);
+        let took = turn.elapsed();
+        server.handle_reading(took, took > MAX_APPLY_TIME && faults.have_risen());
+        turns::end(turn).await;
+        let quiet_until = match server.lingers_until() {
+            Some(time) => time.min(server.poll_timeout()).min(now + LEADERS_NAP),
+            None if server.bank().position() > position => now + FOLLOWERS_NAP,
+            None => now,
+        };
+        if let Some(time) = quiet_until.checked_sub(started.elapsed())
+            && replication.outputs.is_empty()
+        {
+            turns::nap(time).await;
+        }
+    }
+}
+
+fn new_server(options: &Options) -> Result<Server, Error> {
+    let bank = BankId(options.bank);
+    if options.bank != 0 && options.join.is_empty() {
+        return Err(Error::NeedsJoin(bank));
+    }
+    let settings = Settings {
+        lease: Duration::from_millis(options.lease_ms),
+        copies: options.copies.into(),
+        frontier_mb: options.frontier_mb,
+        frontier_disk_mb: options.frontier_disk_mb,
+        // The rest is for what cannot go to disk, and for what arrives faster than it can.
+        spill_above: (options.frontier_disk_mb > 0).then_some((options.frontier_mb as usize) << 18),
+        epoch_unix_ms: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64),
+        ..Settings::default()
+    };
+    Ok(Server::new(ServerConfig {
+        bank,
+        first_bank: options.join.clone(),
+        seed: random(),
+        settings,
+    }))
+}

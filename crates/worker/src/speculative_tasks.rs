@@ -1,0 +1,514 @@
+//! How tasks enter and leave [speculations](crate::speculation).
+
+use allback_protocol::link::Time;
+use allback_protocol::loan::{LoanId, MAX_SENT_TABLES_BYTES, Return};
+use allback_protocol::task::{Delivery, Place, Spawn, Tally};
+use allback_protocol::{TableId, TaskId, WorkerId};
+use rustc_hash::FxHashMap;
+
+use crate::call::{self, Call, Effects, Payload};
+use crate::changes::Sent;
+use crate::speculation::{Cover, Ended, Speculation, SpeculationId};
+use crate::tasks::{Held, State, Tasks};
+use crate::ticket::Ticket;
+use crate::unsaved_tables::{Packing, STUB_BYTES, UnsavedTable};
+use crate::{Handle, Handles, handles};
+
+/// A speculation on loan is returned before its changes are larger than this. They must fit in a
+/// datagram.
+const LOAN_BYTES: usize = 24 << 10;
+/// A table in a return is freed only an epoch later. One that is larger than this takes so long to
+/// make that a claim costs its line nothing.
+const RETURNED_TABLE_BYTES: usize = 4 << 20;
+/// What a claimed speculation makes beyond this waits until it is confirmed.
+pub(crate) const CLAIM_BYTES: usize = 256 << 10;
+
+impl Tasks {
+    /// Begins `speculation` with its first task, which the caller must queue or place.
+    pub fn borrow(&mut self, speculation: Speculation, task: Call, keyed: bool) -> usize {
+        let no = self.speculations.insert(speculation);
+        let at = self.bear(task, State::Placing, Some(no));
+        (self.held[at].keyed, self.held[at].moved) = (keyed, true);
+        self.speculations[no].first = Some(at);
+        at
+    }
+
+    /// Ends the loan of the task in `held[at]` if its owner could not take these `effects`. They must
+    /// fit in one datagram, and name only tables that the loan or this worker's own shares keep.
+    pub fn make_room_for(&mut self, at: usize, effects: &Effects, next: Option<&Call>, now: Time) {
+        let Some(no) = self.held[at].speculation.filter(|&no| self.speculations[no].is_on_loan())
+        else {
+            return;
+        };
+        let tables = || effects.tables().chain(next.iter().flat_map(|it| &it.tables));
+        let bytes = effects.bytes() + effects.counters.bytes() + next.map_or(0, Call::bytes);
+        let speculation = &mut self.speculations[no];
+        speculation.total_unsaved_bytes +=
+            STUB_BYTES * tables().filter(|it| it.may_be_unsaved()).count();
+        let is_small = |table| {
+            self.tables
+                .unsaved_tables
+                .get(table)
+                .and_then(UnsavedTable::body)
+                .is_none_or(|it| it.size() <= RETURNED_TABLE_BYTES)
+        };
+        let can_go = |table| {
+            speculation.has_borrowed(table) || self.tables.is_lendable(table) && is_small(table)
+        };
+        if speculation.changes.bytes + bytes > LOAN_BYTES
+            || speculation.total_unsaved_bytes > MAX_SENT_TABLES_BYTES
+            || !tables().all(can_go)
+        {
+            self.end_loan(no, now);
+        }
+    }
+
+    /// Whether the changes that `held[at]` belongs to can take one more task or result, of any size.
+    pub fn has_room_at(&self, at: usize) -> bool {
+        self.speculation_of(at).map_or(!self.changes.is_full(), |it| it.changes.bytes < CLAIM_BYTES)
+    }
+
+    /// Handles to the `inner` tables of `outer`, if what keeps that will last as long as they need it.
+    pub fn follow(&mut self, at: usize, outer: &Handle, inner: &[TableId]) -> Option<Handles> {
+        let Some(no) = self.held[at].speculation.filter(|_| !self.is_own(at)) else {
+            return self.tables.borrow_inside(outer, inner);
+        };
+        let speculation = &mut self.speculations[no];
+        let handles = speculation.has_borrowed(outer).then(|| self.tables.borrow(inner))?;
+        speculation.reached.extend(handles.iter().cloned());
+        Some(handles)
+    }
+
+    /// Ends the loan that `held[at]` is in, if any, because that task needs its own bank.
+    pub fn claim(&mut self, at: usize, now: Time) {
+        if let Some(no) = self.held[at].speculation.filter(|&no| self.speculations[no].is_on_loan())
+        {
+            self.end_loan(no, now);
+        }
+    }
+
+    /// Decides how `tables` go from `speculation` to a worker that has those of `known` already.
+    pub fn plan(
+        &self,
+        speculation: Option<&Speculation>,
+        tables: &[Handle],
+        known: &[Handle],
+    ) -> Packing {
+        self.tables.unsaved_tables.plan(tables, known, |table| self.can_pass_on(speculation, table))
+    }
+
+    /// Whether another worker can be given `table` from `speculation`: a loss would hold it back, and its
+    /// bytes can be had for as long as the receiver's run may count.
+    pub fn can_pass_on(&self, speculation: Option<&Speculation>, table: &Handle) -> bool {
+        self.tables.is_lendable(table)
+            || match speculation.filter(|speculation| !speculation.is_hold()) {
+                Some(speculation) => speculation.has_borrowed(table),
+                None => self.tables.is_inside_own(table),
+            }
+    }
+
+    /// Readies a speculation for its return. Each task that is still alive goes on in a speculation of
+    /// its own.
+    fn end_loan(&mut self, no: SpeculationId, now: Time) {
+        let (live, mut claimed) = (self.live_in(no), Vec::new());
+        live.iter().for_each(|&at| self.speculations[no].name(&self.held[at].call.tables));
+        // The owner gets these without shares, and passes them on to lines that this worker will never
+        // hear of. They all end with the epoch.
+        let mut speculation = self.speculations.remove(no);
+        let packing = self.plan(Some(&speculation), &speculation.named, &speculation.borrowed);
+        let own = packing.named.iter().filter(|table| !speculation.has_borrowed(table));
+        self.changes.hold_back(own.map(Handle::table));
+        let unsaved_tables = self.tables.pack(&packing, now);
+        speculation.named.clear();
+        for at in live {
+            let (claim, call) = (self.speculations.next_claim(), &self.held[at].call);
+            claimed.push((claim, Sent::from(call.spawn())));
+            let mut own = speculation.split_off(claim, call.label, &call.tables, now);
+            (own.first, own.live) = (Some(at), 1);
+            own.changes.bear(at, call.bytes());
+            own.reached = self
+                .tables
+                .unsaved_tables
+                .closure(call.tables.iter().filter(|it| it.may_be_unsaved()));
+            own.reached.retain(|it| {
+                packing
+                    .named
+                    .iter()
+                    .chain(&speculation.borrowed)
+                    .any(|named| named.table() == it.table())
+            });
+            handles::borrow_again(&own.reached);
+            self.held[at].speculation = Some(self.speculations.insert(own));
+        }
+        self.speculations.ended.push(Ended { speculation, claimed: Some(claimed), unsaved_tables });
+    }
+
+    /// Ends the loans that have no task left or whose term is over, and gives up on old claims.
+    /// Names the flushes that were waiting in those.
+    pub fn end_speculations(&mut self, now: Time) -> Vec<Ticket> {
+        while let Some(no) = self.touched.pop() {
+            match self.speculations.get(no) {
+                Some(speculation) if speculation.is_on_loan() && speculation.live == 0 => {
+                    self.end_loan(no, now)
+                }
+                Some(speculation) if speculation.is_hold() => self.seal_if_pressing(no, now),
+                _ => {}
+            }
+        }
+        let (loans, claims): (Vec<_>, _) = self
+            .speculations
+            .take_due(now)
+            .into_iter()
+            .partition(|&no| self.speculations[no].is_on_loan());
+        loans.into_iter().for_each(|no| self.end_loan(no, now));
+        self.drop_speculations(claims)
+    }
+
+    /// The speculation that has claimed this delivery, unless it was dropped or cannot be merged now.
+    pub fn claimant(&mut self, delivery: &Delivery) -> Option<SpeculationId> {
+        self.speculations.claimed_as(delivery.claim?).filter(|&no| {
+            let Speculation { label, borrowed, .. } = &self.speculations[no];
+            *label == delivery.label
+                && call::ids(borrowed) == delivery.tables
+                && !self.changes.is_full()
+        })
+    }
+
+    /// The task that a speculation claimed has been delivered as `id`. All that the speculation has
+    /// done since is now this worker's own, and is held if it names tables that are not settled.
+    pub fn confirm(&mut self, no: SpeculationId, id: TaskId, now: Time) {
+        let Speculation { borrowed, reached, named, epoch, label, first, .. } =
+            &mut self.speculations[no];
+        let (label, first) = (*label, *first);
+        let tables: Handles = borrowed.iter().map(|it| self.tables.handle(it.table())).collect();
+        self.tables.carry(&tables);
+        self.tables.loosen(std::mem::take(reached), tables.iter().chain(&*named), Some(*epoch));
+        let are_backed = self.tables.give_back(borrowed);
+        debug_assert!(are_backed, "the delivery brought shares of them");
+        self.renew_confirmed(no, now);
+        if let Some(first) = first {
+            self.held[first].id = Some(id);
+            return self.merge(no, false);
+        }
+        // Only its bank will ever run this task again, so it needs no payload here.
+        let call = Call { label, place: Place::Anywhere, tables, payload: Payload::new() };
+        let (id, state, (speculation, keyed, moved, is_reader, hindered)) =
+            (Some(id), State::Ending, Default::default());
+        let task = self.held.insert(Held {
+            call,
+            id,
+            state,
+            speculation,
+            keyed,
+            moved,
+            is_reader,
+            hindered,
+        });
+        if self.tables_in(no).all(Handle::is_settled) {
+            self.retire(task);
+            self.merge(no, true);
+        } else {
+            self.speculations.end_claim(no, Cover::Hold { task, since: now });
+            self.begin_hold(no, now);
+        }
+    }
+
+    /// Makes a speculation part of the next commit. `ends_logged` says whether that finishes a logged task
+    /// for it.
+    pub fn merge(&mut self, no: SpeculationId, ends_logged: bool) {
+        for at in self.live_in(no) {
+            let task = &mut self.held[at];
+            task.speculation = None;
+            if task.id.is_none() {
+                self.changes.bear(at, task.call.bytes());
+            }
+            self.resume(at);
+        }
+        let Speculation { changes, label, .. } = self.speculations.remove(no);
+        if ends_logged && changes.reports.values().any(|it| it.tally.finished > 0) {
+            self.changes.report(label.job).tally.logged += 1;
+        }
+        self.changes.absorb(changes);
+    }
+
+    /// Lets a speculation run until `halts_at`, if that is later than before.
+    pub fn postpone_halt(&mut self, no: SpeculationId, halts_at: Time, now: Time) {
+        let speculation = &mut self.speculations[no];
+        let was_halted = speculation.halts_at <= now;
+        speculation.halts_at = speculation.halts_at.max(halts_at);
+        if was_halted && now < halts_at {
+            self.live_in(no).into_iter().for_each(|at| self.resume(at));
+        }
+    }
+
+    fn resume(&mut self, at: usize) {
+        let task = &mut self.held[at];
+        if task.state == State::Halted {
+            task.state = State::Waiting;
+            self.queue.push(&task.call.label, at);
+        }
+    }
+
+    /// Forgets speculations that will not count, and the holds inside them. Names the flushes that were
+    /// waiting in them. The task of a hold is the caller's to deal with.
+    pub fn drop_speculations(&mut self, mut speculations: Vec<SpeculationId>) -> Vec<Ticket> {
+        if speculations.is_empty() {
+            return Vec::new();
+        }
+        let mut has_queued = false;
+        while let Some(no) = speculations.pop() {
+            if self.speculations.get(no).is_none() {
+                continue;
+            }
+            for at in self.live_in(no) {
+                if let State::Held(inner) = self.held[at].state {
+                    speculations.push(inner);
+                }
+                if let State::Lent(_) = self.held[at].state {
+                    self.speculations[no].name(&self.held[at].call.tables);
+                }
+                has_queued |= self.held[at].state == State::Waiting;
+                self.held[at].speculation = None;
+                self.abandon(at);
+            }
+            // What it lent may be running still. Its cover's loss will see to the borrowed tables.
+            // Not to all that it has reached, though: its own may have come back in a return.
+            let Speculation { named, borrowed, .. } = &self.speculations[no];
+            let mut own = self.tables.cover_of(self.tables.unsaved_tables.closure(named).iter());
+            own.retain(|it| borrowed.iter().all(|borrowed| borrowed.table() != it.table()));
+            self.changes.hold_back(own.iter().map(Handle::table));
+            drop(own);
+            let mut speculation = self.speculations.remove(no);
+            speculation.named.clear();
+            speculation.awaited = None;
+            self.speculations.ended.push(Ended {
+                speculation,
+                claimed: None,
+                unsaved_tables: Vec::new(),
+            });
+        }
+        if has_queued {
+            std::mem::take(&mut self.queue).visit(|&at| {
+                if let Some(task) = self.held.get(at) {
+                    self.queue.push(&task.call.label, at);
+                }
+            });
+        }
+        self.forget_dropped_holds()
+    }
+
+    /// Takes the return of the lent task in `held[at]`, as if that task had done all of it here.
+    /// Gives the loans that are out in its place.
+    pub fn take_return(
+        &mut self,
+        at: usize,
+        mut back: Return,
+        now: Time,
+    ) -> Vec<(LoanId, WorkerId, usize)> {
+        let (job, carried) = (self.held[at].call.label.job, self.held[at].call.tables.clone());
+        let is_new = |table: &TableId| carried.iter().all(|it| it.table() != *table);
+        let new: Vec<_> = back.tables().filter(is_new).collect();
+        let reached = self.tables.unpack(std::mem::take(&mut back.unsaved_tables), &new, now);
+        self.tables.unsaved_tables.set_returned(&reached, true);
+        let mut handles = FxHashMap::default();
+        handles.extend(carried.iter().chain(&reached).map(|it| (it.table(), it.clone())));
+        match self.held[at].speculation.filter(|_| !self.is_own(at)) {
+            _ if reached.is_empty() => {}
+            Some(no) => {
+                // They may be inside a table of the lent task that this worker put, and would now drop.
+                let own = self.not_borrowed(no, &carried);
+                let speculation = &mut self.speculations[no];
+                speculation.name(&own);
+                speculation.epoch = speculation.epoch.min(back.epoch);
+                speculation.reached.extend(reached);
+            }
+            None => self.tables.loosen(reached, carried.iter(), Some(back.epoch)),
+        }
+        self.hold_for(at, back.tables().map(|table| &handles[&table]), now);
+        let (speculation, is_logged) = self.end(at);
+        // A task that is lent on keeps its handles. Most end before any cut, and their unsaved tables
+        // with them.
+        let lent = std::mem::take(&mut back.lent);
+        back.tables()
+            .for_each(|table| self.name(std::slice::from_ref(&handles[&table]), speculation));
+
+        let Return { reports, sent, claimed, .. } = back;
+        let changes = self.changes_in(speculation);
+        if is_logged && reports.iter().any(|it| it.tally.finished > 0) {
+            changes.report(job).tally.logged += 1;
+        }
+        reports.into_iter().for_each(|report| changes.add_report(report));
+        sent.into_iter().for_each(|task| changes.send(task.into()));
+        claimed.into_iter().for_each(|(claim, task)| changes.pass_claimed(claim, task.into()));
+        let hold = |(loan, borrower, Spawn { label, place, tables, payload })| {
+            let tables = tables.iter().map(|table| handles[table].clone()).collect();
+            let call = Call { label, place, tables, payload: Payload::from_slice(payload) };
+            (loan, borrower, self.bear(call, State::Lent(loan), speculation))
+        };
+        lent.into_iter().map(hold).collect()
+    }
+
+    /// Gives up on the loan of `held[at]`, and has a bank place the task instead.
+    pub fn take_back(&mut self, at: usize) {
+        let Held { call, speculation, .. } = &self.held[at];
+        let (job, place, tables) = (call.label.job, call.place, call::ids(&call.tables));
+        let changes = self.changes_in(*speculation);
+        changes.hold_back(tables);
+        changes.report(job).tally.merge(Tally { requeued: 1, ..Tally::default() });
+        self.pass_to(at, place);
+    }
+
+    /// The loan, claim or hold that `held[at]` is in, if any.
+    pub fn speculation_of(&self, at: usize) -> Option<&Speculation> {
+        self.held[at].speculation.map(|no| &self.speculations[no])
+    }
+
+    /// Notes that `held[at]` is now with `borrower`. Says whether this worker owns that loan.
+    pub fn note_lent(&mut self, at: usize, loan: LoanId, borrower: WorkerId) -> bool {
+        let cover = self.held[at].speculation.map(|no| (no, self.speculations[no].cover));
+        let Some((no, Cover::Loan { .. })) = cover else {
+            self.held[at].state = State::Lent(loan);
+            return true;
+        };
+        let call = self.remove(at).call;
+        self.speculations[no].name(&call.tables);
+        let task = Sent::from(call);
+        self.speculations[no].changes.bytes += size_of::<LoanId>() + task.bytes();
+        self.speculations[no].lent.push((loan, borrower, task));
+        false
+    }
+
+    /// Those of `tables`, and of the tables in their unsaved tables, that the cover of a speculation
+    /// does not keep.
+    fn not_borrowed<'a>(
+        &'a self,
+        no: SpeculationId,
+        tables: impl IntoIterator<Item = &'a Handle>,
+    ) -> Handles {
+        let is_own = |handle: &Handle| !self.speculations[no].has_borrowed(handle);
+        let mut own =
+            self.tables.unsaved_tables.closure(tables.into_iter().filter(|it| is_own(it)));
+        own.retain(|handle| is_own(handle));
+        own
+    }
+
+    pub fn live_in(&self, no: SpeculationId) -> Vec<usize> {
+        let is_in_it = |at: &usize| self.held.get(*at).is_some_and(|it| it.speculation == Some(no));
+        let speculation = &self.speculations[no];
+        let born = if speculation.live == 0 { &[] } else { &speculation.changes.born[..] };
+        let mut live: Vec<_> = born.iter().copied().filter(is_in_it).collect();
+        live.sort_unstable();
+        live.dedup();
+        live
+    }
+}
+
+/// Races that seeds meet too seldom.
+#[cfg(test)]
+mod tests {
+    use allback_protocol::kind::TaskTypes;
+    use allback_protocol::loan::{SentContents, SentTable};
+    use allback_protocol::task::{Kind, Label, Place};
+    use allback_protocol::{BankId, JobId};
+
+    use super::*;
+
+    const NOW: Time = Time::ZERO;
+    const PEER: WorkerId = WorkerId { bank: BankId::FIRST, serial: 1 };
+    const LOAN: LoanId = LoanId { lender: PEER, serial: 1 };
+    const EMPTY: bytes::Bytes = bytes::Bytes::new();
+    const OUTER: TableId = TableId::new(BankId::FIRST, 1);
+    const INNER: TableId = TableId::new(BankId::FIRST, 2);
+
+    fn call(tables: impl IntoIterator<Item = Handle>) -> Call {
+        let job = JobId::new(BankId::FIRST, 0);
+        let label = Label { job, scope: None, kind: Kind(0), depth: 0, priority: 0 };
+        let tables = tables.into_iter().collect();
+        Call { label, place: Place::Anywhere, tables, payload: Payload::new() }
+    }
+
+    fn claimed_speculation(tasks: &mut Tasks) -> SpeculationId {
+        tasks.speculations.insert(Speculation::new(
+            Cover::Claim(1),
+            call([]).label,
+            Handles::new(),
+            3,
+        ))
+    }
+
+    /// Lends a task with a table of this worker's, and takes a return that names another table.
+    fn get_inner_back(tasks: &mut Tasks, speculation: Option<SpeculationId>) {
+        let (lent, child) = (call([tasks.tables.keep(OUTER)]), call([]));
+        let at = tasks.bear(lent, State::Lent(LOAN), speculation);
+        let child = Spawn { tables: [INNER].into_iter().collect(), ..child.spawn() };
+        tasks.take_return(at, Return::refusing(LOAN, 3, child), NOW);
+    }
+
+    #[test]
+    fn an_owner_clears_no_epoch_until_it_has_a_share_of_what_was_returned() {
+        let mut tasks = Tasks::new(0, TaskTypes::default());
+        get_inner_back(&mut tasks, None);
+        assert_eq!(tasks.tables.oldest_epoch(|_| true), Some(3));
+        tasks.end_speculations(NOW);
+        tasks.tend_holds(NOW);
+        tasks.cut(Default::default());
+        assert_eq!(tasks.holds.len(), 1);
+        assert_eq!(tasks.tables.oldest_epoch(|_| true), Some(3));
+        tasks.tables.keep(INNER);
+        tasks.tend_holds(NOW);
+        assert_eq!((tasks.holds.len(), tasks.tables.oldest_epoch(|_| true)), (0, None));
+    }
+
+    #[test]
+    fn a_speculation_is_not_renewed_once_it_relies_on_what_is_inside_its_table() {
+        let mut tasks = Tasks::new(0, TaskTypes::default());
+        let (speculation, borrowed) =
+            (claimed_speculation(&mut tasks), tasks.tables.borrow(&[OUTER]));
+        tasks.speculations[speculation].borrowed = borrowed.clone();
+        let at = tasks.bear(call(borrowed.clone()), State::Waiting, Some(speculation));
+        assert!(tasks.speculations[speculation].is_renewable());
+        tasks.follow(at, &borrowed[0], &[INNER]).unwrap();
+        assert!(!tasks.speculations[speculation].is_renewable());
+    }
+
+    #[test]
+    fn a_claimed_speculation_keeps_its_own_table_while_it_relies_on_what_is_inside() {
+        let mut tasks = Tasks::new(0, TaskTypes::default());
+        let speculation = claimed_speculation(&mut tasks);
+        get_inner_back(&mut tasks, Some(speculation));
+        assert!(!tasks.tables.can_drop());
+    }
+
+    #[test]
+    fn a_speculation_that_is_dropped_holds_back_its_own_table_that_came_back_in_an_unsaved_table() {
+        let mut tasks = Tasks::new(0, TaskTypes::default());
+        let speculation = claimed_speculation(&mut tasks);
+        let (lent, child) = (call([tasks.tables.keep(INNER)]), call([]));
+        let at = tasks.bear(lent, State::Lent(LOAN), Some(speculation));
+        let child = Spawn { tables: [OUTER].into_iter().collect(), ..child.spawn() };
+        let mut back = Return::refusing(LOAN, 3, child);
+        let references = vec![(INNER, Default::default())];
+        back.unsaved_tables
+            .push(SentTable { table: OUTER, contents: SentContents::Whole(EMPTY, references) });
+        tasks.take_return(at, back, NOW);
+        tasks.drop_speculations(vec![speculation]);
+        assert_eq!(tasks.changes.held_back, [INNER]);
+    }
+
+    #[test]
+    fn a_speculation_that_is_dropped_holds_back_the_unsaved_tables_that_it_has_lent() {
+        let mut tasks = Tasks::new(0, TaskTypes::default());
+        let speculation = claimed_speculation(&mut tasks);
+        let [outer, inner] = [OUTER, INNER].map(|table| tasks.tables.keep(table));
+        let references = vec![(inner, Default::default())];
+        tasks.tables.unsaved_tables.insert(
+            outer.clone(),
+            crate::Body::Memory(EMPTY),
+            references,
+            NOW,
+        );
+        tasks.bear(call([outer]), State::Lent(LOAN), Some(speculation));
+        tasks.drop_speculations(vec![speculation]);
+        assert_eq!(tasks.changes.held_back, [OUTER, INNER]);
+    }
+}

@@ -1,0 +1,620 @@
+//! Unsaved tables: tables that are in use, though they are not saved yet.
+//!
+//! A task's put takes a [reserved id](crate::reserved_ids) and keeps the bytes here, whatever their size.
+//! The unsaved table is saved when a [hold](crate::holds) waits for it, or when it has lived long. Most
+//! are dropped before either, and never reach a disk. A table is **saved** once home has its copies and
+//! its references on record, and all that it contains is saved. A handle without an unsaved table is
+//! one to such a table.
+//!
+//! A datagram that names an unsaved table carries it whole if it fits, and the receiver can then read
+//! and save it by itself. Otherwise it carries a **stub**, which names the **saver**: a worker that has
+//! the unsaved table whole, has begun to save it, and keeps it and its references until that is done.
+//! Others read the bytes from the saver's store, and ask the saver when the table is saved.
+
+use std::any::Any;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use allback_protocol::WorkerId;
+use allback_protocol::link::Time;
+use allback_protocol::loan::{Epoch, MAX_SENT_TABLES_BYTES, Saver, SentContents, SentTable};
+use allback_protocol::nesting::{Extent, Listing};
+use allback_protocol::tables::Disk;
+use bytes::Bytes;
+use rustc_hash::FxHashSet;
+
+use crate::backlog::Backlog;
+use crate::{Handle, Handles};
+
+/// The most that a stub takes up in a datagram, with an address of the usual length.
+pub(crate) const STUB_BYTES: usize = 128;
+const REFERENCE_BYTES: usize = 25;
+/// A datagram lists references through so many levels of unsaved tables. Without a limit, a line of
+/// tables that each contain the last would carry all that are unsaved on every hop.
+const LISTED_LEVELS: usize = 2;
+/// An unsaved table that is still in use after this long is saved, to make room and to show in the
+/// status.
+const MAX_AGE: Duration = Duration::from_millis(250);
+/// A stub is lost once its saver is gone, and then so many reviews have brought no word from its home.
+const SILENCES: u8 = 10;
+/// A stub of unknown contents may stay in use for so many reviews after its saver has gone. Orphans have
+/// been abandoned by then, and the frees that wait for it are still in time.
+const MOST_ORPHANED: u8 = 50;
+
+/// The references in a table, as a worker holds them.
+pub type References = Vec<(Handle, Extent)>;
+
+/// The bytes of an unsaved table.
+#[derive(Clone, Debug)]
+pub enum Body {
+    /// They can go in a datagram, if they fit.
+    Memory(Bytes),
+    /// So many of them are in a file, which lasts as long as the driver's object does.
+    File(usize, Arc<dyn Any + Send + Sync>),
+}
+
+#[derive(Default)]
+pub(crate) struct UnsavedTables {
+    /// By the serial numbers that their handles know. An unsaved table's is above those of the unsaved
+    /// tables in it.
+    by_serial: BTreeMap<u64, UnsavedTable>,
+    serial: u64,
+    /// This worker, and where it serves bytes.
+    pub me: Option<(WorkerId, Option<Disk>)>,
+    pub backlog: Backlog,
+    /// Those whose saving has yet to be begun.
+    to_save: Vec<u64>,
+    /// The oldest epoch from which the worker takes loans.
+    pub floor: Epoch,
+    /// The last that it promised to save, and dropped because a table in it was lost.
+    last_broken: u64,
+    /// What to tell the workers that have asked.
+    answers: Vec<(Vec<WorkerId>, Handle, Fate)>,
+}
+
+pub(crate) struct UnsavedTable {
+    pub handle: Handle,
+    /// A stub may have come without them.
+    pub references: Option<References>,
+    form: Form,
+    /// When it came, or when it was found to need saving.
+    since: Time,
+    needs_saving: bool,
+    /// The worker's floor when it came, and for how many reviews its saver has been gone or without it.
+    floor: Epoch,
+    orphaned: u8,
+    /// Whether it, or a table in it, will probably never be saved. No promise rests on that guess.
+    is_lost: bool,
+}
+
+enum Form {
+    Whole(Whole),
+    Stub { saver: Box<Saver>, silences: u8, came_in_return: bool },
+}
+
+struct Whole {
+    body: Body,
+    /// The two parts of a save: the copies of its bytes, and the list of its references.
+    copies: SaveProgress,
+    listing: SaveProgress,
+    /// Once others have stubs that name this worker: those of them that have asked.
+    promised_to: Option<Vec<WorkerId>>,
+}
+
+/// How far a part of an unsaved table is from being known to its home.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum SaveProgress {
+    NotBegun,
+    Begun,
+    Done,
+}
+
+/// What became of an unsaved table.
+#[derive(Clone, Copy)]
+pub(crate) enum Fate {
+    Saved,
+    Lost,
+}
+
+/// One of the things that make an unsaved table a saved table.
+pub(crate) enum SaveStep {
+    SaveBytes(Body),
+    SendListing(Listing, Handles),
+    /// Ask its saver to say when it is saved.
+    Inquire(Saver),
+}
+
+/// How some tables are to travel in a datagram.
+#[derive(Default)]
+pub(crate) struct Packing {
+    /// Every table that the datagram will name, each once.
+    pub named: Handles,
+    /// The unsaved tables among those, and whether each goes with its references, and with its bytes.
+    unsaved_tables: BTreeMap<u64, (bool, bool)>,
+}
+
+impl UnsavedTables {
+    pub fn insert(&mut self, handle: Handle, body: Body, references: References, now: Time) {
+        self.backlog.add(body.size());
+        let listing =
+            if references.is_empty() { SaveProgress::Done } else { SaveProgress::NotBegun };
+        let whole = Whole { body, copies: SaveProgress::NotBegun, listing, promised_to: None };
+        self.add(handle, Form::Whole(whole), Some(references), now);
+    }
+
+    pub fn insert_stub(
+        &mut self,
+        handle: Handle,
+        saver: Saver,
+        references: Option<References>,
+        now: Time,
+    ) {
+        let stub = Form::Stub { saver: saver.into(), silences: 0, came_in_return: false };
+        self.add(handle, stub, references, now);
+    }
+
+    pub fn get(&self, handle: &Handle) -> Option<&UnsavedTable> {
+        self.by_serial.get(&handle.unsaved_table()?)
+    }
+
+    /// Who is saving `table`, if it is a stub.
+    pub fn saver(&self, table: &Handle) -> Option<&Saver> {
+        match &self.get(table)?.form {
+            Form::Stub { saver, .. } => Some(saver),
+            Form::Whole(_) => None,
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.by_serial.len()
+    }
+
+    /// Each of `tables` once, and all that they are known to reach through unsaved tables.
+    pub fn closure<'a>(&'a self, tables: impl IntoIterator<Item = &'a Handle>) -> Handles {
+        let (mut closure, mut seen) = (Handles::new(), FxHashSet::default());
+        let mut next: Vec<_> = tables.into_iter().collect();
+        while let Some(handle) = next.pop() {
+            if seen.insert(handle.table()) {
+                next.extend(self.get(handle).into_iter().flat_map(UnsavedTable::inner));
+                closure.push(handle.clone());
+            }
+        }
+        closure
+    }
+
+    /// The tables that the whole unsaved tables among `tables` contain.
+    pub fn kept_by(&self, tables: &[Handle]) -> Handles {
+        let whole = tables.iter().filter_map(|it| self.get(it)).filter(|it| it.body().is_some());
+        let inner = whole.flat_map(UnsavedTable::inner);
+        self.closure(inner)
+    }
+
+    /// Decides how `tables` go to a worker that has those of `known` already. The references in an
+    /// unsaved table are listed only if each `is_covered` for that worker.
+    pub fn plan<'a>(
+        &'a self,
+        tables: impl IntoIterator<Item = &'a Handle>,
+        known: &[Handle],
+        is_covered: impl Fn(&Handle) -> bool,
+    ) -> Packing {
+        let mut seen: FxHashSet<_> = known.iter().map(Handle::table).collect();
+        let mut level: Vec<_> = tables.into_iter().filter(|it| seen.insert(it.table())).collect();
+        let stubs = |tables: &mut dyn Iterator<Item = &Handle>| {
+            STUB_BYTES * tables.filter(|it| it.may_be_unsaved()).count()
+        };
+        let mut room = MAX_SENT_TABLES_BYTES.saturating_sub(stubs(&mut level.iter().copied()));
+        let mut packing = Packing::default();
+        for depth in 0..=LISTED_LEVELS {
+            for handle in std::mem::take(&mut level) {
+                packing.named.push(handle.clone());
+                let Some((serial, unsaved_table)) = handle.unsaved_table().zip(self.get(handle))
+                else {
+                    continue;
+                };
+                let list = unsaved_table.references.as_ref().map(|it| REFERENCE_BYTES * it.len());
+                let list = list.filter(|&list| list == 0 || list <= room && depth < LISTED_LEVELS);
+                let list = list
+                    .filter(|_| unsaved_table.inner().all(&is_covered))
+                    .map(|it| it + stubs(&mut unsaved_table.inner()));
+                let whole =
+                    list.zip(unsaved_table.in_memory()).map(|(list, bytes)| list + bytes.len());
+                let whole = whole.filter(|&whole| whole <= room);
+                let size = whole.or(list.filter(|&list| list == 0 || list <= room && depth == 0));
+                if let Some(size) = size {
+                    room -= size;
+                    level.extend(unsaved_table.inner().filter(|it| seen.insert(it.table())));
+                }
+                packing.unsaved_tables.insert(serial, (size.is_some(), whole.is_some()));
+            }
+        }
+        packing
+    }
+
+    /// The unsaved tables for a datagram, each after those that it contains. This worker becomes the
+    /// saver of those whose bytes it keeps back, and gives their handles too.
+    pub fn pack(&mut self, packing: &Packing, now: Time) -> (Vec<SentTable>, Handles) {
+        let (mut sent, mut promised) = (Vec::new(), Handles::new());
+        for (&serial, &(is_listed, is_whole)) in &packing.unsaved_tables {
+            let unsaved_table =
+                self.by_serial.get_mut(&serial).expect("the packing has its handle");
+            let listing = is_listed.then(|| unsaved_table.listing());
+            let contents = match &mut unsaved_table.form {
+                Form::Stub { saver, .. } => SentContents::Stub(Saver::clone(saver), listing),
+                Form::Whole(Whole { body: Body::Memory(bytes), .. }) if is_whole => {
+                    SentContents::Whole(bytes.clone(), listing.unwrap_or_default())
+                }
+                Form::Whole(whole) => {
+                    promised
+                        .extend(whole.promised_to.is_none().then(|| unsaved_table.handle.clone()));
+                    whole.promised_to.get_or_insert_default();
+                    let (worker, disk) =
+                        self.me.clone().expect("only a worker that has joined lends");
+                    SentContents::Stub(Saver { worker, serial, disk }, listing)
+                }
+            };
+            sent.push(SentTable { table: unsaved_table.handle.table(), contents });
+        }
+        promised.iter().for_each(|table| self.save(table, now));
+        (sent, promised)
+    }
+
+    /// Drops the unsaved tables to which nobody has a reference any more, and those that only they
+    /// contained.
+    pub fn forget_unused(&mut self) {
+        let mut end = u64::MAX;
+        while let Some((&serial, unsaved_table)) =
+            self.by_serial.range(..end).rfind(|(_, it)| it.is_unused())
+        {
+            if unsaved_table.is_promised() {
+                self.last_broken = self.last_broken.max(serial);
+            }
+            self.remove(serial);
+            end = serial;
+        }
+    }
+
+    /// Somebody has shown that `table` is saved, with all that it contains. That settles their stubs.
+    /// A whole unsaved table stays, since it is cheaper to read than a saved table.
+    pub fn forget_stubs_in(&mut self, table: &Handle) {
+        for handle in self.closure([table]) {
+            if let Some(serial) = self.saver(&handle).and(handle.unsaved_table()) {
+                self.remove_saved(serial);
+            }
+        }
+    }
+
+    /// Has `table` saved if it is an unsaved table, and the unsaved tables in it too.
+    pub fn save(&mut self, table: &Handle, now: Time) {
+        let mut next = Vec::from_iter(table.unsaved_table());
+        while let Some(serial) = next.pop() {
+            let unsaved_table = self.by_serial.get_mut(&serial).expect("its handle says so");
+            if !unsaved_table.needs_saving {
+                (unsaved_table.needs_saving, unsaved_table.since) = (true, now);
+                // The saver of a stub sees to what is in it.
+                next.extend(
+                    unsaved_table
+                        .body()
+                        .into_iter()
+                        .flat_map(|_| unsaved_table.inner())
+                        .filter_map(Handle::unsaved_table),
+                );
+                self.to_save.push(serial);
+            }
+        }
+    }
+
+    /// Begins to save the whole unsaved tables of this age.
+    pub fn save_older_than(&mut self, age: Duration, now: Time) {
+        let is_old =
+            |it: &&UnsavedTable| it.body().is_some() && !it.needs_saving && it.since + age <= now;
+        let old = self.by_serial.values().filter(is_old);
+        for handle in old.map(|unsaved_table| unsaved_table.handle.clone()).collect::<Vec<_>>() {
+            self.save(&handle, now);
+        }
+    }
+
+    /// Saves the old, asks again about stubs, and counts it against those whose saver `is_gone`. Gives the
+    /// awaited stubs that contain nothing, for which a word from their home will do.
+    pub fn review(&mut self, is_gone: impl Fn(WorkerId) -> bool, now: Time) -> Handles {
+        self.save_older_than(MAX_AGE, now);
+        let mut leaves = Handles::new();
+        for (&serial, unsaved_table) in &mut self.by_serial {
+            let Form::Stub { saver, silences, .. } = &mut unsaved_table.form else { continue };
+            let is_orphan = unsaved_table.is_lost || is_gone(saver.worker);
+            unsaved_table.orphaned =
+                if is_orphan { unsaved_table.orphaned.saturating_add(1) } else { 0 };
+            if unsaved_table.needs_saving && !unsaved_table.is_lost {
+                *silences += u8::from(is_gone(saver.worker));
+                unsaved_table.is_lost = *silences >= SILENCES;
+                leaves.extend(unsaved_table.is_leaf().then(|| unsaved_table.handle.clone()));
+            }
+            if !unsaved_table.is_lost
+                && (unsaved_table.needs_saving || unsaved_table.since + MAX_AGE <= now)
+            {
+                self.to_save.push(serial);
+            }
+        }
+        self.spread_losses();
+        leaves
+    }
+
+    /// The oldest epoch on which a stub of unknown contents relies.
+    ///
+    /// The worker can ask for no shares of the tables inside such a stub. If its saver is lost, only
+    /// the epoch keeps them. So that is not cleared until the stub is saved or dropped.
+    pub fn oldest_epoch(&self) -> Option<Epoch> {
+        self.unlisted().map(|unsaved_table| unsaved_table.floor).min()
+    }
+
+    /// Whether such a stub has outlived its saver for too long. Only leaving gets rid of it.
+    pub fn has_orphan(&self) -> bool {
+        self.unlisted().any(|unsaved_table| unsaved_table.orphaned > MOST_ORPHANED)
+    }
+
+    fn unlisted(&self) -> impl Iterator<Item = &UnsavedTable> {
+        self.by_serial.values().filter(|unsaved_table| unsaved_table.references.is_none())
+    }
+
+    /// Whether some stub is lost, or may be because its saver `is_gone`.
+    pub fn has_doubtful_stub(&self, is_gone: impl Fn(WorkerId) -> bool) -> bool {
+        self.by_serial.values().any(|unsaved_table| match &unsaved_table.form {
+            Form::Stub { saver, .. } => unsaved_table.is_lost || is_gone(saver.worker),
+            Form::Whole(_) => false,
+        })
+    }
+
+    /// Whether no save is overdue. Otherwise puts had better wait for their own, and see what is wrong.
+    pub fn are_saves_on_time(&self, now: Time) -> bool {
+        let patience = self.backlog.patience();
+        self.by_serial.values().all(|it| !it.is_busy() || now < it.since + patience)
+    }
+
+    /// Whether other workers wait for a save that this one is working on.
+    pub fn has_promises(&self) -> bool {
+        self.by_serial
+            .values()
+            .any(|unsaved_table| unsaved_table.is_promised() && unsaved_table.is_busy())
+    }
+
+    pub fn has_save_steps(&self) -> bool {
+        !self.to_save.is_empty() || !self.answers.is_empty()
+    }
+
+    /// What is now to be done for the unsaved tables that need saving.
+    pub fn take_save_steps(&mut self) -> Vec<(Handle, SaveStep)> {
+        let mut save_steps = Vec::new();
+        for serial in std::mem::take(&mut self.to_save).into_iter().rev() {
+            let Some(unsaved_table) = self.by_serial.get_mut(&serial) else { continue };
+            let (listing, inner) =
+                (unsaved_table.listing(), unsaved_table.inner().cloned().collect());
+            let mut add = |save_step| save_steps.push((unsaved_table.handle.clone(), save_step));
+            match &mut unsaved_table.form {
+                Form::Stub { saver, .. } => add(SaveStep::Inquire(Saver::clone(saver))),
+                Form::Whole(whole) => {
+                    whole.copies = SaveProgress::Begun;
+                    add(SaveStep::SaveBytes(whole.body.clone()));
+                    if whole.listing == SaveProgress::NotBegun {
+                        whole.listing = SaveProgress::Begun;
+                        add(SaveStep::SendListing(listing, inner));
+                    }
+                }
+            }
+        }
+        save_steps
+    }
+
+    /// What to tell which workers about unsaved tables that were promised to them.
+    pub fn take_answers(&mut self) -> Vec<(Vec<WorkerId>, Handle, Fate)> {
+        std::mem::take(&mut self.answers)
+    }
+
+    /// A worker has a stub of this one's unsaved table of that `serial`. It is answered now, or when there
+    /// is news.
+    ///
+    /// A promised unsaved table goes only once it is saved, or lost. Nothing is kept to tell which, so
+    /// all up to the last lost one are called lost. That can only cost a rerun.
+    pub fn handle_inquiry(&mut self, serial: u64, asker: WorkerId) -> Option<Fate> {
+        match self.by_serial.get_mut(&serial) {
+            Some(UnsavedTable { is_lost: true, .. }) => Some(Fate::Lost),
+            Some(UnsavedTable {
+                form: Form::Whole(Whole { promised_to: Some(askers), .. }),
+                ..
+            }) => {
+                askers.extend((!askers.contains(&asker)).then_some(asker));
+                None
+            }
+            Some(_) => None,
+            None => Some(if serial > self.last_broken { Fate::Saved } else { Fate::Lost }),
+        }
+    }
+
+    /// The saver of a stub has said what became of it.
+    pub fn handle_fate(&mut self, table: &Handle, fate: Fate) {
+        let stub = self.saver(table).and(table.unsaved_table());
+        match (stub.and_then(|serial| self.by_serial.get_mut(&serial)), fate) {
+            (None, _) => {}
+            (Some(_), Fate::Saved) => self.forget_stubs_in(table),
+            (Some(stub), Fate::Lost) => {
+                stub.is_lost = true;
+                self.spread_losses();
+            }
+        }
+    }
+
+    /// Home has recorded the copies of `table`.
+    pub fn handle_copies_saved(&mut self, table: &Handle, now: Time) {
+        if let Some((bytes, since)) =
+            self.get(table).and_then(|it| Some((it.body()?.size(), it.since)))
+        {
+            self.backlog.record_save(bytes, now.saturating_sub(since));
+        }
+        self.advance(table, |whole| whole.copies = SaveProgress::Done);
+    }
+
+    /// The file that has the bytes of `table` has failed. It is then as if another worker had died with them.
+    pub fn handle_unreadable(&mut self, table: &Handle) {
+        let (Some(serial), Some((worker, _))) = (table.unsaved_table(), &self.me) else { return };
+        let unsaved_table = self.by_serial.get_mut(&serial).expect("its handle says so");
+        let saver = Saver { worker: *worker, serial, disk: None }.into();
+        let stub = Form::Stub { saver, silences: SILENCES, came_in_return: true };
+        if let Form::Whole(whole) = std::mem::replace(&mut unsaved_table.form, stub) {
+            self.backlog.remove(whole.body.size());
+        }
+        (unsaved_table.is_lost, self.last_broken) = (true, self.last_broken.max(serial));
+    }
+
+    /// Home has taken the references of `table`.
+    pub fn handle_listing_saved(&mut self, table: &Handle) {
+        self.advance(table, |whole| whole.listing = SaveProgress::Done);
+    }
+
+    /// Notes whether the stubs among `tables` are awaited for the sake of a return.
+    pub fn set_returned(&mut self, tables: &[Handle], is_returned: bool) {
+        for serial in tables.iter().filter_map(Handle::unsaved_table) {
+            if let Some(UnsavedTable { form: Form::Stub { came_in_return, .. }, .. }) =
+                self.by_serial.get_mut(&serial)
+            {
+                *came_in_return = is_returned;
+            }
+        }
+    }
+
+    /// Whether `table` is a stub that came in a return, so that a rerun of the lent task can do without it.
+    pub fn is_returned(&self, table: &Handle) -> bool {
+        matches!(
+            self.get(table),
+            Some(UnsavedTable { form: Form::Stub { came_in_return: true, .. }, .. })
+        )
+    }
+
+    pub fn is_lost(&self, table: &Handle) -> bool {
+        self.get(table).is_some_and(|unsaved_table| unsaved_table.is_lost)
+    }
+
+    fn add(&mut self, handle: Handle, form: Form, references: Option<References>, now: Time) {
+        self.serial += 1;
+        handle.set_unsaved_table(Some(self.serial));
+        let unsaved_table = UnsavedTable {
+            handle,
+            references,
+            form,
+            since: now,
+            needs_saving: false,
+            floor: self.floor,
+            orphaned: 0,
+            is_lost: false,
+        };
+        self.by_serial.insert(self.serial, unsaved_table);
+    }
+
+    fn advance(&mut self, table: &Handle, step: impl FnOnce(&mut Whole)) {
+        let Some(serial) = table.unsaved_table() else { return };
+        let unsaved_table = self.by_serial.get_mut(&serial).expect("its handle says so");
+        if let Form::Whole(whole) = &mut unsaved_table.form {
+            step(whole);
+        }
+        if unsaved_table.is_saved() {
+            self.remove_saved(serial);
+        }
+    }
+
+    /// A whole unsaved table is lost for as long as one in it is.
+    fn spread_losses(&mut self) {
+        let mut lost = FxHashSet::default();
+        for (&serial, unsaved_table) in &mut self.by_serial {
+            let has_lost = !lost.is_empty()
+                && unsaved_table
+                    .inner()
+                    .filter_map(Handle::unsaved_table)
+                    .any(|it| lost.contains(&it));
+            if let Form::Whole(whole) = &mut unsaved_table.form {
+                unsaved_table.is_lost = has_lost;
+                let askers = whole.promised_to.as_mut().filter(|it| has_lost && !it.is_empty());
+                self.answers.extend(
+                    askers.map(|it| (std::mem::take(it), unsaved_table.handle.clone(), Fate::Lost)),
+                );
+            }
+            lost.extend(unsaved_table.is_lost.then_some(serial));
+        }
+    }
+
+    /// Removes an unsaved table that is saved, and those around it that waited only for that.
+    fn remove_saved(&mut self, serial: u64) {
+        let mut next = Some(serial);
+        while let Some(serial) = next {
+            let UnsavedTable { handle, form, .. } = self.remove(serial);
+            if let Form::Whole(Whole { promised_to: Some(askers), .. }) = form {
+                self.answers.push((askers, handle, Fate::Saved));
+            }
+            next = self.by_serial.range(serial..).find(|(_, it)| it.is_saved()).map(|(&it, _)| it);
+        }
+    }
+
+    fn remove(&mut self, serial: u64) -> UnsavedTable {
+        let unsaved_table = self.by_serial.remove(&serial).expect("it was just found");
+        unsaved_table.handle.set_unsaved_table(None);
+        unsaved_table.body().inspect(|body| self.backlog.remove(body.size()));
+        unsaved_table
+    }
+}
+
+impl UnsavedTable {
+    pub fn body(&self) -> Option<&Body> {
+        self.whole().map(|whole| &whole.body)
+    }
+
+    pub fn in_memory(&self) -> Option<&Bytes> {
+        if let Body::Memory(bytes) = self.body()? { Some(bytes) } else { None }
+    }
+
+    /// Whether it is known to contain nothing.
+    pub fn is_leaf(&self) -> bool {
+        self.references.as_ref().is_some_and(Vec::is_empty)
+    }
+
+    fn whole(&self) -> Option<&Whole> {
+        if let Form::Whole(whole) = &self.form { Some(whole) } else { None }
+    }
+
+    fn inner(&self) -> impl Iterator<Item = &Handle> {
+        self.references.iter().flatten().map(|(inner, _)| inner)
+    }
+
+    fn listing(&self) -> Listing {
+        self.references.iter().flatten().map(|(inner, extent)| (inner.table(), *extent)).collect()
+    }
+
+    fn is_promised(&self) -> bool {
+        self.whole().is_some_and(|whole| whole.promised_to.is_some())
+    }
+
+    /// Whether this worker has a part of its save to do. What only waits for another worker is not.
+    fn is_busy(&self) -> bool {
+        self.needs_saving && self.whole().is_some_and(|whole| !whole.is_done())
+    }
+
+    /// One that is being saved stays, since its handle keeps the account open for that.
+    fn is_unused(&self) -> bool {
+        self.handle.users() == 1 && !self.is_busy() && (self.is_lost || !self.is_promised())
+    }
+
+    fn is_saved(&self) -> bool {
+        self.whole().is_some_and(Whole::is_done) && !self.inner().any(Handle::may_be_unsaved)
+    }
+}
+
+impl Body {
+    pub(crate) fn size(&self) -> usize {
+        match self {
+            Body::Memory(bytes) => bytes.len(),
+            Body::File(size, _) => *size,
+        }
+    }
+}
+
+impl Whole {
+    fn is_done(&self) -> bool {
+        (self.copies, self.listing) == (SaveProgress::Done, SaveProgress::Done)
+    }
+}

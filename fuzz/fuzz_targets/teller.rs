@@ -1,5 +1,0 @@
-#![no_main]
-
-libfuzzer_sys::fuzz_target!(|script: &[u8]| {
-    allback_sim::garbage::pester_teller(script);
-});

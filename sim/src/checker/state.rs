@@ -1,0 +1,106 @@
+//! The checker's own copy of each bank, which applies every entry as soon as any replica does.
+//!
+//! Together the copies are a consistent cut through the cluster, so credit can be counted over them.
+
+use std::hash::BuildHasher;
+
+use allback_bank::{Bank, Server, ServerConfig, Settings};
+use allback_protocol::BankId;
+use allback_protocol::link::Time;
+use allback_protocol::membership::Removal;
+use allback_protocol::status::Event;
+use rustc_hash::{FxBuildHasher, FxHashMap};
+
+use super::fingerprint::fingerprint;
+use crate::Report;
+
+/// Neither a difference between replicas nor lost credit goes away, so it is enough to look often.
+const COMPARE_EVERY: u64 = 32;
+const COUNT_EVERY: u64 = 8;
+
+pub(crate) struct Books(Vec<Copy>);
+
+struct Copy {
+    server: Server,
+    /// For each position, a hash of its entry and, now and then, of the state after it.
+    history: Vec<(u64, Option<u64>)>,
+    events: u64,
+}
+
+impl Books {
+    pub(super) fn new(banks: usize) -> Books {
+        let copy = |bank| {
+            let (bank, settings) = (BankId(bank as u16), Settings::default());
+            let server =
+                Server::new(ServerConfig { bank, first_bank: Vec::new(), seed: 0, settings });
+            Copy { server, history: Vec::new(), events: 0 }
+        };
+        Books((0..banks).map(copy).collect())
+    }
+
+    pub fn bank(&self, bank: BankId) -> &Bank {
+        self.0[usize::from(bank.0)].server.bank()
+    }
+
+    /// Checks a replica that has applied `entry`. If it was the first to, gives what happened.
+    pub(super) fn compare(
+        &mut self,
+        id: BankId,
+        replica: &Bank,
+        entry: &[u8],
+        report: &mut Report,
+    ) -> Vec<Event> {
+        let copy = &mut self.0[usize::from(id.0)];
+        let (position, hash) = (replica.position(), FxBuildHasher.hash_one(entry));
+        let is_new = position > copy.history.len() as u64;
+        let sample = |bank| position.is_multiple_of(COMPARE_EVERY).then(|| fingerprint(bank));
+        if is_new {
+            copy.server.apply(entry, Time::ZERO);
+            copy.history.push((hash, sample(copy.server.bank())));
+            report.entries += 1;
+            report.spilled_entries += u64::from(copy.server.bank().spilled_tasks() > 0);
+            report.trail = FxBuildHasher.hash_one((report.trail, hash));
+        }
+        let (entry, state) = copy.history[position as usize - 1];
+        assert!(entry == hash, "P7: bank {id} applied two different entries at {position}");
+        assert!(state == sample(replica), "P7: the replicas of bank {id} differ at {position}");
+        if !is_new {
+            return Vec::new();
+        }
+        let events: Vec<_> = copy.server.bank().events(copy.events).cloned().collect();
+        copy.events += events.len() as u64;
+        if report.entries.is_multiple_of(COUNT_EVERY) {
+            self.count_credit();
+        }
+        events
+    }
+
+    /// For each account and issuer, the credit that is out must be the credit that is held.
+    pub fn count_credit(&self) {
+        let mut balances = FxHashMap::<_, i128>::default();
+        let banks = (0..self.0.len() as u16).map(BankId);
+        let removal = |id| self.bank(BankId::FIRST).removal(id);
+        for bank in banks.clone().map(|id| self.bank(id)) {
+            assert!(bank.is_in_balance(), "credit: a balance differs from the ledger");
+        }
+        // The ledgers balance again, without the lost banks, once their loss has been counted.
+        if banks.clone().any(|id| removal(id) == Some(Removal::Recounting)) {
+            return;
+        }
+        for id in banks.filter(|&id| removal(id) != Some(Removal::WrittenOff)) {
+            let bank = self.bank(id);
+            for (account, issuer, units) in
+                bank.credit_out(|to, lane| self.bank(to).received(id, lane))
+            {
+                *balances.entry((account, issuer)).or_default() += units as i128;
+            }
+            for (account, issuer, units) in
+                bank.credit_held(|to, lane| self.bank(to).received(id, lane))
+            {
+                *balances.entry((account, issuer)).or_default() -= units as i128;
+            }
+        }
+        balances.retain(|_, balance| *balance != 0);
+        assert!(balances.is_empty(), "credit: more is out than is held, by {balances:?}");
+    }
+}
