@@ -272,7 +272,7 @@ impl Ledger {
     }
 
     /// Gives up one account's books, for another bank to [adopt](Ledger::adopt). Settle first.
-    pub fn transfer_accounts(&mut self) -> Option<Books> {
+    pub fn take_books(&mut self) -> Option<Books> {
         let &(account, _) = self.books.keys().next()?;
         let books = std::iter::from_fn(|| {
             let entry = self.books.first_entry().filter(|entry| entry.key().0 == account)?;

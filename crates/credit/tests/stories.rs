@@ -44,7 +44,7 @@ fn a_bank_that_is_lost_while_it_hands_over_leaves_each_account_moved_or_not() {
     let [mut successor, mut lost] = [0, 1].map(|bank| Ledger::new(BankId(bank), 8));
     let (mut moved, mut stayed) = (lost.open(), lost.open());
     let _gone = [lost.split(&mut moved), lost.split(&mut stayed)];
-    successor.adopt(lost.transfer_accounts().unwrap());
+    successor.adopt(lost.take_books().unwrap());
 
     write_off_bank_1(&mut successor, [&moved, &stayed]);
     assert_eq!(successor.settle(), []);

@@ -24,7 +24,7 @@ pub(crate) struct Slots {
 #[must_use = "the worker runs one task too many until this is given back"]
 pub struct Leave {
     since: Time,
-    is_voter: bool,
+    keeps_slot: bool,
     has_bytes_since: Option<Time>,
 }
 
@@ -63,9 +63,9 @@ impl Slots {
 
     /// Frees the slot of a run that begins to wait for bytes, unless `limit` runs are out already.
     pub fn leave(&mut self, limit: u32, now: Time) -> Leave {
-        let is_voter = self.out >= limit;
-        *if is_voter { &mut self.seated } else { &mut self.out } += 1;
-        Leave { since: now, is_voter, has_bytes_since: None }
+        let keeps_slot = self.out >= limit;
+        *if keeps_slot { &mut self.seated } else { &mut self.out } += 1;
+        Leave { since: now, keeps_slot, has_bytes_since: None }
     }
 
     /// Whether a run that has its bytes can go on, when so many are `running` on so many `slots`.
@@ -83,7 +83,7 @@ impl Slots {
         now: Time,
     ) -> Result<(Time, Time), Leave> {
         let has_bytes_since = leave.has_bytes_since.unwrap_or(now);
-        if leave.is_voter {
+        if leave.keeps_slot {
             self.seated -= 1;
         } else {
             self.returning += u32::from(leave.has_bytes_since.is_none());

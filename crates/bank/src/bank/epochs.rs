@@ -217,7 +217,7 @@ impl Epochs {
     }
 
     /// Gives up a share, for the successor of a retiring bank to hold back instead.
-    pub(super) fn transfer_accounts(&mut self) -> Option<Share> {
+    pub(super) fn take_share(&mut self) -> Option<Share> {
         let mut epoch = self.held_back.first_entry()?;
         let share = epoch.get_mut().pop();
         if epoch.get().is_empty() {

@@ -35,7 +35,7 @@ pub(super) struct Retirement {
     ended: BTreeSet<(BankId, Lane)>,
     /// At the retiring bank, while it sends its accounts: the records of those that are left. Its own
     /// catalog is empty by then, and so knows of no table that has closed, and has no copy deleted.
-    estate: Option<Catalog>,
+    untransferred: Option<Catalog>,
     /// At the first bank: who has said `Vacated`, and waits for its turn.
     vacated: BTreeSet<BankId>,
     /// At the first bank: who has said `Finished`.
@@ -64,7 +64,7 @@ pub(in crate::bank) struct TransferredAccount {
 impl Retirement {
     /// Whether some of this bank's books have gone, so that no credit may move in the rest.
     pub fn is_transferring(&self) -> bool {
-        self.estate.is_some()
+        self.untransferred.is_some()
     }
 
     pub fn vacated(&mut self, bank: BankId) {
@@ -119,7 +119,7 @@ impl Bank {
         }
     }
 
-    /// The marks of goals do not move, so a bank that has any stays until their jobs are over.
+    /// Seen keys do not move, so a bank that has any stays until their jobs are over.
     pub(super) fn next_to_hand_over(&self) -> Option<BankId> {
         let mut vacated = self.removals.retirement.vacated.iter().copied();
         let next = vacated.find(|&bank| !self.goals.is_owner(bank))?;
@@ -178,12 +178,12 @@ impl Bank {
                 return false;
             }
         }
-        let estate = self.removals.retirement.estate.take();
-        let mut estate = estate.unwrap_or_else(|| std::mem::take(&mut self.catalog));
+        let untransferred = self.removals.retirement.untransferred.take();
+        let mut untransferred = untransferred.unwrap_or_else(|| std::mem::take(&mut self.catalog));
         while !budget.is_spent() {
-            let Some(books) = self.ledger.transfer_accounts() else { return true };
+            let Some(books) = self.ledger.take_books() else { return true };
             let account = books.account();
-            let (record, contents) = (estate.close(account), self.contents.remove(account));
+            let (record, contents) = (untransferred.close(account), self.contents.remove(account));
             let transfer =
                 TransferredAccount { books, record, contents, scope: self.scopes.remove(account) };
             let bytes = transfer.scope.as_ref().map_or(0, Scope::bytes)
@@ -191,7 +191,7 @@ impl Bank {
             budget.spend(TRANSFER_UNITS + transfer.shares().count(), bytes);
             self.tell_first_bank(RemovalMessage::TransferredAccount(transfer.into()));
         }
-        self.removals.retirement.estate = Some(estate);
+        self.removals.retirement.untransferred = Some(untransferred);
         false
     }
 
@@ -204,7 +204,7 @@ impl Bank {
             if let Some(task) = waiting.next() {
                 budget.spend(1, task.memory_size().1);
                 successor.push(Lane::Work, &Item::Task(Place::Anywhere, task));
-            } else if let Some(share) = self.epochs.transfer_accounts() {
+            } else if let Some(share) = self.epochs.take_share() {
                 budget.spend(1, 0);
                 successor.push(Lane::Credit, &Item::HeldBack(share));
             } else {
