@@ -15,13 +15,13 @@ again at 1.5 MB as at 768 KB.
 | Lineage, as in Ray: log at once, and run the putter again if the bytes are lost. | It needs the same bytes twice, which a prover with a time limit does not give. Not built. |
 | **Hold only the run that needs the table, and what descends from it.** | Chosen. Every put by a task is then a draft. |
 
-A [**hold**](../crates/worker/src/holds.rs) is a loan from a worker to itself, so it needed no new way to count, merge or drop work. The rest followed.
+A [**hold**](../crates/worker/src/tasks/holds.rs) is a loan from a worker to itself, so it needed no new way to count, merge or drop work. The rest followed.
 
 - **Readers use the store.** The putter [offers](../crates/store/src/unsaved.rs) its bytes as if they were a saved copy, so chunks, hashes, the shared cache and partial reads all apply. That replaced the transfer in datagrams.
   Only a few readers are served, since they share a link with the save. The others wait for the copies.
 - **Returns may carry stubs.** That was a flaw of the model while it could hold up the owner's commit for ever. A hold can be given up, which only runs its task again.
 - **A datagram lists two levels of references,** and a stub stands for all below. Its saver says when that is saved. So a line of tables that each contain the last carries the same on every hop.
-- **[Renewals](../crates/worker/src/renewals.rs) go down the line,** which would otherwise halt a second ahead of the log. They had gained nothing while saves took milliseconds.
+- **[Renewals](../crates/worker/src/tasks/renewals.rs) go down the line,** which would otherwise halt a second ahead of the log. They had gained nothing while saves took milliseconds.
 - **A put waits for what exceeds three seconds of saving,** by its worker's [own measure](../crates/worker/src/backlog.rs). That bounds the work that dies with the worker, and the wait for the verdict after the last task.
 
 ## Figures

@@ -7,7 +7,7 @@ other jobs' tasks with it. Tasks that erred together could do the same.
 **Found by** reading what goes into a commit.
 
 **The fix.** A cancelled task that carries tables waits in line, and each commit takes about 100,000 tables' worth. An erring task's tables count
-toward its commit's room too. The test is in `crates/worker/src/cut.rs`.
+toward its commit's room too. The test is in `crates/worker/src/tasks/cut.rs`.
 
 **Again, with loans.** A cancelled task that is on loan has its tables held back, and those went into the next commit all at once. They now wait
 in the same line, and are held back by the commit that gives their task up. Until then its shares cover them.

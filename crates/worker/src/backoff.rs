@@ -8,7 +8,7 @@ use allback_protocol::commit::{Hindrance, OFTEN_HINDERED};
 use allback_protocol::link::Time;
 use allback_protocol::task::Place;
 
-use crate::holds::Step;
+use crate::tasks::Step;
 use crate::tasks::Tasks;
 
 const FIRST_WAIT: Duration = Duration::from_millis(250);
@@ -29,11 +29,11 @@ impl Backoff {
         Backoff { waiting: Vec::new(), handed_back: Vec::new(), away_key: seed }
     }
 
-    /// The run of the task in `held[at]` was stopped for this `reason`.
+    /// The run of the task in `tasks[at]` was stopped for this `reason`.
     pub fn add(&mut self, tasks: &mut Tasks, at: usize, reason: String, now: Time) {
         // A task that no bank knows of has not run before, and its bank starts counting with its next run.
-        let Some(task) = tasks.held[at].id else { return self.pass_on(tasks, at, now) };
-        let doublings = tasks.held[at].hindered.checked_sub(OFTEN_HINDERED);
+        let Some(task) = tasks[at].id else { return self.pass_on(tasks, at, now) };
+        let doublings = tasks[at].hindered.checked_sub(OFTEN_HINDERED);
         let wait = doublings.map(|n| (FIRST_WAIT * (1 << n.min(8))).min(LONGEST_WAIT));
         self.waiting.push((now + wait.unwrap_or_default(), at, Hindrance::new(task, reason)));
         self.hand_back(tasks, now, now);
@@ -72,5 +72,5 @@ impl Backoff {
 }
 
 fn is_at(tasks: &Tasks, at: usize, id: TaskId) -> bool {
-    tasks.held.get(at).is_some_and(|task| task.id == Some(id))
+    tasks.get(at).is_some_and(|task| task.id == Some(id))
 }

@@ -78,7 +78,8 @@ impl Borrower {
     }
 
     /// Clears the epochs that it has stopped relying on.
-    pub fn clear_epochs(&mut self, Tasks { speculations, tables, .. }: &Tasks, fleet: &Fleet) {
+    pub fn clear_epochs(&mut self, tasks: &Tasks, fleet: &Fleet) {
+        let (speculations, tables) = (tasks.speculations(), &tasks.tables);
         if self.epoch().is_none_or(|epoch| self.cleared.all >= epoch) {
             return;
         }
@@ -162,12 +163,7 @@ impl Borrower {
 
     /// Lets go of the speculations that have ended, and returns those that were on loan.
     pub fn return_ended(&mut self, tasks: &mut Tasks, fleet: &mut Fleet, me: WorkerId) {
-        let tables = &mut tasks.tables;
-        if !tasks.speculations.ended.is_empty() {
-            tables.unsaved_tables.forget_unused();
-        }
-        let free = tasks.speculations.ended.extract_if(.., |it| it.speculation.give_back(tables));
-        for Ended { speculation, claimed, unsaved_tables } in free {
+        for Ended { speculation, claimed, unsaved_tables } in tasks.take_ended() {
             let (Cover::Loan { id, owner, .. }, Some(claimed)) = (speculation.cover, claimed)
             else {
                 continue;

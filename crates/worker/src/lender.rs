@@ -13,12 +13,10 @@ use bytes::Bytes;
 
 use crate::call::Call;
 use crate::fleet::Fleet;
-use crate::speculation::{Cover, Speculation};
+use crate::speculation::{Cover, MAX_LEAD, Speculation};
 use crate::tasks::{State, Tasks};
 use crate::unsaved_tables::STUB_BYTES;
 
-/// No line of descent runs further ahead of the log than this. It bounds the work that a loss wastes.
-pub(crate) const MAX_LEAD: Duration = Duration::from_secs(1);
 /// Every return of a loan's descendants goes to one owner. A chain may pass this on undiminished, but a
 /// tree that spreads uses it up and finds new owners, or thousands of returns would swamp one worker.
 const BREADTH: u8 = 8;
@@ -87,11 +85,11 @@ impl Lender {
         Lender { serial, owned, early, put_off, taken_back, first_reminder: Time::MAX }
     }
 
-    /// Whether the task in `held[at]` can be lent.
+    /// Whether the task in `tasks[at]` can be lent.
     pub fn can_lend(tasks: &Tasks, at: usize, now: Time) -> bool {
-        let (call, speculation) = (&tasks.held[at].call, tasks.speculation_of(at));
+        let (call, speculation) = (&tasks[at].call, tasks.speculation_of(at));
         let unsaved_tables = call.tables.iter().filter(|table| table.may_be_unsaved()).count();
-        tasks.held[at].id.is_none()
+        tasks[at].id.is_none()
             && call.bytes() <= MAX_TASK_BYTES
             && speculation.is_none_or(|speculation| now < speculation.halts_at)
             && STUB_BYTES * unsaved_tables <= MAX_SENT_TABLES_BYTES
@@ -108,7 +106,7 @@ impl Lender {
         mut terms: Terms,
         now: Time,
     ) {
-        debug_assert!(tasks.held[at].id.is_none());
+        debug_assert!(tasks[at].id.is_none());
         let breadth_left = |speculation: &Speculation| match speculation.cover {
             Cover::Loan { breadth, .. } => {
                 (usize::from(breadth) / (speculation.lent.len() + 1)) as u8
@@ -138,8 +136,7 @@ impl Lender {
             }
         };
         self.serial += 1;
-        let (id, task) =
-            (LoanId { lender: terms.lender, serial: self.serial }, &tasks.held[at].call);
+        let (id, task) = (LoanId { lender: terms.lender, serial: self.serial }, &tasks[at].call);
         let (term_us, lead_us) = (term.as_micros() as u32, lead.as_micros() as u32);
         let loan = Loan {
             id,
@@ -191,7 +188,7 @@ impl Lender {
 
     /// Takes the returns that were put off, if there is room by now.
     pub fn resume(&mut self, tasks: &mut Tasks, floor: Epoch, now: Time) {
-        if !self.put_off.is_empty() && !tasks.changes.is_full() {
+        if !self.put_off.is_empty() && !tasks.changes().is_full() {
             let waiting = std::mem::take(&mut self.put_off);
             self.settle_all(tasks, waiting, floor, now);
         }
@@ -227,20 +224,20 @@ impl Lender {
         let loan = back.loan;
         let owned = self.owned.get(&loan).copied().filter(|owned| is_out(tasks, loan, owned));
         let Some(owned @ Owned { at, halts_at, due_at, .. }) = owned else { return Vec::new() };
-        if tasks.changes.is_full() {
+        if tasks.changes().is_full() {
             self.owned.insert(loan, Owned { answer: LoanState::PutOff, ..owned });
             self.put_off.push(datagram.clone());
             return Vec::new();
         }
         self.owned.remove(&loan);
-        if !stays_within(&back, &tasks.held[at].call, floor) {
+        if !stays_within(&back, &tasks[at].call, floor) {
             // A loan has only one return, so asking again would not help, and the borrower did no wrong.
             self.taken_back.expired += 1;
             tasks.take_back(at);
             return Vec::new();
         }
         for (claim, task) in &back.claimed {
-            tasks.renew(tasks.held[at].speculation, *claim, &task.tables, halts_at, now);
+            tasks.renew(tasks[at].speculation, *claim, &task.tables, halts_at, now);
         }
         let (mut next, epoch) = (Vec::new(), owned.epoch.min(back.epoch));
         for (loan, borrower, at) in tasks.take_return(at, back, now) {
@@ -287,7 +284,7 @@ impl Lender {
                 return false;
             }
             let unsaved_tables = unsaved_tables_of(tasks, at, now);
-            let (task, lead_us) = (tasks.held[at].call.spawn(), REMIND.as_micros() as u32);
+            let (task, lead_us) = (tasks[at].call.spawn(), REMIND.as_micros() as u32);
             let again = Loan {
                 id,
                 owner: me,
@@ -327,12 +324,12 @@ impl Lender {
 /// Whether the task is still waiting for this return. It may have been cancelled, or its speculation
 /// dropped.
 fn is_out(tasks: &Tasks, loan: LoanId, owned: &Owned) -> bool {
-    tasks.held.get(owned.at).is_some_and(|task| task.state == State::Lent(loan))
+    tasks.get(owned.at).is_some_and(|task| task.state == State::Lent(loan))
 }
 
-/// The unsaved tables that must travel with the task in `held[at]`.
+/// The unsaved tables that must travel with the task in `tasks[at]`.
 fn unsaved_tables_of(tasks: &mut Tasks, at: usize, now: Time) -> Vec<SentTable> {
-    let tables = &tasks.held[at].call.tables;
+    let tables = &tasks[at].call.tables;
     if !tables.iter().any(|table| table.may_be_unsaved()) {
         return Vec::new();
     }
@@ -435,7 +432,7 @@ mod tests {
     fn a_return_from_a_cleared_epoch_has_its_task_placed_again_at_once() {
         let mut owner = Owner::new();
         owner.get_back(vec![AccountId::new(BankId::FIRST, 1)], 4);
-        assert_eq!((owner.1.held.len(), owner.1.changes.sent.len()), (0, 1));
+        assert_eq!((owner.1.outside_speculations(), owner.1.changes().sent.len()), (0, 1));
         assert_eq!(owner.wait(), (TakeBacks { expired: 1, ..TakeBacks::default() }, true));
     }
 
@@ -443,11 +440,11 @@ mod tests {
     fn a_return_waits_for_as_long_as_the_next_commit_is_full() {
         const FULL: usize = 1 << 30;
         let mut owner = Owner::new();
-        owner.1.changes.bytes += FULL;
+        owner.1.changes_in(None).bytes += FULL;
         owner.get_back(Vec::new(), 3);
         assert_eq!(owner.wait(), (TakeBacks::default(), true));
-        owner.1.changes.bytes -= FULL;
+        owner.1.changes_in(None).bytes -= FULL;
         owner.0.resume(&mut owner.1, 3, 2 * GIVE_UP);
-        assert_eq!((owner.0.remembered(), owner.1.changes.sent.len()), (0, 1));
+        assert_eq!((owner.0.remembered(), owner.1.changes().sent.len()), (0, 1));
     }
 }

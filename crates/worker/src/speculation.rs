@@ -1,25 +1,30 @@
 //! Speculations: work on this worker that its bank does not know of, and that may never count.
 //!
 //! A speculation begins with one task that came in a loan, or with the effects of a run that is
-//! [held](crate::holds), and has their descendants for as long as they stay here. It keeps its own
+//! [held](crate::tasks::holds), and has their descendants for as long as they stay here. It keeps its own
 //! [`Changes`], so that it can be returned to the loan's owner, merged into this worker's state, or
 //! dropped, each as a whole.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use allback_protocol::WorkerId;
 use allback_protocol::link::Time;
 use allback_protocol::loan::{Epoch, LoanId, SentTable};
 use allback_protocol::task::Label;
+use allback_protocol::{TableId, WorkerId};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use crate::call::Handles;
 use crate::changes::{Changes, Sent};
 use crate::handles::Tables;
-use crate::holds::Awaited;
+
 use crate::{Handle, handles};
 
+/// No line of descent runs further ahead of the log than this. It bounds the work that a loss wastes.
+pub(crate) const MAX_LEAD: Duration = Duration::from_secs(1);
+/// No task starts that descends from a hold of this age. It bounds the work that dies with a worker.
+pub(crate) const MAX_HOLD: Duration = Duration::from_secs(5);
 /// A claim that is not confirmed in this time probably never will be. If it is, its task runs again.
 pub(crate) const CLAIM_PATIENCE: Duration = Duration::from_secs(4);
 
@@ -85,6 +90,45 @@ pub(crate) struct Speculations {
     /// No open speculation ends before this.
     first_end: Time,
     pub ended: Vec<Ended>,
+}
+
+/// The unsettled tables that something waits for.
+pub(crate) struct Awaited {
+    tables: BTreeMap<TableId, Handle>,
+    since: Time,
+}
+
+impl Awaited {
+    /// Begins to settle `handles`, as far as they are not.
+    pub fn new<'a>(
+        handles: impl Iterator<Item = &'a Handle>,
+        tables: &mut Tables,
+        now: Time,
+    ) -> Self {
+        let unsettled = handles.filter(|handle| !handle.is_settled());
+        let awaited: BTreeMap<_, _> = unsettled.map(|it| (it.table(), it.clone())).collect();
+        awaited.values().for_each(|handle| tables.settle(handle, now));
+        Awaited { tables: awaited, since: now }
+    }
+
+    pub fn handles(&self) -> impl Iterator<Item = &Handle> {
+        self.tables.values()
+    }
+
+    pub fn contains(&self, table: &Handle) -> bool {
+        self.tables.contains_key(&table.table())
+    }
+
+    pub fn is_overdue(&self, now: Time) -> bool {
+        now >= self.since + MAX_HOLD
+    }
+
+    pub fn is_over(&mut self) -> bool {
+        while let Some(first) = self.tables.first_entry().filter(|it| it.get().is_settled()) {
+            first.remove();
+        }
+        self.tables.is_empty()
+    }
 }
 
 impl Speculation {

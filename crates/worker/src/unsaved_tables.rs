@@ -1,7 +1,7 @@
 //! Unsaved tables: tables that are in use, though they are not saved yet.
 //!
 //! A task's put takes a [reserved id](crate::reserved_ids) and keeps the bytes here, whatever their size.
-//! The unsaved table is saved when a [hold](crate::holds) waits for it, or when it has lived long. Most
+//! The unsaved table is saved when a [hold](crate::tasks::holds) waits for it, or when it has lived long. Most
 //! are dropped before either, and never reach a disk. A table is **saved** once home has its copies and
 //! its references on record, and all that it contains is saved. A handle without an unsaved table is
 //! one to such a table.

@@ -7,7 +7,7 @@
 use allback_protocol::link::Time;
 
 use super::Worker;
-use crate::tasks::State;
+
 use crate::{Effects, Run};
 
 impl Worker {
@@ -26,7 +26,7 @@ impl Worker {
     /// Starts the next task without a slot.
     pub fn start_ahead(&mut self, now: Time) -> Option<Run> {
         let is_working = self.lifecycle.is_working() && self.session.has_lease(now);
-        if !is_working || self.tasks.quarantine.is_on() || self.tasks.startable(1) == 0 {
+        if !is_working || self.tasks.quarantine().is_on() || self.tasks.startable(1) == 0 {
             return None;
         }
         let run = self.start_next(now)?;
@@ -45,10 +45,8 @@ impl Worker {
     pub fn finish_late(&mut self, run: Run, effects: &mut Effects, now: Time) {
         self.slots.end_ahead();
         // Its waits before and after say nothing of how long such tasks take.
-        if let (State::Running { since }, Some(took)) =
-            (&mut self.tasks.held[run.0].state, effects.took)
-        {
-            *since = now.saturating_sub(took).max(*since);
+        if let Some(took) = effects.took {
+            self.tasks.move_start(&run, |since| now.saturating_sub(took).max(since));
         }
         self.finish(run, effects, now);
     }
@@ -62,7 +60,7 @@ impl Worker {
     pub fn put_back(&mut self, run: Run, now: Time) {
         self.slots.end_ahead();
         if let Some((at, _)) = self.tasks.stop(run, None) {
-            self.tasks.enqueue(at, self.tasks.held[at].keyed);
+            self.tasks.enqueue(at, self.tasks[at].keyed);
         }
         self.settle_loans(now);
     }

@@ -7,7 +7,7 @@ use allback_sched::tuning::{MAX_SUMMARY_DEPTH, SUMMARY_INTERVAL};
 use allback_sched::{News, Shed};
 
 use super::{Stage, Told, Worker};
-use crate::tasks::Tasks;
+
 use crate::ticket::Ticket;
 
 /// How many tasks may wait on a worker at a commit, unless it is hungrier. The rest wait at its bank.
@@ -26,11 +26,12 @@ impl Worker {
 
     /// What a commit would say now, if anything.
     fn news(&self) -> Option<News> {
-        let Tasks { changes, staging, queue, tables, .. } = &self.tasks;
+        let (changes, queue) = (self.tasks.changes(), self.tasks.queue());
         let has_caller = self.requests.has_ready()
-            || tables.wants_any()
+            || self.tasks.tables.wants_any()
             || self.can_leave()
-            || !(staging.is_empty() && changes.offers.is_empty());
+            || self.tasks.is_staging()
+            || !changes.offers.is_empty();
         let has_less = self.load() < self.told.load;
         let has_any = has_caller
             || !changes.is_empty()
@@ -117,27 +118,25 @@ impl Worker {
 
     /// How many tasks run or wait here.
     fn load(&self) -> usize {
-        (self.tasks.running - self.tasks.abandoned) as usize + self.tasks.queue.len()
+        (self.tasks.running() - self.tasks.abandoned()) as usize + self.tasks.queue().len()
     }
 
     /// How far that is from the number of tasks that the bank will have here after this commit.
     fn extra_load(&self) -> i32 {
-        let Tasks { held, abandoned, speculations, holds, .. } = &self.tasks;
-        let logged = held.len() - *abandoned as usize - speculations.live();
-        let stuck = (holds.len() + self.backoff.len()).saturating_sub(MAX_HELD);
-        (self.load() + stuck) as i32 - logged as i32
+        let stuck = (self.tasks.holds().len() + self.backoff.len()).saturating_sub(MAX_HELD);
+        (self.load() + stuck) as i32 - self.tasks.outside_speculations() as i32
     }
 
     /// What waits here, if it is time to say so.
     fn summary(&mut self, now: Time) -> Option<QueueSummary> {
         // The last word before a silence must be that nothing waits.
-        if now < self.summary_at && !self.tasks.queue.is_empty() {
+        if now < self.summary_at && !self.tasks.queue().is_empty() {
             return None;
         }
         self.summary_at = now + SUMMARY_INTERVAL;
-        self.tasks.turns.retain(self.tasks.queue.jobs());
+
         let WorkerDemand { width, want } = self.timing.demand(self.width(), 3 * SUMMARY_INTERVAL);
-        Some(self.tasks.queue.summary((want - width).clamp(1, MAX_SUMMARY_DEPTH.max(width))))
+        Some(self.tasks.summarize((want - width).clamp(1, MAX_SUMMARY_DEPTH.max(width))))
     }
 
     fn demand_changed(&self) -> bool {

@@ -12,7 +12,6 @@ use allback_protocol::{AccountId, BankId};
 
 use super::{Event, Outcome, Stage, Worker};
 use crate::Ticket;
-use crate::tasks::Tasks;
 
 /// How often to look whether the last handle to a kept table has gone.
 const SWEEP: Duration = Duration::from_millis(100);
@@ -27,8 +26,7 @@ impl Worker {
         match message.filter(|_| self.lifecycle.stage() != Stage::Ended) {
             Some(FromBank::Welcome { cluster, position, worker: Some(worker) }) => {
                 self.cancellations = Default::default();
-                self.tasks.throttled.clear();
-                self.tasks.prolific.clear();
+                self.tasks.set_throttled(Vec::new());
                 self.watch.handle_new_link(now);
                 if self.session.handle_welcome(cluster, position, worker, now) {
                     self.events.push_back(Event::Joined(cluster, worker));
@@ -62,7 +60,7 @@ impl Worker {
                 of_first_bank.for_each(|(_, changes)| self.bounds.handle_changes(changes));
                 if self.session.has_inbox() {
                     self.borrower.handle_epoch(news.epoch);
-                    self.tasks.renewals.epoch = self.borrower.epoch().unwrap_or_default();
+                    self.tasks.set_epoch(self.borrower.epoch().unwrap_or_default());
                     self.fleet.handle_news(news);
                     self.fleet.note_floor(self.borrower.floor());
                 }
@@ -71,14 +69,10 @@ impl Worker {
                 self.bank_stats.record_demand(demand);
                 self.handle_shed(keep, now);
             }
-            Some(FromBank::ShedSuspects) if self.tasks.running > 0 => self.tasks.shed_suspects(),
+            Some(FromBank::ShedSuspects) if self.tasks.running() > 0 => self.tasks.shed_suspects(),
             Some(FromBank::Cancelled(accounts)) => self.handle_cancelled(accounts),
             Some(FromBank::Ended(accounts)) => self.cancellations.forget(&accounts),
-            Some(FromBank::Throttled(jobs)) => {
-                self.tasks.prolific.retain(|job| jobs.contains(job));
-                self.tasks.throttled = jobs;
-                self.tasks.shed_throttled();
-            }
+            Some(FromBank::Throttled(jobs)) => self.tasks.set_throttled(jobs),
             Some(FromBank::Pass(pass)) => {
                 self.tasks.pass(pass);
                 self.summary_at = now;
@@ -113,7 +107,7 @@ impl Worker {
     /// Does what has fallen due, a commit above all. It is cheap to call early.
     pub fn handle_timeout(&mut self, now: Time) {
         self.session.handle_timeout(now);
-        self.timing.handle_timeout(self.tasks.running, self.on_threads(), now);
+        self.timing.handle_timeout(self.tasks.running(), self.on_threads(), now);
         if now >= self.sweep_at {
             self.sweep_tables(now);
             self.sweep_at = now + SWEEP;
@@ -123,18 +117,17 @@ impl Worker {
         self.backoff.hand_back(&mut self.tasks, until, now);
         self.lifecycle.handle_timeout(now);
         if self.lifecycle.is_draining() {
-            self.shed_all();
+            self.tasks.shed_all(|table| self.spread.successor(table));
             self.tasks.shed_suspects();
         }
         self.tend_loans(now);
-        if let Some(accounts) = self.watch.poll(self.tasks.speculations.labels(), now) {
+        if let Some(accounts) = self.watch.poll(self.tasks.speculations().labels(), now) {
             self.session.send(&ToBank::Watch(accounts), now);
         }
         self.tend_tables(now);
         if self.lifecycle.is_draining() {
-            let Tasks { held, abandoned, speculations, tables, .. } = &self.tasks;
-            let is_saving = self.saves_are_quick && tables.unsaved_tables.has_promises();
-            if held.len() == *abandoned as usize && speculations.len() == 0 && !is_saving {
+            let is_saving = self.saves_are_quick && self.tasks.tables.unsaved_tables.has_promises();
+            if self.tasks.is_drained() && !is_saving {
                 self.lifecycle.advance(Stage::Leaving);
             }
         }
@@ -149,7 +142,7 @@ impl Worker {
         let sweep_at =
             (self.needs_sweeps() || self.lifecycle.is_draining()).then_some(self.sweep_at);
         let has_news = self.tasks.tables.unsaved_tables.has_save_steps() || !self.events.is_empty();
-        let tables_at = if has_news { Time::ZERO } else { self.tasks.holds.poll_timeout() };
+        let tables_at = if has_news { Time::ZERO } else { self.tasks.holds().poll_timeout() };
         let first = self.session.poll_timeout().min(self.tasks.stopwatch.poll_timeout());
         let first = first.min(self.backoff.poll_timeout());
         let first = first.min(self.slots.poll_timeout());
@@ -174,11 +167,8 @@ impl Worker {
 
     /// How much it keeps for tasks, tables and jobs. Once those are gone, this comes down to zero.
     pub fn remembered(&self) -> usize {
-        let Tasks { held, queue, tables, staging, changes, .. } = &self.tasks;
-        let tasks = held.len() + queue.len() + staging.len() + changes.bytes;
-        let loans =
-            self.lender.remembered() + self.borrower.remembered() + self.tasks.speculations.len();
-        tasks + loans + tables.remembered() + self.cancellations.len() + self.bounds.remembered()
+        let loans = self.lender.remembered() + self.borrower.remembered();
+        self.tasks.remembered() + loans + self.cancellations.len() + self.bounds.remembered()
     }
 
     /// Where the bank's replicas are, as far as is known.
@@ -216,14 +206,14 @@ impl Worker {
             }
             if let Some(serial) = task.claim {
                 // The speculation that ran it is lost, but what that lent to others may be running still.
-                let lost = self.tasks.speculations.claimed_as(serial);
+                let lost = self.tasks.speculations().claimed_as(serial);
                 let flushes = self.tasks.drop_speculations(lost.into_iter().collect());
                 self.refuse_flushes(flushes);
-                self.tasks.changes.hold_back(task.tables.iter().copied());
+                self.tasks.changes_in(None).hold_back(task.tables.iter().copied());
             }
             self.was_fed |= !task.keyed;
             if self.cancellations.covers(&task.label) {
-                self.tasks.changes.given_up.push(id);
+                self.tasks.refuse(id);
             } else {
                 self.tasks.deliver(id, task);
             }

@@ -75,11 +75,11 @@ impl Worker {
     /// Lends what waits to be placed, and returns the loans that have ended.
     pub(super) fn settle_loans(&mut self, now: Time) {
         let Some(me) = self.session.id() else { return };
-        while let Some(at) = self.tasks.placing.pop() {
+        while let Some(at) = self.tasks.next_to_place() {
             self.place(at, me, now);
         }
-        self.tasks.renewals.send(&mut self.fleet);
-        if self.tasks.speculations.len() > 0 {
+        self.tasks.send_renewals(&mut self.fleet);
+        if self.tasks.speculations().len() > 0 {
             let flushes = self.tasks.end_speculations(now);
             self.refuse_flushes(flushes);
             self.borrower.return_ended(&mut self.tasks, &mut self.fleet, me);
@@ -100,13 +100,13 @@ impl Worker {
 
     pub(super) fn loans_due_at(&self) -> Time {
         let Worker { fleet, lender, borrower, tasks, .. } = self;
-        let ends = tasks.speculations.poll_timeout().min(lender.poll_timeout());
+        let ends = tasks.speculations().poll_timeout().min(lender.poll_timeout());
         ends.min(fleet.poll_timeout()).min(borrower.poll_timeout())
     }
 
     /// Sends a new task where the scheduler says, as far as that is safe.
     fn place(&mut self, at: usize, me: WorkerId, now: Time) {
-        let Call { label, place, .. } = self.tasks.held[at].call;
+        let Call { label, place, .. } = self.tasks[at].call;
         let is_away = matches!(place, Place::Away(_));
         let home = match place {
             Place::Key(key) | Place::Away(key) => match self.fleet.worker_for(key, me, is_away) {
@@ -140,7 +140,7 @@ impl Worker {
             && self.fleet.trades_with(lender.bank)
             && self.session.has_lease(now)
             && !self.cancellations.covers(&label)
-            && self.tasks.speculations.len() < MAX_SPECULATIONS;
+            && self.tasks.speculations().len() < MAX_SPECULATIONS;
         let mut decision = if is_wanted { Decision::Take } else { Decision::Refuse };
         if is_wanted {
             let (policy, here) = self.consult();

@@ -187,7 +187,7 @@ impl Worker {
     /// Whether it knows the type of such a task, in the same shape and version.
     #[inline]
     pub fn can_run(&self, kind: Kind) -> bool {
-        self.tasks.types.contains(kind)
+        self.tasks.can_run(kind)
     }
 
     /// Asks something of the bank. `tables` are those that the request names.
@@ -242,10 +242,8 @@ impl Worker {
     /// A bank can blame only a task that it knows. So a suspect that is here on loan is claimed, and
     /// the last commit waits until it has been passed here, or is known to be an orphan.
     pub fn crash(&mut self, cause: &str, origin: Origin, now: Time) {
-        self.tasks.quarantine.record_crash(cause, origin, now);
         self.leave();
-        let suspects: Vec<_> = self.tasks.quarantine.suspects(&self.tasks.held).collect();
-        suspects.into_iter().for_each(|at| self.tasks.claim(at, now));
+        self.tasks.crash(cause, origin, now);
         self.settle_loans(now);
     }
 
@@ -262,33 +260,34 @@ impl Worker {
     }
 
     fn free_slots(&self) -> usize {
-        let taken = (self.tasks.running - self.tasks.abandoned).saturating_sub(self.slots.ahead());
+        let taken =
+            (self.tasks.running() - self.tasks.abandoned()).saturating_sub(self.slots.ahead());
         self.width().saturating_sub(taken) as usize
     }
 
     fn on_threads(&self) -> u32 {
-        self.slots.on_threads(self.tasks.running)
+        self.slots.on_threads(self.tasks.running())
     }
 
     /// How many tasks should have begun, counting those that wait for bytes.
     fn width(&self) -> u32 {
-        let width = self.slots.width(&self.timing, self.tasks.abandoned);
-        if self.lifecycle.is_working() && !self.tasks.quarantine.is_on() { width } else { 0 }
+        let width = self.slots.width(&self.timing, self.tasks.abandoned());
+        if self.lifecycle.is_working() && !self.tasks.quarantine().is_on() { width } else { 0 }
     }
 
     /// How many tasks wait with no slot free for them.
     fn spare(&self) -> usize {
-        self.tasks.queue.len().saturating_sub(self.free_slots())
+        self.tasks.queue().len().saturating_sub(self.free_slots())
     }
 
     /// What the scheduler can see.
     fn situation(&self) -> Situation<'_> {
         Situation {
-            queue: &self.tasks.queue,
+            queue: self.tasks.queue(),
             tasks: &self.timing,
             bank: &self.bank_stats,
             width: self.width() as usize,
-            running: self.tasks.running as usize,
+            running: self.tasks.running() as usize,
             free_slots: self.free_slots(),
             workers: self.fleet.len(),
         }
@@ -297,7 +296,7 @@ impl Worker {
     /// The scheduler and what it can see, for a question that may change it.
     fn consult(&mut self) -> (&mut dyn Policy, Situation<'_>) {
         let Situation { width, running, free_slots, workers, .. } = self.situation();
-        let (queue, tasks, bank) = (&self.tasks.queue, &self.timing, &self.bank_stats);
+        let (queue, tasks, bank) = (self.tasks.queue(), &self.timing, &self.bank_stats);
         (&mut *self.policy, Situation { queue, tasks, bank, width, running, free_slots, workers })
     }
 }

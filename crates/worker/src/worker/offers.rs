@@ -7,9 +7,8 @@
 use allback_protocol::link::Time;
 
 use super::Worker;
-use crate::holds::Step;
-use crate::tasks::State;
-use crate::{BoundsView, Effects, Emitted, Handle, Run};
+
+use crate::{BoundsView, Emitted, Run};
 
 impl Worker {
     /// A way for one thread to read bounds.
@@ -21,23 +20,10 @@ impl Worker {
     ///
     /// While the next commit is full, it gives the offer back: try again soon.
     pub fn offer(&mut self, run: &Run, offer: Emitted, now: Time) -> Result<(), Emitted> {
-        let (tasks, at) = (&mut self.tasks, run.0);
-        if tasks.held[at].state == State::Abandoned {
-            return Ok(());
-        } else if !tasks.has_room_at(at) {
-            return Err(offer);
+        if !self.is_abandoned(run) {
+            self.tasks.offer(run.0, offer, now)?;
+            self.settle_loans(now);
         }
-        if offer.tables.iter().all(Handle::is_settled) {
-            let mut effects = Effects { emitted: vec![offer], ..Effects::default() };
-            tasks.make_room_for(at, &effects, None, now);
-            effects.emitted.drain(..).for_each(|offer| tasks.add_offer(at, offer));
-            tasks.touched.extend(tasks.held[at].speculation);
-        } else {
-            tasks.take_step(at, Step::Offer(offer), now);
-        }
-        // A loan would keep it here until its term is over.
-        tasks.claim(at, now);
-        self.settle_loans(now);
         Ok(())
     }
 }

@@ -11,8 +11,8 @@ use allback_sched::tuning::ENOUGH_RUNS;
 use allback_sched::{Spread, WaitingReaders};
 
 use super::Worker;
-use crate::holds::Step;
 use crate::tasks::State;
+use crate::tasks::Step;
 use crate::{Call, Run};
 
 /// How many tasks it looks at, at most, for each that it deals out.
@@ -27,7 +27,7 @@ impl Worker {
     /// `run` wants to map a table that this machine lacks. Says whether it was abandoned for that, and its
     /// task sent to where the table's other readers go. A short run costs far less than a large fetch.
     pub fn follow_table(&mut self, run: &Run, access: Access, now: Time) -> bool {
-        let task = &self.tasks.held[run.0];
+        let task = &self.tasks[run.0];
         let (State::Running { since }, Some(me)) = (task.state, self.session.id()) else {
             return false;
         };
@@ -111,31 +111,26 @@ impl Worker {
     pub(super) fn deal_readers(&mut self, to: WorkerId, waiting: usize, now: Time) {
         let about = self.spread.take_poll(to);
         let Some(backlog) = about.and_then(|about| self.backlog(about, now)) else { return };
-        let (mut ration, mut kept) = (self.spread.deal(&backlog, to, waiting, now), Vec::new());
+        let ration = self.spread.deal(&backlog, to, waiting, now);
         let is_neighbour = self.spread.neighbours.contains(&to);
-        for _ in 0..LOOKS * ration {
-            let Some(at) = self.tasks.queue.pop_last_of(backlog.label.job) else { break };
-            let table = || self.tasks.read_stats.table_of(&self.tasks.held[at].call.tables);
-            if self.tasks.is_tied(at) && (is_neighbour || table() == Some(backlog.table)) {
-                self.tasks.pass_to(at, Place::Beside(to));
-                ration -= 1;
-            } else {
-                kept.push(at);
-            }
-            if ration == 0 {
-                break;
-            }
-        }
-        kept.into_iter().for_each(|at| self.tasks.queue.push(&self.tasks.held[at].call.label, at));
+        self.tasks.deal(
+            backlog.label.job,
+            (ration, LOOKS * ration),
+            Place::Beside(to),
+            |tasks, at| {
+                let table = || tasks.read_stats.table_of(&tasks[at].call.tables);
+                tasks.is_tied(at) && (is_neighbour || table() == Some(backlog.table))
+            },
+        );
     }
 
     fn backlog(&self, (label, table): (Label, TableId), now: Time) -> Option<WaitingReaders> {
         let (read_stats, carriers) = (&self.tasks.read_stats, self.tasks.tables.carriers(table));
         (carriers > 0 && !read_stats.passes_on(&label, 1)).then_some(())?;
         // Until one has ended, they take at least this long. Waiting for bytes is not being swamped.
-        let so_far = (!self.slots.is_fetching() && self.tasks.running > 0)
+        let so_far = (!self.slots.is_fetching() && self.tasks.running() > 0)
             .then(|| now.saturating_sub(self.timing.last_start()));
-        let tasks = self.tasks.queue.count(label.job, None, self.spare()).min(self.spare());
+        let tasks = self.tasks.queue().count(label.job, None, self.spare()).min(self.spare());
         Some(WaitingReaders {
             label,
             table,
@@ -146,18 +141,5 @@ impl Worker {
             fetch: read_stats.fetch(&label, table),
             rent: read_stats.rent(&label),
         })
-    }
-
-    /// Gives up all that waits here. Each table's readers stay together.
-    pub(super) fn shed_all(&mut self) {
-        while let Some(at) = self.tasks.queue.pop_last() {
-            match self.tasks.is_tied(at) {
-                true => {
-                    let table = self.tasks.read_stats.table_of(&self.tasks.held[at].call.tables);
-                    self.tasks.pass_to(at, self.spread.successor(table))
-                }
-                false => self.tasks.give_up(at),
-            }
-        }
     }
 }

@@ -7,7 +7,7 @@ use allback_protocol::link::Time;
 use allback_sched::{Outlets, Situation};
 
 use super::{Event, Outcome, Worker};
-use crate::holds::Step;
+use crate::tasks::Step;
 use crate::tasks::{Staging, State, Then};
 use crate::ticket::Ticket;
 use crate::{Call, Effects, Run};
@@ -17,8 +17,8 @@ impl Worker {
     pub fn startable(&self, now: Time) -> usize {
         if !self.session.has_lease(now) {
             0
-        } else if self.tasks.quarantine.is_on() {
-            usize::from(self.lifecycle.is_working() && self.tasks.running == 0)
+        } else if self.tasks.quarantine().is_on() {
+            usize::from(self.lifecycle.is_working() && self.tasks.running() == 0)
         } else {
             self.tasks.startable(self.free_slots().min(self.free_threads()))
         }
@@ -73,35 +73,31 @@ impl Worker {
 
     /// What `run` is to run.
     pub fn call(&self, run: &Run) -> &Call {
-        &self.tasks.held[run.0].call
+        &self.tasks[run.0].call
     }
 
     /// What is running, and since when. It may read all of the worker's tasks.
     pub fn runs(&self) -> impl Iterator<Item = (&Call, Time)> {
-        let runs = self.tasks.held.iter().filter_map(|(_, held)| match held.state {
-            State::Running { since } => Some((&held.call, since)),
-            _ => None,
-        });
-        runs.take((self.tasks.running - self.tasks.abandoned) as usize)
+        self.tasks.runs()
     }
 
     /// Whether `run` runs alone, because its task may have crashed a worker before.
     pub fn is_suspect(&self, run: &Run) -> bool {
-        self.tasks.quarantine.is_running(run.0)
+        self.tasks.quarantine().is_running(run.0)
     }
 
     /// Whether `run` is in a loan, a claim or a hold. It may then turn out to be in vain, though its
     /// worker stays live.
     pub fn is_speculative(&self, run: &Run) -> bool {
-        self.tasks.held[run.0].speculation.is_some() || self.is_abandoned(run)
+        self.tasks[run.0].speculation.is_some() || self.is_abandoned(run)
     }
 
     /// Whether a thread may run the children of its task by itself, and report them as one run.
     pub fn allows_burst(&self) -> bool {
         self.timing.is_tiny()
-            && !self.tasks.quarantine.is_on()
+            && !self.tasks.quarantine().is_on()
             && !self.timing.tasks_wait()
-            && self.free_slots() <= self.tasks.queue.len()
+            && self.free_slots() <= self.tasks.queue().len()
     }
 
     /// The task ran to completion. This empties `effects`.
@@ -114,15 +110,16 @@ impl Worker {
                 effects.took.map_or(lasted, |took| took.min(lasted)),
                 effects.tally.finished,
             );
-            if self.tasks.held[at].is_reader {
+            if self.tasks[at].is_reader {
                 let each = lasted.div_f64(effects.tally.finished.max(1) as f64);
-                self.tasks.read_stats.time(&self.tasks.held[at].call.label, each);
+                let label = self.tasks[at].call.label;
+                self.tasks.read_stats.time(&label, each);
             }
             self.untie(&mut effects.children);
             let outlets = if effects.children.is_empty() {
                 Outlets::NONE
             } else {
-                let label = self.tasks.held[at].call.label;
+                let label = self.tasks[at].call.label;
                 self.outlets(&label, &effects.children, now)
             };
             if is_suspect && effects.tables().any(|table| !table.is_settled()) {
@@ -172,12 +169,12 @@ impl Worker {
 
     /// Whether the task's job or scope is ending early, so that nothing it does will count.
     pub fn is_abandoned(&self, run: &Run) -> bool {
-        self.tasks.held[run.0].state == State::Abandoned
+        self.tasks[run.0].state == State::Abandoned
     }
 
     /// Rises whenever a run has been abandoned, or may have to be for a [lost stub](Worker::watch_stub).
     pub fn abandonments(&self) -> u64 {
-        self.tasks.abandonments
+        self.tasks.abandonments()
     }
 
     /// Has the bank accept `children` now, unless an earlier run of the task flushed this `name`.

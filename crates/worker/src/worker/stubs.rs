@@ -60,7 +60,7 @@ impl Worker {
         }
         // An orphan must not keep its slot until its claim is given up, which late renewals put off.
         self.tasks.claim(run.0, now);
-        match self.tasks.held[run.0].speculation.filter(|_| !self.tasks.is_own(run.0)) {
+        match self.tasks[run.0].speculation.filter(|_| !self.tasks.is_own(run.0)) {
             Some(claim) => {
                 let flushes = self.tasks.drop_speculations(vec![claim]);
                 self.refuse_flushes(flushes);
@@ -115,7 +115,7 @@ impl Worker {
             self.send_to_catalog(leaf.table().home(), ToCatalog::Find(leaf.table()), now);
         }
         if self.tasks.tables.unsaved_tables.has_doubtful_stub(|saver| !self.fleet.knows(saver)) {
-            self.tasks.abandonments += 1;
+            self.tasks.alert_waiting_runs();
         }
         let waiting = self.saves.wake(|_| true);
         self.events.extend(waiting.map(|ticket| Event::Answered(ticket, Outcome::Ok)));

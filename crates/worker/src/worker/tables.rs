@@ -10,7 +10,7 @@ use allback_protocol::{BankId, TableId};
 
 use super::{Event, Outcome, Stage, Worker};
 use crate::handles::Tables;
-use crate::holds::Awaited;
+use crate::speculation::Awaited;
 use crate::ticket::Ticket;
 use crate::unsaved_tables::SaveStep;
 use crate::{Body, Handle, References, Run};
@@ -141,7 +141,7 @@ impl Worker {
 
     /// Ends the waits that have no end in sight, and that cost more than their own line.
     fn review_holds(&mut self, now: Time) {
-        self.tasks.quarantine.handle_timeout(now);
+        self.tasks.hurry_testimony(now);
         self.tasks.renew_holds(now);
         // A table that came in a return, and whose home is down, keeps this worker from clearing an
         // epoch. That would delay the frees of every job. The task's next run needs no epoch. Nor does
@@ -168,7 +168,7 @@ impl Worker {
         self.tasks.tables.keeps_any()
             || !self.saves_are_quick
             || self.saves.is_awaited()
-            || !self.tasks.holds.is_empty()
+            || !self.tasks.holds().is_empty()
             || self.session.id().is_some_and(|me| self.reserved_ids.has_excess(me.bank))
     }
 

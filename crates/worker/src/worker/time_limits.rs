@@ -7,11 +7,10 @@ use std::time::Duration;
 
 use allback_protocol::link::Time;
 use allback_protocol::task::Label;
-use allback_sched::Outlets;
 
 use super::{Stage, Worker};
-use crate::tasks::Tasks;
-use crate::{Call, Effects, Run};
+
+use crate::{Call, Run};
 
 impl Worker {
     /// If `run` has not ended after `time`, it is abandoned, and `instead` is its task's only child.
@@ -38,8 +37,8 @@ impl Worker {
 
     /// A run that was abandoned at least `patience` ago, once only a new process would be worth having.
     pub fn stuck_run(&self, patience: Duration) -> Option<Label> {
-        let at = self.tasks.stopwatch.stuck(patience, self.tasks.running)?;
-        Some(self.tasks.held[at].call.label)
+        let at = self.tasks.stopwatch.stuck(patience, self.tasks.running())?;
+        Some(self.tasks[at].call.label)
     }
 
     /// Whether any thread is in a task's code.
@@ -55,23 +54,5 @@ impl Worker {
             }
         }
         self.session.tell_stuck(self.tasks.stopwatch.stuck_runs(), now);
-    }
-}
-
-impl Tasks {
-    /// Whether the task in `held[at]` can be [parted](Tasks::part_from_run) from its run just now.
-    pub(super) fn can_part(&self, at: usize) -> bool {
-        let is_flushing = self.stagings().any(|it| it.parent == at);
-        // Finishing the task would release the part of a flush that its bank has so far.
-        self.has_room_at(at) && !is_flushing
-    }
-
-    fn time_out(&mut self, at: usize, now: Time) {
-        let (label, mut effects) = (self.held[at].call.label, Effects::default());
-        effects.children.extend(self.stopwatch.instead(at).cloned());
-        effects.count_task(label.depth);
-        effects.tally.replaced = 1;
-        let task = self.part_from_run(at);
-        self.finish_or_stage(task, &mut effects, Outlets::NONE, now);
     }
 }

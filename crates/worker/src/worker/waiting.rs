@@ -3,7 +3,7 @@
 use allback_protocol::link::Time;
 
 use super::Worker;
-use crate::tasks::State;
+
 use crate::{Leave, Run};
 
 impl Worker {
@@ -16,14 +16,11 @@ impl Worker {
     /// [`Worker::has_slot_to_return_to`], and now and then anyway.
     pub fn return_to_slot(&mut self, leave: Leave, run: &Run, now: Time) -> Result<(), Leave> {
         let (counts, is_abandoned) =
-            ((self.tasks.running, self.timing.slots()), self.is_abandoned(run));
+            ((self.tasks.running(), self.timing.slots()), self.is_abandoned(run));
         let (left_at, has_bytes_since) = self.slots.come_back(leave, counts, is_abandoned, now)?;
-        let tables = &self.tasks.held[run.0].call.tables;
-        self.tasks.read_stats.time_wait(tables, has_bytes_since.saturating_sub(left_at));
+        self.tasks.time_wait(run, has_bytes_since.saturating_sub(left_at));
         // The wait says nothing of how long such tasks take, and so of how much work waits here.
-        if let State::Running { since } = &mut self.tasks.held[run.0].state {
-            *since = now.min(*since + now.saturating_sub(left_at));
-        }
+        self.tasks.move_start(run, |since| now.min(since + now.saturating_sub(left_at)));
         Ok(())
     }
 
@@ -34,6 +31,6 @@ impl Worker {
 
     /// Whether a run that has its bytes can go on now.
     pub fn has_slot_to_return_to(&self) -> bool {
-        self.slots.has_room_to_return(self.tasks.running, self.timing.slots())
+        self.slots.has_room_to_return(self.tasks.running(), self.timing.slots())
     }
 }

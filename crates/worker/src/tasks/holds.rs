@@ -13,22 +13,18 @@
 //!
 //! What a run cannot leave to a speculation, such as a flush, is **postponed** by itself.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use allback_protocol::TableId;
 use allback_protocol::link::Time;
 use allback_protocol::task::{Place, Tally};
 
+use super::speculative::CLAIM_BYTES;
+use super::{Staging, State, Tasks, Then};
 use crate::handles::Tables;
-use crate::speculation::{Cover, Speculation, SpeculationId};
-use crate::speculative_tasks::CLAIM_BYTES;
-use crate::tasks::{Staging, State, Tasks, Then};
+use crate::speculation::{Awaited, Cover, MAX_HOLD, Speculation, SpeculationId};
 use crate::ticket::Ticket;
 use crate::{Emitted, Handle, Handles};
 
-/// No task starts that descends from a hold of this age. It bounds the work that dies with a worker.
-pub(crate) const MAX_HOLD: Duration = Duration::from_secs(5);
 /// A hold is sealed at this age, unless something waits for it sooner.
 const SEAL_AFTER: Duration = Duration::from_millis(10);
 
@@ -54,37 +50,6 @@ struct Postponed {
     at: usize,
     step: Step,
     awaited: Awaited,
-}
-
-/// The unsettled tables that something waits for.
-pub(crate) struct Awaited {
-    tables: BTreeMap<TableId, Handle>,
-    since: Time,
-}
-
-impl Awaited {
-    /// Begins to settle `handles`, as far as they are not.
-    fn new<'a>(handles: impl Iterator<Item = &'a Handle>, tables: &mut Tables, now: Time) -> Self {
-        let unsettled = handles.filter(|handle| !handle.is_settled());
-        let awaited: BTreeMap<_, _> = unsettled.map(|it| (it.table(), it.clone())).collect();
-        awaited.values().for_each(|handle| tables.settle(handle, now));
-        Awaited { tables: awaited, since: now }
-    }
-
-    pub fn handles(&self) -> impl Iterator<Item = &Handle> {
-        self.tables.values()
-    }
-
-    pub fn is_overdue(&self, now: Time) -> bool {
-        now >= self.since + MAX_HOLD
-    }
-
-    fn is_over(&mut self) -> bool {
-        while let Some(first) = self.tables.first_entry().filter(|it| it.get().is_settled()) {
-            first.remove();
-        }
-        self.tables.is_empty()
-    }
 }
 
 impl Holds {
@@ -136,7 +101,7 @@ impl Tasks {
     ) {
         let is_awaited_anyway = |table: &Handle| {
             let awaited = self.speculation_of(at).map(|speculation| speculation.awaited.as_ref());
-            awaited.is_some_and(|it| it.is_none_or(|it| it.tables.contains_key(&table.table())))
+            awaited.is_some_and(|it| it.is_none_or(|it| it.contains(table)))
         };
         if !tables.all(|table| table.is_settled() || is_awaited_anyway(table)) {
             std::hint::cold_path();

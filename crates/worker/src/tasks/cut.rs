@@ -12,9 +12,9 @@ use allback_protocol::{TaskId, codec};
 use allback_sched::Outlets;
 use bytes::Bytes;
 
+use super::{State, Tasks, Then, ending_bytes};
 use crate::call::{self, Call, Emitted};
 use crate::changes::{Cancelled, Changes, Sent, error_bytes};
-use crate::tasks::{State, Tasks, Then, ending_bytes};
 use crate::ticket::Ticket;
 
 /// One commit stages no more after this much.
@@ -41,7 +41,7 @@ struct Taken {
 }
 
 impl Tasks {
-    /// Adds a cut to what `commit` says already. What is not ready for it is in [holds](crate::holds).
+    /// Adds a cut to what `commit` says already. What is not ready for it is in [holds](crate::tasks::holds).
     pub fn cut(&mut self, commit: Commit<'static>) -> Cut {
         self.give_up_cancelled();
         let later = self.changes.split_off_excess(|at| ending_bytes(&self.held[at].call));

@@ -13,9 +13,9 @@ use allback_protocol::loan::{Claim, Datagram, Epoch, Renewal};
 use allback_protocol::{TableId, WorkerId, codec};
 
 use crate::fleet::Fleet;
-use crate::lender::MAX_LEAD;
-use crate::speculation::{CLAIM_PATIENCE, Speculation, SpeculationId};
-use crate::tasks::Tasks;
+
+use super::Tasks;
+use crate::speculation::{CLAIM_PATIENCE, MAX_LEAD, Speculation, SpeculationId};
 
 /// Claims are renewed once their line has used up this much of its lead. Most lines end sooner.
 const RENEW_AFTER: Duration = Duration::from_millis(300);
@@ -25,7 +25,7 @@ const MAX_CATCH_UP: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub(crate) struct Renewals {
     /// The current epoch, as this worker knows it.
-    pub epoch: Epoch,
+    epoch: Epoch,
     /// When the claims in holds are next renewed.
     due_at: Time,
     /// By receiver and epoch.
@@ -33,12 +33,6 @@ pub(crate) struct Renewals {
 }
 
 impl Renewals {
-    pub fn send(&mut self, fleet: &mut Fleet) {
-        while let Some(((borrower, _), renewal)) = self.outbox.pop_first() {
-            fleet.send(borrower, codec::encode(&Datagram::Renewal(renewal)));
-        }
-    }
-
     fn add(&mut self, claim: Claim, epoch: Epoch, lead: Duration, catch_up: Duration) {
         let [lead_us, catch_up_us] = [lead, catch_up].map(|it| it.as_micros() as u32);
         let renewal = Renewal { claims: Vec::new(), epoch, lead_us, catch_up_us };
@@ -47,6 +41,17 @@ impl Renewals {
 }
 
 impl Tasks {
+    /// Learns the current epoch, in which renewals begin.
+    pub fn set_epoch(&mut self, epoch: Epoch) {
+        self.renewals.epoch = epoch;
+    }
+
+    pub fn send_renewals(&mut self, fleet: &mut Fleet) {
+        while let Some(((borrower, _), renewal)) = self.renewals.outbox.pop_first() {
+            fleet.send(borrower, codec::encode(&Datagram::Renewal(renewal)));
+        }
+    }
+
     /// Renews a `claim` in `speculation`, whose task has these `tables`, if its line would halt much
     /// sooner than the speculation: at `halts_at`.
     pub fn renew(

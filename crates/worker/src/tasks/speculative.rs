@@ -6,10 +6,10 @@ use allback_protocol::task::{Delivery, Place, Spawn, Tally};
 use allback_protocol::{TableId, TaskId, WorkerId};
 use rustc_hash::FxHashMap;
 
+use super::{Held, State, Tasks};
 use crate::call::{self, Call, Effects, Payload};
 use crate::changes::Sent;
 use crate::speculation::{Cover, Ended, Speculation, SpeculationId};
-use crate::tasks::{Held, State, Tasks};
 use crate::ticket::Ticket;
 use crate::unsaved_tables::{Packing, STUB_BYTES, UnsavedTable};
 use crate::{Handle, Handles, handles};
@@ -24,6 +24,14 @@ const RETURNED_TABLE_BYTES: usize = 4 << 20;
 pub(crate) const CLAIM_BYTES: usize = 256 << 10;
 
 impl Tasks {
+    /// Takes out the speculations that have ended, and need their cover no more.
+    pub fn take_ended(&mut self) -> impl Iterator<Item = Ended> {
+        if !self.speculations.ended.is_empty() {
+            self.tables.unsaved_tables.forget_unused();
+        }
+        self.speculations.ended.extract_if(.., |it| it.speculation.give_back(&mut self.tables))
+    }
+
     /// Begins `speculation` with its first task, which the caller must queue or place.
     pub fn borrow(&mut self, speculation: Speculation, task: Call, keyed: bool) -> usize {
         let no = self.speculations.insert(speculation);

@@ -10,8 +10,8 @@ use allback_protocol::crash::Crash;
 use allback_protocol::link::Time;
 use slab::Slab;
 
+use super::{Held, State, Tasks};
 use crate::Run;
-use crate::tasks::{Held, State, Tasks};
 
 /// How long a crashed process stays to tell its bank.
 /// It keeps its lease meanwhile, so this and a lease together must stay within P5's 5 s.
@@ -106,10 +106,6 @@ impl Quarantine {
         });
     }
 
-    pub fn handle_timeout(&mut self, now: Time) {
-        self.evidence.iter_mut().for_each(|it| it.is_urgent = now >= it.since + HOLD_PATIENCE);
-    }
-
     /// The running tasks that may have caused the crash, if there was one.
     pub fn suspects<'a>(&'a self, held: &'a Slab<Held>) -> impl Iterator<Item = usize> + 'a {
         self.evidence.iter().flat_map(|evidence| {
@@ -125,6 +121,19 @@ impl Quarantine {
 }
 
 impl Tasks {
+    /// Notes who may be to blame for a crash, and claims those that are here on loan.
+    pub fn crash(&mut self, cause: &str, origin: Origin, now: Time) {
+        self.quarantine.record_crash(cause, origin, now);
+        let suspects: Vec<_> = self.quarantine.suspects(&self.held).collect();
+        suspects.into_iter().for_each(|at| self.claim(at, now));
+    }
+
+    /// Stops waiting for the suspects in holds, once that has taken too long.
+    pub fn hurry_testimony(&mut self, now: Time) {
+        let evidence = self.quarantine.evidence.iter_mut();
+        evidence.for_each(|it| it.is_urgent = now >= it.since + HOLD_PATIENCE);
+    }
+
     /// Whether a commit could name each suspect, or has waited long enough for those in holds.
     pub fn can_testify(&self) -> bool {
         let is_urgent = self.quarantine.evidence.as_ref().is_some_and(|it| it.is_urgent);

@@ -1,25 +1,40 @@
 //! The tasks on a worker, and what has happened to them since the last commit.
+//!
+//! [`Tasks`] is one part, in several files: this one starts and ends tasks, `speculative` and `holds`
+//! keep some of them out of commits, and `cut` makes a commit of the rest.
+
+mod cut;
+mod holds;
+mod quarantine;
+mod renewals;
+mod speculative;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BinaryHeap, VecDeque};
+use std::ops::Index;
 
 use allback_protocol::kind::TaskTypes;
 use allback_protocol::link::Time;
 use allback_protocol::loan::LoanId;
 use allback_protocol::queue::{End, Queue};
-use allback_protocol::summary::{MAX_JOBS, Pass};
-use allback_protocol::task::{Delivery, Label, Members, Place, Tally};
-use allback_protocol::{AccountId, JobId, TaskId};
+use allback_protocol::summary::{MAX_JOBS, Pass, QueueSummary};
+use allback_protocol::task::{Delivery, Kind, Label, Members, Place, Tally};
+use allback_protocol::{AccountId, JobId, TableId, TaskId};
 use allback_sched::{FairShare, Outlets, ReadStats};
 use slab::Slab;
 
 use crate::call::{self, Call, Effects, Emitted, Payload};
 use crate::changes::{Cancelled, Changes};
+
+use self::holds::Holds;
+pub(crate) use self::holds::Step;
+use self::quarantine::Quarantine;
+pub use self::quarantine::{CRASH_PATIENCE, Origin};
+use self::renewals::Renewals;
+use self::speculative::CLAIM_BYTES;
 use crate::handles::{Handle, Tables};
-use crate::holds::{Holds, Step};
-use crate::quarantine::Quarantine;
-use crate::renewals::Renewals;
 use crate::speculation::{SpeculationId, Speculations};
-use crate::speculative_tasks::CLAIM_BYTES;
 use crate::stopwatch::Stopwatch;
 use crate::ticket::Ticket;
 
@@ -39,36 +54,43 @@ const TIED_FACTOR: usize = 8;
 #[must_use = "the task stays unfinished until its worker is fenced"]
 pub struct Run(pub(crate) usize);
 
+/// Every task that this worker answers for, by a number that is its own for as long as it is here.
+///
+/// A task's [`State`] says where else it is: in the queue, in a slot, with a borrower or in a hold. Its
+/// birth and its end are noted in one [`Changes`], the next commit's or its speculation's, in the same
+/// step as they happen. So others may read all of this, and change it only by those steps.
 pub(crate) struct Tasks {
-    pub held: Slab<Held>,
-    pub queue: Queue<usize>,
+    held: Slab<Held>,
+    queue: Queue<usize>,
     /// What the worker can run. A child of another type goes to the bank.
-    pub types: TaskTypes,
+    types: TaskTypes,
     /// The jobs whose tasks go to the bank too, until it has room for what they make.
-    pub throttled: Vec<JobId>,
+    throttled: Vec<JobId>,
     /// Those of them that have since made children or results here.
-    pub prolific: Vec<JobId>,
-    pub quarantine: Quarantine,
-    pub stopwatch: Stopwatch,
-    pub turns: FairShare,
-    pub read_stats: ReadStats,
-    pub tables: Tables,
+    prolific: Vec<JobId>,
+    quarantine: Quarantine,
+    turns: FairShare,
     /// How many slots are taken, and how many of those by abandoned tasks.
-    pub running: u32,
-    pub abandoned: u32,
+    running: u32,
+    abandoned: u32,
     /// How many runs have ever been abandoned.
-    pub abandonments: u64,
+    abandonments: u64,
     /// How many tasks the worker has logged for itself.
-    pub logged: u64,
-    pub staging: VecDeque<Staging>,
-    pub changes: Changes,
-    pub speculations: Speculations,
-    pub holds: Holds,
-    pub renewals: Renewals,
+    logged: u64,
+    staging: VecDeque<Staging>,
+    changes: Changes,
+    speculations: Speculations,
+    holds: Holds,
+    renewals: Renewals,
     /// Loans whose last task has ended, and holds that may have to be sealed.
-    pub touched: Vec<SpeculationId>,
+    touched: Vec<SpeculationId>,
     /// New tasks that are to be lent, if they can be.
-    pub placing: Vec<usize>,
+    placing: Vec<usize>,
+
+    // These guard their own state, and no change to them can break the rule above.
+    pub tables: Tables,
+    pub stopwatch: Stopwatch,
+    pub read_stats: ReadStats,
 }
 
 pub(crate) struct Held {
@@ -98,7 +120,7 @@ pub(crate) enum State {
     Running {
         since: Time,
     },
-    /// Its run is over, and what came of it is in this [hold](crate::holds).
+    /// Its run is over, and what came of it is in this [hold](crate::tasks::holds).
     Held(SpeculationId),
     /// Its run is over, but the bank must be told more before it is gone.
     Ending,
@@ -119,6 +141,15 @@ pub(crate) struct Staging {
 pub(crate) enum Then {
     Flush(u64, Ticket),
     Finish(Effects),
+}
+
+impl Index<usize> for Tasks {
+    type Output = Held;
+
+    #[inline]
+    fn index(&self, at: usize) -> &Held {
+        &self.held[at]
+    }
 }
 
 impl Tasks {
@@ -147,6 +178,112 @@ impl Tasks {
             touched,
             placing,
         }
+    }
+
+    pub fn get(&self, at: usize) -> Option<&Held> {
+        self.held.get(at)
+    }
+
+    pub fn queue(&self) -> &Queue<usize> {
+        &self.queue
+    }
+
+    /// What the next commit will say.
+    pub fn changes(&self) -> &Changes {
+        &self.changes
+    }
+
+    pub fn speculations(&self) -> &Speculations {
+        &self.speculations
+    }
+
+    pub fn holds(&self) -> &Holds {
+        &self.holds
+    }
+
+    pub fn quarantine(&self) -> &Quarantine {
+        &self.quarantine
+    }
+
+    #[inline]
+    pub fn can_run(&self, kind: Kind) -> bool {
+        self.types.contains(kind)
+    }
+
+    /// How many slots are taken.
+    pub fn running(&self) -> u32 {
+        self.running
+    }
+
+    /// How many of those are taken by runs that can no longer count.
+    pub fn abandoned(&self) -> u32 {
+        self.abandoned
+    }
+
+    pub fn abandonments(&self) -> u64 {
+        self.abandonments
+    }
+
+    /// Has the runs that wait for bytes look whether they are still wanted.
+    pub fn alert_waiting_runs(&mut self) {
+        self.abandonments += 1;
+    }
+
+    /// The runs that may still count, and since when. It may read all tasks.
+    pub fn runs(&self) -> impl Iterator<Item = (&Call, Time)> {
+        let runs = self.held.iter().filter_map(|(_, held)| match held.state {
+            State::Running { since } => Some((&held.call, since)),
+            _ => None,
+        });
+        runs.take((self.running - self.abandoned) as usize)
+    }
+
+    /// Corrects since when a run is taken to have run.
+    pub fn move_start(&mut self, run: &Run, to: impl FnOnce(Time) -> Time) {
+        if let State::Running { since } = &mut self.held[run.0].state {
+            *since = to(*since);
+        }
+    }
+
+    /// Notes how long a run has waited for the bytes of its tables.
+    pub fn time_wait(&mut self, run: &Run, waited: Time) {
+        self.read_stats.time_wait(&self.held[run.0].call.tables, waited);
+    }
+
+    /// How many tasks its bank will have here after the next commit.
+    pub fn outside_speculations(&self) -> usize {
+        self.held.len() - self.abandoned as usize - self.speculations.live()
+    }
+
+    /// Whether nothing is left that could still count.
+    pub fn is_drained(&self) -> bool {
+        self.held.len() == self.abandoned as usize && self.speculations.len() == 0
+    }
+
+    /// Whether some effects are on their way to the bank in parts.
+    pub fn is_staging(&self) -> bool {
+        !self.staging.is_empty()
+    }
+
+    pub fn remembered(&self) -> usize {
+        let tasks = self.held.len() + self.queue.len() + self.staging.len() + self.changes.bytes;
+        tasks + self.speculations.len() + self.tables.remembered()
+    }
+
+    /// What waits, job by job. Jobs that have nothing waiting lose their place in the turns.
+    pub fn summarize(&mut self, depth: u32) -> QueueSummary {
+        self.turns.retain(self.queue.jobs());
+        self.queue.summary(depth)
+    }
+
+    /// A new task that must now be queued, lent or sent.
+    pub fn next_to_place(&mut self) -> Option<usize> {
+        self.placing.pop()
+    }
+
+    /// Hands a task straight back to the bank that has just delivered it.
+    pub fn refuse(&mut self, id: TaskId) {
+        self.changes.given_up.push(id);
     }
 
     pub fn deliver(&mut self, id: TaskId, delivery: Delivery) {
@@ -341,6 +478,24 @@ impl Tasks {
         }
     }
 
+    /// Takes an offer of the run in `held[at]`, or gives it back while the next commit is full.
+    pub fn offer(&mut self, at: usize, offer: Emitted, now: Time) -> Result<(), Emitted> {
+        if !self.has_room_at(at) {
+            return Err(offer);
+        }
+        if offer.tables.iter().all(Handle::is_settled) {
+            let mut effects = Effects { emitted: vec![offer], ..Effects::default() };
+            self.make_room_for(at, &effects, None, now);
+            effects.emitted.drain(..).for_each(|offer| self.add_offer(at, offer));
+            self.touched.extend(self.held[at].speculation);
+        } else {
+            self.take_step(at, Step::Offer(offer), now);
+        }
+        // A loan would keep it here until its term is over.
+        self.claim(at, now);
+        Ok(())
+    }
+
     /// Adds an offer of the task in `held[at]` to the changes that it belongs to.
     pub fn add_offer(&mut self, at: usize, offer: Emitted) {
         let (job, speculation) = (self.held[at].call.label.job, self.held[at].speculation);
@@ -395,6 +550,13 @@ impl Tasks {
     /// Whether a task probably reads a large table that this machine has, and others have not.
     pub fn is_tied(&self, at: usize) -> bool {
         self.held[at].is_reader && !self.read_stats.passes_on(&self.held[at].call.label, 1)
+    }
+
+    /// Learns all the jobs that the bank has no room for.
+    pub fn set_throttled(&mut self, jobs: Vec<JobId>) {
+        self.prolific.retain(|job| jobs.contains(job));
+        self.throttled = jobs;
+        self.shed_throttled();
     }
 
     /// Gives up the waiting tasks of throttled jobs. Tied ones stay for as long as their job makes
@@ -454,6 +616,40 @@ impl Tasks {
                 return self.queue.push(&self.held[at].call.label, at);
             }
             self.pass_to(at, Place::With(to));
+        }
+    }
+
+    /// Passes on up to `most` waiting tasks of `job` that are `wanted`, looking at no more than `looks`.
+    pub fn deal(
+        &mut self,
+        job: JobId,
+        (mut most, looks): (usize, usize),
+        place: Place,
+        wanted: impl Fn(&Tasks, usize) -> bool,
+    ) {
+        let mut kept = Vec::new();
+        for _ in 0..looks {
+            let Some(at) = self.queue.pop_last_of(job) else { break };
+            if wanted(self, at) {
+                self.pass_to(at, place);
+                most -= 1;
+            } else {
+                kept.push(at);
+            }
+            if most == 0 {
+                break;
+            }
+        }
+        kept.into_iter().for_each(|at| self.queue.push(&self.held[at].call.label, at));
+    }
+
+    /// Gives up all that waits here. Tied tasks go to the `place` for their table, and so stay together.
+    pub fn shed_all(&mut self, mut place: impl FnMut(Option<TableId>) -> Place) {
+        while let Some(at) = self.queue.pop_last() {
+            match self.is_tied(at) {
+                true => self.pass_to(at, place(self.read_stats.table_of(&self[at].call.tables))),
+                false => self.give_up(at),
+            }
         }
     }
 
@@ -528,6 +724,23 @@ impl Tasks {
         } else {
             self.held.remove(at);
         }
+    }
+
+    /// Whether the task in `held[at]` can be [parted](Tasks::part_from_run) from its run just now.
+    pub fn can_part(&self, at: usize) -> bool {
+        let is_flushing = self.stagings().any(|it| it.parent == at);
+        // Finishing the task would release the part of a flush that its bank has so far.
+        self.has_room_at(at) && !is_flushing
+    }
+
+    /// Finishes a task that is over its limit, with the one to run instead as its only effect.
+    pub fn time_out(&mut self, at: usize, now: Time) {
+        let (label, mut effects) = (self.held[at].call.label, Effects::default());
+        effects.children.extend(self.stopwatch.instead(at).cloned());
+        effects.count_task(label.depth);
+        effects.tally.replaced = 1;
+        let task = self.part_from_run(at);
+        self.finish_or_stage(task, &mut effects, Outlets::NONE, now);
     }
 
     /// Abandons the run in `held[at]`, but not its task. The run knows its place, so it is the task
@@ -630,78 +843,4 @@ pub(crate) fn ending_bytes(call: &Call) -> usize {
 /// Whether a task's job or scope is one of `accounts`, which are in order.
 pub(crate) fn is_in(label: &Label, accounts: &[AccountId]) -> bool {
     label.scope.iter().chain([&label.job]).any(|account| accounts.binary_search(account).is_ok())
-}
-
-#[test]
-fn a_worker_spills_the_worst_tasks_of_its_largest_job() {
-    use allback_protocol::BankId;
-
-    let mut tasks = Tasks::new(0, TaskTypes::default());
-    let jobs_and_priorities = [(0, -9), (1, 3), (1, 1), (1, 4), (1, 2)];
-    for (n, (job, priority)) in (0..).zip(jobs_and_priorities) {
-        let (job, kind) = (JobId::new(BankId::FIRST, job), allback_protocol::task::Kind(0));
-        let (scope, depth, keyed, moved, is_suspect, claim, tables) = Default::default();
-        let label = Label { job, scope, kind, depth, priority };
-        tasks.deliver(
-            TaskId::delivered(n),
-            Delivery {
-                label,
-                keyed,
-                is_reader: false,
-                moved,
-                is_suspect,
-                hindered: 0,
-                claim,
-                tables,
-                payload: &[],
-            },
-        );
-    }
-    tasks.spill(3);
-    assert_eq!(tasks.changes.given_up, [2, 4].map(TaskId::delivered));
-}
-
-#[test]
-fn a_job_that_outruns_the_commits_waits_and_others_do_not() {
-    use allback_protocol::BankId;
-
-    let mut tasks = Tasks::new(0, TaskTypes::default());
-    let [greedy, modest] = [0, 1].map(|job| JobId::new(BankId::FIRST, job));
-    let deliver = |tasks: &mut Tasks, n, job| {
-        let (scope, depth, priority, keyed, moved, is_suspect, claim, tables) = Default::default();
-        let label = Label { job, scope, kind: allback_protocol::task::Kind(0), depth, priority };
-        tasks.deliver(
-            TaskId::delivered(n),
-            Delivery {
-                label,
-                keyed,
-                is_reader: false,
-                moved,
-                is_suspect,
-                hindered: 0,
-                claim,
-                tables,
-                payload: &[],
-            },
-        );
-    };
-    (0..100).for_each(|n| deliver(&mut tasks, n, greedy));
-    while tasks.startable(1) > 0 {
-        let run = tasks.start(|_, _| End::Next, Time::ZERO).unwrap();
-        let (at, _) = tasks.stop(run, None).unwrap();
-        let emitted =
-            vec![Emitted { tables: Default::default(), payload: vec![0; 1 << 20], bound: None }];
-        tasks.finish_or_stage(
-            at,
-            &mut Effects { emitted, ..Effects::default() },
-            Outlets::NONE,
-            Time::ZERO,
-        );
-    }
-    assert_eq!((tasks.staging.len(), tasks.startable(8)), (FULL_STAGING, 0));
-
-    deliver(&mut tasks, 100, modest);
-    assert_eq!(tasks.startable(8), 1);
-    let Run(at) = tasks.start(|_, _| End::Next, Time::ZERO).unwrap();
-    assert_eq!(tasks.held[at].call.label.job, modest);
 }

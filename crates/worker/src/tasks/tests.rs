@@ -1,0 +1,89 @@
+//! What a commit is told of tasks, and which of them may start.
+
+use allback_protocol::commit::Commit;
+use allback_protocol::{BankId, codec};
+
+use super::*;
+
+fn job(serial: u64) -> JobId {
+    JobId::new(BankId::FIRST, serial)
+}
+
+fn label(job: JobId, priority: i32) -> Label {
+    Label { job, scope: None, kind: Kind(0), depth: 0, priority }
+}
+
+fn deliver(tasks: &mut Tasks, serial: u64, label: Label) {
+    let (keyed, is_reader, moved, is_suspect, hindered, claim, tables) = Default::default();
+    let payload = &[];
+    let delivery =
+        Delivery { label, keyed, is_reader, moved, is_suspect, hindered, claim, tables, payload };
+    tasks.deliver(TaskId::delivered(serial), delivery);
+}
+
+fn start(tasks: &mut Tasks) -> Run {
+    tasks.start(|_, _| End::Next, Time::ZERO).unwrap()
+}
+
+/// Runs the next task to its end. Its children stay here.
+fn run(tasks: &mut Tasks, mut effects: Effects) {
+    let run = start(tasks);
+    let (at, _) = tasks.stop(run, None).unwrap();
+    let outlets = Outlets { room: usize::MAX, ..Outlets::NONE };
+    tasks.finish_or_stage(at, &mut effects, outlets, Time::ZERO);
+}
+
+#[test]
+fn a_child_that_ends_before_the_next_commit_is_never_logged() {
+    let mut tasks = Tasks::new(0, [(Kind(0), "task")].into_iter().collect());
+    deliver(&mut tasks, 0, label(job(0), 0));
+    let (tables, payload) = Default::default();
+    let child = Call { label: label(job(0), 0), place: Place::Anywhere, tables, payload };
+    run(&mut tasks, Effects { children: vec![child.clone(), child], ..Effects::default() });
+    run(&mut tasks, Effects::default());
+
+    let cut = tasks.cut(Commit::default());
+    let commit: Commit = codec::decode(&cut.encoded).unwrap();
+    assert_eq!((&commit.finished[..], commit.logged.len()), (&[TaskId::delivered(0)][..], 1));
+}
+
+#[test]
+fn a_cancelled_run_keeps_its_slot_and_never_finishes() {
+    let mut tasks = Tasks::new(0, TaskTypes::default());
+    (0..2).for_each(|n| deliver(&mut tasks, n, label(job(0), 0)));
+    let run = start(&mut tasks);
+    tasks.drop_cancelled(&[job(0)]);
+    assert_eq!((tasks.running(), tasks.abandoned(), tasks.startable(1)), (1, 1, 0));
+    assert!(tasks.is_drained());
+
+    assert_eq!(tasks.stop(run, None), None);
+    assert_eq!((tasks.running(), tasks.abandoned()), (0, 0));
+    assert_eq!((tasks.changes.given_up.len(), tasks.changes.finished.len()), (2, 0));
+}
+
+#[test]
+fn a_worker_spills_the_worst_tasks_of_its_largest_job() {
+    let mut tasks = Tasks::new(0, TaskTypes::default());
+    for (n, (of, priority)) in (0..).zip([(0, -9), (1, 3), (1, 1), (1, 4), (1, 2)]) {
+        deliver(&mut tasks, n, label(job(of), priority));
+    }
+    tasks.spill(3);
+    assert_eq!(tasks.changes.given_up, [2, 4].map(TaskId::delivered));
+}
+
+#[test]
+fn a_job_that_outruns_the_commits_waits_and_others_do_not() {
+    let mut tasks = Tasks::new(0, TaskTypes::default());
+    let [greedy, modest] = [0, 1].map(job);
+    (0..100).for_each(|n| deliver(&mut tasks, n, label(greedy, 0)));
+    while tasks.startable(1) > 0 {
+        let large = Emitted { tables: Default::default(), payload: vec![0; 1 << 20], bound: None };
+        run(&mut tasks, Effects { emitted: vec![large], ..Effects::default() });
+    }
+    assert_eq!((tasks.staging.len(), tasks.startable(8)), (FULL_STAGING, 0));
+
+    deliver(&mut tasks, 100, label(modest, 0));
+    assert_eq!(tasks.startable(8), 1);
+    let Run(at) = start(&mut tasks);
+    assert_eq!(tasks[at].call.label.job, modest);
+}
