@@ -13,9 +13,7 @@ use allback_protocol::{BankId, TableId};
 use crate::ticket::Ticket;
 
 const FEW: u32 = 4;
-/// A stock that has to be filled up again within this time is doubled.
-const HASTE: Duration = Duration::from_millis(100);
-/// One that has not been filled up for this long goes back to what an idle worker has.
+/// A stock that has not been filled up for this long goes back to what an idle worker has.
 const IDLE: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
@@ -31,11 +29,16 @@ struct Supply {
     batch: u32,
     ordered_at: Time,
     is_awaited: bool,
+    /// Whether it was nearly used up while the last order was on its way, so that the next must be larger.
+    ran_low: bool,
 }
 
 impl ReservedIds {
     pub fn take(&mut self, home: BankId) -> Option<TableId> {
-        self.by_home.get_mut(&home)?.tables.pop()
+        let stock = self.by_home.get_mut(&home)?;
+        let table = stock.tables.pop();
+        stock.ran_low |= stock.is_awaited && stock.tables.len() as u32 <= stock.batch / 4;
+        table
     }
 
     /// How many more to ask `home` for, if it is time to. The answer must be [added](ReservedIds::add).
@@ -44,7 +47,7 @@ impl ReservedIds {
         if stock.is_awaited || stock.tables.len() as u32 > stock.batch / 2 {
             return None;
         }
-        let growth = if now < stock.ordered_at + HASTE { 2 } else { 1 };
+        let growth = if std::mem::take(&mut stock.ran_low) { 2 } else { 1 };
         stock.batch = (growth * stock.batch).clamp(FEW, MAX_RESERVED_IDS);
         (stock.ordered_at, stock.is_awaited) = (now, true);
         Some(stock.batch)
@@ -90,7 +93,7 @@ impl ReservedIds {
             }
             let kept = if home == own { stock.tables.len().min(FEW as usize) } else { 0 };
             excess.extend(stock.tables.drain(kept..));
-            stock.batch = FEW;
+            (stock.batch, stock.ran_low) = (FEW, false);
             home == own
         });
         excess
@@ -98,15 +101,24 @@ impl ReservedIds {
 }
 
 #[test]
-fn a_stock_grows_while_it_is_used_and_shrinks_when_it_is_not() {
-    let (own, mut reserved_ids, mut serials) = (BankId(1), ReservedIds::default(), 0..);
-    let mut waits = 0;
-    for ms in 0..1000 {
-        waits += u32::from(reserved_ids.take(own).is_none());
-        let count = reserved_ids.order(own, Duration::from_millis(ms)).unwrap_or(0) as usize;
-        reserved_ids.add(own, serials.by_ref().take(count).map(|serial| TableId::new(own, serial)));
+fn a_stock_grows_to_what_is_used_during_an_order_and_shrinks_when_it_is_not() {
+    for order_ms in [5, 50, 500] {
+        let (own, mut ids, mut serials) = (BankId(1), ReservedIds::default(), 0..);
+        let (mut on_its_way, mut last_wait) = (None, 0);
+        for ms in (0..20_000).step_by(5) {
+            if let Some((_, count)) = on_its_way.take_if(|(due, _)| *due < ms) {
+                ids.add(own, serials.by_ref().take(count).map(|serial| TableId::new(own, serial)));
+            }
+            if ids.take(own).is_none() {
+                last_wait = ms;
+            }
+            if let Some(count) = ids.order(own, Duration::from_millis(ms)) {
+                on_its_way = Some((ms + order_ms, count as usize));
+            }
+        }
+        assert!(last_wait < 10 * order_ms && ids.has_excess(own), "{order_ms}: {last_wait}");
+        ids.add(own, (0..9).map(|serial| TableId::new(own, serial)));
+        assert!(!ids.take_excess(own, 6 * IDLE).is_empty());
+        assert!(ids.len() == FEW && !ids.has_excess(own));
     }
-    assert!(waits == 1 && reserved_ids.has_excess(own));
-    assert!(!reserved_ids.take_excess(own, 2 * IDLE).is_empty());
-    assert!(reserved_ids.len() == FEW && !reserved_ids.has_excess(own));
 }
