@@ -135,7 +135,12 @@ fn free_a_chain(flags: &str, links: u32, away: bool) -> u64 {
     // Each costs a round trip, however short those are on one machine.
     assert!(counters["new homes"] <= 64, "{counters:?}");
     let hops = counters["hops"];
-    assert_eq!(live_tables(&client), u64::from(links));
+    // A step may run twice, and what the other run put has 30 s to go.
+    within(30, "only the links are left", || {
+        let live = live_tables(&client);
+        assert!(live >= u64::from(links), "only {live} of {links} links are live");
+        live == u64::from(links)
+    });
     job.delete().unwrap();
     let began = Instant::now();
     up.expect_no_tables(&client);
