@@ -5,7 +5,6 @@ mod housekeeping;
 mod identity;
 mod mailbox;
 mod queries;
-mod tables;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -23,10 +22,10 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use self::housekeeping::Housekeeping;
-pub(crate) use self::identity::{Identity, Pool, State, ThreadDemand};
+pub(crate) use self::identity::{Identity, NewTable, Pool, Putting, State, ThreadDemand};
 pub(crate) use self::mailbox::Mailbox;
 pub(crate) use self::queries::Queries;
-pub(crate) use self::tables::{NewTable, Putting};
+
 use crate::{Error, TableOptions};
 
 /// A worker that joins anew waits no longer than this for its own name. It keeps its address instead.
@@ -123,7 +122,7 @@ impl Node {
             cores,
         };
         let identity = Identity::new(config, self.first_nonce, self.store.clone(), mailbox, pool);
-        if identity.mailbox.is_some() {
+        if identity.mailbox().is_some() {
             tokio::spawn(identity.clone().read_datagrams());
         }
         identity

@@ -50,7 +50,7 @@ impl Failure {
             return text;
         }
         arguments.inspect(|arguments| _ = write!(text, "\n  with the arguments {arguments}"));
-        let (worker, pid, host) = (cx.worker(), std::process::id(), &cx.identity.host);
+        let (worker, pid, host) = (cx.worker(), std::process::id(), cx.identity.host());
         _ = write!(text, "\n  on worker {worker}, process {pid} on {host}");
         limits::shorten(&mut text);
         // A cancelled task that returns an error has done as it should.

@@ -37,7 +37,7 @@ impl Context {
             log: self.kept(),
             job,
             worker,
-            host: self.identity.host.clone(),
+            host: self.identity.host().clone(),
             task: task.into(),
         }
     }

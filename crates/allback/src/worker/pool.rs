@@ -96,7 +96,7 @@ impl Pool for ThreadPool {
         for recruit in std::iter::from_fn(|| self.idle_list.recruit(&demand)).take(FAN_OUT) {
             match recruit {
                 Recruit::Wake(thread) => thread.unpark(),
-                Recruit::Ring => identity.mailbox.iter().for_each(Mailbox::ring),
+                Recruit::Ring => identity.mailbox().into_iter().for_each(Mailbox::ring),
                 Recruit::Start => self.start_thread(identity),
             }
         }

@@ -101,7 +101,7 @@ impl Reporter {
             depth: call.label.depth,
             arguments: self.handlers.arguments(call.label.kind, &call.payload, &mut call.tables),
             worker: self.identity.id(),
-            host: self.identity.host.to_string(),
+            host: self.identity.host().to_string(),
         };
         longest.into_iter().map(describe).collect()
     }

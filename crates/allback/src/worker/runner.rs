@@ -106,7 +106,7 @@ impl Runner {
                 let work = self.next_work(cx, worker, now);
                 if work.is_none() {
                     let listens = |_: &_| worker.has_tiny_tasks() && listeners.volunteer();
-                    mailbox = identity.mailbox.as_ref().filter(listens);
+                    mailbox = identity.mailbox().filter(listens);
                     idle_list.lie_down(mailbox.is_some());
                 } else if has_ended {
                     // Only while runs keep ending. Otherwise those that were put back would start ahead again.

@@ -1,5 +1,7 @@
 //! One identity's state, shared by the thread that drives it and the threads that use it.
 
+mod tables;
+
 use std::ops::RangeInclusive;
 use std::os::fd::AsFd;
 use std::sync::{Arc, MutexGuard, OnceLock};
@@ -16,6 +18,7 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::{Notify, Semaphore, oneshot, watch};
 
+pub(crate) use self::tables::{NewTable, Putting};
 use super::alarm::{Alarm, DriverTurns, Summons};
 use super::mailbox::{Listeners, Mailbox};
 use crate::Error;
@@ -24,20 +27,22 @@ use crate::hot_lock::HotLock;
 /// Each save has a connection to every disk that gets a copy.
 const MAX_SAVES: usize = 32;
 
+/// A node from one joining to the fence or leave that ends it.
+///
+/// Every use of the state ends by sending what that queued, and by waking each thread that now has
+/// something to do. Since the lock is private, no caller can change the state and forget that.
 pub(crate) struct Identity {
     state: HotLock<State>,
     born: Instant,
-    /// What the status calls its machine.
-    pub host: Arc<str>,
+    host: Arc<str>,
     /// Those of this node's identities so far, of which this is the last.
     nonces: RangeInclusive<u64>,
     id: OnceLock<WorkerId>,
-    pub(super) store: Store,
-    /// A client has none.
-    pub mailbox: Option<Mailbox>,
-    pub(super) pool: Option<Box<dyn Pool>>,
+    store: Store,
+    mailbox: Option<Mailbox>,
+    pool: Option<Box<dyn Pool>>,
     /// One for each unsaved table that may be on its way to the disks at once.
-    pub(super) saves: Semaphore,
+    saves: Semaphore,
     stir: Notify,
     /// Without one, as in a client, the driver is stirred to set its own timer.
     alarm: Option<Alarm>,
@@ -108,6 +113,16 @@ impl Identity {
             ended: watch::Sender::new(false),
             pool,
         })
+    }
+
+    /// What the status calls its machine.
+    pub fn host(&self) -> &Arc<str> {
+        &self.host
+    }
+
+    /// A client has none.
+    pub fn mailbox(&self) -> Option<&Mailbox> {
+        self.mailbox.as_ref()
     }
 
     /// Uses the state, then wakes whoever has something to do as a result.
@@ -323,7 +338,7 @@ impl Identity {
     }
 
     /// Like [`Identity::wait_for`], but gives up soon after the work is no longer wanted.
-    pub(super) fn wait_for_bytes<T>(
+    fn wait_for_bytes<T>(
         self: &Arc<Self>,
         work: impl Future<Output = T>,
         is_wanted: &dyn Fn() -> bool,
@@ -359,7 +374,7 @@ impl Identity {
     }
 
     /// Blocks the calling thread. On a worker that is a task's, and another may take its core.
-    pub(super) fn wait_for<T>(self: &Arc<Self>, work: impl Future<Output = T>) -> Result<T, Error> {
+    fn wait_for<T>(self: &Arc<Self>, work: impl Future<Output = T>) -> Result<T, Error> {
         let (mut ended, is_task) = (self.ended.subscribe(), self.pool.is_some());
         self.with(|state, _| is_task.then(|| state.worker.step_aside()));
         let result = pollster::block_on(async {

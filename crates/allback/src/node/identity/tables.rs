@@ -150,7 +150,7 @@ impl Identity {
     }
 
     /// Saves an unsaved table, however long that takes.
-    pub(super) async fn save_table(self: Arc<Self>, table: TableId, body: Body) {
+    pub async fn save_table(self: Arc<Self>, table: TableId, body: Body) {
         let unsaved = self.keep_on_offer(table, body);
         let _turn = self.saves.acquire().await;
         loop {
