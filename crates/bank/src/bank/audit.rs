@@ -104,8 +104,8 @@ impl Bank {
     /// The credit that is out by this bank's books, and by those that it is sending to another.
     pub fn credit_out(&self, received: impl Fn(BankId, Lane) -> u64) -> Vec<Credit> {
         let sent = self.channels.in_transit(received).flat_map(|(_, item)| item.credit_out());
-        let unborne = self.removals.unborne().map(Loss::credit_out);
-        self.ledger.credit_out().chain(sent).chain(unborne).collect()
+        let losses = self.removals.pending_losses().map(Loss::credit_out);
+        self.ledger.credit_out().chain(sent).chain(losses).collect()
     }
 
     /// All the credit at this bank. `received` says how many of its batches another has applied.
@@ -207,8 +207,8 @@ impl Bank {
         self.bundles().flat_map(Bundle::credit).for_each(|sum| visit(sum, Spot::Spilled, unknown));
         self.epochs.shares().for_each(|share| visit(share.credit(), Spot::HeldBack, unknown));
         self.ledger.pledges().for_each(|share| visit(share.credit(), Spot::Pledge, unknown));
-        let unborne = self.removals.unborne().flat_map(Loss::credit_held);
-        for sum @ (account, issuer, _) in self.ledger.unsent().chain(unborne) {
+        let losses = self.removals.pending_losses().flat_map(Loss::credit_held);
+        for sum @ (account, issuer, _) in self.ledger.unsent().chain(losses) {
             visit(sum, Spot::InTransit(issuer.bank(account)), unknown);
         }
     }

@@ -1,13 +1,15 @@
-//! Takes a bank out of the cluster: a live one by `retirement`, a lost one by a `recount`.
+//! Takes a bank out of the cluster: a live one by `retirement`, a lost one by a `write_off`.
 //!
 //! The first bank decides each step, and is the successor: it ends up with the books of the removed bank,
 //! and with all that is addressed to it. Every step follows from replicated state, so one that is
 //! interrupted goes on by itself. `journal/removing-banks.md` has the reasons.
 
-mod recount;
+mod recounter;
 mod retirement;
+mod stages;
 #[cfg(test)]
 mod stories;
+mod write_off;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,8 +22,9 @@ use allback_protocol::status::EventKind;
 use allback_protocol::{AccountId, BankId, codec};
 use serde::{Deserialize, Serialize};
 
-use self::recount::Recounter;
-use self::retirement::{Retirement, TransferredAccount};
+use self::recounter::{PendingLosses, Recounter};
+use self::retirement::TransferredAccount;
+use self::stages::{Departure, Retirees, Stage};
 use super::channel::Item;
 use super::{Bank, Halt};
 
@@ -31,13 +34,12 @@ const MAX_WRITTEN_OFF: usize = 100_000;
 /// A bank's part in the removals that are under way.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Removals {
-    retirement: Retirement,
-    recount: Option<Recounter>,
+    departure: Departure,
+    retirees: Retirees,
+    recount: Recounter,
     /// At the first bank: the accounts that stand for what was borrowed from lost banks.
     borrowed: BTreeMap<AccountId, BankId>,
-    /// At the first bank: the losses of accounts whose books a retiring bank is handing over, each with
-    /// the banks that were lost. One bank hands over at a time, so they are all of that one.
-    unborne: Vec<(Loss, Vec<BankId>)>,
+    pending: PendingLosses,
     /// Obeyed at the end of the entry, when no credit is in anyone's hands. Empty between entries.
     #[serde(skip)]
     orders: Vec<Order>,
@@ -67,17 +69,17 @@ pub(super) enum RemovalMessage {
 impl Removals {
     /// Whether this bank has sent some of its accounts to its successor, and not all.
     pub fn is_transferring(&self) -> bool {
-        self.retirement.is_transferring()
+        self.departure.is_transferring()
     }
 
     /// Whether a recount must count what arrives in this lane.
     pub fn awaits(&self, from: BankId, lane: Lane) -> bool {
-        self.recount.as_ref().is_some_and(|recount| recount.awaits(from, lane))
+        self.recount.awaits(from, lane)
     }
 
     /// The losses that wait for their accounts' books.
-    pub fn unborne(&self) -> impl Iterator<Item = &Loss> {
-        self.unborne.iter().map(|(loss, _)| loss)
+    pub fn pending_losses(&self) -> impl Iterator<Item = &Loss> {
+        self.pending.iter()
     }
 }
 
@@ -220,7 +222,7 @@ impl Bank {
             }
         }
         if membership.at(Removal::Recounting).next().is_none() {
-            self.removals.recount = None;
+            self.removals.recount = Recounter::default();
         } else if membership.losses() > before.losses() {
             self.begin_recount();
         }
@@ -289,16 +291,18 @@ impl Bank {
         message: RemovalMessage,
     ) {
         match message {
-            RemovalMessage::Vacated => self.removals.retirement.vacated(from),
-            RemovalMessage::Last => self.removals.retirement.heard_last(from, lane),
+            RemovalMessage::Vacated => self.removals.retirees.add(Stage::Vacated, from),
+            RemovalMessage::Last => self.removals.departure.handle_last(from, lane),
             RemovalMessage::TransferredAccount(transfer) => self.accept_transfer(*transfer),
-            RemovalMessage::Finished => self.removals.retirement.finished(from),
+            RemovalMessage::Finished => self.removals.retirees.add(Stage::Finished, from),
             RemovalMessage::Counted(membership) => {
                 let number = membership.losses();
                 self.hear_of(membership);
-                self.handle_counted(from, lane, number);
+                self.removals.recount.handle_cut(number, from, lane);
             }
-            RemovalMessage::Count { number, part } => self.handle_count(from, number, part),
+            RemovalMessage::Count { number, part } => {
+                self.removals.recount.handle_report(number, from, part)
+            }
             RemovalMessage::Loss(loss, banks) => self.bear(loss, &banks),
             RemovalMessage::Cancelled { home, scopes } => {
                 self.cancelled.retain(|id| id.home() != home);

@@ -4,9 +4,7 @@
 //! each lane, and parks whatever else it has for it. With nothing more to come, it sends its tasks and
 //! accounts to the first bank. Once all that it sent has arrived, what was parked goes there too.
 
-use std::collections::BTreeSet;
-
-use allback_catalog::{Catalog, Record};
+use allback_catalog::Record;
 use allback_credit::{Books, Credit, Share};
 use allback_protocol::BankId;
 use allback_protocol::membership::Removal;
@@ -15,6 +13,7 @@ use allback_protocol::task::Place;
 use serde::{Deserialize, Serialize};
 
 use super::RemovalMessage;
+use super::stages::Stage;
 use crate::Bank;
 use crate::bank::channel::Item;
 use crate::bank::contents::Contents;
@@ -27,30 +26,6 @@ const TRANSFER_UNITS: usize = 4;
 /// memory.
 const MAX_UNTAKEN_BYTES: usize = 32 << 20;
 
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub(super) struct Retirement {
-    /// At the retiring bank: what it has told the first bank so far.
-    told: Farewell,
-    /// At the retiring bank: the lanes in which nothing more will come.
-    ended: BTreeSet<(BankId, Lane)>,
-    /// At the retiring bank, while it sends its accounts: the records of those that are left. Its own
-    /// catalog is empty by then, and so knows of no table that has closed, and has no copy deleted.
-    untransferred: Option<Catalog>,
-    /// At the first bank: who has said `Vacated`, and waits for its turn.
-    vacated: BTreeSet<BankId>,
-    /// At the first bank: who has said `Finished`.
-    finished: BTreeSet<BankId>,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-enum Farewell {
-    #[default]
-    Nothing,
-    Vacated,
-    TransferredAccounts,
-    Finished,
-}
-
 /// All that a retiring bank keeps for one account. It travels whole, so that if the bank is lost half
 /// way, each account has either moved or not.
 #[derive(Debug, Serialize, Deserialize)]
@@ -59,25 +34,6 @@ pub(in crate::bank) struct TransferredAccount {
     record: Option<Record>,
     contents: Option<Contents>,
     scope: Option<Scope>,
-}
-
-impl Retirement {
-    /// Whether some of this bank's books have gone, so that no credit may move in the rest.
-    pub fn is_transferring(&self) -> bool {
-        self.untransferred.is_some()
-    }
-
-    pub fn vacated(&mut self, bank: BankId) {
-        self.vacated.insert(bank);
-    }
-
-    pub fn heard_last(&mut self, from: BankId, lane: Lane) {
-        self.ended.insert((from, lane));
-    }
-
-    pub fn finished(&mut self, bank: BankId) {
-        self.finished.insert(bank);
-    }
 }
 
 impl TransferredAccount {
@@ -99,20 +55,20 @@ impl Bank {
     /// At the first bank: lets one bank at a time hand over, since each must have passed on all that
     /// it has parked. A recount needs the same members from its start to its end, so it goes first.
     pub(super) fn direct_retirements(&mut self) {
-        if self.removals.recount.is_some() {
+        if self.removals.recount.is_on() {
             return;
         }
-        while let Some(&bank) = self.removals.retirement.finished.first() {
+        for bank in Vec::from_iter(self.removals.retirees.at(Stage::Finished)) {
             if self.removal(bank) == Some(Removal::HandingOver) {
                 if !self.bear_for(bank) {
                     return;
                 }
                 self.decide(&[bank], Removal::Retired);
             }
-            self.removals.retirement.finished.remove(&bank);
+            self.removals.retirees.remove(Stage::Finished, bank);
         }
         while let Some(bank) = self.next_to_hand_over() {
-            self.removals.retirement.vacated.remove(&bank);
+            self.removals.retirees.remove(Stage::Vacated, bank);
             if self.removal(bank) == Some(Removal::Draining) {
                 self.decide(&[bank], Removal::HandingOver);
             }
@@ -121,37 +77,38 @@ impl Bank {
 
     /// Seen keys do not move, so a bank that has any stays until their jobs are over.
     pub(super) fn next_to_hand_over(&self) -> Option<BankId> {
-        let mut vacated = self.removals.retirement.vacated.iter().copied();
+        let mut vacated = self.removals.retirees.at(Stage::Vacated);
         let next = vacated.find(|&bank| !self.goals.is_owner(bank))?;
-        (self.removals.recount.is_none() && self.directory.admits_banks()).then_some(next)
+        (!self.removals.recount.is_on() && self.directory.admits_banks()).then_some(next)
     }
 
     /// At the first bank: whether a retiring bank has sent everything, and waits only for this one.
     pub(super) fn can_end_retirement(&self) -> bool {
-        self.removals.recount.is_none() && !self.removals.retirement.finished.is_empty()
+        !self.removals.recount.is_on()
+            && self.removals.retirees.at(Stage::Finished).next().is_some()
     }
 
     /// Goes on with this bank's own retirement, as far as it can. Its accounts must have been settled.
     pub(in crate::bank) fn retire_self(&mut self) {
         while self.removal(self.id).is_some()
-            && let Some(told) = self.take_next_step()
+            && let Some(stage) = self.take_next_step()
         {
-            self.removals.retirement.told = told;
+            self.removals.departure.advance(stage);
         }
     }
 
-    fn take_next_step(&mut self) -> Option<Farewell> {
-        match self.removals.retirement.told {
-            Farewell::Nothing if self.identities.live.is_empty() => {
+    fn take_next_step(&mut self) -> Option<Stage> {
+        match self.removals.departure.stage() {
+            Stage::Serving if self.identities.live.is_empty() => {
                 self.tell_first_bank(RemovalMessage::Vacated);
-                Some(Farewell::Vacated)
+                Some(Stage::Vacated)
             }
-            Farewell::Vacated if self.is_handing_over() => {
-                self.hand_over().then_some(Farewell::TransferredAccounts)
+            Stage::Vacated if self.is_handing_over() => {
+                self.hand_over().then_some(Stage::Transferred)
             }
-            Farewell::TransferredAccounts if self.channels.are_empty() => {
+            Stage::Transferred if self.channels.are_empty() => {
                 self.tell_first_bank(RemovalMessage::Finished);
-                Some(Farewell::Finished)
+                Some(Stage::Finished)
             }
             _ => None,
         }
@@ -159,31 +116,28 @@ impl Bank {
 
     /// Whether it is this bank's turn, nothing more can come, and something is left to send.
     pub(super) fn is_handing_over(&self) -> bool {
-        let Retirement { told, ended, .. } = &self.removals.retirement;
-        let is_cut_off = || self.incoming_lanes().all(|lane| ended.contains(&lane));
-        let is_its_turn =
-            self.removal(self.id) == Some(Removal::HandingOver) && self.removals.recount.is_none();
-        let is_ahead = self.channels.untaken_bytes(BankId::FIRST) > MAX_UNTAKEN_BYTES;
-        let is_its_turn = is_its_turn && !is_ahead;
-        *told == Farewell::Vacated && is_its_turn && is_cut_off()
+        self.removal(self.id) == Some(Removal::HandingOver)
+            && !self.removals.recount.is_on()
+            && self.channels.untaken_bytes(BankId::FIRST) <= MAX_UNTAKEN_BYTES
+            && self.removals.departure.may_transfer(self.incoming_lanes())
     }
 
     /// Sends as much as one entry may, and says whether nothing is left.
     fn hand_over(&mut self) -> bool {
         let mut budget = self.budget();
-        if !self.removals.retirement.is_transferring() {
+        if !self.removals.departure.is_transferring() {
             self.send_tasks_away(&mut budget);
             self.seal(Lane::Credit);
             if budget.is_spent() || self.has_deferred_work() {
                 return false;
             }
+            self.removals.departure.begin_transfer(std::mem::take(&mut self.catalog));
         }
-        let untransferred = self.removals.retirement.untransferred.take();
-        let mut untransferred = untransferred.unwrap_or_else(|| std::mem::take(&mut self.catalog));
         while !budget.is_spent() {
             let Some(books) = self.ledger.take_books() else { return true };
             let account = books.account();
-            let (record, contents) = (untransferred.close(account), self.contents.remove(account));
+            let record = self.removals.departure.take_record(account);
+            let contents = self.contents.remove(account);
             let transfer =
                 TransferredAccount { books, record, contents, scope: self.scopes.remove(account) };
             let bytes = transfer.scope.as_ref().map_or(0, Scope::bytes)
@@ -191,7 +145,7 @@ impl Bank {
             budget.spend(TRANSFER_UNITS + transfer.shares().count(), bytes);
             self.tell_first_bank(RemovalMessage::TransferredAccount(transfer.into()));
         }
-        self.removals.retirement.untransferred = Some(untransferred);
+
         false
     }
 
