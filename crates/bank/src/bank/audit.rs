@@ -85,7 +85,7 @@ impl Bank {
             ("balances", usize::from(!self.channels.balance.now().is_empty())),
             ("open books", self.ledger.credit_out().count().abs_diff(reserved_ids)),
             ("staged tasks", identities().map(|identity| identity.staged.len()).sum()),
-            ("keyed tasks", identities().map(|identity| identity.keyed as usize).sum()),
+            ("keyed tasks", identities().map(|identity| identity.tasks.keyed() as usize).sum()),
             ("cancelled jobs and scopes", self.cancelled.accounts().len()),
             ("deferred work", self.deferred.len() + usize::from(self.cancelled.needs_sweeping())),
             ("bytes of the frontier", self.frontier_bytes()),
@@ -180,8 +180,7 @@ impl Bank {
             for (share, since) in identity.handles.values() {
                 all(&mut once(share), Spot::Handle(id), *since);
             }
-            let fetched = identity.remote_calls.values().flatten().flatten();
-            all(&mut fetched.map(|(share, _)| share), Spot::Handle(id), unknown);
+            all(&mut identity.remote_calls.shares(), Spot::Handle(id), unknown);
         }
         for tasks in self.queues.all().map(ReadyQueue::in_memory) {
             tasks.loose().for_each(|task| all(&mut task.shares(), Spot::Queued, task.since));

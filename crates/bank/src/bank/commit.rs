@@ -88,7 +88,7 @@ impl Bank {
         }
         let (mut reports, mut jobs_of_scopes) = (Vec::new(), FxHashMap::default());
         for id in commit.finished {
-            let Some(mut task) = identity.remove(id) else { continue };
+            let Some(mut task) = identity.tasks.remove(id) else { continue };
             jobs_of_scopes.extend(task.scope().map(|scope| (scope, task.job())));
             // The worker may have dropped children of this task that were never logged.
             if task.is_scoped && cancelled.contains(&task.job()) {
@@ -111,7 +111,7 @@ impl Bank {
 
         // Credit out.
         for spawn in &commit.logged {
-            identity.log(Task { since: now, ..Task::accept(spawn, worker, pool, ledger) });
+            identity.tasks.log(Task { since: now, ..Task::accept(spawn, worker, pool, ledger) });
         }
         let accept = |spawn: &Spawn| (spawn.place, Task::accept(spawn, worker, pool, ledger));
         let sent: Vec<_> = commit.sent.iter().map(accept).collect();
@@ -135,7 +135,10 @@ impl Bank {
             let task = identity.tasks.get_mut(&parent).filter(|task| task.flushes() > MAX_FLUSHES);
             reports.extend(task.map(|task| TaskReport::over_limit(task, Limit::Flushes, ledger)));
         }
-        commit.hindrances.into_iter().for_each(|hindrance| identity.note_hindrance(hindrance));
+        commit
+            .hindrances
+            .into_iter()
+            .for_each(|hindrance| identity.tasks.note_hindrance(hindrance));
         let mut take_back = |id| identity.take_back(id, deferred);
         let given_up: Vec<_> = commit.given_up.into_iter().filter_map(&mut take_back).collect();
         let passed = commit.passed.into_iter().filter_map(|(id, to)| Some((to, take_back(id)?)));

@@ -5,8 +5,7 @@ use allback_protocol::crash::Crash;
 use allback_protocol::limits;
 
 use super::Bank;
-use super::identities::{Identities, Identity};
-use super::task::Task;
+
 use super::task_report::{Failure, TaskReport};
 
 impl Bank {
@@ -46,28 +45,4 @@ impl Bank {
         }
         self.fence(worker, format!("its process crashed: {cause}"));
     }
-
-    /// The workers on which a suspect waits for other tasks to end, while an idle one could run it now.
-    pub(crate) fn crowded_suspects(&self) -> impl Iterator<Item = WorkerId> {
-        let has_idle_worker = |task: &Task| {
-            emptiest(&self.identities, task).is_some_and(|(_, identity)| identity.held() == 0)
-        };
-        // A worker that has a suspect wants no other tasks.
-        let closed =
-            self.identities.live.iter().filter(|(_, it)| it.demand.want == 0 && it.held() > 1);
-        closed
-            .filter(move |(_, it)| {
-                it.tasks.values().any(|task| task.is_suspect() && has_idle_worker(task))
-            })
-            .map(|(&worker, _)| worker)
-    }
-}
-
-/// Where a suspect is soonest alone.
-pub(super) fn emptiest<'a>(
-    identities: &'a Identities,
-    task: &Task,
-) -> Option<(WorkerId, &'a Identity)> {
-    let open = identities.live.iter().filter(|(_, it)| it.demand.want > 0 && it.can_run(task));
-    open.map(|(&worker, identity)| (worker, identity)).min_by_key(|(_, identity)| identity.held())
 }

@@ -25,7 +25,7 @@ impl Bank {
         {
             self.fence(last, "it was restarted".into());
         }
-        let worker = WorkerId { bank: self.id, serial: self.identities.joined };
+        let worker = WorkerId { bank: self.id, serial: self.identities.joined() };
         self.events.push(EventKind::Joined {
             worker,
             host: profile.host.clone(),
@@ -48,7 +48,7 @@ impl Bank {
     /// Retires an identity against its will. Its credit is reclaimed in the same step, never before.
     pub(super) fn fence(&mut self, worker: WorkerId, reason: String) {
         let Some(identity) = self.identities.live.get_mut(&worker) else { return };
-        for task in identity.tasks.values_mut() {
+        for (_, task) in identity.tasks.iter_mut() {
             let fences = &mut task.history.get_or_insert_default().fences;
             *fences = fences.saturating_add(1);
         }
@@ -87,7 +87,7 @@ impl Bank {
         self.queues.note_change();
         // It may have lent any of its tables, and their borrowers may have lent them on.
         let (has_lent, mut held_back) = (identity.profile.inbox.is_some(), BTreeSet::new());
-        for id in identity.task_ids() {
+        for id in identity.tasks.ids() {
             let mut task = identity.take_back(id, &mut self.deferred).expect("it was just listed");
             let tables = task.tables_mut().filter(|it| has_lent && held_back.insert(it.account()));
             self.epochs.hold_back(tables.map(|share| self.ledger.split(share)));
@@ -99,8 +99,7 @@ impl Bank {
         } else {
             self.deferred.give_back(kept)
         }
-        let fetched = identity.remote_calls.into_values().flatten().flatten();
-        fetched.for_each(|(share, _)| self.ledger.give_back(share));
+        identity.remote_calls.into_shares().for_each(|share| self.ledger.give_back(share));
     }
 
     fn requeue(&mut self, mut task: Task) {

@@ -142,7 +142,7 @@ impl Bank {
     }
 
     fn counted_sizes(&self) -> impl Iterator<Item = &SizesByJob> {
-        let held = self.identities.live.values().map(|identity| &identity.sizes);
+        let held = self.identities.live.values().map(|identity| identity.tasks.sizes());
         held.chain([self.scopes.sizes(), self.goals.sizes()])
     }
 
@@ -164,7 +164,7 @@ impl Bank {
             return Some(self.ledger.split(share));
         }
         let mut holders = self.identities.live.values_mut();
-        let holder = holders.find(|it| it.sizes.iter().any(|(held, _)| held == job));
+        let holder = holders.find(|it| it.tasks.sizes().iter().any(|(held, _)| held == job));
         let held = holder.and_then(|identity| {
             let tasks = identity.tasks.iter_mut().filter(|(_, task)| task.job() == job);
             tasks.min_by_key(|&(id, _)| id).map(|(_, task)| task)

@@ -1,36 +1,35 @@
 //! The live workers and clients of a bank, and the shares that each of them holds.
 
+use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
 
 use allback_credit::{Ledger, Share};
-use allback_protocol::commit::{Hindrance, OFTEN_HINDERED, Reply, WorkerDemand};
-use allback_protocol::fleet::Member;
+use allback_protocol::commit::{Reply, WorkerDemand};
+use allback_protocol::fleet::{self, Member};
 use allback_protocol::kind::TaskTypes;
 use allback_protocol::loan::{Cleared, Epoch};
 use allback_protocol::message::Profile;
 use allback_protocol::summary::QueueSummary;
-use allback_protocol::{AccountId, JobId, ScopeId, TableId, TaskId, WorkerId};
+use allback_protocol::{AccountId, JobId, TableId, TaskId, WorkerId};
 use allback_sched::balance::WorkerLoad;
 use serde::{Deserialize, Serialize};
 
 use super::child_batch::ChildBatch;
-use super::contents::References;
+
 use super::deferred::{Deferred, DeferredWork};
 use super::events::Stamp;
-use super::remote_call::Purpose;
-use super::sizes::SizesByJob;
+use super::remote_call::RemoteCalls;
+
+use super::held_tasks::HeldTasks;
 use super::task::{History, Task};
-use super::task_map::TaskMap;
 use super::task_report::TaskReport;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Identities {
-    /// How many identities there have been.
-    pub joined: u32,
+    joined: u32,
     pub live: BTreeMap<WorkerId, Identity>,
     /// Keys map to buckets. A newcomer takes a vacant one, so other workers keep their keys.
-    pub(super) buckets: Vec<Option<WorkerId>>,
+    buckets: Vec<Option<WorkerId>>,
 }
 
 /// One live identity.
@@ -50,32 +49,16 @@ pub(crate) struct Identity {
     pub commits: u64,
     /// The replies to its last commit, for as long as the receipt may have to be sent again.
     pub replies: Vec<Reply>,
-    /// How many tasks have been delivered to it.
-    pub delivered: u64,
-    /// What `delivered` was at a roll call, until its next commit. A hello may be stale, but a commit
+    /// How many tasks had been delivered at a roll call, until its next commit. A hello may be stale, but a commit
     /// shows that the worker has taken a new link, on which no forgotten delivery can come.
     pub(super) delivered_at_roll_call: Option<u64>,
-    /// How many tasks it has logged for itself.
-    pub(super) logged: u64,
-    pub tasks: TaskMap,
-    /// The serial numbers under which it has claimed some of those.
-    pub claims: BTreeMap<TaskId, u64>,
-    /// Those of them that were often hindered, so that a status need not look at every task.
-    hindered: BTreeSet<TaskId>,
+    pub tasks: HeldTasks,
     /// The last epochs that it has cleared.
     pub(super) cleared: Cleared,
-    pub(super) sizes: SizesByJob,
-    /// How many of `tasks` are in each scope.
-    scopes: BTreeMap<ScopeId, u32>,
-    /// How many of `tasks` are here for their key.
-    pub(super) keyed: u32,
     pub handles: BTreeMap<TableId, (Share, Stamp)>,
     /// How many of those are to reserved ids that it has not used yet.
     pub(super) reserved_ids: u32,
-    /// What it has asked other banks for, with the shares once they have come.
-    pub(super) remote_calls: BTreeMap<Purpose, Option<References>>,
-    /// How many of its remote calls have come back.
-    pub remote_calls_back: u64,
+    pub remote_calls: RemoteCalls,
     pub(super) staged: BTreeMap<TaskId, Staged>,
 }
 
@@ -103,7 +86,7 @@ impl Identities {
     pub fn hindered(&self) -> BTreeMap<JobId, &(u32, String)> {
         let mut worst = BTreeMap::new();
         for identity in self.live.values() {
-            for task in identity.hindered.iter().filter_map(|id| identity.tasks.get(id)) {
+            for task in identity.tasks.often_hindered() {
                 let Some(History { hindered, .. }) = task.history.as_deref() else { continue };
                 let known = worst.entry(task.job()).or_insert(hindered);
                 *known = hindered.max(known);
@@ -126,6 +109,60 @@ impl Identities {
         self.live.values().filter(|it| it.profile.inbox.is_some()).map(|identity| identity.cleared)
     }
 
+    /// How many identities there have been.
+    pub fn joined(&self) -> u32 {
+        self.joined
+    }
+
+    /// Among how many buckets keys are divided here. The last is never vacant.
+    pub(super) fn buckets(&self) -> usize {
+        self.buckets.len()
+    }
+
+    /// The worker that a key maps to.
+    pub(super) fn home_of(
+        &self,
+        key: u64,
+        avoid: Option<WorkerId>,
+        task: &Task,
+    ) -> Option<(WorkerId, &Identity)> {
+        self.workers_from(fleet::bucket_for(key, self.buckets.len()), avoid, task).next()
+    }
+
+    /// The workers that would take `task`, once around the buckets from `bucket` on.
+    pub(super) fn workers_from(
+        &self,
+        bucket: usize,
+        avoid: Option<WorkerId>,
+        task: &Task,
+    ) -> impl Iterator<Item = (WorkerId, &Identity)> {
+        let (before, after) = self.buckets.split_at(bucket % self.buckets.len().max(1));
+        let workers =
+            after.iter().chain(before).flatten().filter(move |&&worker| Some(worker) != avoid);
+        workers
+            .map(|worker| (*worker, &self.live[worker]))
+            .filter(|(_, identity)| identity.demand.want > 0 && identity.can_run(task))
+    }
+
+    /// Where a suspect is soonest alone.
+    pub(super) fn emptiest(&self, task: &Task) -> Option<(&WorkerId, &Identity)> {
+        let open = self.live.iter().filter(|(_, it)| it.demand.want > 0 && it.can_run(task));
+        open.min_by_key(|(_, identity)| identity.held())
+    }
+
+    /// The workers on which a suspect waits for other tasks to end, while an idle one could run it now.
+    pub fn crowded_suspects(&self) -> impl Iterator<Item = WorkerId> {
+        let has_idle_worker =
+            |task: &Task| self.emptiest(task).is_some_and(|(_, it)| it.held() == 0);
+        // A worker that has a suspect wants no other tasks.
+        let closed = self.live.iter().filter(|(_, it)| it.demand.want == 0 && it.held() > 1);
+        closed
+            .filter(move |(_, it)| {
+                it.tasks.values().any(|task| task.is_suspect() && has_idle_worker(task))
+            })
+            .map(|(&worker, _)| worker)
+    }
+
     /// A newcomer takes no loans from before the `epoch` in which it joins.
     pub(super) fn add(&mut self, id: WorkerId, profile: Profile, epoch: Epoch) {
         self.joined += 1;
@@ -145,20 +182,14 @@ impl Identities {
             absence: None,
             commits: 0,
             replies: Vec::new(),
-            delivered: 0,
+
             delivered_at_roll_call: None,
-            logged: 0,
-            tasks: TaskMap::default(),
-            claims: BTreeMap::new(),
-            hindered: BTreeSet::new(),
+            tasks: HeldTasks::default(),
             cleared: Cleared::at(epoch),
-            sizes: SizesByJob::default(),
-            scopes: BTreeMap::new(),
-            keyed: 0,
+
             handles: BTreeMap::new(),
             reserved_ids: 0,
-            remote_calls: BTreeMap::new(),
-            remote_calls_back: 0,
+            remote_calls: RemoteCalls::default(),
             staged: BTreeMap::new(),
         };
         self.live.insert(id, identity);
@@ -171,16 +202,13 @@ impl Identities {
 
     pub(super) fn doubt(&mut self) {
         for identity in self.live.values_mut() {
-            identity.delivered_at_roll_call.get_or_insert(identity.delivered);
+            identity.delivered_at_roll_call.get_or_insert(identity.tasks.delivered());
         }
     }
 
     /// Has every worker ask again for what another bank has not sent yet: that bank may be lost.
     pub(super) fn abandon_remote_calls(&mut self) {
-        for identity in self.live.values_mut() {
-            identity.remote_calls.retain(|_, shares| shares.is_some());
-            identity.remote_calls_back += 1;
-        }
+        self.live.values_mut().for_each(|identity| identity.remote_calls.abandon());
     }
 
     pub(super) fn attend(&mut self, id: WorkerId, is_absent: bool) {
@@ -215,17 +243,6 @@ impl Identity {
         self.profile.types.contains(task.kind)
     }
 
-    /// Those of `accounts` that are the job or scope of a task that it holds.
-    pub fn accounts_among(&self, accounts: &BTreeSet<AccountId>) -> Vec<AccountId> {
-        let jobs = self.sizes.iter().map(|(job, _)| job).filter(|job| accounts.contains(job));
-        // Either may have tens of thousands, so go through the smaller.
-        if accounts.len() < self.scopes.len() {
-            jobs.chain(accounts.iter().copied().filter(|it| self.scopes.contains_key(it))).collect()
-        } else {
-            jobs.chain(self.scopes.keys().copied().filter(|it| accounts.contains(it))).collect()
-        }
-    }
-
     /// To how many tables it keeps a handle.
     pub fn kept(&self) -> u64 {
         (self.handles.len() as u64).saturating_sub(self.reserved_ids.into())
@@ -239,55 +256,7 @@ impl Identity {
     /// How many deliveries may be sent. Until the worker is back from a roll call, a hello that shows
     /// more must prove that the disks forgot some.
     pub fn sendable(&self) -> u64 {
-        self.delivered_at_roll_call.unwrap_or(self.delivered)
-    }
-
-    /// Hands it a task. The server sends it, and sends it again until the worker has it.
-    pub(super) fn deliver(&mut self, mut task: Task, keyed: bool) {
-        task.keyed = keyed;
-        self.keyed += u32::from(keyed);
-        self.insert(TaskId::delivered(self.delivered), task);
-        self.delivered += 1;
-    }
-
-    /// The same for a task that it has borrowed, and may have run already.
-    pub(super) fn deliver_claimed(&mut self, task: Task, serial: u64) {
-        self.claims.insert(TaskId::delivered(self.delivered), serial);
-        self.deliver(task, false);
-    }
-
-    pub(super) fn log(&mut self, task: Task) {
-        self.insert(TaskId::local(self.logged), task);
-        self.logged += 1;
-    }
-
-    fn insert(&mut self, id: TaskId, task: Task) {
-        self.sizes.add(task.memory_size());
-        task.scope().inspect(|&scope| *self.scopes.entry(scope).or_default() += 1);
-        self.hindered.extend((task.hindered() >= OFTEN_HINDERED.into()).then_some(id));
-        self.tasks.insert(id, task);
-    }
-
-    pub(super) fn remove(&mut self, id: TaskId) -> Option<Task> {
-        let task = self.tasks.remove(&id)?;
-        self.claims.remove(&id);
-        self.hindered.remove(&id);
-        self.sizes.remove(task.memory_size());
-        if let Some(Entry::Occupied(mut members)) = task.scope().map(|it| self.scopes.entry(it)) {
-            *members.get_mut() -= 1;
-            if *members.get() == 0 {
-                members.remove();
-            }
-        }
-        self.keyed -= u32::from(task.keyed);
-        Some(task)
-    }
-
-    pub(super) fn note_hindrance(&mut self, Hindrance { task, reason }: Hindrance) {
-        if let Some(held) = self.tasks.get_mut(&task) {
-            let (runs, Hindrance { reason, .. }) = (held.hindered(), Hindrance::new(task, reason));
-            held.history.get_or_insert_default().hindered = (runs.saturating_add(1), reason);
-        }
+        self.delivered_at_roll_call.unwrap_or(self.tasks.delivered())
     }
 
     /// Takes a task back unfinished, and undoes what its run staged.
@@ -296,14 +265,7 @@ impl Identity {
             let children = children.into_iter().map(Deferred::Discard);
             deferred.add(children.chain(reports.into_iter().map(Deferred::Undo)));
         }
-        self.remove(id)
-    }
-
-    /// The ids of its tasks, in the same order on every replica.
-    pub(super) fn task_ids(&self) -> Vec<TaskId> {
-        let mut ids: Vec<_> = self.tasks.keys().copied().collect();
-        ids.sort_unstable();
-        ids
+        self.tasks.remove(id)
     }
 
     /// A share that it holds of `table`: its handle's, or else a task's.
@@ -318,13 +280,6 @@ impl Identity {
         shares.min_by_key(|&(id, _)| id).map(|(_, share)| share)
     }
 
-    /// Ends a remote call if it has come back, and gives the shares that it brought.
-    pub(super) fn collect(&mut self, purpose: Purpose) -> Option<References> {
-        let shares = self.remote_calls.get_mut(&purpose)?.take()?;
-        self.remote_calls.remove(&purpose);
-        Some(shares)
-    }
-
     /// Finds a share of each of `accounts`, or names one of which it has none.
     ///
     /// It looks through its tasks only once: they may carry 100,000 tables, and all be asked for.
@@ -335,7 +290,7 @@ impl Identity {
         let kept = |account| (account, self.handles.get(&account).map(|_| ShareSource::Handle));
         let mut lenders: BTreeMap<_, _> = accounts.into_iter().map(kept).collect();
         if lenders.values().any(Option::is_none) {
-            for (&id, task) in &self.tasks {
+            for (&id, task) in self.tasks.iter() {
                 for (at, share) in task.shares().enumerate() {
                     let Some(found) = lenders.get_mut(&share.account()) else { continue };
                     // The least, so that every replica takes the same.

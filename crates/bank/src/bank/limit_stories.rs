@@ -155,7 +155,7 @@ fn a_receipt_takes_a_page_of_references_and_has_the_rest_asked_for_again() {
     let replies = story.ask(vec![Request::KeepReferences(outer); 100]);
     assert!(matches!(replies[..2], [Reply::Tables(_), Reply::Later]));
     assert!(codec::encode(&replies).len() < 3 * PAGE_BYTES);
-    assert!(story.bank.identities.live[&story.worker].remote_calls_back > 0);
+    assert!(story.bank.identities.live[&story.worker].remote_calls.prompts() > 0);
 }
 
 #[test]
@@ -179,7 +179,16 @@ fn a_task_can_pass_on_100_000_tables_that_only_it_carries() {
 fn results_for_a_home_that_is_down_pile_up_only_until_their_job_must_fail() {
     let (mut home, mut other) = (Story::new(Rules::default()), Bank::new(BankId(1)));
     let job = home.submit(0);
-    let task = home.bank.identities.live.get_mut(&home.worker).unwrap().tasks.values_mut().next();
+    let task = home
+        .bank
+        .identities
+        .live
+        .get_mut(&home.worker)
+        .unwrap()
+        .tasks
+        .iter_mut()
+        .next()
+        .map(|(_, task)| task);
     let mut share = home.bank.ledger.split(&mut task.unwrap().job);
     for _ in 0..2 * (MAX_JOB_RESULTS_BYTES >> 20) {
         let report = TaskReport::empty(other.ledger.split(&mut share));

@@ -10,7 +10,7 @@ use allback_sched::tuning::TRIES;
 
 use super::Bank;
 use super::channel::Item;
-use super::crash::emptiest;
+
 use super::identities::{Identities, Identity};
 use super::ready_queue::ReadyQueue;
 use super::shared::Step;
@@ -48,18 +48,20 @@ impl Bank {
             // A reader would lose its place in the ready queue. Its worker gives it back if it must.
             _ if self.throttle.holds(task.job()) && !task.is_reader => None,
             Place::Anywhere if task.is_suspect() => {
-                emptiest(&self.identities, &task).map(|(worker, _)| worker)
+                self.identities.emptiest(&task).map(|(&worker, _)| worker)
             }
             Place::Anywhere | Place::After(_) | Place::Once(_) => None,
             Place::Wait(..) | Place::Parked => None,
             Place::Key(key) => self.worker_for(key, None, &task),
             Place::Away(key) => self.worker_for(key, Some(task.born), &task),
-            Place::Reader(key) => self.home_of(key, None, &task).map(|(worker, _)| worker),
+            Place::Reader(key) => {
+                self.identities.home_of(key, None, &task).map(|(worker, _)| worker)
+            }
             Place::With(worker) | Place::Beside(worker) => Some(worker),
         };
         let identity = worker.and_then(|worker| self.identities.live.get_mut(&worker));
         match identity.filter(|identity| identity.can_run(&task)) {
-            Some(identity) => identity.deliver(task, !matches!(place, Place::With(_))),
+            Some(identity) => identity.tasks.deliver(task, !matches!(place, Place::With(_))),
             None => self.enqueue(place, task),
         }
     }
@@ -75,7 +77,7 @@ impl Bank {
         match identity.filter(|identity| identity.absence.is_none() && identity.can_run(&task)) {
             Some(identity) if is_wanted => {
                 task.since = self.events.now();
-                identity.deliver_claimed(task, serial);
+                identity.tasks.deliver_claimed(task, serial);
             }
             _ if is_wanted && is_reachable => {
                 let item = Item::Claimed(claim, epoch, task);
@@ -140,7 +142,7 @@ impl Bank {
     }
 
     fn pay_owed(&mut self) {
-        let has_workers = !self.identities.buckets.is_empty();
+        let has_workers = self.identities.buckets() > 0;
         let queues = self.queues.iter_mut();
         for tasks in queues.filter(|tasks| !tasks.is_empty()) {
             let mut staying = Vec::new();
@@ -179,55 +181,35 @@ impl Bank {
         }
         for (n, task) in (self.position..).zip(homecoming) {
             let worker = self
+                .identities
                 .workers_from(n as usize, Some(task.born), &task)
                 .next()
                 .map_or(task.born, |(worker, _)| worker);
-            self.identities.live.get_mut(&worker).expect("it was just seen").deliver(task, true);
+            self.identities
+                .live
+                .get_mut(&worker)
+                .expect("it was just seen")
+                .tasks
+                .deliver(task, true);
         }
     }
 
     /// The other bank that a key maps to, if tasks can go there.
     fn bank_for(&self, key: u64, away: bool) -> Option<BankId> {
-        fleet::bank_for(key, self.directory.openness(), away && self.identities.buckets.len() < 2)
-    }
-
-    /// The worker that a key maps to.
-    fn home_of(
-        &self,
-        key: u64,
-        avoid: Option<WorkerId>,
-        task: &Task,
-    ) -> Option<(WorkerId, &Identity)> {
-        self.workers_from(fleet::bucket_for(key, self.identities.buckets.len()), avoid, task).next()
+        fleet::bank_for(key, self.directory.openness(), away && self.identities.buckets() < 2)
     }
 
     /// Who should run a keyed task, unless it is to wait in the queue for whoever has least.
     fn worker_for(&self, key: u64, avoid: Option<WorkerId>, task: &Task) -> Option<WorkerId> {
-        let (worker, identity) = self.home_of(key, avoid, task)?;
+        let (worker, identity) = self.identities.home_of(key, avoid, task)?;
         if !identity.load().is_backed_up() {
             return Some(worker);
         }
         // A hot key spills over everyone, not only over its neighbours.
         let start = mix(key ^ self.totals.tasks_logged ^ self.queues.common().len() as u64) as u32;
-        let mut others = self.workers_from(start as usize, avoid, task).take(TRIES);
+        let mut others = self.identities.workers_from(start as usize, avoid, task).take(TRIES);
         let idle = others.find(|(_, other)| other.load().has_free_slot()).map(|(other, _)| other);
-        idle.or((!identity.load().is_swamped(identity.keyed)).then_some(worker))
-    }
-
-    /// The workers that would take `task`, once around the buckets from `bucket` on.
-    fn workers_from(
-        &self,
-        bucket: usize,
-        avoid: Option<WorkerId>,
-        task: &Task,
-    ) -> impl Iterator<Item = (WorkerId, &Identity)> {
-        let (before, after) =
-            self.identities.buckets.split_at(bucket % self.identities.buckets.len().max(1));
-        let workers =
-            after.iter().chain(before).flatten().filter(move |&&worker| Some(worker) != avoid);
-        workers
-            .map(|worker| (*worker, &self.identities.live[worker]))
-            .filter(|(_, identity)| identity.demand.want > 0 && identity.can_run(task))
+        idle.or((!identity.load().is_swamped(identity.tasks.keyed())).then_some(worker))
     }
 }
 
@@ -247,7 +229,7 @@ fn feed_from(
     };
     let mut hungry: Vec<_> = identities.live.iter_mut().filter(|(_, it)| is_hungry(it)).collect();
     // Among equals, whoever was given least so far, so that short jobs spread out.
-    hungry.sort_by_key(|(_, identity)| (identity.load().tasks, identity.delivered));
+    hungry.sort_by_key(|(_, identity)| (identity.load().tasks, identity.tasks.delivered()));
     let mut left = tasks.ready(throttle)
         + hungry.iter().map(|(_, identity)| identity.load().tasks as usize).sum::<usize>();
     let (mut others, mut homecoming) = (hungry.len(), Vec::new());
@@ -258,7 +240,7 @@ fn feed_from(
             if task.away && task.born == worker {
                 homecoming.push(task);
             } else {
-                identity.deliver(task, false);
+                identity.tasks.deliver(task, false);
             }
         }
         (left, others) = (left.saturating_sub(level), others - 1);

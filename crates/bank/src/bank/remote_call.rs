@@ -1,5 +1,7 @@
 //! What a bank has a table's home do for one of its own workers.
 
+use std::collections::BTreeMap;
+
 use allback_credit::Share;
 use allback_protocol::{BankId, TableId, WorkerId};
 use serde::{Deserialize, Serialize};
@@ -46,6 +48,69 @@ pub(super) enum RemoteCall {
     },
 }
 
+/// What one worker has asked of other banks.
+///
+/// At most one call is under way for each purpose. Only the first answer to it is kept, and its shares
+/// stay here until the worker asks again, or is gone.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct RemoteCalls {
+    answers: BTreeMap<Purpose, Option<References>>,
+    prompts: u64,
+}
+
+impl RemoteCalls {
+    /// Rises whenever the worker should repeat the requests that were put off.
+    pub fn prompts(&self) -> u64 {
+        self.prompts
+    }
+
+    pub(super) fn prompt(&mut self) {
+        self.prompts += 1;
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.answers.len()
+    }
+
+    pub(super) fn has_begun(&self, purpose: Purpose) -> bool {
+        self.answers.contains_key(&purpose)
+    }
+
+    pub(super) fn begin(&mut self, purpose: Purpose) {
+        self.answers.insert(purpose, None);
+    }
+
+    /// Hands the shares back if nobody waits for them: a call that was abandoned and made again is
+    /// answered twice.
+    pub(super) fn handle_answer(&mut self, purpose: Purpose, shares: References) -> References {
+        let Some(answer @ None) = self.answers.get_mut(&purpose) else { return shares };
+        *answer = Some(shares);
+        self.prompt();
+        Vec::new()
+    }
+
+    /// Ends a call if it has been answered, and gives the shares that it brought.
+    pub(super) fn collect(&mut self, purpose: Purpose) -> Option<References> {
+        let shares = self.answers.get_mut(&purpose)?.take()?;
+        self.answers.remove(&purpose);
+        Some(shares)
+    }
+
+    /// Forgets the calls that have no answer yet, and has the worker make them again.
+    pub(super) fn abandon(&mut self) {
+        self.answers.retain(|_, shares| shares.is_some());
+        self.prompt();
+    }
+
+    pub(super) fn shares(&self) -> impl Iterator<Item = &Share> {
+        self.answers.values().flatten().flatten().map(|(share, _)| share)
+    }
+
+    pub(super) fn into_shares(self) -> impl Iterator<Item = Share> {
+        self.answers.into_values().flatten().flatten().map(|(share, _)| share)
+    }
+}
+
 impl RemoteCall {
     pub fn shares(&self) -> Vec<&Share> {
         match self {
@@ -57,4 +122,21 @@ impl RemoteCall {
             }
         }
     }
+}
+
+#[test]
+fn a_call_that_is_made_again_keeps_only_its_first_answer() {
+    let mut ledger = allback_credit::Ledger::new(BankId::FIRST, 64);
+    let mut answer = || vec![(ledger.open(), Default::default())];
+    let (mut calls, purpose) = (RemoteCalls::default(), Purpose::ReservedIds(BankId(1)));
+    calls.begin(purpose);
+    calls.abandon();
+    assert!(!calls.has_begun(purpose) && calls.prompts() == 1);
+
+    calls.begin(purpose);
+    assert!(calls.collect(purpose).is_none() && calls.handle_answer(purpose, answer()).is_empty());
+    assert_eq!(calls.handle_answer(purpose, answer()).len(), 1, "the second goes back");
+    calls.abandon();
+    assert_eq!(calls.collect(purpose).map(|shares| shares.len()), Some(1));
+    assert_eq!(calls.len(), 0);
 }

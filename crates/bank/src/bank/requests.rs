@@ -21,7 +21,7 @@ impl Bank {
         for request in requests {
             let reply = if room == 0 {
                 // Each reply can list 100,000 tables. The server has the worker ask again at once.
-                self.identities.committing(worker).remote_calls_back += 1;
+                self.identities.committing(worker).remote_calls.prompt();
                 Reply::Later
             } else if !role.may_request(&request) {
                 Reply::Refused(Refusal::NotAllowed(role))
@@ -142,7 +142,7 @@ impl Bank {
 /// Whether the request is for more handles, from an identity that has all that it may have.
 fn keeps_too_many(identity: &Identity, request: &Request) -> bool {
     // The shares that a remote call has fetched stay with the identity until it collects them.
-    let is_new = |purpose| !identity.remote_calls.contains_key(&purpose);
+    let is_new = |purpose| !identity.remote_calls.has_begun(purpose);
     identity.handles.len() >= MAX_KEPT_TABLES
         && match *request {
             Request::ReserveIds { home, .. } => is_new(Purpose::ReservedIds(home)),

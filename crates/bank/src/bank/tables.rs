@@ -14,7 +14,7 @@ use allback_protocol::{BankId, TableId, WorkerId};
 use super::Bank;
 use super::channel::Item;
 use super::contents::{Cleanup, Contents, References};
-use super::identities::Identity;
+
 use super::remote_call::{Purpose, RemoteCall};
 use super::task::Task;
 use super::task_report::TaskReport;
@@ -39,8 +39,8 @@ impl Bank {
         let (purpose, identity) = (Purpose::ReservedIds(home), self.identities.committing(worker));
         let reserved_ids = if home == self.id {
             Some(self.reserve_ids(count))
-        } else if identity.remote_calls.contains_key(&purpose) {
-            identity.collect(purpose)
+        } else if identity.remote_calls.has_begun(purpose) {
+            identity.remote_calls.collect(purpose)
         } else {
             return self.send_remote_call(
                 worker,
@@ -60,8 +60,8 @@ impl Bank {
         references: Vec<(TableId, Extent)>,
     ) -> Result<Reply, Refusal> {
         let (purpose, identity) = (Purpose::Fill(table), self.identities.committing(worker));
-        if identity.remote_calls.contains_key(&purpose) {
-            return Ok(identity.collect(purpose).map_or(Reply::Later, |_| Reply::Ok));
+        if identity.remote_calls.has_begun(purpose) {
+            return Ok(identity.remote_calls.collect(purpose).map_or(Reply::Later, |_| Reply::Ok));
         }
         let contents = self.gather(worker, commit::Contents { references, cleanup: None })?;
         if table.home() == self.id {
@@ -115,8 +115,10 @@ impl Bank {
         let references = if table.home() == self.id {
             identity.share_of(table).ok_or(Refusal::NoSuchTable)?;
             self.contents.split(table, &mut self.ledger)
-        } else if identity.remote_calls.contains_key(&purpose) {
-            let Some(references) = identity.collect(purpose) else { return Ok(Reply::Later) };
+        } else if identity.remote_calls.has_begun(purpose) {
+            let Some(references) = identity.remote_calls.collect(purpose) else {
+                return Ok(Reply::Later);
+            };
             references
         } else if self.directory.removal(table.home()).is_some_and(Removal::is_loss) {
             return Err(Refusal::ContentsLost(table));
@@ -137,8 +139,10 @@ impl Bank {
         let (identity, purpose) = (self.identities.committing(worker), Purpose::Borrowed(table));
         let mut issued = if table.home() == self.id {
             self.issue(table)
-        } else if identity.remote_calls.contains_key(&purpose) {
-            let Some(issued) = identity.collect(purpose) else { return Ok(Reply::Later) };
+        } else if identity.remote_calls.has_begun(purpose) {
+            let Some(issued) = identity.remote_calls.collect(purpose) else {
+                return Ok(Reply::Later);
+            };
             issued
         } else {
             let remote_call = RemoteCall::Issue { worker, table };
@@ -200,18 +204,11 @@ impl Bank {
                 self.answer_remote_call(worker, Purpose::Fill(table), Vec::new());
             }
             RemoteCall::Back { worker, purpose, references } => {
-                // A remote call that was abandoned and made again comes back twice.
-                let awaits =
-                    |it: &&mut Identity| matches!(it.remote_calls.get(&purpose), Some(None));
-                match self.identities.live.get_mut(&worker).filter(awaits) {
-                    Some(identity) => {
-                        identity.remote_calls.insert(purpose, Some(references));
-                        identity.remote_calls_back += 1;
-                    }
-                    None => {
-                        references.into_iter().for_each(|(share, _)| self.ledger.give_back(share))
-                    }
-                }
+                let unwanted = match self.identities.live.get_mut(&worker) {
+                    Some(identity) => identity.remote_calls.handle_answer(purpose, references),
+                    None => references,
+                };
+                unwanted.into_iter().for_each(|(share, _)| self.ledger.give_back(share));
             }
         }
     }
@@ -276,7 +273,7 @@ impl Bank {
         to: BankId,
         remote_call: RemoteCall,
     ) -> Reply {
-        self.identities.committing(worker).remote_calls.insert(why, None);
+        self.identities.committing(worker).remote_calls.begin(why);
         self.channels.with(to).push(Lane::Work, &Item::RemoteCall(remote_call));
         Reply::Later
     }

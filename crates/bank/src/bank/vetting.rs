@@ -84,13 +84,13 @@ fn cover_with_what_ended(
         task.shares().for_each(|share| pool.cover(share.account()));
     }
     if !commit.staged.is_empty() {
-        let logged_now = (identity.logged..).map(TaskId::local).take(commit.logged.len());
+        let logged_now = (identity.tasks.logged()..).map(TaskId::local).take(commit.logged.len());
         let mut parents: BTreeSet<_> = commit.staged.iter().map(|part| part.parent).collect();
         if commit.finished.iter().any(|id| parents.contains(id)) {
             return Err(Breach::UnknownTask);
         }
         logged_now.for_each(|id| _ = parents.remove(&id));
-        if !parents.iter().all(|parent| identity.tasks.contains_key(parent)) {
+        if !parents.iter().all(|parent| identity.tasks.get(parent).is_some()) {
             return Err(Breach::UnknownTask);
         }
     }

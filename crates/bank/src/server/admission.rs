@@ -169,13 +169,13 @@ fn judge(bank: &Bank, hello: &Hello) -> Result<Standing, Denial> {
         }
         &Caller::Returning { worker, nonce, commits, deliveries } => {
             let WorkerId { serial, .. } = worker;
-            remembers("identities", u64::from(serial) + 1, bank.identities.joined.into())?;
+            remembers("identities", u64::from(serial) + 1, bank.identities.joined().into())?;
             let identity = bank.identities.live.get(&worker).ok_or(Denial::Fenced)?;
             if identity.profile.nonce != nonce {
                 return Err(Denial::Amnesia(format!("it gave identity {worker} out twice")));
             }
             remembers("commits", commits, identity.commits)?;
-            remembers("deliveries", deliveries, identity.delivered)?;
+            remembers("deliveries", deliveries, identity.tasks.delivered())?;
             Ok(Standing::Worker(worker))
         }
         Caller::Bank { info, batches, received } => {

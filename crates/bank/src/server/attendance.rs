@@ -43,7 +43,8 @@ pub(super) struct WorkerLink {
     pub watcher: Watcher,
     /// The jobs that it was last told to start no tasks of.
     pub throttled: Vec<JobId>,
-    pub remote_calls_back: u64,
+    /// The prompts of its remote calls that it has been told of.
+    pub prompts: u64,
     /// What it has been told of the feeds. One that takes loans first says how far it has heard.
     pub follower: Option<Follower>,
     /// How many of its runs do not return.
@@ -94,7 +95,7 @@ impl WorkerLink {
                     return links.refuse(self.link, "a finished task that was never delivered");
                 };
                 bytes += 16 + task.payload.len() + 8 * task.tables.len();
-                tasks.push(task.delivery(worker, identity.claims.get(&id).copied()));
+                tasks.push(task.delivery(worker, identity.tasks.claim(id)));
                 self.deliveries += 1;
             }
             // A task may be handed out before its turn to be dropped comes.

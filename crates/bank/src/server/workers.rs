@@ -43,12 +43,12 @@ impl Leader {
             pace: Pace::default(),
             watcher: Default::default(),
             throttled: Vec::new(),
-            remote_calls_back: 0,
+            prompts: 0,
             follower: follows.then(Follower::default),
             stuck: 0,
             revoked: None,
         };
-        let held = identity.accounts_among(state.bank.cancelled.accounts());
+        let held = identity.tasks.accounts_among(state.bank.cancelled.accounts());
         line.watcher.tell(&mut state.links, link, held);
         let attendance = self.workers.entry(worker).or_default();
         attendance.silent_for = Duration::ZERO;
@@ -154,7 +154,7 @@ impl Leader {
             let Some(line) = self.workers.get_mut(worker).and_then(|it| it.line.as_mut()) else {
                 continue;
             };
-            let mut cancelled = identity.accounts_among(accounts);
+            let mut cancelled = identity.tasks.accounts_among(accounts);
             cancelled.extend(line.watcher.watched(|account| accounts.contains(account)));
             line.watcher.tell(&mut state.links, line.link, cancelled);
         }
@@ -168,7 +168,7 @@ impl Leader {
         for (&worker, identity) in &bank.identities.live {
             let line = self.workers.get_mut(&worker).and_then(|it| it.line.as_mut());
             let Some(line) = line else { continue };
-            let mut held = identity.accounts_among(&parts);
+            let mut held = identity.tasks.accounts_among(&parts);
             held.sort_unstable();
             for held in held.chunks(MAX_LISTED) {
                 // Their deliveries may be waiting for the pace, and must come first.
@@ -190,7 +190,7 @@ impl Leader {
 
     /// Has suspects go where they can run alone at once.
     pub fn move_suspects(&self, state: &mut ServerState) {
-        for worker in state.bank.crowded_suspects() {
+        for worker in state.bank.identities.crowded_suspects() {
             if let Some(link) = self.workers.get(&worker).and_then(|attendance| attendance.link()) {
                 state.links.send(link, &FromBank::ShedSuspects);
             }
@@ -249,9 +249,8 @@ impl Leader {
                         attendance.shedding.0 = 0;
                     }
                     // After the receipt, which may be the one that puts the request off.
-                    if std::mem::replace(&mut line.remote_calls_back, identity.remote_calls_back)
-                        != identity.remote_calls_back
-                    {
+                    let prompts = identity.remote_calls.prompts();
+                    if std::mem::replace(&mut line.prompts, prompts) != prompts {
                         links.send(line.link, &FromBank::AskAgain);
                     }
                 }

@@ -1,0 +1,199 @@
+//! The tasks that a bank has given one worker, or that the worker has logged for itself.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::hash::{BuildHasherDefault, Hasher};
+
+use allback_protocol::commit::{Hindrance, OFTEN_HINDERED};
+use allback_protocol::{AccountId, ScopeId, TaskId};
+use serde::{Deserialize, Serialize};
+
+use super::sizes::SizesByJob;
+use super::task::Task;
+
+/// One worker's tasks. Their order means nothing, and differs between replicas.
+///
+/// Worker and bank number them alike, by counting, so no number is given twice. All else here sums
+/// them up for questions that must not look at every task, and changes only as one comes or goes.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct HeldTasks {
+    by_id: HashMap<TaskId, Task, BuildHasherDefault<InOrder>>,
+    delivered: u64,
+    logged: u64,
+    /// The serial numbers under which the worker has claimed some.
+    claims: BTreeMap<TaskId, u64>,
+    hindered: BTreeSet<TaskId>,
+    sizes: SizesByJob,
+    /// How many are in each scope.
+    scopes: BTreeMap<ScopeId, u32>,
+    keyed: u32,
+}
+
+impl HeldTasks {
+    pub fn len(&self) -> usize {
+        self.by_id.len()
+    }
+
+    pub fn get(&self, id: &TaskId) -> Option<&Task> {
+        self.by_id.get(id)
+    }
+
+    /// For its history, or to split its shares.
+    pub(super) fn get_mut(&mut self, id: &TaskId) -> Option<&mut Task> {
+        self.by_id.get_mut(id)
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = (&TaskId, &Task)> {
+        self.by_id.iter()
+    }
+
+    pub(super) fn iter_mut(&mut self) -> impl Iterator<Item = (&TaskId, &mut Task)> {
+        self.by_id.iter_mut()
+    }
+
+    pub fn values(&self) -> impl Iterator<Item = &Task> {
+        self.by_id.values()
+    }
+
+    /// How many tasks have ever been delivered to the worker.
+    pub fn delivered(&self) -> u64 {
+        self.delivered
+    }
+
+    /// How many it has ever logged for itself.
+    pub(super) fn logged(&self) -> u64 {
+        self.logged
+    }
+
+    /// The serial number under which the worker has claimed a task, if it has.
+    pub fn claim(&self, id: TaskId) -> Option<u64> {
+        self.claims.get(&id).copied()
+    }
+
+    /// How many are here for their key.
+    pub(super) fn keyed(&self) -> u32 {
+        self.keyed
+    }
+
+    pub(super) fn sizes(&self) -> &SizesByJob {
+        &self.sizes
+    }
+
+    pub(super) fn often_hindered(&self) -> impl Iterator<Item = &Task> {
+        self.hindered.iter().filter_map(|id| self.get(id))
+    }
+
+    /// Hands the worker a task. The server sends it, and sends it again until the worker has it.
+    pub(super) fn deliver(&mut self, mut task: Task, keyed: bool) {
+        task.keyed = keyed;
+        self.keyed += u32::from(keyed);
+        self.insert(TaskId::delivered(self.delivered), task);
+        self.delivered += 1;
+    }
+
+    /// The same for a task that it has borrowed, and may have run already.
+    pub(super) fn deliver_claimed(&mut self, task: Task, serial: u64) {
+        self.claims.insert(TaskId::delivered(self.delivered), serial);
+        self.deliver(task, false);
+    }
+
+    pub(super) fn log(&mut self, task: Task) {
+        self.insert(TaskId::local(self.logged), task);
+        self.logged += 1;
+    }
+
+    fn insert(&mut self, id: TaskId, task: Task) {
+        self.sizes.add(task.memory_size());
+        task.scope().inspect(|&scope| *self.scopes.entry(scope).or_default() += 1);
+        self.hindered.extend((task.hindered() >= OFTEN_HINDERED.into()).then_some(id));
+        self.by_id.insert(id, task);
+    }
+
+    pub(super) fn remove(&mut self, id: TaskId) -> Option<Task> {
+        let task = self.by_id.remove(&id)?;
+        self.claims.remove(&id);
+        self.hindered.remove(&id);
+        self.sizes.remove(task.memory_size());
+        if let Some(Entry::Occupied(mut members)) = task.scope().map(|it| self.scopes.entry(it)) {
+            *members.get_mut() -= 1;
+            if *members.get() == 0 {
+                members.remove();
+            }
+        }
+        self.keyed -= u32::from(task.keyed);
+        Some(task)
+    }
+
+    pub(super) fn note_hindrance(&mut self, Hindrance { task, reason }: Hindrance) {
+        if let Some(held) = self.by_id.get_mut(&task) {
+            let (runs, Hindrance { reason, .. }) = (held.hindered(), Hindrance::new(task, reason));
+            held.history.get_or_insert_default().hindered = (runs.saturating_add(1), reason);
+        }
+    }
+
+    /// Those of `accounts` that are the job or scope of one of these tasks.
+    pub fn accounts_among(&self, accounts: &BTreeSet<AccountId>) -> Vec<AccountId> {
+        let jobs = self.sizes.iter().map(|(job, _)| job).filter(|job| accounts.contains(job));
+        // Either may have tens of thousands, so go through the smaller.
+        if accounts.len() < self.scopes.len() {
+            jobs.chain(accounts.iter().copied().filter(|it| self.scopes.contains_key(it))).collect()
+        } else {
+            jobs.chain(self.scopes.keys().copied().filter(|it| accounts.contains(it))).collect()
+        }
+    }
+
+    /// Their ids, in the same order on every replica.
+    pub(super) fn ids(&self) -> Vec<TaskId> {
+        let mut ids: Vec<_> = self.by_id.keys().copied().collect();
+        ids.sort_unstable();
+        ids
+    }
+}
+
+/// Hashes task ids so that runs of neighbours stay side by side in memory. Tasks come and go in such
+/// runs, and scattering them cost a cache miss each.
+#[derive(Default)]
+struct InOrder(u64);
+
+impl Hasher for InOrder {
+    fn write_u64(&mut self, id: u64) {
+        const RUN: u64 = 8;
+        let (n, is_local) = (id >> 1, id & 1);
+        let run = ((n / RUN) << 1 | is_local).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32);
+        // The table takes its slot from the low bits, and tells neighbours apart by the top seven.
+        self.0 = (run & !(RUN - 1) | (n % RUN)) ^ (n << 57);
+    }
+
+    fn write(&mut self, _: &[u8]) {
+        unreachable!("a task id is one number");
+    }
+
+    fn finish(&self) -> u64 {
+        self.0
+    }
+}
+
+#[test]
+fn nothing_is_left_of_a_task_that_has_gone_but_its_number() {
+    use allback_protocol::task::Kind;
+    use allback_protocol::{BankId, WorkerId};
+
+    let (mut held, bank) = (HeldTasks::default(), BankId::FIRST);
+    let mut ledger = allback_credit::Ledger::new(bank, 64);
+    let born = WorkerId { bank, serial: 0 };
+    let mut task = || Task::first(ledger.open(), Kind(0), Vec::new(), &[], born);
+    let (keyed, claimed) = (task(), task());
+    let jobs = BTreeSet::from([keyed.job(), claimed.job()]);
+    held.deliver(keyed, true);
+    held.deliver_claimed(claimed, 7);
+    let ids = [0, 1].map(TaskId::delivered);
+    assert_eq!(
+        (held.keyed(), held.claim(ids[1]), held.accounts_among(&jobs).len()),
+        (1, Some(7), 2)
+    );
+
+    ids.into_iter().for_each(|id| _ = held.remove(id));
+    assert_eq!((held.keyed(), held.claim(ids[1]), held.accounts_among(&jobs).len()), (0, None, 0));
+    held.deliver(task(), false);
+    assert_eq!((held.ids(), held.sizes().iter().count()), (vec![TaskId::delivered(2)], 1));
+}
