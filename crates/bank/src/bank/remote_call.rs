@@ -21,31 +21,30 @@ pub(crate) enum Purpose {
 /// Work at a table's home for a worker of another bank, and the answer with the shares that it gave.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum RemoteCall {
-    /// The share keeps the table, and so what it contains, until home has split them.
-    Out {
-        worker: WorkerId,
-        table: Share,
-    },
-    /// It carries no share. The cover of the worker's loan keeps the table open.
-    Issue {
-        worker: WorkerId,
-        table: TableId,
-    },
-    Open {
-        worker: WorkerId,
-        home: BankId,
-        count: u32,
-    },
-    Fill {
-        worker: WorkerId,
-        table: TableId,
-        contents: Box<Contents>,
-    },
-    Back {
-        worker: WorkerId,
-        purpose: Purpose,
-        references: References,
-    },
+    Out(WorkerId, TableWork),
+    Back(WorkerId, Purpose, References),
+}
+
+/// What only a table's home can do.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum TableWork {
+    /// Split the shares inside it. This share keeps the table, and so those, until then.
+    Split(Share),
+    /// Issue a share of it. The cover of the worker's loan keeps the table open meanwhile.
+    Issue(TableId),
+    ReserveIds(BankId, u32),
+    Fill(TableId, Box<Contents>),
+}
+
+impl Purpose {
+    pub(super) fn home(self) -> BankId {
+        match self {
+            Purpose::References(table) | Purpose::Fill(table) | Purpose::Borrowed(table) => {
+                table.home()
+            }
+            Purpose::ReservedIds(home) => home,
+        }
+    }
 }
 
 /// What one worker has asked of other banks.
@@ -114,12 +113,10 @@ impl RemoteCalls {
 impl RemoteCall {
     pub fn shares(&self) -> Vec<&Share> {
         match self {
-            RemoteCall::Out { table, .. } => vec![table],
-            RemoteCall::Issue { .. } | RemoteCall::Open { .. } => Vec::new(),
-            RemoteCall::Fill { contents, .. } => contents.shares().collect(),
-            RemoteCall::Back { references, .. } => {
-                references.iter().map(|(share, _)| share).collect()
-            }
+            RemoteCall::Out(_, TableWork::Split(share)) => vec![share],
+            RemoteCall::Out(_, TableWork::Fill(_, contents)) => contents.shares().collect(),
+            RemoteCall::Out(_, TableWork::Issue(_) | TableWork::ReserveIds(..)) => Vec::new(),
+            RemoteCall::Back(.., references) => references.iter().map(|(share, _)| share).collect(),
         }
     }
 }

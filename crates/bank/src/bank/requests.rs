@@ -49,7 +49,7 @@ impl Bank {
                 let share = self.open_table(Some(contents));
                 Ok(Reply::Table(self.hand_out(worker, share), Extent::default()))
             }
-            Request::ReserveIds { home, count } => Ok(self.keep_reserved_ids(worker, home, count)),
+            Request::ReserveIds { home, count } => self.keep_reserved_ids(worker, home, count),
             Request::Fill { table, references } => self.fill(worker, table, references),
             Request::KeepReferences(table) => self.keep_references(worker, table),
             Request::KeepBorrowed(table) => self.keep_borrowed(worker, table),
@@ -125,7 +125,11 @@ impl Bank {
         Ok(Reply::Ok)
     }
 
-    fn split_handle(&mut self, worker: WorkerId, table: TableId) -> Result<Share, Refusal> {
+    pub(super) fn split_handle(
+        &mut self,
+        worker: WorkerId,
+        table: TableId,
+    ) -> Result<Share, Refusal> {
         let handle = self.identities.committing(worker).share_of(table);
         Ok(self.ledger.split(handle.ok_or(Refusal::NoSuchTable)?))
     }

@@ -15,7 +15,7 @@ use super::Bank;
 use super::channel::Item;
 use super::contents::{Cleanup, Contents, References};
 
-use super::remote_call::{Purpose, RemoteCall};
+use super::remote_call::{Purpose, RemoteCall, TableWork};
 use super::task::Task;
 use super::task_report::TaskReport;
 
@@ -35,21 +35,10 @@ impl Bank {
         worker: WorkerId,
         home: BankId,
         count: u32,
-    ) -> Reply {
-        let (purpose, identity) = (Purpose::ReservedIds(home), self.identities.committing(worker));
-        let reserved_ids = if home == self.id {
-            Some(self.reserve_ids(count))
-        } else if identity.remote_calls.has_begun(purpose) {
-            identity.remote_calls.collect(purpose)
-        } else {
-            return self.send_remote_call(
-                worker,
-                purpose,
-                home,
-                RemoteCall::Open { worker, home, count },
-            );
-        };
-        reserved_ids.map_or(Reply::Later, |reserved_ids| self.hand_out_all(worker, reserved_ids))
+    ) -> Result<Reply, Refusal> {
+        let work = |_: &mut Bank| Ok(TableWork::ReserveIds(home, count));
+        let ids = self.call_home(worker, Purpose::ReservedIds(home), work)?;
+        Ok(ids.map_or(Reply::Later, |ids| self.hand_out_all(worker, ids)))
     }
 
     /// Has the home of the reserved id `table` keep `references` in it.
@@ -59,17 +48,11 @@ impl Bank {
         table: TableId,
         references: Vec<(TableId, Extent)>,
     ) -> Result<Reply, Refusal> {
-        let (purpose, identity) = (Purpose::Fill(table), self.identities.committing(worker));
-        if identity.remote_calls.has_begun(purpose) {
-            return Ok(identity.remote_calls.collect(purpose).map_or(Reply::Later, |_| Reply::Ok));
-        }
-        let contents = self.gather(worker, commit::Contents { references, cleanup: None })?;
-        if table.home() == self.id {
-            self.keep_contents(table, contents);
-            return Ok(Reply::Ok);
-        }
-        let remote_call = RemoteCall::Fill { worker, table, contents: contents.into() };
-        Ok(self.send_remote_call(worker, purpose, table.home(), remote_call))
+        let done = self.call_home(worker, Purpose::Fill(table), |bank| {
+            let contents = bank.gather(worker, commit::Contents { references, cleanup: None })?;
+            Ok(TableWork::Fill(table, contents.into()))
+        })?;
+        Ok(done.map_or(Reply::Later, |_| Reply::Ok))
     }
 
     /// Splits shares off the worker's for all that a new table is to hold.
@@ -110,24 +93,19 @@ impl Bank {
         worker: WorkerId,
         table: TableId,
     ) -> Result<Reply, Refusal> {
-        let identity = self.identities.committing(worker);
-        let purpose = Purpose::References(table);
         let references = if table.home() == self.id {
-            identity.share_of(table).ok_or(Refusal::NoSuchTable)?;
-            self.contents.split(table, &mut self.ledger)
-        } else if identity.remote_calls.has_begun(purpose) {
-            let Some(references) = identity.remote_calls.collect(purpose) else {
-                return Ok(Reply::Later);
-            };
-            references
-        } else if self.directory.removal(table.home()).is_some_and(Removal::is_loss) {
-            return Err(Refusal::ContentsLost(table));
+            // Nothing can free the table before this is done, so no share need be split to keep it.
+            self.identities.committing(worker).share_of(table).ok_or(Refusal::NoSuchTable)?;
+            Some(self.contents.split(table, &mut self.ledger))
         } else {
-            let share = self.ledger.split(identity.share_of(table).ok_or(Refusal::NoSuchTable)?);
-            let remote_call = RemoteCall::Out { worker, table: share };
-            return Ok(self.send_remote_call(worker, purpose, table.home(), remote_call));
+            self.call_home(worker, Purpose::References(table), |bank| {
+                if bank.removal(table.home()).is_some_and(Removal::is_loss) {
+                    return Err(Refusal::ContentsLost(table));
+                }
+                bank.split_handle(worker, table).map(TableWork::Split)
+            })?
         };
-        Ok(self.hand_out_all(worker, references))
+        Ok(references.map_or(Reply::Later, |references| self.hand_out_all(worker, references)))
     }
 
     /// Gives the worker a share of a table that it has borrowed, or sends to its home for one.
@@ -136,18 +114,9 @@ impl Bank {
         worker: WorkerId,
         table: TableId,
     ) -> Result<Reply, Refusal> {
-        let (identity, purpose) = (self.identities.committing(worker), Purpose::Borrowed(table));
-        let mut issued = if table.home() == self.id {
-            self.issue(table)
-        } else if identity.remote_calls.has_begun(purpose) {
-            let Some(issued) = identity.remote_calls.collect(purpose) else {
-                return Ok(Reply::Later);
-            };
-            issued
-        } else {
-            let remote_call = RemoteCall::Issue { worker, table };
-            return Ok(self.send_remote_call(worker, purpose, table.home(), remote_call));
-        };
+        let issued =
+            self.call_home(worker, Purpose::Borrowed(table), |_| Ok(TableWork::Issue(table)))?;
+        let Some(mut issued) = issued else { return Ok(Reply::Later) };
         let (share, extent) = issued.pop().ok_or(Refusal::NoSuchTable)?;
         Ok(Reply::Table(self.hand_out(worker, share), extent))
     }
@@ -185,25 +154,12 @@ impl Bank {
 
     pub(super) fn run_remote_call(&mut self, remote_call: RemoteCall) {
         match remote_call {
-            RemoteCall::Out { worker, table: share } => {
-                let table = share.account();
-                let references = self.contents.split(table, &mut self.ledger);
-                self.answer_remote_call(worker, Purpose::References(table), references);
-                self.ledger.give_back(share);
+            RemoteCall::Out(worker, work) => {
+                let (purpose, references) = self.do_at_home(work);
+                let answer = RemoteCall::Back(worker, purpose, references);
+                self.channels.with(worker.bank).push(Lane::Work, &Item::RemoteCall(answer));
             }
-            RemoteCall::Issue { worker, table } => {
-                let issued = self.issue(table);
-                self.answer_remote_call(worker, Purpose::Borrowed(table), issued);
-            }
-            RemoteCall::Open { worker, home, count } => {
-                let reserved_ids = self.reserve_ids(count);
-                self.answer_remote_call(worker, Purpose::ReservedIds(home), reserved_ids);
-            }
-            RemoteCall::Fill { worker, table, contents } => {
-                self.keep_contents(table, *contents);
-                self.answer_remote_call(worker, Purpose::Fill(table), Vec::new());
-            }
-            RemoteCall::Back { worker, purpose, references } => {
+            RemoteCall::Back(worker, purpose, references) => {
                 let unwanted = match self.identities.live.get_mut(&worker) {
                     Some(identity) => identity.remote_calls.handle_answer(purpose, references),
                     None => references,
@@ -266,21 +222,45 @@ impl Bank {
         }
     }
 
-    fn send_remote_call(
+    /// Has a table's home do some `work` for a worker, and gives the shares that came of it. If that is
+    /// another bank, there are none yet, and the worker asks again when it is prompted.
+    fn call_home(
         &mut self,
         worker: WorkerId,
-        why: Purpose,
-        to: BankId,
-        remote_call: RemoteCall,
-    ) -> Reply {
-        self.identities.committing(worker).remote_calls.begin(why);
-        self.channels.with(to).push(Lane::Work, &Item::RemoteCall(remote_call));
-        Reply::Later
+        purpose: Purpose,
+        work: impl FnOnce(&mut Bank) -> Result<TableWork, Refusal>,
+    ) -> Result<Option<References>, Refusal> {
+        let calls = &mut self.identities.committing(worker).remote_calls;
+        if calls.has_begun(purpose) {
+            return Ok(calls.collect(purpose));
+        }
+        let work = work(self)?;
+        if purpose.home() == self.id {
+            return Ok(Some(self.do_at_home(work).1));
+        }
+        self.identities.committing(worker).remote_calls.begin(purpose);
+        let call = Item::RemoteCall(RemoteCall::Out(worker, work));
+        self.channels.with(purpose.home()).push(Lane::Work, &call);
+        Ok(None)
     }
 
-    fn answer_remote_call(&mut self, worker: WorkerId, purpose: Purpose, references: References) {
-        let remote_call = RemoteCall::Back { worker, purpose, references };
-        self.channels.with(worker.bank).push(Lane::Work, &Item::RemoteCall(remote_call));
+    fn do_at_home(&mut self, work: TableWork) -> (Purpose, References) {
+        match work {
+            TableWork::Split(share) => {
+                let table = share.account();
+                let references = self.contents.split(table, &mut self.ledger);
+                self.ledger.give_back(share);
+                (Purpose::References(table), references)
+            }
+            TableWork::Issue(table) => (Purpose::Borrowed(table), self.issue(table)),
+            TableWork::ReserveIds(home, count) => {
+                (Purpose::ReservedIds(home), self.reserve_ids(count))
+            }
+            TableWork::Fill(table, contents) => {
+                self.keep_contents(table, *contents);
+                (Purpose::Fill(table), Vec::new())
+            }
+        }
     }
 
     fn hand_out_all(&mut self, worker: WorkerId, shares: References) -> Reply {
