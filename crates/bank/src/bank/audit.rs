@@ -88,7 +88,7 @@ impl Bank {
             ("keyed tasks", identities().map(|identity| identity.tasks.keyed() as usize).sum()),
             ("cancelled jobs and scopes", self.cancelled.accounts().len()),
             ("deferred work", self.deferred.len() + usize::from(self.cancelled.needs_sweeping())),
-            ("bytes of the frontier", self.frontier_bytes()),
+            ("bytes of the frontier", self.frontier().bytes()),
             ("scopes", self.scopes.remembered()),
             ("goals", self.goals.remembered()),
             ("bytes of blobs", self.blob_bytes() as usize),
@@ -145,7 +145,7 @@ impl Bank {
 
     /// The shares of the tasks that are on disk, or were dropped there.
     pub(super) fn bundles(&self) -> impl Iterator<Item = &Bundle> {
-        self.spills().flat_map(|(_, spill)| spill.bundles()).chain(self.deferred.bundles())
+        self.queues.spills().flat_map(|(_, spill)| spill.bundles()).chain(self.deferred.bundles())
     }
 
     /// Every pack of tasks here, with where it is.

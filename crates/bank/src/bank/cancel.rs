@@ -2,7 +2,7 @@
 
 use allback_credit::Share;
 use allback_protocol::status::Verdict;
-use allback_protocol::task::Label;
+
 use allback_protocol::{AccountId, JobId};
 
 use super::Bank;
@@ -38,12 +38,10 @@ impl Bank {
         while !budget.is_spent()
             && let Some(account) = self.cancelled.next_to_sweep()
         {
-            let spills: Vec<_> =
-                self.queues.iter_mut().filter_map(|it| it.take_spill(account)).collect();
-            spills.into_iter().for_each(|spill| self.deferred.add(spill.into_deferred()));
+            let spills = self.queues.iter_mut().filter_map(|it| it.take_spill(account));
+            spills.for_each(|spill| self.deferred.add(spill.into_deferred()));
             while !budget.is_spent() {
-                let task = self.queues.iter_mut().find_map(|tasks| tasks.pop_next_of(account));
-                let Some(task) = task else { break };
+                let Some(task) = self.queues.pop_next_of(account) else { break };
                 budget.spend(1, task.memory_size().1);
                 self.drop_task(task);
             }
@@ -58,18 +56,7 @@ impl Bank {
     }
 
     fn sweep_members(&mut self, budget: &mut Budget) {
-        let is_cancelled = |scope| self.cancelled.contains(&scope);
-        let has_spills = self.queues.all().any(|tasks| tasks.spills().next().is_some());
-        let (mut members, mut has_read) = (Vec::new(), false);
-        for tasks in self.queues.iter_mut() {
-            members.extend(tasks.take_of_scopes(is_cancelled, budget.left() - members.len()));
-            if members.is_empty() && !has_read && tasks.recall_members(is_cancelled) {
-                (members, has_read) = (tasks.take_of_scopes(is_cancelled, budget.left()), true);
-            }
-        }
-        // More may be on disk, or have just come from there in the place of these.
-        let must_look_again = has_read || has_spills && !members.is_empty();
-        budget.spend(if must_look_again { budget.left() } else { members.len() }, 0);
+        let members = self.queues.take_members(|scope| self.cancelled.contains(&scope), budget);
         if !budget.is_spent() {
             self.cancelled.swept_members();
         }
@@ -81,10 +68,6 @@ impl Bank {
         if self.cancelled.remove(&account) {
             self.broadcast(&Item::Forget(account));
         }
-    }
-
-    pub(super) fn is_cancelled(&self, label: &Label) -> bool {
-        self.cancelled.covers(label)
     }
 
     /// Ends an accepted task that will never finish.

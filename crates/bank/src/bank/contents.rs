@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use allback_credit::{Ledger, Share};
 use allback_protocol::nesting::{Extent, Listing};
+use allback_protocol::tables::{Answer, MAX_LISTED_REFERENCES, ToCatalog};
 use allback_protocol::task::Kind;
 use allback_protocol::{TableId, WorkerId};
 use serde::{Deserialize, Serialize};
@@ -18,10 +19,10 @@ pub(crate) type References = Vec<(Share, Extent)>;
 
 /// The contents of those tables that hold more than bytes.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(super) struct Containers(BTreeMap<TableId, Contents>);
+pub(crate) struct Containers(BTreeMap<TableId, Contents>);
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Contents {
+pub(crate) struct Contents {
     pub references: References,
     pub cleanup: Option<Cleanup>,
     /// Who put the table, and when.
@@ -30,13 +31,30 @@ pub(super) struct Contents {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Cleanup {
+pub(crate) struct Cleanup {
     pub kind: Kind,
     pub tables: Vec<Share>,
     pub payload: Vec<u8>,
 }
 
 impl Containers {
+    /// Says what a table contains, if that is the question and is kept here. It never changes, so even a
+    /// deposed leader may tell.
+    pub fn answer(&self, question: &ToCatalog) -> Option<(TableId, Answer)> {
+        match *question {
+            ToCatalog::References(table) => {
+                let contents = self.get(table)?;
+                let is_short = contents.references.len() <= MAX_LISTED_REFERENCES;
+                Some((table, Answer::References(is_short.then(|| contents.listing()))))
+            }
+            ToCatalog::Contents { table, ahead } => {
+                let listings = self.list_within(table, ahead.min(MAX_LISTED_REFERENCES))?;
+                Some((table, Answer::Contents(listings)))
+            }
+            _ => None,
+        }
+    }
+
     pub fn get(&self, table: TableId) -> Option<&Contents> {
         self.0.get(&table)
     }

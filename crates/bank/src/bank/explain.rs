@@ -16,7 +16,7 @@ const QUICK_ITEMS: usize = 100_000;
 impl Bank {
     pub(crate) fn is_slow_to_explain(&self) -> bool {
         let handles: usize = self.identities.live.values().map(|it| it.handles.len()).sum();
-        let tasks = (self.frontier_bytes() + self.shared.bytes()) / FRONTIER_TASK_BYTES;
+        let tasks = (self.frontier().bytes() + self.shared.bytes()) / FRONTIER_TASK_BYTES;
         tasks + handles + self.jobs.items() + self.catalog.len() > QUICK_ITEMS
             || self.deferred.len() > 0
     }

@@ -10,20 +10,82 @@ use allback_protocol::limits::MIN_BLOB_BYTES;
 
 use super::Bank;
 use super::blobs::{Blobs, MissingBlob};
+use super::cancelled::Cancelled;
 use super::child_batch::ChildBatch;
+use super::goals::Goals;
+use super::identities::Identities;
+use super::queues::Queues;
 use super::ready_queue::ReadyQueue;
+use super::scopes::Scopes;
 use super::sizes::{MemorySize, SizesByJob};
-use super::spill::Spill;
+use super::unplaced::Unplaced;
+
 use super::task_report::{Ending, Failure, TaskReport};
 use crate::command::Shortage;
 
 /// About what a table takes in the catalog and the ledger.
 const TABLE_BYTES: usize = 256;
 
+/// Every place at a bank where unfinished tasks are, for adding up what each job has there.
+pub(crate) struct Frontier<'a> {
+    identities: &'a Identities,
+    queues: &'a Queues,
+    unplaced: &'a Unplaced,
+    scopes: &'a Scopes,
+    goals: &'a Goals,
+    cancelled: &'a Cancelled,
+}
+
+impl Frontier<'_> {
+    /// What the tasks count against the limit on memory, those of jobs that are ending included.
+    pub fn bytes(&self) -> usize {
+        let counted = self.counted_sizes().map(SizesByJob::total);
+        counted.chain(self.other_sizes().map(|(_, bytes)| bytes)).sum()
+    }
+
+    /// The job with the most in memory, if those that are not ending anyway exceed `limit` together.
+    pub fn job_over_memory_limit(&self, limit: usize) -> Option<JobId> {
+        if self.bytes() <= limit {
+            return None;
+        }
+        let counted = self.counted_sizes().flat_map(SizesByJob::iter);
+        Some(self.largest_job(counted.chain(self.other_sizes()), limit)?.0)
+    }
+
+    /// The same for the tasks on disk.
+    pub fn job_over_disk_limit(&self, limit: usize) -> Option<JobId> {
+        Some(self.largest_job(self.queues.disk_sizes(), limit)?.0)
+    }
+
+    /// Of the jobs that are not ending, if they exceed `limit` together.
+    fn largest_job(
+        &self,
+        all: impl Iterator<Item = MemorySize>,
+        limit: usize,
+    ) -> Option<MemorySize> {
+        let mut jobs = SizesByJob::default();
+        all.filter(|(job, _)| !self.cancelled.contains(job)).for_each(|it| jobs.add(it));
+        jobs.iter().max_by_key(|&(_, bytes)| bytes).filter(|_| jobs.total() > limit)
+    }
+
+    fn counted_sizes(&self) -> impl Iterator<Item = &SizesByJob> {
+        let held = self.identities.live.values().map(|identity| identity.tasks.sizes());
+        held.chain([self.scopes.sizes(), self.goals.sizes()])
+    }
+
+    fn other_sizes(&self) -> impl Iterator<Item = MemorySize> {
+        let staged = self.identities.live.values().flat_map(|identity| identity.staged.values());
+        let child_batches =
+            staged.flat_map(|staged| &staged.children).chain(self.unplaced.child_batches());
+        let queued = self.queues.all().flat_map(|it| it.sizes().chain(it.spill_sizes()));
+        child_batches.filter_map(ChildBatch::memory_size).chain(queued)
+    }
+}
+
 impl Bank {
     /// Roughly the memory that the state takes.
     pub fn bytes(&self) -> usize {
-        self.frontier_bytes()
+        self.frontier().bytes()
             + self.shared.bytes()
             + self.jobs.bytes()
             + self.channels.bytes()
@@ -37,40 +99,19 @@ impl Bank {
 
     /// How many tasks wait on disk.
     pub fn spilled_tasks(&self) -> usize {
-        self.spills().map(|(_, spill)| spill.len()).sum()
+        self.queues.spills().map(|(_, spill)| spill.len()).sum()
     }
 
-    /// What the tasks here count against the limit on memory, those of jobs that are ending included.
-    pub(crate) fn frontier_bytes(&self) -> usize {
-        let counted = self.counted_sizes().map(SizesByJob::total);
-        counted.chain(self.other_sizes().map(|(_, bytes)| bytes)).sum()
-    }
-
-    /// What each job's tasks count against the limit on disk.
-    pub(crate) fn disk_sizes(&self) -> impl Iterator<Item = MemorySize> {
-        let bytes = |it: &Spill| (it.blobs.bytes() as usize).max(it.runs() * MIN_BLOB_BYTES);
-        self.spills().map(move |(job, spill)| (job, bytes(spill)))
-    }
-
-    /// The job with the most in memory, if those that are not ending anyway exceed `limit` together.
-    pub(crate) fn overflowing_job(&self, limit: usize) -> Option<JobId> {
-        if self.frontier_bytes() <= limit {
-            return None;
-        }
-        let counted = self.counted_sizes().flat_map(SizesByJob::iter);
-        Some(self.largest_job(counted.chain(self.other_sizes()), limit)?.0)
-    }
-
-    /// The same for the tasks on disk.
-    pub(crate) fn job_over_disk_limit(&self, limit: usize) -> Option<JobId> {
-        Some(self.largest_job(self.disk_sizes(), limit)?.0)
+    pub(crate) fn frontier(&self) -> Frontier<'_> {
+        let Bank { identities, queues, unplaced, scopes, goals, cancelled, .. } = self;
+        Frontier { identities, queues, unplaced, scopes, goals, cancelled }
     }
 
     /// The job that has the most on disk, as tasks, seen keys and lemmas, unless that is next to nothing.
     pub(crate) fn job_that_fills_the_disk(&self) -> Option<JobId> {
         let lemmas = self.lemmas.disk_sizes().filter(|&(job, _)| self.jobs.is_open(job));
-        let all = self.disk_sizes().chain(self.goals.disk_sizes()).chain(lemmas);
-        Some(self.largest_job(all, 0).filter(|&(_, bytes)| bytes >= MIN_BLOB_BYTES)?.0)
+        let all = self.queues.disk_sizes().chain(self.goals.disk_sizes()).chain(lemmas);
+        Some(self.frontier().largest_job(all, 0).filter(|&(_, bytes)| bytes >= MIN_BLOB_BYTES)?.0)
     }
 
     /// What must go with a snapshot that is taken now, in order of id.
@@ -120,44 +161,16 @@ impl Bank {
         self.handle_cancel(job);
     }
 
-    pub(super) fn spills(&self) -> impl Iterator<Item = (JobId, &Spill)> {
-        self.queues.all().flat_map(ReadyQueue::spills)
-    }
-
     fn blob_stores(&self) -> impl Iterator<Item = &Blobs> {
-        self.spills()
+        self.queues
+            .spills()
             .map(|(_, spill)| &spill.blobs)
             .chain([self.goals.blobs(), self.lemmas.blobs()])
     }
 
-    /// Of the jobs that are not ending, if they exceed `limit` together.
-    fn largest_job(
-        &self,
-        all: impl Iterator<Item = MemorySize>,
-        limit: usize,
-    ) -> Option<MemorySize> {
-        let mut jobs = SizesByJob::default();
-        all.filter(|(job, _)| !self.cancelled.contains(job)).for_each(|it| jobs.add(it));
-        jobs.iter().max_by_key(|&(_, bytes)| bytes).filter(|_| jobs.total() > limit)
-    }
-
-    fn counted_sizes(&self) -> impl Iterator<Item = &SizesByJob> {
-        let held = self.identities.live.values().map(|identity| identity.tasks.sizes());
-        held.chain([self.scopes.sizes(), self.goals.sizes()])
-    }
-
-    fn other_sizes(&self) -> impl Iterator<Item = MemorySize> {
-        let staged = self.identities.live.values().flat_map(|identity| identity.staged.values());
-        let child_batches =
-            staged.flat_map(|staged| &staged.children).chain(self.unplaced.child_batches());
-        let queued = self.queues.all().flat_map(|it| it.sizes().chain(it.spill_sizes()));
-        child_batches.filter_map(ChildBatch::memory_size).chain(queued)
-    }
-
     /// Splits a share off one of the job's tasks. Any that are not placed yet soon come out.
     fn share_of_job(&mut self, job: JobId) -> Option<Share> {
-        let waiting = self.queues.iter_mut().find_map(|tasks| tasks.pop_next_of(job));
-        if let Some(task) = waiting {
+        if let Some(task) = self.queues.pop_next_of(job) {
             return Some(self.abandon(task));
         }
         if let Some(share) = self.goals.share_of(job) {

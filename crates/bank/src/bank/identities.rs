@@ -10,6 +10,7 @@ use allback_protocol::kind::TaskTypes;
 use allback_protocol::loan::{Cleared, Epoch};
 use allback_protocol::message::Profile;
 use allback_protocol::summary::QueueSummary;
+use allback_protocol::task::Kind;
 use allback_protocol::{AccountId, JobId, TableId, TaskId, WorkerId};
 use allback_sched::balance::WorkerLoad;
 use serde::{Deserialize, Serialize};
@@ -23,6 +24,9 @@ use super::remote_call::RemoteCalls;
 use super::held_tasks::HeldTasks;
 use super::task::{History, Task};
 use super::task_report::TaskReport;
+
+/// A worker may name so many types that it spawns and cannot run.
+const MAX_NAMED: usize = 256;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Identities {
@@ -241,6 +245,13 @@ impl Identity {
 
     pub(super) fn can_run(&self, task: &Task) -> bool {
         self.profile.types.contains(task.kind)
+    }
+
+    /// Keeps the name of a type that it has spawned and cannot run, for as long as it lives.
+    pub(super) fn name_type(&mut self, kind: Kind, name: &str) {
+        if self.named.iter().len() < MAX_NAMED && name.len() <= 256 {
+            self.named = self.named.iter().chain([(kind, name)]).collect();
+        }
     }
 
     /// To how many tables it keeps a handle.

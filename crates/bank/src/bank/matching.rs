@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use allback_protocol::JobId;
 use allback_protocol::kind::Unmatched;
 use allback_protocol::message::Lane;
 use allback_protocol::task::{Kind, Place};
 use allback_protocol::wait::{Need, Wait};
-use allback_protocol::{JobId, WorkerId};
 
 use super::Bank;
 use super::channel::Item;
@@ -17,15 +17,8 @@ use super::task::Task;
 /// A status lists no more waits than this, and no more other shapes in each.
 const MAX_LISTED: usize = 100;
 const MAX_OTHERS: usize = 4;
-/// A worker may name so many types that it spawns and cannot run.
-const MAX_NAMED: usize = 256;
 
 impl Bank {
-    /// About how many tasks wait here that could be handed out now.
-    pub(crate) fn ready_tasks(&self) -> usize {
-        self.queues.runnable().map(|tasks| tasks.ready(&self.throttle)).sum()
-    }
-
     /// Has a task wait for a worker: here, unless only another bank has one that matches.
     pub(super) fn enqueue(&mut self, place: Place, task: Task) {
         let kind = task.kind.without_results();
@@ -40,14 +33,6 @@ impl Bank {
         match banks.clone().nth(choice as usize % banks.count().max(1)) {
             Some(bank) => self.channels.with(bank).push(Lane::Work, &Item::Task(place, task)),
             None => self.queues.push(task),
-        }
-    }
-
-    /// Keeps the name of a type that `worker` has spawned and cannot run, for as long as it lives.
-    pub(super) fn name_type(&mut self, worker: WorkerId, kind: Kind, name: &str) {
-        let named = &mut self.identities.committing(worker).named;
-        if named.iter().len() < MAX_NAMED && name.len() <= 256 {
-            *named = named.iter().chain([(kind, name)]).collect();
         }
     }
 

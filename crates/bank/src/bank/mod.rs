@@ -117,7 +117,7 @@ pub struct Bank {
     shared: Shared,
     pub(crate) lemmas: Lemmas,
     pub(crate) catalog: Catalog,
-    contents: Containers,
+    pub(crate) contents: Containers,
     pub(crate) pins: Pins,
 
     pub(crate) epochs: Epochs,

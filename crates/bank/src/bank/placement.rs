@@ -39,7 +39,7 @@ impl Bank {
 
     /// Gives a task to the worker that its key maps to, or else to the ready queue.
     pub(super) fn place_here(&mut self, place: Place, mut task: Task) {
-        if self.is_cancelled(&task.label()) {
+        if self.cancelled.covers(&task.label()) {
             return self.drop_task(task);
         }
         task.since = self.events.now();
@@ -70,7 +70,7 @@ impl Bank {
     /// `epoch` was that of the owner's bank when it logged the task.
     pub(super) fn pass_claimed(&mut self, claim: Claim, epoch: Epoch, mut task: Task) {
         let Claim { borrower, serial } = claim;
-        let is_wanted = !self.is_cancelled(&task.label());
+        let is_wanted = !self.cancelled.covers(&task.label());
         // The borrower is running it already, so it matters not whether its bank takes new tasks.
         let is_reachable = self.directory.get(borrower.bank).is_some_and(|route| route.reachable);
         let identity = self.identities.live.get_mut(&borrower);
@@ -101,18 +101,8 @@ impl Bank {
             Some(identity) => Some(&identity.profile.types),
             None => self.directory.get(to.bank).map(|route| &route.types),
         };
-        let mut passed = Vec::new();
-        for queue in self.queues.iter_mut() {
-            let wanted = tasks as usize - passed.len();
-            for _ in 0..queue.count(job, above, wanted).min(wanted) {
-                let task = queue.pop_next_of(job).expect("it was just counted");
-                if !types.is_some_and(|types| types.contains(task.kind)) {
-                    queue.push(&task.label(), task);
-                    break;
-                }
-                passed.push(task);
-            }
-        }
+        let can_run = |kind| types.is_some_and(|types| types.contains(kind));
+        let passed = self.queues.take_best(job, above, tasks as usize, can_run);
         passed.into_iter().for_each(|task| self.place(Place::With(to), task));
     }
 
@@ -122,7 +112,7 @@ impl Bank {
             && let Some((child_batch, mut opening)) = self.unplaced.pop()
         {
             let alike = child_batch.alike.filter(|label| self.queues.is_common(label.kind));
-            match alike.filter(|label| opening.is_empty() && !self.is_cancelled(label)) {
+            match alike.filter(|label| opening.is_empty() && !self.cancelled.covers(label)) {
                 // One by one they would all end up there anyway.
                 Some(label) => self.queues.push_children(&label, child_batch),
                 None => {

@@ -6,8 +6,9 @@
 use std::collections::BTreeMap;
 
 use allback_protocol::kind::TaskTypes;
+use allback_protocol::limits::MIN_BLOB_BYTES;
 use allback_protocol::task::{Kind, Label};
-use allback_protocol::{BankId, JobId, WorkerId};
+use allback_protocol::{BankId, JobId, ScopeId, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use super::cancelled::Cancelled;
@@ -16,7 +17,10 @@ use super::deferred::Budget;
 use super::directory::{Directory, Route};
 use super::identities::{Identities, Identity};
 use super::ready_queue::ReadyQueue;
+use super::sizes::MemorySize;
+use super::spill::Spill;
 use super::task::Task;
+use super::throttle::Throttle;
 
 /// A job that has less than this part of what may wait in memory would make only tiny files.
 const SMALLEST_PART: usize = 64;
@@ -66,6 +70,11 @@ impl Queues {
         self.all().map(ReadyQueue::len).sum()
     }
 
+    /// About how many tasks could be handed out now.
+    pub fn ready(&self, throttle: &Throttle) -> usize {
+        self.runnable().map(|tasks| tasks.ready(throttle)).sum()
+    }
+
     pub fn common(&self) -> &ReadyQueue {
         &self.common
     }
@@ -113,6 +122,54 @@ impl Queues {
         self.common.push_children(label, child_batch);
     }
 
+    /// The next task of a job, from whichever queue has one.
+    pub(super) fn pop_next_of(&mut self, job: JobId) -> Option<Task> {
+        self.iter_mut().find_map(|tasks| tasks.pop_next_of(job))
+    }
+
+    /// Up to `most` of a job's tasks with a priority `above` that, for a worker that `can_run` them.
+    pub(super) fn take_best(
+        &mut self,
+        job: JobId,
+        above: Option<i32>,
+        most: usize,
+        can_run: impl Fn(Kind) -> bool,
+    ) -> Vec<Task> {
+        let mut taken = Vec::new();
+        for queue in self.iter_mut() {
+            let wanted = most - taken.len();
+            for _ in 0..queue.count(job, above, wanted).min(wanted) {
+                let task = queue.pop_next_of(job).expect("it was just counted");
+                if !can_run(task.kind) {
+                    queue.push(&task.label(), task);
+                    break;
+                }
+                taken.push(task);
+            }
+        }
+        taken
+    }
+
+    /// Takes out tasks of the scopes that are cancelled. If some of `budget` is left, those were all.
+    pub(super) fn take_members(
+        &mut self,
+        is_cancelled: impl Fn(ScopeId) -> bool + Copy,
+        budget: &mut Budget,
+    ) -> Vec<Task> {
+        let has_spills = self.spills().next().is_some();
+        let (mut members, mut has_read) = (Vec::new(), false);
+        for tasks in self.iter_mut() {
+            members.extend(tasks.take_of_scopes(is_cancelled, budget.left() - members.len()));
+            if members.is_empty() && !has_read && tasks.recall_members(is_cancelled) {
+                (members, has_read) = (tasks.take_of_scopes(is_cancelled, budget.left()), true);
+            }
+        }
+        // More may be on disk, or have just come from there in the place of these.
+        let must_look_again = has_read || has_spills && !members.is_empty();
+        budget.spend(if must_look_again { budget.left() } else { members.len() }, 0);
+        members
+    }
+
     /// A worker has joined or gone, or something has changed at another bank.
     pub(super) fn note_change(&mut self) {
         self.is_stale = true;
@@ -148,6 +205,16 @@ impl Queues {
                 None => _ = self.displaced.pop(),
             }
         }
+    }
+
+    pub(super) fn spills(&self) -> impl Iterator<Item = (JobId, &Spill)> {
+        self.all().flat_map(ReadyQueue::spills)
+    }
+
+    /// What each job's tasks count against the limit on disk.
+    pub fn disk_sizes(&self) -> impl Iterator<Item = MemorySize> {
+        let bytes = |it: &Spill| (it.blobs.bytes() as usize).max(it.runs() * MIN_BLOB_BYTES);
+        self.spills().map(move |(job, spill)| (job, bytes(spill)))
     }
 
     pub fn spill_above(&self) -> Option<usize> {

@@ -54,7 +54,7 @@ impl Bank {
             Request::KeepReferences(table) => self.keep_references(worker, table),
             Request::KeepBorrowed(table) => self.keep_borrowed(worker, table),
             Request::NameType(kind, name) => {
-                self.name_type(worker, kind, &name);
+                self.identities.committing(worker).name_type(kind, &name);
                 Ok(Reply::Ok)
             }
             _ if self.id != BankId::FIRST => Err(Refusal::NotFirstBank),

@@ -7,7 +7,7 @@ use allback_protocol::membership::Removal;
 use allback_protocol::message::Lane;
 use allback_protocol::nesting::Extent;
 use allback_protocol::status::EventKind;
-use allback_protocol::tables::{Answer, MAX_LISTED_REFERENCES, ToCatalog};
+
 use allback_protocol::task::Place;
 use allback_protocol::{BankId, TableId, WorkerId};
 
@@ -132,24 +132,6 @@ impl Bank {
         let is_table = self.catalog.contains(table) || self.catalog.is_orphan(table);
         let share = is_table.then(|| self.ledger.issue(table)).flatten();
         share.map(|share| (share, Extent::default())).into_iter().collect()
-    }
-
-    /// Says what a table contains, if that is the question and is kept here. It never changes, so even a
-    /// deposed leader may tell.
-    pub(crate) fn list_references(&self, question: &ToCatalog) -> Option<(TableId, Answer)> {
-        match *question {
-            ToCatalog::References(table) => {
-                let contents = self.contents.get(table)?;
-                let is_short = contents.references.len() <= MAX_LISTED_REFERENCES;
-                Some((table, Answer::References(is_short.then(|| contents.listing()))))
-            }
-            ToCatalog::Contents { table, ahead } => {
-                let listings =
-                    self.contents.list_within(table, ahead.min(MAX_LISTED_REFERENCES))?;
-                Some((table, Answer::Contents(listings)))
-            }
-            _ => None,
-        }
     }
 
     pub(super) fn run_remote_call(&mut self, remote_call: RemoteCall) {

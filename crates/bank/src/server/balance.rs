@@ -27,7 +27,11 @@ impl Leader {
             return;
         }
         let workers = state.bank.identities.live.iter().map(|(&worker, it)| (worker, it.load()));
-        let mut survey = Survey::new(workers, state.bank.ready_tasks() as u64, self.loads(now));
+        let mut survey = Survey::new(
+            workers,
+            state.bank.queues.ready(&state.bank.throttle) as u64,
+            self.loads(now),
+        );
         self.keep_wanted(&state.bank, &mut survey.excess, now);
         self.balance.demand = survey.demand;
         let owed = self.owe_other_banks(state, &survey, now);

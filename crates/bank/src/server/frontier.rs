@@ -19,10 +19,10 @@ impl FrontierWatch {
             proposals.push(&Command::SpillAbove(spill_above));
         }
         let mut fail = |job, shortage| proposals.push(&Command::Overflow { job, shortage });
-        if let Some(job) = bank.overflowing_job((frontier_mb as usize) << 20) {
+        if let Some(job) = bank.frontier().job_over_memory_limit((frontier_mb as usize) << 20) {
             fail(job, Shortage::Memory { limit_mb: frontier_mb });
         }
-        if let Some(job) = bank.job_over_disk_limit((frontier_disk_mb as usize) << 20) {
+        if let Some(job) = bank.frontier().job_over_disk_limit((frontier_disk_mb as usize) << 20) {
             fail(job, Shortage::Disk { limit_mb: frontier_disk_mb });
         }
         let short = state.replicas.iter().find(|it| it.voter && it.is_short_of_room);

@@ -65,9 +65,9 @@ fn a_search_waits_for_an_owner_that_takes_nothing_or_is_swamped() {
     let mut parent = start(&mut bank, "job");
     spawn(&mut bank, &mut parent, (1..80).step_by(2).chain([0]), &[0; 1 << 20]);
     catch_up(&mut bank);
-    assert!(bank.throttle.holds(parent.job()) && bank.ready_tasks() == 0);
+    assert!(bank.throttle.holds(parent.job()) && bank.queues.ready(&bank.throttle) == 0);
     take_all(&mut bank, OTHER);
-    assert_eq!((bank.goals.seen_keys(), bank.ready_tasks()), (1, 1));
+    assert_eq!((bank.goals.seen_keys(), bank.queues.ready(&bank.throttle)), (1, 1));
 
     bank.handle_item(OTHER, Lane::Credit, Item::Swamped(parent.job(), true));
     spawn(&mut bank, &mut parent, [2].into_iter(), &[]);
@@ -88,10 +88,10 @@ fn a_bank_that_owns_no_keys_and_cannot_send_its_goals_runs_no_more_of_their_job(
     spawn(&mut other, &mut parent, 0..40, &[0; 1 << 20]);
     other.place_here(Place::Anywhere, parent);
     other.apply(&[]);
-    assert!(other.throttle.holds(job) && other.ready_tasks() == 0);
+    assert!(other.throttle.holds(job) && other.queues.ready(&other.throttle) == 0);
 
     take_all(&mut other, BankId::FIRST);
-    assert!(!other.throttle.holds(job) && other.ready_tasks() == 1);
+    assert!(!other.throttle.holds(job) && other.queues.ready(&other.throttle) == 1);
 }
 
 #[test]
