@@ -3,7 +3,7 @@
 //! A speculation begins with one task that came in a loan, or with the effects of a run that is
 //! [held](crate::tasks::holds), and has their descendants for as long as they stay here. It keeps its own
 //! [`Changes`], so that it can be returned to the loan's owner, merged into this worker's state, or
-//! dropped, each as a whole.
+//! dropped, each as a whole. Its [`Cover`] is the loan or claim that stands in for its shares.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

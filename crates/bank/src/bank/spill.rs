@@ -1,7 +1,7 @@
 //! The tasks of one job that wait on disk: an external priority queue, made of sorted runs.
 //!
 //! Each run is a [blob](Blobs), so the replica decides when its bytes leave memory, and the state
-//! are the same either way. `journal/spill.md` has the reasons.
+//! is the same either way. `journal/spill.md` has the reasons.
 
 use std::collections::BTreeMap;
 
