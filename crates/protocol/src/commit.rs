@@ -11,7 +11,8 @@ use crate::nesting::Extent;
 use crate::status::TakeBacks;
 use crate::summary::QueueSummary;
 use crate::tables::Copies;
-use crate::task::{Counters, Kind, Output, Place, Spawn, TableIds, Tally};
+pub use crate::task::Report;
+use crate::task::{Kind, Output, Place, Spawn, TableIds};
 use crate::{AccountId, BankId, JobId, TableId, TaskId};
 
 /// One consistent cut through a worker's work. The bank applies it whole and once.
@@ -91,29 +92,6 @@ impl Hindrance {
     pub fn new(task: TaskId, reason: String) -> Hindrance {
         let line = reason.lines().next().unwrap_or_default();
         Hindrance { task, reason: line[..line.floor_char_boundary(200)].into() }
-    }
-}
-
-/// What the tasks of one job or scope counted and emitted. Counts always go to the job.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Report {
-    /// The job or scope.
-    pub account: AccountId,
-    /// The runtime's counts.
-    pub tally: Tally,
-    /// The user's counts.
-    pub counters: Counters,
-    /// The results.
-    pub outputs: Vec<Output>,
-    /// Whether one of them cancelled the scope.
-    pub cancels: bool,
-}
-
-impl Report {
-    /// A report with nothing in it yet.
-    pub fn empty(account: AccountId) -> Report {
-        let (tally, counters, outputs) = Default::default();
-        Report { account, tally, counters, outputs, cancels: false }
     }
 }
 

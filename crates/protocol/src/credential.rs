@@ -1,12 +1,8 @@
-//! Who a caller has proved to be, and what each role may say to a bank.
+//! Who a caller has proved to be.
 
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-
-use crate::commit::{Commit, Request};
-use crate::message::{Caller, ToBank};
-use crate::tables::ToCatalog;
 
 /// One certificate and its key. Any number of nodes may share it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -58,49 +54,6 @@ impl Role {
     /// table, or that a bank has forgotten something and must halt.
     pub fn is_trusted(self) -> bool {
         matches!(self, Role::Worker | Role::Replica)
-    }
-
-    /// Whether it may say hello as `caller`.
-    pub fn may_call_as(self, caller: &Caller) -> bool {
-        match caller {
-            Caller::Reader => true,
-            _ if self == Role::Watcher => false,
-            Caller::Bank { .. } => self == Role::Replica,
-            Caller::Joining(profile) => self.is_trusted() || profile.offers_nothing(),
-            Caller::Returning { .. } => true,
-        }
-    }
-
-    /// Whether it may send `message`, provided that its hello has called for such messages.
-    pub fn may_send(self, message: &ToBank) -> bool {
-        use ToCatalog::{Lost, RepairFailed};
-        let is_of_a_disk =
-            matches!(message, ToBank::ForCatalog { message: Lost(..) | RepairFailed(..), .. });
-        self.is_trusted() || !(is_of_a_disk || matches!(message, ToBank::Report(_)))
-    }
-
-    /// Whether it may send `commit`, whatever the requests in it.
-    pub fn may_commit(self, commit: &Commit) -> bool {
-        let Commit { logged, sent, claimed, reports, staged, crash, .. } = commit;
-        let tasks = logged.len() + sent.len() + claimed.len() + staged.len();
-        self.is_trusted() || (tasks == 0 && reports.is_empty() && crash.is_none())
-    }
-
-    /// Whether it may make `request`.
-    pub fn may_request(self, request: &Request) -> bool {
-        match request {
-            Request::Remove(_) => matches!(self, Role::Operator | Role::Replica),
-            Request::Submit { .. }
-            | Request::Cancel(_)
-            | Request::Delete(_)
-            | Request::Pin { .. }
-            | Request::Unpin { .. }
-            | Request::KeepPinned { .. }
-            | Request::KeepOutput { .. } => self != Role::Worker,
-            // It takes a share of a table by its id alone, on the word of a loan.
-            Request::KeepBorrowed(_) => self.is_trusted(),
-            _ => true,
-        }
     }
 }
 

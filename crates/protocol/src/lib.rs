@@ -24,6 +24,7 @@ pub mod message;
 pub mod nesting;
 pub mod pace;
 pub mod pack;
+mod permissions;
 pub mod queue;
 mod restoration;
 pub mod scope;

@@ -14,9 +14,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::commit::Report;
 use crate::nesting::Listing;
 use crate::tables::Disk;
+use crate::task::Report;
 use crate::task::Spawn;
 use crate::{TableId, WorkerId};
 

@@ -6,9 +6,22 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::credential::Credential;
-use crate::message::BankInfo;
+use crate::link::Address;
 use crate::tables::DiskId;
 use crate::{BankId, TableId};
+
+/// A bank's entry in the directory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BankInfo {
+    /// Which bank it is.
+    pub id: BankId,
+    /// Drawn when it was created, so that a second bank of the same number is noticed.
+    pub nonce: u64,
+    /// Rises whenever the replicas change.
+    pub version: u64,
+    /// Where its replicas listen.
+    pub replicas: Vec<Address>,
+}
 
 /// What the first bank has decided about removals. Other banks pass it on whole, and never change it.
 ///

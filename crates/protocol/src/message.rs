@@ -11,6 +11,7 @@ use crate::fleet::Inbox;
 use crate::goal::{GoalKey, Lemma};
 use crate::kind::{Kind, TaskTypes};
 use crate::link::Address;
+pub use crate::membership::BankInfo;
 use crate::membership::Membership;
 use crate::status::{BankStatus, Event, JobStatus};
 use crate::summary::{Pass, QueueSummary};
@@ -265,19 +266,6 @@ impl Profile {
     pub fn offers_nothing(&self) -> bool {
         self.is_client() && self.disk.is_none() && self.inbox.is_none()
     }
-}
-
-/// A bank's entry in the directory.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct BankInfo {
-    /// Which bank it is.
-    pub id: BankId,
-    /// Drawn when it was created, so that a second bank of the same number is noticed.
-    pub nonce: u64,
-    /// Rises whenever the replicas change.
-    pub version: u64,
-    /// Where its replicas listen.
-    pub replicas: Vec<Address>,
 }
 
 /// The machines of a bank, each named as in its replica's address.

@@ -167,6 +167,29 @@ impl Tally {
     }
 }
 
+/// What the tasks of one job or scope counted and emitted. Counts always go to the job.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Report {
+    /// The job or scope.
+    pub account: AccountId,
+    /// The runtime's counts.
+    pub tally: Tally,
+    /// The user's counts.
+    pub counters: Counters,
+    /// The results.
+    pub outputs: Vec<Output>,
+    /// Whether one of them cancelled the scope.
+    pub cancels: bool,
+}
+
+impl Report {
+    /// A report with nothing in it yet.
+    pub fn empty(account: AccountId) -> Report {
+        let (tally, counters, outputs) = Default::default();
+        Report { account, tally, counters, outputs, cancels: false }
+    }
+}
+
 #[test]
 fn ranks_are_in_the_order_of_their_priorities() {
     let priorities = [f64::NEG_INFINITY, -3.0, -0.25, 0.0, 1e-30, 0.5, 1.0, 16777215.0, 16777216.0];

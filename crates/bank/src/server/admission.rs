@@ -2,7 +2,7 @@
 
 use allback_protocol::link::{LinkId, Time};
 use allback_protocol::membership::Removal;
-use allback_protocol::message::{BankInfo, Caller, FromBank, Hello, Lane};
+use allback_protocol::message::{BankInfo, Caller, FromBank, Hello, Lane, Profile};
 use allback_protocol::wait::{Need, Wait};
 use allback_protocol::{BankId, ClusterId, WorkerId};
 
@@ -25,6 +25,17 @@ enum Denial {
 }
 
 impl Leader {
+    fn rule_on(
+        &mut self,
+        state: &ServerState,
+        link: LinkId,
+        profile: &Profile,
+        now: Time,
+    ) -> Ruling {
+        let (disks, known, _) = self.duplicate_disks(state);
+        disks.rule_on(&known, link, profile, now)
+    }
+
     /// Sends a hello through the log, if the bank is ready for callers.
     pub fn consider(&mut self, state: &mut ServerState, link: LinkId, now: Time) {
         let bank = &state.bank;

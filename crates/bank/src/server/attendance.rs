@@ -15,6 +15,8 @@ use super::links::Links;
 use super::news::Follower;
 use crate::bank::identities::Identity;
 
+/// A worker that has missed two pings is probably gone, and tasks sent there would wait for its fence.
+pub(super) const ABSENCE: Duration = Duration::from_millis(900);
 /// A frame of deliveries this large takes no more.
 const FRAME_BYTES: usize = 256 << 10;
 /// No more is delivered while this much is unread.

@@ -6,14 +6,16 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use allback_protocol::WorkerId;
 use allback_protocol::link::{LinkId, Time};
 use allback_protocol::message::Profile;
 use allback_protocol::tables::{Disk, DiskId};
 use allback_protocol::wait::Need;
+use allback_protocol::{BankId, WorkerId};
 
-use super::leader::Leader;
-use super::workers::ABSENCE;
+use super::attendance::{ABSENCE, Attendance};
+use super::peer::Peer;
+use super::proposals::Proposals;
+
 use super::{ServerState, TICK};
 use crate::command::Command;
 
@@ -35,11 +37,19 @@ pub(super) struct DuplicateDisks {
     /// Since when each hello has been held, and when it was last looked at.
     held: BTreeMap<LinkId, (Time, Time)>,
     /// Those who were turned away, by their nonces, and when last.
-    known: BTreeMap<u64, (Need, Time)>,
+    turned_away: BTreeMap<u64, (Need, Time)>,
     /// This bank's workers whose disk is also at a bank with a lower number, and since when.
     clashes: BTreeMap<WorkerId, Time>,
     /// Whether a disk list has changed since `clashes` was made.
     is_stale: bool,
+}
+
+/// What a leader knows of the workers of every bank, and of their disks.
+pub(super) struct KnownWorkers<'a> {
+    pub state: &'a ServerState,
+    pub workers: &'a BTreeMap<WorkerId, Attendance>,
+    pub peers: &'a BTreeMap<BankId, Peer>,
+    pub disk_lists: &'a BTreeMap<BankId, Vec<(WorkerId, Disk)>>,
 }
 
 /// A live identity with the disk that a newcomer brings.
@@ -57,12 +67,56 @@ impl DuplicateDisks {
     }
 
     pub fn needs(&self) -> impl Iterator<Item = Need> {
-        self.known.values().take(MAX_LISTED).map(|(need, _)| need.clone())
+        self.turned_away.values().take(MAX_LISTED).map(|(need, _)| need.clone())
+    }
+
+    pub fn rule_on(
+        &mut self,
+        known: &KnownWorkers,
+        link: LinkId,
+        profile: &Profile,
+        now: Time,
+    ) -> Ruling {
+        let holder = profile.disk.as_ref().and_then(|disk| {
+            let here = known.holder_here(disk, profile.nonce);
+            here.or_else(|| known.holder_elsewhere(disk, now))
+        });
+        let Some(holder) = holder else {
+            self.turned_away.remove(&profile.nonce);
+            return Ruling::Admit;
+        };
+        self.rule(link, profile, holder, now)
+    }
+
+    /// Once a tick. Duplicates may have joined two banks before either heard of the other.
+    pub fn fence_duplicates(&mut self, known: &KnownWorkers, proposals: &mut Proposals, now: Time) {
+        let DuplicateDisks { held, turned_away, clashes, is_stale } = self;
+        held.retain(|_, (_, looked_at)| now < *looked_at + MEMORY);
+        turned_away.retain(|_, (_, called_at)| now < *called_at + MEMORY);
+        if std::mem::take(is_stale) || !clashes.is_empty() {
+            let own = known.disk_lists.get(&known.state.bank.id).into_iter().flatten();
+            let own: BTreeMap<DiskId, _> = own.map(|(worker, disk)| (disk.id, *worker)).collect();
+            let lower =
+                known.disk_lists.range(..known.state.bank.id).flat_map(|(_, disk_list)| disk_list);
+            let clashing = lower.filter_map(|(other, disk)| {
+                let worker = *own.get(&disk.id)?;
+                // The disk list of a bank that is out of reach may be old, so that time does not count.
+                let is_heard = known.peers.get(&other.bank).is_some_and(|peer| peer.is_open(now));
+                Some((worker, clashes.get(&worker).copied().filter(|_| is_heard).unwrap_or(now)))
+            });
+            *clashes = clashing.collect();
+        }
+        for (&worker, since) in clashes {
+            if now > *since + patience_elsewhere(known.state) {
+                *since = now;
+                proposals.push(&Command::FenceDuplicate(worker));
+            }
+        }
     }
 
     fn rule(&mut self, link: LinkId, profile: &Profile, holder: DiskHolder, now: Time) -> Ruling {
         // A known duplicate waits for the fence, or each hiccup of the holder would have them swap.
-        if !self.known.contains_key(&profile.nonce) {
+        if !self.turned_away.contains_key(&profile.nonce) {
             if !holder.seems_alive {
                 return Ruling::Admit;
             }
@@ -76,65 +130,22 @@ impl DuplicateDisks {
         }
         let duplicate = format!("process {} on {}", profile.pid, profile.host);
         let need = Need::OwnFolder { duplicate, holder: holder.name };
-        self.known.insert(profile.nonce, (need.clone(), now));
+        self.turned_away.insert(profile.nonce, (need.clone(), now));
         Ruling::TurnAway(need)
     }
 }
 
-impl Leader {
-    pub fn rule_on(
-        &mut self,
-        state: &ServerState,
-        link: LinkId,
-        profile: &Profile,
-        now: Time,
-    ) -> Ruling {
-        let holder = profile.disk.as_ref().and_then(|disk| {
-            let here = self.holder_here(state, disk, profile.nonce);
-            here.or_else(|| self.holder_elsewhere(state, disk, now))
-        });
-        let Some(holder) = holder else {
-            self.duplicate_disks.known.remove(&profile.nonce);
-            return Ruling::Admit;
-        };
-        self.duplicate_disks.rule(link, profile, holder, now)
-    }
-
-    /// Once a tick. Duplicates may have joined two banks before either heard of the other.
-    pub fn fence_duplicates(&mut self, state: &ServerState, now: Time) {
-        let DuplicateDisks { held, known, clashes, is_stale } = &mut self.duplicate_disks;
-        held.retain(|_, (_, looked_at)| now < *looked_at + MEMORY);
-        known.retain(|_, (_, called_at)| now < *called_at + MEMORY);
-        if std::mem::take(is_stale) || !clashes.is_empty() {
-            let own = self.disk_lists.get(&state.bank.id).into_iter().flatten();
-            let own: BTreeMap<DiskId, _> = own.map(|(worker, disk)| (disk.id, *worker)).collect();
-            let lower = self.disk_lists.range(..state.bank.id).flat_map(|(_, disk_list)| disk_list);
-            let clashing = lower.filter_map(|(other, disk)| {
-                let worker = *own.get(&disk.id)?;
-                // The disk list of a bank that is out of reach may be old, so that time does not count.
-                let is_heard = self.peers.get(&other.bank).is_some_and(|peer| peer.is_open(now));
-                Some((worker, clashes.get(&worker).copied().filter(|_| is_heard).unwrap_or(now)))
-            });
-            *clashes = clashing.collect();
-        }
-        for (&worker, since) in clashes {
-            if now > *since + patience_elsewhere(state) {
-                *since = now;
-                self.proposals.push(&Command::FenceDuplicate(worker));
-            }
-        }
-    }
-
-    fn holder_here(&self, state: &ServerState, disk: &Disk, nonce: u64) -> Option<DiskHolder> {
+impl KnownWorkers<'_> {
+    fn holder_here(&self, disk: &Disk, nonce: u64) -> Option<DiskHolder> {
         let (worker, profile, its_disk) =
-            state.bank.identities.live.iter().find_map(|(id, it)| {
+            self.state.bank.identities.live.iter().find_map(|(id, it)| {
                 let its_disk = it.profile.disk.as_ref().filter(|its| its.id == disk.id)?;
                 (it.profile.nonce != nonce).then_some((id, &it.profile, its_disk))
             })?;
         let attendance = self.workers.get(worker);
         let is_silent = attendance.is_some_and(|attendance| attendance.silent_for > ABSENCE);
         let may_be_there = match attendance.and_then(|attendance| attendance.link()) {
-            Some(link) => state.links.is_open(link),
+            Some(link) => self.state.links.is_open(link),
             // It has yet to find this leader, unless the newcomer listens at its very address.
             None => its_disk.address != disk.address,
         };
@@ -142,13 +153,13 @@ impl Leader {
         Some(DiskHolder { name, seems_alive: may_be_there && !is_silent, patience: 2 * ABSENCE })
     }
 
-    fn holder_elsewhere(&self, state: &ServerState, disk: &Disk, now: Time) -> Option<DiskHolder> {
+    fn holder_elsewhere(&self, disk: &Disk, now: Time) -> Option<DiskHolder> {
         let heard = self.peers.iter().filter(|(_, peer)| peer.is_open(now));
         let mut owners = heard.filter_map(|(bank, _)| self.disk_lists.get(bank)).flatten();
         let (worker, its_disk) = owners.find(|(_, its_disk)| its_disk.id == disk.id)?;
         let name = format!("worker {worker} (at {})", its_disk.address);
         let seems_alive = its_disk.address != disk.address;
-        Some(DiskHolder { name, seems_alive, patience: patience_elsewhere(state) })
+        Some(DiskHolder { name, seems_alive, patience: patience_elsewhere(self.state) })
     }
 }
 

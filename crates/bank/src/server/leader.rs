@@ -9,11 +9,12 @@ use allback_protocol::pace::Pace;
 use allback_protocol::tables::Disk;
 use allback_protocol::{BankId, WorkerId};
 
+use super::ServerState;
 use super::activity::Reports;
 use super::attendance::Attendance;
 use super::cancellations::RecentCancellations;
 use super::duplicate_banks::DuplicateBanks;
-use super::duplicate_disks::DuplicateDisks;
+use super::duplicate_disks::{DuplicateDisks, KnownWorkers};
 use super::frontier::FrontierWatch;
 use super::lookups::Lookups;
 use super::news::Feeds;
@@ -70,6 +71,15 @@ impl Rebalancing {
 }
 
 impl Leader {
+    /// The watch for copied data folders, and all that it needs.
+    pub fn duplicate_disks<'a>(
+        &'a mut self,
+        state: &'a ServerState,
+    ) -> (&'a mut DuplicateDisks, KnownWorkers<'a>, &'a mut Proposals) {
+        let Leader { duplicate_disks, workers, peers, disk_lists, proposals, .. } = self;
+        (duplicate_disks, KnownWorkers { state, workers, peers, disk_lists }, proposals)
+    }
+
     /// Whether batches are held back, both ways.
     pub fn doubts(&self) -> bool {
         self.doubted_roll_call.is_some()

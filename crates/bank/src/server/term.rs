@@ -123,7 +123,8 @@ impl Leader {
             self.frontier.tend(state, &mut self.proposals);
             self.feeds.publish(&state.bank, now);
             self.update_disk_lists(state.bank.id);
-            self.fence_duplicates(state, now);
+            let (disks, known, proposals) = self.duplicate_disks(state);
+            disks.fence_duplicates(&known, proposals, now);
             self.tell_ended(state, now);
             self.resolve_doubt(state, now);
             self.tend_peers(state, now);

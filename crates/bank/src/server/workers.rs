@@ -12,13 +12,11 @@ use allback_protocol::{AccountId, WorkerId};
 use allback_sched::tuning::{COMMIT_COST, DELIVERY_BURST, MAX_COMMIT_INTERVAL};
 
 use super::ServerState;
-use super::attendance::WorkerLink;
+use super::attendance::{ABSENCE, WorkerLink};
 use super::leader::Leader;
 use super::news::Follower;
 use crate::command::Command;
 
-/// A worker that has missed two pings is probably gone, and tasks sent there would wait for its fence.
-pub(super) const ABSENCE: Duration = Duration::from_millis(900);
 /// Once those fenced in one tick held this many tasks, the others wait for the next tick. Taking a
 /// whole rack's tasks back at once would stall the bank.
 const RECLAIMED_PER_TICK: u32 = 32_000;
