@@ -26,6 +26,12 @@ pub struct Answer {
 }
 
 impl Answer {
+    /// That of `tasks` numbered tasks down to `max_depth`, which have no tables and no results.
+    pub fn numbered(seed: u64, tasks: u64, max_depth: u64) -> Answer {
+        let checksum = numbered_checksum(seed, tasks);
+        Answer { tasks, checksum, max_depth, tables_created: 0, tables_read: 0, results: 0 }
+    }
+
     /// The cluster's answer.
     pub fn of(job: &JobStatus) -> Answer {
         Answer {

@@ -3,7 +3,7 @@
 use allback::{Context, Place, TableRef, Task, TaskError};
 use serde::{Deserialize, Serialize};
 
-use crate::answer::{Answer, CHECKSUM, count_task, mix, numbered_checksum};
+use crate::answer::{Answer, CHECKSUM, count_task, mix};
 use crate::content::Content;
 use crate::{Bench, BenchError};
 
@@ -22,16 +22,11 @@ impl Chain {
     pub(crate) fn run(&self, bench: &mut Bench) -> Result<(), BenchError> {
         let (seed, depth) = (bench.seed(), u64::from(self.depth));
         let expected = Answer {
-            tasks: 2 * depth + 1,
-            checksum: numbered_checksum(seed, 2 * depth + 1),
-            max_depth: depth,
             tables_created: 1,
             tables_read: 1,
-            results: 0,
+            ..Answer::numbered(seed, 2 * depth + 1, depth)
         };
-        bench.run_job(&Start { seed, depth: self.depth, local: self.local }, expected)?;
-        bench.figure("ms_per_hop", 1000.0 * bench.seconds() / depth as f64);
-        Ok(())
+        bench.run_chain(&Start { seed, depth: self.depth, local: self.local }, expected)
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use allback::{Context, Place, TableRef, Task, TaskError};
 use serde::{Deserialize, Serialize};
 
-use crate::answer::{Answer, CHECKSUM, count_task, mix, numbered_checksum};
+use crate::answer::{Answer, CHECKSUM, count_task, mix};
 use crate::content::ByteRange;
 use crate::{Bench, BenchError};
 
@@ -29,17 +29,9 @@ pub struct Line {
 impl Line {
     pub(crate) fn run(&self, bench: &mut Bench) -> Result<(), BenchError> {
         let (seed, depth) = (bench.seed(), u64::from(self.depth));
-        let expected = Answer {
-            tasks: depth + 1,
-            checksum: numbered_checksum(seed, depth + 1),
-            max_depth: depth,
-            tables_created: depth + 1,
-            tables_read: 0,
-            results: 0,
-        };
-        bench.run_job(&Step { line: *self, seed, last: None }, expected)?;
-        bench.figure("ms_per_hop", 1000.0 * bench.seconds() / depth as f64);
-        Ok(())
+        let expected =
+            Answer { tables_created: depth + 1, ..Answer::numbered(seed, depth + 1, depth) };
+        bench.run_chain(&Step { line: *self, seed, last: None }, expected)
     }
 }
 

@@ -104,6 +104,17 @@ impl<'a> Bench<'a> {
         self.time_job(root, expected, Answer::of)
     }
 
+    /// The same for a chain, whose figure is the time that each hop takes.
+    pub(crate) fn run_chain(
+        &mut self,
+        root: &impl Task,
+        expected: Answer,
+    ) -> Result<(), BenchError> {
+        self.run_job(root, expected)?;
+        self.figure("ms_per_hop", 1000.0 * self.seconds() / expected.max_depth as f64);
+        Ok(())
+    }
+
     /// The same for a search that stops at its answer, so that only the number of its results is known.
     pub(crate) fn run_job_of_any_size(
         &mut self,
