@@ -28,6 +28,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [A fan-out of ten million](fan-out.md): tasks that wait for long stay encoded.
 - [A frontier on disk](spill.md): sorted runs, and credit that goes home unread.
 - [The parts of a bank](bank-parts.md), and one budget for deferred work.
+- [Plain names](names.md), with a key to the older words of this journal.
 - [What a commit costs a bank](bank-cpu.md): mostly wake-ups, so commits share entries.
 - [Telling workers what changed](feeds.md): one feed, and cancellations only to those who hold the scope.
 - [Evening out the workers](evening-out.md) among the banks.

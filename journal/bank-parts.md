@@ -14,14 +14,20 @@ A part is a type in a file that does not name `Bank`. Its fields are private, it
 | `Scopes` | continuations and results | `Filed`, `Closed` |
 | `Cancelled` | what is ending early, and what is left to sweep | news for workers |
 | `Pins`, `Containers` | the shares under names, and inside tables | shares |
-| `Goals` | owners, marks and their volumes, who is swamped | whether each goal is the first |
-| `Backlog` | the children of very wide tasks, and the scopes that they are still to join | the next part of them |
+| `Goals` | owners, seen keys and their blobs, who is swamped | whether each goal is the first |
+| `Unplaced` | the children of very wide tasks, and the scopes that they are still to join | the next part of them |
 | `Sums` | counts and credit for other banks, added up | what to send |
 | `Channels` | outboxes, and what has come in | batches; whether one is the next |
 | `Queues` | the tasks that wait, by kind, in memory and on disk | tasks |
+| `HeldTasks` | one worker's tasks, and the sums over them | tasks |
+| `RemoteCalls` | what one worker has asked of tables' homes | the first answer to each |
+| `Recounter`, `Departure`, `Retirees` | how far a write-off or a retirement has come | the next part of a count; whether accounts may leave |
 
-What is left in `Bank` carries effects from one part to another. That is still about 190 methods, and the crate is longer for the accessors and tests. The ledger, identities and channels are not behind one type, an `Identity` still shows most of its fields,
-and the removal of banks still reaches into every part.
+What is left in `Bank` carries effects from one part to another. That is still about 175 methods, and the crate is longer for the accessors and tests. The ledger, identities and channels are not behind one type, an `Identity` still shows half of its fields,
+and the steps of a removal still reach into every part, since an account that moves takes something from each.
+
+A worker's `Tasks` is one part in several files. Splitting it further failed on paper: a task's state, its place in the queue, its slot and the changes that name it must move in one step, and
+separate types would each have needed the others. So its fields are private to its folder, and the lender, the borrower and the scheduler only read them.
 
 ## One budget
 
