@@ -2,7 +2,7 @@
 
 ## The problem
 
-The glossary had grown to about a hundred words, most of them coined where the field has its own, and `Run` was the name of six types.
+The glossary had grown to 85 words, most of them coined where the field has its own, and `Run` was the name of six types.
 
 ## What we did
 
