@@ -564,6 +564,13 @@ pub fn node() -> &'static str {
     &recorder().node
 }
 
+/// Waits until some fault has struck.
+pub fn await_strike() {
+    while strikes() == 0 {
+        std::thread::sleep(std::time::Duration::from_millis(20));
+    }
+}
+
 /// Lets the tasks on this machine know that a fault has just struck.
 pub fn strike() -> Result<()> {
     Ok(File::options().create(true).append(true).open(STRIKES)?.write_all(b"!")?)

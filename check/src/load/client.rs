@@ -19,8 +19,8 @@ use super::table::{Held, Table, everyday_len};
 use super::task::{Outcome, Step};
 use super::tree::Branch;
 use super::{
-    bounds, crash, editions, flood, is_expected, job_name, job_number, lemmas, prover, ring, swarm,
-    timed, tower,
+    bounds, crash, editions, flood, is_expected, job_name, job_number, lemmas, pace, prover, ring,
+    swarm, tails, timed, tower,
 };
 use crate::record::{self, Entry, JobNumber, Reader, Shape, Status};
 
@@ -91,6 +91,16 @@ pub enum Mix {
     Ring,
     /// Jobs that send hundreds of megabytes of results or waits to the first bank, beside short ones
     Floods,
+    /// One run that emits much once a fault has struck, beside short jobs
+    LargeResults,
+    /// One run that puts a large table then
+    LargePut,
+    /// A job that is cancelled while one worker has a million tables
+    ManyTables,
+    /// A job whose tasks wait at the second bank when a fault strikes
+    Deserted,
+    /// Lines that must be lent during a fault, on workers that advertise names
+    Nameless,
     /// Jobs for workers that run `record prover`
     Provers,
 }
@@ -159,6 +169,7 @@ enum Work {
     Hangs,
     Ring,
     Swarms(Trial),
+    Once(Trial),
     Floods,
 }
 
@@ -242,6 +253,11 @@ impl Mix {
             Mix::Floods => {
                 [jobs(&[Short; 3]), vec![Work::Pins, Work::Floods, Work::Floods]].concat()
             }
+            Mix::LargeResults => vec![Work::Jobs(Short), Work::Pins, Work::Once(tails::results)],
+            Mix::LargePut => vec![Work::Jobs(Short), Work::Pins, Work::Once(tails::table)],
+            Mix::ManyTables => vec![Work::Jobs(Short), Work::Pins, Work::Once(tails::cancel)],
+            Mix::Deserted => vec![Work::Jobs(Short), Work::Pins, Work::Once(pace::deserted)],
+            Mix::Nameless => vec![Work::Jobs(Short), Work::Pins, Work::Once(pace::nameless)],
             Mix::Provers => {
                 let mut lanes = jobs(&[Short, Short, Short, Bushy, Pruned, Slow, Doomed]);
                 lanes.extend([Work::CancelledJobs(Pruned), Work::Pins]);
@@ -276,6 +292,11 @@ impl Lane {
                 Work::Crashes => (load.trial("crashes", crash::trial), 12_000),
                 Work::Hangs => (load.submit(Shape::Hung, fastrand::bool()), 10_000),
                 Work::Swarms(swarm) => (load.trial("swarm", swarm), 2_000),
+                Work::Once(trial) => {
+                    load.trial("once", trial);
+                    load.await_end();
+                    (None, 1)
+                }
                 Work::Ring => {
                     load.ring();
                     (None, 1)
@@ -455,10 +476,14 @@ impl Load {
     /// Runs the one ring, and deletes it only at the end, since the other client reads it too.
     fn ring(&self) {
         allowed("the ring", ring::trial(&self.client));
+        self.await_end();
+        persist(|| self.client.job(ring::NAME)?.delete()).ok();
+    }
+
+    fn await_end(&self) {
         while !self.until.exists() {
             sleep(Duration::from_millis(100));
         }
-        persist(|| self.client.job(ring::NAME)?.delete()).ok();
     }
 
     /// Lists the jobs, and asks for what must be refused.

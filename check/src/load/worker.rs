@@ -9,11 +9,13 @@ use super::flood::Flood;
 use super::hindered::Unlucky;
 use super::hostile::Greed;
 use super::object::{CleanUp, Unruly};
+use super::pace::Pace;
 use super::ring::Ring;
 use super::search::Seek;
 use super::shelf::clear_shelves;
 use super::stranded::Stranded;
 use super::swarm::Swarm;
+use super::tails::Tail;
 use super::task::Step;
 
 /// Works until SIGTERM.
@@ -36,6 +38,8 @@ pub fn run(options: WorkerOptions, edition: Option<usize>) -> Result<()> {
         .task::<Unlucky>()
         .task::<Stranded>()
         .task::<Flood>()
+        .task::<Tail>()
+        .task::<Pace>()
         .task::<Saboteur>();
     Ok(edition.into_iter().fold(worker, editions::teach).run(options)?)
 }

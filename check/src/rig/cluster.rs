@@ -14,7 +14,7 @@ use fastrand::Rng;
 
 use super::disk::Disk;
 use super::node::{Node, Role};
-use super::{network, system};
+use super::{names, network, system};
 use crate::judge::FREED_WITHIN;
 use crate::load::LARGE_TABLE_BYTES;
 use crate::load::client::Mix;
@@ -117,6 +117,9 @@ impl Cluster {
         cluster.plan()?;
         // One more is for the intruder.
         network::create(cluster.nodes.len() + 1)?;
+        if layout.load == Load::Rust(Mix::Nameless) {
+            names::create(cluster.nodes.len())?;
+        }
         let banks = cluster.banks;
         for node in cluster.nodes.iter_mut().filter(|n| n.role != Role::Client && n.bank < banks) {
             node.start()?;
@@ -360,6 +363,10 @@ impl Cluster {
                 Load::Rust(Mix::Editions) => {
                     let edition = number % EDITIONS;
                     format!("allback-check record {node} worker {flags} --edition {edition}")
+                }
+                Load::Rust(Mix::Nameless) => {
+                    let name = names::of(self.nodes.len());
+                    format!("allback-check record {node} worker {flags} --advertise {name}")
                 }
                 Load::Rust(_) => format!("allback-check record {node} worker {flags}"),
                 Load::Python { .. } => format!("allback worker --python load.py {flags}"),

@@ -10,7 +10,7 @@ use super::cluster::{Cluster, address};
 use super::disk::Disk;
 use super::node::Role;
 use super::weather::Weather;
-use super::{cache, network};
+use super::{cache, names, network};
 use crate::record::{self, Conduct, Entry, Reader, SECOND, Time};
 
 /// Milliseconds.
@@ -98,6 +98,12 @@ pub enum Fault {
     OnDisk(&'static Fault),
     /// From now on, each replica sends at most so many Mbit a second. This is no excuse for a delay.
     Narrow(u32),
+    /// The same for each worker.
+    NarrowWorkers(u32),
+    /// The last bank's workers are killed, and stay dead until the clients' long job has ended.
+    Desert,
+    /// Every look-up of a name hangs.
+    NoNames(Ms),
     /// The first bank is paused. Meanwhile no replica of another may grow by more than so many MiB.
     PileUp(Ms, u64),
     /// A bank has no leader for so long. A worker dies meanwhile, and its last frames come after the heal.
@@ -278,9 +284,16 @@ impl Strike<'_> {
             Fault::OnDisk(fault) => {
                 self.cluster.await_blobs().and_then(|()| fault.inject(self.cluster))
             }
-            Fault::Narrow(mbit) => {
-                let replicas = self.cluster.all(Role::Replica);
-                replicas.into_iter().try_for_each(|i| network::narrow(i, mbit))
+            Fault::Narrow(mbit) => network::narrow(&self.cluster.all(Role::Replica), mbit),
+            Fault::NarrowWorkers(mbit) => network::narrow(&self.cluster.all(Role::Worker), mbit),
+            Fault::Desert => {
+                let them = self.cluster.of_bank(self.cluster.banks - 1, Role::Worker);
+                self.record(&them, |c| c.kill(&them))?;
+                Fault::CalmUntilTried.inject(self.cluster)?;
+                self.cluster.restart(&them)
+            }
+            Fault::NoNames(ms) => {
+                self.hit(Who::Everything, |c, _| names::without(|| c.sleep(time(ms))))
             }
             Fault::PileUp(ms, most_mb) => {
                 self.hit(Who::BankNumber(0), |c, them| pile_up(c, them, ms, most_mb))

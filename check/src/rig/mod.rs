@@ -7,6 +7,7 @@ mod cache;
 mod cluster;
 mod disk;
 mod faults;
+mod names;
 mod network;
 mod node;
 pub mod scenarios;

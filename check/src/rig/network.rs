@@ -74,10 +74,11 @@ pub fn lose(percent: u8) -> Result<()> {
     nft(&format!("add rule bridge rig cuts numgen random mod 100 < {percent} drop"))
 }
 
-/// Limits what node `i` sends, from now on. [`heal`] leaves this alone.
-pub fn narrow(i: usize, mbit: u32) -> Result<()> {
-    let filter = format!("tbf rate {mbit}mbit burst 256k latency 20ms");
-    system(&format!("nsenter --net={} tc qdisc replace dev eth0 root {filter}", namespace(i)), "")
+/// Limits what each of these nodes sends, from now on. [`heal`] leaves this alone.
+pub fn narrow(nodes: &[usize], mbit: u32) -> Result<()> {
+    let tc = format!("tc qdisc replace dev eth0 root tbf rate {mbit}mbit burst 256k latency 20ms");
+    nodes.iter().try_for_each(|&i| system(&format!("nsenter --net={} {tc}", namespace(i)), ""))?;
+    crate::record::strike()
 }
 
 /// Ends every cut and loss.

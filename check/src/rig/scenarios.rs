@@ -10,6 +10,7 @@ use super::faults::Harm::*;
 use super::faults::Who::*;
 use super::weather::Weather;
 use crate::load::client::Mix;
+use crate::load::pace::WITHOUT_NAMES_MS;
 use crate::record::{self, Entry, SECOND};
 
 pub struct Scenario {
@@ -230,6 +231,11 @@ pub const FULL: &[Scenario] = &[
     ]),
     scenario("floods-cut", mix(Mix::Floods), 2, &[Narrow(500), Split(Bank, OtherBanks, 15_000), Calm(20_000)]),
     scenario("floods-outage", mix(Mix::Floods), 1, &[PileUp(20_000, 100), Calm(10_000)]),
+    scenario("tail-results", mix(Mix::LargeResults), 1, &[Narrow(200), CalmUntilTried]),
+    scenario("tail-put", mix(Mix::LargePut), 1, &[NarrowWorkers(80), CalmUntilTried]),
+    scenario("tail-cancel", Layout { slots: 128, ..mix(Mix::ManyTables) }, 1, &[CalmUntilTried]),
+    scenario("pace-deserted", Layout { slots: 2, ..mix(Mix::Deserted) }, 1, &[Calm(3_000), Desert]),
+    scenario("pace-nameless", mix(Mix::Nameless), 1, &[NoNames(WITHOUT_NAMES_MS), CalmUntilTried]),
     scenario("last-words", SHORT, 1, &[LastWords(5_000), LastWords(5_600), LastWords(6_200), LastWords(6_800), LastWords(7_400)]),
     scenario("intruders", USUAL, 1, &[Intruder, Crash(Leader), Intruder]),
     scenario("python-hogs", Layout { load: Load::Python { hogs: true }, ..PYTHON }, 1, &[Calm(20_000)]),
