@@ -197,6 +197,11 @@ impl World {
         self.shared.checker().is_done(root)
     }
 
+    /// The longest that any job so far has had its verdict after its last task, or after `since`.
+    pub fn longest_wait_for_a_verdict(&self, since: Time) -> Duration {
+        self.shared.checker().longest_wait_for_a_verdict(since)
+    }
+
     /// How many copies of tables a machine's disk has.
     pub fn copies(&self, machine: Machine) -> usize {
         self.shared.disks.borrow().get(&machine).map_or(0, |disk| disk.tables.len())

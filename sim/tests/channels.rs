@@ -5,10 +5,14 @@ use allback_sim::{Fault, Mission, Report, Shape, Step, TaskNo, World, ms};
 
 /// Two banks of one replica, with all workers at the second. Links carry 4 MB in a second.
 fn narrow_world() -> World {
+    World::new(narrow_shape())
+}
+
+fn narrow_shape() -> Shape {
     let shape =
         Shape { banks: vec![1, 1], workers: vec![Some(1); 2], slots: 4, ..Shape::default() };
     let shape = Shape { bandwidth: Some(4_000_000), window_bytes: 256 << 10, ..shape };
-    World::new(Shape { snapshot_after_bytes: 1 << 30, ..shape })
+    Shape { snapshot_after_bytes: 1 << 30, ..shape }
 }
 
 /// Cuts the banks from each other while three `large` jobs and a small one run. Says how long after the
@@ -31,10 +35,44 @@ fn verdict_after_heal(large: impl Fn(&mut World) -> Vec<Step>) -> std::time::Dur
     let healed_at = world.now();
     world.run_until(|world| world.is_done(small));
     let took = world.now() - healed_at;
-    // The large jobs take what the links need for them, to their home and on to their client.
+    expect_prompt_verdicts(&mut world, healed_at, 4);
+    // The client needs more than 5 s to read the results on its link, which `settle` would hold against P5.
     world.run(ms(40_000));
     assert_eq!(world.settle().done, 4);
     took
+}
+
+/// Runs until so many `jobs` are done, and holds each against P5.
+fn expect_prompt_verdicts(world: &mut World, healed_at: std::time::Duration, jobs: u64) {
+    world.run_until(|world| world.report().done == jobs);
+    let longest = world.longest_wait_for_a_verdict(healed_at);
+    assert!(longest < ms(4000), "P5: a verdict came {longest:?} after its job's last task");
+}
+
+#[test]
+fn a_verdict_does_not_wait_for_the_results_of_its_only_run() {
+    expect_one_prompt_verdict(|world| {
+        world.task(vec![Step::Emit { tables: 0, padding: 100_000 }; 400])
+    });
+}
+
+#[test]
+fn a_verdict_does_not_wait_for_the_results_of_many_runs() {
+    expect_one_prompt_verdict(|world| {
+        let steps = [Step::Work(ms(10)), Step::Emit { tables: 0, padding: 50_000 }];
+        let children: Vec<_> = (0..800).map(|_| Step::spawn(world.task(steps))).collect();
+        world.task(children)
+    });
+}
+
+/// The job has 40 MB of results, and a window of the usual size.
+fn expect_one_prompt_verdict(root: impl Fn(&mut World) -> TaskNo) {
+    let mut world = World::new(Shape { window_bytes: 4 << 20, ..narrow_shape() });
+    let root = root(&mut world);
+    world.submit(Mission::new(root));
+    expect_prompt_verdicts(&mut world, ms(0), 1);
+    world.run(ms(20_000));
+    world.settle();
 }
 
 #[test]

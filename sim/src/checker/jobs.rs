@@ -254,6 +254,11 @@ impl Checker {
         job.is_some_and(|job| job.verdict == Some(Verdict::Done))
     }
 
+    pub fn longest_wait_for_a_verdict(&self, since: Time) -> Duration {
+        let wait = |job: &Job| job.announced_at.saturating_sub(job.busy_until.max(since));
+        self.jobs.values().map(wait).max().unwrap_or_default()
+    }
+
     pub(super) fn has_completed(&self, job: JobId, task: TaskNo) -> bool {
         self.jobs.get(&job).is_some_and(|job| job.completed.contains(&task))
     }
