@@ -55,6 +55,8 @@ pub struct Shape {
     pub delay: Duration,
     /// How many bytes a link carries in a second, if there is a limit.
     pub bandwidth: Option<u32>,
+    /// How many bytes of tables each worker can save in a second, if there is a limit.
+    pub save_rate: Option<u32>,
     /// The longest that a write takes on a healthy disk.
     pub sync_time: Duration,
     /// Until the world is healed, one in so many datagrams is lost, and as many are repeated or late.
@@ -92,6 +94,7 @@ impl Default for Shape {
             keeps_tokens: false,
             delay: ms(1),
             bandwidth: None,
+            save_rate: None,
             sync_time: ms(1),
             datagram_trouble: None,
             has_dice: false,
@@ -135,6 +138,7 @@ impl Shape {
             work_per_entry: pick(&mut rng.clone(), &[1, 12, 32_000]),
             window_bytes: [Rules::default().window_bytes, 300, 3000][(seed >> 16) as usize % 3],
             bandwidth: None,
+            save_rate: None,
             spill_above: [None, Some(0), Some(0), Some(4000)][(seed >> 8) as usize % 4],
             has_dice: false,
             forces_bursts: true,

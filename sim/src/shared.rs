@@ -26,6 +26,7 @@ pub(crate) struct Shared {
     pub orders: RefCell<Vec<(Order, bool)>>,
     pub has_dice: bool,
     pub forces_bursts: bool,
+    pub save_rate: Option<u32>,
     rng: RefCell<Rng>,
     checker: RefCell<Checker>,
 }
@@ -41,6 +42,7 @@ impl Shared {
             clock,
             has_dice: shape.has_dice,
             forces_bursts: shape.forces_bursts,
+            save_rate: shape.save_rate,
             rng: rng.into(),
             checker: checker.into(),
         }

@@ -159,3 +159,27 @@ fn with_table(child: TaskNo) -> Step {
 fn away(child: TaskNo) -> Step {
     Step::spawn_at(Place::Away(0), child)
 }
+
+/// How long the verdict takes after a task that puts and emits so many tables of `len` bytes.
+fn verdict_with_slow_disks(tables: usize, len: usize) -> std::time::Duration {
+    let mut world = World::new(Shape { save_rate: Some(4_000_000), ..Shape::default() });
+    let puts = std::iter::repeat_n(Step::UnsavedTable(len), tables);
+    let root = world.task(puts.chain([Step::Emit { tables, padding: 0 }]));
+    world.submit(Mission::new(root));
+    world.run_until(|world| world.is_done(root));
+    let took = world.longest_wait_for_a_verdict(ms(0));
+    world.settle();
+    took
+}
+
+#[test]
+fn a_verdict_does_not_wait_for_slow_disks_to_save_large_tables() {
+    let took = verdict_with_slow_disks(20, 5 << 20);
+    assert!(took < ms(4000), "{took:?}");
+}
+
+#[test]
+fn a_verdict_does_not_wait_for_slow_disks_to_save_many_small_tables() {
+    let took = verdict_with_slow_disks(1000, 100);
+    assert!(took < ms(4000), "{took:?}");
+}

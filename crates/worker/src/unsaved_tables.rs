@@ -605,7 +605,8 @@ impl UnsavedTable {
 }
 
 impl Body {
-    pub(crate) fn size(&self) -> usize {
+    /// How many bytes it has.
+    pub fn size(&self) -> usize {
         match self {
             Body::Memory(bytes) => bytes.len(),
             Body::File(size, _) => *size,

@@ -90,6 +90,8 @@ struct State {
     kept: Vec<(Time, Table)>,
     /// The unsaved tables whose saving the state has asked for, until each has a thread.
     saves: Vec<(TableId, Body)>,
+    /// When slow disks will have saved all that they were given.
+    disks_free_at: Time,
     outcomes: BTreeMap<Ticket, Outcome>,
     queries: Vec<(u64, Query)>,
     answers: BTreeMap<u64, Answer>,
@@ -295,6 +297,7 @@ impl Node {
             queries: Vec::new(),
             answers: BTreeMap::new(),
             catalog_answers: Vec::new(),
+            disks_free_at: Time::ZERO,
             is_stirred: false,
             wants_driver: true,
             crashed_at: None,

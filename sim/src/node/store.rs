@@ -42,6 +42,7 @@ impl Identity {
         if let Some(unsaved_table) = self.unsaved_table(len, &[]).await {
             return Some(unsaved_table);
         }
+        self.take_turn_at_disks(len).await;
         let opened = self.request_table(Request::OpenTable).await;
         self.shared.checker().demand(opened.is_some(), format_args!("a table was not opened"));
         self.save(opened.as_ref()?.handle.table()).await.ok()?;
@@ -67,7 +68,9 @@ impl Identity {
             self.outcome(ticket).await;
             outcome = put();
         }
-        let Put::Made(handle, _) = outcome else { return None };
+        let Put::Made(handle, delay) = outcome else { return None };
+        self.state().wants_driver = true;
+        self.within(delay, |_| (!handle.may_be_unsaved()).then_some(())).await;
         self.shared.checker().report.unsaved_tables += 1;
         Some(self.hold(handle))
     }
@@ -83,6 +86,7 @@ impl Identity {
         // The stand-in's copies take no time, and a race needs some.
         let time = ms(self.shared.rng().u64(..20));
         self.sleep(time).await;
+        self.take_turn_at_disks(body.size()).await;
         let may_fail = self.shared.checker().is_stormy();
         if may_fail && matches!(body, Body::File(..)) && one_in(&mut self.shared.rng(), 8) {
             self.shared.checker().report.unreadable_tables += 1;
@@ -94,6 +98,15 @@ impl Identity {
         own.map(|own| self.shared.unsaved.borrow_mut().remove(&(own, table)));
         self.state().worker.handle_saved(table, self.now());
         self.state().wants_driver = true;
+    }
+
+    /// Slow disks take one table after another, and a small one takes as long as 100 KB.
+    async fn take_turn_at_disks(&self, len: usize) {
+        let Some(rate) = self.shared.save_rate else { return };
+        let (now, time) = (self.now(), ms(1000) * len.max(100_000) as u32 / rate);
+        let done_at = self.state().disks_free_at.max(now) + time;
+        self.state().disks_free_at = done_at;
+        self.sleep(done_at - now).await;
     }
 
     pub(super) async fn save(&self, table: TableId) -> Result<(), Lost> {
