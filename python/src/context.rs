@@ -169,7 +169,7 @@ impl Context {
 
     fn emit(&self, value: &Bound<PyAny>) -> PyResult<()> {
         let output = Output::encode(value)?;
-        self.with(value.py(), |cx| cx.emit(&output))
+        self.wait(value.py(), |cx| cx.emit(&output))
     }
 
     fn offer(&self, is_max: bool, name: &str, value: Score, result: &Bound<PyAny>) -> PyResult<()> {

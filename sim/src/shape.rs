@@ -65,6 +65,8 @@ pub struct Shape {
     pub has_dice: bool,
     /// Whether threads also run tasks in bursts when their worker advises against it.
     pub forces_bursts: bool,
+    /// Whether runs also send results ahead when they have only a few.
+    pub forces_sending_ahead: bool,
     /// Whether to print what happens.
     pub trace: bool,
 }
@@ -99,6 +101,7 @@ impl Default for Shape {
             datagram_trouble: None,
             has_dice: false,
             forces_bursts: true,
+            forces_sending_ahead: false,
             trace: false,
         }
     }
@@ -142,6 +145,7 @@ impl Shape {
             spill_above: [None, Some(0), Some(0), Some(4000)][(seed >> 8) as usize % 4],
             has_dice: false,
             forces_bursts: true,
+            forces_sending_ahead: true,
             trace: false,
         }
     }

@@ -109,6 +109,20 @@ pub struct Part<'a> {
     pub children: Vec<Spawn<'a>>,
     /// Its results.
     pub outputs: Vec<Output>,
+    /// Where those wait until they count.
+    pub dispatch: Dispatch,
+}
+
+/// What a bank does with the results in a [`Part`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Dispatch {
+    /// It keeps them until the task finishes.
+    Keep,
+    /// It sends them ahead to the job's home, while the run goes on.
+    Ahead,
+    /// The same, but the run has returned. Without such a part, none that went ahead ever count:
+    /// a task also finishes when its run is replaced for lack of time.
+    Last,
 }
 
 /// How much work a worker can use.

@@ -55,6 +55,8 @@ pub struct Effects {
     pub took: Option<Duration>,
     /// Whether it cancelled its scope.
     pub cancels: bool,
+    /// Whether it has [sent results ahead](crate::Worker::send_ahead), which count only with these.
+    pub has_sent_ahead: bool,
 }
 
 impl Call {
@@ -102,7 +104,8 @@ impl Effects {
     /// Whether they would change nothing.
     pub fn is_empty(&self) -> bool {
         let has_counted = self.counters.iter().next().is_some();
-        self.children.is_empty() && self.emitted.is_empty() && !has_counted && !self.cancels
+        let has_emitted = !self.emitted.is_empty() || self.has_sent_ahead;
+        self.children.is_empty() && !has_emitted && !has_counted && !self.cancels
     }
 
     /// Counts one more task, of this depth, as finished.
@@ -123,6 +126,7 @@ impl Effects {
         self.tally.merge(later.tally);
         self.took = later.took;
         self.cancels |= later.cancels;
+        debug_assert!(!later.has_sent_ahead, "such a run is no part of a burst");
         later.clear_counts();
     }
 
@@ -137,8 +141,17 @@ impl Effects {
     #[inline]
     fn clear_counts(&mut self) {
         self.counters.clear();
-        (self.tally, self.took, self.cancels) = Default::default();
+        (self.tally, self.took, self.cancels, self.has_sent_ahead) = Default::default();
     }
+}
+
+/// Whether a run should send its `unsent` bytes of results ahead, when it has `sent` so many already.
+///
+/// What it keeps until it ends is beyond any flow control, and so must be little. But each sending
+/// takes a round trip to the bank.
+#[inline]
+pub fn should_send_ahead(unsent: usize, sent: usize) -> bool {
+    unsent >= (sent / 16).clamp(64 << 10, 512 << 10)
 }
 
 pub(crate) fn ids(handles: &[Handle]) -> TableIds {

@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
-use allback_protocol::codec;
 use allback_protocol::kind::TaskTypes;
 use allback_protocol::link::Time;
 use allback_protocol::scope::Continuation;
 use allback_protocol::task::{Counter, Label, Place};
-use allback_worker::{Call, Effects, Emitted, Handle, Origin, Outcome, Run, Worker};
+use allback_protocol::{JobId, codec};
+use allback_worker::{
+    Call, Effects, Emitted, Handle, Origin, Outcome, Run, Worker, should_send_ahead,
+};
 use serde::Serialize;
 
 use super::contents::CLEANUP;
@@ -113,7 +115,7 @@ impl Identity {
             self.shared.checker().replaces_parent(job, task);
         }
         _ = [false, true].map(|is_max| self.best(&self.state(), job, is_max));
-        let mut limit = None;
+        let (mut limit, mut sent_bytes) = (None, 0);
         let mut tables: Vec<_> = tables.into_iter().map(|handle| self.hold(handle)).collect();
         let last = |tables: &[Table], count| handles(&tables[tables.len().saturating_sub(count)..]);
         let met_loss = |Lost| {
@@ -195,6 +197,10 @@ impl Identity {
                 Step::Emit { tables: count, padding } => {
                     let (tables, payload) = (last(&tables, count), padded(&(task, at), padding));
                     effects.emitted.push(Emitted { tables, payload, bound: None });
+                    if label.scope.is_none() {
+                        let send = self.send_ahead_if_due(slot, job, effects, &mut sent_bytes);
+                        self.off_the_clock(slot, send).await?;
+                    }
                 }
                 Step::Err(times) if self.shared.checker().stumbled(job, task) <= times => {
                     self.shared.checker().erred(job, task);
@@ -259,6 +265,10 @@ impl Identity {
                         payload: padded(&(task, at), 0),
                         bound: None,
                     });
+                    if label.scope.is_none() {
+                        let send = self.send_ahead_if_due(slot, job, effects, &mut sent_bytes);
+                        self.off_the_clock(slot, send).await?;
+                    }
                     let time = limit.as_ref().map_or(Duration::MAX, |(time, _)| *time);
                     self.overrun(slot, job, time, lingers).await;
                 }
@@ -356,6 +366,31 @@ impl Identity {
             _ => Err(Stop::Hindered),
         }
     }
+
+    /// The state must cope with results that go ahead at any time, not only when they are many.
+    async fn send_ahead_if_due(
+        &self,
+        slot: usize,
+        job: JobId,
+        effects: &mut Effects,
+        sent_bytes: &mut usize,
+    ) -> Result<(), Stop> {
+        let unsent = effects.emitted.iter().map(Emitted::bytes).sum();
+        let is_forced = self.shared.forces_sending_ahead && one_in(&mut self.shared.rng(), 4);
+        if !should_send_ahead(unsent, *sent_bytes) && !is_forced {
+            return Ok(());
+        }
+        *sent_bytes += unsent;
+        let ticket = {
+            let State { worker, bursts, wants_driver, .. } = &mut *self.state();
+            *wants_driver = true;
+            let run = bursts[slot].single_out(worker, self.now());
+            worker.send_ahead(run, effects, self.now())
+        };
+        let Outcome::Ok = self.outcome(ticket).await else { return Err(Stop::Hindered) };
+        self.shared.checker().busy_for(job, Duration::ZERO);
+        Ok(())
+    }
 }
 
 impl Burst {
@@ -406,6 +441,7 @@ impl Burst {
         let Burst { run, mut done, .. } = std::mem::take(self);
         let run = run.expect("a run is reported once");
         match end {
+            Ok(()) if effects.has_sent_ahead => worker.finish(run, &mut effects, now),
             Ok(()) => {
                 done.absorb(&mut effects);
                 worker.finish(run, &mut done, now);

@@ -18,7 +18,7 @@ use rustc_hash::FxHashMap;
 use serde::Serialize;
 
 use super::burst::BurstLock;
-use super::fetching::await_save;
+use super::fetching::{await_save, run};
 use super::kinds::{Kinds, Spawned};
 use super::spending::Spending;
 use super::stack::{FULL_BYTES, Stack};
@@ -265,12 +265,30 @@ impl Context {
     /// Adds a result to the job. It may contain table references, which last until the job is deleted.
     ///
     /// In a [scope](Context::scope), the result goes to the scope's continuation instead.
+    ///
+    /// A run that emits more than 64 KiB for its job may wait here until the job's home can take that.
+    /// Another task may run in its slot meanwhile.
     pub fn emit(&mut self, result: &impl Serialize) -> Result<(), Error> {
         let emitted = payload::encode_result(result)?;
         self.watch(self.identity.check(&emitted.tables))?;
         self.spending.emit(&emitted)?;
         self.effects.emitted.push(emitted);
+        if self.label.scope.is_none() && self.spending.take_results_to_send() {
+            self.send_ahead()?;
+        }
         Ok(())
+    }
+
+    /// Sends the results so far on their way, so that the verdict need not wait for them.
+    #[cold]
+    fn send_ahead(&mut self) -> Result<(), Error> {
+        self.with_own_run(|_, _, _| ());
+        let (burst, mut effects) = (self.burst.clone(), std::mem::take(&mut self.effects));
+        let sent = self.out_of_slot(|node, _, _| {
+            node.ask(|worker, now| worker.send_ahead(run(&burst.lock()), &mut effects, now))
+        });
+        self.effects = effects;
+        sent.map(drop)
     }
 
     /// Adds to one of the job's counters. The sum wraps, so it can serve as a checksum.

@@ -154,6 +154,6 @@ pub(super) fn await_save(
     Ok(())
 }
 
-fn run(burst: &Burst) -> &Run {
+pub(super) fn run(burst: &Burst) -> &Run {
     burst.run.as_ref().expect("a context is lent only to a run")
 }

@@ -3,7 +3,7 @@
 use allback_protocol::limits::{
     Limit, MAX_FLUSHES, MAX_JOB_RESULTS_BYTES, MAX_KEPT_TABLES, result_bytes,
 };
-use allback_worker::Emitted;
+use allback_worker::{Emitted, should_send_ahead};
 
 use crate::Error;
 
@@ -16,19 +16,37 @@ pub(super) struct Spending {
     pub open_scopes: u16,
     /// Whether it has a time limit.
     pub has_limit: bool,
-    results_bytes: usize,
+    results_bytes: u32,
+    /// How many of those it has sent ahead.
+    sent_bytes: u32,
     flushes: u32,
     tables: u32,
 }
 
 impl Spending {
     pub fn emit(&mut self, result: &Emitted) -> Result<(), Error> {
-        let bytes = self.results_bytes + result_bytes(&result.payload, result.tables.len());
+        let bytes =
+            self.results_bytes as usize + result_bytes(&result.payload, result.tables.len());
         if bytes > MAX_JOB_RESULTS_BYTES {
             return Err(Error::OverLimit(Limit::JobResults));
         }
-        self.results_bytes = bytes;
+        self.results_bytes = bytes as u32;
         Ok(())
+    }
+
+    /// Whether it is time to send results ahead. If so, they count as sent.
+    pub fn take_results_to_send(&mut self) -> bool {
+        let unsent = self.results_bytes.saturating_sub(self.sent_bytes);
+        let is_time = should_send_ahead(unsent as usize, self.sent_bytes as usize);
+        if is_time {
+            self.sent_bytes = self.results_bytes;
+        }
+        is_time
+    }
+
+    /// The results so far are void. Any that went ahead would count again if more followed them.
+    pub fn send_no_more(&mut self) {
+        self.sent_bytes = u32::MAX;
     }
 
     pub fn flush(&mut self) -> Result<(), Error> {

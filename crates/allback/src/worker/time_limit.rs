@@ -63,6 +63,7 @@ impl Context {
         };
         self.youngest.clear();
         self.effects.clear();
+        self.spending.send_no_more();
         self.effects.children.push(instead);
         true
     }

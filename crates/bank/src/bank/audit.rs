@@ -174,8 +174,9 @@ impl Bank {
                 .tasks
                 .values()
                 .for_each(|task| all(&mut task.shares(), Spot::Task(id), task.since));
-            for Staged { reports, .. } in identity.staged.values() {
-                all(&mut reports.iter().flat_map(TaskReport::shares), Spot::Staged(id), unknown);
+            for Staged { reports, end, .. } in identity.staged.values() {
+                let mut shares = reports.iter().chain(end).flat_map(TaskReport::shares);
+                all(&mut shares, Spot::Staged(id), unknown);
             }
             for (share, since) in identity.handles.values() {
                 all(&mut once(share), Spot::Handle(id), *since);
@@ -184,6 +185,9 @@ impl Bank {
         }
         for tasks in self.queues.all().map(ReadyQueue::in_memory) {
             tasks.loose().for_each(|task| all(&mut task.shares(), Spot::Queued, task.since));
+        }
+        for (id, share) in self.early_results.shares() {
+            all(&mut once(share), Spot::Staged(id), unknown);
         }
         self.goals.waiting().for_each(|task| all(&mut task.shares(), Spot::Queued, task.since));
         self.deferred.visit_shares(|share| all(&mut once(share), Spot::Queued, unknown));

@@ -263,8 +263,9 @@ impl Channels {
         self.by_bank.values().all(Channel::is_empty)
     }
 
-    pub(super) fn trim(&mut self, bank: BankId, batches: PerLane<u64>) {
-        self.by_bank.entry(bank).and_modify(|channel| channel.trim(batches, self.window_bytes));
+    /// Forgets the batches that `bank` has replicated, and gives their size.
+    pub(super) fn trim(&mut self, bank: BankId, batches: PerLane<u64>) -> usize {
+        self.by_bank.get_mut(&bank).map_or(0, |channel| channel.trim(batches, self.window_bytes))
     }
 
     /// The size of the tasks and results that `bank` is not known to have replicated.
@@ -277,14 +278,10 @@ impl Channels {
         self.window_bytes
     }
 
-    /// The size of all the work that has no room in its window.
-    pub(super) fn queued_bytes(&self) -> usize {
-        self.outboxes().map(|outbox| outbox.queued.bytes()).sum()
-    }
-
-    /// What each job has of that, channel by channel.
-    pub(super) fn queued_by_job(&self) -> impl Iterator<Item = (JobId, usize)> {
-        self.outboxes().flat_map(|outbox| outbox.queued.bytes_by_job())
+    /// The work that has no room in its window, channel by channel.
+    pub(super) fn queued(&self) -> impl Iterator<Item = (BankId, &JobQueues)> {
+        let channels = self.by_bank.iter().chain(&self.parked);
+        channels.map(|(&bank, channel)| (bank, &channel.outboxes[Lane::Work as usize].queued))
     }
 
     /// The size of all that this bank keeps for others.
@@ -370,7 +367,8 @@ impl Channel {
         self.outboxes.iter().all(|outbox| outbox.batches.is_empty() && outbox.unsealed.is_empty())
     }
 
-    fn trim(&mut self, batches: PerLane<u64>, window_bytes: usize) {
+    fn trim(&mut self, batches: PerLane<u64>, window_bytes: usize) -> usize {
+        let mut trimmed_bytes = 0;
         if batches[Lane::Work as usize] > self.outboxes[Lane::Work as usize].trimmed.batches {
             self.results.clear();
         }
@@ -379,9 +377,11 @@ impl Channel {
             while let Some((prefix, batch)) = outbox.batches.pop_front_if(is_replicated) {
                 outbox.sealed_bytes -= batch.len();
                 outbox.trimmed = prefix;
+                trimmed_bytes += batch.len();
             }
             outbox.fill(window_bytes);
         }
+        trimmed_bytes
     }
 }
 

@@ -2,7 +2,7 @@
 
 use allback_catalog::Change;
 use allback_credit::{Ledger, Pool};
-use allback_protocol::commit::{Commit, Part, Report};
+use allback_protocol::commit::{Commit, Dispatch, Part, Report};
 use allback_protocol::credential::Role;
 use allback_protocol::limits::{Limit, MAX_FLUSHES};
 use allback_protocol::loan::Claim;
@@ -13,6 +13,7 @@ use rustc_hash::FxHashMap;
 
 use super::child_batch::ChildBatch;
 use super::deferred::{Deferred, DeferredWork};
+use super::early_results::Early;
 use super::events::Stamp;
 use super::identities::{Identity, ShareSource};
 use super::scopes::Opening;
@@ -101,7 +102,7 @@ impl Bank {
             }
             if let Some(staged) = identity.staged.remove(&id) {
                 unplaced.extend(staged.children);
-                deferred.add(staged.reports.into_iter().map(Deferred::Send));
+                deferred.add(staged.reports.into_iter().chain(staged.end).map(Deferred::Send));
             }
         }
         for (share, _) in commit.dropped.iter().filter_map(|table| identity.handles.remove(table)) {
@@ -126,7 +127,7 @@ impl Bank {
             identity.keep(pool.withdraw(ledger, table), now, ledger);
         }
         for part in commit.staged {
-            stage(identity, part, worker, now, pool, ledger);
+            reports.extend(stage(identity, part, worker, now, pool, ledger));
         }
 
         // Shares that only move.
@@ -173,6 +174,7 @@ impl Bank {
     }
 }
 
+/// Sets a part aside, and gives those of its results that are to go ahead.
 fn stage(
     identity: &mut Identity,
     part: Part,
@@ -180,15 +182,21 @@ fn stage(
     now: Stamp,
     pool: &mut Pool,
     ledger: &mut Ledger,
-) {
-    let Part { parent, account, children, outputs } = part;
-    let job = identity.tasks.get(&parent).map_or(account, Task::job);
+) -> Option<TaskReport> {
+    let Part { parent, account, children, outputs, dispatch } = part;
+    let task = identity.tasks.get_mut(&parent).expect("vetting has found it");
+    let (job, run) = (task.job(), (born, parent));
     let staged = identity.staged.entry(parent).or_default();
     staged.children.push(ChildBatch::accept(&children, born, now, pool, ledger));
-    if !outputs.is_empty() {
-        let report = Report { outputs, ..Report::empty(account) };
-        staged.reports.push(TaskReport::accept(report, job, pool, ledger));
+    let report = (!outputs.is_empty()).then(|| Report { outputs, ..Report::empty(account) });
+    let results = report.map(|report| TaskReport::accept(report, job, pool, ledger));
+    if dispatch == Dispatch::Keep {
+        staged.reports.extend(results);
+        return None;
     }
+    let end = staged.end.get_or_insert_with(|| TaskReport::empty(ledger.split(&mut task.job)));
+    end.early = Some(Early::End { run, counts: dispatch == Dispatch::Last });
+    Some(TaskReport { early: Some(Early::Results(run)), ..results? })
 }
 
 /// Releases the children that `parent` has staged, unless an earlier run flushed this name.

@@ -88,6 +88,7 @@ impl Bank {
         self.frontier().bytes()
             + self.shared.bytes()
             + self.jobs.bytes()
+            + self.early_results.bytes()
             + self.channels.bytes()
             + self.catalog.len() * TABLE_BYTES
     }

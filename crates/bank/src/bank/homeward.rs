@@ -1,15 +1,20 @@
 //! Takes a report to the home of its job or scope.
 
+use allback_protocol::BankId;
 use allback_protocol::limits::MAX_JOB_RESULTS_BYTES;
 use allback_protocol::message::Lane;
 use allback_protocol::status::Verdict;
 
 use super::Bank;
 use super::channel::{BATCH_BYTES, Item};
+use super::early_results::Early;
 use super::task_report::TaskReport;
 
 impl Bank {
     pub(super) fn send_home(&mut self, mut report: TaskReport) {
+        if report.early.is_some() {
+            return self.send_ahead(report);
+        }
         let account = report.share.account();
         if self.scopes.contains(account) {
             return self.file_for_scope(report);
@@ -31,6 +36,23 @@ impl Bank {
         }
         // Mere counts can wait, and add up meanwhile.
         self.sums.add_counts(report, &mut self.ledger);
+    }
+
+    /// Takes [early results](super::early_results) to the first bank, where they wait for their run's end.
+    fn send_ahead(&mut self, mut report: TaskReport) {
+        if self.id != BankId::FIRST {
+            let item = Item::TaskReport(Box::new(report));
+            return self.channels.with(BankId::FIRST).push(Lane::Work, &item);
+        }
+        match report.early.take().expect("only such reports are sent ahead") {
+            Early::Results(run) => {
+                self.early_results.add(run, report, self.rules.job_results_bytes, &mut self.ledger)
+            }
+            Early::End { run, counts } => {
+                self.deferred.add(self.early_results.end(run, counts));
+                report.discard(&mut self.ledger);
+            }
+        }
     }
 
     /// Files a report's contents, and only then takes its share back.

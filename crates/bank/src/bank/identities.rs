@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::child_batch::ChildBatch;
 
 use super::deferred::{Deferred, DeferredWork};
+use super::early_results::Early;
 use super::events::Stamp;
 use super::remote_call::RemoteCalls;
 
@@ -71,6 +72,8 @@ pub(crate) struct Identity {
 pub(super) struct Staged {
     pub children: Vec<ChildBatch>,
     pub reports: Vec<TaskReport>,
+    /// If results were sent ahead: the report that is to tell their home how the run has ended.
+    pub end: Option<TaskReport>,
 }
 
 /// Where an identity has a share of an account, from which another can be split.
@@ -272,7 +275,11 @@ impl Identity {
 
     /// Takes a task back unfinished, and undoes what its run staged.
     pub(super) fn take_back(&mut self, id: TaskId, deferred: &mut DeferredWork) -> Option<Task> {
-        if let Some(Staged { children, reports }) = self.staged.remove(&id) {
+        if let Some(Staged { children, reports, mut end }) = self.staged.remove(&id) {
+            if let Some(TaskReport { early: Some(Early::End { counts, .. }), .. }) = &mut end {
+                *counts = false;
+            }
+            deferred.add(end.map(Deferred::Send));
             let children = children.into_iter().map(Deferred::Discard);
             deferred.add(children.chain(reports.into_iter().map(Deferred::Undo)));
         }

@@ -15,6 +15,7 @@ mod continuations;
 mod crash;
 mod deferred;
 pub(crate) mod directory;
+mod early_results;
 pub(crate) mod epochs;
 mod events;
 mod exchange;
@@ -69,6 +70,7 @@ use self::channel::{Channels, Item};
 use self::contents::Containers;
 use self::deferred::{Budget, DeferredWork};
 use self::directory::Directory;
+use self::early_results::EarlyResults;
 use self::epochs::Epochs;
 use self::events::Events;
 use self::goals::Goals;
@@ -112,6 +114,7 @@ pub struct Bank {
     sums: Sums,
 
     pub(crate) jobs: Jobs,
+    early_results: EarlyResults,
     scopes: Scopes,
     goals: Goals,
     shared: Shared,
@@ -175,6 +178,7 @@ impl Bank {
             cancelled: Cancelled::default(),
             sums: Sums::default(),
             jobs: Jobs::default(),
+            early_results: EarlyResults::default(),
             scopes: Scopes::default(),
             goals: Goals::default(),
             shared: Shared::default(),
@@ -234,7 +238,9 @@ impl Bank {
                 }
                 Command::Oversized { worker, bytes } => self.refuse(worker, Breach::Commit(bytes)),
                 Command::Batch { from, lane, seq, items } => self.receive(from, lane, seq, items),
-                Command::Trim { to, batches } => self.channels.trim(to, batches),
+                Command::Trim { to, batches } => {
+                    self.throttle.record_trim(to, self.channels.trim(to, batches))
+                }
                 Command::Seal(lane) => seal[lane as usize] = true,
                 Command::Owe { to, tasks } => *self.channels.with(to).owed() = tasks,
                 Command::SpillAbove(bytes) => self.queues.set_spill_above(bytes),
@@ -263,7 +269,7 @@ impl Bank {
         }
         self.lemmas.tidy(&self.rules);
         self.retire_self();
-        self.throttle.review(&self.channels);
+        self.throttle.review(&self.channels, self.events.unix_ms);
         self.hand_out_ready_tasks();
         self.refill_windows();
         // This is outside the budget: it must move more than an entry brings, or memory would fill.

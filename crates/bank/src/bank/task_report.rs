@@ -7,6 +7,7 @@ use allback_protocol::limits::{Limit, result_bytes};
 use allback_protocol::task::{Counters, Output, Tally};
 use serde::{Deserialize, Serialize};
 
+use super::early_results::Early;
 use super::task::Task;
 
 /// News for the home of a job or scope. It holds a share, so the closing cannot overtake it.
@@ -26,6 +27,8 @@ pub(crate) struct TaskReport {
     pub failure: Option<Failure>,
     /// For a scope, or for a job whose tasks a bank has begun to drop.
     pub ending: Option<Ending>,
+    /// If it is not to be filed on arrival, because its run may yet turn out not to count.
+    pub early: Option<Early>,
 }
 
 /// A task that erred too often, or with no `errors`, one that cannot run at all.
@@ -64,6 +67,7 @@ impl TaskReport {
             has_overflowed: false,
             failure: None,
             ending: None,
+            early: None,
         }
     }
 
@@ -88,14 +92,12 @@ impl TaskReport {
             (pool.withdraw(ledger, account), cancels.then_some(Ending::Cancelled));
         TaskReport {
             job: Some(job),
-            share,
             tally,
             counters,
             outputs,
             tables,
-            has_overflowed: false,
-            failure: None,
             ending,
+            ..TaskReport::empty(share)
         }
     }
 

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::mem;
 
-use allback_protocol::commit::{Commit, Part};
+use allback_protocol::commit::{Commit, Dispatch, Part};
 use allback_protocol::limits::MAX_COMMIT_BYTES;
 use allback_protocol::{TaskId, codec};
 use allback_sched::Outlets;
@@ -38,6 +38,7 @@ struct Taken {
     parent: usize,
     children: Vec<Call>,
     emitted: Vec<Emitted>,
+    dispatch: Dispatch,
 }
 
 impl Tasks {
@@ -65,12 +66,13 @@ impl Tasks {
         let crash = if commit.leaving { self.testify() } else { None };
         let (kept, dropped) = self.tables.cut();
 
-        let flushes = ends.iter().filter_map(|(parent, then)| match *then {
-            Then::Flush(name, ticket) => Some(((self.id(*parent), name), ticket)),
-            Then::Finish(_) => None,
+        let flushed = ends.iter().filter_map(|(parent, then)| match *then {
+            Then::Flush(name, _) => Some((self.id(*parent), name)),
+            Then::Resume(_) | Then::Finish(_) => None,
         });
-        let (flushed, tickets) = flushes.unzip();
-        let staged = parts.iter_mut().map(|Taken { parent, children, emitted }| Part {
+        let tickets = ends.iter().filter_map(|(_, then)| then.ticket()).collect();
+        let staged = parts.iter_mut().map(|Taken { parent, children, emitted, dispatch }| Part {
+            dispatch: *dispatch,
             parent: self.id(*parent),
             account: self.held[*parent].call.label.recipient(),
             children: children.iter().map(Call::spawn).collect(),
@@ -83,7 +85,7 @@ impl Tasks {
             claimed: claimed.iter().map(|(claim, task)| (*claim, task.spawn())).collect(),
             reports: reports.into_values().collect(),
             staged: staged.collect(),
-            flushed,
+            flushed: flushed.collect(),
             erred: erred.iter().map(|(_, id, error)| (*id, error.clone())).collect(),
             given_up,
             passed,
@@ -139,16 +141,18 @@ impl Tasks {
     fn take_parts(&mut self) -> (Vec<Taken>, Vec<(usize, Then)>) {
         let (mut parts, mut ends, mut room) = (Vec::new(), Vec::new(), PARTS_BYTES);
         while room > 0
-            && let Some(mut staging) = self.staging.pop_front()
+            && let Some(next) = self.staging.iter().position(|it| self.can_stage(it))
         {
+            let mut staging = self.staging.remove(next).expect("it was just found");
             let children = take_while_room(&mut staging.children, &mut room, Call::bytes);
             let emitted = take_while_room(&mut staging.emitted, &mut room, Emitted::bytes);
-            parts.push(Taken { parent: staging.parent, children, emitted });
+            let dispatch = staging.then.dispatch();
+            parts.push(Taken { parent: staging.parent, children, emitted, dispatch });
             if staging.children.is_empty() && staging.emitted.is_empty() {
                 // Its end goes into the next commit, which must have room for that too.
                 let counters = match &staging.then {
                     Then::Finish(rest) => rest.counters.bytes(),
-                    Then::Flush(..) => 0,
+                    Then::Flush(..) | Then::Resume(_) => 0,
                 };
                 let ending = ending_bytes(&self.held[staging.parent].call);
                 room = room.saturating_sub(128 + counters + ending);

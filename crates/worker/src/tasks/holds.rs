@@ -19,7 +19,7 @@ use allback_protocol::link::Time;
 use allback_protocol::task::{Place, Tally};
 
 use super::speculative::CLAIM_BYTES;
-use super::{Staging, State, Tasks, Then};
+use super::{Staging, State, Tasks};
 use crate::handles::Tables;
 use crate::speculation::{Awaited, Cover, MAX_HOLD, Speculation, SpeculationId};
 use crate::ticket::Ticket;
@@ -294,7 +294,7 @@ impl Tasks {
         for postponed in std::mem::take(&mut self.holds.postponed) {
             match postponed.step {
                 _ if !is_dropped(self, postponed.at) => self.holds.postponed.push(postponed),
-                Step::Stage(Staging { then: Then::Flush(_, ticket), .. }) => flushes.push(ticket),
+                Step::Stage(staging) => flushes.extend(staging.then.ticket()),
                 _ => {}
             }
         }

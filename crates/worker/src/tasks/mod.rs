@@ -14,6 +14,7 @@ mod tests;
 use std::collections::{BinaryHeap, VecDeque};
 use std::ops::Index;
 
+use allback_protocol::commit::Dispatch;
 use allback_protocol::kind::TaskTypes;
 use allback_protocol::link::Time;
 use allback_protocol::loan::LoanId;
@@ -140,7 +141,27 @@ pub(crate) struct Staging {
 /// What follows the last part.
 pub(crate) enum Then {
     Flush(u64, Ticket),
+    /// The run goes on, having sent these results ahead.
+    Resume(Ticket),
     Finish(Effects),
+}
+
+impl Then {
+    /// What the run waits for, if it is not over.
+    pub fn ticket(&self) -> Option<Ticket> {
+        match *self {
+            Then::Flush(_, ticket) | Then::Resume(ticket) => Some(ticket),
+            Then::Finish(_) => None,
+        }
+    }
+
+    pub fn dispatch(&self) -> Dispatch {
+        match self {
+            Then::Resume(_) => Dispatch::Ahead,
+            Then::Finish(rest) if rest.has_sent_ahead => Dispatch::Last,
+            Then::Finish(_) | Then::Flush(..) => Dispatch::Keep,
+        }
+    }
 }
 
 impl Index<usize> for Tasks {
@@ -262,7 +283,7 @@ impl Tasks {
 
     /// Whether some effects are on their way to the bank in parts.
     pub fn is_staging(&self) -> bool {
-        !self.staging.is_empty()
+        self.staging.iter().any(|it| self.can_stage(it))
     }
 
     pub fn remembered(&self) -> usize {
@@ -324,6 +345,12 @@ impl Tasks {
     #[inline]
     pub fn stagings(&self) -> impl Iterator<Item = &Staging> {
         self.staging.iter().chain(self.holds.staging())
+    }
+
+    /// Results that are to go ahead stay here, and their run waits, while its job is throttled.
+    fn can_stage(&self, staging: &Staging) -> bool {
+        let job = self.held[staging.parent].call.label.job;
+        !matches!(staging.then, Then::Resume(_)) || !self.throttled.contains(&job)
     }
 
     fn is_backed_up(&self, job: JobId) -> bool {
@@ -411,7 +438,7 @@ impl Tasks {
             Some(speculation) => speculation.changes.bytes + effects.bytes() <= CLAIM_BYTES,
             None => effects.bytes() <= STAGE_BYTES && !self.changes.is_full(),
         };
-        if fits && !self.holds.has_postponed(at) {
+        if fits && !effects.has_sent_ahead && !self.holds.has_postponed(at) {
             self.hold_for(at, effects.tables(), now);
             self.finish(at, effects, to);
         } else {
@@ -681,9 +708,7 @@ impl Tasks {
         self.changes.erred.retain(|&(at, _)| !is_dropped(at));
         self.quarantine.release(is_dropped);
         self.staging.retain(|staging| {
-            if let (true, Then::Flush(_, ticket)) = (is_dropped(staging.parent), &staging.then) {
-                flushes.push(*ticket);
-            }
+            flushes.extend(staging.then.ticket().filter(|_| is_dropped(staging.parent)));
             !is_dropped(staging.parent)
         });
         for at in

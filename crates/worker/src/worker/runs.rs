@@ -1,7 +1,5 @@
 //! A task's run, from its start to its end. The threads that run tasks call this.
 
-use std::collections::VecDeque;
-
 use allback_protocol::limits;
 use allback_protocol::link::Time;
 use allback_sched::{Outlets, Situation};
@@ -10,7 +8,7 @@ use super::{Event, Outcome, Worker};
 use crate::tasks::Step;
 use crate::tasks::{Staging, State, Then};
 use crate::ticket::Ticket;
-use crate::{Call, Effects, Run};
+use crate::{Call, Effects, Emitted, Run};
 
 impl Worker {
     /// How many tasks could start now.
@@ -181,14 +179,34 @@ impl Worker {
     ///
     /// The run must wait for the answer.
     pub fn flush(&mut self, run: &Run, name: u64, children: Vec<Call>, now: Time) -> Ticket {
+        self.stage_during(run, children, Vec::new(), |ticket| Then::Flush(name, ticket), now)
+    }
+
+    /// Has the results in `effects` go to their job's home now. They count only if the run finishes with
+    /// those `effects`, so it must be no part of a burst.
+    ///
+    /// The run must wait for the answer, which comes no sooner than the way home has room.
+    pub fn send_ahead(&mut self, run: &Run, effects: &mut Effects, now: Time) -> Ticket {
+        effects.has_sent_ahead = true;
+        self.stage_during(run, Vec::new(), std::mem::take(&mut effects.emitted), Then::Resume, now)
+    }
+
+    fn stage_during(
+        &mut self,
+        run: &Run,
+        children: Vec<Call>,
+        emitted: Vec<Emitted>,
+        then: impl FnOnce(Ticket) -> Then,
+        now: Time,
+    ) -> Ticket {
         let ticket = self.requests.new_ticket();
         if self.is_abandoned(run) {
             self.events.push_back(Event::Answered(ticket, Outcome::Cancelled));
         } else {
-            let (children, then) = (children.into(), Then::Flush(name, ticket));
+            let (children, emitted) = (children.into(), emitted.into());
             self.tasks.note_prolific(run.0);
             self.tasks.claim(run.0, now);
-            let staging = Staging { parent: run.0, children, emitted: VecDeque::new(), then };
+            let staging = Staging { parent: run.0, children, emitted, then: then(ticket) };
             self.tasks.take_step(run.0, Step::Stage(staging), now);
             self.settle_loans(now);
         }

@@ -236,6 +236,7 @@ impl Bank {
         } else if stage.is_out() {
             self.channels.close(bank);
             self.goals.part_from(bank);
+            self.deferred.add(self.early_results.part_from(bank));
         }
         if stage.is_complete() && self.id == BankId::FIRST {
             self.ledger.inherit(bank);

@@ -1,0 +1,80 @@
+//! Results that come to their job's home while the run that emits them goes on.
+//!
+//! A verdict must follow the last task's end within seconds, and every result must be home by then. If
+//! results set out only when their task has finished, a slow link would put the verdict off for as long
+//! as it needs for them. So a run that emits much sends it ahead, and is made to wait for the link.
+//!
+//! Such results wait here, with their shares, for a last report that says whether the run counts. That
+//! one holds a share too, so a job cannot be done if it is lost with its bank.
+
+use std::collections::BTreeMap;
+
+use allback_credit::{Ledger, Share};
+use allback_protocol::{BankId, TaskId, WorkerId};
+use serde::{Deserialize, Serialize};
+
+use super::deferred::Deferred;
+use super::task_report::TaskReport;
+
+/// What waits here for one job may be this many times its limit on results. More than once, since
+/// runs that will not count may not have been heard of yet, and those must not fail the job.
+const LIMITS_PER_JOB: usize = 4;
+
+/// Names a run. A task that runs again has a new id, even on the same worker.
+pub(super) type RunId = (WorkerId, TaskId);
+
+/// Marks a report that is about results which are sent ahead.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Early {
+    /// It has some of them.
+    Results(RunId),
+    /// It comes after the last.
+    End { run: RunId, counts: bool },
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct EarlyResults {
+    by_run: BTreeMap<RunId, OfRun>,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct OfRun {
+    reports: Vec<TaskReport>,
+    bytes: usize,
+}
+
+impl EarlyResults {
+    /// Keeps a report of `run`, whose job may have `limit` bytes of results.
+    pub fn add(&mut self, run: RunId, mut report: TaskReport, limit: usize, ledger: &mut Ledger) {
+        let of_job = self.by_run.values().filter(|it| it.reports[0].job == report.job);
+        if of_job.map(|it| it.bytes).sum::<usize>() > limit.saturating_mul(LIMITS_PER_JOB) {
+            report.overflow(ledger);
+        }
+        let of_run = self.by_run.entry(run).or_default();
+        of_run.bytes += report.results_bytes();
+        of_run.reports.push(report);
+    }
+
+    /// Gives the items that file the results of `run` in order, or undo them.
+    pub fn end(&mut self, run: RunId, counts: bool) -> impl Iterator<Item = Deferred> + use<> {
+        let reports = self.by_run.remove(&run).unwrap_or_default().reports;
+        reports.into_iter().map(if counts { Deferred::Send } else { Deferred::Undo })
+    }
+
+    /// Undoes the runs of a bank from which nothing more will come.
+    pub fn part_from(&mut self, bank: BankId) -> impl Iterator<Item = Deferred> {
+        let lost = self.by_run.extract_if(.., move |(worker, _), _| worker.bank == bank);
+        lost.flat_map(|(_, of_run)| of_run.reports).map(Deferred::Undo)
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.by_run.values().map(|it| it.bytes).sum()
+    }
+
+    /// Every share here, with the worker whose run it waits for.
+    pub fn shares(&self) -> impl Iterator<Item = (WorkerId, &Share)> {
+        self.by_run.iter().flat_map(|(&(worker, _), of_run)| {
+            of_run.reports.iter().flat_map(TaskReport::shares).map(move |share| (worker, share))
+        })
+    }
+}
