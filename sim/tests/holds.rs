@@ -183,3 +183,29 @@ fn a_verdict_does_not_wait_for_slow_disks_to_save_many_small_tables() {
     let took = verdict_with_slow_disks(1000, 100);
     assert!(took < ms(4000), "{took:?}");
 }
+
+/// A line passes small tables from one bank's worker to the other's, and the putter's bank stops.
+#[test]
+fn a_table_that_cannot_be_saved_while_its_bank_is_down_slows_no_other_put() {
+    let workers = vec![Some(1), Some(0)];
+    let shape = Shape { banks: vec![1, 1], workers, copies: 1, ..Shape::default() };
+    let mut world = World::new(shape);
+    let keeper = world.task([Step::Keep(ms(30_000))]);
+    let putter = world.task([Step::Work(ms(1000)), Step::UnsavedTable(100), away(keeper)]);
+    let root = world.task([Step::Work(ms(1000)), away(putter)]);
+    world.inject(Fault::PowerOff(world.worker(0)));
+    world.submit(Mission::new(root));
+    world.run_until(|world| world.report().runs == 1);
+    world.inject(Fault::Start(world.worker(0)));
+    world.run_until(|world| world.report().unsaved_tables == 1);
+    world.replicas(1).for_each(|replica| world.inject(Fault::Pause(replica)));
+    world.run(ms(10_000));
+    assert_eq!((world.report().runs, world.report().newly_saved), (3, 2), "both try to save it");
+
+    let other =
+        world.task([Step::UnsavedTable(100), Step::Drop, Step::UnsavedTable(100), Step::Drop]);
+    world.submit(Mission::new(other));
+    world.run_until(|world| world.is_done(other));
+    assert_eq!(world.report().unsaved_tables, 3, "a put waited for its save");
+    world.settle();
+}

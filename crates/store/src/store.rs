@@ -162,15 +162,25 @@ impl Store {
         table: TableId,
         bytes: impl Into<TableBytes>,
     ) -> Result<(), StoreError> {
-        let bytes = bytes.into();
+        self.save_reporting(table, bytes.into(), |_| ()).await
+    }
+
+    /// Like [`Store::save`], but now and then has `report` told how many bytes may still be unsaved.
+    pub async fn save_reporting(
+        &self,
+        table: TableId,
+        bytes: TableBytes,
+        report: impl Fn(u64) + Send + 'static,
+    ) -> Result<(), StoreError> {
         self.check(&bytes)?;
-        self.record(self.start_save(table, bytes).await?).await
+        self.record(self.thread.run(put::save(self.node.clone(), table, bytes, report)).await?)
+            .await
     }
 
     /// The first half of [`Store::save`], for bytes that have passed [`Store::check`]. It begins at
     /// once, and home must then be told of the copies.
     pub fn start_save(&self, table: TableId, bytes: TableBytes) -> Saving {
-        let save = put::save(self.node.clone(), table, bytes);
+        let save = put::save(self.node.clone(), table, bytes, |_| ());
         let save = AbortOnDropHandle::new(self.thread.runtime.spawn(save));
         Box::pin(async { joined(save.await).await })
     }

@@ -1,62 +1,107 @@
 //! How long it would take a worker to save all of its unsaved tables.
 //!
-//! That is how far its work runs ahead of the disks, and how long a job may have to wait for its verdict
-//! once its last task has returned. So a put waits for whatever it adds beyond [`MAX_BACKLOG`].
+//! That is how long a job may have to wait for its verdict once its last task has returned. So a put
+//! waits while that time is over [`MAX_BACKLOG`].
+//!
+//! No speed of the disks is assumed. Each save measures it, as TCP's BBR does for a link: all that was
+//! saved while it lasted, over its time.
 
 use std::time::Duration;
 
+use allback_protocol::link::Time;
+
 const MAX_BACKLOG: Duration = Duration::from_secs(3);
 /// What a save counts for besides its bytes: it takes a while, however small the table.
-const SAVE_BYTES: usize = 256 << 10;
-/// In bytes a second, until a save has shown better.
-const FIRST_RATE: f64 = 200e6;
-/// The time of a smaller save says more about round trips and syncs than about the rate.
-const TELLING_BYTES: usize = 16 << 20;
-/// A save is overdue once it has taken this much more than twice what was expected.
+const SAVE_BYTES: u64 = 128 << 10;
+/// In bytes a second. Disks that are slower than this count as failing.
+const LEAST_RATE: f64 = 2e6;
+/// A save that is over sooner may only have had little to do. It can raise the rate, but not lower it.
+const TELLING: Duration = Duration::from_secs(1);
+/// Saves are overdue once none has got on for this much more than twice what they should all take.
 const SLACK: Duration = Duration::from_secs(1);
 
-#[derive(Default)]
 pub(crate) struct Backlog {
-    bytes: usize,
-    rate: Option<f64>,
+    /// What is still to be saved, and what ever was.
+    bytes: u64,
+    saved_bytes: u64,
+    rate: f64,
+}
+
+/// One unsaved table's part of a backlog.
+pub(crate) struct Load {
+    bytes: u64,
+    /// When its save began, and how much had been saved by then.
+    began: Option<(Time, u64)>,
+    /// When it began or last got on.
+    advanced_at: Time,
+}
+
+impl Default for Backlog {
+    fn default() -> Backlog {
+        Backlog { bytes: 0, saved_bytes: 0, rate: LEAST_RATE }
+    }
 }
 
 impl Backlog {
-    pub fn add(&mut self, bytes: usize) {
-        self.bytes += SAVE_BYTES + bytes;
+    pub fn add(&mut self, table_bytes: usize) -> Load {
+        let bytes = SAVE_BYTES + table_bytes as u64;
+        self.bytes += bytes;
+        Load { bytes, began: None, advanced_at: Time::ZERO }
     }
 
-    pub fn remove(&mut self, bytes: usize) {
-        self.bytes -= SAVE_BYTES + bytes;
+    /// What is left of `load` need not be saved.
+    pub fn remove(&mut self, load: &mut Load) {
+        self.bytes -= std::mem::take(&mut load.bytes);
     }
 
-    pub fn record_save(&mut self, bytes: usize, took: Duration) {
-        if bytes >= TELLING_BYTES {
-            let rate = bytes as f64 / took.as_secs_f64().max(1e-3);
-            self.rate = Some(self.rate.map_or(rate, |last| (last * rate).sqrt()));
+    pub fn begin(&self, load: &mut Load, now: Time) {
+        (load.began, load.advanced_at) = (Some((now, self.saved_bytes)), now);
+    }
+
+    /// No more than so many bytes of its table are `unsaved` now, or with none, its save is over.
+    pub fn advance(&mut self, load: &mut Load, unsaved: Option<u64>, now: Time) {
+        let saved = load.bytes.saturating_sub(unsaved.map_or(0, |bytes| SAVE_BYTES + bytes));
+        if saved > 0 {
+            (load.bytes, load.advanced_at) = (load.bytes - saved, now);
+            (self.bytes, self.saved_bytes) = (self.bytes - saved, self.saved_bytes + saved);
+        }
+        self.measure(load, now);
+    }
+
+    /// Takes the rate from what has been saved since the save of `load` began.
+    pub fn measure(&mut self, load: &Load, now: Time) {
+        let Some((began_at, saved_before)) = load.began else { return };
+        let took = now.saturating_sub(began_at);
+        let rate = (self.saved_bytes - saved_before) as f64 / took.as_secs_f64().max(1e-3);
+        if rate > self.rate || took >= TELLING {
+            self.rate = rate.max(LEAST_RATE);
         }
     }
 
-    /// How long a put must wait, unless its table is saved sooner.
-    pub fn excess(&self) -> Duration {
-        self.time().saturating_sub(MAX_BACKLOG)
+    pub fn is_full(&self) -> bool {
+        self.time() > MAX_BACKLOG
     }
 
-    /// How long a save may take before something is probably wrong.
-    pub fn patience(&self) -> Duration {
-        SLACK + 2 * self.time()
+    /// Whether something is probably wrong with the save of `load`.
+    pub fn is_overdue(&self, load: &Load, now: Time) -> bool {
+        load.began.is_some() && now >= load.advanced_at + SLACK + 2 * self.time().min(MAX_BACKLOG)
     }
 
     fn time(&self) -> Duration {
-        Duration::from_secs_f64(self.bytes as f64 / self.rate.unwrap_or(FIRST_RATE))
+        Duration::from_secs_f64(self.bytes as f64 / self.rate)
     }
 }
 
 #[test]
-fn a_put_waits_only_for_what_the_disks_cannot_take_in_a_few_seconds() {
-    let mut backlog = Backlog::default();
-    backlog.add(500_000_000);
-    assert_eq!(backlog.excess(), Duration::ZERO);
-    backlog.record_save(100_000_000, Duration::from_secs(2));
-    assert_eq!(backlog.excess().as_secs(), 7);
+fn a_put_waits_until_its_save_has_shown_that_the_rest_takes_a_few_seconds() {
+    let (mut backlog, second) = (Backlog::default(), Duration::from_secs(1));
+    let mut load = backlog.add(500_000_000);
+    backlog.begin(&mut load, Time::ZERO);
+    assert!(backlog.is_full(), "nothing is known of the disks");
+    backlog.advance(&mut load, Some(400_000_000), second);
+    assert!(backlog.is_full());
+    backlog.advance(&mut load, Some(280_000_000), 2 * second);
+    assert!(!backlog.is_full());
+    backlog.measure(&load, 4 * second);
+    assert!(backlog.is_full(), "they have slowed down");
 }

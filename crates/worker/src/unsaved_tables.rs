@@ -16,15 +16,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use allback_protocol::WorkerId;
 use allback_protocol::link::Time;
 use allback_protocol::loan::{Epoch, MAX_SENT_TABLES_BYTES, Saver, SentContents, SentTable};
 use allback_protocol::nesting::{Extent, Listing};
 use allback_protocol::tables::Disk;
+use allback_protocol::{BankId, WorkerId};
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
 
-use crate::backlog::Backlog;
+use crate::backlog::{Backlog, Load};
 use crate::{Handle, Handles};
 
 /// The most that a stub takes up in a datagram, with an address of the usual length.
@@ -62,7 +62,8 @@ pub(crate) struct UnsavedTables {
     serial: u64,
     /// This worker, and where it serves bytes.
     pub me: Option<(WorkerId, Option<Disk>)>,
-    pub backlog: Backlog,
+    /// A table cannot be saved while its home is down, and that must not slow the puts of any other.
+    backlogs: BTreeMap<BankId, Backlog>,
     /// Those whose saving has yet to be begun.
     to_save: Vec<u64>,
     /// The oldest epoch from which the worker takes loans.
@@ -95,6 +96,7 @@ enum Form {
 
 struct Whole {
     body: Body,
+    load: Load,
     /// The two parts of a save: the copies of its bytes, and the list of its references.
     copies: SaveProgress,
     listing: SaveProgress,
@@ -107,6 +109,8 @@ struct Whole {
 enum SaveProgress {
     NotBegun,
     Begun,
+    /// It goes on, but has failed once for want of a way to the disks.
+    Stalled,
     Done,
 }
 
@@ -136,10 +140,11 @@ pub(crate) struct Packing {
 
 impl UnsavedTables {
     pub fn insert(&mut self, handle: Handle, body: Body, references: References, now: Time) {
-        self.backlog.add(body.size());
+        let load = self.backlogs.entry(handle.table().home()).or_default().add(body.size());
         let listing =
             if references.is_empty() { SaveProgress::Done } else { SaveProgress::NotBegun };
-        let whole = Whole { body, copies: SaveProgress::NotBegun, listing, promised_to: None };
+        let whole =
+            Whole { body, load, copies: SaveProgress::NotBegun, listing, promised_to: None };
         self.add(handle, Form::Whole(whole), Some(references), now);
     }
 
@@ -364,17 +369,38 @@ impl UnsavedTables {
         })
     }
 
-    /// Whether no save is overdue. Otherwise puts had better wait for their own, and see what is wrong.
-    pub fn are_saves_on_time(&self, now: Time) -> bool {
-        let patience = self.backlog.patience();
-        self.by_serial.values().all(|it| !it.is_busy() || now < it.since + patience)
+    /// Whether the put of `table` must go on waiting, because the disks are seconds behind.
+    pub fn is_backlogged(&self, table: &Handle) -> bool {
+        let copies = self.get(table).and_then(UnsavedTable::whole).map(|whole| whole.copies);
+        matches!(copies, Some(SaveProgress::NotBegun | SaveProgress::Begun))
+            && self.backlogs[&table.table().home()].is_full()
     }
 
-    /// Whether other workers wait for a save that this one is working on.
-    pub fn has_promises(&self) -> bool {
-        self.by_serial
-            .values()
-            .any(|unsaved_table| unsaved_table.is_promised() && unsaved_table.is_busy())
+    /// Learns from the saves that are still going on, and gives the homes at which some are overdue.
+    pub fn review_saves(&mut self, now: Time) -> Vec<BankId> {
+        let mut overdue = Vec::new();
+        // The oldest come last, since they tell the most.
+        for unsaved_table in self.by_serial.values().rev() {
+            let Some(whole) = unsaved_table.whole().filter(|it| it.copies != SaveProgress::Done)
+            else {
+                continue;
+            };
+            let home = unsaved_table.handle.table().home();
+            let backlog = self.backlogs.entry(home).or_default();
+            backlog.measure(&whole.load, now);
+            if backlog.is_overdue(&whole.load, now) && !overdue.contains(&home) {
+                overdue.push(home);
+            }
+        }
+        overdue
+    }
+
+    /// Whether other workers wait for a save that this one is getting on with.
+    pub fn has_promises(&self, now: Time) -> bool {
+        self.by_serial.values().filter(|it| it.is_promised() && it.is_busy()).any(|unsaved_table| {
+            let backlog = &self.backlogs[&unsaved_table.handle.table().home()];
+            unsaved_table.whole().is_some_and(|whole| !backlog.is_overdue(&whole.load, now))
+        })
     }
 
     pub fn has_save_steps(&self) -> bool {
@@ -382,7 +408,7 @@ impl UnsavedTables {
     }
 
     /// What is now to be done for the unsaved tables that need saving.
-    pub fn take_save_steps(&mut self) -> Vec<(Handle, SaveStep)> {
+    pub fn take_save_steps(&mut self, now: Time) -> Vec<(Handle, SaveStep)> {
         let mut save_steps = Vec::new();
         for serial in std::mem::take(&mut self.to_save).into_iter().rev() {
             let Some(unsaved_table) = self.by_serial.get_mut(&serial) else { continue };
@@ -393,6 +419,7 @@ impl UnsavedTables {
                 Form::Stub { saver, .. } => add(SaveStep::Inquire(Saver::clone(saver))),
                 Form::Whole(whole) => {
                     whole.copies = SaveProgress::Begun;
+                    self.backlogs[&unsaved_table.handle.table().home()].begin(&mut whole.load, now);
                     add(SaveStep::SaveBytes(whole.body.clone()));
                     if whole.listing == SaveProgress::NotBegun {
                         whole.listing = SaveProgress::Begun;
@@ -442,31 +469,32 @@ impl UnsavedTables {
         }
     }
 
-    /// Home has recorded the copies of `table`.
-    pub fn handle_copies_saved(&mut self, table: &Handle, now: Time) {
-        if let Some((bytes, since)) =
-            self.get(table).and_then(|it| Some((it.body()?.size(), it.since)))
-        {
-            self.backlog.record_save(bytes, now.saturating_sub(since));
-        }
-        self.advance(table, |whole| whole.copies = SaveProgress::Done);
+    /// No more than so many bytes of `table` are `unsaved`, or with none, home has recorded its copies.
+    pub fn handle_progress(&mut self, table: &Handle, unsaved: Option<u64>, now: Time) {
+        self.advance(table, |whole, backlog| {
+            backlog.advance(&mut whole.load, unsaved, now);
+            whole.copies = if unsaved.is_none() { SaveProgress::Done } else { whole.copies };
+        });
+    }
+
+    /// This worker cannot reach the disks for `table`, so its put need not wait for them.
+    pub fn handle_stalled(&mut self, table: &Handle) {
+        self.advance(table, |whole, _| whole.copies = SaveProgress::Stalled);
     }
 
     /// The file that has the bytes of `table` has failed. It is then as if another worker had died with them.
     pub fn handle_unreadable(&mut self, table: &Handle) {
+        self.advance(table, |whole, backlog| backlog.remove(&mut whole.load));
         let (Some(serial), Some((worker, _))) = (table.unsaved_table(), &self.me) else { return };
         let unsaved_table = self.by_serial.get_mut(&serial).expect("its handle says so");
         let saver = Saver { worker: *worker, serial, disk: None }.into();
-        let stub = Form::Stub { saver, silences: SILENCES, came_in_return: true };
-        if let Form::Whole(whole) = std::mem::replace(&mut unsaved_table.form, stub) {
-            self.backlog.remove(whole.body.size());
-        }
+        unsaved_table.form = Form::Stub { saver, silences: SILENCES, came_in_return: true };
         (unsaved_table.is_lost, self.last_broken) = (true, self.last_broken.max(serial));
     }
 
     /// Home has taken the references of `table`.
     pub fn handle_listing_saved(&mut self, table: &Handle) {
-        self.advance(table, |whole| whole.listing = SaveProgress::Done);
+        self.advance(table, |whole, _| whole.listing = SaveProgress::Done);
     }
 
     /// Notes whether the stubs among `tables` are awaited for the sake of a return.
@@ -508,11 +536,11 @@ impl UnsavedTables {
         self.by_serial.insert(self.serial, unsaved_table);
     }
 
-    fn advance(&mut self, table: &Handle, step: impl FnOnce(&mut Whole)) {
+    fn advance(&mut self, table: &Handle, step: impl FnOnce(&mut Whole, &mut Backlog)) {
         let Some(serial) = table.unsaved_table() else { return };
         let unsaved_table = self.by_serial.get_mut(&serial).expect("its handle says so");
         if let Form::Whole(whole) = &mut unsaved_table.form {
-            step(whole);
+            step(whole, self.backlogs.entry(table.table().home()).or_default());
         }
         if unsaved_table.is_saved() {
             self.remove_saved(serial);
@@ -552,9 +580,14 @@ impl UnsavedTables {
     }
 
     fn remove(&mut self, serial: u64) -> UnsavedTable {
-        let unsaved_table = self.by_serial.remove(&serial).expect("it was just found");
+        let mut unsaved_table = self.by_serial.remove(&serial).expect("it was just found");
         unsaved_table.handle.set_unsaved_table(None);
-        unsaved_table.body().inspect(|body| self.backlog.remove(body.size()));
+        if let Form::Whole(whole) = &mut unsaved_table.form {
+            self.backlogs
+                .entry(unsaved_table.handle.table().home())
+                .or_default()
+                .remove(&mut whole.load);
+        }
         unsaved_table
     }
 }

@@ -68,9 +68,9 @@ impl Identity {
             self.outcome(ticket).await;
             outcome = put();
         }
-        let Put::Made(handle, delay) = outcome else { return None };
-        self.state().wants_driver = true;
-        self.within(delay, |_| (!handle.may_be_unsaved()).then_some(())).await;
+        let Put::Made(handle, must_wait) = outcome else { return None };
+        self.state().wants_driver |= must_wait;
+        self.until(|state| (!state.worker.is_backlogged(&handle)).then_some(())).await;
         self.shared.checker().report.unsaved_tables += 1;
         Some(self.hold(handle))
     }

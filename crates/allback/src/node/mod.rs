@@ -6,6 +6,7 @@ mod identity;
 mod mailbox;
 mod queries;
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,6 +19,7 @@ use allback_protocol::tables::ToCatalog;
 use allback_protocol::{BankId, ClusterId};
 use allback_store::{Role, Store};
 use allback_worker::{Event, WorkerConfig};
+use tokio::sync::Semaphore;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
@@ -28,6 +30,8 @@ pub(crate) use self::queries::Queries;
 
 use crate::{Error, TableOptions};
 
+/// Each save has a connection to every disk that gets a copy.
+const MAX_SAVES: usize = 32;
 /// A worker that joins anew waits no longer than this for its own name. It keeps its address instead.
 const LOOK_UP_AGAIN: Duration = Duration::from_millis(200);
 
@@ -142,6 +146,8 @@ impl Node {
         let mut hub = Hub::new(Service::Bank, self.security.clone());
         let (mut arrived, mut happened) = (Vec::new(), Vec::new());
         let (mut housekeeping, mut saves) = (Housekeeping::new(), JoinSet::new());
+        // Saves for a bank that is down never end, and must leave those for the others their turns.
+        let mut turns = BTreeMap::new();
         let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
         loop {
             let wake_at = identity.step(|state, now| {
@@ -161,7 +167,9 @@ impl Node {
                     Event::Answered(ticket, outcome) => identity.answer(ticket, outcome),
                     Event::Save(table, bytes) => {
                         while saves.try_join_next().is_some() {}
-                        saves.spawn(identity.clone().save_table(table, bytes));
+                        let new = || Arc::new(Semaphore::new(MAX_SAVES));
+                        let turns = turns.entry(table.home()).or_insert_with(new).clone();
+                        saves.spawn(identity.clone().save_table(table, bytes, turns));
                     }
                     Event::Catalog(message) => self.store.handle(message),
                     Event::TurnedAway(reason) => tracing::warn!("turned away: {reason}"),

@@ -50,14 +50,14 @@ impl Context {
         new: NewTable,
     ) -> Result<TableRef, Error> {
         let unsaved_table = self.off_the_clock(|cx| cx.identity.unsaved_table(&bytes, &new));
-        let Some((table, delay)) = self.watch(unsaved_table)? else {
+        let Some((table, must_wait)) = self.watch(unsaved_table)? else {
             let pending = self.start_table(bytes, new)?;
             return self.finish_put(pending);
         };
         self.spending.get_tables(1);
         drop(bytes);
-        if !delay.is_zero() {
-            self.out_of_slot(|node, _, is_wanted| node.catch_up(&table, delay, is_wanted))?;
+        if must_wait {
+            self.out_of_slot(|node, _, is_wanted| node.catch_up(&table, is_wanted))?;
         }
         Ok(table)
     }

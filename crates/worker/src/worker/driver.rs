@@ -126,7 +126,7 @@ impl Worker {
         }
         self.tend_tables(now);
         if self.lifecycle.is_draining() {
-            let is_saving = self.saves_are_quick && self.tasks.tables.unsaved_tables.has_promises();
+            let is_saving = self.tasks.tables.unsaved_tables.has_promises(now);
             if self.tasks.is_drained() && !is_saving {
                 self.lifecycle.advance(Stage::Leaving);
             }

@@ -65,7 +65,8 @@ pub struct Worker {
     bounds: Arc<Bounds>,
     reserved_ids: ReservedIds,
     backoff: Backoff,
-    saves_are_quick: bool,
+    /// Saves of these banks' tables are overdue. Puts had better wait for their own, and see what is wrong.
+    overdue_homes: Vec<BankId>,
     /// Sends each task that is given up somewhere else.
     away_key: u64,
     /// What the last commit said.
@@ -168,7 +169,7 @@ impl Worker {
             watch: Watch::default(),
             bounds: Arc::default(),
             reserved_ids: ReservedIds::default(),
-            saves_are_quick: true,
+            overdue_homes: Vec::new(),
             keep: None,
             told: Told {
                 demand: WorkerDemand { width: slots, want: slots },

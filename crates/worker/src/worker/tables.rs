@@ -17,8 +17,8 @@ use crate::{Body, Handle, References, Run};
 
 /// How a task's put goes on.
 pub enum Put {
-    /// The table is made. The task must wait this long first, or until it is no unsaved table any more.
-    Made(Handle, Duration),
+    /// The table is made. If this says so, the task must first wait while it [is backlogged](Worker::is_backlogged).
+    Made(Handle, bool),
     /// It must [wait for a reserved id](Worker::await_reserved_id) of this bank, and try again.
     NeedsReservedId(BankId),
     /// Saves are overdue. The task must open and save the table itself, and so learn what is wrong.
@@ -28,22 +28,40 @@ pub enum Put {
 impl Worker {
     /// Makes a table at once, as an unsaved table.
     pub fn unsaved_table(&mut self, body: Body, references: References, now: Time) -> Put {
-        let Some(me) = self.session.id().filter(|_| self.saves_are_quick) else {
-            return Put::Refused;
-        };
+        let Some(me) = self.session.id() else { return Put::Refused };
         let listing: Listing =
             references.iter().map(|(it, extent)| (it.table(), *extent)).collect();
         let home = required_home(&listing).unwrap_or(me.bank);
+        if self.overdue_homes.contains(&home) {
+            return Put::Refused;
+        }
         let reserved_id = self.reserved_ids.take(home);
         self.order_reserved_ids(home, now);
         let Some(reserved_id) = reserved_id else { return Put::NeedsReservedId(home) };
         let handle = self.tasks.tables.keep(reserved_id);
         let unsaved_tables = &mut self.tasks.tables.unsaved_tables;
         unsaved_tables.insert(handle.clone(), body, references, now);
-        if !unsaved_tables.backlog.excess().is_zero() {
-            self.make_room_for_unsaved_tables(now);
+        if unsaved_tables.is_backlogged(&handle) {
+            // Many of those that are in the way may have died.
+            self.tasks.tables.tidy();
         }
-        Put::Made(handle, self.tasks.tables.unsaved_tables.backlog.excess())
+        let must_wait = self.is_backlogged(&handle);
+        if must_wait {
+            self.tasks.tables.unsaved_tables.save_older_than(Duration::ZERO, now);
+        }
+        Put::Made(handle, must_wait)
+    }
+
+    /// Whether the disks are so far behind that the put of `table` must not return yet.
+    pub fn is_backlogged(&self, table: &Handle) -> bool {
+        self.tasks.tables.unsaved_tables.is_backlogged(table)
+    }
+
+    /// The save of `table` has no more than so many bytes left.
+    pub fn handle_progress(&mut self, table: TableId, unsaved: u64, now: Time) {
+        if let Some(unsaved_table) = self.tasks.tables.get(table) {
+            self.tasks.tables.unsaved_tables.handle_progress(&unsaved_table, Some(unsaved), now);
+        }
     }
 
     /// Answers once more reserved ids of `home` may have come.
@@ -86,7 +104,7 @@ impl Worker {
     /// was written off, and the table is lost like its others.
     pub fn handle_saved(&mut self, table: TableId, now: Time) {
         if let Some(unsaved_table) = self.tasks.tables.get(table) {
-            self.tasks.tables.unsaved_tables.handle_copies_saved(&unsaved_table, now);
+            self.tasks.tables.unsaved_tables.handle_progress(&unsaved_table, None, now);
         }
         self.tend_tables(now);
         self.settle_loans(now);
@@ -103,6 +121,9 @@ impl Worker {
     /// that are held for it run again elsewhere. Its save goes on, since borrowers may be waiting for
     /// that.
     pub fn handle_stalled(&mut self, table: TableId) {
+        if let Some(unsaved_table) = self.tasks.tables.get(table) {
+            self.tasks.tables.unsaved_tables.handle_stalled(&unsaved_table);
+        }
         self.give_up_holds(|tables, awaited| {
             tables.unsaved_tables.closure(awaited.handles()).iter().any(|it| it.table() == table)
         });
@@ -112,7 +133,7 @@ impl Worker {
     pub(super) fn tend_tables(&mut self, now: Time) {
         self.tasks.tend_holds(now);
         self.tend_stubs();
-        for (unsaved_table, save_step) in self.tasks.tables.unsaved_tables.take_save_steps() {
+        for (unsaved_table, save_step) in self.tasks.tables.unsaved_tables.take_save_steps(now) {
             let table = unsaved_table.table();
             match save_step {
                 SaveStep::SaveBytes(bytes) => self.events.push_back(Event::Save(table, bytes)),
@@ -128,7 +149,7 @@ impl Worker {
     /// What is worth doing only now and then.
     pub(super) fn sweep_tables(&mut self, now: Time) {
         self.tasks.tables.tidy();
-        self.saves_are_quick = self.tasks.tables.unsaved_tables.are_saves_on_time(now);
+        self.overdue_homes = self.tasks.tables.unsaved_tables.review_saves(now);
         self.review_stubs(now);
         self.review_holds(now);
         if let Some(me) = self.session.id() {
@@ -166,7 +187,7 @@ impl Worker {
 
     pub(super) fn needs_sweeps(&self) -> bool {
         self.tasks.tables.keeps_any()
-            || !self.saves_are_quick
+            || !self.overdue_homes.is_empty()
             || self.saves.is_awaited()
             || !self.tasks.holds().is_empty()
             || self.session.id().is_some_and(|me| self.reserved_ids.has_excess(me.bank))

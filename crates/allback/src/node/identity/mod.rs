@@ -16,16 +16,13 @@ use allback_worker::{Handle, Handles, Outcome, Ticket, Worker, WorkerConfig};
 use rustc_hash::FxHashMap;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
-use tokio::sync::{Notify, Semaphore, oneshot, watch};
+use tokio::sync::{Notify, oneshot, watch};
 
 pub(crate) use self::tables::{NewTable, Putting};
 use super::alarm::{Alarm, DriverTurns, Summons};
 use super::mailbox::{Listeners, Mailbox};
 use crate::Error;
 use crate::hot_lock::HotLock;
-
-/// Each save has a connection to every disk that gets a copy.
-const MAX_SAVES: usize = 32;
 
 /// A node from one joining to the fence or leave that ends it.
 ///
@@ -41,8 +38,6 @@ pub(crate) struct Identity {
     store: Store,
     mailbox: Option<Mailbox>,
     pool: Option<Box<dyn Pool>>,
-    /// One for each unsaved table that may be on its way to the disks at once.
-    saves: Semaphore,
     stir: Notify,
     /// Without one, as in a client, the driver is stirred to set its own timer.
     alarm: Option<Alarm>,
@@ -104,7 +99,6 @@ impl Identity {
             id: OnceLock::new(),
             store,
             mailbox,
-            saves: Semaphore::new(MAX_SAVES),
             stir: Notify::new(),
             alarm: pool.as_ref().and_then(|_| Alarm::new().ok()),
             recall: Notify::new(),

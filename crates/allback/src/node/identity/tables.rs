@@ -13,6 +13,7 @@ use allback_store::{
 };
 use allback_worker::{Body, Handle, Handles, Outcome, Put, References, Worker};
 use bytes::Bytes;
+use tokio::sync::Semaphore;
 
 use super::Identity;
 use crate::{Error, TableRef, Task, payload, shape};
@@ -80,12 +81,12 @@ impl Identity {
     }
 
     /// Makes a task's table without waiting for its save, unless it cannot stay in memory or saves are
-    /// overdue. Also says how long the task must [let the disks catch up](Identity::catch_up).
+    /// overdue. Also says whether the task must [let the disks catch up](Identity::catch_up).
     pub fn unsaved_table(
         self: &Arc<Self>,
         bytes: &TableBytes,
         new: &NewTable,
-    ) -> Result<Option<(TableRef, Duration)>, Error> {
+    ) -> Result<Option<(TableRef, bool)>, Error> {
         self.check(&new.tables)?;
         if !self.store.has_room_for_unsaved(bytes) {
             self.with(|state, now| state.worker.make_room_for_unsaved_tables(now));
@@ -108,9 +109,9 @@ impl Identity {
             match self
                 .with(|state, now| state.worker.unsaved_table(body.clone(), references(), now))
             {
-                Put::Made(handle, delay) => {
+                Put::Made(handle, must_wait) => {
                     self.store.offer(handle.table(), &unsaved);
-                    return Ok(Some((TableRef::new(handle, extent), delay)));
+                    return Ok(Some((TableRef::new(handle, extent), must_wait)));
                 }
                 Put::NeedsReservedId(home) => {
                     _ = self.ask(|worker, now| worker.await_reserved_id(home, now))?
@@ -121,19 +122,15 @@ impl Identity {
         Ok(None)
     }
 
-    /// Waits until an unsaved table is saved, but no longer than `delay`.
+    /// Waits until an unsaved table is saved, or the disks need only a few seconds more for all.
     pub fn catch_up(
         self: &Arc<Self>,
         unsaved_table: &TableRef,
-        delay: Duration,
         is_wanted: &dyn Fn() -> bool,
     ) -> Result<(), Error> {
-        let began = Instant::now();
         let wait = async {
-            while let Some(left) =
-                delay.checked_sub(began.elapsed()).filter(|_| unsaved_table.handle.may_be_unsaved())
-            {
-                self.store.sleep(left.min(CATCH_UP_INTERVAL)).await;
+            while self.with(|state, _| state.worker.is_backlogged(&unsaved_table.handle)) {
+                self.store.sleep(CATCH_UP_INTERVAL).await;
             }
         };
         self.wait_for_bytes(wait, is_wanted)
@@ -149,12 +146,20 @@ impl Identity {
         self.wait_for_bytes(self.store.find_unsaved(access, saver), is_wanted)
     }
 
-    /// Saves an unsaved table, however long that takes.
-    pub async fn save_table(self: Arc<Self>, table: TableId, body: Body) {
+    /// Saves an unsaved table once it has one of the `turns`, however long that takes.
+    pub async fn save_table(
+        self: Arc<Self>,
+        table: TableId,
+        body: Body,
+        turns: Arc<Semaphore>,
+    ) {
         let unsaved = self.keep_on_offer(table, body);
-        let _turn = self.saves.acquire().await;
+        let _turn = turns.acquire().await;
         loop {
-            match self.store.save(table, unsaved.bytes().clone()).await {
+            let this = self.clone();
+            let report =
+                move |left| this.with(|state, now| state.worker.handle_progress(table, left, now));
+            match self.store.save_reporting(table, unsaved.bytes().clone(), report).await {
                 Ok(()) | Err(StoreError::Lost(_)) => break,
                 Err(error @ (StoreError::NoSpool(_) | StoreError::Unreadable(_))) => {
                     tracing::warn!("{error}; the task that put table {table} will run again");
