@@ -29,7 +29,8 @@ pub(crate) async fn serve(options: Options) -> Result<(), Error> {
     let mut terminate = signal(SignalKind::terminate()).map_err(Error::System)?;
     let mut interrupt = signal(SignalKind::interrupt()).map_err(Error::System)?;
     let security = Security::load(options.credentials.as_deref(), &[Role::Replica])?;
-    let (mut server, started) = (new_server(&options)?, Instant::now());
+    // In this order a delay makes time stamps late. An early one could put a verdict before its last task.
+    let (started, mut server) = (Instant::now(), new_server(&options)?);
     let mut replication = Replication::start(&options, security.clone()).await?;
     tracing::info!(bank = options.bank, address = options.listen, "a replica listens");
     let mut hub = Hub::new(Service::Bank, security.clone());
@@ -74,7 +75,8 @@ pub(crate) async fn serve(options: Options) -> Result<(), Error> {
         if now >= server.poll_timeout() {
             server.handle_timeout(now);
         }
-        while let Some(proposal) = bridge.poll(&mut server, now) {
+        // An entry is stamped with this time, and some of its commits may have come since `now`.
+        while let Some(proposal) = bridge.poll(&mut server, started.elapsed()) {
             replication.request(proposal);
         }
         while let Some(command) = server.poll_link() {
@@ -124,7 +126,7 @@ fn new_server(options: &Options) -> Result<Server, Error> {
         frontier_disk_mb: options.frontier_disk_mb,
         // The rest is for what cannot go to disk, and for what arrives faster than it can.
         spill_above: (options.frontier_disk_mb > 0).then_some((options.frontier_mb as usize) << 18),
-        epoch_unix_ms: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64),
+        unix_time_at_start: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
         ..Settings::default()
     };
     Ok(Server::new(ServerConfig {

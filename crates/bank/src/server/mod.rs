@@ -100,7 +100,7 @@ pub struct Settings {
     /// Once the tasks that wait here count for this many bytes, the worst go to disk.
     pub spill_above: Option<usize>,
     /// The wall clock at `Time::ZERO`, for the time stamps of events.
-    pub epoch_unix_ms: u64,
+    pub unix_time_at_start: Duration,
     /// Used if this replica is the one that founds the bank.
     pub rules: Rules,
 }
@@ -114,7 +114,7 @@ impl Default for Settings {
             frontier_mb: DEFAULT_FRONTIER_MB,
             frontier_disk_mb: DEFAULT_FRONTIER_DISK_MB,
             spill_above: None,
-            epoch_unix_ms: 0,
+            unix_time_at_start: Duration::ZERO,
             rules: Rules::default(),
         }
     }
@@ -416,7 +416,7 @@ impl Server {
 
     /// The next entry for the log.
     pub fn poll_proposal(&mut self, now: Time) -> Option<Bytes> {
-        let unix_ms = self.state.config.settings.epoch_unix_ms + now.as_millis() as u64;
+        let unix_ms = (self.state.config.settings.unix_time_at_start + now).as_millis() as u64;
         self.leader.as_mut()?.proposals.poll(&self.state.bank, unix_ms, now)
     }
 
