@@ -16,7 +16,7 @@ pub(crate) struct DiskList {
     disks: BTreeMap<DiskId, BTreeSet<WorkerId>>,
     /// The disks with which a transfer has just failed, and until when each is a last resort.
     shunned: BTreeMap<DiskId, Time>,
-    /// The banks that are away. Their workers would hear of no free, so their disks are a last resort too.
+    /// The banks that are away. Their workers would hear of no free, so their disks are the very last resort.
     away: BTreeSet<BankId>,
     turnover: Vec<Turnover>,
 }
@@ -71,8 +71,11 @@ impl DiskList {
     }
 
     pub fn is_shunned(&self, disk: DiskId) -> bool {
-        self.shunned.contains_key(&disk)
-            || self.by_disk(disk).is_some_and(|(worker, _)| self.away.contains(&worker.bank))
+        self.shunned.contains_key(&disk) || self.is_away(disk)
+    }
+
+    pub fn is_away(&self, disk: DiskId) -> bool {
+        self.by_disk(disk).is_some_and(|(worker, _)| self.away.contains(&worker.bank))
     }
 
     pub fn set_away(&mut self, banks: BTreeSet<BankId>) {
@@ -105,7 +108,9 @@ impl DiskList {
         suits: impl Fn(&Disk) -> bool,
     ) -> Option<&DiskOwner> {
         let sound = self.draw_any(near, rng, |disk| !self.is_shunned(disk.id) && suits(disk));
-        sound.or_else(|| self.draw_any(near, rng, suits))
+        sound
+            .or_else(|| self.draw_any(near, rng, |disk| !self.is_away(disk.id) && suits(disk)))
+            .or_else(|| self.draw_any(near, rng, suits))
     }
 
     fn draw_any(

@@ -9,7 +9,7 @@ use allback_protocol::wait::Need;
 use allback_protocol::{BankId, TableId, WorkerId};
 use fastrand::Rng;
 
-use crate::disk_list::DiskList;
+use crate::disk_list::{DiskList, DiskOwner};
 use crate::missed::Missed;
 use crate::repair::Repairs;
 use crate::shortage::Shortage;
@@ -279,7 +279,16 @@ impl Placer {
                 Some((_, disk)) if !self.disk_list.is_shunned(disk.id) => own,
                 _ => self.disk_list.draw(self.bank, &mut self.rng, suits),
             };
-            let Some((worker, disk)) = owner else {
+            // A copy at a bank that is away stays until that is back, so it is no spare for a slow one.
+            let only_lags = |&(disk, trouble): &(DiskId, Trouble)| {
+                let is_wanted = |(_, disk): &DiskOwner| !covered.contains(&disk.domain);
+                matches!(trouble, Trouble::Slow | Trouble::Hung)
+                    && !self.disk_list.is_away(disk)
+                    && self.disk_list.by_disk(disk).is_some_and(is_wanted)
+            };
+            let is_needless =
+                |disk: &Disk| self.disk_list.is_away(disk.id) && avoid.iter().any(only_lags);
+            let Some((worker, disk)) = owner.filter(|(_, disk)| !is_needless(disk)) else {
                 self.note_shortage(&covered, avoid, now);
                 break;
             };

@@ -5,7 +5,9 @@ use std::time::Instant;
 
 use allback_catalog::{Action, Catalog, Change, Placer};
 use allback_protocol::link::Time;
-use allback_protocol::tables::{Answer, Copies, Digest, Disk, DiskId, FromCatalog, ToCatalog};
+use allback_protocol::tables::{
+    Answer, Copies, Digest, Disk, DiskId, FromCatalog, ToCatalog, Trouble,
+};
 use allback_protocol::{BankId, TableId, WorkerId};
 
 const HOME: BankId = BankId::FIRST;
@@ -261,4 +263,24 @@ fn two_workers_with_copies_of_one_folder_are_one_place_for_a_table() {
         _ => None,
     });
     assert_eq!(placed, Some(1));
+}
+
+#[test]
+fn a_disk_of_a_bank_that_is_away_is_no_spare_for_one_that_is_only_slow() {
+    let mut bank = Bank::new();
+    bank.disk_list(0..3, |n| n);
+    bank.disk_list(1000..1010, |n| n);
+    bank.placer.handle_away([BankId(1)]);
+    bank.catalog.open(table(0));
+    let mut place = |avoid| {
+        let question = ToCatalog::Place { table: table(0), covered: Vec::new(), avoid };
+        let disks = bank.tell(0, question).into_iter().find_map(|action| match action {
+            Action::Send(_, FromCatalog::Answer(_, Answer::Placement { disks, .. })) => Some(disks),
+            _ => None,
+        });
+        disks.unwrap().iter().filter(|disk| disk.id.0 >= 1000).count()
+    };
+    assert_eq!(place(vec![(DiskId(1), Trouble::Slow), (DiskId(2), Trouble::Hung)]), 0);
+    assert_eq!(place(Vec::new()), 0, "those two are shunned now, and still the better choice");
+    assert_eq!(place(vec![(DiskId(1), Trouble::Full)]), 1);
 }
