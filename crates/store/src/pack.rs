@@ -49,9 +49,10 @@ impl PackRecord {
 
     /// Adds this record to the bytes of its batch.
     pub fn encode(&self, copy: &[u8], batch: &mut Vec<u8>) {
+        let end = batch.len() + (self.end() - self.offset) as usize;
         batch.extend_from_slice(&self.header());
         batch.extend_from_slice(copy);
-        batch.resize((self.end() - self.batch) as usize, 0);
+        batch.resize(end, 0);
     }
 
     /// Fails unless the next start would find this record.

@@ -8,7 +8,7 @@ mod index;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
@@ -50,6 +50,9 @@ struct PendingCopy {
 
 /// More in one call could take so long that the disk would seem to hang.
 const HOLES_PER_CALL: usize = 32;
+/// Copies are moved and written in portions of about this size. Any thread of the pool may do that, and the
+/// C library's allocator keeps for each thread the most that it ever needed.
+const PORTION_BYTES: u64 = 512 << 10;
 /// Frees that come within this time of each other are dealt with together.
 const RECLAIM_PAUSE: Duration = Duration::from_millis(100);
 const RETRY: Duration = Duration::from_secs(1);
@@ -200,19 +203,18 @@ impl Packs {
 
     fn append(&self, batch: &[PendingCopy]) -> io::Result<()> {
         let (pack, start) = self.index.lock().begin_batch();
-        let (mut bytes, mut records) = (Vec::new(), Vec::new());
+        let (mut end, mut records) = (start, Vec::new());
         for PendingCopy { table, copy, .. } in batch {
-            let offset = start + bytes.len() as u64;
             let record =
-                PackRecord { table: *table, offset, size: copy.len() as u64, batch: start };
-            record.encode(copy, &mut bytes);
+                PackRecord { table: *table, offset: end, size: copy.len() as u64, batch: start };
+            end = record.end();
             records.push(record);
         }
-        let outcome = self.write(pack, start, &bytes);
+        let outcome = self.write(pack, &records, batch);
 
         let mut index = self.index.lock();
         let is_written = matches!(outcome, Ok(true));
-        index.end_batch(pack, start + bytes.len() as u64, is_written);
+        index.end_batch(pack, end, is_written);
         for (append, record) in batch.iter().zip(records) {
             if is_written && append.from.is_none_or(|from| index.holds(from)) {
                 index.insert(Location { pack, record });
@@ -231,8 +233,13 @@ impl Packs {
     ///
     /// It is opened anew for each batch. Otherwise copies would be confirmed into a pack that somebody
     /// had deleted. After a failure it takes no more, so a failed sync is never repeated.
-    fn write(&self, pack: PackId, start: u64, bytes: &[u8]) -> io::Result<bool> {
-        let path = path(&self.folder, pack);
+    fn write(
+        &self,
+        pack: PackId,
+        records: &[PackRecord],
+        batch: &[PendingCopy],
+    ) -> io::Result<bool> {
+        let (path, start) = (path(&self.folder, pack), records[0].offset);
         let file = match start {
             0 => File::create_new(path)?,
             _ => match unless_damaged(File::options().write(true).open(path))? {
@@ -240,7 +247,13 @@ impl Packs {
                 _ => return Ok(false),
             },
         };
-        file.write_all_at(bytes, start)?;
+        let (mut bytes, mut copies) = (Vec::new(), batch.iter().map(|it| &it.copy));
+        for portion in records.chunk_by(|a, b| a.offset / PORTION_BYTES == b.offset / PORTION_BYTES)
+        {
+            bytes.clear();
+            portion.iter().zip(&mut copies).for_each(|(it, copy)| it.encode(copy, &mut bytes));
+            file.write_all_at(&bytes, portion[0].offset)?;
+        }
         file.sync_data()?;
         if start == 0 {
             File::open(&self.folder)?.sync_all()?;
@@ -261,7 +274,20 @@ impl Packs {
 
     /// Moves a pack's live copies to another. Each stays where it is until the new one is synced.
     async fn empty(self: &Arc<Self>, pack: PackId) -> io::Result<()> {
-        let (records, packs) = (self.index.lock().close(pack), self.clone());
+        let records = self.index.lock().close(pack);
+        let (mut portions, mut live) = (BTreeMap::<u64, Vec<PackRecord>>::new(), 0);
+        for record in records {
+            portions.entry(live / PORTION_BYTES).or_default().push(record);
+            live += record.size;
+        }
+        for portion in portions.into_values() {
+            self.move_out(pack, portion).await?;
+        }
+        Ok(())
+    }
+
+    async fn move_out(self: &Arc<Self>, pack: PackId, records: Vec<PackRecord>) -> io::Result<()> {
+        let packs = self.clone();
         let read = move || {
             let file = File::open(path(&packs.folder, pack))?;
             let read = |record: PackRecord| {
