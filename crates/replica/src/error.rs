@@ -28,6 +28,20 @@ pub enum Error {
         /// The bank that was named.
         wanted: BankId,
     },
+    /// Another release has made the folder.
+    #[error(
+        "the data folder {} is of version {found}, and this release reads only version {wanted}. It \
+         was left as it is: run the release that made it, or start a new cluster in empty folders",
+        dir.display()
+    )]
+    OtherVersion {
+        /// The folder.
+        dir: PathBuf,
+        /// The version that it has.
+        found: u32,
+        /// The one that this release has.
+        wanted: u32,
+    },
     /// The backup of a replica cannot be restored.
     #[error("its copy {} is damaged or incomplete", .0.display())]
     DamagedBackup(PathBuf),

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! lock                     held for as long as a worker uses the folder
-//! disk-ID  cluster-ID      empty: a name cannot be half written
+//! disk-ID.v2  cluster-ID   empty: a name cannot be half written
 //! tables/0.17              a saved copy: the table's bytes, then its manifest
 //! tables/0.17.draft-N      a copy that is not saved yet
 //! tables/pack-N            many small copies
@@ -73,6 +73,9 @@ pub(crate) struct SavedCopy {
     file: File,
     packed: Option<Location>,
 }
+
+/// Raise this whenever the layout of a copy or a pack changes. Otherwise all would be deleted as damaged.
+const VERSION: u32 = 2;
 
 /// A table of this size has a file of its own. Making and deleting that costs little beside its bytes.
 pub(crate) const OWN_FILE_BYTES: u64 = 1 << 20;
@@ -213,6 +216,7 @@ impl Folder {
     }
 
     fn scan(root: &Path, budget: u64, lock: File) -> io::Result<(Folder, Option<ClusterId>)> {
+        let id = find_disk(root)?.unwrap_or_else(|| DiskId(random_id()));
         let tables = root.join("tables");
         let mut saved = FxHashMap::default();
         for entry in fs::read_dir(&tables)? {
@@ -234,8 +238,7 @@ impl Folder {
             // The last run may have died between naming a copy and syncing the name.
             File::open(&tables)?.sync_all()?;
         }
-        let id = DiskId(find_marker(root, "disk-")?.unwrap_or_else(random_id));
-        File::create(root.join(format!("disk-{id}")))?;
+        File::create(root.join(format!("disk-{id}.v{VERSION}")))?;
         let folder = Folder {
             id,
             drive,
@@ -404,6 +407,26 @@ pub fn restore_folder(root: &Path, restoration: Restoration) -> io::Result<bool>
     fs::rename(marker(old), marker(restoration.cluster(old))).map(|()| true)
 }
 
+/// The folder's id, if it has one. It fails if another release has made the folder.
+fn find_disk(root: &Path) -> io::Result<Option<DiskId>> {
+    for entry in fs::read_dir(root)? {
+        let name = entry?.file_name().to_string_lossy().into_owned();
+        let Some(marker) = name.strip_prefix("disk-") else { continue };
+        let (id, version) = marker.split_once(".v").unwrap_or((marker, "1"));
+        match u64::from_str_radix(id, 16) {
+            Ok(id) if version == VERSION.to_string() => return Ok(Some(DiskId(id))),
+            Ok(_) => {
+                return Err(io::Error::other(format!(
+                    "it is of version {version}, and this release reads only version {VERSION}. It \
+                     was left as it is: run the release that made it, or use an empty folder"
+                )));
+            }
+            Err(_) => {}
+        }
+    }
+    Ok(None)
+}
+
 fn find_marker(root: &Path, prefix: &str) -> io::Result<Option<u64>> {
     let entries = fs::read_dir(root)?.collect::<io::Result<Vec<_>>>()?;
     Ok(entries.iter().find_map(|entry| {
@@ -414,4 +437,16 @@ fn find_marker(root: &Path, prefix: &str) -> io::Result<Option<u64>> {
 /// From the operating system's randomness: thousands of workers may start in the same instant.
 fn random_id() -> u64 {
     std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), ())
+}
+
+#[test]
+fn a_folder_of_another_version_is_refused_and_left_as_it_is() {
+    for (marker, words) in [("disk-aa", "of version 1,"), ("disk-aa.v999", "of version 999,")] {
+        let dir = tempfile::tempdir().unwrap();
+        let partial = dir.path().join("tables/0.17.draft-1");
+        fs::create_dir(partial.parent().unwrap()).unwrap();
+        File::create(&partial).and_then(|_| File::create(dir.path().join(marker))).unwrap();
+        let error = Folder::open(dir.path(), 0).err().unwrap().to_string();
+        assert!(error.contains(words) && partial.exists(), "{error}");
+    }
 }

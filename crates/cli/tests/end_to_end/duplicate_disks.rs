@@ -12,7 +12,7 @@ const SEARCH: &str = "bench search --tasks 2000 --depth 20 --task-ms 10 --json";
 /// Starts a worker on a folder of this name, which has the same disk id as all the others.
 fn start_duplicate(turn: &Turn, up: &Up, name: &str, bank: u16) -> Process {
     fs::create_dir_all(turn.path(name)).unwrap();
-    fs::write(turn.path(name).join("disk-00000000000000aa"), "").unwrap();
+    fs::write(turn.path(name).join("disk-00000000000000aa.v2"), "").unwrap();
     let args = format!("worker --slots 4 --bank {bank} --domain {name}");
     Process::start(up.command(&args).arg("--dir").arg(turn.path(name)))
 }

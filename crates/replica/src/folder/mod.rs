@@ -20,7 +20,7 @@ use allback_consensus::{Append, Saved, Snapshot, Write};
 use allback_protocol::BankId;
 
 use self::files::{LOG, ReadError, SET_ASIDE, SNAPSHOT, file, lock, numbers, set_aside, sync_dir};
-use self::recovery::{Found, Record, note_last_index};
+use self::recovery::{FORMAT, Found, Record, note_last_index};
 pub use self::restore::restore_folder;
 use self::segment::Segment;
 use self::snapshot::Stored;
@@ -83,6 +83,7 @@ impl Folder {
         let mut folder = Folder {
             dir: dir.into(),
             record: Record {
+                format: FORMAT,
                 bank,
                 previous_bytes: last_bytes,
                 snapshot: saved.snapshot.as_ref().map_or(0, |snapshot| snapshot.position.index),

@@ -10,11 +10,18 @@ use serde::{Deserialize, Serialize};
 
 use super::files::{LOG, ReadError, SNAPSHOT, file, numbers};
 use super::{segment, snapshot};
-use crate::error::At;
+use crate::error::{At, Error};
+
+/// Raise this whenever the encoding of the log, of a command, of a snapshot or of a blob changes.
+pub const VERSION: u32 = 2;
+/// Every record begins so, inside its checksum. So damage is never taken for another version, nor
+/// another version for damage. Those of version 1 began with nothing of the kind.
+pub const FORMAT: ([u8; 7], u32) = (*b"allback", VERSION);
 
 /// What one sync adds to the log.
 #[derive(Serialize, Deserialize)]
 pub struct Record {
+    pub format: ([u8; 7], u32),
     pub bank: BankId,
     /// How much of the segment before this one is log, so that a lost end shows.
     pub previous_bytes: u64,
@@ -50,6 +57,9 @@ pub fn read(dir: &Path) -> Result<Found, ReadError> {
             fs::remove_file(&path).at(&path)?;
             break;
         }
+        if let Some(found) = records.iter().map(|it| version_of(it)).find(|&it| it != VERSION) {
+            return Err(Error::OtherVersion { dir: dir.into(), found, wanted: VERSION }.into());
+        }
         let damaged = || ReadError::Damaged(path.clone());
         let records = records.iter().map(|record| codec::decode(record).map_err(|_| damaged()));
         let records: Vec<Record> = records.collect::<Result<_, _>>()?;
@@ -79,8 +89,30 @@ pub fn read(dir: &Path) -> Result<Found, ReadError> {
     Ok(found)
 }
 
+fn version_of(record: &[u8]) -> u32 {
+    match codec::decode_first::<([u8; 7], u32)>(record) {
+        Ok(((name, version), _)) if name == FORMAT.0 => version,
+        _ => 1,
+    }
+}
+
 pub fn note_last_index(segments: &mut VecDeque<(u64, u64)>, append: &Append) {
     if let Some(((_, last_index), entry)) = segments.back_mut().zip(append.entries.last()) {
         *last_index = entry.position.index.max(*last_index);
+    }
+}
+
+#[test]
+fn a_log_of_another_version_is_refused_and_left_as_it_is() {
+    let later = codec::encode(&(FORMAT.0, VERSION + 1)).to_vec();
+    for (record, version) in [(vec![0, 0, 0, 0, 1, 0, 0], 1), (later, VERSION + 1)] {
+        let dir = tempfile::tempdir().unwrap();
+        let path = file(dir.path(), LOG, 1);
+        let mut bytes = [0; 8];
+        bytes[..record.len()].copy_from_slice(&record);
+        segment::Segment::create(&path, 1).unwrap().append(&bytes).unwrap();
+        let error = super::Folder::open(dir.path(), BankId::FIRST).err().unwrap();
+        assert!(matches!(error, Error::OtherVersion { found, .. } if found == version), "{error}");
+        assert!(path.exists());
     }
 }
