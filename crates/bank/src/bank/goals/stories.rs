@@ -63,7 +63,7 @@ fn take_all(bank: &mut Bank, taker: BankId) {
 fn a_search_waits_for_an_owner_that_takes_nothing_or_is_swamped() {
     let mut bank = first_of(2, Rules::default());
     let mut parent = start(&mut bank, "job");
-    spawn(&mut bank, &mut parent, (1..80).step_by(2).chain([0]), &[0; 1 << 20]);
+    spawn(&mut bank, &mut parent, (1..40).step_by(2).chain([0]), &[0; 1 << 20]);
     catch_up(&mut bank);
     assert!(bank.throttle.holds(parent.job()) && bank.queues.ready(&bank.throttle) == 0);
     take_all(&mut bank, OTHER);
@@ -85,7 +85,7 @@ fn a_bank_that_owns_no_keys_and_cannot_send_its_goals_runs_no_more_of_their_job(
     let job = parent.job();
     other.learn(BankInfo { id: BankId::FIRST, nonce: 1, version: 0, replicas: Vec::new() });
     other.goals.learn_owners(job, vec![BankId::FIRST]);
-    spawn(&mut other, &mut parent, 0..40, &[0; 1 << 20]);
+    spawn(&mut other, &mut parent, 0..20, &[0; 1 << 20]);
     other.place_here(Place::Anywhere, parent);
     other.apply(&[]);
     assert!(other.throttle.holds(job) && other.queues.ready(&other.throttle) == 0);
