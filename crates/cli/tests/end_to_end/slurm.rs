@@ -101,7 +101,8 @@ fn two_clusters_grow_and_shrink_side_by_side_and_keep_their_tables() {
 
     let gates = ["large", "small"].map(|name| Gate::new(&turn, &format!("{name}-gate")));
     let many = wait_at(&large, &gates[0], "job", 40);
-    let _few = wait_at(&small, &gates[1], "job", 2);
+    // Both have tasks for more allocations than they may have.
+    let _few = wait_at(&small, &gates[1], "job", 8);
     eventually("three workers have tasks", || gates[0].arrived().len() == 3);
     eventually("both workers have a task", || gates[1].arrived().len() == 2);
     assert_eq!((slurm.jobs("large", "all").len(), slurm.jobs("small", "all").len()), (3, 1));
