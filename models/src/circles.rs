@@ -6,12 +6,18 @@
 //! borrowers may lend it on. What [`crate::loans`]
 //! shows of returns and claims is left out. A loan stays in the network for ever, a deposed leader
 //! may tell a worker its old news at any time, and a fenced worker carries on.
+//!
+//! A borrower may also be **stranded**: it has borrowed a table of bank 2, of which it can get no share, so
+//! it never clears an epoch for all tables. That table may be a stub of unknown contents, with ours inside.
 
 use std::collections::BTreeSet;
 
 use stateright::{Model, Property};
 
 pub use crate::loans::NO_EARLY_FREE;
+
+/// The table can be freed while a live worker is stranded.
+pub const FREED_THOUGH_STRANDED: &str = "freed though a worker is stranded";
 
 /// The worker that owns the loans.
 const OWNER: usize = 0;
@@ -28,6 +34,8 @@ pub struct CircleModel {
     pub borrowers: usize,
     /// How often each bank may draw or open its circle.
     pub changes: [u8; 2],
+    /// Whether the first of those workers is stranded.
+    pub is_stranded: bool,
     /// A mistake to make on purpose.
     pub flaw: Option<Flaw>,
 }
@@ -51,6 +59,10 @@ pub enum Flaw {
     StampIsNotInherited,
     /// A worker believes news that is older than what it has heard.
     BelievesOldNews,
+    /// The circle goes by what its workers have cleared for all tables, and not just for its own.
+    WaitsForOutsideTables,
+    /// A worker takes a stub whose home is outside for one that can contain no table of the circle.
+    IgnoresOutsideStubs,
 }
 
 type Epoch = u8;
@@ -76,10 +88,14 @@ struct Bank {
 struct Worker {
     epoch: Epoch,
     keeps_to_circle: bool,
+    /// For the tables whose homes are in the circle.
     cleared: Epoch,
+    is_stranded: bool,
     stamp: Epoch,
     /// The epoch of the line in which it has the table.
     line: Option<Epoch>,
+    /// Whether it has the table only inside a stub of bank 2. It cannot drop that, as it can a line.
+    is_in_stub: bool,
     is_fenced: bool,
 }
 
@@ -120,6 +136,8 @@ pub enum Action {
     HearOld(usize),
     /// A worker drops any older line, and clears the epoch that it has heard of.
     Clear(usize),
+    /// The table turns out to be inside a stranded worker's stub.
+    Wrap(usize),
     /// A worker is fenced.
     Fence(usize),
     /// A worker lends the table to another, and keeps no reference of its own.
@@ -152,7 +170,9 @@ impl CircleModel {
             let workers = state.workers.iter().enumerate();
             let live =
                 workers.filter(|&(n, it)| n != OUTSIDER && bank_of(n) == id && !it.is_fenced);
-            bank.own.cleared = live.map(|(_, it)| it.cleared).fold(bank.own.current, Epoch::min);
+            let is_stuck = |it: &Worker| it.is_stranded && self.has(Flaw::WaitsForOutsideTables);
+            let cleared = live.map(|(_, it)| if is_stuck(it) { 0 } else { it.cleared });
+            bank.own.cleared = cleared.fold(bank.own.current, Epoch::min);
         }
         let home = &mut state.banks[HOME];
         let cleared = match self.has(Flaw::HomeAsksOnlyItsOwn) {
@@ -204,17 +224,23 @@ impl CircleModel {
             Action::Clear(n) => {
                 let worker = &mut workers[n];
                 (!worker.is_fenced).then_some(())?;
-                worker.cleared = worker.epoch;
-                worker.line = worker.line.filter(|&line| line >= worker.cleared);
+                let is_kept = worker.is_in_stub && !self.has(Flaw::IgnoresOutsideStubs);
+                worker.cleared = worker.line.filter(|_| is_kept).unwrap_or(worker.epoch);
+                worker.line = worker.line.filter(|&it| it >= worker.cleared || worker.is_in_stub);
                 if worker.keeps_to_circle {
                     worker.stamp = worker.stamp.max(worker.cleared);
                 }
+            }
+            Action::Wrap(n) => {
+                (workers[n].is_stranded && workers[n].line.is_some()).then_some(())?;
+                workers[n].is_in_stub = true;
             }
             Action::Fence(n) => workers[n].is_fenced = true,
             Action::Lend(from, to) => {
                 let worker = &mut workers[from];
                 (from != to && !(to == OUTSIDER && worker.keeps_to_circle)).then_some(())?;
                 let epoch = if from == OWNER { worker.epoch } else { worker.line.take()? };
+                worker.is_in_stub = false;
                 if from == OWNER {
                     (*table == Table::Unborn).then_some(())?;
                     banks[HOLDER].own.current += 1;
@@ -250,7 +276,8 @@ impl Model for CircleModel {
 
     fn init_states(&self) -> Vec<State> {
         let (banks, network, changes) = Default::default();
-        let workers = vec![Worker::default(); 2 + self.borrowers];
+        let mut workers = vec![Worker::default(); 2 + self.borrowers];
+        workers[OUTSIDER + 1].is_stranded = self.is_stranded;
         vec![State { banks, workers, network, table: Table::Unborn, changes }]
     }
 
@@ -262,7 +289,12 @@ impl Model for CircleModel {
         actions.extend((0..state.network.len()).map(Action::Receive));
         actions.extend((OUTSIDER + 1..count).map(Action::Fence));
         for n in (0..count).filter(|&n| n != OUTSIDER) {
-            actions.extend([Action::Hear(n), Action::HearOld(n), Action::Clear(n)]);
+            actions.extend([
+                Action::Hear(n),
+                Action::HearOld(n),
+                Action::Clear(n),
+                Action::Wrap(n),
+            ]);
             // The borrowers are alike, so the line goes from each to the next, or to the outsider.
             let next = Some((n + 1).max(OUTSIDER + 1)).filter(|&next| next < count);
             actions.extend(next.into_iter().chain([OUTSIDER]).map(|to| Action::Lend(n, to)));
@@ -288,6 +320,11 @@ impl Model for CircleModel {
             }),
             Property::<Self>::sometimes("freed while the bank is away", |_, state| {
                 state.table == Table::Freed
+            }),
+            Property::<Self>::sometimes(FREED_THOUGH_STRANDED, |model, state| {
+                let is_stranded = |it: &Worker| it.is_stranded && !it.is_fenced;
+                state.table == Table::Freed
+                    && (!model.is_stranded || state.workers.iter().any(is_stranded))
             }),
         ]
     }

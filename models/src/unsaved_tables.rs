@@ -70,6 +70,8 @@ pub enum Flaw {
     GivingUpHoldsNothingBack,
     /// A claim renews the next one in its worker's epoch, and not in its own.
     RenewsInALaterEpoch,
+    /// An owner takes a table that came in a return for its own, and so will not give up the hold.
+    ReturnIsTakenForOwn,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -374,7 +376,7 @@ impl UnsavedModel {
                         speculation.cover == Cover::Own && speculation.hold != Hold::Epoch;
                     speculation.epoch =
                         if was_covered { epoch } else { speculation.epoch.min(epoch) };
-                    if speculation.hold == Hold::Nothing {
+                    if speculation.hold == Hold::Nothing && !self.has(Flaw::ReturnIsTakenForOwn) {
                         speculation.hold = Hold::Epoch;
                     }
                 }

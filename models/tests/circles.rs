@@ -1,9 +1,10 @@
 //! Explores the model of circles, as designed and with each flaw.
 
-use allback_models::circles::{CircleModel, Flaw, NO_EARLY_FREE};
+use allback_models::circles::{CircleModel, FREED_THOUGH_STRANDED, Flaw, NO_EARLY_FREE};
 use stateright::{Checker, HasDiscoveries, Model};
 
-const SMALL: CircleModel = CircleModel { borrowers: 1, changes: [1, 1], flaw: None };
+const SMALL: CircleModel =
+    CircleModel { borrowers: 1, changes: [1, 1], is_stranded: false, flaw: None };
 /// The holder draws its circle, opens it and draws it again.
 const FICKLE_HOLDER: CircleModel = CircleModel { changes: [3, 1], ..SMALL };
 /// The home draws its circle and opens it.
@@ -15,6 +16,15 @@ const CROWDED: CircleModel = CircleModel { borrowers: 2, ..SMALL };
 fn no_table_is_freed_early_while_a_bank_is_away() {
     explore(SMALL);
     explore(FICKLE_HOME);
+}
+
+#[test]
+fn a_worker_that_has_borrowed_from_that_bank_delays_no_free_and_loses_no_table() {
+    let stranded = CircleModel { is_stranded: true, ..SMALL };
+    explore(stranded);
+    catch(Flaw::IgnoresOutsideStubs, stranded);
+    let stalled = CircleModel { flaw: Some(Flaw::WaitsForOutsideTables), ..stranded };
+    stalled.checker().spawn_dfs().join().assert_no_discovery(FREED_THOUGH_STRANDED);
 }
 
 #[test]

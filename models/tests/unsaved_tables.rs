@@ -1,7 +1,7 @@
 //! Explores the model of unsaved tables, as designed and with each flaw.
 
 use allback_models::unsaved_tables::{
-    Flaw, NO_EARLY_FREE, NO_ENDLESS_WAIT, SAVED_IN_TIME, UnsavedModel,
+    Flaw, NO_EARLY_FREE, NO_ENDLESS_WAIT, ONLY_ORPHANS_LOSE, SAVED_IN_TIME, UnsavedModel,
 };
 use stateright::{Checker, HasDiscoveries, Model};
 
@@ -41,6 +41,7 @@ fn every_flaw_is_caught() {
         (Flaw::SaverSavesNothing, true, NO_ENDLESS_WAIT),
         (Flaw::ReturnedStubIsUnmarked, true, SAVED_IN_TIME),
         (Flaw::GivingUpHoldsNothingBack, true, NO_EARLY_FREE),
+        (Flaw::ReturnIsTakenForOwn, true, ONLY_ORPHANS_LOSE),
     ] {
         catch(UnsavedModel { flaw: Some(flaw), is_large, ..SMALL }, promise);
     }
