@@ -1,6 +1,6 @@
 //! Tasks wait on disk while they are cancelled, and while banks fail and are removed.
 
-use allback_protocol::task::Place;
+use allback_protocol::task::{Members, Place};
 use allback_sim::{Fault, Mission, Shape, Step, TaskNo, World, ms};
 
 /// More than a worker keeps for itself.
@@ -67,6 +67,25 @@ fn the_members_of_a_cancelled_scope_are_found_on_disk() {
     world.run_until(|world| world.report().done == 1);
     assert!(world.now() - began < ms(5000));
     assert!(world.settle().runs < 20);
+}
+
+/// Better tasks fill the bank's memory, so no member comes back from disk of its own accord.
+#[test]
+fn the_members_of_a_cancelled_scope_are_found_behind_better_tasks() {
+    let mut world = start(1);
+    let (then, members) = (world.task([Step::Flush]), children(&mut world, 100));
+    let canceller = world.task([Step::Work(ms(1000)), Step::Cancel]);
+    let urgent = |child, place| Step::Spawn { child, place, priority: 1, tables: 0, padding: 0 };
+    let scope = Place::After(Members(WIDE as u32 + 1));
+    let first = [Step::Put, urgent(then, scope), urgent(canceller, Place::Anywhere)];
+    let better: Vec<_> =
+        (0..WIDE).map(|_| Step::spawn(world.task([Step::Work(ms(100))]))).collect();
+    let root = world.task(first.into_iter().chain(members).chain(better));
+    world.submit(Mission { cancels_after: Some(ms(12_000)), ..Mission::new(root) });
+    run_until_spilled(&mut world);
+    world.run(ms(5000));
+    assert_eq!(world.report().flushes, 1, "the continuation has not run");
+    world.settle();
 }
 
 #[test]
