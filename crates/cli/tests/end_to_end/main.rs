@@ -14,6 +14,7 @@ mod copies;
 mod crashes;
 mod docs;
 mod duplicate_disks;
+mod early_results;
 mod explain;
 mod full_log;
 mod goals;

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::bounds::Bid;
 use crate::contents::Link;
+use crate::early_results::Emitter;
 use crate::goals::Search;
 use crate::harness::{Turn, eventually, signal};
 use crate::limits::Greed;
@@ -38,6 +39,7 @@ fn worker_program() {
             .task::<Handover>()
             .task::<Search>()
             .task::<Greed>()
+            .task::<Emitter>()
             .task::<Growth>()
             .task::<Bid>()
             .task::<Chains>()
