@@ -15,7 +15,13 @@ also does in a leader's first 1.5 s.
 **A bank sat out a long wait between elections, though the trouble was over.** That wait doubles up to 4.8 s, in case the disks are slow. We first cleared it, wrongly, because
 the same four schedules were as slow without it. Then three of 24,000 took 6.4 to 7.8 s. Now it goes beyond 1.2 s only while some replica says that its disk is writing.
 
-All 24,000 now take at most 4.96 s, and all but five at most 4.65 s. That is little slack. The sweep is the ignored test in that file.
+All 24,000 then took at most 4.96 s. The sweep is the ignored test in that file. The slowest had three parts: 1.5 s to give up links that lagged, 1.5 s of futile elections, and 1.8 s of a lease.
+
+- **After a roll call had failed, those who had answered it voted for nobody,** and the best replica did not know. It stood again and again, and called the roll only as a last resort. Replicas now say that they
+  await one. That took the slowest to 4.56 s.
+- **A leader that was deposed at once made its successor start the leases afresh.** Time without a leader now counts until one has lasted 1.8 s. The slowest takes 4.12 s, and all but nine under 4 s.
+
+What is left is the 1.5 s, an election or two, and the 1.8 s. To shorten the first or the last would give up healthy links and workers sooner.
 
 **Not chosen:** leases that are renewed only by echoing the leader's clock. That bounds every late frame, but fences a worker whose deliveries are slow to arrive.
 

@@ -126,6 +126,15 @@ fn a_troubled_election_leaves_time_for_a_lease() {
     }
 }
 
+/// The first five had a roll call fail, and the rest a leader that lasted for a moment.
+#[test]
+fn neither_a_failed_roll_call_nor_a_fleeting_leader_uses_up_the_last_second() {
+    for seed in [22640, 7530, 3416, 16724, 3006, 18428, 6632, 7057, 18580] {
+        let took = rerun_after_a_troubled_election(seed);
+        assert!(took <= ms(4200), "seed {seed}: {took:?}");
+    }
+}
+
 #[test]
 #[ignore = "takes minutes"]
 fn so_do_very_many() {

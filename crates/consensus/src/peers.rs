@@ -372,6 +372,7 @@ mod tests {
             is_short_of_room: false,
             is_swamped: false,
             is_writing: false,
+            awaits_roll_call: false,
         });
         peers.keep(["other".into()].into(), Time::ZERO);
         let (mut unread, mut received) = (VecDeque::new(), BTreeMap::new());

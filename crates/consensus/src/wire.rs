@@ -93,6 +93,8 @@ pub struct Presence {
     pub is_swamped: bool,
     /// Whether it has no leader and waits for its disk, perhaps in order to vote.
     pub is_writing: bool,
+    /// Whether it has answered a roll call that has not succeeded, and so votes in no ordinary election.
+    pub awaits_roll_call: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

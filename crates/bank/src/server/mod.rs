@@ -69,8 +69,9 @@ pub struct Server {
     state: ServerState,
     leader: Option<Leader>,
     ticked_at: Time,
-    /// Since when it has known of no leader.
+    /// Since when it has known of no leader that lasted, and when it came to know of the last one.
     leaderless_since: Option<Time>,
+    led_since: Time,
 }
 
 /// What a server starts with.
@@ -181,7 +182,13 @@ impl Server {
             lineage,
             random,
         };
-        Server { state, leader: None, ticked_at: Time::ZERO, leaderless_since: None }
+        Server {
+            state,
+            leader: None,
+            ticked_at: Time::ZERO,
+            leaderless_since: None,
+            led_since: Time::ZERO,
+        }
     }
 
     /// The state, as of the last entry applied.
@@ -282,7 +289,7 @@ impl Server {
                 self.step_down();
                 self.state.leader = leader;
                 if self.state.leader.is_some() {
-                    self.leaderless_since = None;
+                    self.led_since = now;
                     self.state.links.broadcast(&FromBank::Replicas(self.state.addresses()));
                 }
             }
@@ -293,7 +300,8 @@ impl Server {
                 self.state.lineage = lineage;
                 // Workers without a leader call every replica, so this one has been listening already.
                 // To start each lease afresh would add all of it to a slow election.
-                let waited = now - self.leaderless_since.take().unwrap_or(now);
+                let waited = now - self.leaderless_since.unwrap_or(now);
+                self.led_since = now;
                 let listened =
                     waited.min(self.state.config.settings.lease.saturating_sub(LEAST_GRACE));
                 self.leader = Some(Leader::new(&mut self.state, roll_call, listened, now));
@@ -374,8 +382,12 @@ impl Server {
         }
         if let Some(leader) = &mut self.leader {
             leader.handle_timeout(&mut self.state, listened, now);
-        } else if self.state.leader.is_none() {
+        }
+        if self.leader.is_none() && self.state.leader.is_none() {
             self.leaderless_since.get_or_insert(now);
+        } else if now >= self.led_since + LEAST_GRACE {
+            // One that is deposed sooner has fenced nobody, and its successor must not start afresh.
+            self.leaderless_since = None;
         }
     }
 

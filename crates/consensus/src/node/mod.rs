@@ -126,6 +126,7 @@ impl Consensus {
                 is_short_of_room: false,
                 is_swamped: false,
                 is_writing: false,
+                awaits_roll_call: false,
             }),
             clock: Clock { now: Time::ZERO, outside: now, tick_at: TICK },
             applied,
@@ -343,6 +344,7 @@ impl Consensus {
             is_short_of_room: self.is_short_of_room,
             is_swamped: !self.disk.is_idle() && self.snapshots.has_much_unwritten(),
             is_writing: !self.disk.is_idle() && self.leader_address().is_none(),
+            awaits_roll_call: !self.has_taken_seats(),
         }
     }
 

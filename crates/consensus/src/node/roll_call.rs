@@ -175,7 +175,9 @@ impl Consensus {
         let is_best = present.iter().all(|p| rank(p) <= (self.last(), self.id()))
             && self.peers.present().all(|anyone| anyone.committed <= self.last());
         let term = present.iter().map(|p| p.term).fold(self.term(), Term::max) + 1;
-        let is_needed = !self.may_have_quorum(&roll) || !self.has_taken_seats();
+        let is_needed = !self.may_have_quorum(&roll)
+            || !self.has_taken_seats()
+            || present.iter().any(|p| p.awaits_roll_call);
         let since = *self.roll_call.possible_since.get_or_insert(self.clock.now);
         // A replica without a seat calls only as a last resort: it may have the best log of all.
         if !(is_best && (has_seat && is_needed || self.clock.now >= since + LAST_RESORT)) {
