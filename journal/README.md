@@ -21,7 +21,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [Restoring a backup](restoring.md): why a restored cluster is another cluster.
 - [Spreading the leaders](spreading-leaders.md) over the banks' machines.
 - [Limits](limits.md): where each is enforced, and every message that a job could make too large.
-- [Sharing a channel](channels.md): jobs take turns, and one that fills an outbox is throttled.
+- [Sharing a channel](channels.md): jobs take turns, one that fills an outbox is throttled, and large results go home before their run ends.
 - [The replica's log](replica-log.md): our own segments, against the libraries.
 - [Removing a bank](removing-banks.md): an heir for its accounts, and a count that finds what was lost.
 - [Getting `scatter` over a million tasks a second](bank-speed.md): the allocator, and how far ahead workers are fed.

@@ -46,9 +46,32 @@ On real processes, with the black-box check: one run each, on 8 cores of a share
 | `floods-outage`: the most that a replica grew in 20 s without the first bank | 153 MiB, which is about all that the jobs had | it had not grown |
 | `hostile-faults`, seed 7301: the slowest verdict | 8.2 s, at 0d33f31 | 0.67 s |
 
+## A job's own results
+
+**The problem.** With turns, a verdict still waited for its own job's results: 20 s after one run that emitted 40 MB on a simulated link of 4 MB/s, and 28 s on real processes. The throttle
+could not help. It let 32 MiB queue up whatever the link, and did nothing about a run that had begun.
+
+| option | |
+|---|---|
+| Announce the verdict, and let the results follow. | A cut or a write-off would then leave a job done whose results cannot be read, against P6. Not built. |
+| Throttle by what the link has lately carried. | Enough for many small runs. One run's results still set out only at its end. Built, as one half. |
+| Have `emit` wait for room, and send nothing before the run's end. | A run with more than the link carries in 5 s would still be late. Not built. |
+| **Send results ahead, and have `emit` wait until they fit in the channel.** | Chosen. The wait moves into the run, where the promise allows it. |
+
+Such results [wait at the first bank](../crates/bank/src/bank/early_results.rs) for word of how their run has ended. They count only if its last part says so, because a task also finishes when its run is replaced
+for lack of time. That word holds a share: otherwise a write-off could lose it and leave the job done without them. A run sends ahead at 64 KiB, and then at a sixteenth of what it has sent, up to 512 KiB.
+
+| after the last task | before | after |
+|---|---|---|
+| simulated, 4 MB/s: one run of 40 MB | 20.1 s | under 4 s |
+| 800 runs of 50 KB | 5.4 s | under 4 s |
+| three runs of 12 MB, after a cut | 11.6 s | under 4 s |
+| the black-box check's `tail-results`: two runs of 80 MiB, replicas that send 200 Mbit/s (one run each, on a busy machine) | 28.3 s | under 0.4 s |
+
 ## What is left
 
-- **A job waits for its own work.** One run may emit 256 MiB, and nothing slows a run that has begun. If the links need more than 5 s for what the last runs made, so does that job's verdict.
-  For the same reason a task that flushes without end is not throttled.
+- **Some bytes can always be on their way:** 8 MiB in a channel, and what each run holds at its end. That is 64 KiB of results, or a sixteenth of them, or up to 4 MiB if they are for a scope. So a link must carry
+  some 3 MB/s, and more if very many such runs end together. We tried none slower than 4 MB/s.
+- **A task that flushes without end** is not throttled.
 - **A removal's mark** must follow all that was sent before it. So it seals all that is queued, and what comes just after it waits behind that.
 - **Cancellations** for a bank that is down still pile up, at some tens of bytes each.

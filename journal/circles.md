@@ -54,7 +54,13 @@ A bank with fewer than three failure domains of its own saves at the others', so
 
 Since then, with the first bank down for five minutes and with another (one run each, on a busy machine), the pace was about 1,000 tasks a second at the start and at the end, and there were 6,500 to 7,200 copies at the end.
 Replicas grew from 4 to 48 MB, with their logs, as they do with no outage. So did workers, from 13 to between 44 and 78 MB. That is the C library's allocator: with one arena they stayed at 16.
-The test allows 64 MB of growth, so **its five-minute form failed** in the run where a worker grew by 65. That is not fixed.
+The test allows 64 MB of growth, so its five-minute form failed in the run where a worker grew by 65.
+
+**The arenas were only where it showed.** Emptying a [pack](packs.md) read all of its live copies at once and wrote them from one buffer, on any thread of a pool. Each of those threads' arenas kept its largest
+need, up to 3 MB with 30 KB in use. `malloc_trim` gave back only 5 of 37 MB, and a library should not limit its program's arenas. Packs are now moved and written in portions of 512 KiB.
+Workers then ended at 26 to 32 MB at 1,100 to 1,300 tasks a second, against 35 to 38 MB at 800 before (one run of each outage, on a busy machine).
+
+**Those runs also found copies at the stopped bank again,** once the machine's disk had stalled. A disk that had just been slow counted for no more than one that was away, and spare copies went there too. Now neither happens.
 
 ## What a bank that stops under load showed
 
@@ -62,11 +68,10 @@ All of those tests stopped a bank that had done little or nothing. After 5 s of 
 Some workers had borrowed tables whose home had just stopped. They could get no share of those, so they never cleared an epoch, and no circle ever held.
 
 Such a table is an old one, and waits for every bank anyway. So a worker now says two things: what it has cleared for all tables, and what for those whose homes are in the circle. Only the circle uses the second.
-To drop those references instead would mean leaving, for one that is in `cx.kept`. The model has no table of the silent bank, so this is tested by a story, by `--outages` and by the check's `loans-stranded`.
+To drop those references instead would mean leaving, for one that is in `cx.kept`. The model has such a worker, and two flaws about it. It is also tested by a story, by `--outages` and by the check's `loans-stranded`.
 
 ## What is left
 
 - Tables that exist when the bank goes down, or are put in the 4 s or so until the circle holds, wait for it if they are held back. So do those whose ids a worker had taken in advance by then.
 - Whenever the circle changes, as when a second bank is away for over 2 s, all tables so far count as old. Each such change strands the tables of some seconds until every bank is back.
-- A worker that is to save a table whose home has gone cannot, and takes its saves for slow. Until that bank is back, its other puts wait for their own saves.
 - If two banks cannot hear each other but a third hears both, no two circles agree, and nothing that is held back is freed.

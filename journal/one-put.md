@@ -69,10 +69,25 @@ The same VM, over a loopback with an MTU of 1,500 and no segmentation offload. R
 
 Without loss 200 KB is slower there than it was. We take that to be the cost of 140 TCP segments that are each handled alone, where there were four datagrams, but have not traced it.
 
+### Slow disks
+
+The three seconds were first an estimate: 200 MB/s until a save of 16 MiB had shown better, and a put slept for the excess whatever became of its save. With simulated disks of 4 MB/s a verdict came 26 s after
+the last task, and 25 s if the tables were tiny, since those were never measured. On real processes with links of 80 Mbit/s it took 11 and 17 s.
+
+| option | |
+|---|---|
+| Assume slower disks. | Any figure is too fast for some, and makes every other wait. Not built. |
+| Have each worker's first large put wait for its whole save. | Sound, but among 4,000 workers most large puts are a first. Not built. |
+| Bytes over the time that the worker has been saving, decaying. | 32 saves that end together look like a burst of speed. Not built. |
+| **Measure as TCP's BBR does, and count a large save as it goes.** | Chosen. A put waits until the rest is seen to need under 3 s. Its first 32 MiB count only at the end, since they may be in buffers. |
+
+Those two stories now take under 4 s, and the black-box check's `tail-put` under 0.4 s. The cost is that a worker's first put of over 6 MB waits for about its first 40 MB.
+Each home bank has its own measure and its own turns to save. Before, one table whose home was down made all of a worker's puts wait for their own saves, and 32 of them would have stopped all saving.
+
 ## What is left
 
 - **A table that leaves as a stub is always saved,** even if it dies a hop later. Its saver cannot know who still has the stub.
-- **The three seconds are an estimate,** from the last large save or else 200 MB/s. If the disks turn out much slower, the verdict waits for the rest of the save.
+- **The three seconds rest on the last measure of the disks,** and on at least 2 MB/s. If they become many times slower after a put has returned, the verdict waits for the rest of the save.
 - **The model's table contains nothing.** Stubs that stand for other stubs are tried only by the simulator and the black-box check.
 
 ## What failed, and wrong guesses

@@ -8,4 +8,4 @@ lookup of its own, and one failure dropped all to that host for 30 s. On 4,000 m
 **The fix.** A worker looks up its own name when it joins, and its inbox has the number. The cache is gone. Keeping stale answers while they are refreshed would still have made the first datagram of each pair wait, and
 looking up every worker in advance takes 16 million lookups. The cost is that a machine's own view of its name now counts, which is often the loopback, so the route to the bank decides in that case.
 
-**Regression test.** `end_to_end/names.rs`, whose name server hangs on every name but the worker's own. The simulator has no names.
+**Regression test.** `end_to_end/names.rs`, whose name server hangs on every name but the worker's own. The black-box check's `pace-nameless` takes all names away for 50 s. The simulator has no names.

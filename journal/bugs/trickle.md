@@ -13,4 +13,4 @@ at those, the fleet seemed to have none to spare, and a bank asked for one task 
 On real processes, two of four banks were retired during `bench positions --ply 11`. At 7fccaff the job had not ended after 45 s, in two runs. Now it took 18 and 24 s,
 against 13 s with no retirement (8 cores of a shared machine, and a build with its assertions on).
 
-The black-box check's `search-marks-retire` retires a bank under such a job, but does not catch this: 7fccaff passes it too. Only the story does.
+The black-box check's `search-marks-retire` retires a bank under such a job, but does not catch this: 7fccaff passes it too. Its `pace-deserted` has so few slots that the trickle shows.
