@@ -81,7 +81,7 @@ the last task, and 25 s if the tables were tiny, since those were never measured
 | Bytes over the time that the worker has been saving, decaying. | 32 saves that end together look like a burst of speed. Not built. |
 | **Measure as TCP's BBR does, and count a large save as it goes.** | Chosen. A put waits until the rest is seen to need under 3 s. Its first 32 MiB count only at the end, since they may be in buffers. |
 
-Those two stories now take under 4 s, and the black-box check's `tail-put` under 0.4 s. The cost is that a worker's first put of over 6 MB waits for about its first 40 MB.
+Those two stories now take under 4 s, and the black-box check's `tail-put` under 0.4 s. A first put of over 6 MB would wait for about its first 40 MB, so a bank tells its workers the mean of what they have measured.
 Each home bank has its own measure and its own turns to save. Before, one table whose home was down made all of a worker's puts wait for their own saves, and 32 of them would have stopped all saving.
 
 ## What is left

@@ -89,6 +89,8 @@ pub enum ToBank<'a> {
     ToWorker(WorkerId, FromCatalog),
     /// For the status: so many of a worker's runs were abandoned a while ago, and still have their slots.
     Stuck(u32),
+    /// A worker has just saved a large table, and the disks took so many MB a second from it meanwhile.
+    SaveRate(u32),
     /// The jobs and scopes of the tasks that a worker has borrowed, in place of its last such list. Its
     /// bank does not know of those tasks, and would not tell it that they are cancelled.
     Watch(Vec<AccountId>),
@@ -130,6 +132,8 @@ pub enum FromBank<'a> {
         pace_us: u32,
         /// How busy the cluster is.
         demand: ClusterDemand,
+        /// The recent mean of what its workers have said in [`ToBank::SaveRate`], or 0.
+        save_rate: u32,
         /// One for each of the commit's requests.
         replies: Vec<Reply>,
     },

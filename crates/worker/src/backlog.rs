@@ -4,7 +4,8 @@
 //! waits while that time is over [`MAX_BACKLOG`].
 //!
 //! No speed of the disks is assumed. Each save measures it, as TCP's BBR does for a link: all that was
-//! saved while it lasted, over its time.
+//! saved while it lasted, over its time. Among thousands of workers most large puts are their worker's
+//! first, so one that has not measured it yet goes by what the others of its bank have.
 
 use std::time::Duration;
 
@@ -17,6 +18,8 @@ const SAVE_BYTES: u64 = 128 << 10;
 const LEAST_RATE: f64 = 2e6;
 /// A save that is over sooner may only have had little to do. It can raise the rate, but not lower it.
 const TELLING: Duration = Duration::from_secs(1);
+/// The save of a smaller table says more about round trips and syncs than about the rate.
+const TELLING_BYTES: usize = 16 << 20;
 /// Saves are overdue once none has got on for this much more than twice what they should all take.
 const SLACK: Duration = Duration::from_secs(1);
 
@@ -25,11 +28,16 @@ pub(crate) struct Backlog {
     bytes: u64,
     saved_bytes: u64,
     rate: f64,
+    /// What others have measured, until a save here has been large or long enough to tell.
+    heard_rate: Option<f64>,
+    /// What such a save has shown, until the bank is told.
+    news: Option<f64>,
 }
 
 /// One unsaved table's part of a backlog.
 pub(crate) struct Load {
     bytes: u64,
+    is_large: bool,
     /// When its save began, and how much had been saved by then.
     began: Option<(Time, u64)>,
     /// When it began or last got on.
@@ -38,7 +46,7 @@ pub(crate) struct Load {
 
 impl Default for Backlog {
     fn default() -> Backlog {
-        Backlog { bytes: 0, saved_bytes: 0, rate: LEAST_RATE }
+        Backlog { bytes: 0, saved_bytes: 0, rate: LEAST_RATE, heard_rate: Some(0.0), news: None }
     }
 }
 
@@ -46,7 +54,7 @@ impl Backlog {
     pub fn add(&mut self, table_bytes: usize) -> Load {
         let bytes = SAVE_BYTES + table_bytes as u64;
         self.bytes += bytes;
-        Load { bytes, began: None, advanced_at: Time::ZERO }
+        Load { bytes, is_large: table_bytes >= TELLING_BYTES, began: None, advanced_at: Time::ZERO }
     }
 
     /// What is left of `load` need not be saved.
@@ -65,17 +73,32 @@ impl Backlog {
             (load.bytes, load.advanced_at) = (load.bytes - saved, now);
             (self.bytes, self.saved_bytes) = (self.bytes - saved, self.saved_bytes + saved);
         }
-        self.measure(load, now);
+        let rate = self.measure(load, now);
+        if load.is_large && unsaved.is_none() {
+            (self.heard_rate, self.news) = (None, rate);
+        }
+    }
+
+    /// Takes what others have measured, in MB a second.
+    pub fn hear_rate(&mut self, rate: u32) {
+        self.heard_rate = self.heard_rate.map(|_| f64::from(rate) * 1e6);
+    }
+
+    /// What to tell them, likewise.
+    pub fn take_news(&mut self) -> Option<u32> {
+        self.news.take().map(|rate| (rate / 1e6).ceil() as u32)
     }
 
     /// Takes the rate from what has been saved since the save of `load` began.
-    pub fn measure(&mut self, load: &Load, now: Time) {
-        let Some((began_at, saved_before)) = load.began else { return };
+    pub fn measure(&mut self, load: &Load, now: Time) -> Option<f64> {
+        let (began_at, saved_before) = load.began?;
         let took = now.saturating_sub(began_at);
         let rate = (self.saved_bytes - saved_before) as f64 / took.as_secs_f64().max(1e-3);
         if rate > self.rate || took >= TELLING {
             self.rate = rate.max(LEAST_RATE);
         }
+        self.heard_rate.take_if(|_| took >= TELLING);
+        Some(rate)
     }
 
     pub fn is_full(&self) -> bool {
@@ -88,7 +111,8 @@ impl Backlog {
     }
 
     fn time(&self) -> Duration {
-        Duration::from_secs_f64(self.bytes as f64 / self.rate)
+        let rate = self.heard_rate.map_or(self.rate, |heard| heard.max(self.rate));
+        Duration::from_secs_f64(self.bytes as f64 / rate)
     }
 }
 
@@ -98,6 +122,8 @@ fn a_put_waits_until_its_save_has_shown_that_the_rest_takes_a_few_seconds() {
     let mut load = backlog.add(500_000_000);
     backlog.begin(&mut load, Time::ZERO);
     assert!(backlog.is_full(), "nothing is known of the disks");
+    backlog.hear_rate(200);
+    assert!(!backlog.is_full(), "others have found them fast enough");
     backlog.advance(&mut load, Some(400_000_000), second);
     assert!(backlog.is_full());
     backlog.advance(&mut load, Some(280_000_000), 2 * second);

@@ -140,7 +140,7 @@ pub(crate) struct Packing {
 
 impl UnsavedTables {
     pub fn insert(&mut self, handle: Handle, body: Body, references: References, now: Time) {
-        let load = self.backlogs.entry(handle.table().home()).or_default().add(body.size());
+        let load = self.backlog(handle.table().home()).add(body.size());
         let listing =
             if references.is_empty() { SaveProgress::Done } else { SaveProgress::NotBegun };
         let whole =
@@ -369,6 +369,11 @@ impl UnsavedTables {
         })
     }
 
+    /// What is unsaved of the tables whose home is `bank`.
+    pub fn backlog(&mut self, bank: BankId) -> &mut Backlog {
+        self.backlogs.entry(bank).or_default()
+    }
+
     /// Whether the put of `table` must go on waiting, because the disks are seconds behind.
     pub fn is_backlogged(&self, table: &Handle) -> bool {
         let copies = self.get(table).and_then(UnsavedTable::whole).map(|whole| whole.copies);
@@ -583,10 +588,7 @@ impl UnsavedTables {
         let mut unsaved_table = self.by_serial.remove(&serial).expect("it was just found");
         unsaved_table.handle.set_unsaved_table(None);
         if let Form::Whole(whole) = &mut unsaved_table.form {
-            self.backlogs
-                .entry(unsaved_table.handle.table().home())
-                .or_default()
-                .remove(&mut whole.load);
+            self.backlog(unsaved_table.handle.table().home()).remove(&mut whole.load);
         }
         unsaved_table
     }

@@ -74,11 +74,15 @@ impl WorkerLink {
         position: u64,
         pace_us: u32,
         demand: ClusterDemand,
+        save_rate: u32,
         identity: &Identity,
     ) {
         self.receipts = identity.commits;
         let (seq, replies) = (identity.commits, identity.replies.clone());
-        links.send(self.link, &FromBank::Receipt { seq, position, pace_us, demand, replies });
+        links.send(
+            self.link,
+            &FromBank::Receipt { seq, position, pace_us, demand, save_rate, replies },
+        );
     }
 
     pub fn send_deliveries(

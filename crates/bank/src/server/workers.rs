@@ -108,6 +108,10 @@ impl Leader {
                 self.reports.add(worker, &identity.profile.host, report, state.bank.position, now)
             }
             ToBank::Stuck(runs) => line.stuck = runs,
+            ToBank::SaveRate(rate) => {
+                let last = if self.save_rate > 0 { self.save_rate } else { rate };
+                self.save_rate = (u64::from(last) * u64::from(rate)).isqrt() as u32;
+            }
             ToBank::Usage(usage) => attendance.usage = usage,
             ToBank::ForCatalog { home, message } => {
                 self.pass_to_catalog(state, worker, home, message, now)
@@ -242,6 +246,7 @@ impl Leader {
                             bank.position,
                             pace_us,
                             self.balance.demand,
+                            self.save_rate,
                             identity,
                         );
                         attendance.shedding.0 = 0;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use allback_protocol::commit::{Reply, Request};
 use allback_protocol::link::Time;
+use allback_protocol::message::ToBank;
 use allback_protocol::nesting::{Listing, required_home};
 use allback_protocol::{BankId, TableId};
 
@@ -105,6 +106,9 @@ impl Worker {
     pub fn handle_saved(&mut self, table: TableId, now: Time) {
         if let Some(unsaved_table) = self.tasks.tables.get(table) {
             self.tasks.tables.unsaved_tables.handle_progress(&unsaved_table, None, now);
+            if let Some(rate) = self.tasks.tables.unsaved_tables.backlog(table.home()).take_news() {
+                self.session.send(&ToBank::SaveRate(rate), now);
+            }
         }
         self.tend_tables(now);
         self.settle_loans(now);
