@@ -14,6 +14,7 @@
 
 use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
+use std::ops::Bound;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
@@ -29,6 +30,10 @@ use crate::unsaved_tables::{Body, Packing, UnsavedTables};
 
 /// One commit drops no more tables than this. The next sweep finds the rest.
 const MAX_DROPPED: usize = 32 << 10;
+/// A sweep looks at no more kept tables than this, and a commit passes over no more that are still in use.
+/// A worker may keep a million, and to look at all for each commit would delay every job on it.
+const MAX_SWEPT: usize = 16 << 10;
+const MAX_PASSED: usize = 2 << 10;
 
 /// A reference to a table. The table stays while any clone lives and the worker's identity stands.
 #[derive(Clone, Debug)]
@@ -146,6 +151,8 @@ pub(crate) struct Tables {
     handles: FxHashMap<TableId, Handle>,
     /// Those of which the bank holds a share for the worker itself.
     kept: BTreeSet<TableId>,
+    /// Where the next look for unused ones among those begins.
+    sweep_from: Bound<TableId>,
     /// Those whose last carrier has ended since the last commit.
     uncarried: Vec<TableId>,
     /// Borrowed tables of which the bank has yet to be asked for a share.
@@ -169,6 +176,7 @@ impl Tables {
             nonce,
             handles: FxHashMap::default(),
             kept: BTreeSet::new(),
+            sweep_from: Bound::Unbounded,
             uncarried: Vec::new(),
             wanted: Vec::new(),
             loose: FxHashMap::default(),
@@ -439,16 +447,36 @@ impl Tables {
     }
 
     /// Whether a commit would drop a table.
-    pub fn can_drop(&self) -> bool {
-        self.kept.iter().any(|table| self.handles[table].is_last())
+    pub fn can_drop(&mut self) -> bool {
+        !self.find_unused(1, MAX_SWEPT).is_empty()
+    }
+
+    /// Goes round the kept tables until it has found so many `unused` ones, or passed so many `used`.
+    fn find_unused(&mut self, unused: usize, mut used: usize) -> Vec<TableId> {
+        let mut found = Vec::new();
+        let round = self.kept.range((self.sweep_from, Bound::Unbounded)).chain(&self.kept);
+        for &table in round.take(self.kept.len()) {
+            self.sweep_from = Bound::Included(table);
+            if self.handles[&table].is_last() {
+                found.push(table)
+            } else {
+                used -= 1
+            }
+            if found.len() == unused || used == 0 {
+                break;
+            }
+        }
+        found
     }
 
     /// The tables that a commit must keep, and those that it can drop.
     pub fn cut(&mut self) -> (Vec<TableId>, Vec<TableId>) {
         self.tidy();
-        let droppable = self.kept.extract_if(.., |table| self.handles[table].is_last());
-        let dropped: Vec<_> = droppable.take(MAX_DROPPED).collect();
-        dropped.iter().for_each(|table| _ = self.handles.remove(table));
+        let dropped = self.find_unused(MAX_DROPPED, MAX_PASSED);
+        for table in &dropped {
+            self.kept.remove(table);
+            self.handles.remove(table);
+        }
         let mut kept = Vec::new();
         for table in self.uncarried.drain(..) {
             let Some(handle) = self.handles.get(&table) else { continue };
@@ -484,4 +512,15 @@ pub(crate) fn borrow_again(handles: &[Handle]) {
     for Handle(reach) in handles {
         reach.borrowers.store(reach.borrowers.load(Relaxed) + 1, Relaxed);
     }
+}
+
+#[test]
+fn every_unused_table_among_very_many_is_found_though_no_look_reads_them_all() {
+    let mut tables = Tables::new(0);
+    let ids = (0..100_000).map(|n| TableId::new(allback_protocol::BankId::FIRST, n));
+    let mut handles: Vec<_> = ids.map(|table| tables.keep(table)).collect();
+    handles.retain(|handle| handle.table().serial() % 33_333 != 30_000);
+    assert!(tables.cut().1.is_empty(), "it has not looked so far");
+    let sweep = |_| if tables.can_drop() { tables.cut().1.len() } else { 0 };
+    assert_eq!((0..7).map(sweep).sum::<usize>(), 3);
 }
