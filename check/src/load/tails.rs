@@ -51,12 +51,13 @@ impl Task for Tail {
                 cx.spawn_at(Place::Key(0), &Tail::Hold(tables))?;
                 cx.add("holders", 1);
             }
-            Tail::Hold(_tables) => {
+            Tail::Hold(tables) => {
                 while !cx.is_cancelled() {
                     sleep(Duration::from_millis(50));
                 }
                 // The worker must keep the tables for itself until then.
                 sleep(Duration::from_secs(1));
+                tables.iter().for_each(release);
             }
         }
         cx.max("end", record::now());
@@ -78,7 +79,9 @@ pub fn results(client: &Client, name: &str, _: u64) -> Result<Option<String>, Er
 /// The only task puts a large table, and emits it.
 pub fn table(client: &Client, name: &str, _: u64) -> Result<Option<String>, Error> {
     let status = run(client, name, &Tail::Put)?;
-    client.job(name)?.delete()?;
+    let job = client.job(name)?;
+    job.results().try_for_each(|table| table.map(|table| release(&table)))?;
+    job.delete()?;
     let is_right = status.verdict == Some(Verdict::Done) && status.results == 1;
     Ok((!is_right).then(|| format!("{:?} and {} results", status.verdict, status.results)))
 }
@@ -113,4 +116,9 @@ fn run(client: &Client, name: &str, task: &Tail) -> Result<JobStatus, Error> {
         record::write(Entry::Idle { what: name.into(), since, until: record::now() });
     }
     Ok(status)
+}
+
+/// Tells the judge when the 30 s begin in which the table must go.
+fn release(table: &TableRef) {
+    record::write(Entry::Released { table: table.id().to_string() });
 }
