@@ -286,10 +286,11 @@ impl Node {
         if let Duty::Work { wish: None, .. } = self.duty {
             worker.allow_relocation();
         }
+        let threads = if slots > 0 { slots + thread::MAX_OUT } else { 0 };
         let state = State {
             worker,
             id: None,
-            bursts: (0..slots).map(|_| Burst::default()).collect(),
+            bursts: (0..threads).map(|_| Burst::default()).collect(),
             ahead: Vec::new(),
             kept: Vec::new(),
             saves: Vec::new(),
@@ -309,7 +310,7 @@ impl Node {
             Identity { machine: self.machine, secret, types, born: shared.now(), shared, state };
         (self.ask_at, self.is_looking) = (identity.born + LOST_INTERVAL, false);
         (self.threads, self.missions) = (Vec::new(), 0);
-        for slot in 0..slots {
+        for slot in 0..threads {
             self.threads.push(Box::pin(identity.clone().work(slot)));
         }
         match self.duty {

@@ -20,6 +20,8 @@ use crate::program::{kind_of, mark};
 use crate::{Step, TaskNo, ms, one_in};
 
 const BURST_BYTES: usize = 32 << 10;
+/// So many runs may be out of their slots while their results go ahead. A worker has a spare thread for each.
+pub(super) const MAX_OUT: usize = 4;
 
 /// What a thread has done that the state does not show yet.
 #[derive(Default)]
@@ -64,6 +66,8 @@ impl Identity {
 
     async fn start(&self, slot: usize) -> Call {
         self.until(|state| {
+            let is_spare = slot + MAX_OUT >= state.bursts.len();
+            (!is_spare || state.worker.out_of_slots() > 0).then_some(())?;
             let ahead = state.worker.seat_run_ahead(|| state.ahead.pop());
             let run = ahead.or_else(|| state.worker.start(self.now()))?;
             let call = state.worker.call(&run).clone();
@@ -381,13 +385,28 @@ impl Identity {
             return Ok(());
         }
         *sent_bytes += unsent;
-        let ticket = {
+        let (ticket, mut leave) = {
             let State { worker, bursts, wants_driver, .. } = &mut *self.state();
             *wants_driver = true;
             let run = bursts[slot].single_out(worker, self.now());
-            worker.send_ahead(run, effects, self.now())
+            (
+                worker.send_ahead(run, effects, self.now()),
+                worker.leave_slot(MAX_OUT as u32, self.now()),
+            )
         };
-        let Outcome::Ok = self.outcome(ticket).await else { return Err(Stop::Hindered) };
+        self.state().worker.step_aside();
+        let outcome = self.outcome(ticket).await;
+        self.state().worker.step_back(self.now());
+        loop {
+            let back = {
+                let State { worker, bursts, .. } = &mut *self.state();
+                worker.return_to_slot(leave, bursts[slot].run(), self.now())
+            };
+            let Err(refused) = back else { break };
+            leave = refused;
+            self.within(ms(50), |state| state.worker.has_slot_to_return_to().then_some(())).await;
+        }
+        let Outcome::Ok = outcome else { return Err(Stop::Hindered) };
         self.shared.checker().busy_for(job, Duration::ZERO);
         Ok(())
     }
