@@ -45,7 +45,7 @@ impl Task for Tail {
                 cx.emit(&table)?
             }
             Tail::Start => (0..HOLDERS)
-                .try_for_each(|_| cx.spawn_at(Place::Away(fastrand::u64(..)), &Tail::Gather))?,
+                .try_for_each(|_| cx.spawn_at(Place::Key(fastrand::u64(..)), &Tail::Gather))?,
             Tail::Gather => {
                 let tables = (0..TABLES_EACH).map(|_| cx.put("")).collect::<Result<_, _>>()?;
                 cx.spawn_at(Place::Key(0), &Tail::Hold(tables))?;
@@ -88,6 +88,8 @@ pub fn table(client: &Client, name: &str, _: u64) -> Result<Option<String>, Erro
 
 /// Both clients' jobs have their holders on one worker, and are cancelled once all of those run.
 pub fn cancel(client: &Client, name: &str, _: u64) -> Result<Option<String>, Error> {
+    // By then the workers know those of the other bank, and share the puts with them.
+    sleep(Duration::from_secs(3));
     let job = client.submit(name, &Tail::Start)?;
     let holders = || -> Result<u64, Error> {
         Ok(client.jobs()?.iter().filter_map(|job| job.counters.get("holders")).sum())

@@ -147,12 +147,7 @@ impl Identity {
     }
 
     /// Saves an unsaved table once it has one of the `turns`, however long that takes.
-    pub async fn save_table(
-        self: Arc<Self>,
-        table: TableId,
-        body: Body,
-        turns: Arc<Semaphore>,
-    ) {
+    pub async fn save_table(self: Arc<Self>, table: TableId, body: Body, turns: Arc<Semaphore>) {
         let unsaved = self.keep_on_offer(table, body);
         let _turn = turns.acquire().await;
         loop {
