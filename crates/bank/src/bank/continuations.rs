@@ -44,7 +44,7 @@ impl Bank {
         let id = report.share.account();
         match self.scopes.file(report, &mut self.ledger) {
             Filed::Cancel if !self.cancelled.contains(&id) => self.cancel(id),
-            Filed::Failure(report) => self.send_home(report),
+            Filed::Failure(report) => self.send_home(*report),
             Filed::Cancel | Filed::Nothing => {}
         }
     }

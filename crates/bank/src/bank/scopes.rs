@@ -45,7 +45,7 @@ pub(super) enum Filed {
     /// The scope's other tasks are to be dropped.
     Cancel,
     /// This must go to the home of the scope's job.
-    Failure(TaskReport),
+    Failure(Box<TaskReport>),
 }
 
 /// What follows a scope whose account has closed.
@@ -145,11 +145,8 @@ impl Scopes {
 
         if scope.results.bytes() > MAX_RESULTS_BYTES || report.has_overflowed {
             scope.ending = Some(Ending::Abandoned);
-            return Filed::Failure(TaskReport::over_limit(
-                continuation,
-                Limit::ScopeResults,
-                ledger,
-            ));
+            let failure = TaskReport::over_limit(continuation, Limit::ScopeResults, ledger);
+            return Filed::Failure(Box::new(failure));
         }
         if report.ending == Some(Ending::Cancelled) { Filed::Cancel } else { Filed::Nothing }
     }
