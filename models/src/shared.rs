@@ -9,7 +9,8 @@
 //! separate them.
 //!
 //! A goal that is wanted is queued, and may be taken back from the queue at any moment until a worker
-//! starts it. That covers parking, a recall from a worker or another bank, and whatever priorities may call for.
+//! starts it. That covers whatever priorities may call for. Parking and lemmas are modelled in more
+//! [detail](Detail) on request, since together they would multiply the states.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,6 +22,8 @@ pub const RIGHT: &str = "right answers";
 pub const ONLY_RINGS: &str = "only rings are told";
 /// No goal is expanded twice while some scope outside the goals waits.
 pub const ONCE: &str = "each goal is expanded once";
+/// What rests on an unresolved wait is never passed on as final.
+pub const MARKED: &str = "provisional results say so";
 /// When nothing more can happen, the job is done.
 pub const ENDS: &str = "the job ends";
 
@@ -35,8 +38,23 @@ pub struct SharedModel {
     pub roots: u8,
     /// Whether waits are alternatives and premises, so that the first that decides cancels its scope.
     pub has_roles: bool,
+    /// What else can happen.
+    pub detail: Detail,
     /// A mistake to make on purpose.
     pub flaw: Option<Flaw>,
+}
+
+/// What is modelled beside waits and rings.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Detail {
+    /// The graph always knows what is wanted, and has every lemma at hand.
+    Nothing,
+    /// It [learns](crate::needs) late what is wanted. It recalls a goal that is not by a message, which
+    /// may come too late, and whose answer may find the goal wanted again, or dropped.
+    Parking,
+    /// A lemma goes to disk at any moment, its key is forgotten at another, and a wait for it is answered
+    /// only after a read. The whole job may be cancelled, and its lemmas stay.
+    Lemmas,
 }
 
 /// Ways to get it wrong.
@@ -68,6 +86,26 @@ pub enum Flaw {
     TakenBackCountsAsRun,
     /// A goal that has not started counts as blocked, like one that waits for its ring.
     ParkedCountsAsBlocked,
+    /// A parked goal has no part and no edge, and so is taken for finished.
+    ParkedCountsAsFinished,
+    /// The graph takes a goal for unstarted as soon as it has sent for it.
+    RecallCannotFail,
+    /// A recall takes any task of the goal, even its continuation.
+    RecallTakesContinuation,
+    /// A recalled task gives back its share of its part before the graph has it.
+    RecalledHoldsNoShare,
+    /// A recalled task is dropped if its goal is wanted again by the time it comes.
+    RecalledIsLost,
+    /// A goal whose key is still in memory is taken for unfinished.
+    TrustsStaleKey,
+    /// Only the lemmas in memory are looked up.
+    LemmaOnDiskMissed,
+    /// A lemma on disk does not say that it is provisional.
+    DiskForgetsProvisional,
+    /// A wait gives back its share of its scope while its lemma is read.
+    ReadHoldsNoShare,
+    /// The parts that the job's cancellation empties finish their goals.
+    CutShortIsLemma,
 }
 
 /// A goal of the program.
@@ -93,6 +131,8 @@ pub enum Id {
 struct Outcome {
     is_proved: bool,
     is_provisional: bool,
+    /// The truth about that, which only the check knows.
+    rests_on_ring: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -102,7 +142,11 @@ struct Node {
     /// The goals that it waits for, and the scope nested in it.
     edges: BTreeSet<Id>,
     outcome: Outcome,
+    /// What the graph believes.
+    is_wanted: bool,
     is_unstarted: bool,
+    /// Whether it has been sent for since it was last queued.
+    is_recalled: bool,
     is_cancelled: bool,
     is_dropped: bool,
 }
@@ -120,6 +164,12 @@ pub enum Work {
     Wait(Id, u8),
     /// A part of the node has closed. That of a continuation says whether it has a proof.
     Closed(Id, Option<bool>),
+    /// Asks for a goal's task, from whoever has it.
+    Recall(Id),
+    /// That task on its way back, with its share of the goal's part.
+    Unstarted(Id),
+    /// A wait whose lemma is being read, with a share of its scope.
+    Read(Id, u8),
 }
 
 /// Everything.
@@ -129,11 +179,15 @@ pub struct State {
     work: BTreeSet<Work>,
     nodes: BTreeMap<Id, Node>,
     finished: BTreeMap<u8, Outcome>,
+    on_disk: BTreeSet<u8>,
+    /// Finished goals whose keys still name the nodes that they had.
+    stale_keys: BTreeSet<u8>,
     drops: BTreeMap<u8, u8>,
     /// What the search for rings has seen so far, each at its own moment.
     seen: BTreeMap<Id, BTreeSet<Id>>,
     expanded: BTreeSet<u8>,
     broken: Option<&'static str>,
+    is_unmarked: bool,
 }
 
 /// What can happen.
@@ -147,6 +201,14 @@ pub enum Action {
     Cancel,
     /// A goal's task is taken back from the queue.
     TakeBack(u8),
+    /// The graph works out what is wanted.
+    Settle,
+    /// A lemma goes to disk.
+    Spill(u8),
+    /// A finished goal's key leaves the graph.
+    ForgetKey(u8),
+    /// The whole job is cancelled.
+    CancelJob,
 }
 
 impl State {
@@ -184,6 +246,18 @@ impl State {
         self.nodes.keys().copied().filter(|id| matches!(id, Id::Root(_)))
     }
 
+    /// The nodes that are wrong about being wanted.
+    fn unsettled(&self) -> Vec<Id> {
+        let mut wanted = reach(&self.edges(), self.roots());
+        wanted.extend(self.roots());
+        let wrong = self.nodes.iter().filter(|(id, node)| node.is_wanted != wanted.contains(id));
+        wrong.map(|(&id, _)| id).collect()
+    }
+
+    fn settle(&mut self) {
+        self.unsettled().into_iter().for_each(|id| self.node(id).is_wanted ^= true);
+    }
+
     /// Whether the node is in a ring of blocked nodes that waits for nothing outside it.
     fn is_deadlocked(&self, id: Id) -> bool {
         let edges = self.edges();
@@ -216,6 +290,8 @@ impl SharedModel {
         let holds = |other: &Work, id| match *other {
             Work::Wait(scope, _) => scope == id && !self.has(Flaw::WaitHoldsNoShare),
             Work::Lift(scope) => scope == id || parent(scope) == Some(id),
+            Work::Read(scope, _) => scope == id && !self.has(Flaw::ReadHoldsNoShare),
+            Work::Unstarted(goal) => goal == id && !self.has(Flaw::RecalledHoldsNoShare),
             _ => false,
         };
         match work {
@@ -252,19 +328,49 @@ impl SharedModel {
                     state.node(goal).edges.insert(scope);
                 }
             }
-            Work::Wait(scope, _) if state.node(scope).is_cancelled => {}
-            Work::Wait(scope, _) if state.node(scope).is_dropped => {}
-            Work::Wait(scope, goal) => match state.finished.get(&goal) {
-                Some(&outcome) => self.answer(state, scope, outcome),
-                None => {
-                    let id = state.goal(goal);
-                    state.nodes.entry(id).or_insert(Node { is_unstarted: true, ..Node::default() });
-                    state.node(scope).edges.insert(id);
+            Work::Wait(scope, _) | Work::Read(scope, _)
+                if state.nodes.get(&scope).is_none_or(|it| it.is_cancelled || it.is_dropped) => {}
+            Work::Wait(scope, goal) => self.wait(state, scope, goal),
+            Work::Read(scope, goal) => {
+                let mut outcome = state.finished[&goal];
+                outcome.is_provisional &= !self.has(Flaw::DiskForgetsProvisional);
+                self.answer(state, scope, outcome);
+            }
+            Work::Recall(id) => {
+                let is_taken = |work: &&Work| match **work {
+                    Work::Open(scope) => parent(scope) == Some(id),
+                    Work::Conclude(of, _) => of == id && self.has(Flaw::RecallTakesContinuation),
+                    _ => false,
+                };
+                if let Some(&task) = state.work.iter().find(is_taken) {
+                    state.work.remove(&task);
+                    state.work.extend([Work::Unstarted(id), Work::Closed(id, None)]);
                 }
-            },
+            }
+            Work::Unstarted(id) => {
+                if let Some(node) = state.nodes.get_mut(&id).filter(|node| !node.is_dropped) {
+                    node.is_unstarted = !(self.has(Flaw::RecalledIsLost) && node.is_wanted);
+                }
+            }
             Work::Closed(id, is_proved) => {
                 state.node(id).parts -= 1;
                 state.node(id).outcome.is_proved |= is_proved == Some(true);
+            }
+        }
+    }
+
+    fn wait(&self, state: &mut State, scope: Id, goal: u8) {
+        let (id, is_on_disk) = (state.goal(goal), state.on_disk.contains(&goal));
+        let is_missed = is_on_disk && self.has(Flaw::LemmaOnDiskMissed);
+        match state.finished.get(&goal).filter(|_| !is_missed) {
+            Some(_) if self.has(Flaw::TrustsStaleKey) && state.stale_keys.contains(&goal) => {
+                state.node(scope).edges.insert(id);
+            }
+            Some(_) if is_on_disk => _ = state.work.insert(Work::Read(scope, goal)),
+            Some(&outcome) => self.answer(state, scope, outcome),
+            None => {
+                state.nodes.entry(id).or_insert(Node { is_unstarted: true, ..Node::default() });
+                state.node(scope).edges.insert(id);
             }
         }
     }
@@ -273,6 +379,7 @@ impl SharedModel {
         let is_decisive = answer.is_proved != state.rule(scope).is_and;
         let outcome = &mut state.node(scope).outcome;
         outcome.is_provisional |= answer.is_provisional;
+        outcome.rests_on_ring |= answer.rests_on_ring;
         if is_decisive {
             outcome.is_proved = answer.is_proved;
             if self.has_roles {
@@ -304,32 +411,57 @@ impl SharedModel {
         }
     }
 
-    /// Does all that follows within the graph. Only what a root waits for, however indirectly, starts.
+    /// Does all that follows within the graph. Only what it takes for wanted starts.
     fn review(&self, state: &mut State) {
         loop {
-            let mut wanted = reach(&state.edges(), state.roots());
-            wanted.extend(state.roots());
+            if self.detail != Detail::Parking {
+                state.settle();
+            }
             let is_due = |(id, node): &(&Id, &Node)| {
-                let starts_nothing = matches!(id, Id::Goal(..)) && !node.is_unstarted;
-                let may = wanted.contains(id) || node.is_dropped || starts_nothing;
+                let is_parked = node.is_unstarted && !self.has(Flaw::ParkedCountsAsFinished);
+                let starts_nothing = matches!(id, Id::Goal(..)) && !is_parked;
+                let may = node.is_wanted || node.is_dropped || starts_nothing;
                 node.parts == 0 && node.edges.is_empty() && may
             };
-            let Some((&id, _)) = state.nodes.iter().find(is_due) else { return };
+            let Some((&id, _)) = state.nodes.iter().find(is_due) else { break };
             self.complete(state, id);
         }
+        // The graph cannot know whether a goal has started.
+        for (&id, node) in state.nodes.iter_mut().filter(|_| self.detail == Detail::Parking) {
+            let is_out = matches!(id, Id::Goal(..)) && node.parts > 0 && !node.is_unstarted;
+            if is_out && !node.is_wanted && !std::mem::replace(&mut node.is_recalled, true) {
+                state.work.insert(Work::Recall(id));
+                node.is_unstarted = self.has(Flaw::RecallCannotFail) && !node.is_dropped;
+            }
+        }
+    }
+
+    /// Drops the job's tasks, and its graph with them. What is left is its lemmas.
+    fn cancel_job(&self, state: &mut State) {
+        for work in std::mem::take(&mut state.work) {
+            if let Work::Open(Id::Scope(goal, drops)) = work
+                && self.has(Flaw::CutShortIsLemma)
+            {
+                self.perform(state, Work::Closed(Id::Goal(goal, drops), None));
+                self.review(state);
+            }
+        }
+        let (rules, finished, broken) = (state.rules.clone(), state.finished.clone(), state.broken);
+        *state = State { rules, finished, broken, ..State::default() };
     }
 
     fn complete(&self, state: &mut State, id: Id) {
         let node = state.nodes.remove(&id).expect("it was just found");
         match id {
             _ if node.is_dropped => {}
-            Id::Goal(goal, drops) if node.is_unstarted => {
-                state.nodes.insert(id, Node { parts: 1, ..Node::default() });
+            Id::Goal(goal, drops) if node.is_unstarted && node.is_wanted => {
+                state.nodes.insert(id, Node { parts: 1, is_wanted: true, ..Node::default() });
                 state.work.insert(Work::Open(Id::Scope(goal, drops)));
             }
             Id::Goal(goal, _) => {
                 self.judge(state, goal, node.outcome);
                 state.finished.insert(goal, node.outcome);
+                state.stale_keys.extend((self.detail == Detail::Lemmas).then_some(goal));
                 for waiter in Vec::from_iter(state.nodes.keys().copied()) {
                     if state.node(waiter).edges.remove(&id) {
                         self.answer(state, waiter, node.outcome);
@@ -341,6 +473,7 @@ impl SharedModel {
                 parent.edges.remove(&id);
                 parent.parts += 1;
                 parent.outcome.is_provisional |= node.outcome.is_provisional;
+                parent.outcome.rests_on_ring |= node.outcome.rests_on_ring;
                 state.work.insert(Work::Conclude(Id::Goal(goal, drops), node.outcome.is_proved));
             }
             Id::Root(goal) => {
@@ -360,6 +493,7 @@ impl SharedModel {
         if outcome.is_proved != (state.provable() >> goal & 1 == 1) && !may_miss {
             state.broken = Some(RIGHT);
         }
+        state.is_unmarked |= outcome.rests_on_ring && !outcome.is_provisional;
     }
 
     fn is_blocked(&self, state: &State, id: Id) -> bool {
@@ -415,7 +549,11 @@ impl SharedModel {
         for scope in ring.into_iter().filter(|id| !matches!(id, Id::Goal(..))) {
             state.node(scope).edges.clear();
             let is_provisional = !self.has(Flaw::UnresolvedIsFinal);
-            self.answer(state, scope, Outcome { is_proved: false, is_provisional });
+            self.answer(
+                state,
+                scope,
+                Outcome { is_proved: false, is_provisional, rests_on_ring: true },
+            );
         }
     }
 }
@@ -450,6 +588,13 @@ impl Model for SharedModel {
         }
         let queued = (0..self.goals).filter(|&goal| self.queued(state, goal).is_some());
         actions.extend(queued.map(Action::TakeBack));
+        actions.extend((!state.unsettled().is_empty()).then_some(Action::Settle));
+        if self.detail == Detail::Lemmas && !state.nodes.is_empty() {
+            let in_memory = state.finished.keys().filter(|goal| !state.on_disk.contains(goal));
+            actions.extend(in_memory.copied().map(Action::Spill));
+            actions.extend(state.stale_keys.iter().copied().map(Action::ForgetKey));
+            actions.push(Action::CancelJob);
+        }
         match unseen(state) {
             Some(id) => actions.push(Action::Look(id)),
             None if self.has(Flaw::RingsNotSought) => {}
@@ -472,6 +617,10 @@ impl Model for SharedModel {
             Action::Look(id) => self.look(&mut state, id),
             Action::TakeBack(goal) => self.take_back(&mut state, goal),
             Action::Cancel => self.cancel(&mut state, Id::Root(1)),
+            Action::Settle => state.settle(),
+            Action::Spill(goal) => _ = state.on_disk.insert(goal),
+            Action::ForgetKey(goal) => _ = state.stale_keys.remove(&goal),
+            Action::CancelJob => self.cancel_job(&mut state),
         }
         self.review(&mut state);
         Some(state)
@@ -482,9 +631,11 @@ impl Model for SharedModel {
             Property::always(RIGHT, |_, state: &State| state.broken != Some(RIGHT)),
             Property::always(ONLY_RINGS, |_, state: &State| state.broken != Some(ONLY_RINGS)),
             Property::always(ONCE, |_, state: &State| state.broken != Some(ONCE)),
+            Property::always(MARKED, |_, state: &State| !state.is_unmarked),
             Property::always(ENDS, |model: &Self, state: &State| {
                 let is_told = |&id| !model.has(Flaw::RingsNotSought) && state.is_deadlocked(id);
                 state.nodes.is_empty()
+                    || !state.unsettled().is_empty()
                     || state.work.iter().any(|&work| model.is_possible(state, work))
                     || state.nodes.keys().any(is_told)
             }),
