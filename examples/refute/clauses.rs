@@ -1,7 +1,7 @@
 //! The logic, which knows nothing of allback: splitting a set of clauses on a variable.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 /// Each clause lists literals of which one must be true. The literal -3 says that variable 3 is false.
 pub type Clauses = Vec<Vec<i32>>;
@@ -27,12 +27,17 @@ pub fn assume(clauses: &Clauses, literals: &[i32]) -> Option<Clauses> {
     if forced.is_empty() { Some(left) } else { assume(&left, &forced) }
 }
 
-/// The variables to split on, the best first: those that leave the fewest clauses either way.
-/// It tries only so many, from the first clause.
+/// The variables to split on, the best first. It looks ahead at so many, by assuming each to be true and
+/// then false. The best are those that shorten the most clauses either way, or lead to a contradiction.
 pub fn rank(clauses: &Clauses, tries: usize) -> Vec<i32> {
-    let first = clauses.iter().take(1).flatten();
-    let mut variables: Vec<_> = first.take(tries).map(|literal| literal.abs()).collect();
-    let gain = |literal| clauses.len() - assume(clauses, &[literal]).map_or(0, |left| left.len());
+    let variables = BTreeSet::from_iter(clauses.iter().flatten().map(|literal| literal.abs()));
+    let mut variables = Vec::from_iter(variables.into_iter().take(tries));
+    let before: HashSet<_> = clauses.iter().collect();
+    let gain = |literal| {
+        let Some(left) = assume(clauses, &[literal]) else { return 1_u128 << 50 };
+        let shortened = left.iter().filter(|clause| !before.contains(clause));
+        1 + shortened.map(|clause| 1 << 24_usize.saturating_sub(clause.len())).sum::<u128>()
+    };
     variables.sort_by_cached_key(|&variable| Reverse(gain(variable) * gain(-variable)));
     variables
 }

@@ -16,7 +16,7 @@ use clauses::{Plain, assume, parse, rank, statement};
 use serde::{Deserialize, Serialize};
 
 /// How many variables a goal looks at, and how many of the best it splits on.
-const TRIES: usize = 8;
+const TRIES: usize = 256;
 const WAYS: usize = 2;
 const PATIENCE: Duration = Duration::from_secs(1);
 

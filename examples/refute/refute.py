@@ -11,7 +11,7 @@ from pathlib import Path
 import allback
 
 # How many variables a goal looks at, and how many of the best it splits on.
-TRIES, WAYS = 8, 2
+TRIES, WAYS = 256, 2
 PATIENCE_S = 1
 
 
@@ -36,13 +36,16 @@ def assume(clauses, literals):
 
 
 def rank(clauses, tries):
-    """The variables to split on, the best first: those that leave the fewest clauses either way."""
+    """The variables to split on, the best first: those that shorten the most clauses either way."""
+    before = set(clauses)
 
     def gain(literal):
-        return len(clauses) - len(assume(clauses, {literal}) or [])
+        if (left := assume(clauses, {literal})) is None:
+            return 1 << 50
+        return 1 + sum(1 << max(24 - len(it), 0) for it in left if it not in before)
 
-    first = [abs(literal) for clause in clauses[:1] for literal in clause[:tries]]
-    return sorted(first, key=lambda it: -gain(it) * gain(-it))
+    variables = sorted({abs(literal) for clause in clauses for literal in clause})
+    return sorted(variables[:tries], key=lambda it: -gain(it) * gain(-it))
 
 
 def split(clauses, variable):
