@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures_util::stream::{self, FuturesUnordered, StreamExt, TryStreamExt};
 use rustc_hash::FxHashMap;
 
-use crate::{Reader, Store, StoreError};
+use crate::{Store, StoreError};
 
 /// How many questions, or reads, are under way at once.
 const AT_ONCE: usize = 64;
@@ -60,7 +60,7 @@ impl Store {
             listings.into_iter().for_each(|(table, listing)| shape.list(table, listing));
         }
         let read = async |(table, Extent { len, .. }, references)| {
-            let bytes = self.read(&Reader::default(), table, len, 0..len).await?;
+            let bytes = self.read_once(table, len).await?;
             Ok(Nested { bytes, references })
         };
         stream::iter(shape.tables).map(read).buffered(AT_ONCE).try_collect().await

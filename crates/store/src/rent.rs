@@ -124,7 +124,7 @@ async fn fetch_batches(node: Arc<StoreState>, table: TableId, len: u64) {
 }
 
 /// Gets every one of `ranges`: from this node's disk, or else from any saved copy.
-async fn fetch(
+pub(crate) async fn fetch(
     node: &StoreState,
     (table, len): (TableId, u64),
     ranges: &[Range<usize>],

@@ -280,6 +280,16 @@ impl Store {
         Ok(excerpt.into_bytes())
     }
 
+    /// To make room for a copy of a small table in the machine's cache costs more than to fetch it.
+    pub(crate) async fn read_once(&self, table: TableId, len: u64) -> Result<Bytes, StoreError> {
+        if !(1..=CHUNK_BYTES as u64).contains(&len) {
+            return self.read(&Reader::default(), table, len, 0..len).await;
+        }
+        let (node, whole) = (self.node.clone(), 0..len as usize);
+        let fetch = async move { rent::fetch(&node, (table, len), &[whole]).await };
+        Ok(self.thread.run(fetch).await?.remove(0).bytes)
+    }
+
     /// Notes that `reader` reads part of a table. One that this machine could never buy does not
     /// count, since its readers are as well off anywhere.
     pub fn note_read(&self, reader: &mut Reader, table: TableId, len: u64) {
