@@ -22,7 +22,8 @@ use super::task_report::{Ending, Failure, TaskReport};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Scopes {
-    open: BTreeMap<ScopeId, Scope>,
+    /// In boxes, since the tree moves its values about at every change.
+    open: BTreeMap<ScopeId, Box<Scope>>,
     /// Each scope that has a continuation, under that task's job and under its scope.
     within: BTreeSet<(AccountId, ScopeId)>,
     /// Of the scopes that have a continuation.
@@ -125,7 +126,7 @@ impl Scopes {
         if let Some(continuation) = &scope.continuation {
             self.sizes.add(memory_size(continuation, scope.results.bytes()));
         }
-        self.open.insert(id, scope);
+        self.open.insert(id, scope.into());
     }
 
     /// Files a report's contents, and only then takes its share back.
@@ -199,7 +200,7 @@ impl Scopes {
     /// Gives up a scope, with its continuation and results.
     pub fn remove(&mut self, id: ScopeId) -> Option<Scope> {
         let continuation = self.take_continuation(id);
-        Some(Scope { continuation, ..self.open.remove(&id)? })
+        Some(Scope { continuation, ..*self.open.remove(&id)? })
     }
 
     pub fn contains(&self, scope: ScopeId) -> bool {

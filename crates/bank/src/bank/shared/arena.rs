@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 const PAGE: usize = 1024;
 
 /// Names a value until it is removed. After that it may name another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(super) struct Key(NonZeroU32);
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 
 use allback_protocol::task::Label;
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::nodes::NodeId;
@@ -26,7 +27,7 @@ pub(super) struct ReadyGoals {
     /// These were put in the queue. A worker may have had them since.
     queued: BTreeMap<ReadyKey, Label>,
     /// These have left the queue, and may or may not have started.
-    handed_out: BTreeMap<ReadyKey, Label>,
+    handed_out: FxHashMap<ReadyKey, Label>,
 }
 
 /// What would bring the queue closer to having the best goals.
@@ -54,7 +55,7 @@ impl ReadyGoals {
     }
 
     pub fn note_queued(&mut self, ticket: ReadyKey, label: Label) {
-        self.remove(ticket);
+        self.held_bytes -= self.held.remove(&ticket).expect("it was held");
         self.queued.insert(ticket, label);
     }
 
@@ -64,8 +65,10 @@ impl ReadyGoals {
 
     /// Gives the label under which the goal's task was queued, if it was.
     pub fn remove(&mut self, ticket: ReadyKey) -> Option<Label> {
-        self.held_bytes -= self.held.remove(&ticket).unwrap_or(0);
-        self.queued.remove(&ticket).or_else(|| self.handed_out.remove(&ticket))
+        self.handed_out.remove(&ticket).or_else(|| {
+            self.held_bytes -= self.held.remove(&ticket).unwrap_or(0);
+            self.queued.remove(&ticket)
+        })
     }
 
     pub fn next_move(&self) -> Option<Move> {
@@ -87,7 +90,7 @@ impl ReadyGoals {
     /// Forgets a little of a graph that is ending.
     pub fn forget_some(&mut self) {
         self.held.pop_last();
-        self.handed_out.pop_last();
+        self.handed_out = FxHashMap::default();
         self.queued.pop_last();
     }
 
