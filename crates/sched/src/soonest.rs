@@ -166,8 +166,10 @@ impl Policy for Soonest {
         }
     }
 
+    /// A best-first search commits sooner, but needs its stock all the same: with a shorter one it ran
+    /// more poor tasks, not fewer (journal/lemmas.md).
     fn horizon(&self, here: &Situation) -> Duration {
-        2 * longest_interval(here)
+        2 * longest_interval(here).max(LAZY)
     }
 }
 
@@ -182,8 +184,8 @@ fn long_queue(here: &Situation) -> usize {
     4 * here.tasks.slots() as usize
 }
 
-/// In such a search, a task that is committed late, or that is stocked here for long, lets worse ones
-/// run in the meantime on all the other workers.
+/// In such a search, a task that is committed late lets worse ones run in the meantime on all the
+/// other workers.
 fn is_best_first(here: &Situation) -> bool {
     !here.tasks.is_tiny() && here.queue.is_ranked()
 }
