@@ -34,6 +34,11 @@ pub(super) struct Burst {
 }
 
 impl Burst {
+    /// The run of a thread that is inside a task.
+    pub fn running(&self) -> &Run {
+        self.run.as_ref().expect("a context is lent only to a run")
+    }
+
     /// The thread takes on `run`. Its descendants may follow it if `ancestor`, its label, is given.
     pub fn begin(&mut self, run: Run, ancestor: Option<Label>) {
         (self.run, self.ancestor, self.done_bytes) = (Some(run), ancestor, 0);

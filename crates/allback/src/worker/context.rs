@@ -18,10 +18,10 @@ use rustc_hash::FxHashMap;
 use serde::Serialize;
 
 use super::burst::BurstLock;
-use super::fetching::{await_save, run};
 use super::kinds::{Kinds, Spawned};
 use super::spending::Spending;
 use super::stack::{FULL_BYTES, Stack};
+use super::stubs::await_save;
 use crate::error::check_name;
 use crate::node::{Identity, NewTable};
 use crate::table::take_largest_encoded;
@@ -285,7 +285,7 @@ impl Context {
         self.with_own_run(|_, _, _| ());
         let (burst, mut effects) = (self.burst.clone(), std::mem::take(&mut self.effects));
         let sent = self.out_of_slot(|node, _, _| {
-            node.ask(|worker, now| worker.send_ahead(run(&burst.lock()), &mut effects, now))
+            node.ask(|worker, now| worker.send_ahead(burst.lock().running(), &mut effects, now))
         });
         self.effects = effects;
         sent.map(drop)

@@ -6,11 +6,10 @@ use std::time::Duration;
 
 use allback_protocol::tables::Access;
 use allback_store::{Mapped, Reader};
-use allback_worker::{Handle, Run};
 use bytes::Bytes;
 
-use super::burst::{Burst, BurstLock};
 use super::context::Context;
+use super::stubs::await_save;
 use crate::node::Identity;
 use crate::{Error, TableRef};
 
@@ -49,7 +48,7 @@ impl Context {
             let mut burst = self.burst.lock();
             burst.harvest(&mut state.worker, now);
             let may_leave = may_leave && state.worker.unsaved_body(&table.handle).is_none();
-            let has_left = may_leave && state.worker.follow_table(run(&burst), access, now);
+            let has_left = may_leave && state.worker.follow_table(burst.running(), access, now);
             state.worker.note_mapped(&self.label, Some(access));
             has_left
         });
@@ -94,7 +93,7 @@ impl Context {
             transfer(node, reader, &|| {
                 if handle.may_be_unsaved() {
                     node.with(|state, now| {
-                        state.worker.watch_stub(run(&burst.lock()), handle, now)
+                        state.worker.watch_stub(burst.lock().running(), handle, now)
                     });
                 }
                 is_wanted()
@@ -136,24 +135,4 @@ impl Context {
         }
         self.watch(result)
     }
-}
-
-/// Waits until `table` is no stub, or the task `can_go_on` with it anyway.
-pub(super) fn await_save(
-    identity: &Arc<Identity>,
-    burst: &BurstLock,
-    table: &Handle,
-    can_go_on: impl Fn() -> Result<bool, Error>,
-) -> Result<(), Error> {
-    identity.check(std::slice::from_ref(table))?;
-    let is_stub =
-        || table.may_be_unsaved() && identity.with(|state, _| state.worker.is_stub(table));
-    while is_stub() && !can_go_on()? {
-        identity.ask(|worker, now| worker.await_save(run(&burst.lock()), table, now))?;
-    }
-    Ok(())
-}
-
-pub(super) fn run(burst: &Burst) -> &Run {
-    burst.run.as_ref().expect("a context is lent only to a run")
 }

@@ -26,6 +26,7 @@ mod scope;
 mod shared;
 mod spending;
 mod stack;
+mod stubs;
 mod time_limit;
 
 use std::convert::Infallible;

@@ -6,7 +6,7 @@ use allback_store::TableBytes;
 use allback_worker::Handle;
 
 use super::context::Context;
-use super::fetching::await_save;
+use super::stubs::await_save;
 use crate::node::{NewTable, Putting};
 use crate::{Error, TableRef};
 
