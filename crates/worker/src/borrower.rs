@@ -144,7 +144,7 @@ impl Borrower {
         let is_plain =
             |table: &_| unsaved_tables.iter().all(|unsaved_table| unsaved_table.table != *table);
         tasks.tables.note_saved(tables.iter().copied().filter(is_plain));
-        let reached = tasks.tables.unpack(unsaved_tables, &tables, now);
+        let reached = tasks.tables.unpack(unsaved_tables, &tables, epochs.floor, now);
         let borrowed = tasks.tables.borrow(&tables);
         let call =
             Call { label, place, tables: borrowed.clone(), payload: Payload::from_slice(payload) };

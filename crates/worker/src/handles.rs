@@ -226,6 +226,7 @@ impl Tables {
         &mut self,
         unsaved_tables: Vec<SentTable>,
         tables: &[TableId],
+        floor: Epoch,
         now: Time,
     ) -> Handles {
         let mut reached = Handles::new();
@@ -249,7 +250,7 @@ impl Tables {
                 SentContents::Stub(saver, listing) => {
                     let inner = listing.map(reach);
                     is_new.then(|| {
-                        self.unsaved_tables.insert_stub(handle.clone(), saver, inner, now)
+                        self.unsaved_tables.insert_stub(handle.clone(), saver, inner, floor, now)
                     });
                 }
             }

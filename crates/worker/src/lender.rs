@@ -240,7 +240,7 @@ impl Lender {
             tasks.renew(tasks[at].speculation, *claim, &task.tables, halts_at, now);
         }
         let (mut next, epoch) = (Vec::new(), owned.epoch.min(back.epoch));
-        for (loan, borrower, at) in tasks.take_return(at, back, now) {
+        for (loan, borrower, at) in tasks.take_return(at, back, floor, now) {
             self.own(loan, Owned { at, borrower, epoch, due_at: due_at.max(now), ..owned });
             next.extend(self.early.remove(&loan).map(|(_, datagram)| datagram));
         }

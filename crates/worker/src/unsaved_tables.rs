@@ -66,8 +66,6 @@ pub(crate) struct UnsavedTables {
     backlogs: BTreeMap<BankId, Backlog>,
     /// Those whose saving has yet to be begun.
     to_save: Vec<u64>,
-    /// The oldest epoch from which the worker takes loans.
-    pub floor: Epoch,
     /// The last that it promised to save, and dropped because a table in it was lost.
     last_broken: u64,
     /// What to tell the workers that have asked.
@@ -82,8 +80,9 @@ pub(crate) struct UnsavedTable {
     /// When it came, or when it was found to need saving.
     since: Time,
     needs_saving: bool,
-    /// The worker's floor when it came, and for how many reviews its saver has been gone or without it.
-    floor: Epoch,
+    /// If it came as a stub: the oldest epoch from which the worker took loans then.
+    floor: Option<Epoch>,
+    /// For how many reviews its saver has been gone or without it.
     orphaned: u8,
     /// Whether it, or a table in it, will probably never be saved. No promise rests on that guess.
     is_lost: bool,
@@ -145,7 +144,7 @@ impl UnsavedTables {
             if references.is_empty() { SaveProgress::Done } else { SaveProgress::NotBegun };
         let whole =
             Whole { body, load, copies: SaveProgress::NotBegun, listing, promised_to: None };
-        self.add(handle, Form::Whole(whole), Some(references), now);
+        self.add(handle, Form::Whole(whole), Some(references), None, now);
     }
 
     pub fn insert_stub(
@@ -153,10 +152,11 @@ impl UnsavedTables {
         handle: Handle,
         saver: Saver,
         references: Option<References>,
+        floor: Epoch,
         now: Time,
     ) {
         let stub = Form::Stub { saver: saver.into(), silences: 0, came_in_return: false };
-        self.add(handle, stub, references, now);
+        self.add(handle, stub, references, Some(floor), now);
     }
 
     pub fn get(&self, handle: &Handle) -> Option<&UnsavedTable> {
@@ -349,7 +349,7 @@ impl UnsavedTables {
     /// The worker can ask for no shares of the tables inside such a stub. If its saver is lost, only
     /// the epoch keeps them. So that is not cleared until the stub is saved or dropped.
     pub fn oldest_epoch(&self) -> Option<Epoch> {
-        self.unlisted().map(|unsaved_table| unsaved_table.floor).min()
+        self.unlisted().filter_map(|unsaved_table| unsaved_table.floor).min()
     }
 
     /// Whether such a stub has outlived its saver for too long. Only leaving gets rid of it.
@@ -525,7 +525,14 @@ impl UnsavedTables {
         self.get(table).is_some_and(|unsaved_table| unsaved_table.is_lost)
     }
 
-    fn add(&mut self, handle: Handle, form: Form, references: Option<References>, now: Time) {
+    fn add(
+        &mut self,
+        handle: Handle,
+        form: Form,
+        references: Option<References>,
+        floor: Option<Epoch>,
+        now: Time,
+    ) {
         self.serial += 1;
         handle.set_unsaved_table(Some(self.serial));
         let unsaved_table = UnsavedTable {
@@ -534,7 +541,7 @@ impl UnsavedTables {
             form,
             since: now,
             needs_saving: false,
-            floor: self.floor,
+            floor,
             orphaned: 0,
             is_lost: false,
         };

@@ -1,7 +1,7 @@
 //! How tasks enter and leave [speculations](crate::speculation).
 
 use allback_protocol::link::Time;
-use allback_protocol::loan::{LoanId, MAX_SENT_TABLES_BYTES, Return};
+use allback_protocol::loan::{Epoch, LoanId, MAX_SENT_TABLES_BYTES, Return};
 use allback_protocol::task::{Delivery, Place, Spawn, Tally};
 use allback_protocol::{TableId, TaskId, WorkerId};
 use rustc_hash::FxHashMap;
@@ -311,12 +311,14 @@ impl Tasks {
         &mut self,
         at: usize,
         mut back: Return,
+        floor: Epoch,
         now: Time,
     ) -> Vec<(LoanId, WorkerId, usize)> {
         let (job, carried) = (self.held[at].call.label.job, self.held[at].call.tables.clone());
         let is_new = |table: &TableId| carried.iter().all(|it| it.table() != *table);
         let new: Vec<_> = back.tables().filter(is_new).collect();
-        let reached = self.tables.unpack(std::mem::take(&mut back.unsaved_tables), &new, now);
+        let reached =
+            self.tables.unpack(std::mem::take(&mut back.unsaved_tables), &new, floor, now);
         self.tables.unsaved_tables.set_returned(&reached, true);
         let mut handles = FxHashMap::default();
         handles.extend(carried.iter().chain(&reached).map(|it| (it.table(), it.clone())));
@@ -449,7 +451,7 @@ mod tests {
         let (lent, child) = (call([tasks.tables.keep(OUTER)]), call([]));
         let at = tasks.bear(lent, State::Lent(LOAN), speculation);
         let child = Spawn { tables: [INNER].into_iter().collect(), ..child.spawn() };
-        tasks.take_return(at, Return::refusing(LOAN, 3, child), NOW);
+        tasks.take_return(at, Return::refusing(LOAN, 3, child), 0, NOW);
     }
 
     #[test]
@@ -498,7 +500,7 @@ mod tests {
         let references = vec![(INNER, Default::default())];
         back.unsaved_tables
             .push(SentTable { table: OUTER, contents: SentContents::Whole(EMPTY, references) });
-        tasks.take_return(at, back, NOW);
+        tasks.take_return(at, back, 0, NOW);
         tasks.drop_speculations(vec![speculation]);
         assert_eq!(tasks.changes.held_back, [INNER]);
     }

@@ -93,7 +93,6 @@ impl Worker {
         self.lender.resume(&mut self.tasks, self.borrower.floor(), now);
         self.lender.handle_timeout(&mut self.tasks, &mut self.fleet, me, now);
         self.borrower.handle_timeout(&mut self.fleet, now);
-        self.tasks.tables.unsaved_tables.floor = self.borrower.floor();
         self.settle_loans(now);
         self.borrower.clear_epochs(&self.tasks, &self.fleet);
     }
