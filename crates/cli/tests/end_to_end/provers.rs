@@ -57,7 +57,7 @@ fn the_c_example_counts_queens_while_workers_are_killed() {
     let job = submit(&client, "board", "15");
     eventually("the search is under way", || job.status().unwrap().tally.finished > 1000);
     up.pids("worker").iter().take(2).for_each(|&pid| signal(pid, libc::SIGKILL));
-    let status = done(&job);
+    let status = done_without_a_stall(&job);
     assert_eq!(status.counters["solutions"], 2_279_184);
     assert!(status.tally.requeued > 0, "the kills came too late");
     up.expect_no_tables(&client);
