@@ -84,6 +84,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 
 - [A model of credit](credit-model.md), with commits and fencing, on every schedule.
 - [The black-box check](black-box-check.md): the promises from outside, and where the check itself was wrong.
+- [Mutants](mutants.md): what the tests of `credit` missed.
 - [The shape of `search`](search-workload.md), the main benchmark.
 - [A benchmark that cannot be fitted](shapes.md): how `shapes` is scaled and bounded, and its first figures.
 - [The baseline](baseline.md): the first version that ran every workload, and its figures.
@@ -132,4 +133,5 @@ Each says what happened, what found it, and what fixed it.
 - [A borrowed task ran anew, though nothing had failed](bugs/claim-to-a-bank-without-workers.md).
 - [Tasks waited for ever on a worker that was cut off from other workers](bugs/tasks-waited-on-a-half-cut-worker.md).
 - [A worker that was short of cores started a thread for every slot](bugs/threads-for-want-of-cores.md).
+- [A line of nested tables crawled when the banks' disks were slow](bugs/ids-ran-out-on-slow-disks.md).
 - [A table inside a kept stub was freed](bugs/unlisted-stub.md).

@@ -27,6 +27,13 @@ functions: a storm of 60 faults on up to 7 replicas, 1 to 45 simulated seconds, 
 **What it cost.** The roll call (`replica-restart.md`) reaches into `raft`'s public fields to make a leader and to
 replace its first entry. That ties us to this version, which has stood still for years.
 
+**Which parts are ours.** `raft` decides terms, votes, log matching and the commit index. The timers, the roll call, resignation and hand-over, the moving of snapshots, the choice of
+who gets a seat, and the log on disk are ours.
+
+**A fix that it lacks.** Upstream's ["next index shall be larger than match index"](https://github.com/tikv/raft-rs/issues/555) is about a refusal that overtakes a later acceptance. The leader then sends
+again what the follower already has. That costs bytes and not safety, since the commit index rests only on what has matched, which a refusal never lowers. Here a follower's answers share one ordered link, so only a
+link that is being replaced could reorder them. We asserted the invariant after every message in 6,000 storms, and it held. Only garbled frames broke it, and those crash no replica. We have not gone through upstream's other changes since 0.7.
+
 **Elections.** Each pair of replicas has a second link for entries and snapshots, so heartbeats never queue behind
 them. A follower gives up on a leader when its links close, or after 500 ms of silence. It then stood after a random
 20 to 220 ms, which sometimes split the vote (`bugs/split-vote.md`); now followers take turns by seat. On loopback, a
