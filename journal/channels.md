@@ -58,8 +58,9 @@ could not help. It let 32 MiB queue up whatever the link, and did nothing about 
 | Have `emit` wait for room, and send nothing before the run's end. | A run with more than the link carries in 5 s would still be late. Not built. |
 | **Send results ahead, and have `emit` wait until they fit in the channel.** | Chosen. The wait moves into the run, where the promise allows it. |
 
-Such results [wait at the first bank](../crates/bank/src/bank/early_results.rs) for word of how their run has ended. They count only if its last part says so, because a task also finishes when its run is replaced
+Such results [wait at the first bank](../crates/bank/src/bank/early_results.rs) for word of how their run has ended. They count only if a commit confirms them, because a task also finishes when its run is replaced
 for lack of time. That word holds a share: otherwise a write-off could lose it and leave the job done without them. A run sends ahead at 64 KiB, and then at a sixteenth of what it has sent, up to 512 KiB.
+The cost is a round trip to the bank for each of those, out of the slot.
 
 | after the last task | before | after |
 |---|---|---|

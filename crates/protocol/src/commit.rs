@@ -22,6 +22,9 @@ use crate::{AccountId, BankId, JobId, TableId, TaskId};
 pub struct Commit<'a> {
     /// Logged tasks that ended for good. What they staged is released.
     pub finished: Vec<TaskId>,
+    /// Tasks whose runs have sent results ahead, and returned. Finishing does not say that: a task also
+    /// finishes when its run is replaced for lack of time.
+    pub confirmed: Vec<TaskId>,
     /// New tasks that stay on this worker. They take the next [`TaskId::local`] numbers.
     #[serde(borrow)]
     pub logged: Vec<Spawn<'a>>,
@@ -109,20 +112,8 @@ pub struct Part<'a> {
     pub children: Vec<Spawn<'a>>,
     /// Its results.
     pub outputs: Vec<Output>,
-    /// Where those wait until they count.
-    pub dispatch: Dispatch,
-}
-
-/// What a bank does with the results in a [`Part`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Dispatch {
-    /// It keeps them until the task finishes.
-    Keep,
-    /// It sends them ahead to the job's home, while the run goes on.
-    Ahead,
-    /// The same, but the run has returned. Without such a part, none that went ahead ever count:
-    /// a task also finishes when its run is replaced for lack of time.
-    Last,
+    /// Whether those go ahead to the job's home. They then count only if the run is [confirmed](Commit::confirmed).
+    pub goes_ahead: bool,
 }
 
 /// How much work a worker can use.

@@ -18,6 +18,8 @@ const FULL_SPAWNS: usize = 24 << 10;
 #[derive(Default)]
 pub(crate) struct Changes {
     pub finished: Vec<TaskId>,
+    /// Those whose results that went ahead are to count. They finish in this commit, unless they are held.
+    pub confirmed: Vec<TaskId>,
     /// Where in `held` tasks were born. Many have ended since, and others may have their places.
     pub born: Vec<usize>,
     pub sent: Vec<Sent>,

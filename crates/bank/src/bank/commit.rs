@@ -2,7 +2,7 @@
 
 use allback_catalog::Change;
 use allback_credit::{Ledger, Pool};
-use allback_protocol::commit::{Commit, Dispatch, Part, Report};
+use allback_protocol::commit::{Commit, Part, Report};
 use allback_protocol::credential::Role;
 use allback_protocol::limits::{Limit, MAX_FLUSHES};
 use allback_protocol::loan::Claim;
@@ -88,6 +88,9 @@ impl Bank {
             pool.deposit(ledger, share);
         }
         let (mut reports, mut jobs_of_scopes) = (Vec::new(), FxHashMap::default());
+        for id in &commit.confirmed {
+            identity.staged.entry(*id).and_modify(|staged| staged.set_counts(true));
+        }
         for id in commit.finished {
             let Some(mut task) = identity.tasks.remove(id) else { continue };
             jobs_of_scopes.extend(task.scope().map(|scope| (scope, task.job())));
@@ -183,19 +186,19 @@ fn stage(
     pool: &mut Pool,
     ledger: &mut Ledger,
 ) -> Option<TaskReport> {
-    let Part { parent, account, children, outputs, dispatch } = part;
+    let Part { parent, account, children, outputs, goes_ahead } = part;
     let task = identity.tasks.get_mut(&parent).expect("vetting has found it");
     let (job, run) = (task.job(), (born, parent));
     let staged = identity.staged.entry(parent).or_default();
     staged.children.push(ChildBatch::accept(&children, born, now, pool, ledger));
     let report = (!outputs.is_empty()).then(|| Report { outputs, ..Report::empty(account) });
     let results = report.map(|report| TaskReport::accept(report, job, pool, ledger));
-    if dispatch == Dispatch::Keep {
+    if !goes_ahead {
         staged.reports.extend(results);
         return None;
     }
     let end = staged.end.get_or_insert_with(|| TaskReport::empty(ledger.split(&mut task.job)));
-    end.early = Some(Early::End { run, counts: dispatch == Dispatch::Last });
+    end.early = Some(Early::End { run, counts: false });
     Some(TaskReport { early: Some(Early::Results(run)), ..results? })
 }
 

@@ -76,6 +76,15 @@ pub(super) struct Staged {
     pub end: Option<TaskReport>,
 }
 
+impl Staged {
+    /// Decides whether the results that went ahead are to count.
+    pub fn set_counts(&mut self, decision: bool) {
+        if let Some(TaskReport { early: Some(Early::End { counts, .. }), .. }) = &mut self.end {
+            *counts = decision;
+        }
+    }
+}
+
 /// Where an identity has a share of an account, from which another can be split.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum ShareSource {
@@ -275,10 +284,9 @@ impl Identity {
 
     /// Takes a task back unfinished, and undoes what its run staged.
     pub(super) fn take_back(&mut self, id: TaskId, deferred: &mut DeferredWork) -> Option<Task> {
-        if let Some(Staged { children, reports, mut end }) = self.staged.remove(&id) {
-            if let Some(TaskReport { early: Some(Early::End { counts, .. }), .. }) = &mut end {
-                *counts = false;
-            }
+        if let Some(mut staged) = self.staged.remove(&id) {
+            staged.set_counts(false);
+            let Staged { children, reports, end } = staged;
             deferred.add(end.map(Deferred::Send));
             let children = children.into_iter().map(Deferred::Discard);
             deferred.add(children.chain(reports.into_iter().map(Deferred::Undo)));

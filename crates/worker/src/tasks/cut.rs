@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::mem;
 
-use allback_protocol::commit::{Commit, Dispatch, Part};
+use allback_protocol::commit::{Commit, Part};
 use allback_protocol::limits::MAX_COMMIT_BYTES;
 use allback_protocol::{TaskId, codec};
 use allback_sched::Outlets;
@@ -38,7 +38,7 @@ struct Taken {
     parent: usize,
     children: Vec<Call>,
     emitted: Vec<Emitted>,
-    dispatch: Dispatch,
+    goes_ahead: bool,
 }
 
 impl Tasks {
@@ -48,6 +48,7 @@ impl Tasks {
         let later = self.changes.split_off_excess(|at| ending_bytes(&self.held[at].call));
         let Changes {
             finished,
+            confirmed,
             born,
             sent,
             claimed,
@@ -71,8 +72,8 @@ impl Tasks {
             Then::Resume(_) | Then::Finish(_) => None,
         });
         let tickets = ends.iter().filter_map(|(_, then)| then.ticket()).collect();
-        let staged = parts.iter_mut().map(|Taken { parent, children, emitted, dispatch }| Part {
-            dispatch: *dispatch,
+        let staged = parts.iter_mut().map(|Taken { parent, children, emitted, goes_ahead }| Part {
+            goes_ahead: *goes_ahead,
             parent: self.id(*parent),
             account: self.held[*parent].call.label.recipient(),
             children: children.iter().map(Call::spawn).collect(),
@@ -80,6 +81,7 @@ impl Tasks {
         });
         let commit = Commit {
             finished,
+            confirmed,
             logged: logged.iter().map(|&at| self.held[at].call.spawn()).collect(),
             sent: sent.iter().map(Sent::spawn).collect(),
             claimed: claimed.iter().map(|(claim, task)| (*claim, task.spawn())).collect(),
@@ -146,8 +148,8 @@ impl Tasks {
             let mut staging = self.staging.remove(next).expect("it was just found");
             let children = take_while_room(&mut staging.children, &mut room, Call::bytes);
             let emitted = take_while_room(&mut staging.emitted, &mut room, Emitted::bytes);
-            let dispatch = staging.then.dispatch();
-            parts.push(Taken { parent: staging.parent, children, emitted, dispatch });
+            let goes_ahead = staging.then.sends_ahead();
+            parts.push(Taken { parent: staging.parent, children, emitted, goes_ahead });
             if staging.children.is_empty() && staging.emitted.is_empty() {
                 // Its end goes into the next commit, which must have room for that too.
                 let counters = match &staging.then {

@@ -14,7 +14,6 @@ mod tests;
 use std::collections::{BinaryHeap, VecDeque};
 use std::ops::Index;
 
-use allback_protocol::commit::Dispatch;
 use allback_protocol::kind::TaskTypes;
 use allback_protocol::link::Time;
 use allback_protocol::loan::LoanId;
@@ -155,11 +154,12 @@ impl Then {
         }
     }
 
-    pub fn dispatch(&self) -> Dispatch {
+    /// Whether the results go to their job's home at once. A run's last ones must follow its first.
+    pub fn sends_ahead(&self) -> bool {
         match self {
-            Then::Resume(_) => Dispatch::Ahead,
-            Then::Finish(rest) if rest.has_sent_ahead => Dispatch::Last,
-            Then::Finish(_) | Then::Flush(..) => Dispatch::Keep,
+            Then::Flush(..) => false,
+            Then::Resume(_) => true,
+            Then::Finish(rest) => rest.has_sent_ahead,
         }
     }
 }
@@ -438,7 +438,9 @@ impl Tasks {
             Some(speculation) => speculation.changes.bytes + effects.bytes() <= CLAIM_BYTES,
             None => effects.bytes() <= STAGE_BYTES && !self.changes.is_full(),
         };
-        if fits && !effects.has_sent_ahead && !self.holds.has_postponed(at) {
+        // Results in the finishing commit would overtake those that went ahead.
+        let fits = fits && (!effects.has_sent_ahead || effects.emitted.is_empty());
+        if fits && !self.holds.has_postponed(at) {
             self.hold_for(at, effects.tables(), now);
             self.finish(at, effects, to);
         } else {
@@ -461,6 +463,9 @@ impl Tasks {
 
     /// A task and its effects go into the same commit. That is what makes counts exact.
     pub fn finish(&mut self, at: usize, effects: &mut Effects, mut outlets: Outlets) {
+        if effects.has_sent_ahead {
+            self.changes.confirmed.extend(self.held[at].id);
+        }
         if !effects.children.is_empty() || !effects.emitted.is_empty() {
             self.note_prolific(at);
         }
