@@ -47,6 +47,8 @@ pub const QUICK: &[Scenario] = &[
 /// The rest of a full run, longest first.
 #[rustfmt::skip]
 pub const FULL: &[Scenario] = &[
+    // On a busy machine it takes eight minutes to save a million tables.
+    scenario("tail-cancel", Layout { slots: 128, ..mix(Mix::ManyTables) }, 1, &[Calm(300_000), CalmUntilTried]),
     scenario("long-cuts", USUAL, 1, &[Cut(Machines(0), 65_000), Split(Bank, OtherBanks, 65_000)]),
     scenario("long-one-way", USUAL, 1, &[Deaf(BankAndWorkers, 65_000), Mute(Machines(0), 65_000)]),
     scenario("long-flap-and-pause", USUAL, 1, &[Flap(Machines(0), 65_000), Pause(Machines(0), 65_000)]),
@@ -233,7 +235,6 @@ pub const FULL: &[Scenario] = &[
     scenario("floods-outage", mix(Mix::Floods), 1, &[PileUp(20_000, 100), Calm(10_000)]),
     scenario("tail-results", mix(Mix::LargeResults), 1, &[Narrow(200), CalmUntilTried]),
     scenario("tail-put", mix(Mix::LargePut), 1, &[NarrowWorkers(80), CalmUntilTried]),
-    scenario("tail-cancel", Layout { slots: 128, ..mix(Mix::ManyTables) }, 1, &[CalmUntilTried]),
     scenario("pace-deserted", Layout { slots: 2, ..mix(Mix::Deserted) }, 1, &[Calm(3_000), Desert]),
     scenario("pace-nameless", mix(Mix::Nameless), 1, &[NoNames(WITHOUT_NAMES_MS), CalmUntilTried]),
     scenario("last-words", SHORT, 1, &[LastWords(5_000), LastWords(5_600), LastWords(6_200), LastWords(6_800), LastWords(7_400)]),
