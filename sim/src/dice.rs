@@ -31,7 +31,7 @@ impl Dice {
 
 impl Policy for Dice {
     fn pick(&mut self, _: JobId, _: &Situation) -> End {
-        pick(&mut self.rng, &[End::Next, End::Last(0), End::Worst])
+        pick(&mut self.rng, &[End::Next, End::Last, End::Worst])
     }
 
     fn outlets(&mut self, _: &Label, _: usize, _: &Situation, _: Time) -> Outlets {

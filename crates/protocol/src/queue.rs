@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::pack::{MAX_LOOSE, Pack, Pile};
 use crate::summary::{JobSummary, MAX_JOBS, QueueSummary};
-use crate::task::Label;
+use crate::task::{Family, Label};
 use crate::{JobId, ScopeId};
 
 /// Waiting tasks. Jobs take turns; within a job it is highest priority first, then deepest first.
@@ -22,6 +22,8 @@ pub struct Queue<T> {
     /// The job that was served last.
     turn: Option<JobId>,
     len: usize,
+    /// Whether each family has levels of its own. Only a worker chooses among them.
+    by_family: bool,
     /// An emptied level, kept so that a chain does not allocate at every step.
     #[serde(skip, default = "Pile::default")]
     spare: Pile<T>,
@@ -32,29 +34,52 @@ pub struct Queue<T> {
 const HUGE: usize = 1 << 18;
 const MAX_LOOSE_IF_HUGE: usize = 32;
 
-/// One job's tasks by priority, depth and scope. No level is empty.
-type Levels<T> = BTreeMap<(i32, u32, Option<ScopeId>), Pile<T>>;
+/// One job's tasks. No level is empty.
+type Levels<T> = BTreeMap<Level, Pile<T>>;
+
+/// What the tasks of a job that wait together have in common. The greatest level comes first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "they are as in a label")]
+pub struct Level {
+    pub priority: i32,
+    pub depth: u32,
+    pub scope: Option<ScopeId>,
+    pub family: Family,
+}
 
 /// Which of a job's tasks to take.
 #[derive(Clone, Copy)]
 pub enum End {
     /// The newest of the deepest of the highest priority.
     Next,
-    /// The oldest of the shallowest of the highest priority, from this depth on.
-    Last(u32),
+    /// The oldest of the shallowest of the highest priority.
+    Last,
     /// The oldest of the shallowest of the lowest priority.
     Worst,
-    /// The newest of this priority, depth and scope.
-    Level(i32, u32, Option<ScopeId>),
+    /// The newest of this level.
+    Newest(Level),
+    /// The oldest of this level.
+    Oldest(Level),
 }
 
 impl<T> Default for Queue<T> {
     fn default() -> Self {
-        Queue { jobs: BTreeMap::new(), turn: None, len: 0, spare: Pile::default() }
+        Queue {
+            jobs: BTreeMap::new(),
+            turn: None,
+            len: 0,
+            by_family: false,
+            spare: Pile::default(),
+        }
     }
 }
 
 impl<T: Serialize + DeserializeOwned> Queue<T> {
+    /// An empty queue that keeps families apart.
+    pub fn by_family() -> Self {
+        Queue { by_family: true, ..Queue::default() }
+    }
+
     /// Adds a task.
     pub fn push(&mut self, label: &Label, task: T) {
         let most_loose = if self.len < HUGE { MAX_LOOSE } else { MAX_LOOSE_IF_HUGE };
@@ -84,12 +109,12 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
     /// Takes the task that is best given away.
     pub fn pop_last(&mut self) -> Option<T> {
         let job = self.take_turn()?;
-        self.pop(job, End::Last(0))
+        self.pop(job, End::Last)
     }
 
     /// Takes the task of `job` that is best given away.
     pub fn pop_last_of(&mut self, job: JobId) -> Option<T> {
-        self.pop(job, End::Last(0))
+        self.pop(job, End::Last)
     }
 
     /// Takes the task of `job` that would wait longest: the shallowest of the lowest priority.
@@ -99,12 +124,12 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
 
     /// Takes a task of the same job, priority, depth and scope as `label`.
     pub fn pop_labelled(&mut self, label: &Label) -> Option<T> {
-        self.pop(label.job, End::Level(label.priority, label.depth, label.scope))
+        self.pop(label.job, End::Newest(self.level_of(label)))
     }
 
     /// Whether there is such a task.
-    pub fn has(&self, &Label { job, priority, depth, scope, .. }: &Label) -> bool {
-        self.jobs.get(&job).is_some_and(|levels| levels.contains_key(&(priority, depth, scope)))
+    pub fn has(&self, label: &Label) -> bool {
+        self.jobs.get(&label.job).is_some_and(|levels| levels.contains_key(&self.level_of(label)))
     }
 
     /// The jobs that have tasks here, in order.
@@ -114,20 +139,28 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
 
     /// The priority and depth of the task of `job` that should run next.
     pub fn best_of(&self, job: JobId) -> Option<(i32, u32)> {
-        let (&(priority, depth, _), _) = self.jobs.get(&job)?.last_key_value()?;
-        Some((priority, depth))
+        self.best_first(job).next().map(|(level, _)| (level.priority, level.depth))
+    }
+
+    /// Each level of `job` with the number of its tasks, from the best to the worst.
+    pub fn best_first(
+        &self,
+        job: JobId,
+    ) -> impl DoubleEndedIterator<Item = (Level, usize)> + Clone {
+        let levels = self.jobs.get(&job).into_iter().flatten().rev();
+        levels.map(|(&level, tasks)| (level, tasks.len()))
     }
 
     /// Whether the tasks of some job differ in priority.
     pub fn is_ranked(&self) -> bool {
-        let priority = |level: Option<(&(i32, _, _), _)>| level.map(|(level, _)| level.0);
+        let priority = |level: Option<(&Level, _)>| level.map(|(level, _)| level.priority);
         self.jobs.values().any(|it| priority(it.first_key_value()) != priority(it.last_key_value()))
     }
 
     /// How many tasks of `job` have a priority over `above`. It stops counting at `enough`.
     pub fn count(&self, job: JobId, above: Option<i32>, enough: usize) -> usize {
         let mut tasks = 0;
-        for (priority, more) in self.best_first(job) {
+        for (Level { priority, .. }, more) in self.best_first(job) {
             if tasks >= enough || Some(priority) <= above {
                 break;
             }
@@ -136,26 +169,11 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
         tasks
     }
 
-    /// If some tasks of `job` that wait here are of this `priority` and shallower than `depth`: how many
-    /// others come before those, unless that is more than `most`.
-    pub fn count_ahead(&self, job: JobId, priority: i32, depth: u32, most: usize) -> Option<usize> {
-        let (levels, rival) = (self.jobs.get(&job)?, (priority, depth, None));
-        levels.first_key_value().filter(|(worst, _)| depth > 0 && **worst < rival)?;
-        let mut tasks = 0;
-        for (level, pile) in levels.iter().rev() {
-            if *level < rival {
-                return (level.0 == priority).then_some(tasks);
-            }
-            tasks = Some(tasks + pile.len()).filter(|&tasks| tasks <= most)?;
-        }
-        None
-    }
-
     /// A job's part of a summary of this `depth`.
     pub fn summary(&self, depth: u32) -> QueueSummary {
         let stock = |job| {
             let (mut tasks, mut floor) = (0, 0);
-            for (priority, more) in self.best_first(job) {
+            for (Level { priority, .. }, more) in self.best_first(job) {
                 if tasks < depth as usize {
                     floor = priority;
                 } else if tasks >= 16 * depth as usize {
@@ -178,7 +196,7 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
     pub fn take_of_scopes(&mut self, scopes: impl Fn(ScopeId) -> bool, most: usize) -> Vec<T> {
         let mut taken = Vec::new();
         self.jobs.retain(|_, levels| {
-            levels.retain(|&(.., scope), tasks| {
+            levels.retain(|&Level { scope, .. }, tasks| {
                 let wanted = if scope.is_some_and(&scopes) { most - taken.len() } else { 0 };
                 taken.extend(std::iter::from_fn(|| tasks.pop_newest()).take(wanted));
                 !tasks.is_empty()
@@ -219,19 +237,19 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
         self.len == 0
     }
 
-    /// The priority and size of each of a job's levels.
-    fn best_first(&self, job: JobId) -> impl Iterator<Item = (i32, usize)> {
-        let levels = self.jobs.get(&job).into_iter().flatten().rev();
-        levels.map(|(&(priority, ..), tasks)| (priority, tasks.len()))
+    fn level_of(&self, &Label { priority, depth, scope, family, .. }: &Label) -> Level {
+        Level {
+            priority,
+            depth,
+            scope,
+            family: if self.by_family { family } else { Family::FIRST },
+        }
     }
 
     /// Where a task waits.
     fn level(&mut self, label: &Label) -> &mut Pile<T> {
-        let level = self.jobs.entry(label.job).or_default().entry((
-            label.priority,
-            label.depth,
-            label.scope,
-        ));
+        let level = self.level_of(label);
+        let level = self.jobs.entry(label.job).or_default().entry(level);
         level.or_insert_with(|| std::mem::take(&mut self.spare))
     }
 
@@ -243,26 +261,27 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
         self.turn
     }
 
-    /// Takes a task of `job`. It finds one if there is one, and it is as deep as `end` asks.
+    /// Takes a task of `job`. It finds one if there is one, unless `end` names an empty level.
     pub fn pop(&mut self, job: JobId, end: End) -> Option<T> {
         let levels = self.jobs.get_mut(&job)?;
         let mut level = match end {
             End::Next => levels.last_entry()?,
             End::Worst => levels.first_entry()?,
-            End::Level(priority, depth, scope) => match levels.entry((priority, depth, scope)) {
+            End::Newest(level) | End::Oldest(level) => match levels.entry(level) {
                 Entry::Occupied(level) => level,
                 Entry::Vacant(_) => return None,
             },
-            End::Last(depth) => {
-                let &(best, ..) = levels.last_key_value()?.0;
-                let (&shallowest, _) = levels.range((best, depth, None)..).next()?;
+            End::Last => {
+                let best =
+                    Level { priority: levels.last_key_value()?.0.priority, ..Level::default() };
+                let (&shallowest, _) = levels.range(best..).next().or(levels.last_key_value())?;
                 let Entry::Occupied(level) = levels.entry(shallowest) else { return None };
                 level
             }
         };
         let task = match end {
-            End::Next | End::Level(..) => level.get_mut().pop_newest(),
-            End::Last(_) | End::Worst => level.get_mut().pop_old(),
+            End::Next | End::Newest(_) => level.get_mut().pop_newest(),
+            End::Last | End::Oldest(_) | End::Worst => level.get_mut().pop_old(),
         };
         if level.get().is_empty() {
             self.spare = level.remove();
@@ -284,7 +303,7 @@ mod tests {
 
     fn label(job: u64, priority: i32, depth: u32) -> Label {
         let job = JobId::new(BankId::FIRST, job);
-        Label { job, scope: None, kind: Kind(0), depth, priority }
+        Label { job, scope: None, kind: Kind(0), depth, priority, family: Family::FIRST }
     }
 
     fn queue(tasks: &[(u64, i32, u32)]) -> Queue<(u64, i32, u32)> {

@@ -26,6 +26,40 @@ pub struct Label {
     pub depth: u32,
     /// Within a job, higher runs first. It is the [`rank`] of what the user gave.
     pub priority: i32,
+    /// Which part of its job it is in.
+    pub family: Family,
+}
+
+/// One of up to 16 parts into which a job's first forks divide it. Tasks inherit it.
+///
+/// Nothing else tells a long line from a wide subtree beside it, until it has become the deeper of the two.
+/// The number is the path from the job's first task, in binary, behind a leading 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Family(u8);
+
+impl Family {
+    /// The whole job.
+    pub const FIRST: Family = Family(1);
+    /// Every [index](Family::index) is less.
+    pub const INDEXES: usize = 32;
+
+    /// The family of the `nth` of so many `children`, whose parent has this one.
+    pub fn of_child(self, nth: usize, children: usize) -> Family {
+        let room = self.0.leading_zeros().saturating_sub(3);
+        let bits = children.next_power_of_two().ilog2().min(room);
+        Family(self.0 << bits | ((nth << bits) / children) as u8)
+    }
+
+    /// Its place in an array.
+    pub fn index(self) -> usize {
+        usize::from(self.0) % Family::INDEXES
+    }
+}
+
+impl Default for Family {
+    fn default() -> Self {
+        Family::FIRST
+    }
 }
 
 /// Turns a user's priority into a label's. It keeps their order, to 24 significant bits, and 0 stays 0.

@@ -13,6 +13,7 @@ pub mod balance;
 mod bank_stats;
 mod fair_share;
 pub mod mixing;
+mod order;
 mod policy;
 mod read_stats;
 mod soonest;

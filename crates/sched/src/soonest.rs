@@ -5,9 +5,10 @@ use std::time::Duration;
 use allback_protocol::JobId;
 use allback_protocol::link::Time;
 use allback_protocol::pace::Pace;
-use allback_protocol::queue::{End, Queue};
+use allback_protocol::queue::End;
 use allback_protocol::task::Label;
 
+use crate::order::{self, Turns};
 use crate::tuning::*;
 use crate::{Admission, Arrival, Home, News, Outlets, Policy, Prospect, Route, Shed, Situation};
 
@@ -17,6 +18,9 @@ use crate::{Admission, Arrival, Home, News, Outlets, Policy, Prospect, Route, Sh
 /// of finding an idle slot elsewhere, is more than the move costs.
 #[derive(Default)]
 pub struct Soonest {
+    turns: Turns,
+    /// How many tasks have started since a family last had its turn.
+    starts: usize,
     loans: Pace,
     /// The pace of the commits that tasks wait for.
     commits: Pace,
@@ -34,11 +38,14 @@ struct Outlook {
 }
 
 impl Outlook {
-    /// To a task that is [far ahead](shallowest_rival) of the rest of its job, the slots that the rest
-    /// has are as good as idle, since it would get the next of them.
-    fn of(&Label { job, priority, depth, .. }: &Label, here: &Situation) -> Outlook {
-        let from = shallowest_rival(depth);
-        let ahead = || here.queue.count_ahead(job, priority, from, long_queue(here));
+    /// To a task that [goes before](order) the rest of its job, the slots that the rest has are as good
+    /// as idle, since it would get the next of them.
+    fn of(label: &Label, here: &Situation) -> Outlook {
+        let (queue, few) = (here.queue, long_queue(here));
+        let narrow = || {
+            (here.tasks.gap() >= FAMILY_TURN).then(|| order::rivals_if_narrow(queue, label, few))?
+        };
+        let ahead = || order::rivals_if_ahead(queue, label, few).or_else(narrow);
         let idle = f64::from(here.bank.demand.idle_percent.min(100)) / 100.0;
         match (here.tasks.run() >= WORTH_A_BUSY_SLOT).then(ahead).flatten() {
             Some(rivals) => Outlook { rivals, idle: 1.0 },
@@ -60,8 +67,16 @@ impl Outlook {
 impl Policy for Soonest {
     fn pick(&mut self, job: JobId, here: &Situation) -> End {
         // Tiny tasks get through any subtree quickly, and cost less deepest first.
-        let least = if here.tasks.is_tiny() && !here.tasks.tasks_wait() { 0 } else { SHORT_QUEUE };
-        end_to_run(here.queue, job, least.max(2 * here.width))
+        if here.tasks.is_brisk() {
+            return order::pick(here.queue, job, 2 * here.width);
+        }
+        let few = SHORT_QUEUE.max(2 * here.width);
+        self.starts += 1;
+        if self.starts < here.tasks.starts_within(FAMILY_TURN) {
+            return order::pick(here.queue, job, few);
+        }
+        self.starts = 0;
+        self.turns.pick(here.queue, job, few)
     }
 
     /// A loan saves time only for a task that somebody is waiting for. If every slot in the cluster
@@ -126,8 +141,7 @@ impl Policy for Soonest {
 
     fn shed(&mut self, asked: usize, here: &Situation, now: Time) -> Shed {
         // Moving the only tiny task would cost far more than running it.
-        let is_tiny = here.tasks.is_tiny() && !here.tasks.tasks_wait();
-        let spare = here.spare().saturating_sub(is_tiny.into());
+        let spare = here.spare().saturating_sub(here.tasks.is_brisk().into());
         Shed { tasks: asked.min(spare), even_keyed: here.tasks.wait(spare, now) > LAZY }
     }
 
@@ -209,45 +223,4 @@ fn slack(news: &News, here: &Situation) -> Duration {
     } else {
         Duration::ZERO
     }
-}
-
-/// Which task of `job` to run next. While at most `short` tasks wait, or are [far ahead](shallowest_rival)
-/// of the rest, that is the shallowest of them.
-///
-/// Deepest first keeps the frontier small. But a job takes as long as its longest line, and that is
-/// shallower than its own side branches as soon as it has had to wait once.
-fn end_to_run(queue: &Queue<usize>, job: JobId, short: usize) -> End {
-    let Some((priority, depth)) = queue.best_of(job).filter(|_| queue.len() > short) else {
-        return End::Last(0);
-    };
-    let from = shallowest_rival(depth);
-    queue.count_ahead(job, priority, from, short).map_or(End::Next, |_| End::Last(from))
-}
-
-/// A task of this `depth` is **far ahead** of those that are shallower than this.
-///
-/// A few such tasks are a deep line, with its side branches, beside a wide part of the job. The job
-/// ends soonest if the line runs as if it were alone, and the wide part fills the slots that it leaves.
-fn shallowest_rival(depth: u32) -> u32 {
-    depth.saturating_sub(AHEAD_BY.max(depth / 4))
-}
-
-#[test]
-fn a_line_that_is_far_ahead_goes_before_its_side_branches_while_they_are_few() {
-    use allback_protocol::BankId;
-    use allback_protocol::task::Kind;
-
-    let job = JobId::new(BankId::FIRST, 0);
-    let run = |depths: &[u32]| {
-        let mut queue = Queue::default();
-        for &depth in depths {
-            let label = Label { job, scope: None, kind: Kind(0), depth, priority: 0 };
-            queue.push(&label, depth as usize);
-        }
-        queue.pop(job, end_to_run(&queue, job, 3)).unwrap()
-    };
-    assert_eq!(run(&[5, 6, 100]), 5);
-    assert_eq!(run(&[5, 6, 7, 8]), 8);
-    assert_eq!(run(&[5, 6, 100, 101, 102]), 100);
-    assert_eq!(run(&[5, 6, 100, 101, 102, 103]), 103);
 }

@@ -81,6 +81,11 @@ impl TaskStats {
         self.task_s < TINY_S
     }
 
+    /// Whether they also end in that time, and do not wait off their threads.
+    pub fn is_brisk(&self) -> bool {
+        self.is_tiny() && !self.tasks_wait()
+    }
+
     /// How many tasks the worker may run at once.
     pub fn slots(&self) -> u32 {
         self.slots

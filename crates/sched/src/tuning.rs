@@ -23,6 +23,8 @@ pub const MAX_PREFETCH: u32 = 4096;
 /// A queue this long counts as short however few the slots are. A line that is caught in a long one waits
 /// until it is shed. At 16, the slowest steps of the main job waited 5 to 12 s on 4,000 workers; at 64, 2 s.
 pub const SHORT_QUEUE: usize = 64;
+/// Looking through a queue for its families takes microseconds, so it is done about this often at most.
+pub const FAMILY_TURN: Duration = Duration::from_millis(1);
 /// A task is far ahead of those that are this many levels shallower, and a quarter of its depth.
 pub const AHEAD_BY: u32 = 16;
 

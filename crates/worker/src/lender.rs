@@ -353,7 +353,14 @@ fn a_return_with_other_tables_is_refused_once_its_epoch_is_cleared() {
     use allback_protocol::{AccountId, BankId};
 
     let [job, table] = [0, 1].map(|serial| AccountId::new(BankId::FIRST, serial));
-    let label = Label { job, scope: None, kind: Kind(0), depth: 0, priority: 0 };
+    let label = Label {
+        job,
+        scope: None,
+        kind: Kind(0),
+        depth: 0,
+        priority: 0,
+        family: Default::default(),
+    };
     let (tables, payload) = Default::default();
     let task = Call { label, place: Place::Anywhere, tables, payload };
     let loan = LoanId { lender: WorkerId { bank: BankId::FIRST, serial: 0 }, serial: 0 };
@@ -381,7 +388,14 @@ mod tests {
 
     fn call() -> Call {
         let job = AccountId::new(BankId::FIRST, 0);
-        let label = Label { job, scope: None, kind: Kind(0), depth: 0, priority: 0 };
+        let label = Label {
+            job,
+            scope: None,
+            kind: Kind(0),
+            depth: 0,
+            priority: 0,
+            family: Default::default(),
+        };
         let (tables, payload) = Default::default();
         Call { label, place: Place::Anywhere, tables, payload }
     }

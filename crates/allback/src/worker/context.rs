@@ -362,6 +362,7 @@ impl Context {
             kind: Kind(0),
             depth: 0,
             priority: 0,
+            family: Default::default(),
         };
         Context {
             identity,

@@ -17,7 +17,7 @@ use super::early_results::Early;
 use super::events::Stamp;
 use super::identities::{Identity, ShareSource};
 use super::scopes::Opening;
-use super::task::Task;
+use super::task::{Origin, Task};
 use super::task_report::TaskReport;
 use super::vetting::{Breach, spawns, vet};
 use super::{Bank, Effect};
@@ -157,7 +157,7 @@ impl Bank {
         given_up.into_iter().for_each(|task| self.place_here(Place::Anywhere, task));
         for (place, mut task) in passed {
             if let Place::Away(_) = place {
-                (task.born, task.away) = (worker, true);
+                task.born = Origin::new(worker, true);
             }
             self.place(place, task);
         }

@@ -162,7 +162,8 @@ fn a_receipt_takes_a_page_of_references_and_has_the_rest_asked_for_again() {
 fn a_task_can_pass_on_100_000_tables_that_only_it_carries() {
     let mut story = Story::new(Rules::default());
     let (job, tables) = (story.submit(0), story.open_tables(100_000));
-    let label = Label { job, scope: None, kind: KIND, depth: 1, priority: 0 };
+    let label =
+        Label { job, scope: None, kind: KIND, depth: 1, priority: 0, family: Default::default() };
     let child = || Spawn { label, place: Place::Anywhere, tables: tables[..].into(), payload: &[] };
     story.commit(Commit { logged: vec![child()], dropped: tables.clone(), ..Commit::default() });
 

@@ -53,7 +53,7 @@ impl Bank {
             Place::Anywhere | Place::After(_) | Place::Once(_) => None,
             Place::Wait(..) | Place::Parked => None,
             Place::Key(key) => self.worker_for(key, None, &task),
-            Place::Away(key) => self.worker_for(key, Some(task.born), &task),
+            Place::Away(key) => self.worker_for(key, Some(task.born.worker()), &task),
             Place::Reader(key) => {
                 self.identities.home_of(key, None, &task).map(|(worker, _)| worker)
             }
@@ -147,7 +147,7 @@ impl Bank {
                         break;
                     }
                     *channel.owed() -= 1;
-                    if task.away && task.born.bank == bank && has_workers {
+                    if task.born.away && task.born.worker().bank == bank && has_workers {
                         staying.push(task);
                     } else {
                         channel.push(Lane::Work, &Item::Task(Place::Anywhere, task));
@@ -172,9 +172,9 @@ impl Bank {
         for (n, task) in (self.position..).zip(homecoming) {
             let worker = self
                 .identities
-                .workers_from(n as usize, Some(task.born), &task)
+                .workers_from(n as usize, Some(task.born.worker()), &task)
                 .next()
-                .map_or(task.born, |(worker, _)| worker);
+                .map_or(task.born.worker(), |(worker, _)| worker);
             self.identities
                 .live
                 .get_mut(&worker)
@@ -227,7 +227,7 @@ fn feed_from(
         let has = identity.load().tasks as usize;
         let level = left.div_ceil(others).min(limit(identity) as usize).max(has);
         for task in std::iter::from_fn(|| tasks.pop_ready(throttle)).take(level - has) {
-            if task.away && task.born == worker {
+            if task.born.away && task.born.worker() == worker {
                 homecoming.push(task);
             } else {
                 identity.tasks.deliver(task, false);

@@ -258,7 +258,7 @@ fn enclosing(task: &Task) -> impl Iterator<Item = AccountId> + use<> {
 
 /// What a part has in place of a continuation: a task that never runs, and holds a share of the job.
 fn stand_in(of: &mut Task, now: Stamp, ledger: &mut Ledger) -> Task {
-    let first = Task::first(ledger.split(&mut of.job), of.kind, Vec::new(), &[], of.born);
+    let first = Task::first(ledger.split(&mut of.job), of.kind, Vec::new(), &[], of.born.worker());
     Task { depth: of.depth, since: now, ..first }
 }
 

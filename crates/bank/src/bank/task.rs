@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use allback_credit::{Ledger, Pool, Share};
 use allback_protocol::limits::{FRONTIER_SHARE_BYTES, FRONTIER_TASK_BYTES};
 use allback_protocol::status::Suspect;
-use allback_protocol::task::{Delivery, Kind, Label, Place, Spawn};
-use allback_protocol::{JobId, ScopeId, WorkerId};
+use allback_protocol::task::{Delivery, Family, Kind, Label, Place, Spawn};
+use allback_protocol::{BankId, JobId, ScopeId, WorkerId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -30,20 +30,37 @@ pub(crate) struct Task {
     pub kind: Kind,
     pub depth: u32,
     pub priority: i32,
-    /// Where its parent ran, or where it was last hindered.
-    pub born: WorkerId,
+    pub family: Family,
+    pub born: Origin,
     /// Whether it is with its present worker for its key.
     pub keyed: bool,
     /// Whether it was last placed as a [reader](Place::Reader).
     pub is_reader: bool,
-    /// Whether it must not run where its parent did, as long as there is another worker.
-    pub away: bool,
     /// When it came to this bank's queue or worker.
     pub since: Stamp,
     #[serde(with = "serde_bytes")]
     pub payload: Box<[u8]>,
     /// Most tasks have none, and pay one pointer for it.
     pub history: Option<Box<History>>,
+}
+
+/// Where a task's parent ran, or where it was last hindered. The flag fits in what a `WorkerId` pads.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Origin {
+    bank: BankId,
+    serial: u32,
+    /// Whether the task must not run there, as long as there is another worker.
+    pub away: bool,
+}
+
+impl Origin {
+    pub fn new(WorkerId { bank, serial }: WorkerId, away: bool) -> Origin {
+        Origin { bank, serial, away }
+    }
+
+    pub fn worker(self) -> WorkerId {
+        WorkerId { bank: self.bank, serial: self.serial }
+    }
 }
 
 /// What earlier runs of a task did that a rerun must not forget.
@@ -67,7 +84,7 @@ pub(crate) type Placed = (Place, Task);
 impl Task {
     /// Accepts a spawn, with shares from `pool`.
     pub fn accept(spawn: &Spawn, born: WorkerId, pool: &mut Pool, ledger: &mut Ledger) -> Task {
-        let Label { job, scope, kind, depth, priority } = spawn.label;
+        let Label { job, scope, kind, depth, priority, family } = spawn.label;
         let tables = scope.iter().chain(&spawn.tables);
         Task {
             job: pool.withdraw(ledger, job),
@@ -76,10 +93,10 @@ impl Task {
             kind,
             depth,
             priority,
-            born,
+            family,
+            born: Origin::new(born, matches!(spawn.place, Place::Away(_))),
             keyed: false,
             is_reader: false,
-            away: matches!(spawn.place, Place::Away(_)),
             since: Stamp::default(),
             payload: spawn.payload.into(),
             history: None,
@@ -101,10 +118,10 @@ impl Task {
             kind,
             depth: 0,
             priority: 0,
-            born,
+            family: Family::FIRST,
+            born: Origin::new(born, false),
             keyed: false,
             is_reader: false,
-            away: false,
             since: Stamp::default(),
             payload: payload.into(),
             history: None,
@@ -171,8 +188,8 @@ impl Task {
     }
 
     pub fn label(&self) -> Label {
-        let Task { kind, depth, priority, .. } = *self;
-        Label { job: self.job(), scope: self.scope(), kind, depth, priority }
+        let Task { kind, depth, priority, family, .. } = *self;
+        Label { job: self.job(), scope: self.scope(), kind, depth, priority, family }
     }
 
     pub fn delivery(&self, to: WorkerId, claim: Option<u64>) -> Delivery<'_> {
@@ -180,7 +197,7 @@ impl Task {
             label: self.label(),
             keyed: self.keyed,
             is_reader: self.is_reader && self.keyed,
-            moved: self.born != to,
+            moved: self.born.worker() != to,
             is_suspect: self.is_suspect(),
             hindered: self.hindered().try_into().unwrap_or(u8::MAX),
             claim,

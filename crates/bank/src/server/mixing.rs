@@ -119,7 +119,17 @@ fn one_good_task_among_poor_ones_in_the_ready_queue_is_wished_for() {
     let queue = |priorities: &[i32]| {
         let (mut queue, job) = (Queue::default(), JobId::new(BankId::FIRST, 0));
         for &priority in priorities {
-            queue.push(&Label { job, scope: None, kind: Kind(0), depth: 0, priority }, ());
+            queue.push(
+                &Label {
+                    job,
+                    scope: None,
+                    kind: Kind(0),
+                    depth: 0,
+                    priority,
+                    family: Default::default(),
+                },
+                (),
+            );
         }
         queue
     };

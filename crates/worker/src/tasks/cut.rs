@@ -212,7 +212,7 @@ fn deliver(
     use allback_protocol::task::{Delivery, Kind, Label};
 
     let (scope, depth, priority, keyed, is_reader, moved, is_suspect, claim) = Default::default();
-    let label = Label { job, scope, kind: Kind(0), depth, priority };
+    let label = Label { job, scope, kind: Kind(0), depth, priority, family: Default::default() };
     let (tables, payload, hindered) = (tables.collect(), &[], 0);
     let task =
         Delivery { label, keyed, is_reader, moved, is_suspect, hindered, claim, tables, payload };

@@ -175,10 +175,10 @@ impl Index<usize> for Tasks {
 
 impl Tasks {
     pub fn new(nonce: u64, types: TaskTypes) -> Self {
-        let (held, queue, staging, changes, touched, placing) = Default::default();
+        let (held, staging, changes, touched, placing) = Default::default();
         Tasks {
             held,
-            queue,
+            queue: Queue::by_family(),
             types,
             throttled: Vec::new(),
             prolific: Vec::new(),

@@ -432,7 +432,14 @@ mod tests {
 
     fn call(tables: impl IntoIterator<Item = Handle>) -> Call {
         let job = JobId::new(BankId::FIRST, 0);
-        let label = Label { job, scope: None, kind: Kind(0), depth: 0, priority: 0 };
+        let label = Label {
+            job,
+            scope: None,
+            kind: Kind(0),
+            depth: 0,
+            priority: 0,
+            family: Default::default(),
+        };
         let tables = tables.into_iter().collect();
         Call { label, place: Place::Anywhere, tables, payload: Payload::new() }
     }

@@ -10,7 +10,7 @@ fn job(serial: u64) -> JobId {
 }
 
 fn label(job: JobId, priority: i32) -> Label {
-    Label { job, scope: None, kind: Kind(0), depth: 0, priority }
+    Label { job, scope: None, kind: Kind(0), depth: 0, priority, family: Default::default() }
 }
 
 fn deliver(tasks: &mut Tasks, serial: u64, label: Label) {

@@ -92,9 +92,8 @@ impl Worker {
 
     /// Whether a thread may run the children of its task by itself, and report them as one run.
     pub fn allows_burst(&self) -> bool {
-        self.timing.is_tiny()
+        self.timing.is_brisk()
             && !self.tasks.quarantine().is_on()
-            && !self.timing.tasks_wait()
             && self.free_slots() <= self.tasks.queue().len()
     }
 
@@ -114,6 +113,7 @@ impl Worker {
                 self.tasks.read_stats.time(&label, each);
             }
             self.untie(&mut effects.children);
+            found_families(&mut effects.children, None);
             let outlets = if effects.children.is_empty() {
                 Outlets::NONE
             } else {
@@ -132,7 +132,7 @@ impl Worker {
     }
 
     /// Like [`Worker::finish`], but one more child, `next`, is running in the same slot already.
-    pub fn hand_over(&mut self, run: Run, effects: &mut Effects, next: Call, now: Time) -> Run {
+    pub fn hand_over(&mut self, run: Run, effects: &mut Effects, mut next: Call, now: Time) -> Run {
         if self.is_abandoned(&run) {
             effects.clear();
             return run;
@@ -141,6 +141,7 @@ impl Worker {
         let lasted = now.saturating_sub(since);
         self.timing.record(lasted, lasted, effects.tally.finished);
         self.timing.record_start(now);
+        found_families(&mut effects.children, Some(&mut next));
         let run = self.tasks.hand_over(at, effects, next, now);
         effects.clear();
         self.settle_loans(now);
@@ -211,5 +212,13 @@ impl Worker {
             self.settle_loans(now);
         }
         ticket
+    }
+}
+
+/// Divides a run's family among its `children`, and the one that may be `running` already.
+fn found_families(children: &mut [Call], running: Option<&mut Call>) {
+    let count = children.len() + usize::from(running.is_some());
+    for (nth, Call { label, .. }) in children.iter_mut().chain(running).enumerate() {
+        label.family = label.family.of_child(nth, count);
     }
 }
