@@ -130,8 +130,8 @@ pub enum FromBank<'a> {
         position: u64,
         /// The pause that lets all of the bank's workers have their turn.
         pace_us: u32,
-        /// How busy the cluster is.
-        demand: ClusterDemand,
+        /// How many of every hundred slots in the cluster have no task. It is a hint.
+        idle_percent: u8,
         /// The recent mean of what its workers have said in [`ToBank::SaveRate`], or 0.
         save_rate: u32,
         /// One for each of the commit's requests.
@@ -151,8 +151,8 @@ pub enum FromBank<'a> {
     Shed {
         /// The worker should give up what waits there until it has so many tasks, running ones included.
         keep: u32,
-        /// How busy the cluster is.
-        demand: ClusterDemand,
+        /// How many of every hundred slots in the cluster have no task. It is a hint.
+        idle_percent: u8,
     },
     /// Another worker is idle: give up the tasks that wait to [run alone](crate::crash).
     ShedSuspects,
@@ -335,13 +335,6 @@ impl Load {
             spare: self.spare.saturating_add(other.spare),
         }
     }
-}
-
-/// How short of work the whole cluster is. It is a hint too.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ClusterDemand {
-    /// How many of every hundred slots have no task, however many tasks wait elsewhere.
-    pub idle_percent: u8,
 }
 
 /// A question that changes nothing. The answer reflects all that was acknowledged before it.

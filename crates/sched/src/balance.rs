@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 
 use allback_protocol::WorkerId;
 use allback_protocol::commit::WorkerDemand;
-use allback_protocol::message::{ClusterDemand, Load};
+use allback_protocol::message::Load;
 
 use crate::tuning::KEYED_QUEUE;
 
@@ -35,8 +35,8 @@ pub struct Excess {
 pub struct Survey {
     /// What to tell other banks.
     pub load: Load,
-    /// What to tell workers.
-    pub demand: ClusterDemand,
+    /// How many of every hundred slots in the cluster have no task.
+    pub idle_percent: u8,
     /// How many tasks those below their target lack.
     pub lack: u64,
     /// Those above it, the furthest first.
@@ -78,7 +78,7 @@ impl Survey {
         // A bank without workers counts too, or its tasks would be asked for only as slots fall idle.
         let all = other_banks.fold(load, Load::saturating_add);
         let per_slot = |count: u64| count as f64 / all.width.max(1) as f64;
-        let demand = ClusterDemand { idle_percent: (100.0 * per_slot(all.idle)) as u8 };
+        let idle_percent = (100.0 * per_slot(all.idle)) as u8;
         let level = per_slot(all.tasks).max(1.0);
 
         let (mut lack, mut above, mut excess) = (0, 0, Vec::new());
@@ -93,7 +93,7 @@ impl Survey {
         }
         excess.sort_unstable_by_key(|excess| (Reverse(excess.tasks), excess.worker));
         load.spare = (queued + above) as i64 - lack as i64;
-        Survey { load, demand, lack, excess }
+        Survey { load, idle_percent, lack, excess }
     }
 
     /// Which part of each other bank's lack this one should make up.

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use allback_protocol::link::Time;
-use allback_protocol::message::ClusterDemand;
 
 use crate::tuning::{TERMS, TRIPS};
 
@@ -15,8 +14,8 @@ pub struct BankStats {
     /// How long a commit has lately taken until its receipt, and the least that one ever took.
     pub(crate) round: Duration,
     least_round: Option<Duration>,
-    /// How busy the cluster was when the bank last said.
-    pub(crate) demand: ClusterDemand,
+    /// How many of every hundred slots in the cluster had no task when the bank last said.
+    pub(crate) idle_percent: u8,
 }
 
 impl Default for BankStats {
@@ -26,7 +25,7 @@ impl Default for BankStats {
             interval: Duration::ZERO,
             round: Duration::from_millis(2),
             least_round: None,
-            demand: ClusterDemand { idle_percent: 100 },
+            idle_percent: 100,
         }
     }
 }
@@ -51,8 +50,8 @@ impl BankStats {
     }
 
     /// The bank has said how busy the cluster is.
-    pub fn record_demand(&mut self, demand: ClusterDemand) {
-        self.demand = demand;
+    pub fn record_idle(&mut self, idle_percent: u8) {
+        self.idle_percent = idle_percent;
     }
 
     /// A guess at how long a task takes to reach another worker through the banks.

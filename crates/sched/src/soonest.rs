@@ -46,7 +46,7 @@ impl Outlook {
             (here.tasks.gap() >= FAMILY_TURN).then(|| order::rivals_if_narrow(queue, label, few))?
         };
         let ahead = || order::rivals_if_ahead(queue, label, few).or_else(narrow);
-        let idle = f64::from(here.bank.demand.idle_percent.min(100)) / 100.0;
+        let idle = f64::from(here.bank.idle_percent.min(100)) / 100.0;
         match (here.tasks.run() >= WORTH_A_BUSY_SLOT).then(ahead).flatten() {
             Some(rivals) => Outlook { rivals, idle: 1.0 },
             None => Outlook { rivals: here.queue.len(), idle },
@@ -136,7 +136,7 @@ impl Policy for Soonest {
 
     /// Unless a slot is idle, the tasks would only wait elsewhere.
     fn sheds_at_once(&self, here: &Situation) -> bool {
-        here.bank.demand.idle_percent > 0
+        here.bank.idle_percent > 0
     }
 
     fn shed(&mut self, asked: usize, here: &Situation, now: Time) -> Shed {
@@ -218,7 +218,7 @@ fn longest_interval(here: &Situation) -> Duration {
 /// How long the new tasks that leave can wait for a commit. While the cluster is busy with their job, they
 /// will wait elsewhere about as long as its tasks do here, and fewer commits leave more of the cores to tasks.
 fn slack(news: &News, here: &Situation) -> Duration {
-    if here.bank.demand.idle_percent == 0 && news.is_one_job {
+    if here.bank.idle_percent == 0 && news.is_one_job {
         here.tasks.gap() * here.spare() as u32
     } else {
         Duration::ZERO

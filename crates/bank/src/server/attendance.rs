@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use allback_protocol::link::{LinkId, Time};
-use allback_protocol::message::ClusterDemand;
 use allback_protocol::message::FromBank;
 use allback_protocol::pace::Pace;
 use allback_protocol::tables::{FromCatalog, Usage};
@@ -73,7 +72,7 @@ impl WorkerLink {
         links: &mut Links,
         position: u64,
         pace_us: u32,
-        demand: ClusterDemand,
+        idle_percent: u8,
         save_rate: u32,
         identity: &Identity,
     ) {
@@ -81,7 +80,7 @@ impl WorkerLink {
         let (seq, replies) = (identity.commits, identity.replies.clone());
         links.send(
             self.link,
-            &FromBank::Receipt { seq, position, pace_us, demand, save_rate, replies },
+            &FromBank::Receipt { seq, position, pace_us, idle_percent, save_rate, replies },
         );
     }
 

@@ -33,7 +33,7 @@ impl Leader {
             self.loads(now),
         );
         self.keep_wanted(&state.bank, &mut survey.excess, now);
-        self.balance.demand = survey.demand;
+        self.balance.idle_percent = survey.idle_percent;
         let owed = self.owe_other_banks(state, &survey, now);
         let told = self.tell_load(survey.load, now);
         let queued = state.bank.queues.common().ready(&state.bank.throttle) as u64;
@@ -101,7 +101,9 @@ impl Leader {
                 && short > 0
                 && expected(attendance.shedding) == 0
             {
-                state.links.send(link, &FromBank::Shed { keep, demand: self.balance.demand });
+                state
+                    .links
+                    .send(link, &FromBank::Shed { keep, idle_percent: self.balance.idle_percent });
                 attendance.shedding = (tasks, now + SHED_PATIENCE);
                 short = short.saturating_sub(tasks.into());
             }

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, VecDeque};
 
 use allback_catalog::Placer;
 use allback_protocol::link::Time;
-use allback_protocol::message::ClusterDemand;
 use allback_protocol::pace::Pace;
 use allback_protocol::tables::Disk;
 use allback_protocol::{BankId, WorkerId};
@@ -63,7 +62,7 @@ pub(super) struct Rebalancing {
     pub is_stale: bool,
     pub pace: Pace,
     /// How busy the cluster was at the last look.
-    pub demand: ClusterDemand,
+    pub idle_percent: u8,
 }
 
 impl Rebalancing {

@@ -245,7 +245,7 @@ impl Leader {
                             links,
                             bank.position,
                             pace_us,
-                            self.balance.demand,
+                            self.balance.idle_percent,
                             self.save_rate,
                             identity,
                         );

@@ -46,12 +46,19 @@ impl Worker {
                 }
                 self.handle_deliveries(tasks, now);
             }
-            Some(FromBank::Receipt { seq, position, pace_us, demand, save_rate, replies }) => {
+            Some(FromBank::Receipt {
+                seq,
+                position,
+                pace_us,
+                idle_percent,
+                save_rate,
+                replies,
+            }) => {
                 let is_awaited = self.session.handle_receipt(seq, position);
                 if is_awaited {
                     let interval = Duration::from_micros(pace_us.into());
                     self.bank_stats.record_receipt(interval, now);
-                    self.bank_stats.record_demand(demand);
+                    self.bank_stats.record_idle(idle_percent);
                     if let Some(me) = self.session.id() {
                         self.tasks.tables.unsaved_tables.backlog(me.bank).hear_rate(save_rate);
                     }
@@ -68,8 +75,8 @@ impl Worker {
                     self.fleet.note_floor(self.borrower.floor());
                 }
             }
-            Some(FromBank::Shed { keep, demand }) => {
-                self.bank_stats.record_demand(demand);
+            Some(FromBank::Shed { keep, idle_percent }) => {
+                self.bank_stats.record_idle(idle_percent);
                 self.handle_shed(keep, now);
             }
             Some(FromBank::ShedSuspects) if self.tasks.running() > 0 => self.tasks.shed_suspects(),
