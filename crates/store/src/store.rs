@@ -106,16 +106,21 @@ impl Store {
         self.node.cache.count_put(bytes)
     }
 
-    /// Whether `bytes` may stay here after their put has returned. Those that wait in memory to be saved
+    /// Whether `bytes` may stay where they are after their put has returned. Those that wait in memory to be saved
     /// take half of this node's part of the budget, and one table more.
     pub fn has_room_for_unsaved(&self, bytes: &TableBytes) -> bool {
         self.node.cache.has_room_for_unsaved(bytes.in_memory().map_or(0, |_| bytes.len()))
     }
 
-    /// Takes `bytes` over, so that their put can return. That may block, to copy a file.
+    /// Takes `bytes` over, so that their put can return. That may block, to copy a file, or to move
+    /// to one what has no room in memory: that takes a fraction of the time of a save.
     pub fn take_over(&self, bytes: &TableBytes) -> Option<Unsaved> {
         self.check(bytes).ok()?;
-        Some(Unsaved::new(&self.node, bytes.snapshot(|| self.writer())?))
+        let bytes = match bytes.in_memory() {
+            Some(all) if !self.has_room_for_unsaved(bytes) => self.writer().spool(all.clone())?,
+            _ => bytes.snapshot(|| self.writer())?,
+        };
+        Some(Unsaved::new(&self.node, bytes))
     }
 
     /// Serves `unsaved` as `table` for as long as it lives, to this node's readers and to others.

@@ -80,7 +80,7 @@ impl Identity {
         self.store.writer()
     }
 
-    /// Makes a task's table without waiting for its save, unless it cannot stay in memory or saves are
+    /// Makes a task's table without waiting for its save, unless there is no room for it or saves are
     /// overdue. Also says whether the task must [let the disks catch up](Identity::catch_up).
     pub fn unsaved_table(
         self: &Arc<Self>,
@@ -91,9 +91,7 @@ impl Identity {
         if !self.store.has_room_for_unsaved(bytes) {
             self.with(|state, now| state.worker.make_room_for_unsaved_tables(now));
         }
-        let may_leave_unsaved = new.contents.cleanup.is_none()
-            && !self.has_ended()
-            && self.store.has_room_for_unsaved(bytes);
+        let may_leave_unsaved = new.contents.cleanup.is_none() && !self.has_ended();
         let Some(unsaved) = may_leave_unsaved.then(|| self.store.take_over(bytes)).flatten() else {
             return Ok(None);
         };
