@@ -65,6 +65,21 @@ fn a_verdict_does_not_wait_for_the_results_of_many_runs() {
     });
 }
 
+#[test]
+fn no_long_wait_follows_a_run_that_has_spawned_much() {
+    let mut world = narrow_world();
+    let (place, priority, tables, padding) = (Place::Anywhere, 0, 0, 100_000);
+    let spawn = |_| Step::Spawn { child: world.task([]), place, priority, tables, padding };
+    let steps = Vec::from_iter((0..400).map(spawn));
+    let root = world.task(steps);
+    world.submit(Mission::new(root));
+    world.run_until(|world| world.report().tasks > 0);
+    let ended_at = world.now();
+    world.run_until(|world| world.report().runs > 1);
+    assert!(world.now() - ended_at < ms(4000), "P5: nothing ran for {:?}", world.now() - ended_at);
+    assert_eq!(world.settle().done, 1);
+}
+
 /// The job has 40 MB of results, and a window of the usual size.
 fn expect_one_prompt_verdict(root: impl Fn(&mut World) -> TaskNo) {
     let mut world = World::new(Shape { window_bytes: 4 << 20, ..narrow_shape() });

@@ -22,7 +22,7 @@ use crate::{AccountId, BankId, JobId, TableId, TaskId};
 pub struct Commit<'a> {
     /// Logged tasks that ended for good. What they staged is released.
     pub finished: Vec<TaskId>,
-    /// Tasks whose runs have sent results ahead, and returned. Finishing does not say that: a task also
+    /// Tasks whose runs have sent effects ahead, and returned. Finishing does not say that: a task also
     /// finishes when its run is replaced for lack of time.
     pub confirmed: Vec<TaskId>,
     /// New tasks that stay on this worker. They take the next [`TaskId::local`] numbers.
@@ -112,7 +112,8 @@ pub struct Part<'a> {
     pub children: Vec<Spawn<'a>>,
     /// Its results.
     pub outputs: Vec<Output>,
-    /// Whether those go ahead to the job's home. They then count only if the run is [confirmed](Commit::confirmed).
+    /// Whether its run sends what it makes ahead. That counts only if the run flushes it or is
+    /// [confirmed](Commit::confirmed), and results for the job go on to their home at once.
     pub goes_ahead: bool,
 }
 

@@ -55,7 +55,7 @@ pub struct Effects {
     pub took: Option<Duration>,
     /// Whether it cancelled its scope.
     pub cancels: bool,
-    /// Whether it has [sent results ahead](crate::Worker::send_ahead), which count only with these.
+    /// Whether it has [sent others ahead](crate::Worker::send_ahead), which count only with these.
     pub has_sent_ahead: bool,
 }
 
@@ -153,6 +153,9 @@ impl Effects {
 pub fn should_send_ahead(unsent: usize, sent: usize) -> bool {
     unsent >= (sent / 16).clamp(64 << 10, 512 << 10)
 }
+
+/// A run sends its children ahead once it has so many bytes of them. None can start until the bank has all.
+pub const CHILDREN_AHEAD_BYTES: usize = 8 << 20;
 
 pub(crate) fn ids(handles: &[Handle]) -> TableIds {
     handles.iter().map(Handle::table).collect()

@@ -5,10 +5,11 @@ use std::time::Duration;
 use allback_protocol::kind::TaskTypes;
 use allback_protocol::link::Time;
 use allback_protocol::scope::Continuation;
-use allback_protocol::task::{Counter, Label, Place};
+use allback_protocol::task::{Counter, Label, Members, Place};
 use allback_protocol::{JobId, codec};
 use allback_worker::{
-    Call, Effects, Emitted, Handle, Origin, Outcome, Run, Worker, should_send_ahead,
+    CHILDREN_AHEAD_BYTES, Call, Effects, Emitted, Handle, Origin, Outcome, Run, Worker,
+    should_send_ahead,
 };
 use serde::Serialize;
 
@@ -119,7 +120,7 @@ impl Identity {
             self.shared.checker().replaces_parent(job, task);
         }
         _ = [false, true].map(|is_max| self.best(&self.state(), job, is_max));
-        let (mut limit, mut sent_bytes) = (None, 0);
+        let (mut limit, mut sent_bytes, mut children_bytes, mut members) = (None, 0, 0, 0_u32);
         let mut tables: Vec<_> = tables.into_iter().map(|handle| self.hold(handle)).collect();
         let last = |tables: &[Table], count| handles(&tables[tables.len().saturating_sub(count)..]);
         let met_loss = |Lost| {
@@ -194,7 +195,16 @@ impl Identity {
                         padded(&(child, coin), 0)
                     };
                     let (tables, payload) = (last(&tables, count), payload.into());
-                    effects.children.push(Call { label, place, tables, payload });
+                    let child = Call { label, place, tables, payload };
+                    children_bytes += child.bytes();
+                    effects.children.push(child);
+                    members = members.saturating_sub(1);
+                    if let Place::After(Members(more)) = place {
+                        members = members.max(more);
+                    }
+                    if members == 0 {
+                        self.send_children_if_due(slot, job, effects, &mut children_bytes).await?;
+                    }
                 }
                 Step::Search => self.begin_search(task, label, effects),
                 Step::Flush => self.flush(slot, at as u64, effects).await?,
@@ -385,12 +395,40 @@ impl Identity {
             return Ok(());
         }
         *sent_bytes += unsent;
+        effects.has_sent_ahead = true;
+        self.send_ahead(slot, job, Vec::new(), std::mem::take(&mut effects.emitted)).await
+    }
+
+    /// The same for children, which come to `bytes`. None may be in a scope that is being filled.
+    async fn send_children_if_due(
+        &self,
+        slot: usize,
+        job: JobId,
+        effects: &mut Effects,
+        bytes: &mut usize,
+    ) -> Result<(), Stop> {
+        let is_forced = self.shared.forces_sending_ahead && one_in(&mut self.shared.rng(), 200);
+        if *bytes < CHILDREN_AHEAD_BYTES && !is_forced {
+            return Ok(());
+        }
+        (*bytes, effects.has_sent_ahead) = (0, true);
+        let send = self.send_ahead(slot, job, std::mem::take(&mut effects.children), Vec::new());
+        self.off_the_clock(slot, send).await
+    }
+
+    async fn send_ahead(
+        &self,
+        slot: usize,
+        job: JobId,
+        children: Vec<Call>,
+        emitted: Vec<Emitted>,
+    ) -> Result<(), Stop> {
         let (ticket, mut leave) = {
             let State { worker, bursts, wants_driver, .. } = &mut *self.state();
             *wants_driver = true;
             let run = bursts[slot].single_out(worker, self.now());
             (
-                worker.send_ahead(run, effects, self.now()),
+                worker.send_ahead(run, children, emitted, self.now()),
                 worker.leave_slot(MAX_OUT as u32, self.now()),
             )
         };

@@ -57,6 +57,8 @@ pub struct Context {
 
 impl Context {
     /// Adds a child. It starts after this task has returned, on this worker unless others are idle.
+    ///
+    /// After every 8 MiB of children, this waits until the bank has those.
     #[inline(always)] // Part of every tiny task.
     pub fn spawn<T: Task>(&mut self, task: &T) -> Result<(), Error> {
         self.spawn_at(Place::Anywhere, task)
@@ -88,8 +90,16 @@ impl Context {
                 }
                 place => place,
             };
+            let is_due = self.spending.has_children_to_send() && !matches!(place, Place::After(_));
             let child = self.children().last_mut().expect("it was just pushed");
             (child.place, child.label.priority) = (place, priority);
+            if is_due {
+                // The last stays, since `limit` takes it out again.
+                let others = self.effects.children.len() - 1;
+                let children = self.effects.children.drain(..others).collect();
+                self.spending.note_children_sent();
+                self.send_ahead(children, Vec::new())?;
+            }
         }
         Ok(())
     }
@@ -135,6 +145,7 @@ impl Context {
         self.check_mapped()?;
         let children = std::mem::take(self.children());
         self.spending.children_bytes = 0;
+        self.spending.note_children_sent();
         let outcome = self.off_the_clock(|cx| {
             cx.identity.ask(|worker, now| {
                 let mut burst = cx.burst.lock();
@@ -274,21 +285,30 @@ impl Context {
         self.spending.emit(&emitted)?;
         self.effects.emitted.push(emitted);
         if self.label.scope.is_none() && self.spending.take_results_to_send() {
-            self.send_ahead()?;
+            let emitted = std::mem::take(&mut self.effects.emitted);
+            self.send_ahead(Vec::new(), emitted)?;
         }
         Ok(())
     }
 
-    /// Sends the results so far on their way, so that the verdict need not wait for them.
+    /// Sends some of this run's effects on their way, so that nobody need wait for them once it has ended.
     #[cold]
-    fn send_ahead(&mut self) -> Result<(), Error> {
+    fn send_ahead(&mut self, children: Vec<Call>, emitted: Vec<Emitted>) -> Result<(), Error> {
         self.with_own_run(|_, _, _| ());
-        let (burst, mut effects) = (self.burst.clone(), std::mem::take(&mut self.effects));
+        self.effects.has_sent_ahead = true;
+        let burst = self.burst.clone();
         let sent = self.out_of_slot(|node, _, _| {
-            node.ask(|worker, now| worker.send_ahead(burst.lock().running(), &mut effects, now))
+            node.ask(|worker, now| {
+                worker.send_ahead(burst.lock().running(), children, emitted, now)
+            })
         });
-        self.effects = effects;
         sent.map(drop)
+    }
+
+    /// Whether the next spawn may wait, for a caller that must let go of a lock first.
+    #[doc(hidden)]
+    pub fn spawn_may_wait(&self) -> bool {
+        self.spending.has_children_to_send()
     }
 
     /// Adds to one of the job's counters. The sum wraps, so it can serve as a checksum.

@@ -3,7 +3,7 @@
 use allback_protocol::limits::{
     Limit, MAX_FLUSHES, MAX_JOB_RESULTS_BYTES, MAX_KEPT_TABLES, result_bytes,
 };
-use allback_worker::{Emitted, should_send_ahead};
+use allback_worker::{CHILDREN_AHEAD_BYTES, Emitted, should_send_ahead};
 
 use crate::Error;
 
@@ -12,6 +12,8 @@ use crate::Error;
 pub(super) struct Spending {
     /// The size of its children since its last flush, but for those that are still packed.
     pub children_bytes: usize,
+    /// How much of that it has sent ahead.
+    sent_children_bytes: u32,
     /// How many scopes it is filling.
     pub open_scopes: u16,
     /// Whether it has a time limit.
@@ -44,7 +46,19 @@ impl Spending {
         is_time
     }
 
-    /// The results so far are void. Any that went ahead would count again if more followed them.
+    /// Whether it is time to send children ahead. Those of a scope that is being filled may yet be undone.
+    pub fn has_children_to_send(&self) -> bool {
+        let is_void = self.sent_bytes == u32::MAX;
+        self.children_bytes >= self.sent_children_bytes as usize + CHILDREN_AHEAD_BYTES
+            && self.open_scopes == 0
+            && !is_void
+    }
+
+    pub fn note_children_sent(&mut self) {
+        self.sent_children_bytes = self.children_bytes as u32;
+    }
+
+    /// The effects so far are void. Any that went ahead would count again if more followed them.
     pub fn send_no_more(&mut self) {
         self.sent_bytes = u32::MAX;
     }

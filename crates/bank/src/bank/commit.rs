@@ -15,7 +15,7 @@ use super::child_batch::ChildBatch;
 use super::deferred::{Deferred, DeferredWork};
 use super::early_results::Early;
 use super::events::Stamp;
-use super::identities::{Identity, ShareSource};
+use super::identities::{Identity, ShareSource, Staged};
 use super::scopes::Opening;
 use super::task::{Origin, Task};
 use super::task_report::TaskReport;
@@ -103,7 +103,8 @@ impl Bank {
                 totals.shares_returned += 1;
                 pool.deposit(ledger, share);
             }
-            if let Some(staged) = identity.staged.remove(&id) {
+            if let Some(mut staged) = identity.staged.remove(&id) {
+                deferred.add(staged.children.drain(..staged.unconfirmed).map(Deferred::Discard));
                 unplaced.extend(staged.children);
                 deferred.add(staged.reports.into_iter().chain(staged.end).map(Deferred::Send));
             }
@@ -193,7 +194,8 @@ fn stage(
     staged.children.push(ChildBatch::accept(&children, born, now, pool, ledger));
     let report = (!outputs.is_empty()).then(|| Report { outputs, ..Report::empty(account) });
     let results = report.map(|report| TaskReport::accept(report, job, pool, ledger));
-    if !goes_ahead {
+    staged.unconfirmed += usize::from(goes_ahead);
+    if !goes_ahead || account != job || results.is_none() {
         staged.reports.extend(results);
         return None;
     }
@@ -211,7 +213,7 @@ fn flush(
 ) -> Vec<ChildBatch> {
     let Some(task) = identity.tasks.get_mut(&parent) else { return Vec::new() };
     let staged = identity.staged.get_mut(&parent);
-    let children = staged.map(|staged| std::mem::take(&mut staged.children)).unwrap_or_default();
+    let children = staged.map(Staged::take_children).unwrap_or_default();
     if task.history.get_or_insert_default().flushed.insert(name) {
         return children;
     }

@@ -71,14 +71,22 @@ pub(crate) struct Identity {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Staged {
     pub children: Vec<ChildBatch>,
+    /// How many of those, from the first, were sent ahead by a run that has not returned.
+    pub unconfirmed: usize,
     pub reports: Vec<TaskReport>,
     /// If results were sent ahead: the report that is to tell their home how the run has ended.
     pub end: Option<TaskReport>,
 }
 
 impl Staged {
-    /// Decides whether the results that went ahead are to count.
+    pub fn take_children(&mut self) -> Vec<ChildBatch> {
+        self.unconfirmed = 0;
+        std::mem::take(&mut self.children)
+    }
+
+    /// Decides whether what was sent ahead is to count.
     pub fn set_counts(&mut self, decision: bool) {
+        self.unconfirmed = if decision { 0 } else { self.children.len() };
         if let Some(TaskReport { early: Some(Early::End { counts, .. }), .. }) = &mut self.end {
             *counts = decision;
         }
@@ -286,7 +294,7 @@ impl Identity {
     pub(super) fn take_back(&mut self, id: TaskId, deferred: &mut DeferredWork) -> Option<Task> {
         if let Some(mut staged) = self.staged.remove(&id) {
             staged.set_counts(false);
-            let Staged { children, reports, end } = staged;
+            let Staged { children, reports, end, .. } = staged;
             deferred.add(end.map(Deferred::Send));
             let children = children.into_iter().map(Deferred::Discard);
             deferred.add(children.chain(reports.into_iter().map(Deferred::Undo)));

@@ -20,6 +20,9 @@ pub enum Emitter {
     TimingOut,
     Exceeding,
     Instead,
+    /// Spawns 20 MB of children, and then does this.
+    Spawning(Box<Emitter>),
+    Child(String),
 }
 
 impl Task for Emitter {
@@ -55,6 +58,11 @@ impl Task for Emitter {
                 cx.exceed_limit();
             }
             Emitter::Instead => emit(cx, 0..3)?,
+            Emitter::Spawning(then) => {
+                (0..200).try_for_each(|_| cx.spawn(&Emitter::Child("x".repeat(100_000))))?;
+                then.run(cx)?
+            }
+            Emitter::Child(_) => cx.add("children", 1),
         }
         Ok(())
     }
@@ -81,5 +89,18 @@ fn results_that_went_ahead_count_once_and_in_order_or_not_at_all() {
             let numbers = job.results::<(u32, String)>().map(|result| result.unwrap().0);
             assert_eq!(Vec::from_iter(numbers), Vec::from_iter(0..results), "{name}");
         }
+    }
+}
+
+#[test]
+fn children_that_went_ahead_count_once_or_not_at_all() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 1 --workers 2");
+    let (client, erring) = (up.client(), Emitter::Erring(turn.path("erred")));
+    let cases =
+        [(erring, 200), (Emitter::Pausing, 200), (Emitter::TimingOut, 0), (Emitter::Exceeding, 0)];
+    for (case, (then, children)) in cases.into_iter().enumerate() {
+        let job = client.submit(&format!("case-{case}"), &Emitter::Spawning(then.into())).unwrap();
+        assert_eq!(done(&job).counters.get("children").copied().unwrap_or(0), children, "{case}");
     }
 }

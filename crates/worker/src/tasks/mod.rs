@@ -140,7 +140,7 @@ pub(crate) struct Staging {
 /// What follows the last part.
 pub(crate) enum Then {
     Flush(u64, Ticket),
-    /// The run goes on, having sent these results ahead.
+    /// The run goes on, having sent these ahead.
     Resume(Ticket),
     Finish(Effects),
 }
@@ -350,7 +350,8 @@ impl Tasks {
     /// Results that are to go ahead stay here, and their run waits, while its job is throttled.
     fn can_stage(&self, staging: &Staging) -> bool {
         let job = self.held[staging.parent].call.label.job;
-        !matches!(staging.then, Then::Resume(_)) || !self.throttled.contains(&job)
+        let has_results = matches!(staging.then, Then::Resume(_)) && !staging.emitted.is_empty();
+        !has_results || !self.throttled.contains(&job)
     }
 
     fn is_backed_up(&self, job: JobId) -> bool {

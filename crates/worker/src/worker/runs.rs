@@ -183,13 +183,18 @@ impl Worker {
         self.stage_during(run, children, Vec::new(), |ticket| Then::Flush(name, ticket), now)
     }
 
-    /// Has the results in `effects` go to their job's home now. They count only if the run finishes with
-    /// those `effects`, so it must be no part of a burst.
+    /// Has the bank take these children and results now, so that little is left to send when the run ends.
+    /// They count only if it finishes with effects that say so, and it must be no part of a burst.
     ///
-    /// The run must wait for the answer, which comes no sooner than the way home has room.
-    pub fn send_ahead(&mut self, run: &Run, effects: &mut Effects, now: Time) -> Ticket {
-        effects.has_sent_ahead = true;
-        self.stage_during(run, Vec::new(), std::mem::take(&mut effects.emitted), Then::Resume, now)
+    /// The run must wait for the answer. With results, that comes no sooner than their way home has room.
+    pub fn send_ahead(
+        &mut self,
+        run: &Run,
+        children: Vec<Call>,
+        emitted: Vec<Emitted>,
+        now: Time,
+    ) -> Ticket {
+        self.stage_during(run, children, emitted, Then::Resume, now)
     }
 
     fn stage_during(
