@@ -47,17 +47,18 @@ impl Task for Tail {
             Tail::Start => (0..HOLDERS)
                 .try_for_each(|_| cx.spawn_at(Place::Key(fastrand::u64(..)), &Tail::Gather))?,
             Tail::Gather => {
-                let tables = (0..TABLES_EACH).map(|_| cx.put("")).collect::<Result<_, _>>()?;
+                let tables: Vec<_> =
+                    (0..TABLES_EACH).map(|_| cx.put("")).collect::<Result<_, _>>()?;
+                cx.emit(&Vec::from_iter(tables.iter().map(|table| table.id().to_string())))?;
                 cx.spawn_at(Place::Key(0), &Tail::Hold(tables))?;
                 cx.add("holders", 1);
             }
-            Tail::Hold(tables) => {
+            Tail::Hold(_tables) => {
                 while !cx.is_cancelled() {
                     sleep(Duration::from_millis(50));
                 }
                 // The worker must keep the tables for itself until then.
                 sleep(Duration::from_secs(1));
-                tables.iter().for_each(release);
             }
         }
         cx.max("end", record::now());
@@ -80,7 +81,7 @@ pub fn results(client: &Client, name: &str, _: u64) -> Result<Option<String>, Er
 pub fn table(client: &Client, name: &str, _: u64) -> Result<Option<String>, Error> {
     let status = run(client, name, &Tail::Put)?;
     let job = client.job(name)?;
-    job.results().try_for_each(|table| table.map(|table| release(&table)))?;
+    job.results().try_for_each(|table| table.map(|it: TableRef| release(it.id().to_string())))?;
     job.delete()?;
     let is_right = status.verdict == Some(Verdict::Done) && status.results == 1;
     Ok((!is_right).then(|| format!("{:?} and {} results", status.verdict, status.results)))
@@ -97,11 +98,14 @@ pub fn cancel(client: &Client, name: &str, _: u64) -> Result<Option<String>, Err
     while holders()? < 2 * HOLDERS && job.status()?.verdict.is_none() {
         sleep(Duration::from_millis(200));
     }
-    sleep(Duration::from_secs(2));
+    sleep(Duration::from_secs(10));
     let since = record::now();
     job.cancel()?;
     let verdict = job.wait()?.verdict;
     record::write(Entry::Idle { what: name.into(), since, until: record::now() });
+    for tables in job.results::<Vec<String>>() {
+        tables?.into_iter().for_each(release);
+    }
     sleep(Duration::from_secs(3));
     job.delete()?;
     let fenced: u64 = client.status()?.banks.iter().map(|bank| bank.totals.fenced).sum();
@@ -121,6 +125,6 @@ fn run(client: &Client, name: &str, task: &Tail) -> Result<JobStatus, Error> {
 }
 
 /// Tells the judge when the 30 s begin in which the table must go.
-fn release(table: &TableRef) {
-    record::write(Entry::Released { table: table.id().to_string() });
+fn release(table: String) {
+    record::write(Entry::Released { table });
 }
