@@ -59,8 +59,8 @@ could not help. It let 32 MiB queue up whatever the link, and did nothing about 
 | **Send results ahead, and have `emit` wait until they fit in the channel.** | Chosen. The wait moves into the run, where the promise allows it. |
 
 Such results [wait at the first bank](../crates/bank/src/bank/early_results.rs) for word of how their run has ended. They count only if a commit confirms them, because a task also finishes when its run is replaced
-for lack of time. That word holds a share: otherwise a write-off could lose it and leave the job done without them. A run sends ahead at 64 KiB, and then at a sixteenth of what it has sent, up to 512 KiB.
-The cost is a round trip to the bank for each of those, out of the slot.
+for lack of time. That word holds a share: otherwise a write-off could lose it and leave the job done without them. A run sends ahead at 64 KiB, and then at a quarter of what it has sent, up to 512 KiB.
+The cost is a round trip to the bank for each of those. At first a run left its slot for each, and on a busy worker then waited a second to get one back. Now it leaves only after 250 ms.
 
 | after the last task | before | after |
 |---|---|---|
@@ -74,7 +74,7 @@ The cost is a round trip to the bank for each of those, out of the slot.
 ## What is left
 
 - **The members of one scope** still set out only when the scope is full, since an error while it is filled must undo them. Ten million take about 5 s, in which nothing of their job runs.
-- **Some bytes can always be on their way:** 8 MiB in a channel, and what each run holds at its end. That is 64 KiB of results, or a sixteenth of them, or up to 4 MiB if they are for a scope. So a link must carry
+- **Some bytes can always be on their way:** 8 MiB in a channel, and what each run holds at its end. That is 64 KiB of results, or a fifth of them up to 512 KiB, or up to 4 MiB if they are for a scope. So a link must carry
   some 3 MB/s, and more if very many such runs end together. We tried none slower than 4 MB/s.
 - **A task that flushes without end** is not throttled.
 - **A removal's mark** must follow all that was sent before it. So it seals all that is queued, and what comes just after it waits behind that.

@@ -19,6 +19,8 @@ pub(crate) fn prepare(shape: &mut Shape) {
     // One task for each entry would take minutes to drop 20,000.
     shape.work_per_entry = shape.work_per_entry.max(1000);
     shape.window_bytes = shape.window_bytes.max(256 << 10);
+    // A round trip for every few of thousands of results would make one run take minutes.
+    shape.forces_sending_ahead = false;
     (shape.snapshot_after_bytes, shape.chunk_bytes) = (16 << 20, 512 << 10);
 }
 

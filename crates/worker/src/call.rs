@@ -151,8 +151,12 @@ impl Effects {
 /// takes a round trip to the bank.
 #[inline]
 pub fn should_send_ahead(unsent: usize, sent: usize) -> bool {
-    unsent >= (sent / 16).clamp(64 << 10, 512 << 10)
+    unsent >= (sent / 4).clamp(64 << 10, 512 << 10)
 }
+
+/// A run that has sent something ahead keeps its slot for this long. On a busy worker it takes up to a
+/// second to get one back, which a run that sends hundreds of times cannot afford each time.
+pub const IN_SLOT_PATIENCE: Duration = Duration::from_millis(250);
 
 /// A run sends its children ahead once it has so many bytes of them. None can start until the bank has all.
 pub const CHILDREN_AHEAD_BYTES: usize = 8 << 20;

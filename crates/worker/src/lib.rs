@@ -32,7 +32,10 @@ mod watch;
 mod worker;
 
 pub use bounds::BoundsView;
-pub use call::{CHILDREN_AHEAD_BYTES, Call, Effects, Emitted, Handles, Payload, should_send_ahead};
+pub use call::{
+    CHILDREN_AHEAD_BYTES, Call, Effects, Emitted, Handles, IN_SLOT_PATIENCE, Payload,
+    should_send_ahead,
+};
 pub use handles::Handle;
 
 pub use reader::Reader;

@@ -8,8 +8,8 @@ use allback_protocol::scope::Continuation;
 use allback_protocol::task::{Counter, Label, Members, Place};
 use allback_protocol::{JobId, codec};
 use allback_worker::{
-    CHILDREN_AHEAD_BYTES, Call, Effects, Emitted, Handle, Origin, Outcome, Run, Worker,
-    should_send_ahead,
+    CHILDREN_AHEAD_BYTES, Call, Effects, Emitted, Handle, IN_SLOT_PATIENCE, Origin, Outcome, Run,
+    Ticket, Worker, should_send_ahead,
 };
 use serde::Serialize;
 
@@ -423,15 +423,24 @@ impl Identity {
         children: Vec<Call>,
         emitted: Vec<Emitted>,
     ) -> Result<(), Stop> {
-        let (ticket, mut leave) = {
+        let ticket = {
             let State { worker, bursts, wants_driver, .. } = &mut *self.state();
             *wants_driver = true;
             let run = bursts[slot].single_out(worker, self.now());
-            (
-                worker.send_ahead(run, children, emitted, self.now()),
-                worker.leave_slot(MAX_OUT as u32, self.now()),
-            )
+            worker.send_ahead(run, children, emitted, self.now())
         };
+        let outcome = match self.within(IN_SLOT_PATIENCE, |it| it.outcomes.remove(&ticket)).await {
+            Some(outcome) => outcome,
+            None => self.outcome_out_of_slot(slot, ticket).await,
+        };
+        let Outcome::Ok = outcome else { return Err(Stop::Hindered) };
+        self.shared.checker().busy_for(job, Duration::ZERO);
+        Ok(())
+    }
+
+    async fn outcome_out_of_slot(&self, slot: usize, ticket: Ticket) -> Outcome {
+        let mut leave = self.state().worker.leave_slot(MAX_OUT as u32, self.now());
+        self.state().wants_driver = true;
         self.state().worker.step_aside();
         let outcome = self.outcome(ticket).await;
         self.state().worker.step_back(self.now());
@@ -440,13 +449,10 @@ impl Identity {
                 let State { worker, bursts, .. } = &mut *self.state();
                 worker.return_to_slot(leave, bursts[slot].run(), self.now())
             };
-            let Err(refused) = back else { break };
+            let Err(refused) = back else { return outcome };
             leave = refused;
             self.within(ms(50), |state| state.worker.has_slot_to_return_to().then_some(())).await;
         }
-        let Outcome::Ok = outcome else { return Err(Stop::Hindered) };
-        self.shared.checker().busy_for(job, Duration::ZERO);
-        Ok(())
     }
 }
 

@@ -11,7 +11,7 @@ use allback_protocol::scope::Closing;
 use allback_protocol::task::{Counter, Kind, LARGE_TABLE_BYTES, Label, Place, rank};
 use allback_protocol::{BankId, JobId, WorkerId};
 use allback_store::{Reader, StoreError, TableBytes, TableWriter};
-use allback_worker::{BoundsView, Call, Effects, Emitted};
+use allback_worker::{BoundsView, Call, Effects, Emitted, IN_SLOT_PATIENCE};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -278,7 +278,7 @@ impl Context {
     /// In a [scope](Context::scope), the result goes to the scope's continuation instead.
     ///
     /// A run that emits more than 64 KiB for its job may wait here until the job's home can take that.
-    /// Another task may run in its slot meanwhile.
+    /// If that takes long, another task may run in its slot meanwhile.
     pub fn emit(&mut self, result: &impl Serialize) -> Result<(), Error> {
         let emitted = payload::encode_result(result)?;
         self.watch(self.identity.check(&emitted.tables))?;
@@ -294,15 +294,18 @@ impl Context {
     /// Sends some of this run's effects on their way, so that nobody need wait for them once it has ended.
     #[cold]
     fn send_ahead(&mut self, children: Vec<Call>, emitted: Vec<Emitted>) -> Result<(), Error> {
-        self.with_own_run(|_, _, _| ());
         self.effects.has_sent_ahead = true;
-        let burst = self.burst.clone();
-        let sent = self.out_of_slot(|node, _, _| {
-            node.ask(|worker, now| {
-                worker.send_ahead(burst.lock().running(), children, emitted, now)
-            })
+        let mut answer = self.identity.begin_asking(|worker, now| {
+            let mut burst = self.burst.lock();
+            let run = burst.single_out(worker, now);
+            worker.send_ahead(run, children, emitted, now)
         });
-        sent.map(drop)
+        let soon =
+            self.off_the_clock(|cx| cx.identity.await_answer_within(&mut answer, IN_SLOT_PATIENCE));
+        match self.watch(soon)? {
+            Some(_) => Ok(()),
+            None => self.out_of_slot(|node, _, _| node.await_answer(&mut answer)).map(drop),
+        }
     }
 
     /// Whether the next spawn may wait, for a caller that must let go of a lock first.

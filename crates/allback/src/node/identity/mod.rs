@@ -306,14 +306,41 @@ impl Identity {
         self: &Arc<Self>,
         start: impl FnOnce(&mut Worker, Time) -> Ticket,
     ) -> Result<Outcome, Error> {
+        self.await_answer(&mut self.begin_asking(start))
+    }
+
+    /// The first half of [`Identity::ask`].
+    pub fn begin_asking(
+        self: &Arc<Self>,
+        start: impl FnOnce(&mut Worker, Time) -> Ticket,
+    ) -> oneshot::Receiver<Outcome> {
         let (asker, answer) = oneshot::channel();
         self.with(|state, now| state.waiting.insert(start(&mut state.worker, now), asker));
         self.stir();
-        match self.wait_for(answer)?.map_err(|_| Error::Fenced)? {
-            Outcome::Refused(refusal) => Err(refusal.into()),
-            Outcome::Cancelled => Err(Error::Cancelled),
-            outcome => Ok(outcome),
-        }
+        answer
+    }
+
+    /// The second half.
+    pub fn await_answer(
+        self: &Arc<Self>,
+        answer: &mut oneshot::Receiver<Outcome>,
+    ) -> Result<Outcome, Error> {
+        into_result(self.wait_for(answer)?.ok())
+    }
+
+    /// The same, but gives nothing if that takes longer than `patience`.
+    pub fn await_answer_within(
+        self: &Arc<Self>,
+        answer: &mut oneshot::Receiver<Outcome>,
+        patience: Duration,
+    ) -> Result<Option<Outcome>, Error> {
+        let first = async {
+            tokio::select! {
+                outcome = answer => into_result(outcome.ok()).map(Some),
+                () = self.store.sleep(patience) => Ok(None),
+            }
+        };
+        self.wait_for(first)?
     }
 
     pub fn request(self: &Arc<Self>, request: Request, tables: Handles) -> Result<Outcome, Error> {
@@ -380,6 +407,15 @@ impl Identity {
         });
         self.with(|state, now| is_task.then(|| state.worker.step_back(now)));
         result
+    }
+}
+
+/// A question gets no outcome if its identity ends first.
+fn into_result(outcome: Option<Outcome>) -> Result<Outcome, Error> {
+    match outcome.ok_or(Error::Fenced)? {
+        Outcome::Refused(refusal) => Err(refusal.into()),
+        Outcome::Cancelled => Err(Error::Cancelled),
+        outcome => Ok(outcome),
     }
 }
 
