@@ -478,6 +478,9 @@ impl Tables {
             self.kept.remove(table);
             self.handles.remove(table);
         }
+        if self.handles.capacity() > 8 * self.handles.len().max(MAX_SWEPT) {
+            self.handles.shrink_to_fit();
+        }
         let mut kept = Vec::new();
         for table in self.uncarried.drain(..) {
             let Some(handle) = self.handles.get(&table) else { continue };

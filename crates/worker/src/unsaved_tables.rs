@@ -80,6 +80,8 @@ pub(crate) struct UnsavedTable {
     /// When it came, or when it was found to need saving.
     since: Time,
     needs_saving: bool,
+    /// Whether somebody waits for its save, as opposed to its merely having lived long.
+    is_awaited: bool,
     /// If it came as a stub: the oldest epoch from which the worker took loans then.
     floor: Option<Epoch>,
     /// For how many reviews its saver has been gone or without it.
@@ -122,7 +124,10 @@ pub(crate) enum Fate {
 
 /// One of the things that make an unsaved table a saved table.
 pub(crate) enum SaveStep {
-    SaveBytes(Body),
+    SaveBytes {
+        body: Body,
+        is_awaited: bool,
+    },
     SendListing(Listing, Handles),
     /// Ask its saver to say when it is saved.
     Inquire(Saver),
@@ -291,11 +296,16 @@ impl UnsavedTables {
 
     /// Has `table` saved if it is an unsaved table, and the unsaved tables in it too.
     pub fn save(&mut self, table: &Handle, now: Time) {
+        self.begin_save(table, true, now);
+    }
+
+    fn begin_save(&mut self, table: &Handle, is_awaited: bool, now: Time) {
         let mut next = Vec::from_iter(table.unsaved_table());
         while let Some(serial) = next.pop() {
             let unsaved_table = self.by_serial.get_mut(&serial).expect("its handle says so");
             if !unsaved_table.needs_saving {
                 (unsaved_table.needs_saving, unsaved_table.since) = (true, now);
+                unsaved_table.is_awaited = is_awaited;
                 // The saver of a stub sees to what is in it.
                 next.extend(
                     unsaved_table
@@ -315,7 +325,7 @@ impl UnsavedTables {
             |it: &&UnsavedTable| it.body().is_some() && !it.needs_saving && it.since + age <= now;
         let old = self.by_serial.values().filter(is_old);
         for handle in old.map(|unsaved_table| unsaved_table.handle.clone()).collect::<Vec<_>>() {
-            self.save(&handle, now);
+            self.begin_save(&handle, false, now);
         }
     }
 
@@ -425,7 +435,10 @@ impl UnsavedTables {
                 Form::Whole(whole) => {
                     whole.copies = SaveProgress::Begun;
                     self.backlogs[&unsaved_table.handle.table().home()].begin(&mut whole.load, now);
-                    add(SaveStep::SaveBytes(whole.body.clone()));
+                    add(SaveStep::SaveBytes {
+                        body: whole.body.clone(),
+                        is_awaited: unsaved_table.is_awaited,
+                    });
                     if whole.listing == SaveProgress::NotBegun {
                         whole.listing = SaveProgress::Begun;
                         add(SaveStep::SendListing(listing, inner));
@@ -541,6 +554,7 @@ impl UnsavedTables {
             form,
             since: now,
             needs_saving: false,
+            is_awaited: false,
             floor,
             orphaned: 0,
             is_lost: false,

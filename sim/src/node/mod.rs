@@ -374,7 +374,7 @@ impl Identity {
             match event {
                 Event::Joined(_, id) => state.id = Some(id),
                 Event::Answered(ticket, outcome) => _ = state.outcomes.insert(ticket, outcome),
-                Event::Save(table, body) => state.saves.push((table, body)),
+                Event::Save { table, body, .. } => state.saves.push((table, body)),
                 Event::Catalog(message) => self.obey_catalog(state, message),
                 Event::Revoked(_) => {}
                 Event::TurnedAway(reason) => {

@@ -147,6 +147,7 @@ impl Node {
         let (mut arrived, mut happened) = (Vec::new(), Vec::new());
         let (mut housekeeping, mut saves) = (Housekeeping::new(), JoinSet::new());
         // Saves for a bank that is down never end, and must leave those for the others their turns.
+        // Likewise, one job's verdict must not wait behind thousands of tables that another merely keeps.
         let mut turns = BTreeMap::new();
         let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
         loop {
@@ -165,11 +166,12 @@ impl Node {
                         identity.joined(worker);
                     }
                     Event::Answered(ticket, outcome) => identity.answer(ticket, outcome),
-                    Event::Save(table, bytes) => {
+                    Event::Save { table, body, is_awaited } => {
                         while saves.try_join_next().is_some() {}
                         let new = || Arc::new(Semaphore::new(MAX_SAVES));
-                        let turns = turns.entry(table.home()).or_insert_with(new).clone();
-                        saves.spawn(identity.clone().save_table(table, bytes, turns));
+                        let turns =
+                            turns.entry((table.home(), is_awaited)).or_insert_with(new).clone();
+                        saves.spawn(identity.clone().save_table(table, body, turns));
                     }
                     Event::Catalog(message) => self.store.handle(message),
                     Event::TurnedAway(reason) => tracing::warn!("turned away: {reason}"),

@@ -97,6 +97,12 @@ impl PackIndex {
         }
     }
 
+    /// Gives up its own room if very many copies have gone, and says whether it did.
+    pub fn shrink(&mut self) -> bool {
+        let is_sparse = self.tables.capacity() > 4 * self.tables.len().max(16 << 10);
+        is_sparse.then(|| self.tables.shrink_to_fit()).is_some()
+    }
+
     /// Forgets the copies that ended in a part of a pack which is no longer there.
     pub fn lose(&mut self, pack: PackId, part: Range<u64>) {
         let records = self.pack(pack).records.range(..part.end).rev().map(|(_, record)| *record);

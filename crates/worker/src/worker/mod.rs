@@ -104,7 +104,14 @@ pub enum Event {
     /// The bank has replicated a flush or a request.
     Answered(Ticket, Outcome),
     /// Save the bytes of this table, for as long as that takes, and then call [`Worker::handle_saved`].
-    Save(TableId, Body),
+    Save {
+        /// Which table.
+        table: TableId,
+        /// Its bytes.
+        body: Body,
+        /// Whether somebody waits for the save. If so, it must not wait behind those that nobody does.
+        is_awaited: bool,
+    },
     /// A message for the table store.
     Catalog(FromCatalog),
     /// The identity has ended. Its tasks will run elsewhere, and its handles are worthless.

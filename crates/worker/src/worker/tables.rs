@@ -48,6 +48,7 @@ impl Worker {
         }
         let must_wait = self.is_backlogged(&handle);
         if must_wait {
+            self.tasks.tables.unsaved_tables.save(&handle, now);
             self.tasks.tables.unsaved_tables.save_older_than(Duration::ZERO, now);
         }
         Put::Made(handle, must_wait)
@@ -140,7 +141,9 @@ impl Worker {
         for (unsaved_table, save_step) in self.tasks.tables.unsaved_tables.take_save_steps(now) {
             let table = unsaved_table.table();
             match save_step {
-                SaveStep::SaveBytes(bytes) => self.events.push_back(Event::Save(table, bytes)),
+                SaveStep::SaveBytes { body, is_awaited } => {
+                    self.events.push_back(Event::Save { table, body, is_awaited })
+                }
                 SaveStep::Inquire(saver) => self.inquire(table, saver),
                 SaveStep::SendListing(references, inner) => {
                     self.ask(Ticket::OWN, Request::Fill { table, references }, inner)
