@@ -22,6 +22,8 @@ pub enum Link {
         /// With the bank of the worker that put it.
         last: Option<(TableRef, u16)>,
         away: bool,
+        /// To be passed when so many links are left.
+        gate: Option<(u32, Gate)>,
     },
     /// Like `Grow`, but each link also contains the top of one of two towers, by turns. The towers
     /// begin on two banks, and are always deeper than the chain.
@@ -45,6 +47,12 @@ pub enum Link {
     Remove(PathBuf, Gate),
 }
 
+impl Link {
+    fn chain(links: u32, away: bool) -> Link {
+        Link::Grow { links, last: None, away, gate: None }
+    }
+}
+
 impl Task for Link {
     const NAME: &'static str = "link";
 
@@ -52,13 +60,14 @@ impl Task for Link {
         let elsewhere = Place::Away(cx.depth().into());
         match self {
             Link::Grow { links: 0, last, .. } => cx.emit(&last.map(|(table, _)| table))?,
-            Link::Grow { links, last, away } => {
+            Link::Grow { links, last, away, gate } => {
+                gate.iter().filter(|(left, _)| *left == links).for_each(|it| it.1.pass());
                 let ((last, last_bank), bank) = (last.unzip(), cx.worker().bank.0);
                 cx.add("hops", last_bank.is_some_and(|last| last != bank).into());
                 let table = cx.put_with(pattern(links as usize % 100), last.as_slice())?;
                 let has_new_home = last.is_some_and(|last| last.id().home() != table.id().home());
                 cx.add("new homes", has_new_home.into());
-                let next = Link::Grow { links: links - 1, last: Some((table, bank)), away };
+                let next = Link::Grow { links: links - 1, last: Some((table, bank)), away, gate };
                 cx.spawn_at(if away { elsewhere } else { Place::Anywhere }, &next)?;
             }
             Link::Braid { links: 0, last, .. } | Link::Thicken { links: 0, last } => {
@@ -130,7 +139,7 @@ fn free_a_chain(flags: &str, links: u32, away: bool) -> u64 {
     let turn = Turn::take();
     let up = Up::with_test_tasks(&turn, flags);
     let client = up.client();
-    let job = client.submit("chain", &Link::Grow { links, last: None, away }).unwrap();
+    let job = client.submit("chain", &Link::chain(links, away)).unwrap();
     let counters = job.wait().unwrap().counters;
     // Each costs a round trip, however short those are on one machine.
     assert!(counters["new homes"] <= 64, "{counters:?}");
@@ -219,7 +228,8 @@ fn a_pin_does_not_hide_how_deep_a_chain_is() {
     client.pin("chain", &client.put("").unwrap()).unwrap();
     for _ in 0..LINKS / 40 {
         let last = Some((client.pinned("chain").unwrap(), 0));
-        let job = client.submit("grow", &Link::Grow { links: 40, last, away: true }).unwrap();
+        let job =
+            client.submit("grow", &Link::Grow { links: 40, last, away: true, gate: None }).unwrap();
         done(&job);
         client.pin("chain", &job.results::<TableRef>().next().unwrap().unwrap()).unwrap();
         job.delete().unwrap();
@@ -232,9 +242,21 @@ fn a_chain_is_freed_behind_its_reader_while_workers_and_leaders_are_killed() {
     let turn = Turn::take();
     let up = Up::with_test_tasks(&turn, TWO_BANKS);
     let client = up.client();
-    let grow = client.submit("grow", &Link::Grow { links: 600, last: None, away: true }).unwrap();
+    let halfway = Gate::new(&turn, "halfway");
+    let chain =
+        Link::Grow { links: 600, last: None, away: true, gate: Some((300, halfway.clone())) };
+    let grow = client.submit("grow", &chain).unwrap();
     eventually("the chain grows", || live_tables(&client) > 100);
     up.kill_worker_and_leader(&client, 0, 1);
+    // Until then a chain stays at one bank, and it could be whole before the election is over.
+    eventually("tasks cross between the banks", || {
+        let probe = client.submit(&format!("probe-{}", fastrand::u64(..)), &Link::chain(20, true));
+        let probe = probe.unwrap();
+        let hops = done(&probe).counters["hops"];
+        probe.delete().unwrap();
+        hops > 4
+    });
+    halfway.open();
     assert!(done(&grow).counters["hops"] > 100);
 
     let outermost = grow.results::<TableRef>().next().unwrap().unwrap();
@@ -265,7 +287,7 @@ fn a_chain_a_tree_and_a_wide_table_are_read_at_once_though_a_leader_is_killed() 
         println!("the {} tables of the {name} were read in {:.1?}", all.len(), began.elapsed());
         all
     };
-    let chain = Link::Grow { links: tables as u32, last: None, away: true };
+    let chain = Link::chain(tables as u32, true);
     let [chain, tree] = [("chain", chain), ("tree", Link::Tree(0..tables))].map(|(name, task)| {
         let job = client.submit(name, &task).unwrap();
         job.results::<TableRef>().last().unwrap().unwrap()
