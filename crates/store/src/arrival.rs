@@ -15,8 +15,8 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::copy_writer::CopyWriter;
-use crate::manifest::Manifest;
+use crate::copy_writer::{CHUNKS_PER_WRITE, CopyWriter};
+use crate::manifest::{Chunk, Manifest};
 use crate::node::StoreState;
 use crate::peers::Exchange;
 use crate::wire::{
@@ -31,7 +31,7 @@ pub(crate) struct Arrivals(Mutex<FxHashMap<[u8; 32], Weak<Arrival>>>);
 /// A copy that is saved as soon as every chunk has come. If all its streams end sooner, it is dropped.
 struct Arrival {
     /// A task of its own does the writing, so a stream that breaks off cannot leave a write half done.
-    to_writer: mpsc::Sender<ArrivingChunk>,
+    to_writer: mpsc::Sender<Chunk>,
     state: watch::Sender<ArrivalState>,
     _writer: AbortOnDropHandle<()>,
 }
@@ -53,22 +53,19 @@ struct Stream {
 
 /// Passes the chunks of one stream on to the partner.
 struct Relay {
-    queue: mpsc::Sender<ArrivingChunk>,
+    queue: mpsc::Sender<Chunk>,
     task: AbortOnDropHandle<()>,
 }
 
 struct ChunkPass {
     request: Bytes,
-    queue: mpsc::Receiver<ArrivingChunk>,
+    queue: mpsc::Receiver<Chunk>,
 }
-
-type ArrivingChunk = (usize, Bytes);
 
 /// How long partners wait for what is still on its way between them. It is all that a dead one costs.
 const LINGER: Duration = Duration::from_millis(250);
-/// In chunks, like the next.
+/// In chunks.
 const RELAY_QUEUE: usize = 16;
-const WRITER_QUEUE: usize = 4;
 
 /// Serves one stream, and returns its last reply.
 pub(crate) async fn receive(
@@ -110,15 +107,21 @@ impl Arrivals {
 
 impl Arrival {
     fn start(node: Arc<StoreState>, table: TableId, manifest: Arc<Manifest>) -> Arrival {
-        let (lacking, (to_writer, mut chunks)) = (manifest.chunks(), mpsc::channel(WRITER_QUEUE));
+        let (to_writer, mut queue) = mpsc::channel(CHUNKS_PER_WRITE);
+        let lacking = manifest.chunks();
         let has = vec![false; lacking];
         let state =
             watch::Sender::new(ArrivalState { has, lacking, from_partner: None, outcome: None });
         let write = async move {
             let mut writer = CopyWriter::new(&node, table, &manifest).await?;
-            for _ in 0..manifest.chunks() {
-                let (index, chunk) = chunks.recv().await.ok_or(Refusal::NoCopy)?;
-                writer.write(index, chunk).await?;
+            let mut left = manifest.chunks();
+            while left > 0 {
+                let mut chunks = Vec::new();
+                if queue.recv_many(&mut chunks, CHUNKS_PER_WRITE).await == 0 {
+                    return Err(Refusal::NoCopy);
+                }
+                left -= chunks.len();
+                writer.write(chunks).await?;
             }
             writer.save().await
         };

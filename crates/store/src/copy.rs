@@ -19,7 +19,7 @@ use bytes::Bytes;
 use futures_util::future::{join_all, maybe_done};
 use tokio::time::timeout;
 
-use crate::copy_writer::CopyWriter;
+use crate::copy_writer::{CHUNKS_PER_WRITE, CopyWriter};
 use crate::folder::SavedCopy;
 use crate::given::TableBytes;
 use crate::manifest::{CHUNK_BYTES, Manifest};
@@ -123,9 +123,14 @@ impl Transfer {
         let manifest = self.original.manifest();
         if self.node.owns(self.disk.id) {
             let mut writer = CopyWriter::new(&self.node, self.table, manifest).await?;
-            for index in 0..manifest.chunks() {
-                writer.write(index, self.original.chunk(index).await?).await?;
-                self.progress.store(index + 1, Relaxed);
+            for first in (0..manifest.chunks()).step_by(CHUNKS_PER_WRITE) {
+                let (end, mut chunks) =
+                    (manifest.chunks().min(first + CHUNKS_PER_WRITE), Vec::new());
+                for index in first..end {
+                    chunks.push((index, self.original.chunk(index).await?));
+                }
+                writer.write(chunks).await?;
+                self.progress.store(end, Relaxed);
             }
             return Ok(writer.save().await?);
         }

@@ -13,9 +13,9 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, OnceLock};
 
 use allback_protocol::tables::DiskId;
 use allback_protocol::{ClusterId, Restoration, TableId};
@@ -27,8 +27,9 @@ use rustix::io::{Errno, pread};
 use tokio::sync::OnceCell;
 
 use crate::StoreError;
+use crate::direct::Direct;
 use crate::drive::{Drive, check_room};
-use crate::manifest::{CHUNK_BYTES, Manifest};
+use crate::manifest::{CHUNK_BYTES, Chunk, Manifest};
 use crate::pack::{damage, is_damage, read_manifest};
 use crate::packs::{Location, Packs};
 use crate::proof;
@@ -56,6 +57,7 @@ pub(crate) struct PartialCopy {
     table: TableId,
     path: PathBuf,
     file: File,
+    direct: Direct,
     is_named: AtomicBool,
 }
 
@@ -71,6 +73,7 @@ pub(crate) struct SavedCopy {
     folder: Arc<Folder>,
     table: TableId,
     file: File,
+    direct: OnceLock<Direct>,
     packed: Option<Location>,
 }
 
@@ -140,13 +143,14 @@ impl Folder {
         let path = self.tables.join(format!("{table}.draft-{:x}", fastrand::u64(..)));
         let room = self.reserve(len)?;
         let (file, size) = (File::create_new(&path)?, room.size);
-        let partial = PartialCopy { room, table, path, file, is_named: false.into() };
+        let direct = Direct::open(&file, true);
+        let partial = PartialCopy { room, table, path, file, direct, is_named: false.into() };
         check_room(&partial.file, size)?;
         // Otherwise copies that begin together all count on the same room, and fail half way.
         #[cfg(target_os = "linux")]
         {
             use rustix::fs::{FallocateFlags, fallocate};
-            match fallocate(&partial.file, FallocateFlags::KEEP_SIZE, 0, size) {
+            match fallocate(&partial.file, FallocateFlags::empty(), 0, size) {
                 Ok(()) | Err(rustix::io::Errno::OPNOTSUPP) => {}
                 Err(error) => return Err(error.into()),
             }
@@ -163,8 +167,8 @@ impl Folder {
                 Some(at) => self.open_packed(at).inspect_err(|e| self.packs.judge(at, e))?,
                 None => self.open_file(table)?,
             };
-            let manifest = Arc::new(manifest);
-            Ok(Arc::new(SavedCopy { manifest, folder: self, table, file, packed }))
+            let (manifest, direct) = (Arc::new(manifest), OnceLock::new());
+            Ok(Arc::new(SavedCopy { manifest, folder: self, table, file, direct, packed }))
         };
         drive.read(open).await
     }
@@ -290,8 +294,13 @@ impl PartialCopy {
         &self.room.folder.drive
     }
 
-    pub fn write(&self, offset: u64, chunk: &[u8]) -> io::Result<()> {
-        self.file.write_all_at(chunk, offset)
+    /// Writes those of `chunks` that are neighbours together.
+    pub fn write(&self, mut chunks: Vec<Chunk>) -> io::Result<()> {
+        chunks.sort_unstable_by_key(|(index, _)| *index);
+        chunks.chunk_by(|a, b| a.0 + 1 == b.0).try_for_each(|run| {
+            let parts = Vec::from_iter(run.iter().map(|(_, bytes)| &bytes[..]));
+            self.direct.write(&self.file, (run[0].0 * CHUNK_BYTES) as u64, &parts)
+        })
     }
 
     pub fn sync(&self) -> io::Result<()> {
@@ -301,7 +310,7 @@ impl PartialCopy {
     /// Makes the copy survive a power loss. A failed fsync is never repeated: the partial copy is
     /// dropped.
     pub fn save(&self, manifest: &Manifest) -> io::Result<()> {
-        self.write(manifest.len(), &manifest.trailer(self.table))?;
+        self.file.write_all_at(&manifest.trailer(self.table), manifest.len())?;
         self.sync()?;
         let Reservation { folder, size } = &self.room;
         let names = folder.names.lock();
@@ -341,15 +350,13 @@ impl Drop for Reservation {
 impl SavedCopy {
     /// Reads and checks one chunk, unless the disk hangs.
     pub async fn read(self: &Arc<Self>, index: usize) -> io::Result<Bytes> {
-        let copy = self.clone();
-        self.folder.drive.read(move || copy.chunk(index).map(Bytes::from)).await
+        Ok(self.read_all(index..index + 1).await?.remove(0))
     }
 
     /// Reads and checks several chunks for the price of one change of thread.
     pub async fn read_all(self: &Arc<Self>, chunks: Range<usize>) -> io::Result<Vec<Bytes>> {
         let copy = self.clone();
-        let read = move || chunks.map(|index| copy.chunk(index).map(Bytes::from)).collect();
-        self.folder.drive.read(read).await
+        self.folder.drive.read(move || copy.chunks(chunks)).await
     }
 
     /// The bytes of each range with their [proof](crate::proof), unless the disk hangs.
@@ -364,11 +371,20 @@ impl SavedCopy {
         self.folder.drive.read(move || ranges.into_iter().map(prove).collect()).await
     }
 
-    fn chunk(&self, index: usize) -> io::Result<Vec<u8>> {
-        let chunk = self.unchecked(index)?;
-        self.check(self.manifest.matches(index, &chunk)).map(|()| chunk)
+    fn chunks(&self, chunks: Range<usize>) -> io::Result<Vec<Bytes>> {
+        let check =
+            |index, chunk: Bytes| self.check(self.manifest.matches(index, &chunk)).map(|()| chunk);
+        if self.packed.is_some() {
+            return chunks.map(|index| check(index, self.unchecked(index)?.into())).collect();
+        }
+        let (start, end) = (chunks.start * CHUNK_BYTES, self.manifest.range(chunks.end - 1).end);
+        let direct = self.direct.get_or_init(|| Direct::open(&self.file, false));
+        let mut all =
+            direct.read(&self.file, start as u64, end - start).map_err(|it| self.judge(it))?;
+        chunks.map(|index| check(index, all.split_to(all.len().min(CHUNK_BYTES)))).collect()
     }
 
+    /// Through the page cache, since the next small read may well be of the same chunk.
     fn unchecked(&self, index: usize) -> io::Result<Vec<u8>> {
         let range = self.manifest.range(index);
         let start = self.packed.map_or(0, |at| at.record.copy().start) + range.start as u64;

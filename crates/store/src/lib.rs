@@ -20,6 +20,7 @@ mod cache;
 mod claim;
 mod copy;
 mod copy_writer;
+mod direct;
 mod drive;
 mod error;
 mod excerpt;

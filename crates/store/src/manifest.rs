@@ -4,12 +4,16 @@ use std::ops::Range;
 
 use allback_protocol::TableId;
 use allback_protocol::tables::Digest;
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::proof;
 
 /// Tables are checked, sent and passed on in pieces of this size.
 pub(crate) const CHUNK_BYTES: usize = 256 << 10;
+
+/// A chunk, and which one it is.
+pub(crate) type Chunk = (usize, Bytes);
 
 /// The hash of each chunk of a table.
 ///

@@ -33,8 +33,8 @@ enum SourceKey {
 /// How long to wait for a chunk that this node is itself fetching: long enough for it to give up
 /// on one silent peer. It also breaks the circle that the trees of two leaders could form.
 const STALL: Duration = Duration::from_millis(2500);
-/// So many are still in the processor's cache when they are sent.
-const CHUNKS_PER_READ: usize = 4;
+/// Nothing reads ahead, so a read must be large enough to keep a disk busy.
+const CHUNKS_PER_READ: usize = 8;
 
 impl Source {
     /// This node's saved copy, or the bytes that it is saving.
