@@ -85,12 +85,13 @@ impl Tasks {
         self.renew_all(no, None, self.speculations[no].halts_at, now);
     }
 
-    /// Keeps the lines below the holds going, for as long as the holds' own tasks may run.
+    /// Keeps the lines below the holds going, for as long as the holds' own tasks may run. After that the
+    /// renewals give no lead, and only keep the claims: a slow save must not have all below it run again.
     pub fn renew_holds(&mut self, now: Time) {
         if now >= self.renewals.due_at {
             self.renewals.due_at = now + RENEW_AFTER / 2;
             for no in self.speculations.select(Speculation::is_hold) {
-                self.renew_all(no, Some(no), now, now);
+                self.renew_all(no, Some(no), Time::ZERO, now);
             }
         }
     }
@@ -119,7 +120,9 @@ impl Tasks {
             } else if now + lead < speculation.halts_at + RENEW_AFTER / 2 {
                 continue;
             }
-            if !is_blocked && !is_draining {
+            // A save may never end, so a claim that only waits for one must not keep an old epoch.
+            let is_stale = lead.is_zero() && speculation.epoch < current;
+            if !is_blocked && !is_draining && !is_stale {
                 speculation.ends_at =
                     speculation.ends_at.max(now + lead + CLAIM_PATIENCE - MAX_LEAD);
             }
