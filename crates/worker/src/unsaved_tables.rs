@@ -384,6 +384,12 @@ impl UnsavedTables {
         self.backlogs.entry(bank).or_default()
     }
 
+    /// Whether one of `tables` is unsaved, and too large to travel with a task.
+    pub fn has_bulky(&self, tables: &[Handle]) -> bool {
+        let mut unsaved = tables.iter().filter_map(|table| self.get(table));
+        unsaved.any(|it| it.body().is_none_or(|body| body.size() > MAX_SENT_TABLES_BYTES))
+    }
+
     /// Whether the put of `table` must go on waiting, because the disks are seconds behind.
     pub fn is_backlogged(&self, table: &Handle) -> bool {
         let copies = self.get(table).and_then(UnsavedTable::whole).map(|whole| whole.copies);

@@ -575,7 +575,14 @@ impl Tasks {
                 self.queue.push(&label, at);
                 return is_tied.then_some(label);
             }
-            self.give_up(at);
+            let task = &mut self.held[at];
+            // The bank could take it only after the save, which would feed no idle slot for seconds.
+            if task.id.is_none() && self.tables.unsaved_tables.has_bulky(&task.call.tables) {
+                task.state = State::Placing;
+                self.placing.push(at);
+            } else {
+                self.give_up(at);
+            }
         }
         None
     }

@@ -73,6 +73,7 @@ impl Worker {
         if self.tasks.shed(tasks, even_keyed).is_some() {
             self.poll_takers(true, now);
         }
+        self.settle_loans(now);
     }
 
     pub(super) fn commit(&mut self, now: Time) {
