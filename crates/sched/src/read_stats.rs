@@ -98,6 +98,11 @@ impl ReadStats {
         reads.reading < 0.25 && reads.runs >= runs.max(1)
     }
 
+    /// Whether runs here have read one of `tables`, or are waiting to.
+    pub fn is_read_here(&self, tables: &[impl Carried]) -> bool {
+        self.table_of(tables).is_some_and(|table| self.subject(table).len.is_some())
+    }
+
     /// Whether a run that lacks a table had better start anew where the table is, if that takes `cost`.
     ///
     /// Tasks of a type that mostly reads go by their keys already. And a table that is missed here for the

@@ -568,23 +568,27 @@ impl Tasks {
     ///
     /// It stops at one that is [tied](Tasks::is_tied), and gives its label.
     pub fn shed(&mut self, tasks: usize, swamped: bool) -> Option<Label> {
+        let (mut kept, mut tied) = (Vec::new(), None);
         for _ in 0..tasks {
-            let at = self.queue.pop_last()?;
-            let (label, is_tied) = (self.held[at].call.label, self.is_tied(at));
-            if is_tied || self.held[at].keyed && !swamped {
-                self.queue.push(&label, at);
-                return is_tied.then_some(label);
-            }
-            let task = &mut self.held[at];
-            // The bank could take it only after the save, which would feed no idle slot for seconds.
-            if task.id.is_none() && self.tables.unsaved_tables.has_bulky(&task.call.tables) {
+            let Some(at) = self.queue.pop_last() else { break };
+            let (is_tied, task) = (self.is_tied(at), &mut self.held[at]);
+            if is_tied || task.keyed && !swamped {
+                tied = is_tied.then_some(task.call.label);
+                kept.push(at);
+                break;
+            } else if task.is_reader && self.read_stats.is_read_here(&task.call.tables) {
+                // It has followed its table. Anywhere else it would only miss that again.
+                kept.push(at);
+            } else if task.id.is_none() && self.tables.unsaved_tables.has_bulky(&task.call.tables) {
+                // The bank could take it only after the save, which would feed no idle slot for seconds.
                 task.state = State::Placing;
                 self.placing.push(at);
             } else {
                 self.give_up(at);
             }
         }
-        None
+        kept.into_iter().for_each(|at| self.queue.push(&self.held[at].call.label, at));
+        tied
     }
 
     /// Whether a task probably reads a large table that this machine has, and others have not.
