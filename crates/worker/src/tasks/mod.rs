@@ -46,6 +46,8 @@ const FULL_STAGING: usize = 16;
 
 /// So many times more tasks may wait here if they are tied, since the bank would scatter them.
 const TIED_FACTOR: usize = 8;
+/// So many readers are passed over in search of tasks to shed. A queue with more has little else.
+const MAX_PASSED_OVER: usize = 64;
 
 /// A task that has a slot, and is running or paused. Dropping it finishes nothing: only [`Worker::finish`] does.
 ///
@@ -566,19 +568,23 @@ impl Tasks {
 
     /// Gives up at most `tasks` waiting tasks. Those here for their key go only if `swamped`.
     ///
-    /// It stops at one that is [tied](Tasks::is_tied), and gives its label.
-    pub fn shed(&mut self, tasks: usize, swamped: bool) -> Option<Label> {
+    /// It passes over the readers of tables that are here, and gives the label of one that is
+    /// [tied](Tasks::is_tied).
+    pub fn shed(&mut self, mut tasks: usize, swamped: bool) -> Option<Label> {
         let (mut kept, mut tied) = (Vec::new(), None);
-        for _ in 0..tasks {
-            let Some(at) = self.queue.pop_last() else { break };
+        while tasks > 0
+            && kept.len() < MAX_PASSED_OVER
+            && let Some(at) = self.queue.pop_last()
+        {
             let (is_tied, task) = (self.is_tied(at), &mut self.held[at]);
-            if is_tied || task.keyed && !swamped {
-                tied = is_tied.then_some(task.call.label);
+            // Even one whose type seldom reads has followed its table, and would only miss it again.
+            if is_tied || task.is_reader && self.read_stats.is_read_here(&task.call.tables) {
+                tied = tied.or(is_tied.then_some(task.call.label));
+                kept.push(at);
+                continue;
+            } else if task.keyed && !swamped {
                 kept.push(at);
                 break;
-            } else if task.is_reader && self.read_stats.is_read_here(&task.call.tables) {
-                // It has followed its table. Anywhere else it would only miss that again.
-                kept.push(at);
             } else if task.id.is_none() && self.tables.unsaved_tables.has_bulky(&task.call.tables) {
                 // The bank could take it only after the save, which would feed no idle slot for seconds.
                 task.state = State::Placing;
@@ -586,8 +592,9 @@ impl Tasks {
             } else {
                 self.give_up(at);
             }
+            tasks -= 1;
         }
-        kept.into_iter().for_each(|at| self.queue.push(&self.held[at].call.label, at));
+        kept.into_iter().rev().for_each(|at| self.queue.push(&self.held[at].call.label, at));
         tied
     }
 

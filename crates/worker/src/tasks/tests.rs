@@ -87,3 +87,16 @@ fn a_job_that_outruns_the_commits_waits_and_others_do_not() {
     let Run(at) = start(&mut tasks);
     assert_eq!(tasks[at].call.label.job, modest);
 }
+
+#[test]
+fn a_reader_that_must_stay_keeps_no_other_task_from_being_shed() {
+    let mut tasks = Tasks::new(0, TaskTypes::default());
+    let (reader, other) = (label(job(0), 0), Label { depth: 1, ..label(job(0), 0) });
+    deliver(&mut tasks, 0, reader);
+    (1..4).for_each(|n| deliver(&mut tasks, n, other));
+    tasks.held[0].is_reader = true;
+
+    assert_eq!(tasks.shed(2, false), Some(reader));
+    assert_eq!((tasks.changes.given_up.len(), tasks.queue.len()), (2, 2));
+    assert!(!tasks.changes.given_up.contains(&TaskId::delivered(0)));
+}
