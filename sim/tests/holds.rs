@@ -209,3 +209,25 @@ fn a_table_that_cannot_be_saved_while_its_bank_is_down_slows_no_other_put() {
     assert_eq!(world.report().unsaved_tables, 3, "a put waited for its save");
     world.settle();
 }
+
+#[test]
+fn a_claim_waits_for_a_slow_save_and_its_task_runs_once() {
+    let shape = Shape {
+        workers: vec![Some(0); 3],
+        keepers: 3,
+        first_workers: 2,
+        copies: 3,
+        ..Shape::default()
+    };
+    let mut world = World::new(shape);
+    let child = world.task([Step::Work(ms(500))]);
+    let root = world.task([Step::Work(ms(1000)), Step::UnsavedTable(100_000), away(child)]);
+    world.submit(Mission::new(root));
+    // The third copy has no disk to go to.
+    world.run(ms(15_000));
+    assert_eq!((world.report().runs, world.is_done(root)), (2, false));
+    world.inject(Fault::Start(world.worker(2)));
+    world.run_until(|world| world.is_done(root));
+    assert_eq!(world.report().runs, 2);
+    world.settle();
+}
