@@ -12,8 +12,9 @@ toward its commit's room too. The test is in `crates/worker/src/tasks/cut.rs`.
 **Again, with loans.** A cancelled task that is on loan has its tables held back, and those went into the next commit all at once. They now wait
 in the same line, and are held back by the commit that gives their task up. Until then its shares cover them.
 
-**From outside.** The black-box check's `tail-cancel` puts 1.1 million tables and cancels the tasks that carry them. That is too few to overfill a commit, and it found three other faults.
+**From outside.** The black-box check's `tail-cancel` puts 1.1 million tables and cancels the tasks that carry them. That is too few to overfill a commit, and it found four other faults.
 
 - Every commit looked at all of a worker's kept tables. Other jobs' verdicts took up to 7.2 s, and two workers were fenced. A commit now looks at a few thousand.
 - A short job's table waited 6 s for its save, behind thousands that nobody was waiting for. Saves that are awaited now have turns of their own.
 - Workers kept 100 to 210 MiB once all had been freed. They now shrink their maps, and have the allocator give back what is free.
+- A table was freed 42 s late, since it waited that long for its turn to be saved. Small saves end in batches, so some showed a rate of gigabytes a second, and puts ran far ahead. No measure now counts as shorter than 100 ms.

@@ -18,6 +18,8 @@ const SAVE_BYTES: u64 = 128 << 10;
 const LEAST_RATE: f64 = 2e6;
 /// A save that is over sooner may only have had little to do. It can raise the rate, but not lower it.
 const TELLING: Duration = Duration::from_secs(1);
+/// Small saves end in batches, so one that began just before a batch ended would show an absurd rate.
+const SHORTEST: Duration = Duration::from_millis(100);
 /// The save of a smaller table says more about round trips and syncs than about the rate.
 const TELLING_BYTES: usize = 16 << 20;
 /// Saves are overdue once none has got on for this much more than twice what they should all take.
@@ -93,7 +95,7 @@ impl Backlog {
     pub fn measure(&mut self, load: &Load, now: Time) -> Option<f64> {
         let (began_at, saved_before) = load.began?;
         let took = now.saturating_sub(began_at);
-        let rate = (self.saved_bytes - saved_before) as f64 / took.as_secs_f64().max(1e-3);
+        let rate = (self.saved_bytes - saved_before) as f64 / took.max(SHORTEST).as_secs_f64();
         if rate > self.rate || took >= TELLING {
             self.rate = rate.max(LEAST_RATE);
         }
@@ -130,4 +132,15 @@ fn a_put_waits_until_its_save_has_shown_that_the_rest_takes_a_few_seconds() {
     assert!(!backlog.is_full());
     backlog.measure(&load, 4 * second);
     assert!(backlog.is_full(), "they have slowed down");
+}
+
+#[test]
+fn a_batch_that_ends_just_after_a_save_began_is_no_sign_of_fast_disks() {
+    let (mut backlog, ms) = (Backlog::default(), Duration::from_millis);
+    let mut loads = Vec::from_iter((0..2000).map(|_| backlog.add(0)));
+    for (n, load) in loads.iter_mut().take(32).enumerate() {
+        backlog.begin(load, ms(if n < 31 { 0 } else { 99 }));
+    }
+    loads.iter_mut().take(32).for_each(|load| backlog.advance(load, None, ms(100)));
+    assert!(backlog.is_full(), "the rest needs 6 s");
 }
