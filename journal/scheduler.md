@@ -47,14 +47,47 @@ With 8, the banks' three machines were at 67 to 76% CPU, tunnels included. Each 
 
 ## Lines that stand still while the slots are full
 
-Not cured. A line's step cannot be told from its siblings: a random descent from either ends after about ten steps. Shallowest first keeps all lines level with their bushes, and costs nothing
-as long as the slots stay full. In the slice the lines were still about 40 deep after a minute, and the slots were full.
+A line's step cannot be told from its siblings: a random descent from either ends after about ten steps. In the slice the lines were still about 40 deep after a minute, level with the root's bush.
+No order by depth or by time on the path can cure that, since for its first 20 levels a line is *shallower* than the bush beside it. Only its ancestry differs.
+
+So a label has one more byte, its **family**: the first four bits of its path from the root. Families take turns on a worker, and one that has few tasks there is lent to busy workers, as a line that is far ahead already was.
+
+`search --blocking --shuffle` with tasks of 10 ms on one-slot workers. The root's bush is a quarter of the tasks.
+
+| | depth after 5, 10 and 15 s: 200 workers, 8 quiet cores, one run | seconds for 100,000 tasks, 1,000 deep: 48 workers, a busy machine, two seeds |
+|---|---|---|
+| before | 27, 28, 33 | 28.9, 29.9 |
+| families take turns | 26, 36, 41 | 29.3, 27.2 |
+| **and narrow ones are lent** | **38, 63, 85** | **26.8, 27.0** |
+
+Turns alone were our first guess, and did little: a line's bushes stayed on the few workers where they began, and the next step waited among them. The lines now go on, but at about a third of the pace that their
+work would allow, since each step waits for a slot. A line that begins deep inside a wide subtree gains nothing. In four simulated programs with a wide bush, the median only went from 1.45 to 1.41 times the bound.
+
+## Against 7fccaff
+
+Commit b1c94d6 on 16 cores of a quiet VM, in turns. Every run is listed. The two searches ran at the same time, on 16 cores each.
+
+| | 7fccaff | now |
+|---|---|---|
+| `uts` T1L, millions a second | 87, 90, 88, 89, 92, 93 | 84, 84, 88, 77, 79, 80 |
+| `chain`, thousands a second | 11.3, 9.8, 10.9 | 14.1, 14.2, 14.5 |
+| `scatter` | 668, 677, 654 | 631, 652, 626 |
+| `positions --ply 10` | 504, 522, 516 | 508, 510, 503 |
+| `search --blocking`, 1.5 million tasks of 0.5 ms | 188, 208, 243 | 221, 213, 233 |
+| the same with 200,000 of 10 ms on 200 workers: µs of CPU a task | 161, 140, 153 | 165, 146, 123 |
+
+So `scatter` is 5% slower, and we have not found why. The last row's cores were full, and it does not show the gain that [a slower search](threads.md) did.
+
+`uts` is a tenth slower. It now moves 11,000 to 17,000 tasks where it moved 3,000, since the one rule lends tiny ones too, and the runs that moved most were the slowest. But that is only part of it: with such loans
+forbidden it moved 3,000 again, and still ran at 86 to 95 million against 92 to 104, in eight turns. We tried that on nothing else, and left it out. In one profile of each, the runner's own loop had half as many samples again as before.
+
+The blocking `search` is bound by its cores, and the kernel has half of their busy time, mostly to switch between sleeping threads. No function of ours has over 2%. Longer terms for loans, fewer loans, and a longer time between commits each
+changed it by no more than the runs differed (3.7 to 4.2 s for a million tasks). 1.5 times `baseline` would leave all else almost nothing beside those switches.
 
 ## What it cost
 
-- `uts` T1L fell from 92, 95 and 86 million tasks a second to 84, 84 and 80, on 16 cores in turns. We have not found why. `scatter`, `positions`, `chain` and the blocking `search` did not change.
 - A crash wastes up to 400 ms of finished runs, where it was 20 to 100.
-- There are 42 constants in `tuning.rs`, where we aimed for 30, and only some have a measurement beside them.
+- There are 43 constants in `tuning.rs`, where we aimed for 30, and only some have a measurement beside them.
 
 ## A bug on the way
 

@@ -56,4 +56,60 @@ Seeds 5000 to 5026, which nobody had seen, at `--seconds 1`. Each ran once with 
 
 We aimed for a median of 1.3 and a worst of 3. Two programs became clearly slower: seed 5011 took 9.0 s instead of 6.4, and 5007 took 3.3 instead of 2.9. The worst, 5006, took 52 s, and the disk measured three times
 slower for its bound than in the other version's turn. In a longer run on a busy machine, the worst were of two kinds: tables of 80 MB or more beside a budget of 200 MB, and tasks of about 0.2 ms that put or read tables.
-Neither 100 programs nor 16 machines have been run.
+
+## A hundred new seeds
+
+Commit b1c94d6, seeds 7000 to 7099 at `--seconds 1`, one run each, with 8 workers and 2 banks on 16 cores of a quiet VM. Every program that finished had the right answer.
+
+| | median | within 1.3 | over 3 | over 10 | stopped at 20 |
+|---|---|---|---|---|---|
+| all 100 | **1.61** | 31 | 30 | 11 | 5 |
+| the first 12 | 1.48 | 4 | 4 | 1 | 1 |
+| those with 7fccaff, run next | 2.15 | 1 | 5 | 2 | 1 |
+
+Both targets are missed. We looked into the worst of seeds 100 to 139, where the median was 2.06.
+
+| kind | seeds | what holds it back |
+|---|---|---|
+| Tables of 80 MB or more, put in quick succession | 106, 107, 111, 118, 120, 123, 124, 129, 139 | They are saved, though the bound lets those go free that die sooner than a save takes. A save cost about 4 s of kernel time for each GB written. |
+| Many lines that put megabytes | 125 | The same: it wrote 37 GB. Once the lines are slow, every table lives long enough to be saved, which slows them more. |
+| Every task puts a tiny table that contains others | 114 | 850 µs of CPU for each, in three copies and the bank. With thousands of holds waiting, a worker's passes over all of them take about a fifth of the busy time. |
+| Tasks of 0.1 to 0.3 ms that move and read | 119, 130, 132 | Wake-ups. Seed 132 took some 300 µs of CPU a task, where the bound allows 20, with a flat profile. |
+
+**Some of the first kind cannot come near their bound on this budget.** Seed 111 makes ten tables of 435 MB along a path of 0.57 s. None may stay in a budget of 200 MB, and a step reads each, so nobody can know that it need not be kept.
+Writing each just once, at the 2.2 GB/s that the disk syncs, is 2 s, or 3.5 times the bound. That excuses 3.5, and we took 19.
+
+What we tried, in seconds, one run each. Two variants ran at a time, on 16 cores each and one disk.
+
+| seed | 103 | 107 | 108 | 110 | 116 |
+|---|---|---|---|---|---|
+| a put with no room in memory waits for its save | 3.20 | 1.25 | 3.97 | 2.40 | 2.55 |
+| **it moves its table to a file, and returns** | 2.64 | 1.47 | 2.90 | 2.17 | 2.37 |
+| that, with huge pages for the whole heap | 1.85 | 1.16 | 2.49 | 2.24 | 2.41 |
+| it stays in memory, over the budget | 1.75 | 1.12 | 2.50 | 2.10 | 2.42 |
+
+We kept the second. The third is a setting of the program's own allocator, and the last breaks the budget.
+
+| seed | 101 | 119 | 128 | 130 | 131 | 134 | 135 | 138 |
+|---|---|---|---|---|---|---|---|---|
+| as it is | 1.17 | 2.36 | 2.03 | 3.38 | 1.66 | 1.79 | 1.39 | 1.52 |
+| holds are sealed after 100 ms and not 10, so that more tables die unsaved | 1.22 | 2.48 | 2.10 | 4.29 | 1.87 | 2.14 | 1.31 | 1.55 |
+| that, and loans last at least 30 ms and not 4 | 1.31 | 2.45 | 1.49 | 4.35 | 1.64 | 1.76 | 1.50 | 1.67 |
+
+Neither is in. We had expected the first to help, and it hurt. The second helps only seed 128, whose 57 moving lines fill the slots. Eight times as many saves at once gained nothing either.
+
+## On 16 machines
+
+The same commit, with two workers of 8 slots on each of 16 four-core VMs, and 2 banks on three more. Plain tools gave a round trip of 1.27 ms, 239 MB/s for a link and 378 MB/s for a disk. There was time for only seeds 7000 to 7018,
+and that run was stopped before its report, so its answers were not confirmed. **The median was 2.52.** Nine of the 19 were over 3, and one was stopped at 20. Six of those nine have tasks of under 0.5 ms.
+No worker was fenced, and two loans were taken back, both as `expired`.
+
+**Should a task that seldom reads go to its table?** That [rule](slice.md#moving-the-task-to-the-table) had been measured only on the slice. We took ten seeds whose bushes map a large table one time in 64, and ran them once on two such clusters at the same time.
+Every program that finished had the right answer.
+
+| seconds; GB fetched | 8016 | 8019 | 8025 and 8026 | 8033 | 8038 | 8048 | 8060 | 8080 | 8086 | in all |
+|---|---|---|---|---|---|---|---|---|---|---|
+| it fetches the table | stopped; 26 | 3.9; 5.2 | 18.5; 43 | 2.0; 0.2 | 6.2; 9.4 | 15.6; 5.6 | 3.9; 1.8 | 7.6; 6.6 | 1.6; 1.6 | 59; 99 |
+| **it goes there** | stopped; 22 | 4.7; 5.4 | 18.3; 22 | 1.3; 0.2 | 7.0; 8.8 | 12.1; 5.4 | 3.8; 1.3 | 7.9; 3.0 | 1.6; 1.2 | 57; 69 |
+
+It saves three tenths of the bytes, and no time that we can tell from the noise. It stays, because on the slice the links are what is short.
