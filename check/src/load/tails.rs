@@ -45,7 +45,7 @@ impl Task for Tail {
                 cx.emit(&table)?
             }
             Tail::Start => (0..HOLDERS)
-                .try_for_each(|_| cx.spawn_at(Place::Key(fastrand::u64(..)), &Tail::Gather))?,
+                .try_for_each(|_| cx.spawn_at(Place::Away(fastrand::u64(..)), &Tail::Gather))?,
             Tail::Gather => {
                 let tables: Vec<_> =
                     (0..TABLES_EACH).map(|_| cx.put("")).collect::<Result<_, _>>()?;

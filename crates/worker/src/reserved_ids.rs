@@ -117,7 +117,9 @@ fn a_stock_grows_to_what_is_used_during_an_order_and_shrinks_when_it_is_not() {
             }
         }
         assert!(last_wait < 10 * order_ms && ids.has_excess(own), "{order_ms}: {last_wait}");
-        ids.add(own, (0..9).map(|serial| TableId::new(own, serial)));
+        if let Some((_, count)) = on_its_way {
+            ids.add(own, serials.take(count).map(|serial| TableId::new(own, serial)));
+        }
         assert!(!ids.take_excess(own, 6 * IDLE).is_empty());
         assert!(ids.len() == FEW && !ids.has_excess(own));
     }

@@ -22,8 +22,8 @@ pub enum Link {
         /// With the bank of the worker that put it.
         last: Option<(TableRef, u16)>,
         away: bool,
-        /// To be passed when so many links are left.
-        gate: Option<(u32, Gate)>,
+        /// Each is passed when so many links are left.
+        gates: Vec<(u32, Gate)>,
     },
     /// Like `Grow`, but each link also contains the top of one of two towers, by turns. The towers
     /// begin on two banks, and are always deeper than the chain.
@@ -49,7 +49,7 @@ pub enum Link {
 
 impl Link {
     fn chain(links: u32, away: bool) -> Link {
-        Link::Grow { links, last: None, away, gate: None }
+        Link::Grow { links, last: None, away, gates: Vec::new() }
     }
 }
 
@@ -60,14 +60,14 @@ impl Task for Link {
         let elsewhere = Place::Away(cx.depth().into());
         match self {
             Link::Grow { links: 0, last, .. } => cx.emit(&last.map(|(table, _)| table))?,
-            Link::Grow { links, last, away, gate } => {
-                gate.iter().filter(|(left, _)| *left == links).for_each(|it| it.1.pass());
+            Link::Grow { links, last, away, gates } => {
+                gates.iter().filter(|(left, _)| *left == links).for_each(|it| it.1.pass());
                 let ((last, last_bank), bank) = (last.unzip(), cx.worker().bank.0);
                 cx.add("hops", last_bank.is_some_and(|last| last != bank).into());
                 let table = cx.put_with(pattern(links as usize % 100), last.as_slice())?;
                 let has_new_home = last.is_some_and(|last| last.id().home() != table.id().home());
                 cx.add("new homes", has_new_home.into());
-                let next = Link::Grow { links: links - 1, last: Some((table, bank)), away, gate };
+                let next = Link::Grow { links: links - 1, last: Some((table, bank)), away, gates };
                 cx.spawn_at(if away { elsewhere } else { Place::Anywhere }, &next)?;
             }
             Link::Braid { links: 0, last, .. } | Link::Thicken { links: 0, last } => {
@@ -228,8 +228,9 @@ fn a_pin_does_not_hide_how_deep_a_chain_is() {
     client.pin("chain", &client.put("").unwrap()).unwrap();
     for _ in 0..LINKS / 40 {
         let last = Some((client.pinned("chain").unwrap(), 0));
-        let job =
-            client.submit("grow", &Link::Grow { links: 40, last, away: true, gate: None }).unwrap();
+        let job = client
+            .submit("grow", &Link::Grow { links: 40, last, away: true, gates: Vec::new() })
+            .unwrap();
         done(&job);
         client.pin("chain", &job.results::<TableRef>().next().unwrap().unwrap()).unwrap();
         job.delete().unwrap();
@@ -242,11 +243,13 @@ fn a_chain_is_freed_behind_its_reader_while_workers_and_leaders_are_killed() {
     let turn = Turn::take();
     let up = Up::with_test_tasks(&turn, TWO_BANKS);
     let client = up.client();
-    let halfway = Gate::new(&turn, "halfway");
-    let chain =
-        Link::Grow { links: 600, last: None, away: true, gate: Some((300, halfway.clone())) };
+    let [early, halfway] = ["early", "halfway"].map(|name| Gate::new(&turn, name));
+    let gates = vec![(490, early.clone()), (300, halfway.clone())];
+    let chain = Link::Grow { links: 600, last: None, away: true, gates };
     let grow = client.submit("grow", &chain).unwrap();
     eventually("the chain grows", || live_tables(&client) > 100);
+    early.first_arrival();
+    early.open();
     up.kill_worker_and_leader(&client, 0, 1);
     // Until then a chain stays at one bank, and it could be whole before the election is over.
     eventually("tasks cross between the banks", || {

@@ -259,21 +259,6 @@ pub fn done(job: &Job) -> JobStatus {
     status
 }
 
-/// Like [`done`], for a job that keeps the cores busy for long. How long is up to the machine and the
-/// other tests, so this fails only if the job stands still.
-#[track_caller]
-pub fn done_without_a_stall(job: &Job) -> JobStatus {
-    let mut finished = job.status().unwrap().tally.finished;
-    loop {
-        let status = job.wait_timeout(Duration::from_secs(15)).unwrap();
-        if status.verdict.is_some() {
-            return done(job);
-        }
-        assert!(status.tally.finished > finished, "no task has finished for 15 s: {status:?}");
-        finished = status.tally.finished;
-    }
-}
-
 /// Why a job failed.
 #[track_caller]
 pub fn failure(job: &Job) -> String {

@@ -63,7 +63,7 @@ fn an_executable_counts_queens_while_workers_and_a_leader_are_killed_and_then_go
     assert!(unpacked(&up) > 0);
     up.kill_worker_and_leader(&client, 0, 0);
     signal(up.pids("worker")[1], libc::SIGKILL);
-    let status = done_without_a_stall(&job);
+    let status = done(&job);
     assert_eq!(status.counters["solutions"], 2_279_184);
     assert!(status.tally.requeued > 0, "the kills came too late");
     within(30, "the files are gone, those of the killed workers too", || unpacked(&up) == 0);
