@@ -42,6 +42,8 @@ Four-core VMs with tunnelled links, and a budget of 2 GiB each. The figures for 
 | by `read` | 171 GB in 88 s | 9.8 GB in 22.3 s; 9.7 GB in 25.8 s |
 | the same tasks with tables of 15 KB | | 14.0 s; 17.1 s |
 
+At 8528617, with large copies read past the page cache, `map` fetched 16.2 GB of a library of 8.4 in 27.5 s, and `read` 9.6 GB of 6.9 in 24.6 s.
+
 The bytes are within the target of three times the library. The time misses its 12 s, and so does the last row, which moves no bytes: one task spawns all the others, and they go through the banks.
 The slowest run also had a tail of 8 s, in which the readers of the last four tables were too few to earn more helpers.
 

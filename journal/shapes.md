@@ -104,6 +104,9 @@ The same commit, with two workers of 8 slots on each of 16 four-core VMs, and 2 
 and that run was stopped before its report, so its answers were not confirmed. **The median was 2.52.** Nine of the 19 were over 3, and one was stopped at 20. Six of those nine have tasks of under 0.5 ms.
 No worker was fenced, and two loans were taken back, both as `expired`.
 
+Later, at 8528617, we ran **100 new seeds,** 9100 to 9199, on other such VMs, with a round trip of 2.02 ms, 188 MB/s for a link and 795 MB/s for a disk. **The median was 1.79.** 27 were over 3, and seven of those were stopped at 20. Every other answer was right,
+and nobody was fenced. All nine that took over 10 put tables of 14 MB or more, so saves are what holds the worst back. It was not run in turns with 7fccaff.
+
 **Should a task that seldom reads go to its table?** That [rule](slice.md#moving-the-task-to-the-table) had been measured only on the slice. We took ten seeds whose bushes map a large table one time in 64, and ran them once on two such clusters at the same time.
 Every program that finished had the right answer.
 

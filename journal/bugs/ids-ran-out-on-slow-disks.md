@@ -18,4 +18,4 @@ On the same machine, 15 queens in C had no verdict 120 s after two of three work
 - **`SCHED_BATCH`,** which provers inherit. Beside spinning processes it made no difference.
 - **A slow machine.** The search is 575,000 exchanges with a prover. It took from 14 to 97 s here, by what else ran. This is likely, and not proven.
 
-The test now fails if no task finishes for 15 s, and not on the total. So a stall is still caught, and is told from slowness.
+The test now fails if no task finishes for 15 s, which tells a stall from slowness. Its 120 s are stretched only if a smaller search without faults shows the machine to be slow.

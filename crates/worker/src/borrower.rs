@@ -83,23 +83,22 @@ impl Borrower {
         if self.epoch().is_none_or(|epoch| self.cleared.all >= epoch) {
             return;
         }
-        let oldest = |counts: &dyn Fn(&Handle) -> bool| {
-            let relied_on = [speculations.oldest_epoch(counts), tables.oldest_epoch(counts)];
-            relied_on
-                .into_iter()
-                .flatten()
-                .chain(tables.unsaved_tables.oldest_epoch())
-                .fold(self.floor(), Epoch::min)
+        let unsaved = &tables.unsaved_tables;
+        let oldest = |counts: &dyn Fn(&Handle) -> bool, of_stubs| {
+            let relied_on =
+                [speculations.oldest_epoch(counts), tables.oldest_epoch(counts), of_stubs];
+            relied_on.into_iter().flatten().fold(self.floor(), Epoch::min)
         };
-        // A stub may turn out to contain any table.
+        // A stub may turn out to contain any table that is older than itself.
+        let is_recent = |floor| fleet.may_contain_new_tables(floor);
         let may_lead_inside = |handle: &Handle| {
             fleet.is_in_circle(handle.table().home())
-                || tables
-                    .unsaved_tables
-                    .get(handle)
-                    .is_some_and(|unsaved_table| unsaved_table.references.is_none())
+                || unsaved.unlisted_since(handle).is_some_and(is_recent)
         };
-        let cleared = Cleared { all: oldest(&|_| true), inside: oldest(&may_lead_inside) };
+        let cleared = Cleared {
+            all: oldest(&|_| true, unsaved.oldest_epoch(|_| true)),
+            inside: oldest(&may_lead_inside, unsaved.oldest_epoch(is_recent)),
+        };
         self.cleared = self.cleared.max(cleared);
     }
 

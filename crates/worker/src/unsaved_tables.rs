@@ -354,12 +354,17 @@ impl UnsavedTables {
         leaves
     }
 
-    /// The oldest epoch on which a stub of unknown contents relies.
+    /// The oldest epoch on which a stub of unknown contents relies, of those that `count`.
     ///
     /// The worker can ask for no shares of the tables inside such a stub. If its saver is lost, only
     /// the epoch keeps them. So that is not cleared until the stub is saved or dropped.
-    pub fn oldest_epoch(&self) -> Option<Epoch> {
-        self.unlisted().filter_map(|unsaved_table| unsaved_table.floor).min()
+    pub fn oldest_epoch(&self, counts: impl Fn(Epoch) -> bool) -> Option<Epoch> {
+        self.unlisted().filter_map(|stub| stub.floor).filter(|&floor| counts(floor)).min()
+    }
+
+    /// The worker's floor when `table` came, if it is a stub of unknown contents.
+    pub fn unlisted_since(&self, table: &Handle) -> Option<Epoch> {
+        self.get(table).filter(|stub| stub.references.is_none())?.floor
     }
 
     /// Whether such a stub has outlived its saver for too long. Only leaving gets rid of it.
