@@ -73,6 +73,8 @@ With both changes (0556e0b), in thousands of tasks a second unless said. The blo
 
 Half of the gain on the 10 ms `search` is the banks', from other changes. Starting runs 400 µs ahead gave 4 to 7% more on the blocking `search` and 3 to 5% less on the deep one, so we kept 200.
 
+At c548e79 the blocking `search` made 310, 296 and 294 against `baseline`'s 374, 332 and 360, in turns: 0.82 of it. Processor time has not been compared on a fleet. In our one try the runs did not end in the time that we had given them.
+
 ## Wrong guesses
 
 - **"The lock is the cost, so an owner will be faster."** It was the slowest of all.

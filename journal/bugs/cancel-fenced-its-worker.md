@@ -18,3 +18,5 @@ in the same line, and are held back by the commit that gives their task up. Unti
 - A short job's table waited 6 s for its save, behind thousands that nobody was waiting for. Saves that are awaited now have turns of their own.
 - Workers kept 100 to 210 MiB once all had been freed. They now shrink their maps, and have the allocator give back what is free.
 - A table was freed 42 s late, since it waited that long for its turn to be saved. Small saves end in batches, so some showed a rate of gigabytes a second, and puts ran far ahead. No measure now counts as shorter than 100 ms.
+
+That scenario has passed only once, on an easier set-up, in which the puts were spread by key. Its limit was raised from 400 to 700 s while it was being written. It has since failed in two full runs of the check, both times before its cancel: saving the tables takes too long on a busy machine.
