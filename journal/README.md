@@ -135,3 +135,5 @@ Each says what happened, what found it, and what fixed it.
 - [A worker that was short of cores started a thread for every slot](bugs/threads-for-want-of-cores.md).
 - [A line of nested tables crawled when the banks' disks were slow](bugs/ids-ran-out-on-slow-disks.md).
 - [A table inside a kept stub was freed](bugs/unlisted-stub.md).
+- [A replica that was restored from a snapshot diverged](bugs/restored-replica-diverged.md).
+- [An explanation crashed the first bank's leaders in turn](bugs/explain-crashed-the-leader.md).

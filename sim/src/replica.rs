@@ -8,8 +8,10 @@ use allback_consensus::{Config, Consensus, MemoryDisk, Output, RestartToken, Sav
 use allback_protocol::BankId;
 use allback_protocol::link::{Address, LinkEvent, Time};
 use allback_replica::Bridge;
+use fastrand::Rng;
 
 use crate::Machine;
+use crate::checker::queries;
 use crate::network::{Network, Port};
 use crate::shared::Shared;
 
@@ -34,6 +36,8 @@ pub(crate) struct Replica {
     consensus: Consensus,
     bridge: Bridge,
     started: Time,
+    /// Draws the queries that the checker puts to it, and nothing else.
+    queries: Rng,
     outputs: VecDeque<Output>,
     callers: VecDeque<LinkEvent>,
     /// When the sync under way ends, and how many writes it covers.
@@ -44,6 +48,7 @@ impl Replica {
     pub fn start(config: Config, server: ServerConfig, folder: &mut Folder, now: Time) -> Replica {
         Replica {
             bank: config.bank,
+            queries: Rng::with_seed(!server.seed),
             consensus: Consensus::new(config, folder.disk.crash(), Time::ZERO),
             server: Server::new(server),
             bridge: Bridge::default(),
@@ -137,6 +142,10 @@ impl Replica {
             match output {
                 Output::Apply(entry) => {
                     shared.checker().applied(self.bank, self.server.bank(), &entry);
+                    if self.leads.is_some() {
+                        shared.checker().report.queries +=
+                            queries::ask_now_and_then(&mut self.server, &mut self.queries, now);
+                    }
                     continue;
                 }
                 Output::Snapshot(_) => continue,

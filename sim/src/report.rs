@@ -43,6 +43,8 @@ report! {
         elections,
         /// Snapshots that replicas restored.
         restores,
+        /// Queries of the checker that leaders answered.
+        queries,
         /// Log entries committed.
         entries,
         /// Those of them after which tasks waited on disk.

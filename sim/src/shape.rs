@@ -67,6 +67,8 @@ pub struct Shape {
     pub forces_bursts: bool,
     /// Whether runs also send results ahead when they have only a few.
     pub forces_sending_ahead: bool,
+    /// Whether the checker's copy of each bank is restored from a snapshot before every entry.
+    pub restores_always: bool,
     /// Whether to print what happens.
     pub trace: bool,
 }
@@ -102,6 +104,7 @@ impl Default for Shape {
             has_dice: false,
             forces_bursts: true,
             forces_sending_ahead: false,
+            restores_always: false,
             trace: false,
         }
     }
@@ -146,6 +149,8 @@ impl Shape {
             has_dice: false,
             forces_bursts: true,
             forces_sending_ahead: true,
+            // It makes a run several times slower.
+            restores_always: (seed >> 24) % 24 == 0,
             trace: false,
         }
     }

@@ -1,6 +1,9 @@
 //! The checker's own copy of each bank, which applies every entry as soon as any replica does.
 //!
 //! Together the copies are a consistent cut through the cluster, so credit can be counted over them.
+//!
+//! In some runs each copy is restored from its own snapshot before every entry. It then differs from
+//! the replicas at once, if an entry depends on anything that a snapshot leaves out.
 
 use std::hash::BuildHasher;
 
@@ -25,15 +28,16 @@ struct Copy {
     /// For each position, a hash of its entry and, now and then, of the state after it.
     history: Vec<(u64, Option<u64>)>,
     events: u64,
+    restores_always: bool,
 }
 
 impl Books {
-    pub(super) fn new(banks: usize) -> Books {
+    pub(super) fn new(banks: usize, restores_always: bool) -> Books {
         let copy = |bank| {
             let (bank, settings) = (BankId(bank as u16), Settings::default());
             let server =
                 Server::new(ServerConfig { bank, first_bank: Vec::new(), seed: 0, settings });
-            Copy { server, history: Vec::new(), events: 0 }
+            Copy { server, history: Vec::new(), events: 0, restores_always }
         };
         Books((0..banks).map(copy).collect())
     }
@@ -55,7 +59,15 @@ impl Books {
         let is_new = position > copy.history.len() as u64;
         let sample = |bank| position.is_multiple_of(COMPARE_EVERY).then(|| fingerprint(bank));
         if is_new {
+            if copy.restores_always {
+                let (snapshot, blobs) = (copy.server.snapshot(), copy.server.blobs());
+                copy.server.restore(&snapshot, blobs).expect("it was just taken");
+            }
             copy.server.apply(entry, Time::ZERO);
+            assert!(
+                !copy.restores_always || fingerprint(copy.server.bank()) == fingerprint(replica),
+                "P7: a restored replica of bank {id} differs at {position}"
+            );
             copy.history.push((hash, sample(copy.server.bank())));
             report.entries += 1;
             report.spilled_entries += u64::from(copy.server.bank().spilled_tasks() > 0);

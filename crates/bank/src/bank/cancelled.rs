@@ -15,7 +15,6 @@ pub(crate) struct Cancelled {
     /// Whether the queues may have members of cancelled scopes. One search finds those of all.
     has_members: bool,
     /// Those that were added in this entry, of which workers have yet to hear.
-    #[serde(skip)]
     news: BTreeSet<AccountId>,
 }
 

@@ -31,7 +31,6 @@ pub(super) struct DeferredWork {
     closing: VecDeque<AccountId>,
     closing_tables: VecDeque<AccountId>,
     /// How many kinds of work share the budget of the entry that is being applied.
-    #[serde(skip)]
     busy_kinds: usize,
 }
 

@@ -8,6 +8,7 @@ use allback_protocol::{AccountId, WorkerId};
 
 use super::Bank;
 use super::audit::Spot;
+use super::identities::Identity;
 use super::task::Task;
 
 /// Reading this many tasks, tables or shares takes some 20 ms.
@@ -66,7 +67,10 @@ impl Bank {
 
     fn describe(&self, spot: Spot) -> (HolderKind, String) {
         let identity = |id: WorkerId| {
-            let profile = &self.identities.live[&id].profile;
+            // Results that are sent ahead wait at their job's home, for a worker of any bank.
+            let Some(Identity { profile, .. }) = self.identities.live.get(&id) else {
+                return format!("worker {id}");
+            };
             let role = if profile.slots > 0 { "worker" } else { "client" };
             format!("{role} {id} (process {} on {})", profile.pid, profile.host)
         };

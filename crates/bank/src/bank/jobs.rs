@@ -29,7 +29,6 @@ pub(crate) struct Jobs {
     /// How many have no verdict.
     running: usize,
     /// Those whose bounds this entry has changed. Empty between entries.
-    #[serde(skip)]
     news: Vec<JobId>,
 }
 

@@ -39,7 +39,6 @@ pub(crate) struct Queues {
     /// Once the tasks in memory count for this many bytes, the worst go to disk.
     spill_above: Option<usize>,
     /// Whether a worker or a route has changed in this entry.
-    #[serde(skip)]
     is_stale: bool,
 }
 

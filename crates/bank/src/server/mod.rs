@@ -45,7 +45,7 @@ use allback_protocol::dialer::GIVE_UP;
 use allback_protocol::limits::{DEFAULT_FRONTIER_DISK_MB, DEFAULT_FRONTIER_MB};
 use allback_protocol::link::{Address, LinkCommand, LinkEvent, LinkId, Time};
 use allback_protocol::membership::Removal;
-use allback_protocol::message::{Caller, FromBank, ToBank};
+use allback_protocol::message::{Answer, Caller, FromBank, Query, ToBank};
 use allback_protocol::status::{Explanation, ReplicaStatus, Stall};
 use allback_protocol::wait::Need;
 use bytes::Bytes;
@@ -257,6 +257,11 @@ impl Server {
     pub fn poll_inquiry(&mut self) -> Option<Inquiry> {
         let inquiries = &mut self.leader.as_mut()?.readers.inquiries;
         std::iter::from_fn(|| inquiries.pop_front()).find(|it| self.state.links.is_open(it.link))
+    }
+
+    /// If it leads, what it would answer a reader from the state as it is. Some queries must wait.
+    pub fn answer_at_once(&mut self, query: &Query, now: Time) -> Option<Answer> {
+        self.leader.as_mut()?.answer(&self.state, query, now)
     }
 
     /// Reads all the state, which takes seconds.

@@ -78,7 +78,7 @@ impl Leader {
         Answer::Explanation(explanation)
     }
 
-    fn answer(&mut self, state: &ServerState, query: &Query, now: Time) -> Option<Answer> {
+    pub fn answer(&mut self, state: &ServerState, query: &Query, now: Time) -> Option<Answer> {
         let bank = &state.bank;
         let (jobs, unix_ms) = (&bank.jobs, bank.events.unix_ms);
         let status = |id| jobs.get(id).map(|job| job.status(id, unix_ms));

@@ -41,7 +41,6 @@ pub(super) struct Removals {
     borrowed: BTreeMap<AccountId, BankId>,
     pending: PendingLosses,
     /// Obeyed at the end of the entry, when no credit is in anyone's hands. Empty between entries.
-    #[serde(skip)]
     orders: Vec<Order>,
 }
 

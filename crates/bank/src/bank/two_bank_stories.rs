@@ -1,0 +1,126 @@
+//! The states of a job's home and of another bank, which has the only worker.
+
+use allback_protocol::commit::{Commit, Part, Reply, Request, WorkerDemand};
+use allback_protocol::credential::Credential;
+use allback_protocol::explain::HolderKind;
+use allback_protocol::goal::GoalKey;
+use allback_protocol::message::{BankInfo, Lane, Profile};
+use allback_protocol::scope::Role;
+use allback_protocol::task::{Kind, Label, Members, Output, Place, Spawn};
+use allback_protocol::{BankId, JobId, WorkerId, codec};
+use bytes::Bytes;
+
+use crate::command::Command;
+use crate::{Bank, Rules};
+
+const KIND: Kind = Kind(8);
+
+fn apply(bank: &mut Bank, command: Command) {
+    bank.apply(&codec::encode(&command));
+}
+
+/// Each bank has one identity.
+fn identity(bank: &Bank) -> WorkerId {
+    WorkerId { bank: bank.id, serial: 0 }
+}
+
+fn commit(bank: &mut Bank, commit: Commit) {
+    let (worker, role) = (identity(bank), Credential::PLAIN_TEXT.role);
+    let seq = bank.identities.live[&worker].commits + 1;
+    let commit = &codec::encode(&Commit { demand: WorkerDemand { width: 1, want: 1 }, ..commit });
+    apply(bank, Command::Commit { worker, role, seq, commit });
+}
+
+fn ask(bank: &mut Bank, request: Request) -> Reply {
+    commit(bank, Commit { requests: vec![request], ..Commit::default() });
+    bank.identities.live[&identity(bank)].replies[0].clone()
+}
+
+fn submit(bank: &mut Bank, name: &str) -> JobId {
+    let (name, (type_name, tables, payload, keeps_lemmas)) = (name.into(), Default::default());
+    let request = Request::Submit { name, type_name, kind: KIND, tables, payload, keeps_lemmas };
+    let Reply::Job(job) = ask(bank, request) else { panic!("it was refused") };
+    job
+}
+
+/// The entry that brings `to` the work that `from` has for it.
+fn batch(from: &mut Bank, to: &Bank) -> Bytes {
+    let lane = Lane::Work;
+    apply(from, Command::Seal(lane));
+    let seq = to.received(from.id, lane) + 1;
+    let items = from.channels.get(to.id).unwrap().outboxes()[lane as usize].batch(seq).unwrap();
+    codec::encode(&Command::Batch { from: from.id, lane, seq, items })
+}
+
+/// Submits a job, and has its first task go to the second bank's worker.
+fn start(first: &mut Bank, second: &mut Bank, name: &str) -> JobId {
+    let job = submit(first, name);
+    apply(first, Command::Owe { to: second.id, tasks: 1 });
+    second.apply(&batch(first, second));
+    job
+}
+
+/// Starts a job whose first task opens a scope with so many waits. Gives the entry that brings those to
+/// the first bank.
+fn search(first: &mut Bank, second: &mut Bank, name: &str, goals: u32) -> (JobId, Bytes) {
+    let job = start(first, second, name);
+    let tasks = &second.identities.live[&identity(second)].tasks;
+    let finished = tasks.ids();
+    let label = Label { depth: 1, ..tasks.get(&finished[0]).unwrap().label() };
+    let waits = (0..goals).map(|n| Place::Wait(GoalKey::of(&n.to_le_bytes()), Role::Plain));
+    let places = [Place::After(Members(goals))].into_iter().chain(waits);
+    let sent = places.map(|place| Spawn { label, place, tables: Default::default(), payload: &[] });
+    commit(second, Commit { finished, sent: sent.collect(), ..Commit::default() });
+    (job, batch(second, first))
+}
+
+fn two_banks() -> [Bank; 2] {
+    let [mut first, mut second] = [0, 1].map(|id| Bank::new(BankId(id)));
+    let types = || [(KIND, "task")].into_iter().collect();
+    for (bank, slots) in [(&mut first, 0), (&mut second, 1)] {
+        apply(bank, Command::Found { nonce: 1, rules: Rules::default() });
+        for id in [BankId(0), BankId(1)] {
+            apply(bank, Command::Learn(BankInfo { id, nonce: 1, version: 0, replicas: vec![] }));
+        }
+        let (host, disk, inbox) = Default::default();
+        let profile = Profile { nonce: 1, host, pid: 1, slots, disk, inbox, types: types() };
+        apply(bank, Command::Join(profile));
+    }
+    apply(&mut first, Command::Types { bank: second.id, types: types() });
+    [first, second]
+}
+
+#[test]
+fn a_restored_replica_opens_the_same_accounts_as_one_that_was_not() {
+    let [mut first, mut second] = two_banks();
+
+    // An earlier search is cancelled. That is two kinds of deferred work in one entry.
+    let (earlier, waits) = search(&mut first, &mut second, "earlier", 1);
+    first.apply(&waits);
+    let (_, waits) = search(&mut first, &mut second, "later", 3000);
+    ask(&mut first, Request::Cancel(earlier));
+
+    // A snapshot is taken after that entry, and the next one begins the later search's graph.
+    let mut restored: Bank = codec::decode(&codec::encode(&first)).unwrap();
+    let [kept, restored] = [&mut first, &mut restored].map(|replica| {
+        replica.apply(&waits);
+        (replica.queues.len(), submit(replica, "next"))
+    });
+    assert_eq!(kept, restored, "(goals in the queue, the id of the next job)");
+}
+
+#[test]
+fn results_that_another_banks_worker_has_sent_ahead_are_explained() {
+    let [mut first, mut second] = two_banks();
+    let job = start(&mut first, &mut second, "job");
+    let parent = second.identities.live[&identity(&second)].tasks.ids()[0];
+    let outputs = vec![Output { tables: Default::default(), payload: vec![0], bound: None }];
+    let part = Part { parent, account: job, children: Vec::new(), outputs, goes_ahead: true };
+    commit(&mut second, Commit { staged: vec![part], ..Commit::default() });
+    let results = batch(&mut second, &first);
+    first.apply(&results);
+
+    let explanation = first.explain(job);
+    let holders = &explanation.holding(HolderKind::Staged).unwrap().longest;
+    assert_eq!(holders[0].name, format!("worker {}", identity(&second)));
+}
