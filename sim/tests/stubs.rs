@@ -109,6 +109,96 @@ fn a_hold_whose_table_died_with_its_borrower_is_given_up() {
     assert_eq!((report.done, report.runs, report.departures), (1, 3, 0));
 }
 
+/// A line goes through three workers and back to the first, and each wraps the last one's table in a new one.
+/// So the first hears of the second's table from deep inside the third's, before the second's return comes.
+#[test]
+fn nothing_is_freed_inside_a_table_that_comes_home_by_two_ways() {
+    // The tables' sizes are drawn, and so is the worker of each key.
+    for seed in 0..60 {
+        let (banks, workers) = (vec![1; 2], vec![Some(0), Some(0), Some(1)]);
+        let shape = Shape { seed, banks, workers, slots: 4, ..Shape::default() };
+        let mut world = World::new(Shape { forces_bursts: false, ..shape });
+        let at = |n: u64, child, tables| Step::Spawn {
+            child,
+            place: Place::Key(3 * seed + n),
+            priority: 0,
+            tables,
+            padding: 0,
+        };
+        let (nap, back) = (world.task([Step::Work(ms(5))]), world.task([Step::Work(ms(200))]));
+        let unwrap = [Step::Clone(1), Step::References, Step::References];
+        let read = world.task(unwrap.into_iter().chain([Step::Work(ms(800)), Step::Map]));
+        let third = world.task([at(2, read, 1), Step::PutWith, Step::PutWith, at(0, back, 1)]);
+        let second = world.task([Step::PutWith, at(1, nap, 0), at(2, third, 1)]);
+        let first = world.task([Step::Put, WARM_UP, Step::PutWith, at(1, second, 1)]);
+        let root = world.task([WARM_UP, at(0, first, 0)]);
+        world.submit(Mission::new(root));
+        world.run_until(|world| world.report().runs == 2);
+        world.run(ms(950));
+        let leader = world.leader(1).expect("nothing has failed");
+        world.inject(Fault::Pause(leader));
+        world.run(ms(500));
+        world.inject(Fault::Start(leader));
+        assert_eq!(world.settle().done, 1);
+    }
+}
+
+#[test]
+fn every_table_in_a_result_of_a_done_job_has_its_copies() {
+    // Which keys and moments meet the race depends on the code, so it tries a few.
+    for keys in [[1, 2, 3], [6, 2, 1], [7, 5, 1], [2, 3, 6], [4, 5, 0]] {
+        for lead_in in [65, 100, 230] {
+            come_back_twice(keys, lead_in);
+        }
+    }
+}
+
+/// A table that a worker has in `cx.kept` comes back to a claim twice, with a renewal in between.
+fn come_back_twice(keys: [u64; 3], lead_in: u64) {
+    let (workers, save_rate) = (vec![None; 3], Some(2_500_000));
+    let shape = Shape { workers, keepers: 3, copies: 3, slots: 4, save_rate, ..Shape::default() };
+    let mut world = World::new(Shape { forces_bursts: false, ..shape });
+    let at = |n: usize, child, tables| Step::Spawn {
+        child,
+        place: Place::Key(keys[n]),
+        priority: 0,
+        tables,
+        padding: 0,
+    };
+    let emit = Step::Emit { tables: 1, padding: 0 };
+
+    // One worker puts a small table, passes it on, and keeps it for a moment. A later task there emits it.
+    let user = world.task([]);
+    let putter = world.task([Step::UnsavedTable(100), Step::Keep(ms(245)), at(2, user, 1)]);
+    let emitter = world.task([Step::Borrow, emit]);
+    // Both are lent from a claim on a second worker, which lasts while the first task's large table is saved.
+    let later = world.task([Step::Work(ms(200)), at(1, emitter, 0)]);
+    let claimed = world.task([Step::Work(ms(lead_in)), at(1, putter, 0), at(0, later, 0)]);
+    let root =
+        world.task([Step::Work(ms(1000)), Step::UnsavedTable(5 << 20), emit, at(0, claimed, 0)]);
+    world.submit(Mission::new(root));
+
+    // Another job has that second worker commit now and then.
+    let mut line = world.task([]);
+    for _ in 0..200 {
+        line = world.task([Step::Work(ms(10)), at(0, line, 0)]);
+    }
+    world.submit(Mission::new(line));
+
+    // The only fault: one commit takes 200 ms.
+    world.run_until(|world| world.report().unsaved_tables >= 2);
+    world.run(ms(50));
+    let leader = world.leader(0).unwrap();
+    world.inject(Fault::Pause(leader));
+    world.run(ms(200));
+    world.inject(Fault::Start(leader));
+
+    world.run_until(|world| world.is_done(root));
+    let copies: usize = (0..3).map(|n| world.copies(world.worker(n))).sum();
+    assert_eq!(copies, 6, "P7: the job is done, and its two results' tables lack copies");
+    world.settle();
+}
+
 /// Kills the first worker as soon as its child has started.
 fn lose_the_putter(world: &mut World, root: TaskNo) {
     let putter = begin(world, root);

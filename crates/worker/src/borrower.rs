@@ -83,22 +83,12 @@ impl Borrower {
         if self.epoch().is_none_or(|epoch| self.cleared.all >= epoch) {
             return;
         }
-        let unsaved = &tables.unsaved_tables;
-        let oldest = |counts: &dyn Fn(&Handle) -> bool, of_stubs| {
-            let relied_on =
-                [speculations.oldest_epoch(counts), tables.oldest_epoch(counts), of_stubs];
+        let oldest = |counts: &dyn Fn(&Handle) -> bool| {
+            let relied_on = [speculations.oldest_epoch(counts), tables.oldest_epoch(counts)];
             relied_on.into_iter().flatten().fold(self.floor(), Epoch::min)
         };
-        // A stub may turn out to contain any table that is older than itself.
-        let is_recent = |floor| fleet.may_contain_new_tables(floor);
-        let may_lead_inside = |handle: &Handle| {
-            fleet.is_in_circle(handle.table().home())
-                || unsaved.unlisted_since(handle).is_some_and(is_recent)
-        };
-        let cleared = Cleared {
-            all: oldest(&|_| true, unsaved.oldest_epoch(|_| true)),
-            inside: oldest(&may_lead_inside, unsaved.oldest_epoch(is_recent)),
-        };
+        let is_inside = |handle: &Handle| fleet.is_in_circle(handle.table().home());
+        let cleared = Cleared { all: oldest(&|_| true), inside: oldest(&is_inside) };
         self.cleared = self.cleared.max(cleared);
     }
 
@@ -140,11 +130,8 @@ impl Borrower {
         }
         self.recent.insert(id, LoanFate::Running);
         let Spawn { label, place, tables, payload } = task;
-        let is_plain =
-            |table: &_| unsaved_tables.iter().all(|unsaved_table| unsaved_table.table != *table);
-        tasks.tables.note_saved(tables.iter().copied().filter(is_plain));
-        let reached = tasks.tables.unpack(unsaved_tables, &tables, epochs.floor, now);
-        let borrowed = tasks.tables.borrow(&tables);
+        let reached = tasks.tables.unpack(unsaved_tables, &tables, &[], now);
+        let borrowed = tasks.tables.borrow_unpacked(&tables);
         let call =
             Call { label, place, tables: borrowed.clone(), payload: Payload::from_slice(payload) };
         // If this worker is lost, its bank holds tables back only until the end of its own epoch.

@@ -30,8 +30,6 @@ pub(crate) struct Fleet {
     banks: Vec<(BankId, bool)>,
     /// The only banks to whose workers anything may be sent, if not all, and the epoch in which it heard so.
     circle: (Epoch, Option<Vec<BankId>>),
-    /// The last epoch that it heard of before that circle.
-    before_circle: Epoch,
     /// What it [stamps](loan::stamp) its datagrams with.
     stamp: Epoch,
     buckets: BTreeMap<BankId, Buckets>,
@@ -73,7 +71,6 @@ impl Fleet {
             own_bank,
             banks,
             circle: (0, None),
-            before_circle: 0,
             stamp: 0,
             buckets,
             peers,
@@ -92,9 +89,6 @@ impl Fleet {
     pub fn handle_news(&mut self, News { banks, changes, epoch, circle }: News) {
         // A deposed leader may not know of a circle that this worker has since promised to keep to.
         if epoch >= self.circle.0 {
-            if circle != self.circle.1 {
-                self.before_circle = self.circle.0;
-            }
             self.circle = (epoch, circle);
         }
         let mut has_changed = false;
@@ -126,12 +120,6 @@ impl Fleet {
     pub fn admit(&mut self, datagram: &[u8]) -> bool {
         let stamp = loan::stamp_of(datagram).filter(|&stamp| stamp <= self.circle.0);
         stamp.inspect(|&stamp| self.stamp = self.stamp.max(stamp)).is_some()
-    }
-
-    /// Whether a table that came while this worker had that `floor` may contain one that the circle frees.
-    /// Those are opened only once the floor has reached the circle's epoch.
-    pub fn may_contain_new_tables(&self, floor: Epoch) -> bool {
-        self.circle.1.is_none() || floor > self.before_circle
     }
 
     /// Whether anything may be sent to `bank` or its workers.
@@ -308,20 +296,6 @@ mod tests {
     fn send(fleet: &mut Fleet, worker: WorkerId) -> Option<Epoch> {
         fleet.send(worker, codec::encode(&Datagram::Pong));
         loan::stamp_of(&fleet.take_datagrams().pop()?.1)
-    }
-
-    #[test]
-    fn only_what_came_before_a_circle_is_sure_to_contain_none_of_its_tables() {
-        let (mut fleet, circle) = (Fleet::new(BankId::FIRST, 0), || Some(vec![BankId::FIRST]));
-        let doubts = |fleet: &Fleet| [3, 4, 5].map(|floor| fleet.may_contain_new_tables(floor));
-        hear(&mut fleet, 3, None);
-        assert_eq!(doubts(&fleet), [true; 3]);
-        // The circle may have begun with epoch 4, of which this worker never heard.
-        hear(&mut fleet, 5, circle());
-        hear(&mut fleet, 6, circle());
-        assert_eq!(doubts(&fleet), [false, true, true]);
-        hear(&mut fleet, 7, None);
-        assert_eq!(doubts(&fleet), [true; 3]);
     }
 
     #[test]

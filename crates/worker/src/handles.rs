@@ -22,8 +22,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use allback_protocol::TableId;
 use allback_protocol::link::Time;
 use allback_protocol::loan::{Epoch, SentContents, SentTable};
-use allback_protocol::nesting::Listing;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Handles;
 use crate::unsaved_tables::{Body, Packing, UnsavedTables};
@@ -34,6 +33,11 @@ const MAX_DROPPED: usize = 32 << 10;
 /// A worker may keep a million, and to look at all for each commit would delay every job on it.
 const MAX_SWEPT: usize = 16 << 10;
 const MAX_PASSED: usize = 2 << 10;
+
+/// A table's standing when nothing has shown that it is saved, and it has no unsaved table here either: a reserved
+/// id, or one whose unsaved table was dropped unused. No task or run has a handle to such a table.
+const UNKNOWN: u64 = 0;
+const SAVED: u64 = u64::MAX;
 
 /// A reference to a table. The table stays while any clone lives and the worker's identity stands.
 #[derive(Clone, Debug)]
@@ -56,8 +60,8 @@ struct Reach {
     /// Whether it is in an unsaved table that this worker has promised to save. Others count on it to keep
     /// the table.
     is_promised: AtomicBool,
-    /// The serial number of its unsaved table, or else zero.
-    unsaved_table: AtomicU64,
+    /// [`SAVED`], which is for good, or [`UNKNOWN`], or the serial number of its unsaved table.
+    standing: AtomicU64,
 }
 
 impl allback_sched::Carried for Handle {
@@ -78,7 +82,7 @@ impl Handle {
 
     fn new(table: TableId, nonce: u64) -> Handle {
         let (carriers, borrowers, is_backed, is_asked_for, is_unrecorded) = Default::default();
-        let (is_promised, unsaved_table) = Default::default();
+        let (is_promised, standing) = (AtomicBool::new(false), AtomicU64::new(UNKNOWN));
         let reach = Reach {
             table,
             nonce,
@@ -88,7 +92,7 @@ impl Handle {
             is_asked_for,
             is_unrecorded,
             is_promised,
-            unsaved_table,
+            standing,
         };
         Handle(Arc::new(reach))
     }
@@ -116,7 +120,7 @@ impl Handle {
     /// Whether the table may be an [unsaved table](crate::Worker::unsaved_body). If not, it is saved.
     #[inline]
     pub fn may_be_unsaved(&self) -> bool {
-        self.unsaved_table().is_some()
+        self.0.standing.load(Relaxed) != SAVED
     }
 
     /// Whether a commit can name it.
@@ -127,11 +131,24 @@ impl Handle {
 
     #[inline]
     pub(crate) fn unsaved_table(&self) -> Option<u64> {
-        Some(self.0.unsaved_table.load(Relaxed)).filter(|&serial| serial > 0)
+        Some(self.0.standing.load(Relaxed)).filter(|&it| it != UNKNOWN && it != SAVED)
     }
 
     pub(crate) fn set_unsaved_table(&self, serial: Option<u64>) {
-        self.0.unsaved_table.store(serial.unwrap_or(0), Relaxed);
+        self.0.standing.store(serial.unwrap_or(UNKNOWN), Relaxed);
+    }
+
+    /// Records that the table is saved, unless it has an unsaved table, whose own save will show that.
+    #[inline]
+    pub(crate) fn set_saved(&self) {
+        if self.is_unknown() {
+            self.0.standing.store(SAVED, Relaxed);
+        }
+    }
+
+    #[inline]
+    fn is_unknown(&self) -> bool {
+        self.0.standing.load(Relaxed) == UNKNOWN
     }
 
     /// How many clones there are, besides those that [`Tables`] and the lists of borrowed tables have.
@@ -184,9 +201,9 @@ impl Tables {
         }
     }
 
-    /// A handle to a table of which the bank has just set a share aside for this worker.
+    /// A handle to a saved table of which the bank has just set a share aside for this worker.
     pub fn handle(&mut self, table: TableId) -> Handle {
-        let handle = self.reach(table);
+        let handle = self.reach_saved(table);
         handle.0.is_backed.store(true, Relaxed);
         handle
     }
@@ -199,9 +216,23 @@ impl Tables {
         self.handles.entry(table).or_insert_with(|| Handle::new(table, self.nonce)).clone()
     }
 
-    /// Handles for a speculation, whose cover keeps these tables until they are [given
+    /// Somebody has shown that `table` is saved.
+    fn reach_saved(&mut self, table: TableId) -> Handle {
+        let handle = self.reach(table);
+        self.unsaved_tables.note_saved(&handle);
+        handle
+    }
+
+    /// Handles for a speculation, whose cover keeps these saved tables until they are [given
     /// back](Tables::give_back).
     pub fn borrow(&mut self, tables: &[TableId]) -> Handles {
+        let handles: Handles = tables.iter().map(|&table| self.reach_saved(table)).collect();
+        borrow_again(&handles);
+        handles
+    }
+
+    /// The same for tables that have just been [unpacked](Tables::unpack), and so may be unsaved.
+    pub fn borrow_unpacked(&mut self, tables: &[TableId]) -> Handles {
         let handles: Handles = tables.iter().map(|&table| self.reach(table)).collect();
         borrow_again(&handles);
         handles
@@ -218,45 +249,41 @@ impl Tables {
         sent
     }
 
-    /// Takes the unsaved tables in a datagram, and borrows all that they name, and `tables`.
-    ///
-    /// This comes before any other use of what the datagram names. A table that is in use here without
-    /// an unsaved table is known to be saved, and would be taken for that.
+    /// Takes the unsaved tables in a datagram, and borrows all that they name, and `tables`. The others among
+    /// those are saved, but for the `known`, of which the datagram says nothing.
     pub fn unpack(
         &mut self,
         unsaved_tables: Vec<SentTable>,
         tables: &[TableId],
-        floor: Epoch,
+        known: &[Handle],
         now: Time,
     ) -> Handles {
+        let mut in_doubt: FxHashSet<_> = known.iter().map(Handle::table).collect();
+        let reach =
+            |this: &mut Self, in_doubt: &FxHashSet<_>, table| match in_doubt.contains(&table) {
+                true => this.reach(table),
+                false => this.reach_saved(table),
+            };
         let mut reached = Handles::new();
         for SentTable { table, contents } in unsaved_tables {
-            let handle = self.reach(table);
-            let is_new = !handle.may_be_unsaved() && handle.users() == 1;
-            let mut reach = |listing: Listing| {
-                let inner = Vec::from_iter(
-                    listing.into_iter().map(|(id, extent)| (self.reach(id), extent)),
-                );
-                reached.extend(inner.iter().map(|(inner, _)| inner.clone()));
-                inner
-            };
+            let (SentContents::Whole(_, listing) | SentContents::Stub(_, listing)) = &contents;
+            let inner = listing.iter().map(|&(id, extent)| (reach(self, &in_doubt, id), extent));
+            let (inner, handle) = (Vec::from_iter(inner), self.reach(table));
+            reached.extend(inner.iter().map(|(inner, _)| inner.clone()));
+            reached.push(handle.clone());
+            in_doubt.insert(table);
             match contents {
-                SentContents::Whole(bytes, listing) => {
-                    let inner = reach(listing);
-                    is_new.then(|| {
-                        self.unsaved_tables.insert(handle.clone(), Body::Memory(bytes), inner, now)
-                    });
+                // Its unsaved table has the same references, or it is saved and its home has them.
+                _ if !handle.is_unknown() => {}
+                SentContents::Whole(bytes, _) => {
+                    self.unsaved_tables.insert(handle, Body::Memory(bytes), inner, now)
                 }
-                SentContents::Stub(saver, listing) => {
-                    let inner = listing.map(reach);
-                    is_new.then(|| {
-                        self.unsaved_tables.insert_stub(handle.clone(), saver, inner, floor, now)
-                    });
+                SentContents::Stub(saver, _) => {
+                    self.unsaved_tables.insert_stub(handle, saver, inner, now)
                 }
             }
-            reached.push(handle);
         }
-        reached.extend(tables.iter().map(|&table| self.reach(table)));
+        reached.extend(tables.iter().map(|&table| reach(self, &in_doubt, table)));
         reached.sort_unstable_by_key(Handle::table);
         reached.dedup_by_key(|handle| handle.table());
         borrow_again(&reached);
@@ -386,18 +413,6 @@ impl Tables {
         self.handles.get(&table).cloned()
     }
 
-    /// A delivery has named these tables, or a loan that has no unsaved tables of them. So they are
-    /// saved.
-    #[inline]
-    pub fn note_saved(&mut self, tables: impl Iterator<Item = TableId>) {
-        if self.unsaved_tables.len() > 0 {
-            let handles = tables.filter_map(|table| self.handles.get(&table));
-            handles
-                .filter(|it| it.may_be_unsaved())
-                .for_each(|it| self.unsaved_tables.forget_stubs_in(it));
-        }
-    }
-
     /// Whether this worker's own shares can cover a loan of it, and a borrower can find its bytes.
     pub fn is_lendable(&self, handle: &Handle) -> bool {
         handle.is_backed()
@@ -421,6 +436,14 @@ impl Tables {
     pub fn keep(&mut self, table: TableId) -> Handle {
         self.kept.insert(table);
         self.handle(table)
+    }
+
+    /// The same for a table that may not be saved: a reserved id, or one that was borrowed.
+    pub fn add_share(&mut self, table: TableId) -> Handle {
+        self.kept.insert(table);
+        let handle = self.reach(table);
+        handle.0.is_backed.store(true, Relaxed);
+        handle
     }
 
     /// A task that carries these tables is now logged.

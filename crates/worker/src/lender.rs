@@ -4,9 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use allback_protocol::link::Time;
-use allback_protocol::loan::{
-    Datagram, Epoch, Loan, LoanId, MAX_SENT_TABLES_BYTES, Return, SentTable,
-};
+use allback_protocol::loan::{Datagram, Epoch, Loan, LoanId, Return, SentTable};
 use allback_protocol::status::TakeBacks;
 use allback_protocol::{WorkerId, codec};
 use bytes::Bytes;
@@ -15,7 +13,6 @@ use crate::call::Call;
 use crate::fleet::Fleet;
 use crate::speculation::{Cover, MAX_LEAD, Speculation};
 use crate::tasks::{State, Tasks};
-use crate::unsaved_tables::STUB_BYTES;
 
 /// Every return of a loan's descendants goes to one owner. A chain may pass this on undiminished, but a
 /// tree that spreads uses it up and finds new owners, or thousands of returns would swamp one worker.
@@ -88,12 +85,10 @@ impl Lender {
     /// Whether the task in `tasks[at]` can be lent.
     pub fn can_lend(tasks: &Tasks, at: usize, now: Time) -> bool {
         let (call, speculation) = (&tasks[at].call, tasks.speculation_of(at));
-        let unsaved_tables = call.tables.iter().filter(|table| table.may_be_unsaved()).count();
         tasks[at].id.is_none()
             && call.bytes() <= MAX_TASK_BYTES
             && speculation.is_none_or(|speculation| now < speculation.halts_at)
-            && STUB_BYTES * unsaved_tables <= MAX_SENT_TABLES_BYTES
-            && call.tables.iter().all(|table| tasks.can_pass_on(speculation, table))
+            && tasks.can_travel(&call.tables, |table| tasks.can_pass_on(speculation, table))
     }
 
     /// Lends a task that no bank knows of yet. One that a bank knows may have flushed or erred, and
@@ -117,7 +112,7 @@ impl Lender {
             tasks.claim(at, now);
         }
         let breadth = tasks.speculation_of(at).map_or(BREADTH, breadth_left);
-        let unsaved_tables = unsaved_tables_of(tasks, at, now);
+        let unsaved_tables = unsaved_tables_of(tasks, at, now).expect("it can be lent");
         if !unsaved_tables.is_empty() {
             terms.term = (UNSAVED_TERMS * terms.term).min(MAX_LEAD / 4);
         }
@@ -240,7 +235,7 @@ impl Lender {
             tasks.renew(tasks[at].speculation, *claim, &task.tables, halts_at, now);
         }
         let (mut next, epoch) = (Vec::new(), owned.epoch.min(back.epoch));
-        for (loan, borrower, at) in tasks.take_return(at, back, floor, now) {
+        for (loan, borrower, at) in tasks.take_return(at, back, now) {
             self.own(loan, Owned { at, borrower, epoch, due_at: due_at.max(now), ..owned });
             next.extend(self.early.remove(&loan).map(|(_, datagram)| datagram));
         }
@@ -283,7 +278,9 @@ impl Lender {
                 tasks.take_back(at);
                 return false;
             }
-            let unsaved_tables = unsaved_tables_of(tasks, at, now);
+            owned.remind_at = (now + (remind_at - due_at)).min(due_at + GIVE_UP).max(now + REMIND);
+            // The worker that lent it on may have known of saves that this one has yet to hear of.
+            let Some(unsaved_tables) = unsaved_tables_of(tasks, at, now) else { return true };
             let (task, lead_us) = (tasks[at].call.spawn(), REMIND.as_micros() as u32);
             let again = Loan {
                 id,
@@ -298,7 +295,6 @@ impl Lender {
                 unsaved_tables,
             };
             fleet.send(borrower, codec::encode(&Datagram::Loan(again)));
-            owned.remind_at = (now + (remind_at - due_at)).min(due_at + GIVE_UP).max(now + REMIND);
             true
         });
         let reminders = self.owned.values().map(|owned| owned.remind_at);
@@ -327,14 +323,14 @@ fn is_out(tasks: &Tasks, loan: LoanId, owned: &Owned) -> bool {
     tasks.get(owned.at).is_some_and(|task| task.state == State::Lent(loan))
 }
 
-/// The unsaved tables that must travel with the task in `tasks[at]`.
-fn unsaved_tables_of(tasks: &mut Tasks, at: usize, now: Time) -> Vec<SentTable> {
+/// The unsaved tables that must travel with the task in `tasks[at]`, if they fit.
+fn unsaved_tables_of(tasks: &mut Tasks, at: usize, now: Time) -> Option<Vec<SentTable>> {
     let tables = &tasks[at].call.tables;
     if !tables.iter().any(|table| table.may_be_unsaved()) {
-        return Vec::new();
+        return Some(Vec::new());
     }
-    let packing = tasks.plan(tasks.speculation_of(at), tables, &[]);
-    tasks.tables.pack(&packing, now)
+    let packing = tasks.tables.unsaved_tables.plan(tables, &[])?;
+    Some(tasks.tables.pack(&packing, now))
 }
 
 /// Whether something still keeps all that the return of `task` names. The shares of the task do for its

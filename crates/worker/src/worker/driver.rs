@@ -208,7 +208,6 @@ impl Worker {
 
     fn handle_deliveries(&mut self, tasks: Vec<Delivery>, now: Time) {
         for task in tasks {
-            self.tasks.tables.note_saved(task.tables.iter().copied());
             let id = self.session.next_delivery();
             if let Some(speculation) = self.tasks.claimant(&task) {
                 self.tasks.confirm(speculation, id, now);

@@ -129,9 +129,7 @@ impl Worker {
         let mut lost: Handles =
             unsaved_tables.closure(awaited.filter(|table| unsaved_tables.is_lost(table)));
         lost.retain(|table| unsaved_tables.is_lost(table) && unsaved_tables.saver(table).is_some());
-        if unsaved_tables.has_orphan() {
-            self.leave();
-        } else if lost.is_empty() {
+        if lost.is_empty() {
         } else if lost.iter().any(|stub| unsaved_tables.is_returned(stub)) {
             self.give_up_holds(|tables, it| {
                 it.handles().any(|table| tables.unsaved_tables.is_lost(table))
