@@ -137,3 +137,5 @@ Each says what happened, what found it, and what fixed it.
 - [A table inside a kept stub was freed](bugs/unlisted-stub.md).
 - [A replica that was restored from a snapshot diverged](bugs/restored-replica-diverged.md).
 - [An explanation crashed the first bank's leaders in turn](bugs/explain-crashed-the-leader.md).
+- [A table was freed under a live task, and stubs of unknown contents stopped all frees](bugs/stubs-of-unknown-contents.md).
+- [A job was done, and a table in its results had no bytes anywhere](bugs/unsaved-taken-for-saved.md).

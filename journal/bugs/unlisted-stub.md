@@ -1,5 +1,7 @@
 # A table inside a kept stub was freed
 
+Both fixes below are gone, with [the stubs that needed them](stubs-of-unknown-contents.md).
+
 **Found by** the black-box check's `stubs`, seed 84266, at be0baea: "table 0.5343 was freed 4.95 s early".
 
 A datagram lists only two levels of what unsaved tables contain. A worker kept a table, which contained a stub that had come without its list. That stub's putter was cut off before it could tell its bank

@@ -8,7 +8,7 @@
 //! may tell a worker its old news at any time, and a fenced worker carries on.
 //!
 //! A borrower may also be **stranded**: it has borrowed a table of bank 2, of which it can get no share, so
-//! it never clears an epoch for all tables. That table may be a stub of unknown contents, with ours inside.
+//! it never clears an epoch for all tables.
 
 use std::collections::BTreeSet;
 
@@ -61,8 +61,6 @@ pub enum Flaw {
     BelievesOldNews,
     /// The circle goes by what its workers have cleared for all tables, and not just for its own.
     WaitsForOutsideTables,
-    /// A worker takes a stub whose home is outside for one that can contain no table of the circle.
-    IgnoresOutsideStubs,
 }
 
 type Epoch = u8;
@@ -94,8 +92,6 @@ struct Worker {
     stamp: Epoch,
     /// The epoch of the line in which it has the table.
     line: Option<Epoch>,
-    /// Whether it has the table only inside a stub of bank 2. It cannot drop that, as it can a line.
-    is_in_stub: bool,
     is_fenced: bool,
 }
 
@@ -136,8 +132,6 @@ pub enum Action {
     HearOld(usize),
     /// A worker drops any older line, and clears the epoch that it has heard of.
     Clear(usize),
-    /// The table turns out to be inside a stranded worker's stub.
-    Wrap(usize),
     /// A worker is fenced.
     Fence(usize),
     /// A worker lends the table to another, and keeps no reference of its own.
@@ -224,23 +218,17 @@ impl CircleModel {
             Action::Clear(n) => {
                 let worker = &mut workers[n];
                 (!worker.is_fenced).then_some(())?;
-                let is_kept = worker.is_in_stub && !self.has(Flaw::IgnoresOutsideStubs);
-                worker.cleared = worker.line.filter(|_| is_kept).unwrap_or(worker.epoch);
-                worker.line = worker.line.filter(|&it| it >= worker.cleared || worker.is_in_stub);
+                worker.cleared = worker.epoch;
+                worker.line = worker.line.filter(|&it| it >= worker.cleared);
                 if worker.keeps_to_circle {
                     worker.stamp = worker.stamp.max(worker.cleared);
                 }
-            }
-            Action::Wrap(n) => {
-                (workers[n].is_stranded && workers[n].line.is_some()).then_some(())?;
-                workers[n].is_in_stub = true;
             }
             Action::Fence(n) => workers[n].is_fenced = true,
             Action::Lend(from, to) => {
                 let worker = &mut workers[from];
                 (from != to && !(to == OUTSIDER && worker.keeps_to_circle)).then_some(())?;
                 let epoch = if from == OWNER { worker.epoch } else { worker.line.take()? };
-                worker.is_in_stub = false;
                 if from == OWNER {
                     (*table == Table::Unborn).then_some(())?;
                     banks[HOLDER].own.current += 1;
@@ -289,12 +277,7 @@ impl Model for CircleModel {
         actions.extend((0..state.network.len()).map(Action::Receive));
         actions.extend((OUTSIDER + 1..count).map(Action::Fence));
         for n in (0..count).filter(|&n| n != OUTSIDER) {
-            actions.extend([
-                Action::Hear(n),
-                Action::HearOld(n),
-                Action::Clear(n),
-                Action::Wrap(n),
-            ]);
+            actions.extend([Action::Hear(n), Action::HearOld(n), Action::Clear(n)]);
             // The borrowers are alike, so the line goes from each to the next, or to the outsider.
             let next = Some((n + 1).max(OUTSIDER + 1)).filter(|&next| next < count);
             actions.extend(next.into_iter().chain([OUTSIDER]).map(|to| Action::Lend(n, to)));

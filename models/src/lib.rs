@@ -6,6 +6,7 @@ pub mod circles;
 pub mod credit;
 pub mod loans;
 pub mod needs;
+pub mod nested;
 pub mod once;
 pub mod restart;
 pub mod shared;

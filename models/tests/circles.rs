@@ -22,7 +22,6 @@ fn no_table_is_freed_early_while_a_bank_is_away() {
 fn a_worker_that_has_borrowed_from_that_bank_delays_no_free_and_loses_no_table() {
     let stranded = CircleModel { is_stranded: true, ..SMALL };
     explore(stranded);
-    catch(Flaw::IgnoresOutsideStubs, stranded);
     let stalled = CircleModel { flaw: Some(Flaw::WaitsForOutsideTables), ..stranded };
     stalled.checker().spawn_dfs().join().assert_no_discovery(FREED_THOUGH_STRANDED);
 }

@@ -1,0 +1,19 @@
+# A table was freed under a live task, and stubs of unknown contents stopped all frees
+
+**Found by** `allback-sim --outages`, seeds 5000376, 5002966 and 5019561 at f82361c, and then on real processes with one bank paused for half a second.
+
+A line went through three workers and back to the first, and each wrapped the last one's table in a new one. A datagram listed only two levels of contents. So the first worker heard of the second's table
+as a stub of unknown contents, from the third, and only then whole, in the second's return. It ignored that second word, and let go of what was inside, though the third worker's cover rested on it.
+
+The same stubs kept their worker from clearing any epoch, which was the fix for [an earlier early free](unlisted-stub.md). That stopped frees in two ways. With no fault, a stub's save could wait for room on
+the disks that only those frees would make. And with one bank down, a stub that could not be saved without it held up the circle of the others.
+
+**Fix:** there are no such stubs any more. A table leaves its worker unsaved only with the list of all that it contains, through every unsaved level, and only if the receiver would be covered for each of those
+tables. Otherwise its task is not lent, and a loan that would have to return it is claimed. Gone with them are the epochs that stubs held, the rule that a worker leaves 5 s after such a stub's saver, and
+the circle's guess at what a stub might hide.
+
+**Tests:** `nothing_is_freed_inside_a_table_that_comes_home_by_two_ways` in `sim/tests/stubs.rs` frees a table early without the fix. [A new model](../../models/src/nested.rs) has nested tables, and frees one early
+when lists are cut short.
+
+**Cost:** a stub on the wire always has its list, which changes the protocol. A line whose tables each contain the last carries up to 17 KB of lists on a hop, and its workers fetch shares of all that
+is listed. Once it is about 110 tables ahead of its saves it waits for them, and goes through the banks. So does a task whose unsaved table has over 690 references.
