@@ -139,3 +139,6 @@ Each says what happened, what found it, and what fixed it.
 - [An explanation crashed the first bank's leaders in turn](bugs/explain-crashed-the-leader.md).
 - [A table was freed under a live task, and stubs of unknown contents stopped all frees](bugs/stubs-of-unknown-contents.md).
 - [A job was done, and a table in its results had no bytes anywhere](bugs/unsaved-taken-for-saved.md).
+- [A flipped bit in `volumes` gave a wrong answer](bugs/damaged-blob.md).
+- [A log that had lost its end was taken for whole](bugs/lost-end-of-the-log.md).
+- [Failed starts and failed snapshots filled a replica's disk](bugs/folder-grew-without-end.md).

@@ -29,8 +29,8 @@ passes the end of the file takes 256 KiB of zeros along, and a large one just ap
   and which snapshot counts, so a missing or shortened file shows.
 - A damaged log is set aside whole and the replica starts blank. Its good prefix would be usable, as an old disk, but
   then the bank could not count it among the lost ones when it decides whether it may restart.
-- A flipped bit in the very last record looks like a torn write. That makes the disk an old one, which the restart
-  rule allows for anyway.
+- From inside, a flipped bit in the very last record looks like a torn write, and a lost end like no loss. So a small file
+  [notes where the log ends](bugs/lost-end-of-the-log.md).
 
 **Memory.** The log is never read back while running. A replica keeps the last 32 MB, and a leader up to 256 MB (or
 twice the snapshot) for a replica that lags. Snapshots are not kept in memory either: a replica that is further behind

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 
+use allback_protocol::blob::BlobId;
 use allback_protocol::link::Address;
 use allback_protocol::wait::Need;
 use allback_protocol::{BankId, codec};
@@ -126,7 +127,8 @@ pub enum Message {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Chunk {
     pub part: usize,
-    pub is_last_part: bool,
+    /// Which blob the part is. None for the data.
+    pub blob: Option<BlobId>,
     pub part_bytes: usize,
     pub offset: usize,
     pub bytes: Bytes,

@@ -2,11 +2,19 @@
 
 use std::fmt;
 use std::ops::Range;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use bytes::Bytes;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+
+use crate::codec;
+
+/// A file is made of blocks that end in a checksum. They are small, since a lookup checks a whole one.
+const BLOCK: usize = 512;
+const CHECKSUM: usize = 4;
+const DATA: usize = BLOCK - CHECKSUM;
 
 /// 128 bits of the BLAKE3 hash of a blob's bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -15,23 +23,50 @@ pub struct BlobId([u8; 16]);
 /// Up to a few megabytes that never change. Clones share them.
 ///
 /// They begin in memory. A replica that saves them [puts](Blob::move_to_file) a mapping of the file
-/// in their place, and no holder can tell.
+/// in their place, and no holder can tell. The kernel may fetch any page of that anew at any time,
+/// so every read copies what it needs, and checks the copy. If that fails, it unwinds with
+/// [`DamagedBlob`]: a replica that went on without those bytes would differ from the others.
 #[derive(Clone)]
 pub struct Blob(Arc<BlobInner>);
 
 struct BlobInner {
     id: BlobId,
+    size: usize,
     /// Not behind a lock, since a forked child may read it.
-    bytes: ArcSwap<Bytes>,
-    /// Set once it is in a file.
-    read_ahead: OnceLock<fn(&[u8])>,
+    place: ArcSwap<Place>,
 }
+
+enum Place {
+    Memory(Bytes),
+    File { mapping: Bytes, read_ahead: fn(&[u8]) },
+}
+
+/// What a read unwinds with if the blob's file is not as it was written.
+#[derive(Debug)]
+pub struct DamagedBlob(pub BlobId);
 
 impl Blob {
     /// Reads all of `bytes`, to name them.
     pub fn new(bytes: Bytes) -> Blob {
         let id = BlobId(*blake3::hash(&bytes).as_bytes().first_chunk().expect("it has 32"));
-        Blob(Arc::new(BlobInner { id, bytes: Arc::new(bytes).into(), read_ahead: OnceLock::new() }))
+        let (size, place) = (bytes.len(), ArcSwap::from_pointee(Place::Memory(bytes)));
+        Blob(Arc::new(BlobInner { id, size, place }))
+    }
+
+    /// Reads what [`Blob::to_file`] made into memory, if it is whole and has that name.
+    pub fn from_file(id: BlobId, file: &[u8]) -> Option<Blob> {
+        let blob = Blob::new(checked(id, file, 0..file.len().div_ceil(BLOCK))?.into());
+        (blob.id() == id).then_some(blob)
+    }
+
+    /// What its file must hold.
+    pub fn to_file(&self) -> Vec<u8> {
+        let mut file = Vec::with_capacity(self.size().div_ceil(DATA) * BLOCK);
+        for (number, data) in self.read_all().chunks(DATA).enumerate() {
+            file.extend_from_slice(data);
+            file.extend(checksum(self.id(), number, data));
+        }
+        file
     }
 
     /// Its name, which is the same on every replica.
@@ -39,41 +74,128 @@ impl Blob {
         self.0.id
     }
 
-    /// Its bytes. If they are in memory, they stay there for as long as this is kept.
-    pub fn bytes(&self) -> Bytes {
-        Bytes::clone(&self.0.bytes.load())
+    /// How many bytes it has.
+    pub fn size(&self) -> usize {
+        self.0.size
     }
 
-    /// The same, for one who will read them all. Otherwise a file is read a page at a time.
-    pub fn all_bytes(&self) -> Bytes {
-        let bytes = self.bytes();
-        self.0.read_ahead.get().inspect(|read_ahead| read_ahead(&bytes));
-        bytes
+    /// A part of it. If it is in memory, all of it stays there for as long as this is kept.
+    pub fn read(&self, part: Range<usize>) -> Bytes {
+        match &**self.0.place.load() {
+            Place::Memory(bytes) => bytes.slice(part),
+            Place::File { mapping, .. } => {
+                let blocks = part.start / DATA..part.end.div_ceil(DATA);
+                let bytes = checked(self.id(), mapping, blocks).unwrap_or_else(|| self.give_up());
+                Bytes::from(bytes).slice(part.start % DATA..part.start % DATA + part.len())
+            }
+        }
+    }
+
+    /// All of it.
+    pub fn read_all(&self) -> Bytes {
+        self.read_ahead(0..self.size());
+        self.read(0..self.size())
+    }
+
+    /// A few bytes, without allocating.
+    pub fn read_array<const N: usize>(&self, start: usize) -> [u8; N] {
+        let mut array = [0; N];
+        match &**self.0.place.load() {
+            Place::Memory(bytes) => array.copy_from_slice(&bytes[start..start + N]),
+            Place::File { mapping, .. } => {
+                let (mut copy, mut filled) = ([0; BLOCK], 0);
+                while filled < N {
+                    let at = start + filled;
+                    let data = checked_block(self.id(), mapping, at / DATA, &mut copy);
+                    let data = &data.unwrap_or_else(|| self.give_up())[at % DATA..];
+                    assert!(!data.is_empty(), "a read beyond the end of a blob");
+                    let len = data.len().min(N - filled);
+                    array[filled..filled + len].copy_from_slice(&data[..len]);
+                    filled += len;
+                }
+            }
+        }
+        array
+    }
+
+    /// The value that was encoded at `start`, and how long it is there.
+    pub fn decode_at<T: DeserializeOwned>(&self, start: usize) -> (T, usize) {
+        // Only decoding it shows how much must be read.
+        let mut len = if self.is_in_file() { DATA - start % DATA } else { self.size() };
+        loop {
+            let end = self.size().min(start + len);
+            match codec::decode_first(&self.read(start..end)) {
+                Ok(found) => return found,
+                Err(error) => assert!(end < self.size(), "no value was encoded here: {error}"),
+            }
+            len = 2 * len + DATA;
+        }
     }
 
     /// How much memory moving it to a file would free.
     pub fn bytes_in_memory(&self) -> usize {
-        if self.is_in_file() { 0 } else { self.0.bytes.load().len() }
+        if self.is_in_file() { 0 } else { self.size() }
     }
 
-    /// Says that a part of it is about to be read. That must begin at a multiple of 64 KiB.
+    /// Says that a part of it is about to be read. Otherwise a file is read a page at a time.
     pub fn read_ahead(&self, part: Range<usize>) {
-        if let Some(read_ahead) = self.0.read_ahead.get() {
-            let bytes = self.bytes();
-            read_ahead(&bytes[part.start..part.end.min(bytes.len())]);
+        if let Place::File { mapping, read_ahead } = &**self.0.place.load() {
+            let [start, end] = [part.start / DATA, part.end.div_ceil(DATA)]
+                .map(|block| mapping.len().min(block * BLOCK));
+            read_ahead(&mapping[start..end]);
         }
     }
 
     /// Whether it has been moved to a file.
     pub fn is_in_file(&self) -> bool {
-        self.0.read_ahead.get().is_some()
+        matches!(**self.0.place.load(), Place::File { .. })
     }
 
-    /// Replaces its bytes by the mapping of a file that has the same, and which `read_ahead` has the
-    /// system fetch in large pieces.
+    /// Replaces its bytes by the mapping of a file that has what [`Blob::to_file`] gave, and which
+    /// `read_ahead` has the system fetch in large pieces.
     pub fn move_to_file(&self, mapping: Bytes, read_ahead: fn(&[u8])) {
-        self.0.bytes.store(Arc::new(mapping));
-        self.0.read_ahead.get_or_init(|| read_ahead);
+        self.0.place.store(Arc::new(Place::File { mapping, read_ahead }));
+    }
+
+    fn give_up(&self) -> ! {
+        std::panic::resume_unwind(Box::new(DamagedBlob(self.id())))
+    }
+}
+
+fn checked(id: BlobId, file: &[u8], blocks: Range<usize>) -> Option<Vec<u8>> {
+    let (mut bytes, mut copy) = (Vec::with_capacity(blocks.len() * DATA), [0; BLOCK]);
+    for number in blocks {
+        bytes.extend_from_slice(checked_block(id, file, number, &mut copy)?);
+    }
+    Some(bytes)
+}
+
+fn checked_block<'a>(
+    id: BlobId,
+    file: &[u8],
+    number: usize,
+    copy: &'a mut [u8; BLOCK],
+) -> Option<&'a [u8]> {
+    let block = file.chunks(BLOCK).nth(number)?;
+    let copy = &mut copy[..block.len()];
+    copy.copy_from_slice(block);
+    // Or the compiler might read the file again, in the belief that it cannot have changed.
+    let (data, found) = std::hint::black_box(copy).split_last_chunk()?;
+    (checksum(id, number, data) == *found).then_some(data)
+}
+
+/// It covers where the block belongs, so that a sound one in the wrong place is noticed too.
+fn checksum(id: BlobId, number: usize, data: &[u8]) -> [u8; CHECKSUM] {
+    let place = u128::from_le_bytes(id.0) as u32 ^ number as u32;
+    let mut hasher = crc32fast::Hasher::new_with_initial(place);
+    hasher.update(data);
+    hasher.finalize().to_le_bytes()
+}
+
+impl BlobId {
+    /// Whether some id is displayed so.
+    pub fn is_name(name: &str) -> bool {
+        u128::from_str_radix(name, 16).is_ok_and(|id| BlobId(id.to_be_bytes()).to_string() == name)
     }
 }
 
@@ -92,5 +214,45 @@ impl fmt::Debug for Blob {
 impl fmt::Display for BlobId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:032x}", u128::from_be_bytes(self.0))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::panic::{AssertUnwindSafe, catch_unwind};
+
+    use super::*;
+
+    #[test]
+    fn no_read_of_a_file_gives_other_bytes_than_were_written() {
+        let values = [0, 3, 500, 1, 1200, 40].map(|len| vec![len as u8 | 1; len]);
+        let (mut bytes, mut starts) = (Vec::new(), Vec::new());
+        for value in &values {
+            starts.push(bytes.len());
+            codec::append(&mut bytes, value);
+        }
+        let sound = Blob::new(bytes.clone().into()).to_file();
+        for flipped in (0..sound.len()).step_by(7).map(Some).chain([None]) {
+            let (blob, mut file) = (Blob::new(bytes.clone().into()), sound.clone());
+            flipped.inspect(|&at| file[at] ^= 1 << (at % 8));
+            assert_eq!(Blob::from_file(blob.id(), &file).is_some(), flipped.is_none());
+            blob.move_to_file(file.into(), |_| {});
+            let reads: [&dyn Fn() -> bool; 3] = [
+                &|| blob.read_all() == bytes && blob.read(507..1020) == bytes[507..1020],
+                &|| (0..=bytes.len() - 16).all(|at| blob.read_array::<16>(at) == bytes[at..][..16]),
+                &|| {
+                    starts
+                        .iter()
+                        .zip(&values)
+                        .all(|(&at, it)| blob.decode_at::<Vec<u8>>(at).0 == *it)
+                },
+            ];
+            for read in reads {
+                match catch_unwind(AssertUnwindSafe(read)) {
+                    Ok(is_right) => assert!(is_right && flipped.is_none(), "{flipped:?}"),
+                    Err(cause) => assert!(cause.is::<DamagedBlob>() && flipped.is_some()),
+                }
+            }
+        }
     }
 }

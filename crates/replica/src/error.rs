@@ -45,6 +45,13 @@ pub enum Error {
     /// The backup of a replica cannot be restored.
     #[error("its copy {} is damaged or incomplete", .0.display())]
     DamagedBackup(PathBuf),
+    /// A blob's file has changed while the replica ran.
+    #[error(
+        "{} is damaged, and nothing of it was used. Start the replica again: it will get what it \
+         lacks from the others",
+        .0.display()
+    )]
+    DamagedBlob(PathBuf),
     /// The disk is full or failing.
     #[error(
         "cannot use {}: {cause}. Nothing that was confirmed is lost: make room or mend the disk, \

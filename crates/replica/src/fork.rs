@@ -28,6 +28,9 @@ pub fn fork(
 ) -> io::Result<JoinHandle<io::Result<Bytes>>> {
     let file = File::from(memfd_create("state", MemfdFlags::CLOEXEC)?);
     let parent = std::process::id();
+    // Whoever started us may have ignored this signal, and then no child can be waited for.
+    // SAFETY: it touches no memory, and a replica has no handler for it.
+    unsafe { libc::signal(libc::SIGCHLD, libc::SIG_DFL) };
     // SAFETY: the child takes no lock that another thread may have held (allocators reset theirs at
     // a fork), and ends without returning or running a destructor of the parent's.
     match unsafe { libc::fork() } {

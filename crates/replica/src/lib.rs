@@ -40,7 +40,8 @@ pub use replication::{Outputs, Replication};
 /// Runs a replica until SIGTERM or SIGINT, or until it cannot go on.
 pub fn run(options: Options) -> Result<(), Error> {
     tracing::info!(bank = options.bank, pid = std::process::id(), "a replica starts");
-    turns::runtime()?.block_on(server::serve(options))
+    let dir = options.dir.clone();
+    folder::reading_blobs(&dir, || turns::runtime()?.block_on(server::serve(options)))
 }
 
 /// Creates a bank in the folder of **one** of its replicas. The others start on empty folders.

@@ -15,6 +15,7 @@ use allback_protocol::wait::Wait;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
+use crate::folder::reading_blobs;
 use crate::restart_token::TokenFile;
 use crate::turns::{self, Alarm};
 use crate::{Error, Folder, Options, Request, random};
@@ -105,10 +106,14 @@ impl Replication {
         let (listening_out, listening) = tokio::sync::oneshot::channel();
         let (listen, servers_runtime) = (options.listen.clone(), Handle::current());
         let server = thread::current();
+        let (dir, last_word) = (options.dir.clone(), outputs_out.clone());
         let drive = async move {
             let mut listener = match Listener::bind(&listen, security.clone()).await {
                 Ok(listener) => listener,
-                Err(error) => return drop(listening_out.send(Err(error))),
+                Err(error) => {
+                    let _ = listening_out.send(Err(error));
+                    return Ok(());
+                }
             };
             let _ = listening_out.send(Ok(()));
             listener.serve_on(Service::Bank, servers_runtime);
@@ -119,7 +124,7 @@ impl Replication {
                 listener,
                 hub: Hub::new(Service::Consensus, security),
                 requests: requests_in,
-                outputs: outputs_out.clone(),
+                outputs: outputs_out,
                 server,
                 leads: false,
                 unapplied_bytes,
@@ -130,13 +135,17 @@ impl Replication {
                 wait: None,
                 complain_at: Instant::now(),
             };
-            if let Err(error) = driver.run().await {
-                let _ = outputs_out.send(Err(error));
+            driver.run().await
+        };
+        let drive = move || {
+            let runtime = turns::runtime().expect("no runtime");
+            if let Err(error) = reading_blobs(&dir, || runtime.block_on(drive)) {
+                let _ = last_word.send(Err(error));
             }
         };
         let threads = vec![
             spawn("disk", move || write_all(folder, &writes_in, &written_out))?,
-            spawn("consensus", move || turns::runtime().expect("no runtime").block_on(drive))?,
+            spawn("consensus", drive)?,
         ];
         let replication = Replication { outputs, callers, requests: Some(requests), threads };
         listening.await.expect("the consensus thread says whether it listens")?;
@@ -279,6 +288,7 @@ fn write_all(
     queue: &std::sync::mpsc::Receiver<Vec<Write>>,
     written: &UnboundedSender<Result<usize, Error>>,
 ) {
+    let dir = folder.dir().to_owned();
     loop {
         let mut writes = match queue.recv_timeout(TIDY_EVERY) {
             Err(RecvTimeoutError::Disconnected) => return,
@@ -286,7 +296,7 @@ fn write_all(
         };
         writes.extend(queue.try_iter().flatten());
         let count = writes.len();
-        let outcome = folder.write(writes).map(|()| count);
+        let outcome = reading_blobs(&dir, || folder.write(writes)).map(|()| count);
         let failed = outcome.is_err();
         if count == 0 && !failed {
             continue;

@@ -18,6 +18,8 @@ use crate::fork::{fork, prefer_huge_pages};
 const SMALL_BYTES: usize = 4 << 20;
 /// After a snapshot has failed, as it does when memory is short, the next waits this long.
 const RETRY: Duration = Duration::from_secs(1);
+/// After so many in a row, the next is taken without a child.
+const MAX_FAILURES: u32 = 3;
 /// A state this large gets huge pages. Smaller ones fork quickly anyway, and would only waste memory.
 const LARGE_BYTES: usize = 128 << 20;
 const ADVISE_EVERY: Duration = Duration::from_millis(100);
@@ -27,6 +29,7 @@ const ADVISE_EVERY: Duration = Duration::from_millis(100);
 pub(crate) struct Surveys {
     children: JoinSet<Survey>,
     is_explaining: bool,
+    failed_snapshots: u32,
     advise_at: Time,
 }
 
@@ -43,7 +46,17 @@ impl Surveys {
         if server.write_snapshot(&mut small).is_ok() {
             return Some(Request::Snapshot(ticket, small.0.into()));
         }
-        let child = match fork(|sink| server.write_snapshot(sink)) {
+        self.large_snapshot(server, ticket)
+    }
+
+    fn large_snapshot(&mut self, server: &Server, ticket: Ticket) -> Option<Request> {
+        let child = if self.failed_snapshots < MAX_FAILURES {
+            fork(|sink| server.write_snapshot(sink))
+        } else {
+            self.failed_snapshots = 0;
+            Err(io::Error::other("its children keep failing"))
+        };
+        let child = match child {
             Ok(child) => child,
             Err(error) => {
                 // Without snapshots the log would fill the disk, which is worse than a stall.
@@ -96,8 +109,14 @@ impl Surveys {
     /// Passes on what a child found. A snapshot is for consensus.
     pub fn finish(&mut self, survey: Survey, server: &mut Server) -> Option<Request> {
         match survey {
-            Survey::Snapshot(ticket, Some(state)) => Some(Request::Snapshot(ticket, state)),
-            Survey::Snapshot(ticket, None) => Some(Request::NoSnapshot(ticket)),
+            Survey::Snapshot(ticket, Some(state)) => {
+                self.failed_snapshots = 0;
+                Some(Request::Snapshot(ticket, state))
+            }
+            Survey::Snapshot(ticket, None) => {
+                self.failed_snapshots += 1;
+                Some(Request::NoSnapshot(ticket))
+            }
             Survey::Explanation(inquiry, written) => {
                 self.is_explaining = false;
                 server.answer(inquiry, written.and_then(|bytes| codec::decode(&bytes).ok()));
@@ -134,5 +153,30 @@ impl Write for Small {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use allback_bank::ServerConfig;
+    use allback_consensus::{Config, Consensus, Output, Saved};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_snapshot_is_taken_in_the_end_though_every_child_fails() {
+        let (bank, seed) = (allback_protocol::BankId::FIRST, 0);
+        let (address, domain, peers, token, settings) = Default::default();
+        let config = Config { bank, address, domain, peers, seed, token, settings };
+        let mut consensus = Consensus::new(config, Saved::default(), Time::ZERO);
+        consensus.hasten_snapshot();
+        let Some(Output::Snapshot(ticket)) = consensus.poll_output() else { panic!("none is due") };
+        let (first_bank, settings) = Default::default();
+        let mut server = Server::new(ServerConfig { bank, first_bank, seed, settings });
+        let mut surveys = Surveys::default();
+        for _ in 0..MAX_FAILURES {
+            surveys.finish(Survey::Snapshot(ticket.clone(), None), &mut server);
+        }
+        assert!(matches!(surveys.large_snapshot(&server, ticket), Some(Request::Snapshot(..))));
     }
 }

@@ -5,12 +5,13 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use allback_consensus::{Append, Entry, Position, Saved, Snapshot, Write};
-use allback_protocol::blob::Blob;
-use allback_protocol::{BankId, codec};
-use allback_replica::{CreateOptions, Error, Folder, create};
+use allback_protocol::blob::{Blob, DamagedBlob};
+use allback_protocol::{BankId, Restoration, codec};
+use allback_replica::{CreateOptions, Error, Folder, create, restore_folder};
 use tempfile::tempdir;
 
 const BANK: BankId = BankId(0);
+const END: &str = "end-of-log";
 const BLOCK: u64 = 4096;
 
 #[test]
@@ -84,6 +85,50 @@ fn a_blob_leaves_memory_and_is_written_once_and_missed_if_it_is_damaged() {
 }
 
 #[test]
+fn a_blob_that_is_damaged_while_in_use_gives_no_bytes_and_is_not_taken_for_a_sound_one() {
+    let (dir, first, second) = (tempdir().unwrap(), blob(1), blob(1));
+    let mut folder = Folder::open(dir.path(), BANK).unwrap().0;
+    let mut with = |index, blob: &Blob| {
+        let mut snapshot = snapshot(index, 10);
+        snapshot.blobs.push(blob.clone());
+        folder.write([Write::Install(snapshot)]).unwrap();
+    };
+    with(8, &first);
+    flip(&files(&dir.path().join("volumes"), "")[0], 5000);
+    let read = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| first.read_all()));
+    assert!(read.is_err_and(|cause| cause.is::<DamagedBlob>()));
+    with(9, &second);
+    assert!(second.is_in_file() && second.read_all() == blob(1).read_all());
+}
+
+#[test]
+fn what_is_not_the_replicas_own_stays_where_it_is() {
+    let dir = tempdir().unwrap();
+    fs::create_dir_all(dir.path().join("volumes/photos")).unwrap();
+    let foreign = ["volumes/thesis.pdf", "volumes/2024", "snapshot-2024", "log-1"];
+    foreign.iter().for_each(|name| fs::write(dir.path().join(name), name).unwrap());
+    fill(dir.path(), 1..=2, 10);
+    assert_eq!(indices(dir.path()), [1, 2]);
+    fs::remove_file(dir.path().join(END)).unwrap();
+    assert!(indices(dir.path()).is_empty());
+    assert!(foreign.iter().all(|name| dir.path().join(name).exists()));
+}
+
+#[test]
+fn starts_that_get_nowhere_take_no_room() {
+    let dir = tempdir().unwrap();
+    fill(dir.path(), 1..=2, 10);
+    let size = || files(dir.path(), "").iter().map(|it| it.metadata().unwrap().len()).sum::<u64>();
+    let before = size();
+    for _ in 0..5 {
+        let (mut folder, Saved { term, commit, .. }) = Folder::open(dir.path(), BANK).unwrap();
+        folder.write([Write::Append(Append { term, commit, entries: Vec::new() })]).unwrap();
+    }
+    assert!(size() <= before);
+    assert_eq!(indices(dir.path()), [1, 2]);
+}
+
+#[test]
 fn a_torn_last_record_is_dropped_and_nothing_else() {
     let tears: [fn(&fs::File, u64); 3] = [
         |file, start| file.set_len(start + 100).unwrap(),
@@ -92,7 +137,11 @@ fn a_torn_last_record_is_dropped_and_nothing_else() {
     ];
     for tear in tears {
         let dir = tempdir().unwrap();
-        fill(dir.path(), 1..=3, 6000);
+        fill(dir.path(), 1..=2, 6000);
+        // A write that is torn was never confirmed.
+        let confirmed = fs::read(dir.path().join(END)).unwrap();
+        Folder::open(dir.path(), BANK).unwrap().0.write([append(3, 6000)]).unwrap();
+        fs::write(dir.path().join(END), confirmed).unwrap();
         // The first record is a block without entries, and each of the others takes two.
         tear(&open_file(&files(dir.path(), "log-")[0]), 5 * BLOCK);
         assert_eq!(indices(dir.path()), [1, 2]);
@@ -102,9 +151,9 @@ fn a_torn_last_record_is_dropped_and_nothing_else() {
 }
 
 #[test]
-fn a_flipped_bit_before_the_last_record_is_never_skipped() {
-    // Headers and payloads, in an old segment (its last record too) and in the newest.
-    for (segment, block) in [(0, 0), (0, 1), (0, 2), (1, 0), (1, 1)] {
+fn a_flipped_bit_in_a_confirmed_record_is_never_skipped() {
+    // Headers and payloads, in an old segment and in the newest, their last records too.
+    for (segment, block) in [(0, 0), (0, 1), (0, 2), (1, 0), (1, 1), (1, 2)] {
         for byte in 0..16 {
             let dir = tempdir().unwrap();
             fill(dir.path(), 1..=2, 100);
@@ -117,7 +166,16 @@ fn a_flipped_bit_before_the_last_record_is_never_skipped() {
 
 #[test]
 fn a_missing_or_damaged_file_is_refused() {
-    let harms: [fn(&Path); 6] = [
+    let harms: [fn(&Path); 12] = [
+        |dir| fs::remove_file(&files(dir, "log-")[2]).unwrap(),
+        |dir| open_file(&files(dir, "log-")[2]).set_len(2 * BLOCK).unwrap(),
+        |dir| open_file(&files(dir, "log-")[2]).set_len(0).unwrap(),
+        |dir| fs::remove_file(dir.join(END)).unwrap(),
+        |dir| flip(&dir.join(END), 9),
+        |dir| {
+            let all = [files(dir, "log-"), files(dir, "snapshot-")].concat();
+            all.iter().for_each(|file| fs::remove_file(file).unwrap())
+        },
         |dir| fs::remove_file(&files(dir, "log-")[0]).unwrap(),
         |dir| fs::remove_file(&files(dir, "log-")[1]).unwrap(),
         |dir| files(dir, "log-").iter().for_each(|file| fs::remove_file(file).unwrap()),
@@ -133,6 +191,8 @@ fn a_missing_or_damaged_file_is_refused() {
         fill(dir.path(), 12..=13, 100);
         fill(dir.path(), 14..=15, 100);
         harm(dir.path());
+        let restored = restore_folder(dir.path(), Restoration::named("again"));
+        assert!(matches!(restored, Err(Error::DamagedBackup(_))), "{restored:?}");
         assert_refused(dir.path());
     }
 }
@@ -177,14 +237,17 @@ fn a_full_disk_is_an_error_that_loses_nothing_confirmed() {
 
 #[track_caller]
 fn assert_refused(dir: &Path) {
-    let before = files(dir, "log-").len() + files(dir, "snapshot-").len();
+    let before: usize = ["log-", "snapshot-", END].iter().map(|it| files(dir, it).len()).sum();
     assert_eq!(Folder::open(dir, BANK).unwrap().1, Saved::default());
     assert_eq!(files(&files(dir, "damaged-")[0], "").len(), before, "every file is kept");
 }
 
 /// Starts a segment, and gives each entry a record.
 fn fill(dir: &Path, indices: impl Iterator<Item = u64>, bytes: usize) {
-    let (mut folder, _) = Folder::open(dir, BANK).unwrap();
+    let (mut folder, found) = Folder::open(dir, BANK).unwrap();
+    if !found.is_blank() {
+        folder.start_segment().unwrap();
+    }
     indices.for_each(|index| folder.write([append(index, bytes)]).unwrap());
 }
 

@@ -3,7 +3,6 @@
 use std::collections::hash_map::Entry;
 
 use allback_protocol::blob::{Blob, BlobId};
-use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -34,18 +33,9 @@ impl Blobs {
         id
     }
 
-    /// Keeping the bytes keeps them in memory, if that is where they are.
-    pub fn read(&self, id: BlobId) -> Bytes {
-        self.by_id[&id].all_bytes()
-    }
-
-    /// The same, for one who will touch only a few pages.
-    pub fn consult(&self, id: BlobId) -> Bytes {
-        self.by_id[&id].bytes()
-    }
-
-    pub fn read_ahead(&self, id: BlobId, part: std::ops::Range<usize>) {
-        self.by_id[&id].read_ahead(part);
+    /// One that was added.
+    pub fn consult(&self, id: BlobId) -> &Blob {
+        &self.by_id[&id]
     }
 
     /// Undoes one [`Blobs::add`].
@@ -53,7 +43,7 @@ impl Blobs {
         let uses = self.uses.get_mut(&id).expect("a blob is removed no more often than added");
         *uses -= 1;
         if *uses == 0 {
-            self.bytes -= self.consult(id).len() as u64;
+            self.bytes -= self.consult(id).size() as u64;
             self.uses.remove(&id);
             self.by_id.remove(&id);
         }

@@ -56,9 +56,12 @@ impl Lemmas {
 
     pub fn get(&self, job: JobId, key: GoalKey) -> Option<Lemma> {
         let (place, log) = (self.index.get(job, key, &self.blobs)?, &self.logs[&job]);
-        let page = log.pages.get((place >> 32) as usize).map(|&(id, _)| self.blobs.consult(id));
-        let bytes = &page.as_deref().unwrap_or(&log.open_page)[place as u32 as usize..];
-        Some(codec::decode_first(bytes).expect("it was encoded here").0)
+        let start = place as u32 as usize;
+        let (lemma, _) = match log.pages.get((place >> 32) as usize) {
+            Some(&(page, _)) => self.blobs.consult(page).decode_at(start),
+            None => codec::decode_first(&log.open_page[start..]).expect("it was encoded here"),
+        };
+        Some(lemma)
     }
 
     /// Has `read` go through the job's lemmas from number `from` to the end of that one's page.
@@ -71,7 +74,7 @@ impl Lemmas {
         let Some(log) = self.logs.get(&job) else { return read(&mut std::iter::empty()) };
         let at = log.pages.partition_point(|&(_, end)| end <= from);
         let first = log.pages[..at].last().map_or(0, |&(_, end)| end);
-        let page = log.pages.get(at).map(|&(id, _)| self.blobs.read(id));
+        let page = log.pages.get(at).map(|&(id, _)| self.blobs.consult(id).read_all());
         let lemmas = codec::decode_each(page.as_deref().unwrap_or(&log.open_page));
         read(&mut lemmas.skip((from - first) as usize).map(|it| it.expect("it was encoded here")))
     }

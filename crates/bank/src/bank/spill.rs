@@ -159,13 +159,12 @@ impl Spill {
         mut take: impl FnMut(Task),
         mut is_due: impl FnMut(&Task) -> bool,
     ) {
-        let bytes = self.blobs.read(run.blob);
+        let blob = self.blobs.consult(run.blob);
         if run.offset == 0 {
-            self.blobs.read_ahead(run.blob, 0..2 * STRIDE_BYTES);
+            blob.read_ahead(0..2 * STRIDE_BYTES);
         }
         while run.tasks > 0 {
-            let (task, len): (Task, _) =
-                codec::decode_first(&bytes[run.offset..]).expect("it was encoded here");
+            let (task, len): (Task, _) = blob.decode_at(run.offset);
             if !is_due(&task) {
                 // This one was only a copy.
                 self.runs.insert((task.rank(), serial), run);
@@ -176,7 +175,7 @@ impl Spill {
             tables.iter().chain([&task.job]).for_each(|share| self.others.remove(share));
             if run.offset % STRIDE_BYTES + len >= STRIDE_BYTES {
                 let start = (run.offset + len) / STRIDE_BYTES * STRIDE_BYTES;
-                self.blobs.read_ahead(run.blob, start..start + 2 * STRIDE_BYTES.max(len));
+                blob.read_ahead(start..start + 2 * STRIDE_BYTES.max(len));
             }
             (run.offset, run.tasks) = (run.offset + len, run.tasks - 1);
             (self.unread_bytes, self.tasks) = (self.unread_bytes - len as u64, self.tasks - 1);

@@ -89,7 +89,8 @@ impl Node {
 /// Cuts off or zeroes the end of the file that was written last.
 fn tear(dir: &Path) {
     let entries = fs::read_dir(dir).unwrap().map(Result::unwrap);
-    let files = entries.filter(|entry| entry.path().is_file() && entry.file_name() != "lock");
+    let is_note = |it: &fs::DirEntry| it.file_name() == "lock" || it.file_name() == "end-of-log";
+    let files = entries.filter(|entry| entry.path().is_file() && !is_note(entry));
     let Some(last) = files.max_by_key(|file| file.metadata().unwrap().modified().unwrap()) else {
         return;
     };

@@ -89,7 +89,7 @@ impl Snapshots {
 
     fn note_size(&mut self, snapshot: &Snapshot) {
         self.last_bytes = snapshot.data.len();
-        self.blob_bytes = snapshot.blobs.iter().map(|it| it.bytes().len()).sum();
+        self.blob_bytes = snapshot.blobs.iter().map(Blob::size).sum();
     }
 }
 
@@ -164,10 +164,16 @@ impl Consensus {
 
     pub(super) fn take_chunk(&mut self, leader: Name, term: Term, of: Snapshot, chunk: &Chunk) {
         let Some(part) = self.snapshots.assemble(of, chunk) else { return };
-        if let Some((snapshot, _)) = self.snapshots.arriving.take_if(|_| chunk.is_last_part) {
+        if let Some((snapshot, _)) = self.snapshots.arriving.take_if(|_| chunk.blob.is_none()) {
             self.install(leader, term, Snapshot { data: part, ..snapshot });
         } else if let Some((snapshot, _)) = &mut self.snapshots.arriving {
             let blob = Blob::new(part);
+            if Some(blob.id()) != chunk.blob {
+                // It must not take the place of a sound log. The leader will try again.
+                tracing::warn!("a snapshot from {} has arrived damaged", leader.address);
+                self.snapshots.arriving = None;
+                return;
+            }
             snapshot.blobs.push(blob.clone());
             self.disk.write(Write::Blob(blob));
         }
@@ -231,20 +237,21 @@ impl Consensus {
                 (Some((_, WINDOW_BYTES..)), _) => return Some(transfer),
                 (Some(_), _) if is_swamped => return Some(transfer),
                 (Some(_), Some((part, offset))) => {
-                    let blob = blobs.get(part).map(if offset == 0 {
-                        Blob::all_bytes
-                    } else {
-                        Blob::bytes
-                    });
-                    let (is_last_part, all) = (blob.is_none(), blob.unwrap_or(data.clone()));
-                    let end = all.len().min(offset + self.config.settings.chunk_bytes);
-                    let (part_bytes, bytes) = (all.len(), all.slice(offset..end));
-                    let chunk = Box::new(Chunk { part, is_last_part, part_bytes, offset, bytes });
+                    let blob = blobs.get(part);
+                    let part_bytes = blob.map_or(data.len(), Blob::size);
+                    if let Some(blob) = blob.filter(|_| offset == 0) {
+                        blob.read_ahead(0..part_bytes);
+                    }
+                    let end = part_bytes.min(offset + self.config.settings.chunk_bytes);
+                    let bytes =
+                        blob.map_or_else(|| data.slice(offset..end), |it| it.read(offset..end));
+                    let blob = blob.map(Blob::id);
+                    let chunk = Box::new(Chunk { part, blob, part_bytes, offset, bytes });
                     let (configuration, data, blobs) =
                         (configuration.clone(), Bytes::new(), Vec::new());
                     let of = Snapshot { position: *position, configuration, data, blobs };
                     self.peers.send(to, Message::Chunk { term: *term, of, chunk });
-                    let next_part = (!is_last_part).then_some((part + 1, 0));
+                    let next_part = blob.map(|_| (part + 1, 0));
                     *next = if end < part_bytes { Some((part, end)) } else { next_part };
                 }
             }

@@ -16,12 +16,16 @@ use crate::error::{At, Error};
 pub fn write(dir: &Path, blob: &Blob) -> Result<(), Error> {
     let path = file(dir, blob.id());
     let write = || -> io::Result<()> {
-        // What a crash leaves half written is swept before anything comes here again.
         if !fs::exists(&path)? {
             fs::create_dir_all(dir.join(BLOBS))?;
-            fs::write(&path, blob.all_bytes())?;
+            fs::write(&path, blob.to_file())?;
         } else if blob.is_in_file() {
             return Ok(());
+        } else if Blob::from_file(blob.id(), &map(&path)?).is_none() {
+            // Others may have the damaged file mapped, and a saved snapshot may name it.
+            fs::remove_file(&path)?;
+            fs::write(&path, blob.to_file())?;
+            File::open(&path)?.sync_data()?;
         }
         blob.move_to_file(for_lookups(map(&path)?)?, read_ahead);
         Ok(())
@@ -45,14 +49,14 @@ pub fn load(dir: &Path, id: BlobId) -> Result<Blob, ReadError> {
     let path = file(dir, id);
     let blob = match map(&path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => None,
-        mapping => Some(Blob::new(Bytes::from_owner(mapping.at(&path)?))),
+        mapping => Blob::from_file(id, &mapping.at(&path)?),
     };
-    let blob = blob.filter(|it| it.id() == id).ok_or(ReadError::Damaged(path.clone()))?;
+    let blob = blob.ok_or(ReadError::Damaged(path.clone()))?;
     blob.move_to_file(map(&path).and_then(for_lookups).at(&path)?, read_ahead);
     Ok(blob)
 }
 
-/// The files of all blobs but those that are `kept`.
+/// The files of all blobs but those that are `kept`. Whatever has another kind of name is not ours.
 pub fn others(dir: &Path, kept: &BTreeSet<BlobId>) -> Result<Vec<PathBuf>, Error> {
     let folder = dir.join(BLOBS);
     let entries = match fs::read_dir(&folder) {
@@ -60,11 +64,17 @@ pub fn others(dir: &Path, kept: &BTreeSet<BlobId>) -> Result<Vec<PathBuf>, Error
         entries => entries.at(&folder)?,
     };
     let kept: BTreeSet<_> = kept.iter().map(|&id| file(dir, id)).collect();
-    let paths = entries.map(|entry| Ok(entry.at(&folder)?.path()));
-    paths.filter(|path| !path.as_ref().is_ok_and(|path| kept.contains(path))).collect()
+    let mut others = Vec::new();
+    for entry in entries {
+        let entry = entry.at(&folder)?;
+        let is_ours = entry.file_name().to_str().is_some_and(BlobId::is_name)
+            && entry.file_type().is_ok_and(|it| it.is_file());
+        others.extend(Some(entry.path()).filter(|path| is_ours && !kept.contains(path)));
+    }
+    Ok(others)
 }
 
-fn file(dir: &Path, id: BlobId) -> PathBuf {
+pub fn file(dir: &Path, id: BlobId) -> PathBuf {
     dir.join(BLOBS).join(id.to_string())
 }
 
@@ -82,9 +92,10 @@ fn for_lookups(mapping: Mmap) -> io::Result<Bytes> {
 fn read_ahead(mapping: &[u8]) {
     // The kernel may do no more than this for one call.
     for piece in mapping.chunks(128 << 10) {
+        // A mapping begins on a page, and so must the advice.
+        let before = piece.as_ptr().addr() % rustix::param::page_size();
+        let start = piece.as_ptr().wrapping_sub(before).cast_mut().cast();
         // SAFETY: this advice changes no memory.
-        unsafe {
-            libc::madvise(piece.as_ptr().cast_mut().cast(), piece.len(), libc::MADV_WILLNEED)
-        };
+        unsafe { libc::madvise(start, before + piece.len(), libc::MADV_WILLNEED) };
     }
 }

@@ -1,11 +1,14 @@
 //! The names in a data folder, and what is done to its files as wholes.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 
+use super::blobs;
 use crate::error::{At, Error};
 
 pub const LOG: &str = "log-";
+pub const END: &str = "end-of-log";
 pub const SNAPSHOT: &str = "snapshot-";
 pub const SET_ASIDE: &str = "damaged-";
 pub const BLOBS: &str = "volumes";
@@ -35,13 +38,16 @@ pub fn lock(dir: &Path) -> Result<File, Error> {
     }
 }
 
-/// Moves the log and its snapshots into a new subfolder. The newest segment goes last, so that
+/// Moves the log and its snapshots into a new subfolder. The note of its end goes first, so that
 /// what a crash leaves behind is never taken for a complete, older log.
 pub fn set_aside(dir: &Path) -> Result<PathBuf, Error> {
     let kept = file(dir, SET_ASIDE, numbers(dir, SET_ASIDE)?.last().map_or(1, |last| last + 1));
     fs::create_dir(&kept).at(&kept)?;
-    if dir.join(BLOBS).exists() {
-        fs::rename(dir.join(BLOBS), kept.join(BLOBS)).at(dir)?;
+    let end = Some(dir.join(END)).filter(|it| it.exists());
+    for path in end.into_iter().chain(blobs::others(dir, &BTreeSet::new())?) {
+        let to = kept.join(path.strip_prefix(dir).expect("it was found there"));
+        fs::create_dir_all(to.parent().expect("it is in `kept`")).at(&kept)?;
+        fs::rename(&path, to).at(&path)?;
     }
     for prefix in [SNAPSHOT, LOG] {
         for number in numbers(dir, prefix)? {
@@ -62,8 +68,9 @@ pub fn numbers(dir: &Path, prefix: &str) -> Result<Vec<u64>, Error> {
     let mut numbers = Vec::new();
     for entry in fs::read_dir(dir).at(dir)? {
         let name = entry.at(dir)?.file_name();
-        numbers
-            .extend(name.to_str().and_then(|name| name.strip_prefix(prefix)?.parse::<u64>().ok()));
+        let number = name.to_str().and_then(|name| name.strip_prefix(prefix)?.parse().ok());
+        // A name that is spelled otherwise is not ours.
+        numbers.extend(number.filter(|&number| file(dir, prefix, number).ends_with(&name)));
     }
     numbers.sort_unstable();
     Ok(numbers)

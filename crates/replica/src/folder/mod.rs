@@ -5,6 +5,7 @@
 //! only litter. Every record repeats all that is not an entry, so old segments can simply go.
 
 mod blobs;
+mod end;
 mod files;
 mod recovery;
 mod restore;
@@ -13,12 +14,15 @@ mod snapshot;
 
 use std::collections::VecDeque;
 use std::fs::{self, File};
+use std::panic::{self, AssertUnwindSafe};
 use std::path::{Path, PathBuf};
 use std::thread::JoinHandle;
 
 use allback_consensus::{Append, Saved, Snapshot, Write};
 use allback_protocol::BankId;
+use allback_protocol::blob::DamagedBlob;
 
+use self::end::{End, EndFile};
 use self::files::{LOG, ReadError, SET_ASIDE, SNAPSHOT, file, lock, numbers, set_aside, sync_dir};
 use self::recovery::{FORMAT, Found, Record, note_last_index};
 pub use self::restore::restore_folder;
@@ -34,6 +38,7 @@ pub struct Folder {
     /// The snapshot that it names.
     stored: Stored,
     segment: Segment,
+    end: EndFile,
     /// The number of each segment, and the highest index in it. The last is being written.
     segments: VecDeque<(u64, u64)>,
     /// Saves a snapshot or deletes files, which must not hold up the log. It returns the
@@ -57,7 +62,7 @@ impl Folder {
     /// Locks a folder and reads it.
     ///
     /// No part of a damaged log is used. Its files are set aside in a subfolder, and the replica
-    /// starts blank. Only the very last record may be broken, as a power loss leaves it.
+    /// starts blank. Only a last record that was never confirmed may be broken, as a crash leaves it.
     pub fn open(dir: &Path, bank: BankId) -> Result<(Folder, Saved), Error> {
         let lock = lock(dir)?;
         let found = match recovery::read(dir) {
@@ -74,24 +79,31 @@ impl Folder {
                 Found::default()
             }
         };
-        let Found { saved, mut segments, last_bytes, .. } = found;
+        let Found { saved, mut segments, end, previous_bytes, .. } = found;
         if let Some(found) = found.bank.filter(|&found| found != bank && !saved.is_blank()) {
             return Err(Error::OtherBank { dir: dir.into(), found, wanted: bank });
         }
-        let number = segments.back().map_or(1, |(number, _)| number + 1);
-        segments.push_back((number, 0));
+        // A log without this note counts as damaged, so it must be durable before the first segment.
+        let end_file = EndFile::open(dir, end)?;
+        sync_dir(dir)?;
+        // A start that fails must leave nothing behind, since it may be repeated for days.
+        let number = end.segment.max(1);
+        if segments.is_empty() {
+            segments.push_back((number, 0));
+        }
         let mut folder = Folder {
             dir: dir.into(),
             record: Record {
                 format: FORMAT,
                 bank,
-                previous_bytes: last_bytes,
+                previous_bytes,
                 snapshot: saved.snapshot.as_ref().map_or(0, |snapshot| snapshot.position.index),
                 starts_afresh: false,
                 append: Append { term: saved.term, commit: saved.commit, entries: Vec::new() },
             },
             stored: saved.snapshot.as_ref().map(Stored::of).unwrap_or_default(),
-            segment: Segment::create(&file(dir, LOG, number), number)?,
+            segment: Segment::open(&file(dir, LOG, number), number, end.bytes)?,
+            end: end_file,
             segments,
             chore: None,
             unsaved: None,
@@ -101,7 +113,9 @@ impl Folder {
         sync_dir(dir)?;
         // On a full disk, sweeping first may be what lets the replica start.
         folder.litter()?.iter().try_for_each(|path| fs::remove_file(path).at(path))?;
-        folder.sync_record()?;
+        if end.bytes == 0 {
+            folder.sync_record()?;
+        }
         Ok((folder, saved))
     }
 
@@ -116,7 +130,14 @@ impl Folder {
             {
                 self.sync_record()?;
             }
-            must_sync |= matches!(write, Write::Append(_) | Write::Install(_));
+            let last = &self.record.append;
+            must_sync |= match &write {
+                Write::Append(it) => {
+                    !it.entries.is_empty() || (it.term, it.commit) != (last.term, last.commit)
+                }
+                Write::Install(_) => true,
+                Write::Compact(_) | Write::Blob(_) => false,
+            };
             if let Write::Install(_) | Write::Blob(_) = write {
                 // It may be about to delete a blob that would be taken for written.
                 must_sync |= self.finish_chore()?;
@@ -132,6 +153,20 @@ impl Folder {
             self.sync_record()?;
         }
         self.start_chore()
+    }
+
+    /// Goes on in a new file, as happens by itself whenever one is full.
+    pub fn start_segment(&mut self) -> Result<(), Error> {
+        let number = self.segment.number() + 1;
+        self.record.previous_bytes = self.segment.bytes();
+        self.segment = Segment::open(&file(&self.dir, LOG, number), number, 0)?;
+        self.segments.push_back((number, 0));
+        sync_dir(&self.dir)?;
+        self.sync_record()
+    }
+
+    pub(crate) fn dir(&self) -> &Path {
+        &self.dir
     }
 
     /// Whether a damaged log was ever set aside here.
@@ -167,13 +202,10 @@ impl Folder {
 
     fn sync_record(&mut self) -> Result<(), Error> {
         if self.segment.bytes() >= SEGMENT_BYTES {
-            let number = self.segment.number() + 1;
-            self.record.previous_bytes = self.segment.bytes();
-            self.segment = Segment::create(&file(&self.dir, LOG, number), number)?;
-            self.segments.push_back((number, 0));
-            sync_dir(&self.dir)?;
+            return self.start_segment();
         }
         self.segment.append(&self.record)?;
+        self.end.note(End { segment: self.segment.number(), bytes: self.segment.bytes() })?;
         note_last_index(&mut self.segments, &self.record.append);
         self.record.append.entries.clear();
         self.record.starts_afresh = false;
@@ -183,7 +215,9 @@ impl Folder {
     /// Waits for the chore. Returns whether it has saved a snapshot that the log should now name.
     fn finish_chore(&mut self) -> Result<bool, Error> {
         let Some(chore) = self.chore.take() else { return Ok(false) };
-        let Some(stored) = chore.join().expect("a chore does not panic")? else { return Ok(false) };
+        let Some(stored) = chore.join().unwrap_or_else(|it| panic::resume_unwind(it))? else {
+            return Ok(false);
+        };
         (self.record.snapshot, self.stored) = (stored.index, stored);
         self.has_litter = true;
         Ok(true)
@@ -220,6 +254,17 @@ impl Folder {
         let snapshots = snapshots.map(|index| file(&self.dir, SNAPSHOT, index));
         Ok(logs.chain(snapshots).chain(blobs::others(&self.dir, &self.stored.blobs)?).collect())
     }
+}
+
+/// Runs what may read the blobs in `dir`. If one is damaged, that ends it with an error.
+pub(crate) fn reading_blobs<T>(
+    dir: &Path,
+    work: impl FnOnce() -> Result<T, Error>,
+) -> Result<T, Error> {
+    panic::catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|cause| match cause.downcast_ref() {
+        Some(&DamagedBlob(id)) => Err(Error::DamagedBlob(blobs::file(dir, id))),
+        None => panic::resume_unwind(cause),
+    })
 }
 
 impl Drop for Folder {

@@ -8,7 +8,8 @@ use allback_consensus::{Append, Saved, Write};
 use allback_protocol::{BankId, codec};
 use serde::{Deserialize, Serialize};
 
-use super::files::{LOG, ReadError, SNAPSHOT, file, numbers};
+use super::end::{self, End};
+use super::files::{END, LOG, ReadError, SNAPSHOT, file, numbers};
 use super::{segment, snapshot};
 use crate::error::{At, Error};
 
@@ -38,7 +39,9 @@ pub struct Found {
     pub saved: Saved,
     pub bank: Option<BankId>,
     pub segments: VecDeque<(u64, u64)>,
-    pub last_bytes: u64,
+    pub end: End,
+    /// What the records of the last segment say of the one before.
+    pub previous_bytes: u64,
 }
 
 pub fn read(dir: &Path) -> Result<Found, ReadError> {
@@ -49,10 +52,12 @@ pub fn read(dir: &Path) -> Result<Found, ReadError> {
     logs.drain(..gap.map_or(0, |before| before + 1));
 
     let (mut found, mut snapshot_index) = (Found::default(), 0);
+    let noted = end::read(dir)?;
     for &number in &logs {
         let path = file(dir, LOG, number);
         let (records, bytes) = segment::read(&path, number)?;
-        if records.is_empty() && logs.last() == Some(&number) && (logs.len() > 1 || number == 1) {
+        let is_unused = noted.is_some_and(|end| end.segment < number);
+        if records.is_empty() && logs.last() == Some(&number) && is_unused {
             // The crash came while it was being started.
             fs::remove_file(&path).at(&path)?;
             break;
@@ -64,11 +69,11 @@ pub fn read(dir: &Path) -> Result<Found, ReadError> {
         let records = records.iter().map(|record| codec::decode(record).map_err(|_| damaged()));
         let records: Vec<Record> = records.collect::<Result<_, _>>()?;
         let first = records.first().ok_or_else(damaged)?;
-        if !found.segments.is_empty() && first.previous_bytes != found.last_bytes {
+        if !found.segments.is_empty() && first.previous_bytes != found.end.bytes {
             return Err(ReadError::Damaged(file(dir, LOG, number - 1)));
         }
         found.segments.push_back((number, 0));
-        found.last_bytes = bytes;
+        (found.end, found.previous_bytes) = (End { segment: number, bytes }, first.previous_bytes);
         for record in records {
             if record.starts_afresh {
                 found.saved.entries.clear();
@@ -78,6 +83,13 @@ pub fn read(dir: &Path) -> Result<Found, ReadError> {
             note_last_index(&mut found.segments, &record.append);
             found.saved.apply(Write::Append(record.append));
         }
+    }
+    match noted {
+        Some(end) if end > found.end => {
+            return Err(ReadError::Damaged(file(dir, LOG, end.segment)));
+        }
+        None if !logs.is_empty() => return Err(ReadError::Damaged(dir.join(END))),
+        _ => {}
     }
     if snapshot_index > 0 {
         found.saved.apply(Write::Compact(snapshot::load(dir, snapshot_index)?));
@@ -110,7 +122,7 @@ fn a_log_of_another_version_is_refused_and_left_as_it_is() {
         let path = file(dir.path(), LOG, 1);
         let mut bytes = [0; 8];
         bytes[..record.len()].copy_from_slice(&record);
-        segment::Segment::create(&path, 1).unwrap().append(&bytes).unwrap();
+        segment::Segment::open(&path, 1, 0).unwrap().append(&bytes).unwrap();
         let error = super::Folder::open(dir.path(), BankId::FIRST).err().unwrap();
         assert!(matches!(error, Error::OtherVersion { found, .. } if found == version), "{error}");
         assert!(path.exists());

@@ -6,7 +6,7 @@ use std::path::Path;
 use allback_consensus::{Append, Write};
 use allback_protocol::Restoration;
 
-use super::files::{LOG, ReadError, SET_ASIDE, SNAPSHOT, file, numbers};
+use super::files::{END, LOG, ReadError, SET_ASIDE, SNAPSHOT, file, numbers};
 use super::{Folder, recovery};
 use crate::error::{At, Error};
 
@@ -14,7 +14,7 @@ use crate::error::{At, Error};
 pub fn restore_folder(dir: &Path, restoration: Restoration) -> Result<bool, Error> {
     let is_set_aside =
         dir.file_name().is_some_and(|it| it.to_string_lossy().starts_with(SET_ASIDE));
-    if is_set_aside || numbers(dir, LOG)?.is_empty() {
+    if is_set_aside || numbers(dir, LOG)?.is_empty() && !dir.join(END).exists() {
         return Ok(false);
     }
     let found = recovery::read(dir).map_err(|error| match error {
@@ -22,6 +22,7 @@ pub fn restore_folder(dir: &Path, restoration: Restoration) -> Result<bool, Erro
         ReadError::Failed(error) => error,
     })?;
     let Some(bank) = found.bank else { return Ok(false) };
+    fs::remove_file(dir.join(END)).at(dir)?;
     for prefix in [LOG, SNAPSHOT] {
         for path in numbers(dir, prefix)?.into_iter().map(|number| file(dir, prefix, number)) {
             fs::remove_file(&path).at(&path)?;

@@ -38,14 +38,27 @@ pub struct Segment {
 }
 
 impl Segment {
-    pub fn create(path: &Path, number: u64) -> Result<Segment, Error> {
+    /// Creates a segment, or goes on with one whose records take `end` bytes.
+    pub fn open(path: &Path, number: u64, end: u64) -> Result<Segment, Error> {
         let open = |flags| File::options().write(true).create(true).custom_flags(flags).open(path);
         let file = match open(BYPASS_CACHE) {
             Err(unsupported) if unsupported.kind() == io::ErrorKind::InvalidInput => open(0),
             file => file,
         };
-        let (file, path) = (file.at(path)?, path.into());
-        Ok(Segment { path, number, file, end: 0, file_end: 0, payload: vec![], blocks: vec![] })
+        let file = file.at(path)?;
+        if end > 0 {
+            // Nothing of a torn record may remain behind the next ones.
+            file.set_len(end).and_then(|()| file.sync_data()).at(path)?;
+        }
+        Ok(Segment {
+            path: path.into(),
+            number,
+            file,
+            end,
+            file_end: end,
+            payload: vec![],
+            blocks: vec![],
+        })
     }
 
     pub fn number(&self) -> u64 {

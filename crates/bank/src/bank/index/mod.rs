@@ -10,7 +10,7 @@ mod run;
 use std::collections::{BTreeMap, BTreeSet};
 
 use allback_protocol::JobId;
-use allback_protocol::blob::BlobId;
+use allback_protocol::blob::{Blob, BlobId};
 use allback_protocol::goal::GoalKey;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -90,7 +90,7 @@ impl<V: Value> Index<V> {
         let trie = self.by_job.get(&job)?;
         let in_node = |node: TrieNode| {
             let mut runs = trie.runs.get(&node)?.iter();
-            runs.find_map(|&run| node.run(&blobs.consult(run)).get(key))
+            runs.find_map(|&run| node.run(blobs.consult(run)).get(key))
         };
         let in_runs = || (0..=trie.depth).find_map(|level| in_node(TrieNode::of(key, level)));
         trie.recent.get(&key).copied().or_else(in_runs)
@@ -140,7 +140,7 @@ impl<V: Value> Trie<V> {
                 let keys: Vec<_> = group.iter().map(|&at| keys[at]).collect();
                 let mut are_here = vec![false; keys.len()];
                 for &run in runs {
-                    node.run::<V>(&blobs.consult(run)).find(&keys, &mut are_here);
+                    node.run::<V>(blobs.consult(run)).find(&keys, &mut are_here);
                 }
                 group.iter().zip(are_here).for_each(|(&at, is_here)| are_found[at] = is_here);
             }
@@ -164,7 +164,7 @@ impl<V: Value> Trie<V> {
         let runs = self.runs.get_mut(&node).expect("it is full");
         let mut keys = Vec::new();
         for run in runs.drain(..FAN_OUT) {
-            keys.extend(node.run::<V>(&blobs.read(run)).entries());
+            keys.extend(node.run::<V>(blobs.consult(run)).entries());
             blobs.remove(run);
         }
         match runs.len() {
@@ -202,8 +202,8 @@ impl TrieNode {
         self.level * BITS_PER_LEVEL
     }
 
-    fn run<V: Value>(self, bytes: &[u8]) -> KeyRun<'_, V> {
-        KeyRun::new(bytes, self.bits())
+    fn run<V: Value>(self, blob: &Blob) -> KeyRun<'_, V> {
+        KeyRun::new(blob, self.bits())
     }
 }
 

@@ -6,14 +6,13 @@
 use std::cmp::Ordering;
 use std::marker::PhantomData;
 
+use allback_protocol::blob::Blob;
 use allback_protocol::goal::GoalKey;
 
 const KEY_BYTES: usize = 16;
 const WORD_BYTES: usize = 8;
 /// With five bits for each, about one key in a hundred that is not there gets through the filter.
 const KEYS_PER_WORD: usize = 5;
-/// After so many steps of interpolation, a guess is mostly within a few keys.
-const ROUGH_STEPS: usize = 3;
 
 /// What is kept with each key.
 pub(in crate::bank) trait Value: Copy + Default {
@@ -41,9 +40,10 @@ impl Value for u64 {
 }
 
 pub(super) struct KeyRun<'a, V> {
-    filter: &'a [[u8; WORD_BYTES]],
-    keys: &'a [[u8; KEY_BYTES]],
-    values: &'a [u8],
+    /// The keys, then their values, then the filter.
+    blob: &'a Blob,
+    keys: usize,
+    words: usize,
     /// How many leading bits all of its keys have in common.
     shared_bits: u32,
     value: PhantomData<V>,
@@ -67,67 +67,55 @@ impl<'a, V: Value> KeyRun<'a, V> {
     }
 
     #[inline]
-    pub fn new(bytes: &'a [u8], shared_bits: u32) -> Self {
-        let words = bytes.len().div_ceil(WORD_BYTES + KEYS_PER_WORD * Self::ENTRY_BYTES);
-        let (entries, filter) = bytes.split_at(bytes.len() - words * WORD_BYTES);
-        let (keys, values) = entries.split_at(entries.len() / Self::ENTRY_BYTES * KEY_BYTES);
-        let (filter, keys) = (filter.as_chunks().0, keys.as_chunks().0);
-        KeyRun { filter, keys, values, shared_bits, value: PhantomData }
+    pub fn new(blob: &'a Blob, shared_bits: u32) -> Self {
+        let words = blob.size().div_ceil(WORD_BYTES + KEYS_PER_WORD * Self::ENTRY_BYTES);
+        let keys = (blob.size() - words * WORD_BYTES) / Self::ENTRY_BYTES;
+        KeyRun { blob, keys, words, shared_bits, value: PhantomData }
     }
 
     pub fn entries(&self) -> impl Iterator<Item = (GoalKey, V)> {
-        (0..self.keys.len()).map(|at| (GoalKey::from_bytes(&self.keys[at]), self.value(at)))
+        let bytes = self.blob.read_all();
+        (0..self.keys).map(move |at| {
+            let key = GoalKey::from_bytes(&bytes.as_chunks().0[at]);
+            (key, V::read(&bytes[self.value_start(at)..]))
+        })
     }
 
     pub fn get(&self, key: GoalKey) -> Option<V> {
         let at = self.may_have(key).then(|| self.search(key, self.expected(key)))??;
-        Some(self.value(at))
+        let start = self.value_start(at);
+        Some(V::read(&self.blob.read(start..start + V::BYTES)))
     }
 
     /// Sets `is_found` for those of the `keys` that are here.
-    ///
-    /// Nearly every step misses the processor's cache. So each is taken for all the keys in a loop
-    /// without branches, in which the misses overlap.
     pub fn find(&self, keys: &[GoalKey], is_found: &mut [bool]) {
-        let (mut suspects, mut count) = (vec![(0, 0); keys.len()], 0);
-        for (at, &key) in keys.iter().enumerate() {
-            suspects[count] = (at, self.expected(key));
-            count += usize::from(self.may_have(key));
-        }
-        suspects.truncate(count);
-        for _ in 0..ROUGH_STEPS {
-            for (at, guess) in &mut suspects {
-                let found = GoalKey::from_bytes(&self.keys[*guess as usize]);
-                *guess += self.expected(keys[*at]) - self.expected(found);
-                *guess = (*guess).clamp(0, self.keys.len() as isize - 1);
-            }
-        }
-        for (at, guess) in suspects {
-            is_found[at] |= self.search(keys[at], guess).is_some();
+        for (&key, is_found) in keys.iter().zip(is_found) {
+            *is_found |= self.may_have(key) && self.search(key, self.expected(key)).is_some();
         }
     }
 
     #[inline]
     fn may_have(&self, key: GoalKey) -> bool {
-        let word = self.filter[scale(key, self.shared_bits, self.filter.len())];
+        let word = scale(key, self.shared_bits, self.words);
+        let word = self.blob.read_array(self.keys * Self::ENTRY_BYTES + word * WORD_BYTES);
         u64::from_le_bytes(word) & filter_bits(key) == filter_bits(key)
     }
 
-    fn value(&self, at: usize) -> V {
-        V::read(&self.values[at * V::BYTES..])
+    fn value_start(&self, at: usize) -> usize {
+        self.keys * KEY_BYTES + at * V::BYTES
     }
 
     #[inline]
     fn expected(&self, key: GoalKey) -> isize {
-        scale(key, self.shared_bits, self.keys.len()) as isize
+        scale(key, self.shared_bits, self.keys) as isize
     }
 
     /// Interpolation search.
     fn search(&self, key: GoalKey, mut guess: isize) -> Option<usize> {
-        let (mut start, mut end) = (0, self.keys.len() as isize);
+        let (mut start, mut end) = (0, self.keys as isize);
         while start < end {
             let at = guess.clamp(start, end - 1);
-            let found = GoalKey::from_bytes(&self.keys[at as usize]);
+            let found = GoalKey::from_bytes(&self.blob.read_array(at as usize * KEY_BYTES));
             match found.cmp(&key) {
                 Ordering::Equal => return Some(at as usize),
                 Ordering::Less => start = at + 1,
