@@ -142,3 +142,6 @@ Each says what happened, what found it, and what fixed it.
 - [A flipped bit in `volumes` gave a wrong answer](bugs/damaged-blob.md).
 - [A log that had lost its end was taken for whole](bugs/lost-end-of-the-log.md).
 - [Failed starts and failed snapshots filled a replica's disk](bugs/folder-grew-without-end.md).
+- [A hold outgrew a commit, and wedged its worker](bugs/hold-outgrew-a-commit.md).
+- [A healthy worker was shunned for a loan that it had passed on](bugs/forwarder-was-blamed.md).
+- [Beside 32 long jobs, a new one never started](bugs/no-start-beside-32-jobs.md).

@@ -57,6 +57,5 @@ references also showed that a bank searched a task's tables once for each table 
 
 ## Left open
 
-- The tables of cancelled tasks are now [split over commits](bugs/cancel-fenced-its-worker.md). Those that a worker holds back for the branches that it
-  drops are not. Each branch names at most 256 KiB of them, so it takes dozens of full branches in one cancel, which nothing has shown.
+- The tables of cancelled tasks are now [split over commits](bugs/cancel-fenced-its-worker.md). So are [those that a worker holds back](bugs/hold-outgrew-a-commit.md) for the work that it drops.
 - Limits of the whole cluster are shared: eight full jobs that nobody deletes, or 10,000 that run, have `submit` refused for all.

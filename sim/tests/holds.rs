@@ -231,3 +231,30 @@ fn a_claim_waits_for_a_slow_save_and_its_task_runs_once() {
     assert_eq!(world.report().runs, 2);
     world.settle();
 }
+
+#[test]
+fn a_hold_takes_no_more_returns_than_fit_in_a_commit() {
+    let shape = Shape {
+        workers: vec![None; 8],
+        keepers: 3,
+        copies: 3,
+        slots: 16,
+        save_rate: Some(5_000_000),
+        snapshot_after_bytes: 1 << 30,
+        chunk_bytes: 512 << 10,
+        note_units: u32::MAX,
+        ..Shape::default()
+    };
+    let (mut world, mut keys) = (World::new(shape), 0..);
+    let mut keyed = |child| Step::spawn_at(Place::Key(keys.next().unwrap()), child);
+    // No fault. 150 children with 6 children each, and those emit 20 KB: 18 MB, of the 256 MiB that a job may have.
+    let mut root = vec![Step::Work(ms(1000)), Step::UnsavedTable(5 << 20)];
+    for _ in 0..150 {
+        let leaves =
+            [(); 6].map(|()| keyed(world.task([Step::Emit { tables: 0, padding: 20_000 }])));
+        root.push(keyed(world.task(leaves)));
+    }
+    let root = world.task(root);
+    world.submit(Mission::new(root));
+    assert_eq!(world.settle().done, 1);
+}

@@ -94,6 +94,31 @@ fn a_new_job_starts_on_a_busy_cluster_whose_first_bank_has_no_workers() {
 }
 
 #[test]
+fn a_new_job_starts_beside_more_long_ones_than_a_summary_lists() {
+    let (banks, workers) = (vec![1], vec![None]);
+    let shape = Shape { banks, workers, slots: 1, keepers: 1, copies: 1, ..Shape::default() };
+    let mut world = World::new(Shape { forces_bursts: false, ..shape });
+    for _ in 0..2 * allback_protocol::summary::MAX_JOBS {
+        // Its line always has a task waiting on the worker, and its flushed children wait at the bank.
+        let mut line = world.task([]);
+        for _ in 0..40 {
+            line = world.task([Step::Work(ms(10)), Step::spawn(line)]);
+        }
+        let mut steps =
+            Vec::from_iter((0..3).map(|_| Step::spawn(world.task([Step::Work(ms(10))]))));
+        steps.extend([Step::Flush, Step::spawn(line)]);
+        let long = world.task(steps);
+        world.submit(Mission::new(long));
+    }
+    let short = world.task([]);
+    world.submit(Mission { at: ms(4000), ..Mission::new(short) });
+    world.run(ms(10_000));
+    assert!(world.is_done(short));
+    assert_eq!(world.report().done, 1, "the long ones are still running");
+    world.settle();
+}
+
+#[test]
 fn a_new_job_starts_though_a_chain_fills_the_only_slot() {
     assert!(is_a_new_job_served(1, true));
     assert!(is_a_new_job_served(2, true));

@@ -169,8 +169,13 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
         tasks
     }
 
-    /// A job's part of a summary of this `depth`.
+    /// A summary of this `depth`.
     pub fn summary(&self, depth: u32) -> QueueSummary {
+        self.summary_from(0, depth)
+    }
+
+    /// The same, but it lists the jobs from the `nth` on, and then those before.
+    pub fn summary_from(&self, nth: usize, depth: u32) -> QueueSummary {
         let stock = |job| {
             let (mut tasks, mut floor) = (0, 0);
             for (Level { priority, .. }, more) in self.best_first(job) {
@@ -183,7 +188,8 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
             }
             JobSummary { job, tasks: tasks.try_into().unwrap_or(u32::MAX), floor }
         };
-        QueueSummary { depth, stocks: self.jobs().take(MAX_JOBS).map(stock).collect() }
+        let jobs = self.jobs().skip(nth).chain(self.jobs().take(nth));
+        QueueSummary { depth, stocks: jobs.take(MAX_JOBS).map(stock).collect() }
     }
 
     /// Drops every task of `job`.

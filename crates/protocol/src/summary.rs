@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use crate::{JobId, WorkerId};
 
-/// A summary lists no more jobs than this. A worker that has more needs no further ones.
+/// A summary lists no more jobs than this.
 pub const MAX_JOBS: usize = 32;
 
 /// The tasks that wait in one place.

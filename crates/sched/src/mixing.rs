@@ -47,6 +47,8 @@ fn wish(summary: &QueueSummary, owner: WorkerId, &Offer { from, stock }: &Offer)
     let has = own.map_or(0, |own| own.tasks);
     let has_rival = summary.stocks.len() > usize::from(own.is_some());
     let (above, tasks) = match own {
+        // Its owner may have this job too, and takes its jobs in turn. But one that waits at a bank would never start.
+        None if summary.stocks.len() >= MAX_JOBS && from.is_none() => (None, 1),
         _ if summary.stocks.len() >= MAX_JOBS => return None,
         Some(own) if stock.floor > own.floor => (Some(own.floor), summary.depth),
         _ if has_rival && spare > has => (None, summary.depth.saturating_sub(has)),

@@ -112,6 +112,10 @@ impl Borrower {
             match fate {
                 LoanFate::Running => fleet.send(owner, codec::encode(&Datagram::Pending(id))),
                 LoanFate::Returned(owner, back) => fleet.send(*owner, back.clone()),
+                // Its owner has never heard of that worker, and would blame this one for the silence.
+                LoanFate::Forwarded(to) if !fleet.takes_tasks(*to) => {
+                    fleet.send(owner, codec::encode(&Datagram::Gone(id)))
+                }
                 LoanFate::Forwarded(to) => forward(fleet, me, *to, loan),
             }
             return None;

@@ -7,6 +7,7 @@ use allback_protocol::loan::Claim;
 use allback_protocol::task::{Counters, Output, Place, Spawn, TableIds, Tally};
 use allback_protocol::{AccountId, JobId, TableId, TaskId};
 
+use crate::Handle;
 use crate::call::{self, Call, Handles, Payload};
 
 /// While the next commit is this large, no task starts and all effects are staged.
@@ -34,6 +35,8 @@ pub(crate) struct Changes {
     pub cancelled: VecDeque<Cancelled>,
     pub passed: Vec<(TaskId, Place)>,
     pub held_back: Vec<TableId>,
+    /// More of those, for later commits. Until then their handles keep this worker's shares.
+    pub to_hold_back: VecDeque<Handle>,
     /// Roughly the size of all that must not be left for a later commit, and of the errors.
     pub bytes: usize,
     /// How many of those that were born are alive, and how many were sent or claimed.
@@ -86,6 +89,16 @@ impl Changes {
         for table in tables {
             self.bytes += 10;
             self.held_back.push(table);
+        }
+    }
+
+    /// The same for any number of tables, of which this worker has shares.
+    pub fn hold_back_in_parts(&mut self, tables: Vec<Handle>) {
+        for handle in tables {
+            match self.is_full() {
+                true => self.to_hold_back.push_back(handle),
+                false => self.hold_back([handle.table()]),
+            }
         }
     }
 
@@ -160,6 +173,7 @@ impl Changes {
             && self.born.is_empty()
             && self.reports.is_empty()
             && self.held_back.is_empty()
+            && self.to_hold_back.is_empty()
             && !self.is_awaited()
     }
 

@@ -34,8 +34,8 @@ pub(crate) struct Lender {
     owned: BTreeMap<LoanId, Owned>,
     /// Returns that came before the return that tells of their loan, and when they came.
     early: BTreeMap<LoanId, (Time, Bytes)>,
-    /// Returns that came while the next commit was full.
-    put_off: Vec<Bytes>,
+    /// Returns that came while there was no room for them.
+    put_off: BTreeMap<LoanId, Bytes>,
     /// Since the last commit.
     taken_back: TakeBacks,
     /// No reminder is due before this.
@@ -61,6 +61,8 @@ enum LoanState {
     None,
     /// Word that the borrower has it.
     Pending,
+    /// Word that it was passed on to a worker that has gone.
+    Gone,
     /// Its return, which waits for room.
     PutOff,
 }
@@ -183,9 +185,18 @@ impl Lender {
 
     /// Takes the returns that were put off, if there is room by now.
     pub fn resume(&mut self, tasks: &mut Tasks, floor: Epoch, now: Time) {
-        if !self.put_off.is_empty() && !tasks.changes().is_full() {
-            let waiting = std::mem::take(&mut self.put_off);
-            self.settle_all(tasks, waiting, floor, now);
+        let is_due = |loan: &LoanId, _: &mut Bytes| {
+            let owned = self.owned.get(loan).filter(|owned| is_out(tasks, *loan, owned));
+            owned.is_none_or(|owned| tasks.has_room_for_return(owned.at))
+        };
+        let waiting = self.put_off.extract_if(.., is_due).map(|(_, datagram)| datagram).collect();
+        self.settle_all(tasks, waiting, floor, now);
+    }
+
+    pub fn handle_gone(&mut self, loan: LoanId, now: Time) {
+        if let Some(owned) = self.owned.get_mut(&loan) {
+            (owned.answer, owned.remind_at) = (owned.answer.max(LoanState::Gone), now);
+            self.first_reminder = now;
         }
     }
 
@@ -219,9 +230,9 @@ impl Lender {
         let loan = back.loan;
         let owned = self.owned.get(&loan).copied().filter(|owned| is_out(tasks, loan, owned));
         let Some(owned @ Owned { at, halts_at, due_at, .. }) = owned else { return Vec::new() };
-        if tasks.changes().is_full() {
+        if !tasks.has_room_for_return(at) {
             self.owned.insert(loan, Owned { answer: LoanState::PutOff, ..owned });
-            self.put_off.push(datagram.clone());
+            self.put_off.insert(loan, datagram.clone());
             return Vec::new();
         }
         self.owned.remove(&loan);
@@ -265,9 +276,10 @@ impl Lender {
             if now < remind_at || answer == LoanState::PutOff {
                 return true;
             }
+            let is_gone = answer == LoanState::Gone || !fleet.takes_tasks(borrower);
             // A worker that was paused itself must ask at least once before it blames another.
-            if remind_at >= due_at + GIVE_UP || !fleet.takes_tasks(borrower) {
-                if !fleet.takes_tasks(borrower) {
+            if remind_at >= due_at + GIVE_UP || is_gone {
+                if is_gone {
                     self.taken_back.gone += 1;
                 } else if answer == LoanState::Pending {
                     self.taken_back.unready += 1;
@@ -374,6 +386,7 @@ mod tests {
     use allback_sched::Prospect;
 
     use super::*;
+    use crate::borrower::{Borrower, Decision};
 
     const ME: WorkerId = WorkerId { bank: BankId::FIRST, serial: 0 };
     const BORROWER: WorkerId = WorkerId { bank: BankId::FIRST, serial: 1 };
@@ -400,10 +413,13 @@ mod tests {
         fn new() -> Owner {
             let (mut tasks, mut fleet) =
                 (Tasks::new(0, Default::default()), Fleet::new(ME.bank, 0));
-            let inbox = Some(Inbox { address: String::new(), secret: [0; 16] });
             let version = Version { origin: 0, change: 1 };
-            let member = Fact::Bucket(0, Some(Member { id: BORROWER, inbox, takes_tasks: true }));
-            let changes = Changes { version, facts: vec![(version, member)], ..Changes::default() };
+            let member = |(bucket, id)| {
+                let inbox = Some(Inbox { address: String::new(), secret: [0; 16] });
+                (version, Fact::Bucket(bucket, Some(Member { id, inbox, takes_tasks: true })))
+            };
+            let facts = [(0, BORROWER), (1, ME)].map(member).into();
+            let changes = Changes { version, facts, ..Changes::default() };
             let (banks, changes) = (vec![(ME.bank, false)], vec![(ME.bank, changes)]);
             fleet.handle_news(News { banks, changes, epoch: 3, circle: None });
             let (mut lender, at) = (Lender::new(0), tasks.bear(call(), State::Placing, None));
@@ -436,6 +452,28 @@ mod tests {
         let mut owner = Owner::new();
         owner.0.handle_pending(LOAN);
         assert_eq!(owner.wait(), (TakeBacks { unready: 1, ..TakeBacks::default() }, true));
+    }
+
+    #[test]
+    fn a_worker_is_not_blamed_for_one_that_it_passed_the_loan_to_and_that_has_gone() {
+        let (Owner(mut lender, mut tasks, mut fleet), mut other) = (Owner::new(), Owner::new());
+        let (mut forwarder, gone) = (Borrower::default(), WorkerId { serial: 2, ..ME });
+        forwarder.handle_epoch(3);
+        for now in (0..40).map(|n| REMIND * n) {
+            lender.handle_timeout(&mut tasks, &mut fleet, ME, now);
+            other.2.take_datagrams();
+            for (_, datagram) in fleet.take_datagrams() {
+                let Ok(Datagram::Loan(loan)) = codec::decode(&datagram) else { continue };
+                let decision = Decision::Forward(gone);
+                forwarder.handle_loan(&mut other.1, &mut other.2, loan, decision, BORROWER, now);
+            }
+            for (_, datagram) in other.2.take_datagrams() {
+                if let Ok(Datagram::Gone(loan)) = codec::decode(&datagram) {
+                    lender.handle_gone(loan, now);
+                }
+            }
+        }
+        assert_eq!(lender.take_counts(), TakeBacks { gone: 1, ..TakeBacks::default() });
     }
 
     #[test]

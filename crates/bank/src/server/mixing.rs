@@ -7,10 +7,11 @@ use std::collections::BTreeMap;
 use allback_protocol::link::Time;
 use allback_protocol::message::{FromBank, ToBank};
 use allback_protocol::queue::Queue;
-use allback_protocol::summary::{JobSummary, QueueSummary};
+use allback_protocol::summary::{JobSummary, MAX_JOBS, QueueSummary};
 use allback_protocol::{JobId, WorkerId};
 use allback_sched::mixing::{self, Offer};
 use allback_sched::tuning::JOBS_PER_LOOK;
+use fastrand::Rng;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -64,7 +65,7 @@ impl Leader {
         if summaries.is_empty() {
             return;
         }
-        let mut jobs: Vec<_> = offers(&state.bank).into_values().collect();
+        let mut jobs: Vec<_> = offers(&state.bank, &mut state.random).into_values().collect();
         state.random.shuffle(&mut jobs);
         for offers in jobs.into_iter().take(JOBS_PER_LOOK) {
             for (from, pass) in mixing::grant(offers, summaries) {
@@ -79,12 +80,12 @@ impl Leader {
 }
 
 /// What could be passed on, job by job.
-fn offers(bank: &Bank) -> BTreeMap<JobId, Vec<Offer>> {
+fn offers(bank: &Bank, random: &mut Rng) -> BTreeMap<JobId, Vec<Offer>> {
     let mut offers = BTreeMap::<_, Vec<Offer>>::new();
     for stock in bank
         .queues
         .runnable()
-        .flat_map(|queue| stocks_of_ready_queue(queue.in_memory()))
+        .flat_map(|queue| stocks_of_ready_queue(queue.in_memory(), random))
         .filter(|stock| !bank.throttle.holds(stock.job))
     {
         offers.entry(stock.job).or_default().push(Offer { from: None, stock });
@@ -102,13 +103,18 @@ fn offers(bank: &Bank) -> BTreeMap<JobId, Vec<Offer>> {
 /// A worker soon runs its own few good tasks. The ready queue does not, so it is judged by its best.
 fn stocks_of_ready_queue(
     ready_queue: &Queue<impl Serialize + DeserializeOwned>,
-) -> impl Iterator<Item = JobSummary> {
+    random: &mut Rng,
+) -> Vec<JobSummary> {
+    // If it always listed the same jobs, the others would never be offered.
+    let jobs = ready_queue.jobs().len();
+    let first = if jobs > MAX_JOBS { random.usize(..jobs) } else { 0 };
     let tasks = |job| ready_queue.count(job, None, 1 << 12).min(1 << 30) as u32;
     ready_queue
-        .summary(1)
+        .summary_from(first, 1)
         .stocks
         .into_iter()
         .map(move |stock| JobSummary { tasks: tasks(stock.job), ..stock })
+        .collect()
 }
 
 #[test]
@@ -134,7 +140,7 @@ fn one_good_task_among_poor_ones_in_the_ready_queue_is_wished_for() {
         queue
     };
     let (busy, owner) = (queue(&[-1; 99]).summary(3), WorkerId { bank: BankId::FIRST, serial: 0 });
-    let stock = stocks_of_ready_queue(&queue(&[-1, -1, 0, -1, -1])).next().unwrap();
+    let stock = stocks_of_ready_queue(&queue(&[-1, -1, 0, -1, -1]), &mut Rng::with_seed(0))[0];
     let grants = mixing::grant(vec![Offer { from: None, stock }], &mut [(owner, busy)]);
     assert!(grants.iter().map(|(_, pass)| pass.above).eq([Some(-1)]));
 }
