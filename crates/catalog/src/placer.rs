@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 
 use allback_protocol::limits::MAX_LISTED;
 use allback_protocol::link::Time;
-use allback_protocol::tables::{Answer, Copies, Disk, DiskId, FromCatalog, ToCatalog, Trouble};
+use allback_protocol::tables::{
+    Answer, Copies, Digest, Disk, DiskId, FromCatalog, ToCatalog, Trouble,
+};
 use allback_protocol::wait::Need;
 use allback_protocol::{BankId, TableId, WorkerId};
 use fastrand::Rng;
@@ -35,6 +37,8 @@ pub struct Placer {
     traffic: Traffic,
     /// Who waits to hear that each table's copies are recorded.
     savers: BTreeMap<TableId, WorkerId>,
+    /// What the putter of each table that is not recorded yet has last said that it is saving.
+    announced: BTreeMap<TableId, Digest>,
     /// Frees that leave together at the next timeout.
     frees: BTreeMap<WorkerId, Vec<TableId>>,
     sweep: Sweep,
@@ -57,7 +61,7 @@ struct Sweep {
     starts: Time,
     reached: Option<TableId>,
     /// What each live disk should have.
-    expected: BTreeMap<WorkerId, Vec<TableId>>,
+    expected: BTreeMap<WorkerId, Vec<(TableId, Digest)>>,
     short_of_copies: u64,
 }
 
@@ -87,6 +91,7 @@ impl Placer {
             trees: BTreeMap::new(),
             traffic: Traffic::default(),
             savers: BTreeMap::new(),
+            announced: BTreeMap::new(),
             frees: BTreeMap::new(),
             sweep: Sweep { starts: now + SWEEP_PAUSE, ..Sweep::default() },
             repairs_begin: now + WARM_UP,
@@ -113,15 +118,26 @@ impl Placer {
             {
                 self.answer(from, table, Answer::Lost);
             }
-            ToCatalog::Place { table, covered, avoid } => {
-                match self.look_up(from, table, catalog) {
-                    Some(record)
-                        if record.digest.is_some() && record.disks.len() >= self.copies =>
-                    {
-                        self.answer(from, table, Answer::Recorded)
-                    }
-                    Some(_) => self.place(from, table, covered, &avoid, now),
-                    None => {}
+            ToCatalog::Place { table, digest, .. }
+            | ToCatalog::Saved(Copies { table, digest, .. })
+                if catalog.get(table).and_then(|it| it.digest).is_some_and(|it| it != digest) =>
+            {
+                self.answer(from, table, Answer::OtherBytes(digest));
+            }
+            ToCatalog::Place { table, digest, covered, avoid } => {
+                let Some(record) = self.look_up(from, table, catalog) else { return };
+                if record.digest.is_none() {
+                    self.announced.insert(table, digest);
+                } else if record.disks.len() >= self.copies {
+                    return self.answer(from, table, Answer::Recorded);
+                }
+                self.place(from, table, covered, &avoid, now);
+            }
+            ToCatalog::Checksum(table) => {
+                if let Some(record) = self.look_up(from, table, catalog)
+                    && let Some(digest) = record.digest.or(self.announced.get(&table).copied())
+                {
+                    self.answer(from, table, Answer::Checksum(digest));
                 }
             }
             ToCatalog::Saved(copies) => {
@@ -147,12 +163,8 @@ impl Placer {
             }
             ToCatalog::Audit { saved, cached } => self.audit(from, saved, cached, catalog, now),
             ToCatalog::RepairFailed(table, to) => self.repairs.fail(table, to),
-            ToCatalog::Lost(disk, mut tables) => {
-                tables.retain(|&table| catalog.get(table).is_some_and(|r| r.disks.contains(&disk)));
-                if !tables.is_empty() {
-                    self.actions.push_back(Action::Propose(Change::Lost(disk, tables)));
-                }
-            }
+            ToCatalog::Repairing(table) => self.repairs.prolong(table, from, now),
+            ToCatalog::Lost(disk, tables) => self.lose(from, disk, tables, catalog),
         }
     }
 
@@ -171,6 +183,7 @@ impl Placer {
         let changed = match change {
             Change::Saved(copies) => {
                 self.repairs.finish(copies.table);
+                self.announced.remove(&copies.table);
                 if catalog.get(copies.table).is_some_and(|record| record.covers(copies))
                     && let Some(saver) = self.savers.remove(&copies.table)
                 {
@@ -198,6 +211,7 @@ impl Placer {
         }
         self.trees.remove(&table);
         self.savers.remove(&table);
+        self.announced.remove(&table);
     }
 
     /// Does the regular work. Call it about every 50 ms.
@@ -233,7 +247,7 @@ impl Placer {
     /// How much it keeps about tables. Once they are all freed, this comes down to zero.
     pub fn remembered(&self) -> usize {
         let lists = self.holders.len() + self.trees.len() + self.savers.len() + self.frees.len();
-        lists + self.repairs.remembered()
+        lists + self.announced.len() + self.repairs.remembered()
     }
 
     /// The next thing to do.
@@ -312,7 +326,9 @@ impl Placer {
     }
 
     fn record(&mut self, from: WorkerId, copies: Copies, record: &Record) {
-        if record.covers(&copies) {
+        // Once a table is saved, only those who have disks are believed about more. Audits find the rest.
+        let is_hearsay = record.digest.is_some() && self.disk_list.by_worker(from).is_none();
+        if is_hearsay || record.covers(&copies) {
             self.answer(from, copies.table, Answer::Recorded);
         } else {
             self.savers.insert(copies.table, from);
@@ -373,9 +389,11 @@ impl Placer {
         let disk = self.disk_list.by_worker(from).map(|(_, disk)| disk.id);
         let mut found = Vec::new();
         for table in saved {
-            if let (Some(record), Some(disk)) = (self.look_up(from, table, catalog), disk)
-                && !record.disks.contains(&disk)
-            {
+            let Some(record) = self.look_up(from, table, catalog) else { continue };
+            if record.digest.is_none() {
+                // Its put may yet begin anew with other bytes, so this is no copy of it so far.
+                self.holders.entry(table).or_default().insert(from, now);
+            } else if disk.is_some_and(|disk| !record.disks.contains(&disk)) {
                 found.push(table);
             }
         }
@@ -387,6 +405,24 @@ impl Placer {
                 self.holders.entry(table).or_default().insert(from, now);
             }
         }
+    }
+
+    /// Takes `disk` off these tables' records, and tells its worker which need nothing from it any more.
+    fn lose(&mut self, from: WorkerId, disk: DiskId, tables: Vec<TableId>, catalog: &Catalog) {
+        let (mut lost, mut replaced) = (Vec::new(), Vec::new());
+        for table in tables {
+            let Some(record) = self.look_up(from, table, catalog) else { continue };
+            let live = record.disks.iter().filter(|&&disk| self.disk_list.contains(disk));
+            if record.disks.contains(&disk) {
+                lost.push(table);
+            } else if live.count() >= self.copies {
+                replaced.push(table);
+            }
+        }
+        if !lost.is_empty() {
+            self.actions.push_back(Action::Propose(Change::Lost(disk, lost)));
+        }
+        self.send_lists([(from, replaced)].into(), FromCatalog::Replaced);
     }
 
     fn sweep(&mut self, catalog: &Catalog, now: Time) {
@@ -422,7 +458,10 @@ impl Placer {
         let mut absent = Vec::new();
         for &disk in &record.disks {
             match self.disk_list.by_disk(disk) {
-                Some(&(worker, _)) => self.sweep.expected.entry(worker).or_default().push(table),
+                Some(&(worker, _)) => {
+                    let expected = self.sweep.expected.entry(worker).or_default();
+                    expected.extend(record.digest.map(|digest| (table, digest)));
+                }
                 None => absent.push(disk),
             }
         }
@@ -447,10 +486,10 @@ impl Placer {
         self.actions.push_back(Action::Send(to, FromCatalog::Answer(table, answer)));
     }
 
-    fn send_lists(
+    fn send_lists<T: Clone>(
         &mut self,
-        lists: BTreeMap<WorkerId, Vec<TableId>>,
-        message: fn(Vec<TableId>) -> FromCatalog,
+        lists: BTreeMap<WorkerId, Vec<T>>,
+        message: fn(Vec<T>) -> FromCatalog,
     ) {
         for (worker, tables) in lists {
             let parts = tables.chunks(MAX_LISTED);

@@ -53,10 +53,9 @@ const WINDOW: u64 = 64 << 20;
 /// What even the smallest table counts as, for its connection and its fsyncs.
 const MIN_WEIGHT: u64 = WINDOW / 8;
 const REPEAT: Time = Time::from_secs(1);
-/// A repair that takes longer than this and its bytes at [`SLOWEST`] is tried between other disks.
+/// A repair whose source has not said for this long that it goes on is tried between other disks. The source
+/// itself gives up one that makes no progress, so a repair that is only slow takes as long as it needs.
 const PATIENCE: Time = Time::from_secs(5);
-/// In bytes a second.
-const SLOWEST: u64 = 10_000_000;
 /// These three bound what one timeout costs the leader.
 const RECORDS_PER_TIMEOUT: usize = 4096;
 const TURNS_PER_TIMEOUT: usize = 512;
@@ -130,6 +129,13 @@ impl Repairs {
         self.orders.remove(&table);
     }
 
+    /// Notes that `source` is still copying `table`.
+    pub fn prolong(&mut self, table: TableId, source: WorkerId, now: Time) {
+        if let Some(order) = self.orders.get_mut(&table).filter(|order| order.source == source) {
+            order.give_up_at = now + PATIENCE;
+        }
+    }
+
     /// Notes that the copy of `table` to the disk `to` has failed.
     pub fn fail(&mut self, table: TableId, to: DiskId) {
         if let Some(order) = self.orders.get_mut(&table).filter(|order| order.to.1.id == to) {
@@ -201,7 +207,7 @@ impl Repairs {
                 to: to.clone(),
                 weight: record.bytes().clamp(MIN_WEIGHT, WINDOW),
                 repeat_at: now,
-                give_up_at: now + PATIENCE + Time::from_secs(record.bytes() / SLOWEST),
+                give_up_at: now + PATIENCE,
             };
             load.add(&order);
             self.orders.insert(table, order);

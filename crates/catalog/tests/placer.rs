@@ -11,6 +11,7 @@ use allback_protocol::tables::{
 use allback_protocol::{BankId, TableId, WorkerId};
 
 const HOME: BankId = BankId::FIRST;
+const DIGEST: Digest = Digest { len: 1000, checksum: [0; 32] };
 
 struct Bank {
     catalog: Catalog,
@@ -108,7 +109,8 @@ fn copies_go_to_other_banks_only_for_want_of_domains() {
     bank.disk_list(1000..1050, |n| n % 3);
     bank.catalog.open(table(0));
     for from in 0..50 {
-        let place = ToCatalog::Place { table: table(0), covered: vec![], avoid: vec![] };
+        let place =
+            ToCatalog::Place { table: table(0), digest: DIGEST, covered: vec![], avoid: vec![] };
         let [Action::Send(_, FromCatalog::Answer(_, Answer::Placement { disks, .. }))] =
             &bank.tell(from, place)[..]
         else {
@@ -255,7 +257,8 @@ fn two_workers_with_copies_of_one_folder_are_one_place_for_a_table() {
     }
     bank.catalog.open(table(0));
     let (covered, avoid) = Default::default();
-    let actions = bank.tell(0, ToCatalog::Place { table: table(0), covered, avoid });
+    let actions =
+        bank.tell(0, ToCatalog::Place { table: table(0), digest: DIGEST, covered, avoid });
     let placed = actions.iter().find_map(|action| match action {
         Action::Send(_, FromCatalog::Answer(_, Answer::Placement { disks, .. })) => {
             Some(disks.len())
@@ -273,7 +276,8 @@ fn a_disk_of_a_bank_that_is_away_is_no_spare_for_one_that_is_only_slow() {
     bank.placer.handle_away([BankId(1)]);
     bank.catalog.open(table(0));
     let mut place = |avoid| {
-        let question = ToCatalog::Place { table: table(0), covered: Vec::new(), avoid };
+        let question =
+            ToCatalog::Place { table: table(0), digest: DIGEST, covered: Vec::new(), avoid };
         let disks = bank.tell(0, question).into_iter().find_map(|action| match action {
             Action::Send(_, FromCatalog::Answer(_, Answer::Placement { disks, .. })) => Some(disks),
             _ => None,
@@ -283,4 +287,39 @@ fn a_disk_of_a_bank_that_is_away_is_no_spare_for_one_that_is_only_slow() {
     assert_eq!(place(vec![(DiskId(1), Trouble::Slow), (DiskId(2), Trouble::Hung)]), 0);
     assert_eq!(place(Vec::new()), 0, "those two are shunned now, and still the better choice");
     assert_eq!(place(vec![(DiskId(1), Trouble::Full)]), 1);
+}
+
+#[test]
+fn a_repair_lasts_for_as_long_as_its_source_says_that_it_goes_on() {
+    let mut bank = Bank::with_a_table();
+    bank.disk_list(2..10, |n| n);
+    let first = bank.orders(0);
+    for _ in 0..100 {
+        bank.tell(2, ToCatalog::Repairing(table(0)));
+        assert_eq!(bank.orders(1050), first);
+    }
+    assert_ne!(bank.orders(6000), first);
+}
+
+#[test]
+fn a_copy_that_is_set_aside_may_go_only_once_there_are_enough_others() {
+    let mut bank = Bank::with_a_table();
+    let lost = ToCatalog::Lost(DiskId(0), vec![table(0)]);
+    let change = Change::Lost(DiskId(0), vec![table(0)]);
+    assert_eq!(bank.tell(0, lost.clone()), [Action::Propose(change.clone())]);
+    bank.catalog.apply(change);
+    assert_eq!(bank.tell(0, lost.clone()), []);
+    bank.report_copy(table(0), 5);
+    assert_eq!(
+        bank.tell(0, lost),
+        [Action::Send(worker(0), FromCatalog::Replaced(vec![table(0)]))]
+    );
+}
+
+#[test]
+fn a_caller_without_a_disk_adds_no_copies_to_a_saved_table() {
+    let mut bank = Bank::with_a_table();
+    let copies = Copies { table: table(0), digest: DIGEST, disks: vec![DiskId(7)] };
+    let recorded = Action::Send(worker(99), FromCatalog::Answer(table(0), Answer::Recorded));
+    assert_eq!(bank.tell(99, ToCatalog::Saved(copies)), [recorded]);
 }

@@ -19,17 +19,20 @@ impl Role {
 
     /// Whether it may send `message`, provided that its hello has called for such messages.
     pub fn may_send(self, message: &ToBank) -> bool {
-        use ToCatalog::{Lost, RepairFailed};
-        let is_of_a_disk =
-            matches!(message, ToBank::ForCatalog { message: Lost(..) | RepairFailed(..), .. });
+        use ToCatalog::{Lost, RepairFailed, Repairing};
+        let is_of_a_disk = matches!(
+            message,
+            ToBank::ForCatalog { message: Lost(..) | RepairFailed(..) | Repairing(_), .. }
+        );
         self.is_trusted() || !(is_of_a_disk || matches!(message, ToBank::Report(_)))
     }
 
     /// Whether it may send `commit`, whatever the requests in it.
     pub fn may_commit(self, commit: &Commit) -> bool {
-        let Commit { logged, sent, claimed, reports, staged, crash, .. } = commit;
+        let Commit { logged, sent, claimed, reports, staged, crash, saved, .. } = commit;
         let tasks = logged.len() + sent.len() + claimed.len() + staged.len();
-        self.is_trusted() || (tasks == 0 && reports.is_empty() && crash.is_none())
+        self.is_trusted()
+            || (tasks == 0 && reports.is_empty() && crash.is_none() && saved.is_empty())
     }
 
     /// Whether it may make `request`.

@@ -19,6 +19,7 @@ use crate::copy_writer::{CHUNKS_PER_WRITE, CopyWriter};
 use crate::manifest::{Chunk, Manifest};
 use crate::node::StoreState;
 use crate::peers::Exchange;
+use crate::vetting;
 use crate::wire::{
     CLIENT_SILENCE, Failure, Refusal, Reply, Request, Save, Step, Wish, busy, recv, recv_chunk,
     recv_reply, send,
@@ -72,9 +73,12 @@ pub(crate) async fn receive(
     node: &Arc<StoreState>,
     table: TableId,
     Save { manifest, partner, is_from_partner }: Save,
+    is_trusted: bool,
     incoming: &mut Incoming,
     outgoing: &mut Outgoing,
 ) -> Result<Reply, Failure> {
+    let admit = vetting::admit(node, table, manifest.digest(table), is_trusted);
+    busy(outgoing, async { Ok(admit.await?) }).await?;
     let stream = Stream::new(node.arrivals.join(node, table, &manifest), is_from_partner);
     let mut relay = partner.map(|partner| Relay::start(node.clone(), partner, table, &manifest));
     loop {
@@ -95,7 +99,7 @@ impl Arrivals {
         let checksum = manifest.digest(table).checksum;
         let mut arrivals = self.0.lock();
         arrivals.retain(|_, arrival| arrival.strong_count() > 0);
-        // One that is over says nothing about now: its copy may since have been dropped as damaged.
+        // One that is over says nothing about now: its copy may since have been set aside.
         let known = arrivals.get(&checksum).and_then(Weak::upgrade);
         known.filter(|it| it.state.borrow().outcome.is_none()).unwrap_or_else(|| {
             let arrival = Arc::new(Arrival::start(node.clone(), table, manifest.clone()));

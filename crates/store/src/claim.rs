@@ -146,9 +146,9 @@ async fn claim(
     }
 }
 
-/// What the table must match. A node that has a saved copy need not ask its home.
+/// What the table must match. A node whose saved copy home has confirmed need not ask again.
 async fn digest(node: &StoreState, table: TableId, len: u64) -> Result<Digest, StoreError> {
-    match fetch::from_own_disk(Source::saved(node, table)).await {
+    match Source::own(node, table).await {
         Ok(own) if own.manifest.len() == len => Ok(own.manifest.digest(table)),
         _ => Ok(outline(node, table, len).await?.digest),
     }

@@ -25,6 +25,7 @@ use crate::given::TableBytes;
 use crate::manifest::{CHUNK_BYTES, Manifest};
 use crate::node::StoreState;
 use crate::peers::Exchange;
+use crate::vetting;
 use crate::wire::{Failure, Reply, Request, SIGN_OF_LIFE, Save, Step, Wish, recv_reply};
 
 /// What a copy is made from.
@@ -122,6 +123,7 @@ impl Transfer {
     async fn run(&self, partner: Option<Partner>) -> Result<(), Failure> {
         let manifest = self.original.manifest();
         if self.node.owns(self.disk.id) {
+            vetting::admit(&self.node, self.table, manifest.digest(self.table), true).await?;
             let mut writer = CopyWriter::new(&self.node, self.table, manifest).await?;
             for first in (0..manifest.chunks()).step_by(CHUNKS_PER_WRITE) {
                 let (end, mut chunks) =
@@ -145,7 +147,11 @@ impl Round<'_> {
     fn request(&self) -> Bytes {
         let Transfer { node, original, disk, table, .. } = self.transfer;
         let (manifest, partner) = (original.manifest().clone(), self.partner.clone());
-        let wish = Wish::Save(Save { manifest, partner, is_from_partner: false });
+        let save = Save { manifest, partner, is_from_partner: false };
+        let wish = match **original {
+            Original::Given(..) => Wish::Save(save),
+            Original::Saved(_) => Wish::Repair(save),
+        };
         encode(&Request { to: node.name(disk.id), table: *table, wish })
     }
 

@@ -9,7 +9,7 @@ use crate::manifest::{Chunk, Manifest};
 use crate::node::StoreState;
 use crate::wire::Refusal;
 
-/// Takes each chunk of a table once, in any order.
+/// Takes each chunk of a table once, in any order. Its bytes must have been [admitted](crate::vetting::admit).
 pub(crate) struct CopyWriter {
     table: TableId,
     manifest: Arc<Manifest>,
@@ -17,6 +17,8 @@ pub(crate) struct CopyWriter {
 }
 
 enum Target {
+    /// The disk has a sound copy already, so this one needs no room.
+    Nowhere,
     /// A small copy is gathered in memory, and then saved together with others.
     Pack(Arc<Folder>, Vec<u8>),
     File {
@@ -43,7 +45,9 @@ impl CopyWriter {
         let drive = folder.drive.clone();
         drive.check()?;
         folder.dedicate(cluster).await?;
-        let target = if len < OWN_FILE_BYTES {
+        let target = if folder.contains(table) && folder.verify(table).await.is_ok() {
+            Target::Nowhere
+        } else if len < OWN_FILE_BYTES {
             let mut bytes = Vec::with_capacity((len + Manifest::trailer_len(len)) as usize);
             bytes.resize(len as usize, 0);
             Target::Pack(folder, bytes)
@@ -56,6 +60,7 @@ impl CopyWriter {
 
     pub async fn write(&mut self, chunks: Vec<Chunk>) -> Result<(), Refusal> {
         match &mut self.target {
+            Target::Nowhere => {}
             Target::Pack(_, bytes) => {
                 for (index, chunk) in chunks {
                     bytes[self.manifest.range(index)].copy_from_slice(&chunk);
@@ -77,6 +82,7 @@ impl CopyWriter {
 
     pub async fn save(self) -> Result<(), Refusal> {
         Ok(match self.target {
+            Target::Nowhere => Ok(()),
             Target::Pack(folder, bytes) => folder.pack(self.table, &self.manifest, bytes).await,
             Target::File { partial, .. } => {
                 partial.drive().clone().write(move || partial.save(&self.manifest)).await

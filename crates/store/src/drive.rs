@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, ErrorKind};
-use std::sync::Arc;
+use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -24,6 +25,17 @@ pub(crate) struct Drive {
     /// So have deletions, or a put would wait behind thousands.
     deletions: Arc<Semaphore>,
     calls: Calls,
+    pace: Arc<Mutex<Pace>>,
+    /// Since when the disk has failed every probe.
+    failing_since: Arc<Mutex<Option<Instant>>>,
+}
+
+/// How a disk's reads are getting on.
+#[derive(Default)]
+struct Pace {
+    last_ended: Option<Instant>,
+    /// How long the slowest of the recent ones took, and when it ended.
+    slowest: Option<(Duration, Instant)>,
 }
 
 /// When each call in progress began, and a number to tell them apart.
@@ -34,14 +46,22 @@ pub(crate) const TURNS: usize = 8;
 const DELETION_STINT: Duration = Duration::from_millis(50);
 /// No call moves more than a few tens of megabytes, so a sound disk is far quicker than this.
 pub(crate) const HUNG_AFTER: Duration = Duration::from_secs(2);
+/// A disk that has hung or failed for this long is taken to have lost its copies, so that they are made anew.
+/// If it recovers, the next audit reports them again.
+const GIVEN_UP_AFTER: Duration = Duration::from_secs(15);
+/// For how long one slow read makes its disk seem slow, and not hung.
+const PACE_MEMORY: Duration = Duration::from_secs(30);
 
 impl Drive {
     pub fn new() -> Drive {
         let turns = || Arc::new(Semaphore::new(TURNS));
-        Drive { reads: turns(), writes: turns(), deletions: turns(), calls: Calls::default() }
+        let (calls, pace, failing_since) = Default::default();
+        Drive { reads: turns(), writes: turns(), deletions: turns(), calls, pace, failing_since }
     }
 
-    /// Reads, but fails with `TimedOut` if that takes long. Another disk has the same bytes.
+    /// Reads, but fails with `TimedOut` if the disk seems to hang. Another has the same bytes.
+    ///
+    /// To wait behind reads that end is no sign of that, and nor is to be as slow as they were.
     pub async fn read<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> io::Result<T> + Send + 'static,
@@ -55,7 +75,23 @@ impl Drive {
         patience: Duration,
         work: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
-        timeout(patience, self.call(&self.reads, work)).await.map_err(|_| hung())?
+        let (asked, began) = (Instant::now(), Arc::new(OnceLock::new()));
+        let (pace, start) = (self.pace.clone(), began.clone());
+        let timed = move || {
+            let (began, outcome) = (start.get_or_init(Instant::now), work());
+            pace.lock().note(began.elapsed());
+            outcome
+        };
+        let (mut call, mut wait) = (pin!(self.call(&self.reads, timed)), patience);
+        while !wait.is_zero() {
+            if let Ok(outcome) = timeout(wait, &mut call).await {
+                return outcome;
+            }
+            let pace = self.pace.lock();
+            let since = began.get().copied().or(pace.last_ended).map_or(asked, |at| at.max(asked));
+            wait = patience.max(4 * pace.slowest()).saturating_sub(since.elapsed());
+        }
+        Err(hung())
     }
 
     /// Writes, however long that takes. The disk may only be slow, and the only one left.
@@ -110,6 +146,18 @@ impl Drive {
         oldest.filter(|&age| age >= HUNG_AFTER)
     }
 
+    /// Notes whether the disk has just failed a probe.
+    pub fn note_probe(&self, has_failed: bool) {
+        let mut since = self.failing_since.lock();
+        *since = has_failed.then(|| since.unwrap_or_else(Instant::now));
+    }
+
+    /// Whether its copies no longer count.
+    pub fn is_given_up(&self) -> bool {
+        let failing_for = self.failing_since.lock().map(|since| since.elapsed());
+        self.hung_for().max(failing_for).is_some_and(|time| time >= GIVEN_UP_AFTER)
+    }
+
     /// Fails with `TimedOut` while the disk hangs.
     pub fn check(&self) -> io::Result<()> {
         self.hung_for().map_or(Ok(()), |_| Err(hung()))
@@ -134,6 +182,21 @@ impl Drive {
     }
 }
 
+impl Pace {
+    fn note(&mut self, taken: Duration) {
+        let now = Instant::now();
+        self.last_ended = Some(now);
+        // A read that took longer has hung, and says nothing of the next.
+        if (self.slowest()..GIVEN_UP_AFTER).contains(&taken) {
+            self.slowest = Some((taken, now));
+        }
+    }
+
+    fn slowest(&self) -> Duration {
+        self.slowest.filter(|(_, at)| at.elapsed() < PACE_MEMORY).map_or(Duration::ZERO, |it| it.0)
+    }
+}
+
 /// Fails unless `bytes` more in `file` leave some room for whatever shares its disk, such as a bank's log.
 pub(crate) fn check_room(file: &File, bytes: u64) -> io::Result<()> {
     let space = rustix::fs::fstatvfs(file)?;
@@ -144,6 +207,17 @@ pub(crate) fn check_room(file: &File, bytes: u64) -> io::Result<()> {
     Ok(())
 }
 
-fn hung() -> io::Error {
+pub(crate) fn hung() -> io::Error {
     io::Error::new(ErrorKind::TimedOut, "its disk does not answer")
+}
+
+#[tokio::test]
+async fn a_read_waits_behind_others_for_as_long_as_they_end() {
+    let (drive, patience) = (Drive::new(), Duration::from_secs(1));
+    let work = || {
+        std::thread::sleep(Duration::from_millis(20));
+        Ok(())
+    };
+    let reads = (0..75 * TURNS).map(|_| drive.read_within(patience, work));
+    futures_util::future::try_join_all(reads).await.unwrap();
 }

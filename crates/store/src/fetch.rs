@@ -83,13 +83,6 @@ async fn unwanted(node: &StoreState, copy: &Arc<Cached>) {
     }
 }
 
-/// Gives up on this node's own disk as soon as it would on a peer's.
-pub(crate) async fn from_own_disk<T>(
-    read: impl Future<Output = Result<T, Failure>>,
-) -> Result<T, Failure> {
-    timeout(SERVER_SILENCE, read).await?
-}
-
 /// Other sources carry on where one has failed.
 async fn fetch(node: &StoreState, filler: &Filler) -> Result<(), Setback> {
     let (table, len) = (filler.copy().table, filler.copy().len());
@@ -187,7 +180,7 @@ async fn locate(node: &StoreState, table: TableId, len: u64) -> Result<Arc<Outli
 
 /// Says whether that was enough.
 async fn read_own_copy(node: &StoreState, to: &Filler) -> Result<bool, Setback> {
-    let source = from_own_disk(Source::saved(node, to.copy().table)).await.ok();
+    let source = Source::own(node, to.copy().table).await.ok();
     let Some(source) = source.filter(|source| source.manifest.len() == to.copy().len()) else {
         return Ok(false);
     };
@@ -195,7 +188,7 @@ async fn read_own_copy(node: &StoreState, to: &Filler) -> Result<bool, Setback> 
     while !to.is_all_taken() {
         let mut span = to.take(usize::MAX);
         while !span.chunks().is_empty() {
-            let Ok(chunks) = from_own_disk(source.first_of(span.chunks())).await else {
+            let Ok(chunks) = source.first_of(span.chunks()).await else {
                 return Ok(false);
             };
             for chunk in chunks {

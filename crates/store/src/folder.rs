@@ -11,13 +11,13 @@
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 
-use allback_protocol::tables::DiskId;
+use allback_protocol::tables::{Digest, DiskId};
 use allback_protocol::{ClusterId, Restoration, TableId};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -30,9 +30,10 @@ use crate::StoreError;
 use crate::direct::Direct;
 use crate::drive::{Drive, check_room};
 use crate::manifest::{CHUNK_BYTES, Chunk, Manifest};
-use crate::pack::{damage, is_damage, read_manifest};
+use crate::pack::{damage, read_manifest};
 use crate::packs::{Location, Packs};
 use crate::proof;
+use crate::standing::{Expected, Standing};
 
 pub(crate) struct Folder {
     pub id: DiskId,
@@ -45,6 +46,8 @@ pub(crate) struct Folder {
     saved: Mutex<FxHashMap<TableId, u64>>,
     saved_bytes: AtomicU64,
     unsaved_bytes: AtomicU64,
+    /// Never locked during a system call.
+    standing: Mutex<Standing>,
     /// Locked while a copy's name is given or taken, so that the wrong copy is never deleted.
     names: Mutex<()>,
     dedicated: OnceCell<()>,
@@ -67,7 +70,7 @@ struct Reservation {
     size: u64,
 }
 
-/// A saved copy, open for reading. One that proves damaged is deleted, and home then replaces it.
+/// A saved copy, open for reading. One that fails is [set aside](crate::standing).
 pub(crate) struct SavedCopy {
     pub manifest: Arc<Manifest>,
     folder: Arc<Folder>,
@@ -77,11 +80,14 @@ pub(crate) struct SavedCopy {
     packed: Option<Location>,
 }
 
-/// Raise this whenever the layout of a copy or a pack changes. Otherwise all would be deleted as damaged.
+/// Raise this whenever the layout of a copy or a pack changes. Otherwise all would be taken for damaged.
 const VERSION: u32 = 2;
 
 /// A table of this size has a file of its own. Making and deleting that costs little beside its bytes.
 pub(crate) const OWN_FILE_BYTES: u64 = 1 << 20;
+
+/// Nothing reads ahead, so a read must be large enough to keep a disk busy.
+pub(crate) const CHUNKS_PER_READ: usize = 8;
 
 impl Folder {
     /// Opens or makes a data folder, and says which cluster it belongs to.
@@ -102,8 +108,13 @@ impl Folder {
         let mark = move || {
             File::create(folder.root.join(format!("cluster-{cluster}")))?;
             File::open(&folder.root)?.sync_all()?;
-            // The folder itself may be new. Its parent need not be readable.
-            File::open(folder.root.join("..")).map_or(Ok(()), |parent| parent.sync_all())
+            // The folder may be new, and so may any above it. Those need not be readable, nor on a disk.
+            let root = folder.root.canonicalize()?;
+            let mut above =
+                root.ancestors().skip(1).map(|it| File::open(it).map(|it| it.sync_all()));
+            let parent = above.next().and_then(Result::ok).unwrap_or(Ok(()));
+            above.for_each(drop);
+            parent
         };
         self.dedicated.get_or_try_init(|| self.drive.write(mark)).await.copied()
     }
@@ -112,14 +123,53 @@ impl Folder {
         &self.root
     }
 
+    /// Whether it has a copy that it has no reason to doubt.
     pub fn contains(&self, table: TableId) -> bool {
+        self.has_bytes(table) && !self.standing.lock().is_aside(table)
+    }
+
+    /// The same, but counting a copy that is set aside.
+    pub fn has_bytes(&self, table: TableId) -> bool {
         self.has_file(table) || self.packs.find(table).is_some()
     }
 
+    /// The tables that it [contains](Folder::contains).
     pub fn tables(&self) -> Vec<TableId> {
         let mut tables = self.packs.tables();
         tables.extend(self.saved.lock().keys());
+        let standing = self.standing.lock();
+        tables.retain(|&table| !standing.is_aside(table));
         tables
+    }
+
+    /// The tables whose copies are set aside.
+    pub fn aside(&self) -> Vec<TableId> {
+        self.standing.lock().aside()
+    }
+
+    /// Those of them that are to be tried again now.
+    pub fn take_due(&self) -> Vec<TableId> {
+        self.standing.lock().take_due()
+    }
+
+    /// The tables of which it remembers anything until they are freed, with or without a copy.
+    pub fn remembered(&self) -> Vec<TableId> {
+        self.standing.lock().tables()
+    }
+
+    pub fn expected(&self, table: TableId) -> Option<Expected> {
+        self.standing.lock().expected(table)
+    }
+
+    /// From now on it saves and opens only these bytes as `table`. It fails if others are confirmed.
+    pub fn expect(&self, table: TableId, digest: Digest) -> io::Result<()> {
+        self.standing.lock().expect(table, Expected { digest, is_confirmed: false });
+        self.check_digest(table, digest)
+    }
+
+    /// The same for good. Says whether its copy has yet to be held against that.
+    pub fn confirm(&self, table: TableId, digest: Digest) -> bool {
+        self.standing.lock().expect(table, Expected { digest, is_confirmed: true })
     }
 
     pub fn saved_bytes(&self) -> u64 {
@@ -133,15 +183,18 @@ impl Folder {
         manifest: &Manifest,
         mut bytes: Vec<u8>,
     ) -> io::Result<()> {
-        let room = self.reserve(manifest.len())?;
+        let room = self.reserve(table, manifest.len())?;
+        room.folder.check_digest(table, manifest.digest(table))?;
         bytes.extend(manifest.trailer(table));
-        room.folder.packs.save(table, bytes).await
+        room.folder.packs.save(table, bytes).await?;
+        room.folder.standing.lock().clear(table);
+        Ok(())
     }
 
     /// Starts a copy of `len` bytes, if there is room for it.
     pub fn partial(self: Arc<Self>, table: TableId, len: u64) -> io::Result<PartialCopy> {
         let path = self.tables.join(format!("{table}.draft-{:x}", fastrand::u64(..)));
-        let room = self.reserve(len)?;
+        let room = self.reserve(table, len)?;
         let (file, size) = (File::create_new(&path)?, room.size);
         let direct = Direct::open(&file, true);
         let partial = PartialCopy { room, table, path, file, direct, is_named: false.into() };
@@ -163,22 +216,55 @@ impl Folder {
         let drive = self.drive.clone();
         let open = move || {
             let packed = self.packs.find(table);
-            let (file, manifest) = match packed {
-                Some(at) => self.open_packed(at).inspect_err(|e| self.packs.judge(at, e))?,
-                None => self.open_file(table)?,
-            };
+            let (file, manifest) =
+                self.open_copy(table, packed).map_err(|it| self.judge(table, packed, it))?;
             let (manifest, direct) = (Arc::new(manifest), OnceLock::new());
             Ok(Arc::new(SavedCopy { manifest, folder: self, table, file, direct, packed }))
         };
         drive.read(open).await
     }
 
+    /// Reads all of a copy. If that succeeds, the copy is no longer set aside.
+    pub async fn verify(self: &Arc<Self>, table: TableId) -> io::Result<()> {
+        let copy = self.clone().read(table).await?;
+        let chunks = copy.manifest.chunks();
+        for first in (0..chunks).step_by(CHUNKS_PER_READ) {
+            copy.read_all(first..chunks.min(first + CHUNKS_PER_READ)).await?;
+        }
+        if self.standing.lock().clear(table) {
+            tracing::info!("the copy of table {table} is sound after all");
+        }
+        Ok(())
+    }
+
+    /// Fails if the folder cannot even be opened, as when its disk has died or was unmounted.
+    pub fn probe(&self) -> io::Result<()> {
+        match File::open(self.root.join("lock")).map(drop) {
+            Err(error) if error.kind() == ErrorKind::NotFound => File::open(&self.tables).map(drop),
+            Err(error) if is_want_of_means(&error) => Ok(()),
+            outcome => outcome,
+        }
+    }
+
     /// Deletes the copies of tables that have been freed, in the background.
-    pub fn free(self: Arc<Self>, mut tables: Vec<TableId>) {
+    pub fn free(self: Arc<Self>, tables: Vec<TableId>) {
+        self.standing.lock().forget(&tables);
+        self.delete_all(tables);
+    }
+
+    /// Deletes those copies of `tables` that are set aside, now that other disks have taken their place.
+    pub fn discard(self: Arc<Self>, mut tables: Vec<TableId>) {
+        tables.retain(|&table| self.standing.lock().is_aside(table));
+        self.delete_all(tables);
+    }
+
+    fn delete_all(self: Arc<Self>, mut tables: Vec<TableId>) {
         self.packs.free(&tables);
+        // A file stays aside until it has gone, which on a dead disk is never.
+        let packed = tables.extract_if(.., |table| !self.has_file(*table));
+        packed.for_each(|table| _ = self.standing.lock().clear(table));
         // Once a disk that hangs has recovered, the next audit has these freed again.
         if self.drive.check().is_ok() {
-            tables.retain(|&table| self.has_file(table));
             self.drive.clone().delete_each(&tables, move |table| self.delete(table));
         }
     }
@@ -187,25 +273,37 @@ impl Folder {
         self.saved.lock().contains_key(&table)
     }
 
-    fn reserve(self: Arc<Self>, len: u64) -> io::Result<Reservation> {
+    fn reserve(self: Arc<Self>, table: TableId, len: u64) -> io::Result<Reservation> {
         let size = len + Manifest::trailer_len(len);
         let partials = self.unsaved_bytes.fetch_add(size, Relaxed) + size;
+        // A copy that is set aside must not keep out the one that replaces it.
+        let packed = self.packs.find(table).map(|at| at.record.size);
+        let replaced = packed.or(self.saved.lock().get(&table).copied()).unwrap_or(0);
         let room = Reservation { folder: self, size };
-        if room.folder.saved_bytes() + partials > room.folder.budget {
+        if room.folder.saved_bytes() + partials > room.folder.budget.saturating_add(replaced) {
             return Err(io::Error::new(ErrorKind::StorageFull, "its disk budget is used up"));
         }
         Ok(room)
     }
 
-    fn open_packed(&self, at: Location) -> io::Result<(File, Manifest)> {
-        let file = self.packs.open(at)?;
-        read_manifest(at.record.table, &file, at.record.copy()).map(|manifest| (file, manifest))
+    fn open_copy(&self, table: TableId, packed: Option<Location>) -> io::Result<(File, Manifest)> {
+        let (file, extent) = match packed {
+            Some(at) => (self.packs.open(at)?, at.record.copy()),
+            None => {
+                let file = File::open(self.path(table))?;
+                let len = file.metadata()?.len();
+                (file, 0..len)
+            }
+        };
+        let manifest = read_manifest(table, &file, extent)?;
+        self.check_digest(table, manifest.digest(table)).map(|()| (file, manifest))
     }
 
-    fn open_file(&self, table: TableId) -> io::Result<(File, Manifest)> {
-        let file = File::open(self.path(table)).map_err(|e| self.judge(table, None, e))?;
-        let manifest = file.metadata().and_then(|it| read_manifest(table, &file, 0..it.len()));
-        manifest.map_err(|e| self.judge(table, Some(&file), e)).map(|manifest| (file, manifest))
+    fn check_digest(&self, table: TableId, digest: Digest) -> io::Result<()> {
+        match self.expected(table) {
+            Some(expected) if expected.digest != digest => Err(damage("the table has other bytes")),
+            _ => Ok(()),
+        }
     }
 
     fn delete(&self, table: TableId) {
@@ -253,6 +351,7 @@ impl Folder {
             saved_bytes: saved.values().sum::<u64>().into(),
             saved: Mutex::new(saved),
             unsaved_bytes: 0.into(),
+            standing: Mutex::default(),
             names: Mutex::new(()),
             dedicated: OnceCell::new(),
             _lock: lock,
@@ -272,18 +371,26 @@ impl Folder {
             _ => {
                 let size = self.saved.lock().remove(&table);
                 self.saved_bytes.fetch_sub(size.unwrap_or(0), Relaxed);
+                self.standing.lock().clear(table);
             }
         }
     }
 
-    /// Deletes a copy if `error` shows it to be damaged.
-    fn judge(&self, table: TableId, file: Option<&File>, error: io::Error) -> io::Error {
-        let _names = self.names.lock();
-        let read = file.and_then(|file| file.metadata().ok()).map(|file| file.ino());
-        let replaced = fs::metadata(self.path(table)).is_ok_and(|now| Some(now.ino()) != read);
-        if is_damage(&error) && !replaced && self.has_file(table) {
-            tracing::warn!("dropping the damaged copy of table {table}: {error}");
-            self.unlink(table);
+    /// Sets aside a copy that has given `error`, unless it has just been moved or freed. This blocks.
+    fn judge(&self, table: TableId, packed: Option<Location>, error: io::Error) -> io::Error {
+        if !self.has_bytes(table) {
+            // It may have been freed while it was being set aside.
+            self.standing.lock().clear(table);
+            return error;
+        } else if is_want_of_means(&error) || self.packs.find(table) != packed {
+            return error;
+        }
+        if self.standing.lock().set_aside(table) {
+            tracing::warn!("setting the copy of table {table} aside until it is replaced: {error}");
+            // One read that fails is enough to find all that a cut or missing pack has lost.
+            for neighbour in packed.map(|at| self.packs.cut_off(at)).unwrap_or_default() {
+                self.standing.lock().set_aside(neighbour);
+            }
         }
         error
     }
@@ -314,6 +421,7 @@ impl PartialCopy {
         self.sync()?;
         let Reservation { folder, size } = &self.room;
         let names = folder.names.lock();
+        folder.check_digest(self.table, manifest.digest(self.table))?;
         fs::rename(&self.path, folder.path(self.table))?;
         drop(names);
         self.is_named.store(true, Relaxed);
@@ -327,6 +435,9 @@ impl PartialCopy {
         folder.saved_bytes.fetch_add(*size, Relaxed);
         let replaced = folder.saved.lock().insert(self.table, *size);
         folder.saved_bytes.fetch_sub(replaced.unwrap_or(0), Relaxed);
+        // Other bytes of the same table may have been small enough for a pack.
+        folder.packs.free(&[self.table]);
+        folder.standing.lock().clear(self.table);
         Ok(())
     }
 }
@@ -407,12 +518,13 @@ impl SavedCopy {
     }
 
     fn judge(&self, error: io::Error) -> io::Error {
-        let Some(at) = self.packed else {
-            return self.folder.judge(self.table, Some(&self.file), error);
-        };
-        self.folder.packs.judge(at, &error);
-        error
+        self.folder.judge(self.table, self.packed, error)
     }
+}
+
+/// Whether this process has run out of files or memory, which says nothing of its disk.
+fn is_want_of_means(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
 }
 
 /// Makes a copy of a worker's folder belong to a restored cluster. Says whether it belonged to any.

@@ -9,6 +9,7 @@
 //!  put  claim  fetch  rent  serve  upkeep   what a node does
 //!  given  writer                            what a put is given
 //!  copy  arrival  copy_writer               how one copy is sent, received and written
+//!  vetting  standing                        which bytes a disk takes, and vouches for
 //!  home  outline  peers  wire               whom it talks to, and how
 //!  folder  packs  cache  unsaved            where bytes are
 //!  drive  pack  manifest  proof             how they get to a disk, lie there, and are checked
@@ -43,9 +44,11 @@ mod put;
 mod rent;
 mod serve;
 mod source;
+mod standing;
 mod store;
 mod unsaved;
 mod upkeep;
+mod vetting;
 mod wire;
 mod writer;
 

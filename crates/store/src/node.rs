@@ -1,5 +1,6 @@
 //! The state of a store.
 
+use std::path::PathBuf;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 
@@ -22,6 +23,8 @@ use crate::unsaved::Offers;
 pub(crate) struct StoreState {
     pub cluster: OnceLock<ClusterId>,
     pub folder: Option<Arc<Folder>>,
+    /// The temporary folder, as it was before any task could change the working directory.
+    pub temp_dir: PathBuf,
     pub arrivals: Arrivals,
     pub cache: Cache,
     pub gates: Gates,

@@ -7,6 +7,8 @@ use allback_net::host_name;
 use allback_protocol::link::Address;
 use bytesize::ByteSize;
 
+use crate::StoreError;
+
 /// Where a node keeps tables, and how much of them.
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "tables")]
@@ -75,6 +77,15 @@ impl Default for Options {
 }
 
 impl Options {
+    /// Fixes what its paths mean, since a task may change the working directory.
+    pub(crate) fn anchor(&mut self) -> Result<(), StoreError> {
+        for path in self.dir.iter_mut().chain(&mut self.cache_dir) {
+            *path = std::path::absolute(&path)
+                .map_err(|cause| StoreError::Folder { path: path.clone(), cause })?;
+        }
+        Ok(())
+    }
+
     pub(crate) fn failure_domain(&self) -> String {
         self.domain.clone().unwrap_or_else(host_name)
     }

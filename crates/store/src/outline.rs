@@ -110,6 +110,11 @@ impl Outlines {
         self.0.lock().get(&table).filter(|it| it.is_unsaved && it.is_fresh()).cloned()
     }
 
+    /// What a table's bytes must match, if that is known.
+    pub fn digest(&self, table: TableId) -> Option<Digest> {
+        self.0.lock().get(&table).map(|outline| outline.digest)
+    }
+
     pub fn forget(&self, table: TableId) {
         self.0.lock().remove(&table);
     }

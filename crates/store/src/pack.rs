@@ -34,6 +34,15 @@ pub(crate) struct PackContents {
     /// Blocks that take up room and begin no record: what is left of damaged and torn ones.
     pub garbage: Vec<u64>,
     pub len: u64,
+    /// Why some of it could not be read, if so. There may be more records then.
+    pub error: Option<io::Error>,
+}
+
+impl PackContents {
+    /// What was read, or else nothing.
+    fn note<T: Default>(&mut self, outcome: io::Result<T>) -> T {
+        outcome.map_err(|error| self.error = Some(error)).unwrap_or_default()
+    }
 }
 
 impl PackRecord {
@@ -113,7 +122,7 @@ pub(crate) fn scan(pack: &File) -> io::Result<PackContents> {
     let len = pack.metadata()?.len();
     let (mut found, mut offset) = (PackContents { len, ..PackContents::default() }, 0);
     while offset < len {
-        match unless_damaged(PackRecord::at(pack, offset))?.flatten() {
+        match found.note(unless_damaged(PackRecord::at(pack, offset))).flatten() {
             Some(record) if record.copy().end <= len => {
                 found.records.push(record);
                 offset = record.end();
@@ -132,7 +141,7 @@ pub(crate) fn scan(pack: &File) -> io::Result<PackContents> {
     // not be told of a copy that is, since it would count it.
     let last = found.records.last().map_or(0, |record| record.batch);
     for record in found.records.split_off(found.records.partition_point(|it| it.offset < last)) {
-        if record.is_sound(pack)? {
+        if found.note(record.is_sound(pack)) {
             found.records.push(record);
         } else {
             found.garbage.push(record.offset);
@@ -184,13 +193,12 @@ pub(crate) fn damage(what: &str) -> io::Error {
     io::Error::new(ErrorKind::InvalidData, what)
 }
 
-/// Whether `error` shows a copy to be damaged. Running out of files or memory does not.
-pub(crate) fn is_damage(error: &io::Error) -> bool {
-    matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::NotFound | ErrorKind::UnexpectedEof)
-        || error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error())
+/// Whether `error` shows that the bytes are wrong. One from the disk does not: the next read may succeed.
+fn is_damage(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof)
 }
 
-pub(crate) fn unless_damaged<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
+fn unless_damaged<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
     match outcome {
         Err(error) if is_damage(&error) => Ok(None),
         outcome => outcome.map(Some),

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use allback_protocol::TableId;
-use allback_protocol::tables::{Answer, Copies, Disk, DiskId, ToCatalog, Trouble};
+use allback_protocol::tables::{Answer, Copies, Digest, Disk, DiskId, ToCatalog, Trouble};
 use tokio::task::{AbortHandle, Id, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -45,6 +45,7 @@ pub(crate) async fn save(
         original: Arc::new(Original::Given(bytes.clone(), manifest)),
         bytes,
         table,
+        digest,
         copies: usize::MAX,
         saved: Vec::new(),
         running: Vec::new(),
@@ -53,19 +54,34 @@ pub(crate) async fn save(
         suspects: node.peers.suspects(),
         quickest: None,
         stall: Stall::default(),
-        node,
+        node: node.clone(),
     };
-    Ok(Copies { table, digest, disks: put.run(report).await? })
+    let disks = put.run(report).await?;
+    // Home may hear of it only with the next commit, and the putter's readers need not wait for that.
+    if let Some(folder) = node.folder.as_ref().filter(|folder| disks.contains(&folder.id)) {
+        folder.confirm(table, digest);
+    }
+    Ok(Copies { table, digest, disks })
 }
 
 pub(crate) async fn record(node: Arc<StoreState>, copies: Copies) -> Result<(), StoreError> {
-    let recorded = |answer| (answer == Answer::Recorded).then_some(());
-    node.homes.ask(copies.table, ToCatalog::Saved(copies), recorded).await
+    let Copies { table, digest, .. } = copies;
+    let outcome = |answer| match answer {
+        Answer::Recorded => Some(Ok(())),
+        Answer::OtherBytes(of) if of == digest => Some(Err(other_bytes(table))),
+        _ => None,
+    };
+    node.homes.ask(table, ToCatalog::Saved(copies), outcome).await?
+}
+
+fn other_bytes(table: TableId) -> StoreError {
+    StoreError::Unreadable(format!("table {table} has been saved with other bytes"))
 }
 
 struct Put {
     node: Arc<StoreState>,
     table: TableId,
+    digest: Digest,
     bytes: TableBytes,
     original: Arc<Original>,
     /// How many are needed, once home has said.
@@ -195,16 +211,17 @@ impl Put {
         let lagging = self.running.iter().filter_map(|it| Some((it.disk.id, it.lag?)));
         let suspects = self.suspects.iter().map(|&disk| (disk, Trouble::Slow));
         let (covered, avoid) = (self.covered(), failed.chain(lagging).chain(suspects).collect());
-        let table = self.table;
-        let question = ToCatalog::Place { table, covered: covered.clone(), avoid };
+        let Put { table, digest, .. } = *self;
+        let question = ToCatalog::Place { table, digest, covered: covered.clone(), avoid };
         let (mut disks, copies) = (self.node.homes)
             .ask(table, question, |answer| match answer {
-                Answer::Placement { disks, copies } => Some((disks, copies)),
+                Answer::Placement { disks, copies } => Some(Ok((disks, copies))),
                 // Another node that had the bytes has saved them, so no more copies are needed.
-                Answer::Recorded => Some((Vec::new(), 0)),
+                Answer::Recorded => Some(Ok((Vec::new(), 0))),
+                Answer::OtherBytes(of) if of == digest => Some(Err(other_bytes(table))),
                 _ => None,
             })
-            .await?;
+            .await??;
         self.copies = copies;
         // The answer may be to an earlier question.
         disks.retain(|disk| {

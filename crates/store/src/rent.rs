@@ -22,7 +22,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
 use crate::cache::Part;
-use crate::fetch::{Failures, from_own_disk, recv_manifest};
+use crate::fetch::{Failures, recv_manifest};
 use crate::node::StoreState;
 use crate::outline::Outline;
 use crate::peers::Exchange;
@@ -160,10 +160,10 @@ async fn read_own_copy(
     ranges: &[Range<usize>],
     parts: &mut Vec<Part>,
 ) -> Option<()> {
-    let source = from_own_disk(Source::saved(node, table)).await.ok()?;
+    let source = Source::own(node, table).await.ok()?;
     (source.manifest.len() == len).then_some(())?;
     let ranges = &ranges[parts.len()..];
-    let proven = from_own_disk(source.parts(ranges)).await.ok()?;
+    let proven = source.parts(ranges).await.ok()?;
     parts.extend(ranges.iter().zip(proven).map(|(range, proven)| Part::new(range, &proven)));
     Some(())
 }

@@ -12,11 +12,11 @@ use allback_protocol::tables::Digest;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use crate::arrival;
 use crate::node::StoreState;
 use crate::rent::BATCH_PARTS;
 use crate::source::Source;
 use crate::wire::{Ask, CLIENT_SILENCE, Failure, Refusal, Reply, Request, Wish, busy, recv, send};
+use crate::{arrival, upkeep};
 
 /// Readers take turns, in order, to be sent their chunks. Hundreds of connections that all sent at
 /// once would overrun the link's queue, and the lease would be lost with their packets.
@@ -68,6 +68,7 @@ async fn answer(
     connection: &mut Connection,
     Request { to, table, wish }: Request,
 ) -> Result<(), Failure> {
+    let is_trusted = connection.credential().role.is_trusted();
     let (incoming, outgoing) = connection.split();
     let outcome = match wish {
         _ if !node.owns(to.1) || node.name(to.1) != to => Err(Refusal::WrongNode.into()),
@@ -97,7 +98,13 @@ async fn answer(
             }
             refused => refused.map(|_| Reply::Sending(None)),
         },
-        Wish::Save(save) => arrival::receive(node, table, save, incoming, outgoing).await,
+        Wish::Save(save) => {
+            arrival::receive(node, table, save, is_trusted, incoming, outgoing).await
+        }
+        Wish::Repair(save) => tokio::select! {
+            outcome = arrival::receive(node, table, save, is_trusted, incoming, outgoing) => outcome,
+            error = upkeep::given_up(node) => Err(error.into()),
+        },
     };
     match outcome {
         Ok(reply) => send(outgoing, &encode(&reply)).await,

@@ -9,11 +9,12 @@ use bytes::Bytes;
 use tokio::time::timeout;
 
 use crate::cache::Cached;
-use crate::folder::SavedCopy;
+use crate::folder::{CHUNKS_PER_READ, SavedCopy};
 use crate::manifest::{CHUNK_BYTES, Manifest};
 use crate::node::StoreState;
 use crate::proof::prove_in;
 use crate::unsaved::Unsaved;
+use crate::vetting;
 use crate::wire::{Failure, Refusal};
 
 /// Somewhere on this node that a table's chunks can be read from.
@@ -33,12 +34,19 @@ enum SourceKey {
 /// How long to wait for a chunk that this node is itself fetching: long enough for it to give up
 /// on one silent peer. It also breaks the circle that the trees of two leaders could form.
 const STALL: Duration = Duration::from_millis(2500);
-/// Nothing reads ahead, so a read must be large enough to keep a disk busy.
-const CHUNKS_PER_READ: usize = 8;
 
 impl Source {
+    /// Like [`Source::saved`], for this node's own readers, who have nothing to check it against.
+    pub async fn own(node: &StoreState, table: TableId) -> Result<Source, Failure> {
+        if let Some(unsaved) = node.offers.get(table) {
+            return Source::unsaved(unsaved).await;
+        }
+        vetting::confirm(node, table).await?;
+        Source::saved(node, table).await
+    }
+
     /// This node's saved copy, or the bytes that it is saving.
-    pub async fn saved(node: &StoreState, table: TableId) -> Result<Source, Failure> {
+    async fn saved(node: &StoreState, table: TableId) -> Result<Source, Failure> {
         if let Some(unsaved) = node.offers.get(table) {
             return Source::unsaved(unsaved).await;
         }

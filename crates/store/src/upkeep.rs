@@ -1,11 +1,14 @@
 //! What a node does unasked by its own tasks: obeying homes, auditing and scrubbing.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use allback_protocol::limits::MAX_LISTED;
-use allback_protocol::tables::{Copies, Disk, FromCatalog, ToCatalog};
+use allback_protocol::tables::{Copies, Digest, Disk, FromCatalog, ToCatalog};
 use allback_protocol::{BankId, TableId};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::mpsc;
@@ -14,10 +17,11 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::blocking::start_blocking;
 use crate::copy::Original;
-use crate::drive::HUNG_AFTER;
+use crate::drive::hung;
 use crate::folder::Folder;
 use crate::node::StoreState;
 use crate::patience::Patience;
+use crate::vetting;
 use crate::wire::{Failure, Refusal};
 
 /// Short enough that a free comes within 30 s even if its message and two audits are lost.
@@ -28,18 +32,24 @@ const AUDIT_PAUSE: Duration = Duration::from_millis(20);
 const MAX_REPAIRS: usize = 256;
 /// Longer than a round trip to home and a write to its log.
 const REPEAT_WINDOW: Duration = Duration::from_millis(400);
-/// A disk that has hung for this long is taken to have lost its copies, so that they are made anew.
-/// If it recovers, the next audit reports them again.
-const GIVEN_UP_AFTER: Duration = Duration::from_secs(15);
+/// How often a node probes its disk, and looks for copies to try again.
+const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 const SCRUB_PAUSE: Duration = Duration::from_secs(60);
 /// After each chunk, which makes at most 5 MB a second.
 const SCRUB_REST: Duration = Duration::from_millis(50);
+
+/// A copy that this node is making for a table's home, or has just made.
+struct Repair {
+    to: Disk,
+    is_over: Arc<AtomicBool>,
+    task: AbortOnDropHandle<()>,
+}
 
 pub(crate) async fn obey_homes(
     node: Arc<StoreState>,
     mut orders: mpsc::UnboundedReceiver<FromCatalog>,
 ) {
-    let mut repairs = FxHashMap::<TableId, (Disk, AbortOnDropHandle<()>)>::default();
+    let mut repairs = FxHashMap::<TableId, Repair>::default();
     while let Some(order) = orders.recv().await {
         match order {
             FromCatalog::Answer(table, answer) => node.homes.answer(table, Some(answer)),
@@ -47,25 +57,58 @@ pub(crate) async fn obey_homes(
                 tables.iter().for_each(|table| drop(repairs.remove(table)));
                 free(&node, tables);
             }
-            FromCatalog::Expect(mut tables) => {
-                let Some(folder) = &node.folder else { continue };
-                let is_given_up = is_given_up(folder);
-                tables.retain(|&table| is_given_up || !folder.contains(table));
-                if let Some(first) = tables.first() {
-                    (node.homes.send)(first.home(), ToCatalog::Lost(folder.id, tables));
-                }
+            FromCatalog::Expect(tables) => expect(&node, tables),
+            FromCatalog::Replaced(tables) => {
+                node.folder.clone().into_iter().for_each(|folder| folder.discard(tables.clone()));
             }
-            FromCatalog::Repair(table, disk) => {
-                repairs.retain(|&other, (to, repair)| {
-                    !repair.is_finished() && (other != table || *to == disk)
-                });
+            FromCatalog::Repair(table, to) => {
+                repairs.retain(|_, repair| !repair.task.is_finished());
                 // Home repeats an order until it is answered.
-                if repairs.len() < MAX_REPAIRS && !repairs.contains_key(&table) {
-                    let repair = tokio::spawn(repair(node.clone(), table, disk.clone()));
-                    repairs.insert(table, (disk, AbortOnDropHandle::new(repair)));
+                match repairs.get(&table) {
+                    // A new leader may name another disk, but to begin again would waste what is done.
+                    Some(repair) if !repair.is_over.load(Relaxed) => {
+                        (node.homes.send)(table.home(), ToCatalog::Repairing(table));
+                    }
+                    Some(repair) if repair.to == to => {}
+                    _ if repairs.len() >= MAX_REPAIRS => {}
+                    _ => {
+                        let is_over = Arc::<AtomicBool>::default();
+                        let task = repair(node.clone(), table, to.clone(), is_over.clone());
+                        let task = AbortOnDropHandle::new(tokio::spawn(task));
+                        repairs.insert(table, Repair { to, is_over, task });
+                    }
                 }
             }
         }
+    }
+}
+
+/// Holds the disk against what a home expects of it.
+fn expect(node: &StoreState, tables: Vec<(TableId, Digest)>) {
+    let Some(folder) = node.folder.clone() else { return };
+    let (is_given_up, mut lost, mut unchecked) = (folder.drive.is_given_up(), vec![], vec![]);
+    for (table, digest) in tables {
+        if folder.has_bytes(table) && folder.confirm(table, digest) {
+            unchecked.push(table);
+        }
+        if is_given_up || !folder.contains(table) {
+            lost.push(table);
+        }
+    }
+    report_lost(node, &folder, lost);
+    tokio::spawn(async move {
+        for table in unchecked {
+            // That sets it aside, if it has other bytes.
+            _ = folder.clone().read(table).await;
+        }
+    });
+}
+
+fn report_lost(node: &StoreState, folder: &Folder, mut tables: Vec<TableId>) {
+    tables.sort_unstable_by_key(|table| table.home());
+    let homes = tables.chunk_by(|a, b| a.home() == b.home());
+    for part in homes.flat_map(|tables| tables.chunks(MAX_LISTED)) {
+        (node.homes.send)(part[0].home(), ToCatalog::Lost(folder.id, part.to_vec()));
     }
 }
 
@@ -85,12 +128,15 @@ pub(crate) async fn audit_regularly(node: Arc<StoreState>) {
 /// Tells each home what this node holds of its tables, which catches missed frees and the remains
 /// of half-finished puts.
 pub(crate) async fn audit(node: &StoreState) {
-    let folder = node.folder.as_ref().filter(|folder| !is_given_up(folder));
+    let folder = node.folder.as_ref().filter(|folder| !folder.drive.is_given_up());
+    folder.inspect(|folder| report_lost(node, folder, folder.aside()));
     let saved = folder.map(|folder| folder.tables()).unwrap_or_default();
     let is_saved: FxHashSet<_> = saved.iter().copied().collect();
     let mut homes = BTreeMap::<BankId, Vec<TableId>>::new();
-    let cached = node.cache.tables().into_iter().filter(|table| !is_saved.contains(table));
-    for table in cached.chain(saved) {
+    let remembered = node.folder.iter().flat_map(|folder| folder.remembered());
+    let others = node.cache.tables().into_iter().chain(remembered);
+    let others: FxHashSet<_> = others.filter(|table| !is_saved.contains(table)).collect();
+    for table in others.into_iter().chain(saved) {
         homes.entry(table.home()).or_default().push(table);
     }
     for (home, mut tables) in homes {
@@ -106,18 +152,25 @@ pub(crate) async fn audit(node: &StoreState) {
     }
 }
 
-/// Warns for as long as the disk hangs, whether or not anything waits for it.
+/// Warns for as long as the disk hangs or fails, whether or not anything waits for it.
 pub(crate) async fn watch_disk(node: Arc<StoreState>) {
     let Some(folder) = &node.folder else { return };
     let (dir, mut reminder) = (folder.root().display(), None::<Patience>);
     loop {
-        sleep(HUNG_AFTER / 2).await;
-        match folder.drive.hung_for() {
-            Some(time) if reminder.as_mut().is_none_or(Patience::wears_thin) => {
+        sleep(WATCH_INTERVAL).await;
+        let trouble = match folder.drive.hung_for() {
+            Some(time) => Some(format!("has hung for {time:.0?}, and takes no new copies")),
+            None => {
+                let probed = folder.clone();
+                let error = folder.drive.read(move || probed.probe()).await.err();
+                folder.drive.note_probe(error.is_some());
+                error.map(|error| format!("is failing: {error}"))
+            }
+        };
+        match trouble {
+            Some(trouble) if reminder.as_mut().is_none_or(Patience::wears_thin) => {
                 reminder.get_or_insert_with(Patience::new);
-                tracing::warn!(
-                    "the disk of {dir} has hung for {time:.0?}, and takes no new copies"
-                );
+                tracing::warn!("the disk of {dir} {trouble}");
             }
             None if reminder.take().is_some() => tracing::info!("the disk of {dir} answers again"),
             _ => {}
@@ -125,8 +178,32 @@ pub(crate) async fn watch_disk(node: Arc<StoreState>) {
     }
 }
 
-fn is_given_up(folder: &Folder) -> bool {
-    folder.drive.hung_for().is_some_and(|time| time >= GIVEN_UP_AFTER)
+/// Returns once this node's disk is given up.
+pub(crate) async fn given_up(node: &StoreState) -> io::Error {
+    while !node.folder.as_ref().is_some_and(|folder| folder.drive.is_given_up()) {
+        sleep(WATCH_INTERVAL).await;
+    }
+    hung()
+}
+
+/// Reads again what could not be read. The next audit reports the copies that have come back.
+pub(crate) async fn try_again(node: Arc<StoreState>) {
+    let Some(folder) = &node.folder else { return };
+    let copies = async {
+        loop {
+            sleep(WATCH_INTERVAL).await;
+            for table in folder.take_due() {
+                _ = folder.verify(table).await;
+            }
+        }
+    };
+    let packs = async {
+        loop {
+            sleep(AUDIT_PERIOD).await;
+            folder.packs.scan_again().await;
+        }
+    };
+    tokio::join!(copies, packs);
 }
 
 /// Slowly reads every saved copy, so that damage is found while the other copies are still sound.
@@ -163,9 +240,10 @@ fn free(node: &StoreState, tables: Vec<TableId>) {
     }
 }
 
-async fn repair(node: Arc<StoreState>, table: TableId, to: Disk) {
+async fn repair(node: Arc<StoreState>, table: TableId, to: Disk, is_over: Arc<AtomicBool>) {
     let attempt = async {
         let folder = node.folder.clone().ok_or(Refusal::NoCopy)?;
+        vetting::confirm(&node, table).await?;
         let original = Arc::new(Original::Saved(folder.read(table).await?));
         let digest = original.manifest().digest(table);
         original.copy_to(node.clone(), to.clone(), table, Arc::default(), None).await?;
@@ -175,6 +253,7 @@ async fn repair(node: Arc<StoreState>, table: TableId, to: Disk) {
         tracing::debug!("cannot copy table {table} to {}: {failure}", to.address);
         ToCatalog::RepairFailed(table, to.id)
     });
+    is_over.store(true, Relaxed);
     (node.homes.send)(table.home(), outcome);
     // A repeat of the order may be on its way, and must not start the copy again.
     sleep(REPEAT_WINDOW).await;

@@ -52,6 +52,8 @@ pub(crate) enum Wish {
         /// Whether all of its chunks are to follow.
         is_whole: bool,
     },
+    /// A save that is given up once the disk is, since home can then name another.
+    Repair(Save),
 }
 
 /// Begins one of the streams that bring the chunks of a new copy.
@@ -100,6 +102,8 @@ pub(crate) enum Refusal {
     NoCopy,
     #[error("{1}")]
     Disk(Trouble, String),
+    #[error("the table's home does not vouch for these bytes")]
+    OtherBytes,
 }
 
 /// Why a transfer failed. Another peer, or another attempt, may do better.
@@ -184,7 +188,7 @@ impl Wish {
             }
             Wish::Get { digest, .. } => digest.len,
             Wish::Parts { ranges, .. } => ranges.len().saturating_mul(CHUNK_BYTES) as u64,
-            Wish::Save(save) => save.manifest.len(),
+            Wish::Save(save) | Wish::Repair(save) => save.manifest.len(),
             Wish::Unsaved { .. } => 0,
         }
     }

@@ -7,6 +7,7 @@ use allback_protocol::limits::{MAX_COMMIT_BYTES, MAX_LISTED};
 use allback_protocol::link::{LinkId, Time};
 use allback_protocol::message::{FromBank, ToBank};
 use allback_protocol::pace::Pace;
+use allback_protocol::tables::{Copies, ToCatalog};
 use allback_protocol::task::Label;
 use allback_protocol::{AccountId, WorkerId};
 use allback_sched::tuning::{COMMIT_COST, DELIVERY_BURST, MAX_COMMIT_INTERVAL};
@@ -113,6 +114,12 @@ impl Leader {
                 self.save_rate = (u64::from(last) * u64::from(rate)).isqrt() as u32;
             }
             ToBank::Usage(usage) => attendance.usage = usage,
+            // A client holds a table that is not saved yet only if it is that table's putter.
+            ToBank::ForCatalog {
+                message: ToCatalog::Place { table, .. } | ToCatalog::Saved(Copies { table, .. }),
+                ..
+            } if !state.links.role(link).is_trusted() && !identity.handles.contains_key(&table) => {
+            }
             ToBank::ForCatalog { home, message } => {
                 self.pass_to_catalog(state, worker, home, message, now)
             }

@@ -24,6 +24,8 @@ pub(super) struct PackIndex {
     packs: BTreeMap<PackId, PackFile>,
     /// For each pack, offsets at which there is room to give back.
     garbage: BTreeMap<PackId, BTreeSet<u64>>,
+    /// The packs that may have records which are not known yet, so that their gaps are no garbage.
+    unread: BTreeSet<PackId>,
     /// The pack that takes the next batch. One that an earlier process wrote never does.
     open: Option<PackId>,
     /// The pack that is taking a batch, and must not be deleted even if it seems empty.
@@ -46,10 +48,21 @@ const BYTES_PER_HOLE: u64 = 32 << 10;
 
 impl PackIndex {
     /// Learns of a pack that an earlier process wrote. They must come in ascending order.
-    pub fn adopt(&mut self, pack: PackId, len: u64) {
-        self.packs
-            .insert(pack, PackFile { len: len.next_multiple_of(BLOCK), ..PackFile::default() });
+    pub fn adopt(&mut self, pack: PackId) {
+        self.packs.insert(pack, PackFile::default());
+        self.unread.insert(pack);
         self.next = pack + 1;
+    }
+
+    /// Notes that all of such a pack has been read, and where it has `garbage`.
+    pub fn note_read(&mut self, pack: PackId, len: u64, garbage: Vec<u64>) {
+        self.pack(pack).len = len.next_multiple_of(BLOCK);
+        self.unread.remove(&pack);
+        garbage.into_iter().for_each(|offset| self.note_garbage(pack, offset));
+    }
+
+    pub fn unread(&self) -> Vec<PackId> {
+        self.unread.iter().copied().collect()
     }
 
     /// Forgets a pack that has been deleted.
@@ -69,13 +82,8 @@ impl PackIndex {
         self.saved_bytes
     }
 
-    /// How much has been written to a pack.
-    pub fn len_of(&self, pack: PackId) -> u64 {
-        self.packs[&pack].len
-    }
-
     pub fn packs_with_garbage(&self) -> Vec<PackId> {
-        self.garbage.keys().copied().collect()
+        self.garbage.keys().copied().filter(|pack| !self.unread.contains(pack)).collect()
     }
 
     pub fn holds(&self, at: Location) -> bool {
@@ -103,13 +111,10 @@ impl PackIndex {
         is_sparse.then(|| self.tables.shrink_to_fit()).is_some()
     }
 
-    /// Forgets the copies that ended in a part of a pack which is no longer there.
-    pub fn lose(&mut self, pack: PackId, part: Range<u64>) {
-        let records = self.pack(pack).records.range(..part.end).rev().map(|(_, record)| *record);
-        for record in Vec::from_iter(records.take_while(|it| it.copy().end > part.start)) {
-            tracing::warn!("dropping the copy of table {}: its pack is cut short", record.table);
-            self.remove(record.table);
-        }
+    /// The tables whose copies do not end within the first `len` bytes of a pack.
+    pub fn beyond(&self, pack: PackId, len: u64) -> Vec<TableId> {
+        let records = self.packs.get(&pack).into_iter().flat_map(|it| it.records.values().rev());
+        records.take_while(|it| it.copy().end > len).map(|it| it.table).collect()
     }
 
     pub fn note_garbage(&mut self, pack: PackId, offset: u64) {

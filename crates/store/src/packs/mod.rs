@@ -24,7 +24,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::sleep;
 
 use crate::drive::{Drive, TURNS, check_room};
-use crate::pack::{self, BLOCK, PackRecord, is_damage, unless_damaged};
+use crate::pack::{self, BLOCK, PackRecord};
 pub(crate) use index::Location;
 use index::{PACK_BYTES, PackId, PackIndex};
 
@@ -65,36 +65,58 @@ impl Packs {
             let name = entry?.file_name();
             ids.extend(name.to_str().and_then(|it| it.strip_prefix("pack-")?.parse::<u64>().ok()));
         }
-        let mut index = PackIndex::default();
-        for pack in ids {
-            let Some(file) = unless_damaged(File::open(path(folder, pack)))? else {
-                index.adopt(pack, 0);
-                index.note_garbage(pack, 0);
-                continue;
-            };
-            // The last run may have died between writing a batch and syncing it.
-            file.sync_data()?;
-            let pack::PackContents { records, mut garbage, len } = pack::scan(&file)?;
-            index.adopt(pack, len);
-            garbage.extend(records.is_empty().then_some(0));
-            for record in records {
-                // It was being moved, or replaced, when the last run ended.
-                if index.find(record.table).is_some() && !record.is_sound(&file)? {
-                    garbage.push(record.offset);
-                } else {
-                    index.insert(Location { pack, record });
-                }
-            }
-            garbage.into_iter().for_each(|offset| index.note_garbage(pack, offset));
-        }
-        Ok(Packs {
+        let packs = Packs {
             folder: folder.into(),
             drive,
-            index: Mutex::new(index),
+            index: Mutex::default(),
             waiting: Mutex::default(),
             writing: Arc::default(),
             has_garbage: Notify::new(),
-        })
+        };
+        for pack in ids {
+            packs.index.lock().adopt(pack);
+            if let Err(error) = packs.take_in(pack, true) {
+                let path = path(folder, pack);
+                tracing::warn!(
+                    "cannot read all of {}, and will try again: {error}",
+                    path.display()
+                );
+            }
+        }
+        Ok(packs)
+    }
+
+    /// Tries again to read the packs that could not be read to their ends.
+    pub async fn scan_again(self: &Arc<Self>) {
+        let unread = self.index.lock().unread();
+        for pack in unread {
+            let packs = self.clone();
+            _ = self.drive.delete(move || packs.take_in(pack, false)).await;
+        }
+    }
+
+    /// Learns what a pack of an earlier process holds. Until all of it has been read, none is deleted.
+    fn take_in(&self, pack: PackId, is_starting: bool) -> io::Result<()> {
+        let file = File::open(path(&self.folder, pack))?;
+        // The last run may have died between writing a batch and syncing it.
+        file.sync_data()?;
+        let pack::PackContents { records, mut garbage, len, error } = pack::scan(&file)?;
+        garbage.extend(records.is_empty().then_some(0));
+        // Otherwise a sector that is bad for good would bring its freed neighbours back again and again.
+        for record in records.into_iter().filter(|_| is_starting || error.is_none()) {
+            let at = Location { pack, record };
+            // It was being moved, or replaced, when the last run ended.
+            let is_newest = || is_starting && record.is_sound(&file).unwrap_or(false);
+            match self.find(record.table) {
+                Some(known) if known == at => {}
+                Some(_) if !is_newest() => garbage.push(record.offset),
+                _ => self.index.lock().insert(at),
+            }
+        }
+        error.map_or(Ok(()), Err)?;
+        self.index.lock().note_read(pack, len, garbage);
+        self.has_garbage.notify_one();
+        Ok(())
     }
 
     pub fn find(&self, table: TableId) -> Option<Location> {
@@ -127,17 +149,13 @@ impl Packs {
         self.has_garbage.notify_one();
     }
 
-    /// Forgets a copy that could not be read, if it is damaged and has not just been moved or freed.
-    pub fn judge(&self, at: Location, error: &io::Error) {
-        let mut index = self.index.lock();
-        if is_damage(error) && index.holds(at) {
-            tracing::warn!("dropping the damaged copy of table {}: {error}", at.record.table);
-            index.remove(at.record.table);
-            self.has_garbage.notify_one();
-        }
+    /// The tables whose copies should lie beyond what is left of the pack of `at`. This blocks.
+    pub fn cut_off(&self, at: Location) -> Vec<TableId> {
+        let len = fs::metadata(path(&self.folder, at.pack)).map_or(0, |file| file.len());
+        self.index.lock().beyond(at.pack, len)
     }
 
-    /// Gives back the room of freed and damaged copies, for as long as the store runs.
+    /// Gives back the room of freed and replaced copies, for as long as the store runs.
     pub async fn reclaim_for_ever(self: Arc<Self>) {
         loop {
             let packs = self.index.lock().packs_with_garbage();
@@ -245,8 +263,8 @@ impl Packs {
         let (path, start) = (path(&self.folder, pack), records[0].offset);
         let file = match start {
             0 => File::create_new(path)?,
-            _ => match unless_damaged(File::options().write(true).open(path))? {
-                Some(file) if file.metadata()?.len() == start => file,
+            _ => match File::options().write(true).open(path) {
+                Ok(file) if file.metadata()?.len() == start => file,
                 _ => return Ok(false),
             },
         };
@@ -293,10 +311,9 @@ impl Packs {
         let packs = self.clone();
         let read = move || {
             let file = File::open(path(&packs.folder, pack))?;
-            let read = |record: PackRecord| {
-                let at = Location { pack, record };
-                Some((at, record.read(&file).inspect_err(|error| packs.judge(at, error)).ok()?))
-            };
+            // One that cannot be read stays where it is, for the scrub to find.
+            let read =
+                |record: PackRecord| Some((Location { pack, record }, record.read(&file).ok()?));
             io::Result::Ok(Vec::from_iter(records.into_iter().filter_map(read)))
         };
         let copies = self.drive.delete(read).await?.into_iter();
@@ -334,15 +351,8 @@ impl Packs {
         for holes in holes.chunks(HOLES_PER_CALL).map(<[_]>::to_vec) {
             let packs = self.clone();
             let punch = move || {
-                let known = packs.index.lock().len_of(pack);
-                let file = match File::options().write(true).open(path(&packs.folder, pack)) {
-                    Err(error) if error.kind() == ErrorKind::NotFound => None,
-                    file => Some(file?),
-                };
-                // One read that fails is enough to find all that a cut or deleted pack has lost.
-                let len = file.as_ref().map_or(Ok(0), |it| it.metadata().map(|it| it.len()))?;
-                packs.index.lock().lose(pack, len..known);
-                file.map_or(Ok(()), |it| holes.into_iter().try_for_each(|h| pack::punch(&it, h)))
+                let file = File::options().write(true).open(path(&packs.folder, pack))?;
+                holes.into_iter().try_for_each(|hole| pack::punch(&file, hole))
             };
             self.drive.delete(punch).await?;
         }

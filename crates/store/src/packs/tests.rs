@@ -212,6 +212,24 @@ async fn no_copy_is_confirmed_into_a_pack_that_was_deleted_or_cut_short() {
     }
 }
 
+#[tokio::test]
+async fn a_pack_that_cannot_be_read_at_a_start_is_kept_and_read_later() {
+    // The first cannot be opened, and the second cannot be synced.
+    for stand_in in ["/nowhere", "/proc/self/mem"] {
+        let mut disk = Disk::new(100);
+        disk.save(0..3).await;
+        let real = disk.dir.path().join("real");
+        fs::rename(disk.pack(0), &real).unwrap();
+        std::os::unix::fs::symlink(stand_in, disk.pack(0)).unwrap();
+        disk.restart();
+        fs::rename(real, disk.pack(0)).unwrap();
+        assert_eq!(disk.packs.index.lock().packs_with_garbage(), []);
+        disk.packs.scan_again().await;
+        disk.reclaim().await;
+        disk.expect(0..3);
+    }
+}
+
 /// `cargo test --release -p allback-store --lib -- --ignored --nocapture`
 #[tokio::test]
 #[ignore = "a measurement"]

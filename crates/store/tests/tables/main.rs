@@ -8,6 +8,7 @@ mod cluster;
 mod copies;
 mod faults;
 mod fetching;
+mod keeping;
 mod partners;
 mod relay;
 mod saving;
