@@ -23,7 +23,7 @@ suspected each of these, and a story then showed it:
 applied after that, and the sender heard so before it sent anything, the leader waited for ever for a batch that it had. Holding batches
 back made that likely. The count now belongs to the other bank, and not to a link.
 
-**What remains.** A bank that joined during the lost history, and that no other has heard of, is not asked. It halts the rolled-back bank
-only once it reaches it.
+**What remains.** A bank that joined during the lost history, and that no other has heard of, is not asked. It halted the rolled-back bank
+only once it reached it, and [now does so by way of any other](forgotten-newcomer.md).
 
 **Regression tests.** The six stories in `sim/tests/doubt.rs`. Each fails under a patch in `sim/planted/stories`.

@@ -4,6 +4,7 @@
 //! witness. For all that the restarted bank knows, it gave its tasks to the witness and forgot it.
 //! The patches in `sim/planted/stories` take the cures out again.
 
+use allback_protocol::task::Place;
 use allback_sim::{Fault, Machine, Mission, Shape, Step, World, ms};
 
 const HOME: u16 = 0;
@@ -101,6 +102,47 @@ fn no_bank_vouches_while_a_batch_of_the_lost_history_is_in_its_log() {
         let has_halted = world.leader(RESTARTED).is_none();
         assert_ne!(has_halted, was_vouched_for.get(), "seed {seed}");
     }
+}
+
+#[test]
+fn a_first_bank_that_forgot_a_newcomer_halts_before_another_passes_on_the_newcomers_credit() {
+    const NEWCOMER: u16 = 2;
+    let (banks, workers) = (vec![1, 1, 1], vec![Some(1), Some(NEWCOMER)]);
+    let shape = Shape { banks, workers, keepers: 0, first_workers: 0, ..Shape::default() };
+    let mut world = World::new(Shape { first_banks: 2, note_units: u32::MAX, ..shape });
+    let (home, other, newcomer) = (0, 1, 2);
+    let child = world.task([Step::Work(ms(1500))]);
+    // It is too large to be lent, so its share goes with it.
+    let spawn =
+        Step::Spawn { child, place: Place::Away(0), priority: 0, tables: 0, padding: 100_000 };
+    let root = world.task([Step::Work(ms(8000)), spawn]);
+    world.submit(Mission::new(root));
+    world.run(ms(1000));
+    [home, other].into_iter().for_each(|replica| world.inject(Fault::Backup(replica)));
+
+    // A bank joins, and takes the task.
+    world.inject(Fault::Start(newcomer));
+    world.inject(Fault::Start(world.worker(1)));
+    world.run_until(|world| world.report().runs == 1);
+
+    // The other two forget it and vouch for each other, and the same task starts again.
+    [home, other].into_iter().for_each(|replica| world.inject(Fault::RollBack(replica)));
+    world.inject(Fault::Kill(world.client(0)));
+    let (cut_off, rest) = (1 << newcomer | 1 << world.worker(1), 1 << home | 1 << other);
+    world.inject(Fault::CutSets(cut_off, rest));
+    world.inject(Fault::CutSets(rest, cut_off));
+    [home, other].into_iter().for_each(|replica| world.inject(Fault::Start(replica)));
+    world.run(ms(3000));
+    world.inject(Fault::Start(world.worker(0)));
+    world.run_until(|world| world.report().runs == 2);
+    world.run(ms(1000));
+
+    // The newcomer never reaches the first bank, but its credit would, by way of the child.
+    world.inject(Fault::Reconnect);
+    world.inject(Fault::CutSets(cut_off, 1 << home));
+    world.inject(Fault::CutSets(1 << home, cut_off));
+    world.run(ms(6500));
+    assert_eq!((world.report().done, world.leader(HOME)), (0, None));
 }
 
 fn three_banks(seed: u64, seats: usize) -> World {

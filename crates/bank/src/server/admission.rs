@@ -55,6 +55,9 @@ impl Leader {
                     return state.links.dismiss(link, &FromBank::TurnedAway(reason));
                 }
             },
+            Caller::Bank { info, .. } if hello.cluster.is_some() => {
+                self.hear_of_member(bank, info.clone())
+            }
             Caller::Bank { info, .. } if info.id != bank.id && bank.directory.is_news(info) => {
                 self.proposals.push(&Command::Learn(info.clone()));
             }

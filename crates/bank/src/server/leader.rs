@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use allback_catalog::Placer;
 use allback_protocol::link::Time;
+use allback_protocol::message::BankInfo;
 use allback_protocol::pace::Pace;
 use allback_protocol::tables::Disk;
 use allback_protocol::{BankId, WorkerId};
@@ -22,6 +23,7 @@ use super::planner::Planner;
 use super::proposals::Proposals;
 use super::readers::Readers;
 use super::stalls::Stalls;
+use crate::Bank;
 use crate::command::Command;
 
 pub(super) struct Leader {
@@ -84,6 +86,19 @@ impl Leader {
     /// Whether batches are held back, both ways.
     pub fn doubts(&self) -> bool {
         self.doubted_roll_call.is_some()
+    }
+
+    /// Takes word of a bank that has been admitted to the cluster.
+    ///
+    /// The first bank has admitted them all, so it has been rolled back if this one is strange to it. No
+    /// witness need have known of that bank, and it may hold credit that is here again too.
+    pub fn hear_of_member(&mut self, bank: &Bank, info: BankInfo) {
+        let is_listed = bank.directory.get(info.id).is_some_and(|it| it.info.nonce == info.nonce);
+        if bank.id == BankId::FIRST && !is_listed && bank.removal(info.id).is_none() {
+            self.halt_for_amnesia(&format!("it forgot that bank {} joined", info.id));
+        } else if info.id != bank.id && bank.directory.is_news(&info) {
+            self.proposals.push(&Command::Learn(info));
+        }
     }
 
     pub fn halt_for_amnesia(&mut self, proof: &str) {

@@ -12,6 +12,7 @@ use super::feed::Cursor;
 use super::links::Links;
 use crate::Bank;
 use crate::bank::channel::Channel;
+use crate::bank::directory::Directory;
 
 /// No more is sent in a lane while this much is unacknowledged.
 pub(super) const WINDOW_BYTES: usize = 4 << 20;
@@ -135,7 +136,18 @@ impl Peer {
         }
     }
 
-    pub fn send_batches(&mut self, channel: &Channel, now: Time) {
+    /// Tells it which banks there are, unless it has been told that on this link.
+    pub fn tell_directory(&mut self, directory: &Directory, now: Time) {
+        if self.told_directory.replace(directory.version) != Some(directory.version) {
+            self.dialer.send(&ToBank::Membership(directory.membership().clone()), now);
+            self.dialer.send(&ToBank::Directory(directory.infos()), now);
+        }
+    }
+
+    /// The directory goes first, so that no credit comes from a bank of which the receiver has not
+    /// heard, even by way of others.
+    pub fn send_batches(&mut self, directory: &Directory, channel: &Channel, now: Time) {
+        self.tell_directory(directory, now);
         let Some(outgoing) = &mut self.outgoing else { return };
         for ((progress, outbox), lane) in outgoing.iter_mut().zip(channel.outboxes()).zip(Lane::ALL)
         {

@@ -58,10 +58,7 @@ impl Leader {
             ToBank::Summaries(mut summaries) => self.grant_wishes(state, &mut summaries),
             ToBank::Directory(banks) => {
                 peer.knows = Some(banks.iter().map(|info| info.id).collect());
-                let news = |info: &_| state.bank.directory.is_news(info);
-                for info in banks.into_iter().filter(news).filter(|info| info.id != state.bank.id) {
-                    self.proposals.push(&Command::Learn(info));
-                }
+                banks.into_iter().for_each(|info| self.hear_of_member(&state.bank, info));
             }
             ToBank::Hosts(hosts) => self.planner.hear(from, hosts, now),
             ToBank::LeadOn(host) => state.successors.choose(&host, now),
@@ -107,7 +104,7 @@ impl Leader {
                 let channel = bank.channels.get(id);
                 peer.handle_received(channel, batches);
                 if let Some(channel) = channel.filter(|_| !doubts && !bank.epochs.shuts_out(id)) {
-                    peer.send_batches(channel, now);
+                    peer.send_batches(&bank.directory, channel, now);
                     // Only a trim makes room for what is queued, so it must not wait for the tick.
                     if channel.has_queued() {
                         self.proposals.push(&Command::Trim { to: id, batches });
@@ -135,7 +132,7 @@ impl Leader {
         for (id, peer) in &mut self.peers {
             let Some(channel) = state.bank.channels.get(*id) else { continue };
             if !state.bank.epochs.shuts_out(*id) {
-                peer.send_batches(channel, now);
+                peer.send_batches(&state.bank.directory, channel, now);
             }
             if peer.incoming.as_ref().is_some_and(|incoming| incoming.unacked_bytes >= ACK_BYTES) {
                 let received = state.bank.channels.received(*id);
@@ -172,10 +169,7 @@ impl Leader {
             {
                 self.proposals.push(&Command::Route { bank: id, reachable, open });
             }
-            if peer.told_directory.replace(bank.directory.version) != Some(bank.directory.version) {
-                peer.dialer.send(&ToBank::Membership(bank.directory.membership().clone()), now);
-                peer.dialer.send(&ToBank::Directory(bank.directory.infos()), now);
-            }
+            peer.tell_directory(&bank.directory, now);
         }
     }
 
