@@ -84,7 +84,8 @@ class Client(Tables):
         """Starts a job with `task` as its first task. When this returns, the job is saved.
 
         Repeating it is harmless: while a job of this name exists, you get that job, or `Refused`
-        if it began with a different task.
+        if it began with a different task. Tables are compared by their bytes and by what they
+        contain, so a program that starts again may put its own anew.
         """
         first = self._call(task, args, kwargs)
         return Job(self._native, self._native.submit(name, first, False), name)

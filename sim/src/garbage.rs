@@ -67,6 +67,7 @@ pub fn pester_server(script: &[u8]) -> u64 {
             type_name,
             kind: Kind(0),
             tables: tables.into(),
+            likeness: None,
             payload,
             keeps_lemmas: true,
         }

@@ -112,6 +112,7 @@ impl Placer {
             | ToCatalog::Saved(Copies { table, .. })
             | ToCatalog::Locate(table)
             | ToCatalog::Find(table)
+            | ToCatalog::Describe(table)
             | ToCatalog::References(table)
             | ToCatalog::Contents { table, .. }
                 if catalog.is_orphan(table) =>
@@ -157,10 +158,10 @@ impl Placer {
                     self.locate(from, table, record, passes_on, now);
                 }
             }
-            // The server answers this itself if it can, since only the bank has the list.
-            ToCatalog::References(table) | ToCatalog::Contents { table, .. } => {
-                _ = self.look_up(from, table, catalog)
-            }
+            // The server answers these itself if it can, since only the bank has the list.
+            ToCatalog::Describe(table)
+            | ToCatalog::References(table)
+            | ToCatalog::Contents { table, .. } => _ = self.look_up(from, table, catalog),
             ToCatalog::Audit { saved, cached } => self.audit(from, saved, cached, catalog, now),
             ToCatalog::RepairFailed(table, to) => self.repairs.fail(table, to),
             ToCatalog::Repairing(table) => self.repairs.prolong(table, from, now),

@@ -6,7 +6,7 @@ use std::time::Instant;
 use allback_catalog::{Action, Catalog, Change, Placer};
 use allback_protocol::link::Time;
 use allback_protocol::tables::{
-    Answer, Copies, Digest, Disk, DiskId, FromCatalog, ToCatalog, Trouble,
+    Answer, Copies, Digest, Disk, DiskId, FromCatalog, Likeness, ToCatalog, Trouble,
 };
 use allback_protocol::{BankId, TableId, WorkerId};
 
@@ -43,7 +43,10 @@ impl Bank {
 
     fn save(&mut self, table: TableId, len: u64, disks: [u64; 3]) {
         self.catalog.open(table);
-        let (digest, disks) = (Digest { len, checksum: [0; 32] }, disks.map(DiskId).into());
+        let (digest, disks) = (
+            Digest { len, checksum: [0; 32], likeness: Likeness([0; 16]) },
+            disks.map(DiskId).into(),
+        );
         self.catalog.apply(Change::Saved(Copies { table, digest, disks }));
     }
 
@@ -126,7 +129,7 @@ fn copies_go_to_other_banks_only_for_want_of_domains() {
 fn a_put_is_recorded_only_once_its_change_is_applied() {
     let mut bank = Bank::new();
     bank.catalog.open(table(0));
-    let digest = Digest { len: 9, checksum: [0; 32] };
+    let digest = Digest { len: 9, checksum: [0; 32], likeness: Likeness([0; 16]) };
     let copies = Copies { table: table(0), digest, disks: vec![DiskId(1)] };
     let change = Change::Saved(copies.clone());
     for _ in 0..2 {

@@ -10,7 +10,7 @@ use crate::membership::Order;
 use crate::nesting::Extent;
 use crate::status::TakeBacks;
 use crate::summary::QueueSummary;
-use crate::tables::Copies;
+use crate::tables::{Copies, Likeness};
 pub use crate::task::Report;
 use crate::task::{Kind, Output, Place, Spawn, TableIds};
 use crate::{AccountId, BankId, JobId, TableId, TaskId};
@@ -164,6 +164,9 @@ pub enum Request {
         kind: Kind,
         /// The tables that the task refers to.
         tables: TableIds,
+        /// That of those tables, with all that they contain. A client that has started again has put them
+        /// anew. Without it, only the very same tables make the same job.
+        likeness: Option<Likeness>,
         /// The task, encoded.
         payload: Vec<u8>,
         /// Whether its shared goals that finish are kept until it is deleted.

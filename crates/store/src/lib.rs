@@ -29,6 +29,7 @@ mod fetch;
 mod folder;
 mod given;
 mod home;
+mod likeness;
 mod manifest;
 mod movers;
 mod nested;

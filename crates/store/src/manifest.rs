@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use allback_protocol::TableId;
-use allback_protocol::tables::Digest;
+use allback_protocol::tables::{Digest, Likeness};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -33,10 +33,14 @@ impl Manifest {
     }
 
     pub fn digest(&self, table: TableId) -> Digest {
-        let mut hasher = blake3::Hasher::new();
-        hasher.update(&table.home().0.to_le_bytes()).update(&table.serial().to_le_bytes());
-        hasher.update(&self.len.to_le_bytes()).update(self.hashes.as_flattened());
-        Digest { len: self.len, checksum: hasher.finalize().into() }
+        let hash = |hasher: &mut blake3::Hasher| {
+            hasher.update(&self.len.to_le_bytes()).update(self.hashes.as_flattened());
+            hasher.finalize().into()
+        };
+        let mut with_id = blake3::Hasher::new();
+        with_id.update(&table.home().0.to_le_bytes()).update(&table.serial().to_le_bytes());
+        let likeness = Likeness::of(hash(&mut blake3::Hasher::new()));
+        Digest { len: self.len, checksum: hash(&mut with_id), likeness }
     }
 
     pub fn len(&self) -> u64 {

@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 use crate::{Store, StoreError};
 
 /// How many questions, or reads, are under way at once.
-const AT_ONCE: usize = 64;
+pub(crate) const AT_ONCE: usize = 64;
 
 /// One table of a nested structure.
 #[derive(Clone, Debug)]
@@ -28,8 +28,8 @@ pub struct Nested {
 
 /// What is known of a structure so far.
 #[derive(Default)]
-struct Shape {
-    tables: Vec<(TableId, Extent, Vec<usize>)>,
+pub(crate) struct Shape {
+    pub tables: Vec<(TableId, Extent, Vec<usize>)>,
     positions: FxHashMap<TableId, usize>,
     /// Those that contain something, and may not have been listed.
     unlisted: VecDeque<usize>,
@@ -43,8 +43,19 @@ impl Store {
         table: TableId,
         extent: Extent,
     ) -> Result<Vec<Nested>, StoreError> {
-        let (mut shape, mut asks) = (Shape::default(), FuturesUnordered::new());
+        let mut shape = Shape::default();
         shape.position(table, extent);
+        self.explore(&mut shape).await?;
+        let read = async |(table, Extent { len, .. }, references)| {
+            let bytes = self.read_once(table, len).await?;
+            Ok(Nested { bytes, references })
+        };
+        stream::iter(shape.tables).map(read).buffered(AT_ONCE).try_collect().await
+    }
+
+    /// Adds all that the tables in `shape` contain.
+    pub(crate) async fn explore(&self, shape: &mut Shape) -> Result<(), StoreError> {
+        let mut asks = FuturesUnordered::new();
         loop {
             while asks.len() < AT_ONCE
                 && let Some(table) = shape.next_unlisted()
@@ -56,19 +67,14 @@ impl Store {
                     |answer| if let Answer::Contents(all) = answer { Some(all) } else { None };
                 asks.push(self.ask_home(table, ToCatalog::Contents { table, ahead }, pick));
             }
-            let Some(listings) = asks.try_next().await? else { break };
+            let Some(listings) = asks.try_next().await? else { return Ok(()) };
             listings.into_iter().for_each(|(table, listing)| shape.list(table, listing));
         }
-        let read = async |(table, Extent { len, .. }, references)| {
-            let bytes = self.read_once(table, len).await?;
-            Ok(Nested { bytes, references })
-        };
-        stream::iter(shape.tables).map(read).buffered(AT_ONCE).try_collect().await
     }
 }
 
 impl Shape {
-    fn position(&mut self, table: TableId, extent: Extent) -> usize {
+    pub fn position(&mut self, table: TableId, extent: Extent) -> usize {
         *self.positions.entry(table).or_insert_with(|| {
             self.unlisted.extend((extent.nesting > 0).then_some(self.tables.len()));
             self.tables.push((table, extent, Vec::new()));

@@ -150,6 +150,8 @@ impl Identity {
             type_name: "task".into(),
             kind: kind_of(mission.root),
             tables: tables.iter().map(|table| table.handle.table()).collect(),
+            // Its tables have no bytes, so they are all alike.
+            likeness: Some(Default::default()),
             payload: codec::encode(&mission.root).into(),
             keeps_lemmas: self.search_of(mission.root).is_some(),
         };

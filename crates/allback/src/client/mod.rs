@@ -87,7 +87,8 @@ impl Client {
     /// Starts a job with `task` as its first task. When this returns, the job is saved.
     ///
     /// Repeating it is harmless: while a job of this name exists, you get that job, or an error if
-    /// it began with a different task.
+    /// it began with a different task. Tables are compared by their bytes and by what they contain, so
+    /// a program that starts again may put its own anew.
     pub fn submit<T: Task>(&self, name: &str, task: &T) -> Result<Job, Error> {
         self.submit_task(name, task, false)
     }
@@ -251,12 +252,14 @@ impl Client {
         check_name(name).and(check_name(type_name))?;
         let (type_name, payload) = (type_name.into(), payload.into());
         let ids = tables.iter().map(Handle::table).collect();
+        let likeness = if tables.is_empty() { None } else { self.identity()?.likeness(&tables)? };
         match self.request(
             Request::Submit {
                 name: name.into(),
                 type_name,
                 kind,
                 tables: ids,
+                likeness,
                 payload,
                 keeps_lemmas,
             },

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use allback_catalog::Catalog;
 use allback_credit::{Ledger, Share};
 use allback_protocol::nesting::{Extent, Listing};
 use allback_protocol::tables::{Answer, MAX_LISTED_REFERENCES, ToCatalog};
@@ -40,8 +41,13 @@ pub(crate) struct Cleanup {
 impl Containers {
     /// Says what a table contains, if that is the question and is kept here. It never changes, so even a
     /// deposed leader may tell.
-    pub fn answer(&self, question: &ToCatalog) -> Option<(TableId, Answer)> {
+    pub fn answer(&self, question: &ToCatalog, catalog: &Catalog) -> Option<(TableId, Answer)> {
         match *question {
+            ToCatalog::Describe(table) => {
+                let likeness = catalog.get(table)?.digest?.likeness;
+                let is_container = self.get(table).is_some_and(|it| !it.references.is_empty());
+                Some((table, Answer::Description { likeness, is_container }))
+            }
             ToCatalog::References(table) => {
                 let contents = self.get(table)?;
                 let is_short = contents.references.len() <= MAX_LISTED_REFERENCES;

@@ -11,6 +11,7 @@ use allback_protocol::limits::{
     JOB_ALLOWANCE_BYTES, Limit, MAX_COUNTERS, MAX_PAYLOAD_BYTES, MAX_RUNNING_JOBS,
 };
 use allback_protocol::status::{EventKind, JobStatus, SharedTally, Verdict};
+use allback_protocol::tables::Likeness;
 use allback_protocol::task::{Counters, Kind, Tally};
 use allback_protocol::{JobId, TableId};
 use serde::{Deserialize, Serialize};
@@ -52,11 +53,14 @@ pub(crate) struct Job {
 }
 
 /// Enough to tell a repeated submission from a different one.
-#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(super) struct FirstTask {
     pub type_name: String,
     pub kind: Kind,
     pub payload: Vec<u8>,
+    /// The payload has only their sizes. They may have been freed by the time of a repeat.
+    pub tables: Vec<TableId>,
+    pub likeness: Option<Likeness>,
     pub keeps_lemmas: bool,
 }
 
@@ -66,6 +70,15 @@ enum Phase {
     /// Its tasks are being dropped. Even this verdict waits until all the credit is back.
     Ending(Verdict),
     Over(Verdict),
+}
+
+impl FirstTask {
+    fn is_repeated_by(&self, other: &FirstTask) -> bool {
+        let FirstTask { type_name, kind, payload, tables, likeness, keeps_lemmas } = other;
+        (&self.type_name, self.kind, &self.payload) == (type_name, *kind, payload)
+            && self.keeps_lemmas == *keeps_lemmas
+            && (self.tables == *tables || likeness.is_some() && self.likeness == *likeness)
+    }
 }
 
 impl Job {
@@ -113,7 +126,8 @@ impl Job {
 
     fn bytes(&self) -> usize {
         let names = 2 * self.name.len() + self.first_task.type_name.len();
-        size_of::<Job>() + names + self.first_task.payload.len() + self.grown_bytes()
+        let task = self.first_task.payload.len() + size_of_val(&self.first_task.tables[..]);
+        size_of::<Job>() + names + task + self.grown_bytes()
     }
 
     /// What its tasks have added to it.
@@ -209,18 +223,19 @@ impl Jobs {
             .ok_or(Refusal::NoSuchTable)
     }
 
-    /// Whether a job whose first task has so many `tables` may be submitted. If it has been, gives its id.
+    /// Whether a job may be submitted. If it has been, gives its id.
     pub(super) fn admit(
         &self,
         name: &str,
         first_task: &FirstTask,
-        tables: usize,
         rules: &Rules,
     ) -> Result<Option<JobId>, Refusal> {
         match self.named(name) {
-            Some(id) if self.by_id[&id].first_task == *first_task => Ok(Some(id)),
+            Some(id) if self.by_id[&id].first_task.is_repeated_by(first_task) => Ok(Some(id)),
             Some(_) => Err(Refusal::NameTaken),
-            None if first_task.payload.len().max(10 * tables) > MAX_PAYLOAD_BYTES => {
+            None if first_task.payload.len().max(10 * first_task.tables.len())
+                > MAX_PAYLOAD_BYTES =>
+            {
                 Err(Refusal::Oversized)
             }
             None if self.bytes > rules.jobs_bytes => Err(Refusal::OverLimit(Limit::AllJobs)),
@@ -330,6 +345,8 @@ mod tests {
             type_name: String::new(),
             kind: Kind(0),
             payload: vec![payload],
+            tables: Vec::new(),
+            likeness: None,
             keeps_lemmas: false,
         }
     }
@@ -343,10 +360,23 @@ mod tests {
     #[test]
     fn a_repeated_submission_is_the_same_job_and_a_different_one_is_refused() {
         let (jobs, id) = one_job();
-        let admit = |name, payload| jobs.admit(name, &first_task(payload), 0, &Rules::default());
+        let admit = |name, payload| jobs.admit(name, &first_task(payload), &Rules::default());
         assert_eq!(admit("job", 1), Ok(Some(id)));
         assert_eq!(admit("job", 2), Err(Refusal::NameTaken));
         assert_eq!(admit("other", 1), Ok(None));
+    }
+
+    #[test]
+    fn a_repeat_has_the_same_tables_or_tables_that_are_alike() {
+        let task = |serial, likeness: Option<u8>| FirstTask {
+            tables: vec![TableId::new(BankId::FIRST, serial)],
+            likeness: likeness.map(|byte| Likeness([byte; 16])),
+            ..first_task(1)
+        };
+        assert!(task(1, Some(1)).is_repeated_by(&task(2, Some(1))));
+        assert!(task(1, Some(1)).is_repeated_by(&task(1, None)));
+        assert!(!task(1, Some(1)).is_repeated_by(&task(2, Some(2))));
+        assert!(!task(1, None).is_repeated_by(&task(2, None)));
     }
 
     #[test]

@@ -1,20 +1,20 @@
 //! Lemmas: the shared goals that have finished, with their results.
 //!
 //! A lemma never changes, so it need not stay in memory. A job's lemmas are a log in the order in which
-//! they finished, whose full pages are blobs, and an [index](super::index) says where each key's is.
+//! they finished, whose full pages are [parts](super::parts) of blobs, and an [index](super::index) says where each key's is.
 //! Only a share of each table that they refer to is always in memory.
 
 use std::collections::BTreeMap;
 
 use allback_credit::{Ledger, Share};
-use allback_protocol::blob::BlobId;
 use allback_protocol::goal::{GoalKey, Lemma};
-use allback_protocol::limits::{LEMMA_TABLE_BYTES, MIN_BLOB_BYTES};
+use allback_protocol::limits::{LEMMA_TABLE_BYTES, MAX_LEMMA_BYTES};
 use allback_protocol::{JobId, TableId, codec};
 use serde::{Deserialize, Serialize};
 
 use super::blobs::Blobs;
 use super::index::Index;
+use super::parts::{PartId, Parts};
 use super::results::Results;
 use super::sizes::MemorySize;
 use crate::Rules;
@@ -25,13 +25,15 @@ const INDEX_BYTES: usize = 26;
 const OPEN_PAGES: usize = 10;
 /// A job is modest if so many of its size would be within the limit.
 const MODEST_JOBS: usize = 4000;
+/// Lemmas that are within their limit take up to half of the mappings that Linux allows.
+const MOST_BLOBS: usize = 32 << 10;
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Lemmas {
     logs: BTreeMap<JobId, LemmaLog>,
     /// Gives the number of a lemma's page in the upper half, and where it begins there in the lower.
     index: Index<u64>,
-    blobs: Blobs,
+    parts: Parts,
     /// The size of the pages that are in no blob yet.
     open_bytes: usize,
     /// What all logs count against their limit.
@@ -42,11 +44,19 @@ pub(crate) struct Lemmas {
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct LemmaLog {
     /// Each with the number of the first lemma after it.
-    pages: Vec<(BlobId, u64)>,
+    pages: Vec<(PartId, u64)>,
     #[serde(with = "serde_bytes")]
     open_page: Vec<u8>,
     disk_bytes: usize,
     tables: BTreeMap<TableId, Share>,
+}
+
+impl Default for Lemmas {
+    fn default() -> Lemmas {
+        let (logs, index, open_bytes, disk_bytes, lookups) = Default::default();
+        let parts = Parts::merged_below(MAX_LEMMA_BYTES / MOST_BLOBS);
+        Lemmas { logs, index, parts, open_bytes, disk_bytes, lookups }
+    }
 }
 
 impl Lemmas {
@@ -55,10 +65,10 @@ impl Lemmas {
     }
 
     pub fn get(&self, job: JobId, key: GoalKey) -> Option<Lemma> {
-        let (place, log) = (self.index.get(job, key, &self.blobs)?, &self.logs[&job]);
+        let (place, log) = (self.index.get(job, key, &self.parts)?, &self.logs[&job]);
         let start = place as u32 as usize;
         let (lemma, _) = match log.pages.get((place >> 32) as usize) {
-            Some(&(page, _)) => self.blobs.consult(page).decode_at(start),
+            Some(&(page, _)) => self.parts.consult(page).decode_at(start),
             None => codec::decode_first(&log.open_page[start..]).expect("it was encoded here"),
         };
         Some(lemma)
@@ -74,7 +84,7 @@ impl Lemmas {
         let Some(log) = self.logs.get(&job) else { return read(&mut std::iter::empty()) };
         let at = log.pages.partition_point(|&(_, end)| end <= from);
         let first = log.pages[..at].last().map_or(0, |&(_, end)| end);
-        let page = log.pages.get(at).map(|&(id, _)| self.blobs.consult(id).read_all());
+        let page = log.pages.get(at).map(|&(id, _)| self.parts.consult(id).read_all());
         let lemmas = codec::decode_each(page.as_deref().unwrap_or(&log.open_page));
         read(&mut lemmas.skip((from - first) as usize).map(|it| it.expect("it was encoded here")))
     }
@@ -106,7 +116,7 @@ impl Lemmas {
         key: GoalKey,
         ledger: &mut Ledger,
     ) -> Option<(Results, bool)> {
-        self.lookups += u64::from(self.blobs.bytes() > 0);
+        self.lookups += u64::from(self.parts.blobs.bytes() > 0);
         let Lemma { results, is_provisional, .. } = self.get(job, key)?;
         let tables = results.iter().flat_map(|output| &output.tables);
         let mut split = |table| ledger.split(self.share_of(job, table).expect("it was kept"));
@@ -125,7 +135,7 @@ impl Lemmas {
 
     /// Moves some of what is in memory into blobs.
     pub(super) fn tidy(&mut self, rules: &Rules) {
-        self.index.tidy(rules.run_keys as usize, &mut self.blobs);
+        self.index.tidy(rules.run_keys as usize, &mut self.parts);
         let full = rules.run_keys as usize * INDEX_BYTES;
         while self.open_bytes >= full
             && let Some((&job, log)) =
@@ -133,28 +143,32 @@ impl Lemmas {
             && (log.open_page.len() >= full || self.open_bytes >= OPEN_PAGES * full)
         {
             let page = std::mem::take(&mut log.open_page);
-            let counted = page.len().max(MIN_BLOB_BYTES.min(full));
             self.open_bytes -= page.len();
-            self.disk_bytes += counted;
-            log.disk_bytes += counted;
-            log.pages.push((self.blobs.add(page), self.index.len_of(job)));
+            self.disk_bytes += page.len();
+            log.disk_bytes += page.len();
+            log.pages.push((self.parts.add(page), self.index.len_of(job)));
         }
     }
 
     /// Gives the shares of the job's lemmas.
     pub(super) fn forget(&mut self, job: JobId) -> impl Iterator<Item = Share> + use<> {
         let log = self.logs.remove(&job).unwrap_or_default();
-        self.index.forget(job, &mut self.blobs);
-        log.pages.into_iter().for_each(|(page, _)| self.blobs.remove(page));
+        self.index.forget(job, &mut self.parts);
+        log.pages.into_iter().for_each(|(page, _)| self.parts.remove(page));
         self.open_bytes -= log.open_page.len();
         self.disk_bytes -= log.disk_bytes;
         log.tables.into_values()
     }
 
+    /// Whether all jobs together have too many.
+    pub(super) fn is_full(&self, rules: &Rules) -> bool {
+        self.disk_bytes > rules.lemma_bytes
+    }
+
     /// Whether the job has too many. A modest job is never failed for what others have taken.
     pub(super) fn is_over_limit(&self, job: JobId, rules: &Rules) -> bool {
         let is_large = |log: &LemmaLog| log.disk_bytes > rules.lemma_bytes / MODEST_JOBS;
-        self.disk_bytes > rules.lemma_bytes && self.logs.get(&job).is_some_and(is_large)
+        self.is_full(rules) && self.logs.get(&job).is_some_and(is_large)
     }
 
     /// What the shares of the job's lemmas count in memory.
@@ -171,11 +185,11 @@ impl Lemmas {
     }
 
     pub(super) fn blobs(&self) -> &Blobs {
-        &self.blobs
+        &self.parts.blobs
     }
 
     pub(super) fn blobs_mut(&mut self) -> &mut Blobs {
-        &mut self.blobs
+        &mut self.parts.blobs
     }
 
     pub(super) fn remembered(&self) -> usize {
@@ -211,5 +225,34 @@ fn lemmas_are_found_and_listed_wherever_they_are_and_leave_nothing_behind() {
     }
     assert_eq!(lemmas.read(job(0), COUNT / 2, |rest| rest.count()), 0);
     (0..2).for_each(|n| _ = lemmas.forget(job(n)));
-    assert_eq!((lemmas.remembered(), lemmas.blobs.bytes()), (0, 0));
+    assert_eq!((lemmas.remembered(), lemmas.blobs().bytes()), (0, 0));
+}
+
+#[test]
+fn very_many_small_jobs_keep_their_lemmas_in_few_blobs() {
+    use allback_protocol::BankId;
+    use allback_protocol::task::Output;
+
+    const JOBS: u64 = 3000;
+    let (mut lemmas, mut ledger) = (Lemmas::default(), Ledger::new(BankId::FIRST, 64));
+    let rules = Rules { run_keys: 20, ..Rules::default() };
+    let (job, key) = (|n| JobId::new(BankId::FIRST, n), |n: u64| GoalKey::of(&n.to_le_bytes()));
+    let payload = |n: u64| format!("{n:500}").into_bytes();
+    for n in 0..JOBS {
+        let output = Output { tables: Default::default(), payload: payload(n), bound: None };
+        lemmas.add(job(n), key(n), (Results::new(vec![output], Vec::new()), false), &mut ledger);
+        lemmas.tidy(&rules);
+    }
+    let blobs = lemmas.blobs().all();
+    assert!(blobs.len() < 100, "each of {} blobs takes a mapping", blobs.len());
+
+    let mut restored: Lemmas = codec::decode(&codec::encode(&lemmas)).unwrap();
+    restored.blobs_mut().attach(blobs).unwrap();
+    for n in 0..JOBS {
+        let listed = restored.read(job(n), 0, |rest| Vec::from_iter(rest));
+        assert_eq!(listed.len(), 1);
+        assert_eq!(restored.get(job(n), key(n)).unwrap().results[0].payload, payload(n));
+        _ = restored.forget(job(n));
+    }
+    assert_eq!((restored.remembered(), restored.blobs().bytes()), (0, 0));
 }

@@ -73,7 +73,15 @@ impl Story {
 
 fn submission(name: usize) -> Request {
     let (name, (type_name, tables, payload)) = (name.to_string(), Default::default());
-    Request::Submit { name, type_name, kind: KIND, tables, payload, keeps_lemmas: false }
+    Request::Submit {
+        name,
+        type_name,
+        kind: KIND,
+        tables,
+        likeness: None,
+        payload,
+        keeps_lemmas: false,
+    }
 }
 
 fn output(bytes: usize) -> Output {

@@ -58,13 +58,11 @@ impl Bank {
                 Ok(Reply::Ok)
             }
             _ if self.id != BankId::FIRST => Err(Refusal::NotFirstBank),
-            Request::Submit { name, type_name, kind, tables, payload, keeps_lemmas } => self
-                .submit(
-                    worker,
-                    name,
-                    FirstTask { type_name, kind, payload, keeps_lemmas },
-                    &tables,
-                ),
+            Request::Submit { name, type_name, kind, tables, likeness, payload, keeps_lemmas } => {
+                let tables = tables.to_vec();
+                let task = FirstTask { type_name, kind, payload, tables, likeness, keeps_lemmas };
+                self.submit(worker, name, task)
+            }
             Request::Cancel(job) => {
                 self.jobs.get(job).ok_or(Refusal::NoSuchJob)?;
                 self.end_early(job, Verdict::Cancelled);
@@ -102,10 +100,14 @@ impl Bank {
         client: WorkerId,
         name: String,
         first_task: FirstTask,
-        tables: &[TableId],
     ) -> Result<Reply, Refusal> {
-        if let Some(id) = self.jobs.admit(&name, &first_task, tables.len(), &self.rules)? {
+        let tables = &first_task.tables;
+        if let Some(id) = self.jobs.admit(&name, &first_task, &self.rules)? {
             return Ok(Reply::Job(id));
+        }
+        // A modest job is never failed for its lemmas, so those that are kept could grow without end.
+        if first_task.keeps_lemmas && self.lemmas.is_full(&self.rules) {
+            return Err(Refusal::OverLimit(Limit::Lemmas));
         }
         if !tables.iter().all(|it| self.identities.committing(client).handles.contains_key(it)) {
             return Err(Refusal::NoSuchTable);

@@ -38,7 +38,15 @@ fn ask(bank: &mut Bank, request: Request) -> Reply {
 
 fn submit(bank: &mut Bank, name: &str) -> JobId {
     let (name, (type_name, tables, payload, keeps_lemmas)) = (name.into(), Default::default());
-    let request = Request::Submit { name, type_name, kind: KIND, tables, payload, keeps_lemmas };
+    let request = Request::Submit {
+        name,
+        type_name,
+        kind: KIND,
+        tables,
+        likeness: None,
+        payload,
+        keeps_lemmas,
+    };
     let Reply::Job(job) = ask(bank, request) else { panic!("it was refused") };
     job
 }

@@ -53,7 +53,7 @@ impl Leader {
         now: Time,
     ) {
         let home = state.bank.directory.successor(home);
-        if let Some((table, answer)) = state.bank.contents.answer(&message) {
+        if let Some((table, answer)) = state.bank.contents.answer(&message, &state.bank.catalog) {
             self.pass_to_worker(state, from, FromCatalog::Answer(table, answer), now);
         } else if home == state.bank.id {
             self.placer.handle_message(from, message, &state.bank.catalog, now);

@@ -6,7 +6,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use allback::status::EventKind;
-use allback::{Client, Context, Place, TableRef, Task, TaskError};
+use allback::{Client, Context, Error, Place, Refusal, TableRef, Task, TaskError};
 use serde::{Deserialize, Serialize};
 
 use crate::harness::*;
@@ -392,4 +392,39 @@ fn a_cleanup_survives_its_worker_and_leader_and_a_failing_one_is_reported() {
         })
     });
     up.expect_no_tables(&client);
+}
+
+#[test]
+fn a_name_is_taken_by_what_the_first_tasks_tables_hold_and_not_by_their_ids() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, TWO_BANKS);
+    let (first, restarted) = (up.client(), up.client());
+    let submit = |client: &Client, name, table| {
+        let task = Do::All(vec![Do::Keep(Some(table)), Do::Keep(None)]);
+        match client.submit(name, &task) {
+            Err(Error::Refused(Refusal::NameTaken)) => None,
+            job => Some(done(&job.unwrap()).id),
+        }
+    };
+    let plain = |client: &Client, bytes: [u8; 3]| client.put(bytes.to_vec()).unwrap();
+    let nested = |client: &Client, bytes| {
+        let inner = [plain(client, [0; 3]), plain(client, bytes)];
+        let middle = client.put_with(vec![1], &inner).unwrap();
+        client.put_with(vec![2], &[middle, inner[0].clone()]).unwrap()
+    };
+    let kinds: [(_, &dyn Fn(&Client, _) -> _); 2] = [("plain", &plain), ("nested", &nested)];
+    for (name, put) in kinds {
+        let job = submit(&first, name, put(&first, [1, 2, 3])).unwrap();
+        assert_eq!(submit(&restarted, name, put(&restarted, [1, 2, 4])), None, "{name}");
+        assert_eq!(submit(&restarted, name, put(&restarted, [1, 2, 3])), Some(job), "{name}");
+    }
+
+    // Tables that tasks have put, at both banks, are alike too.
+    let [one, other] = ["one", "other"].map(|name| {
+        let job = first.submit(name, &Link::chain(200, true)).unwrap();
+        done(&job);
+        job.results::<Option<TableRef>>().next().unwrap().unwrap().unwrap()
+    });
+    let job = submit(&first, "chain", one).unwrap();
+    assert_eq!(submit(&first, "chain", other), Some(job));
 }

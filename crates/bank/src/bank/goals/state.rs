@@ -12,6 +12,7 @@ use crate::Rules;
 use crate::bank::blobs::Blobs;
 use crate::bank::cancelled::Cancelled;
 use crate::bank::index::Index;
+use crate::bank::parts::Parts;
 use crate::bank::sizes::SizesByJob;
 use crate::bank::task::Task;
 
@@ -27,8 +28,8 @@ pub(in crate::bank) struct Goals {
     owners: BTreeMap<JobId, Vec<BankId>>,
     waiting: Waiting,
     seen_keys: Index<()>,
-    /// The older seen keys.
-    blobs: Blobs,
+    /// The older seen keys. Only running jobs have any, so those need not share blobs.
+    runs: Parts,
     /// The owners that are swamped with goals to look up, job by job. This bank may be one.
     swamped: BTreeSet<(JobId, BankId)>,
     /// How many keys one entry looks up, if the leader has found its disk too slow for the usual number.
@@ -108,7 +109,7 @@ impl Goals {
         let goals = self.waiting.take(job, most);
         let keys: Vec<_> = goals.iter().flatten().map(|&(key, _)| key).collect();
         self.lookups += keys.len() as u64;
-        let are_new = self.seen_keys.insert(job, &keys, &self.blobs);
+        let are_new = self.seen_keys.insert(job, &keys, &self.runs);
         goals.into_iter().flatten().map(|(_, task)| task).zip(are_new)
     }
 
@@ -129,12 +130,12 @@ impl Goals {
 
     /// Moves some seen keys into blobs, or from larger blobs into more.
     pub fn tidy(&mut self, rules: &Rules) {
-        self.seen_keys.tidy(rules.run_keys as usize, &mut self.blobs);
+        self.seen_keys.tidy(rules.run_keys as usize, &mut self.runs);
     }
 
     /// The job's account has closed, so none of its goals can come any more. Says whether it had any.
     pub fn forget(&mut self, job: JobId) -> bool {
-        self.seen_keys.forget(job, &mut self.blobs);
+        self.seen_keys.forget(job, &mut self.runs);
         self.owners.remove(&job).is_some()
     }
 
@@ -143,11 +144,11 @@ impl Goals {
     }
 
     pub fn blobs(&self) -> &Blobs {
-        &self.blobs
+        &self.runs.blobs
     }
 
     pub fn blobs_mut(&mut self) -> &mut Blobs {
-        &mut self.blobs
+        &mut self.runs.blobs
     }
 
     pub fn waiting(&self) -> impl Iterator<Item = &Task> {

@@ -29,9 +29,11 @@ fn start(bank: &mut Bank, name: &str) -> Task {
         type_name: name.into(),
         kind: Kind(0),
         payload: Vec::new(),
+        tables: Vec::new(),
+        likeness: None,
         keeps_lemmas: false,
     };
-    bank.submit(CLIENT, name.into(), first, &[]).unwrap();
+    bank.submit(CLIENT, name.into(), first).unwrap();
     let job = bank.jobs.named(name).unwrap();
     bank.queues.iter_mut().find_map(|tasks| tasks.pop_next_of(job)).unwrap()
 }

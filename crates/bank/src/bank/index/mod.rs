@@ -10,13 +10,12 @@ mod run;
 use std::collections::{BTreeMap, BTreeSet};
 
 use allback_protocol::JobId;
-use allback_protocol::blob::{Blob, BlobId};
 use allback_protocol::goal::GoalKey;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use self::run::{KeyRun, Value};
-use super::blobs::Blobs;
+use super::parts::{Part, PartId, Parts};
 
 const BITS_PER_LEVEL: u32 = 2;
 const FAN_OUT: usize = 1 << BITS_PER_LEVEL;
@@ -40,7 +39,7 @@ pub(super) struct Index<V> {
 struct Trie<V> {
     recent: FxHashMap<GoalKey, V>,
     /// The runs of each node that has any, oldest first.
-    runs: FxHashMap<TrieNode, Vec<BlobId>>,
+    runs: FxHashMap<TrieNode, Vec<PartId>>,
     /// The nodes that have enough runs to be split.
     full: BTreeSet<TrieNode>,
     /// The level of the deepest node.
@@ -57,9 +56,9 @@ struct TrieNode {
 
 impl Index<()> {
     /// Notes keys as seen, and says of each in turn whether it is new.
-    pub fn insert(&mut self, job: JobId, keys: &[GoalKey], blobs: &Blobs) -> Vec<bool> {
+    pub fn insert(&mut self, job: JobId, keys: &[GoalKey], parts: &Parts) -> Vec<bool> {
         let trie = self.by_job.entry(job).or_default();
-        let are_in_runs = trie.find_in_runs(keys, blobs);
+        let are_in_runs = trie.find_in_runs(keys, parts);
         let is_new =
             |(&key, is_in_run): (_, bool)| !is_in_run && trie.recent.insert(key, ()).is_none();
         let are_new: Vec<_> = keys.iter().zip(are_in_runs).map(is_new).collect();
@@ -86,30 +85,30 @@ impl<V: Value> Index<V> {
         (trie.len, self.len, self.recent) = (trie.len + 1, self.len + 1, self.recent + 1);
     }
 
-    pub fn get(&self, job: JobId, key: GoalKey, blobs: &Blobs) -> Option<V> {
+    pub fn get(&self, job: JobId, key: GoalKey, parts: &Parts) -> Option<V> {
         let trie = self.by_job.get(&job)?;
         let in_node = |node: TrieNode| {
             let mut runs = trie.runs.get(&node)?.iter();
-            runs.find_map(|&run| node.run(blobs.consult(run)).get(key))
+            runs.find_map(|&run| node.run(parts.consult(run)).get(key))
         };
         let in_runs = || (0..=trie.depth).find_map(|level| in_node(TrieNode::of(key, level)));
         trie.recent.get(&key).copied().or_else(in_runs)
     }
 
     /// Moves recent keys into runs of `run_keys`, or else splits about one node of such runs.
-    pub fn tidy(&mut self, run_keys: usize, blobs: &mut Blobs) {
+    pub fn tidy(&mut self, run_keys: usize, parts: &mut Parts) {
         let mut moved = 0;
         while self.recent >= run_keys
             && let Some(largest) = self.by_job.values_mut().max_by_key(|trie| trie.recent.len())
             && (largest.recent.len() >= run_keys || self.recent >= RECENT_RUNS * run_keys)
         {
-            let keys = largest.make_run(blobs);
+            let keys = largest.make_run(parts);
             (self.recent, moved) = (self.recent - keys, moved + keys);
             self.to_split += LEVELS * keys;
         }
         while self.to_split > if moved < run_keys { 0 } else { 2 * LEVELS * run_keys } {
             let neediest = self.by_job.values_mut().max_by_key(|trie| trie.full.len());
-            match neediest.and_then(|trie| trie.split(run_keys, blobs)) {
+            match neediest.and_then(|trie| trie.split(run_keys, parts)) {
                 Some(keys) => {
                     (self.to_split, moved) = (self.to_split.saturating_sub(keys), moved + keys)
                 }
@@ -118,16 +117,16 @@ impl<V: Value> Index<V> {
         }
     }
 
-    pub fn forget(&mut self, job: JobId, blobs: &mut Blobs) {
+    pub fn forget(&mut self, job: JobId, parts: &mut Parts) {
         let Some(trie) = self.by_job.remove(&job) else { return };
         (self.len, self.recent) = (self.len - trie.len, self.recent - trie.recent.len());
-        trie.runs.into_values().flatten().for_each(|run| blobs.remove(run));
+        trie.runs.into_values().flatten().for_each(|run| parts.remove(run));
     }
 }
 
 impl<V: Value> Trie<V> {
     /// Looks level by level, from the root, so that a key that came lately touches no old blob.
-    fn find_in_runs(&self, keys: &[GoalKey], blobs: &Blobs) -> Vec<bool> {
+    fn find_in_runs(&self, keys: &[GoalKey], parts: &Parts) -> Vec<bool> {
         let mut are_found = vec![false; keys.len()];
         let mut sought: Vec<_> = (0..keys.len()).collect();
         sought.retain(|&at| !self.recent.contains_key(&keys[at]));
@@ -140,7 +139,7 @@ impl<V: Value> Trie<V> {
                 let keys: Vec<_> = group.iter().map(|&at| keys[at]).collect();
                 let mut are_here = vec![false; keys.len()];
                 for &run in runs {
-                    node.run::<V>(blobs.consult(run)).find(&keys, &mut are_here);
+                    node.run::<V>(parts.consult(run)).find(&keys, &mut are_here);
                 }
                 group.iter().zip(are_here).for_each(|(&at, is_here)| are_found[at] = is_here);
             }
@@ -150,22 +149,22 @@ impl<V: Value> Trie<V> {
     }
 
     /// Says how many keys it has moved.
-    fn make_run(&mut self, blobs: &mut Blobs) -> usize {
+    fn make_run(&mut self, parts: &mut Parts) -> usize {
         let mut keys: Vec<_> = std::mem::take(&mut self.recent).into_iter().collect();
         keys.sort_unstable_by_key(|&(key, _)| key);
-        self.add_run(0, &keys, blobs);
+        self.add_run(0, &keys, parts);
         keys.len()
     }
 
     /// Splits the highest full node, which is the one that most lookups pass. Says how many keys it
     /// has moved.
-    fn split(&mut self, run_keys: usize, blobs: &mut Blobs) -> Option<usize> {
+    fn split(&mut self, run_keys: usize, parts: &mut Parts) -> Option<usize> {
         let node = self.full.pop_first()?;
         let runs = self.runs.get_mut(&node).expect("it is full");
         let mut keys = Vec::new();
         for run in runs.drain(..FAN_OUT) {
-            keys.extend(node.run::<V>(blobs.consult(run)).entries());
-            blobs.remove(run);
+            keys.extend(node.run::<V>(parts.consult(run)).entries());
+            parts.remove(run);
         }
         match runs.len() {
             0 => _ = self.runs.remove(&node),
@@ -177,15 +176,15 @@ impl<V: Value> Trie<V> {
         // Runs that were made small, among many jobs, grow first. Each takes a file and a mapping.
         let level = node.level + u32::from(keys.len() >= 2 * run_keys);
         for keys in keys.chunk_by(|a, b| TrieNode::of(a.0, level) == TrieNode::of(b.0, level)) {
-            self.add_run(level, keys, blobs);
+            self.add_run(level, keys, parts);
         }
         Some(keys.len())
     }
 
-    fn add_run(&mut self, level: u32, sorted: &[(GoalKey, V)], blobs: &mut Blobs) {
+    fn add_run(&mut self, level: u32, sorted: &[(GoalKey, V)], parts: &mut Parts) {
         let node = TrieNode::of(sorted[0].0, level);
         let runs = self.runs.entry(node).or_default();
-        runs.push(blobs.add(KeyRun::encode(sorted, node.bits())));
+        runs.push(parts.add(KeyRun::encode(sorted, node.bits())));
         if runs.len() >= FAN_OUT {
             self.full.insert(node);
         }
@@ -202,8 +201,8 @@ impl TrieNode {
         self.level * BITS_PER_LEVEL
     }
 
-    fn run<V: Value>(self, blob: &Blob) -> KeyRun<'_, V> {
-        KeyRun::new(blob, self.bits())
+    fn run<V: Value>(self, part: Part<'_>) -> KeyRun<'_, V> {
+        KeyRun::new(part, self.bits())
     }
 }
 
@@ -222,7 +221,7 @@ mod tests {
     #[test]
     fn seen_keys_agree_with_a_plain_set_and_leave_nothing_behind() {
         for run_keys in [2, 7, 64, 1000] {
-            let (mut seen_keys, mut blobs) = (Index::default(), Blobs::default());
+            let (mut seen_keys, mut parts) = (Index::default(), Parts::default());
             let (mut rng, mut plain) = (fastrand::Rng::with_seed(run_keys as u64), HashSet::new());
             let jobs = [0, 1].map(|serial| JobId::new(BankId::FIRST, serial));
             for _ in 0..40_000 {
@@ -231,41 +230,41 @@ mod tests {
                     (0..rng.usize(1..=run_keys.min(9))).map(|_| key(rng.u64(..60_000))).collect();
                 keys.push(keys[0]);
                 let are_new: Vec<_> = keys.iter().map(|&key| plain.insert((job, key))).collect();
-                assert_eq!(seen_keys.insert(job, &keys, &blobs), are_new);
-                seen_keys.tidy(run_keys, &mut blobs);
+                assert_eq!(seen_keys.insert(job, &keys, &parts), are_new);
+                seen_keys.tidy(run_keys, &mut parts);
             }
             assert!(seen_keys.len() == plain.len() as u64 && seen_keys.recent < 2 * run_keys);
             let runs = seen_keys.by_job.values().flat_map(|trie| trie.runs.values());
             assert!(runs.map(Vec::len).max().unwrap() <= 3 * FAN_OUT, "splits keep up");
-            jobs.into_iter().for_each(|job| seen_keys.forget(job, &mut blobs));
-            assert_eq!((seen_keys.len(), seen_keys.recent, blobs.bytes()), (0, 0, 0));
+            jobs.into_iter().for_each(|job| seen_keys.forget(job, &mut parts));
+            assert_eq!((seen_keys.len(), seen_keys.recent, parts.blobs.bytes()), (0, 0, 0));
         }
     }
 
     #[test]
     fn many_jobs_at_once_take_neither_much_memory_nor_many_blobs() {
         const RUN_KEYS: usize = 500;
-        let (mut seen_keys, mut blobs) = (Index::default(), Blobs::default());
+        let (mut seen_keys, mut parts) = (Index::default(), Parts::default());
         for n in 0..400_000_u64 {
             let job = JobId::new(BankId::FIRST, n % 100);
-            assert_eq!(seen_keys.insert(job, &[key(n)], &blobs), [true]);
+            assert_eq!(seen_keys.insert(job, &[key(n)], &parts), [true]);
             if n % 80 == 0 {
-                seen_keys.tidy(RUN_KEYS, &mut blobs);
+                seen_keys.tidy(RUN_KEYS, &mut parts);
                 assert!(seen_keys.recent < RECENT_RUNS * RUN_KEYS);
             }
         }
-        assert!(blobs.all().len() < 4 * 400_000 / RUN_KEYS, "{}", blobs.all().len());
+        assert!(parts.blobs.all().len() < 4 * 400_000 / RUN_KEYS, "{}", parts.blobs.all().len());
     }
 
     #[test]
     fn keys_that_differ_in_any_one_bit_are_different() {
-        let (mut seen_keys, mut blobs) = (Index::default(), Blobs::default());
+        let (mut seen_keys, mut parts) = (Index::default(), Parts::default());
         let job = JobId::new(BankId::FIRST, 0);
         for is_new in [true, false] {
             for bit in 0..128 {
                 let key = GoalKey::from_bytes(&(1_u128 << bit).to_le_bytes());
-                assert_eq!(seen_keys.insert(job, &[key], &blobs), [is_new]);
-                seen_keys.tidy(5, &mut blobs);
+                assert_eq!(seen_keys.insert(job, &[key], &parts), [is_new]);
+                seen_keys.tidy(5, &mut parts);
             }
         }
     }

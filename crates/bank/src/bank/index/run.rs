@@ -6,8 +6,9 @@
 use std::cmp::Ordering;
 use std::marker::PhantomData;
 
-use allback_protocol::blob::Blob;
 use allback_protocol::goal::GoalKey;
+
+use crate::bank::parts::Part;
 
 const KEY_BYTES: usize = 16;
 const WORD_BYTES: usize = 8;
@@ -41,7 +42,7 @@ impl Value for u64 {
 
 pub(super) struct KeyRun<'a, V> {
     /// The keys, then their values, then the filter.
-    blob: &'a Blob,
+    part: Part<'a>,
     keys: usize,
     words: usize,
     /// How many leading bits all of its keys have in common.
@@ -67,14 +68,14 @@ impl<'a, V: Value> KeyRun<'a, V> {
     }
 
     #[inline]
-    pub fn new(blob: &'a Blob, shared_bits: u32) -> Self {
-        let words = blob.size().div_ceil(WORD_BYTES + KEYS_PER_WORD * Self::ENTRY_BYTES);
-        let keys = (blob.size() - words * WORD_BYTES) / Self::ENTRY_BYTES;
-        KeyRun { blob, keys, words, shared_bits, value: PhantomData }
+    pub fn new(part: Part<'a>, shared_bits: u32) -> Self {
+        let words = part.size().div_ceil(WORD_BYTES + KEYS_PER_WORD * Self::ENTRY_BYTES);
+        let keys = (part.size() - words * WORD_BYTES) / Self::ENTRY_BYTES;
+        KeyRun { part, keys, words, shared_bits, value: PhantomData }
     }
 
     pub fn entries(&self) -> impl Iterator<Item = (GoalKey, V)> {
-        let bytes = self.blob.read_all();
+        let bytes = self.part.read_all();
         (0..self.keys).map(move |at| {
             let key = GoalKey::from_bytes(&bytes.as_chunks().0[at]);
             (key, V::read(&bytes[self.value_start(at)..]))
@@ -84,7 +85,7 @@ impl<'a, V: Value> KeyRun<'a, V> {
     pub fn get(&self, key: GoalKey) -> Option<V> {
         let at = self.may_have(key).then(|| self.search(key, self.expected(key)))??;
         let start = self.value_start(at);
-        Some(V::read(&self.blob.read(start..start + V::BYTES)))
+        Some(V::read(&self.part.read(start..start + V::BYTES)))
     }
 
     /// Sets `is_found` for those of the `keys` that are here.
@@ -97,7 +98,7 @@ impl<'a, V: Value> KeyRun<'a, V> {
     #[inline]
     fn may_have(&self, key: GoalKey) -> bool {
         let word = scale(key, self.shared_bits, self.words);
-        let word = self.blob.read_array(self.keys * Self::ENTRY_BYTES + word * WORD_BYTES);
+        let word = self.part.read_array(self.keys * Self::ENTRY_BYTES + word * WORD_BYTES);
         u64::from_le_bytes(word) & filter_bits(key) == filter_bits(key)
     }
 
@@ -115,7 +116,7 @@ impl<'a, V: Value> KeyRun<'a, V> {
         let (mut start, mut end) = (0, self.keys as isize);
         while start < end {
             let at = guess.clamp(start, end - 1);
-            let found = GoalKey::from_bytes(&self.blob.read_array(at as usize * KEY_BYTES));
+            let found = GoalKey::from_bytes(&self.part.read_array(at as usize * KEY_BYTES));
             match found.cmp(&key) {
                 Ordering::Equal => return Some(at as usize),
                 Ordering::Less => start = at + 1,

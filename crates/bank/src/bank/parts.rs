@@ -1,0 +1,160 @@
+//! Stretches of bytes that never change, kept in [blobs](Blobs) of which few are small.
+//!
+//! Each blob takes a file and a mapping, and Linux allows 65,530 mappings. Jobs that are kept may be many
+//! more, so their small parts must share blobs.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use allback_protocol::blob::{Blob, BlobId};
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::blobs::Blobs;
+
+/// When there are so many small blobs, each new one has the oldest merged.
+const MOST_SMALL: usize = 64;
+
+/// Names a part for as long as it lasts, whichever blob it is moved to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(super) struct PartId(u64);
+
+/// By default each part has a blob of its own.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Parts {
+    pub blobs: Blobs,
+    /// A blob is small if the parts that are left in it take less than this.
+    small_bytes: usize,
+    /// Each part's group, and where it is in that group's blob.
+    places: FxHashMap<PartId, (u64, Range<usize>)>,
+    groups: BTreeMap<u64, Group>,
+    small_groups: BTreeSet<u64>,
+    /// The last number that a part or a group was given.
+    serial: u64,
+}
+
+/// The parts that are in one blob.
+#[derive(Debug, Serialize, Deserialize)]
+struct Group {
+    blob: BlobId,
+    parts: BTreeSet<PartId>,
+    /// Their size. The rest of the blob belonged to parts that have been removed.
+    bytes: usize,
+}
+
+/// Reads one part, in the ways of a [`Blob`].
+pub(super) struct Part<'a> {
+    blob: &'a Blob,
+    start: usize,
+    size: usize,
+}
+
+impl Part<'_> {
+    pub fn size(&self) -> usize {
+        self.size
+    }
+
+    pub fn read(&self, range: Range<usize>) -> Bytes {
+        self.blob.read(self.start + range.start..self.start + range.end)
+    }
+
+    pub fn read_all(&self) -> Bytes {
+        self.blob.read_ahead(self.start..self.start + self.size);
+        self.read(0..self.size)
+    }
+
+    pub fn read_array<const N: usize>(&self, start: usize) -> [u8; N] {
+        self.blob.read_array(self.start + start)
+    }
+
+    pub fn decode_at<T: DeserializeOwned>(&self, start: usize) -> (T, usize) {
+        self.blob.decode_at(self.start + start)
+    }
+}
+
+impl Parts {
+    /// Parts that share blobs, if they are under `small_bytes`.
+    pub fn merged_below(small_bytes: usize) -> Parts {
+        Parts { small_bytes, ..Parts::default() }
+    }
+
+    pub fn add(&mut self, bytes: Vec<u8>) -> PartId {
+        self.serial += 1;
+        let (id, len) = (PartId(self.serial), bytes.len());
+        self.add_group(bytes, vec![(id, 0..len)]);
+        if len < self.small_bytes && self.small_groups.len() >= MOST_SMALL {
+            self.merge_oldest();
+        }
+        id
+    }
+
+    pub fn consult(&self, id: PartId) -> Part<'_> {
+        let (group, Range { start, end }) = self.places[&id];
+        Part { blob: self.blobs.consult(self.groups[&group].blob), start, size: end - start }
+    }
+
+    pub fn remove(&mut self, id: PartId) {
+        let (number, range) = self.places.remove(&id).expect("a part is removed once");
+        let group = self.groups.get_mut(&number).expect("each part is in a group");
+        group.parts.remove(&id);
+        group.bytes -= range.len();
+        if group.parts.is_empty() {
+            self.blobs.remove(group.blob);
+            self.groups.remove(&number);
+            self.small_groups.remove(&number);
+        } else if group.bytes < self.small_bytes {
+            self.small_groups.insert(number);
+        }
+    }
+
+    fn add_group(&mut self, bytes: Vec<u8>, parts: Vec<(PartId, Range<usize>)>) {
+        self.serial += 1;
+        let (number, len) = (self.serial, bytes.len());
+        let ids = parts.iter().map(|&(id, _)| id).collect();
+        self.places.extend(parts.into_iter().map(|(id, range)| (id, (number, range))));
+        self.groups.insert(number, Group { blob: self.blobs.add(bytes), parts: ids, bytes: len });
+        self.small_groups.extend((len < self.small_bytes).then_some(number));
+    }
+
+    /// It aims at twice what is small, so that the loss of one part does not have the rest copied again.
+    fn merge_oldest(&mut self) {
+        let (mut bytes, mut parts) = (Vec::new(), Vec::new());
+        while bytes.len() < 2 * self.small_bytes
+            && let Some(number) = self.small_groups.pop_first()
+        {
+            let group = self.groups.remove(&number).expect("it was listed");
+            let old = self.blobs.consult(group.blob).read_all();
+            for id in group.parts {
+                let start = bytes.len();
+                bytes.extend_from_slice(&old[self.places[&id].1.clone()]);
+                parts.push((id, start..bytes.len()));
+            }
+            self.blobs.remove(group.blob);
+        }
+        bytes.shrink_to_fit();
+        self.add_group(bytes, parts);
+    }
+}
+
+#[test]
+fn parts_keep_their_bytes_in_few_blobs_however_they_come_and_go() {
+    const SMALL: usize = 1000;
+    let (mut parts, mut rng) = (Parts::merged_below(SMALL), fastrand::Rng::with_seed(0));
+    let (mut kept, mut most_bytes) = (Vec::new(), 0);
+    for round in 0..20_000 {
+        // Many have the same bytes as others.
+        let bytes = vec![rng.u8(..3); if rng.u8(..50) == 0 { 1500 } else { rng.usize(..100) }];
+        kept.push((parts.add(bytes.clone()), bytes));
+        while kept.len() > if round % 5000 == 4999 { 100 } else { 3000 } {
+            let (id, bytes) = kept.swap_remove(rng.usize(..kept.len()));
+            assert!(parts.consult(id).read_all() == bytes);
+            parts.remove(id);
+        }
+        most_bytes = most_bytes.max(parts.groups.values().map(|group| group.bytes).sum());
+        assert!(parts.groups.len() <= MOST_SMALL + most_bytes / SMALL);
+    }
+    kept.into_iter().for_each(|(id, _)| parts.remove(id));
+    assert_eq!((parts.blobs.bytes(), parts.groups.len(), parts.small_groups.len()), (0, 0, 0));
+}
