@@ -11,7 +11,7 @@ use allback_protocol::tables::{
 use allback_protocol::{BankId, TableId, WorkerId};
 
 const HOME: BankId = BankId::FIRST;
-const DIGEST: Digest = Digest { len: 1000, checksum: [0; 32] };
+const DIGEST: Digest = Digest { len: 1000, checksum: [0; 32], likeness: Likeness([0; 16]) };
 
 struct Bank {
     catalog: Catalog,
