@@ -1,6 +1,13 @@
+import signal
+
 import pytest
 
 import allback
+
+# In the background of a script SIGINT is ignored, and every program that a test starts would
+# inherit that. They do not inherit a handler.
+signal.signal(signal.SIGINT, signal.default_int_handler)
+signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGINT])
 
 
 @pytest.fixture(scope="module")

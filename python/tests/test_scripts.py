@@ -107,6 +107,12 @@ def test_ctrl_c_cancels_a_run_and_the_client_carries_on(cluster, tmp_path):
     within(5, lambda: cluster.jobs() == [])
 
 
+def test_the_tests_of_ctrl_c_pass_where_sigint_is_ignored():
+    test = f"{__file__}::test_ctrl_c_ends_everything[False]"
+    words = [sys.executable, "-m", "pytest", "-p", "no:cacheprovider", test]
+    subprocess.run(["sh", "-c", 'trap "" INT; exec "$@"', "-", *words], check=True)
+
+
 LINGERER = """
 import os, signal, sys, threading, time, allback
 
