@@ -105,6 +105,9 @@ pub enum Error {
     /// It had more memory than so many bytes, and was killed.
     #[error("the prover went over the limit of {} MiB of memory", .0 >> 20)]
     OutOfMemory(u64),
+    /// What was to be shipped is a key, or a local cluster's own folder.
+    #[error("{} holds a cluster's secrets, and cannot be shipped", .0.display())]
+    Secret(PathBuf),
     /// Its program was replaced while the worker ran.
     #[error("the prover has other task types or versions than when the worker started")]
     Changed,

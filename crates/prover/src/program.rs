@@ -13,9 +13,10 @@ use crate::Error;
 
 /// The submitter has all of a program in memory, and so has each worker as it unpacks it.
 pub(crate) const MAX_PROGRAM_BYTES: u64 = 1 << 30;
-/// A folder that has one of these is left out: a virtual environment, a build's output, a local
-/// cluster's data, or credentials.
-const NO_PART_OF_A_PROGRAM: [&str; 4] = ["pyvenv.cfg", "CACHEDIR.TAG", "layout.json", "ca.pem"];
+/// A folder that has one of these is a virtual environment or a build's output.
+const CACHE_SIGNS: [&str; 2] = ["pyvenv.cfg", "CACHEDIR.TAG"];
+/// The secret files among credentials.
+const KEYS: [&str; 2] = ["node.key", "ca.key"];
 
 /// Some files, and how to start a prover among them.
 ///
@@ -70,6 +71,9 @@ impl Program {
             program.add_folder(path)?;
             return Ok(program);
         }
+        if is_secret(path) {
+            return Err(Error::Secret(path.into()));
+        }
         program.add_path(path, Path::new(&*name))?;
         if is_python(path) {
             program.start = Start::Python(vec![name.into()]);
@@ -95,6 +99,9 @@ impl Program {
 
     /// Adds all that is in a folder, but for what is hidden, caches, credentials and clusters' data.
     pub fn add_folder(&mut self, folder: &Path) -> Result<(), Error> {
+        if is_cluster(folder) {
+            return Err(Error::Secret(folder.into()));
+        }
         self.add_entries(folder, Path::new(""), |_| true)
     }
 
@@ -132,7 +139,9 @@ impl Program {
             let (path, own_name) = (entry.path(), entry.file_name());
             let is_left_out = own_name.as_encoded_bytes().starts_with(b".")
                 || own_name == "__pycache__"
-                || NO_PART_OF_A_PROGRAM.iter().any(|sign| path.join(sign).exists());
+                || CACHE_SIGNS.iter().any(|sign| path.join(sign).exists())
+                || is_cluster(&path)
+                || is_secret(&path);
             if is_left_out || !is_wanted(&path) {
             } else if path.is_dir() {
                 self.add_entries(&path, &name.join(own_name), |_| true)?;
@@ -180,10 +189,66 @@ pub(crate) fn task(
     DynamicTask { name, shape: DynamicTask::SHIPPED.into(), arguments, tables, priority: 0 }
 }
 
+/// Whether it is the folder of a local cluster. The user's own data may have a `layout.json` too.
+fn is_cluster(folder: &Path) -> bool {
+    let layout = fs::read(folder.join("layout.json")).unwrap_or_default();
+    serde_json::from_slice::<serde_json::Value>(&layout)
+        .is_ok_and(|it| ["tls", "banks", "workers"].iter().all(|key| it.get(key).is_some()))
+}
+
+/// Whether it is a key or a folder of credentials, or a link to one. Every client and worker can
+/// read a program.
+fn is_secret(path: &Path) -> bool {
+    let is_key = |path: &Path| KEYS.iter().any(|key| path.ends_with(key));
+    let has_key = KEYS.iter().any(|key| path.join(key).exists());
+    is_key(path)
+        || path.canonicalize().is_ok_and(|target| is_key(&target))
+        || (has_key && path.join("ca.pem").exists())
+}
+
 fn is_python(path: &Path) -> bool {
     path.extension().is_some_and(|extension| extension == "py")
 }
 
 fn unreadable(path: &Path) -> impl FnOnce(io::Error) -> Error {
     move |cause| Error::Unreadable { path: path.into(), cause }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn folder_with(files: &[(&str, &str)]) -> tempfile::TempDir {
+        let folder = tempfile::tempdir().unwrap();
+        for (name, text) in files {
+            let path = folder.path().join(name);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, text).unwrap();
+        }
+        folder
+    }
+
+    fn shipped(folder: &Path) -> Vec<String> {
+        Program::at(folder).unwrap().files.keys().map(|name| name.display().to_string()).collect()
+    }
+
+    #[test]
+    fn a_folder_is_not_left_out_for_a_file_with_a_common_name() {
+        let folder = folder_with(&[
+            ("chip/layout.json", r#"{"banks": 4}"#),
+            ("cluster/layout.json", r#"{"tls": false, "banks": [], "workers": []}"#),
+            ("trust/ca.pem", ""),
+        ]);
+        assert_eq!(shipped(folder.path()), ["chip/layout.json", "trust/ca.pem"]);
+        assert!(Program::at(&folder.path().join("cluster")).is_err());
+    }
+
+    #[test]
+    fn no_key_travels_from_the_folder_itself_or_through_a_link() {
+        let names = ["run.sh", "ca.pem", "node.key", "a/ca.key", "b/ca.pem", "b/node.key"];
+        let folder = folder_with(&names.map(|name| (name, "")));
+        std::os::unix::fs::symlink("b/node.key", folder.path().join("link")).unwrap();
+        assert_eq!(shipped(folder.path()), ["ca.pem", "run.sh"]);
+        assert!(Program::at(&folder.path().join("link")).is_err());
+    }
 }

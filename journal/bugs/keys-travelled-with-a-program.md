@@ -1,0 +1,11 @@
+# Keys travelled with a shipped folder
+
+**What happened.** A `node.key` in the shipped folder itself, or a link to one, became part of a table that every client and worker can read.
+
+**The cause.** Only inner folders were looked at for credentials.
+
+**The fix.** Keys and links to them are left out wherever they lie. Shipping a key, or a cluster's own folder, is refused.
+
+**The test.** `no_key_travels_from_the_folder_itself_or_through_a_link`.
+
+**What it cost.** A program cannot have a file called `node.key` or `ca.key`. A copy under another name still travels.
