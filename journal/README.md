@@ -152,3 +152,14 @@ Each says what happened, what found it, and what fixed it.
 - [A job was taken for a repeat of one that had other tables](bugs/same-name-other-table.md).
 - [Many small jobs that kept their lemmas crashed the first bank for good](bugs/a-mapping-for-each-small-job.md).
 - [A rolled-back first bank took credit that came from a bank it had forgotten](bugs/forgotten-newcomer.md).
+- [The tests of Ctrl-C failed in the background of a script](bugs/ignored-sigint-failed-tests.md).
+- [A Python job ran old code, or another function of the same name](bugs/python-ran-other-code.md).
+- [A Python job waited in silence for a worker that could not come](bugs/python-waited-for-no-worker.md).
+- [Scopes that overlapped in a task's threads lost tasks](bugs/scopes-in-threads.md).
+- [After a caught alarm, a shipped task was given another table's bytes](bugs/alarm-left-an-answer-unread.md).
+- [Some calls ended otherwise in a shipped task](bugs/shipped-calls-differed.md).
+- [Tags collided, results ended early, and a folder was left out](bugs/python-changed-values.md).
+- [A prover's JSON ran code in whoever read it from Python](bugs/json-ran-code-in-its-reader.md).
+- [Keys travelled with a shipped folder](bugs/keys-travelled-with-a-program.md).
+- [A task's own processes hung its job](bugs/forked-children-of-a-task.md).
+- [Python's `job.wait(1)` blocked while the first bank was away](bugs/wait-ignored-its-timeout.md).

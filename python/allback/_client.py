@@ -6,6 +6,7 @@ import atexit
 import json
 import os
 import threading
+import time
 import uuid
 import warnings
 from collections import Counter
@@ -18,13 +19,20 @@ from typing import TYPE_CHECKING, Any, Literal, NamedTuple, Self
 from . import _modules, _native, _pickling, _shipping, _sources
 from ._native import TableRef
 from ._tables import Tables
-from ._task import Call, GoalKey, P, Task, call, checked, goal_key
+from ._task import TASKS, Call, GoalKey, Needs, P, Task, checked, goal_key, pickle_arguments
 from .errors import AllbackError, JobCancelled, JobFailed
 
 if TYPE_CHECKING:
     from _typeshed import StrPath
 
 atexit.register(_native.close_clients)
+
+HOW_TO_SHIP = (
+    ", so it waits for one that does. To send the code along, use Client(ship=True) and "
+    "`allback worker --allow-programs`"
+)
+# How often a wait looks whether its job has a task that no worker can run.
+LOOK_EVERY = 5.0
 
 
 class Client(Tables):
@@ -65,8 +73,8 @@ class Client(Tables):
         """Runs a job to its end, and deletes it. Ctrl-C cancels it."""
         job = self.submit(f"{checked(task).name}-{uuid.uuid4().hex}", task, *args, **kwargs)
         try:
-            results = list(job.results())
             status = job.wait()
+            results = list(job.results())
             best = {name: offer for name in status.bounds if (offer := job.best(name))}
         except KeyboardInterrupt:
             # The cluster may be the very thing that the user is tired of waiting for.
@@ -145,8 +153,10 @@ class Client(Tables):
         task = checked(task)._newest()
         # A module that it imports may have been reloaded.
         task._type = task._type_now()
-        first = _, arguments, tables, priority, key = call(task, args, kwargs)
-        if not (self._must_ship(task, first) if self._ship is None else self._ship):
+        arguments, tables, needs = pickle_arguments(task, args, kwargs)
+        priority, key = task._priority, task._key
+        first = task._type, arguments, tables, priority, key
+        if not (self._must_ship(task, first, needs) if self._ship is None else self._ship):
             return first
         modules, files = _shipping.gather(task, (args, kwargs))
         folder = None if isinstance(self._ship, bool) else self._ship
@@ -154,33 +164,59 @@ class Client(Tables):
         shipped = self._native.ship(modules, files, folder, name, list(tables))
         return shipped[0], arguments, shipped[1], priority, key
 
-    def _must_ship(self, task: Task[...], first: Call) -> bool:
+    def _must_ship(self, task: Task[...], first: Call, needs: Needs) -> bool:
         if not task._is_defined:
             return False
-        uses_notebook = _shipping.is_in_notebook("__main__") and b"__main__" in first[1]
         if _shipping.is_in_notebook(task.function.__module__):
             return True
-        if (uses_notebook or _sources.edits > self._edits) and self._native.allows_programs():
+        is_served = self._native.can_run(first) or self._native.allows_programs()
+        if not is_served and self._only_keeps_tables():
+            # Those that run tasks come when some wait, as under Slurm. Its `up` knows what they take.
+            return os.environ.get("ALLBACK_SHIP") != "false"
+        is_in_doubt = _sources.edits > self._edits or not self._workers_have(task, needs)
+        if is_in_doubt and self._native.allows_programs():
             return True
         if self._native.can_run(first):
             return False
         if self._native.allows_programs():
             # Unless the worker that allows it has joined just now, and has the task too.
-            return not self._native.can_run(first)
-        workers = [worker for bank in self.status()["banks"] for worker in bank["workers"]]
-        if workers and not any(worker["task_types"] for worker in workers):
-            # They only keep tables. Those that run tasks come when some wait, as under Slurm.
-            return True
-        if workers:
-            warnings.warn(
-                f"no worker has {task.name} as it is here, so it waits for one that does. To send "
-                "the code along, use Client(ship=True) and `allback worker --allow-programs`",
-                stacklevel=4,
-            )
+            return is_in_doubt or not self._native.can_run(first)
+        warnings.warn(f"no worker has {task.name} as it is here{HOW_TO_SHIP}", stacklevel=4)
         return False
 
+    def _workers_have(self, task: Task[...], needs: Needs) -> bool:
+        """Whether the versions of their tasks show that they have all that the arguments need."""
+
+        def runs(other: Task[...]) -> bool:
+            return self._native.can_run((other._type_now(), b"", (), 0, None))
+
+        def shows(other: Task[...], source: _sources.Source | None) -> bool:
+            imports = source in _sources.closure([other.function.__module__])
+            return imports and not other.version and runs(other)
+
+        def has(kind: str, name: str) -> bool:
+            if kind == "task":
+                return name in TASKS and runs(TASKS[name])
+            if name == "__main__":
+                # Only a script with tasks is imported, and so can be a worker's `__main__`.
+                own = [it for it in TASKS.values() if it.function.__module__ == name]
+                return not _shipping.is_in_notebook(name) and any(map(runs, own))
+            by_module = {it.function.__module__: it for it in [*TASKS.values(), task]}
+            return any(shows(other, _sources.of(name)) for other in by_module.values())
+
+        return all(has(*need) for need in needs)
+
+    def _only_keeps_tables(self) -> bool:
+        """Whether there are workers, and none runs tasks. It gives the first some time to join."""
+        deadline = time.monotonic() + self._timeout
+        while True:
+            workers = [worker for bank in self.status()["banks"] for worker in bank["workers"]]
+            if workers or time.monotonic() > deadline:
+                return bool(workers) and not any(worker["task_types"] for worker in workers)
+            time.sleep(0.1)
+
     def _connect(self, join: str, credentials: StrPath | None, timeout: float) -> None:
-        self.join = join
+        self.join, self._timeout = join, timeout
         patience = timedelta(seconds=timeout)
         self._native: _native.Client = _native.Client(join.split(","), credentials, patience)
 
@@ -193,14 +229,19 @@ class Job:
 
     def status(self) -> JobStatus:
         """How it is now. Until there is a verdict, the counts lag a little behind the work."""
-        return self._wait(0)
+        return JobStatus._of(json.loads(self._client.job_status(self._job)))
 
     def wait(self, timeout: float | None = None, *, check: bool = True) -> JobStatus:
         """Waits for the verdict. By then the counters are final, and every result can be read.
 
         With `check`, any verdict but done raises. After `timeout` seconds it raises `TimeoutError`.
         """
-        status = self._wait(timeout)
+        ended = threading.Event()
+        threading.Thread(target=self._tell_of_unmatched_tasks, args=[ended], daemon=True).start()
+        try:
+            status = self._wait(timeout)
+        finally:
+            ended.set()
         if status.verdict is None:
             raise TimeoutError(f"job {self.name} is still running")
         if check and status.verdict == "failed":
@@ -211,7 +252,7 @@ class Job:
 
     def results(self, *, check: bool = True) -> Iterator[Any]:
         """Its results from the first on, as they arrive. They end as `wait` does."""
-        return self._results(self._client.results(self._job), check)
+        return _Results(self, check)
 
     def best(self, name: str) -> Best | None:
         """The best that its tasks have offered under `name`. It is final once there is a verdict."""
@@ -246,13 +287,38 @@ class Job:
     def __repr__(self) -> str:
         return f"<job {self.name}>"
 
-    def _results(self, results: Iterator[Any], check: bool) -> Iterator[Any]:
-        yield from results
-        self.wait(check=check)
-
     def _wait(self, timeout: float | None) -> JobStatus:
         limit = None if timeout is None else timedelta(seconds=max(timeout, 0))
         return JobStatus._of(json.loads(self._client.wait(self._job, limit)))
+
+    def _tell_of_unmatched_tasks(self, ended: threading.Event) -> None:
+        """Until the wait has `ended`. It has a thread of its own, since the cluster may be away."""
+        with suppress(AllbackError):
+            while not ended.wait(LOOK_EVERY):
+                needs = [wait["need"] for wait in json.loads(self._client.status())["waits"]]
+                if not any("Worker" in need for need in needs):
+                    continue
+                for line in self.explain().splitlines():
+                    if "waiting for an operator" in line:
+                        warnings.warn(f"job {self.name} is {line.strip()}", stacklevel=1)
+                        return
+
+
+class _Results(Iterator[Any]):
+    """No generator, which Ctrl-C would end, so that a loop that goes on would find no more."""
+
+    def __init__(self, job: Job, check: bool) -> None:
+        self._job, self._check, self._count = job, check, 0
+        self._results = job._client.results(job._job)
+
+    def __next__(self) -> Any:
+        for result in self._results:
+            self._count += 1
+            return result
+        status = self._job.wait(check=self._check)
+        if status.verdict == "done" and self._count < status.result_count:
+            raise AllbackError("an error has cut these results short: call `results()` again")
+        raise StopIteration
 
 
 @dataclass(frozen=True)

@@ -2,8 +2,12 @@
 
 from __future__ import annotations
 
+import os
+import sys
+import threading
 from collections.abc import Iterator
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import AbstractContextManager, contextmanager, suppress
+from contextvars import ContextVar
 from typing import TYPE_CHECKING, Any
 
 from . import _native
@@ -15,6 +19,33 @@ from .errors import AllbackError
 if TYPE_CHECKING:
     from ._tables import TableData
 
+# A forked child has a copy of its task's context, and what it did to that would be lost.
+_process = object()
+os.register_at_fork(after_in_child=lambda: globals().update(_process=object()))
+
+
+class _Scope:
+    """A `with scope` block."""
+
+    def __init__(self, scopes: list[_Scope], is_in_task: bool) -> None:
+        self.scopes = scopes
+        self.members: list[Child] = []
+        # While the task itself is in the block, and runs no coroutines, new threads are the block's.
+        is_alone = is_in_task and not _runs_coroutines()
+        self.older_threads = threading.enumerate() if is_alone else None
+
+    def has_started_this_thread(self) -> bool:
+        older = self.older_threads
+        return older is not None and threading.current_thread() not in older
+
+
+# The innermost block that this thread or coroutine is in.
+_innermost: ContextVar[_Scope | None] = ContextVar("scope", default=None)
+
+
+def _runs_coroutines() -> bool:
+    return "asyncio" in sys.modules and sys.modules["asyncio"]._get_running_loop() is not None
+
 
 class Context(Tables):
     """A task's first argument.
@@ -23,12 +54,21 @@ class Context(Tables):
     it raises or its worker fails, they are dropped and the task runs again.
     """
 
-    __slots__ = ("_members", "_native")
+    __slots__ = ("_lock", "_misuse", "_own_native", "_process", "_scopes", "_thread")
 
     def __init__(self, native: _native.Context) -> None:
-        self._native: _native.Context = native
-        # Those of the innermost `with scope`, which is spawned whole as it ends.
-        self._members: list[Child] | None = None
+        self._own_native, self._process, self._thread = native, _process, threading.get_ident()
+        # The open `with scope` blocks, the innermost last. Each is spawned whole as it ends.
+        self._scopes: list[_Scope] = []
+        self._lock = threading.RLock()
+        # Why the run must fail. What was raised in another thread may never have been seen.
+        self._misuse: str | None = None
+
+    @property
+    def _native(self) -> _native.Context:  # type: ignore[override]
+        if self._process is not _process:
+            raise AllbackError("a forked process cannot use its task's context: return to the task")
+        return self._own_native
 
     def spawn(self, task: Task[P], /, *args: P.args, **kwargs: P.kwargs) -> None:
         """Adds a child, which starts after this task has returned. Its arguments are pickled now."""
@@ -49,6 +89,8 @@ class Context(Tables):
 
         Their results go to `then` and not to the job. Nothing blocks, and scopes nest. If the block
         raises, none of it is spawned.
+
+        While it is open, only the block and the threads and coroutines that it starts may spawn.
         """
         return self._scope(call(then, args, kwargs))
 
@@ -112,7 +154,7 @@ class Context(Tables):
         They run even if this task then fails. The first flush of each `name` wins, so give the same
         name to the same children in every run, and never use one twice in a run.
         """
-        if self._members is not None:
+        if self._scopes:
             raise AllbackError("a scope is flushed whole: flush after it, not inside it")
         self._native.flush(name)
 
@@ -184,17 +226,52 @@ class Context(Tables):
         return self._native.worker()
 
     def _spawn(self, child: Child) -> None:
-        if self._members is None:
-            self._native.spawn(child)
-        else:
-            self._members.append(child)
+        native = self._native
+        with self._lock:
+            if scope := self._scope_of_caller():
+                scope.members.append(child)
+            else:
+                native.spawn(child)
 
     @contextmanager
     def _scope(self, then: Call) -> Iterator[None]:
-        members: list[Child] = []
-        outer, self._members = self._members, members
+        scope = _Scope(self._scopes, threading.get_ident() == self._thread)
+        with self._lock:
+            self._scope_of_caller()
+            self._scopes.append(scope)
+        token = _innermost.set(scope)
         try:
             yield
+        except GeneratorExit:
+            # Whoever read the generator has spawned into the scope, and knows nothing of this.
+            self._misuse = "a generator was dropped inside `with cx.scope`"
+            raise
         finally:
-            self._members = outer
+            with self._lock:
+                if self._scopes[-1] is scope:
+                    self._scopes.pop()
+                else:
+                    self._misuse = "a `with cx.scope` block ended before one that began inside it"
+                    self._scopes.remove(scope)
+            members, scope.members = scope.members, []
+            with suppress(ValueError):
+                _innermost.reset(token)
         self._spawn((then, members, None))
+
+    def _scope_of_caller(self) -> _Scope | None:
+        """The scope that a spawn goes to. If the caller is not plainly in it, nobody can tell."""
+        innermost, own = self._scopes[-1] if self._scopes else None, _innermost.get()
+        if own and own.scopes is not self._scopes:
+            own = None
+        if own is innermost or (not own and innermost and innermost.has_started_this_thread()):
+            return innermost
+        self._misuse = (
+            "a thread or a coroutine spawned beside another's `with cx.scope` block, so it is "
+            "unclear which scope it meant: open scopes and spawn in one thread"
+        )
+        raise AllbackError(self._misuse)
+
+    def _check_scopes(self) -> None:
+        """As the task returns."""
+        if self._misuse or self._scopes:
+            raise AllbackError(self._misuse or "the task returned while a `with cx.scope` was open")

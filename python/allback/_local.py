@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import json
 import os
+import pickle
 import shutil
 import subprocess
 import sys
@@ -12,7 +13,7 @@ import time
 from collections.abc import Sequence
 from contextlib import ExitStack, suppress
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import IO, TYPE_CHECKING
 
 from . import _modules, _output, _sources
 from ._client import Client, check_not_loading
@@ -50,6 +51,8 @@ class LocalCluster(Client):
         travel with their jobs.
         """
         check_not_loading()
+        # Edits so far are in what the workers get.
+        _sources.closure({task.function.__module__ for task in TASKS.values()})
         self._edits = _sources.edits
         worker = [
             sys.executable,
@@ -98,16 +101,26 @@ def _modules_with_tasks() -> list[str]:
     return [module for module in modules if module]
 
 
+def _texts() -> IO[bytes]:
+    """The tasks' files as they were loaded here, for workers that start or restart after an edit."""
+    sources = _sources.closure({task.function.__module__ for task in TASKS.values()})
+    file = tempfile.TemporaryFile()  # noqa: SIM115
+    pickle.dump({source.path: source.text for source in sources if not source.is_installed}, file)
+    file.flush()
+    return file
+
+
 def _up(arguments: list[str], cleanup: ExitStack) -> str:
     """Starts `allback up`, and returns its addresses once the cluster is ready."""
     errors = cleanup.enter_context(tempfile.TemporaryFile("w+", errors="replace"))  # noqa: SIM115
-    with open(os.dup(1), "wb") as stdout, open(os.dup(2), "wb") as stderr:
+    with open(os.dup(1), "wb") as stdout, open(os.dup(2), "wb") as stderr, _texts() as texts:
         env = {
             **os.environ,
             "PYTHONPATH": os.pathsep.join(map(os.path.abspath, sys.path)),
             "ALLBACK_PYTHON": sys.executable,
             _output.STDOUT: str(stdout.fileno()),
             _output.STDERR: str(stderr.fileno()),
+            _sources.TEXTS: str(texts.fileno()),
         }
         # In a session of its own it does not get Ctrl-C, which is for the program to handle.
         up = subprocess.Popen(
@@ -116,7 +129,7 @@ def _up(arguments: list[str], cleanup: ExitStack) -> str:
             stdout=subprocess.PIPE,
             stderr=errors,
             env=env,
-            pass_fds=[stdout.fileno(), stderr.fileno()],
+            pass_fds=[stdout.fileno(), stderr.fileno(), texts.fileno()],
             start_new_session=True,
         )
     cleanup.enter_context(up)

@@ -10,11 +10,14 @@ import importlib.util
 import os
 import sys
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from types import ModuleType
 
 # Whether this is a worker, and it is importing its tasks.
 is_loading = False
+# Whether this process runs a program that came with its job.
+is_shipped = False
 
 
 def of(function: Callable[..., object]) -> str | None:
@@ -36,11 +39,17 @@ def name_main() -> None:
         sys.modules.setdefault(name, main)
 
 
-def load(modules: list[str]) -> None:
-    """In a worker: imports modules by name or path. The first is the client's `__main__`."""
+def load(modules: list[str], optional: Callable[[], list[str]]) -> None:
+    """In a worker: imports modules by name or path. The first is the client's `__main__`.
+
+    The `optional` ones are imported only inside functions, so it may be that they cannot be here.
+    """
     global is_loading
     is_loading = True
     loaded = [_import(module) for module in modules]
+    for module in optional():
+        with suppress(Exception, SystemExit):
+            importlib.import_module(module)
     if loaded:
         sys.modules["__main__"] = loaded[0]
     is_loading = False

@@ -4,13 +4,13 @@ The references travel beside the bytes, where the runtime counts them. Any other
 `UncountedReference`.
 """
 
-import base64
 import functools
 import io
+import json
 import math
 import pickle
 import re
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 from ._native import TableRef
@@ -24,9 +24,14 @@ def dumps(value: object) -> tuple[bytes, Sequence[TableRef]]:
         return pickle.dumps(value, PROTOCOL), ()
     except UncountedReference:
         pass
+    return dumps_noting(value, lambda _: None)
+
+
+def dumps_noting(value: object, note: Callable[[object], None]) -> tuple[bytes, Sequence[TableRef]]:
+    """Shows `note` all that may be pickled by name: functions, classes and the like."""
     file = io.BytesIO()
     pickler = _Pickler(file, PROTOCOL)
-    pickler.tables = []
+    pickler.tables, pickler.note = [], note
     pickler.dump(value)
     return file.getvalue(), pickler.tables
 
@@ -54,29 +59,27 @@ def from_line(line: bytes) -> bytes:
     return line.replace(b"\x1b0a", b"\n").replace(b"\x1b1b", b"\x1b")
 
 
-def to_json(value: object) -> tuple[object, Sequence[TableRef]]:
-    """A prover's result must be JSON. Plain data travels as itself, so that anyone can read it."""
-    if _is_plain(value, 32):
-        return value, ()
-    data, tables = dumps(value)
-    return {"$pickle": base64.b64encode(data).decode()}, tables
+def key(data: bytes) -> str:
+    """A tag or a statement as a word that stands for just these bytes."""
+    return re.sub(rb"[^!-9;-~]", lambda it: b"\x1b%02x" % it[0][0], data).decode() or "\x1b"
 
 
-def from_json(value: Any, tables: Sequence[TableRef]) -> Any:
-    if isinstance(value, dict) and list(value) == ["$pickle"]:
-        return loads(base64.b64decode(value["$pickle"]), tables)
-    return {"value": value, "tables": tables} if tables else value
+def from_prover(text: bytes, is_pickle: bool, tables: Sequence[TableRef]) -> Any:
+    """A result in a prover's line. Only the worker says what is a pickle: no JSON ever is."""
+    if is_pickle:
+        return loads(from_line(text), tables)
+    return {"value": json.loads(text), "tables": tables} if tables else json.loads(text)
 
 
-def _is_plain(value: Any, depth: int) -> bool:
+def is_plain(value: Any, depth: int = 32) -> bool:
     """Whether JSON gives it back exactly as it is. Deeper data may be cyclic."""
     kind = type(value)
     if kind is dict:
         # With those keys, it could be mistaken for a result that is pickled or refers to tables.
         has_plain_keys = all(type(key) is str and key not in ("tables", "$pickle") for key in value)
-        return has_plain_keys and _is_plain([*value, *value.values()], depth)
+        return has_plain_keys and is_plain([*value, *value.values()], depth)
     if kind is list:
-        return depth > 0 and all(_is_plain(item, depth - 1) for item in value)
+        return depth > 0 and all(is_plain(item, depth - 1) for item in value)
     if kind is str:
         return bool(value.isascii() or value == value.encode(errors="ignore").decode())
     if kind is int:
@@ -91,8 +94,11 @@ def table(index: int) -> TableRef:
 
 class _Pickler(pickle.Pickler):
     tables: list[TableRef]
+    note: Callable[[object], None]
 
     def reducer_override(self, value: Any) -> Any:
+        if callable(value):
+            self.note(value)
         if type(value) is not TableRef:
             return NotImplemented
         self.tables.append(value)

@@ -13,26 +13,33 @@ import math
 import mmap
 import operator
 import os
-import re
+import signal
 import sys
 import tempfile
 import threading
 import time
 import weakref
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from functools import cached_property
 from pathlib import Path
-from typing import IO, Any
+from typing import TYPE_CHECKING, Any
 
-from . import _modules, _output, _pickling, _shipping
+from . import _modules, _output, _pickling, _shipping, _sources
+from ._context import Context
+from ._line import Line
 from ._pickling import word
 from ._running import run
-from ._task import TASKS, Call, Child
+from ._tables import TableWriter
+from ._task import TASKS, Call, Child, modules_with_inner_tasks
 from .errors import AllbackError, UncountedReference
 
-DEFINES_A_TASK = re.compile(rb"^[ \t]*@(allback\.)?task\b", re.MULTILINE)
+if TYPE_CHECKING:
+    from ._tables import TableData
+
 # The program's own, which goes with it. A task may move to another.
 FOLDER = os.getcwd()
+MAX_OPEN_SCOPES = 100
 
 
 def main(modules: list[str]) -> None:
@@ -42,30 +49,35 @@ def main(modules: list[str]) -> None:
     # Only the worker has real references. Tasks get these, under the same name.
     for module in sys.modules["allback"], _pickling:
         module.TableRef = TableRef  # type: ignore[attr-defined]
-    sys.path.insert(0, os.getcwd())
-    notebook = Path(_shipping.NOTEBOOK)
+    sys.modules["allback"].PendingTable = PendingTable  # type: ignore[attr-defined]
+    sys.path.insert(0, FOLDER)
+    _modules.is_shipped = True
+    notebook = Path(FOLDER, _shipping.NOTEBOOK)
     if notebook.exists():
-        _modules.load(modules)
-        _shipping.load_notebook(notebook.read_bytes())
+        _modules.load(modules, list)
+        inner = _shipping.load_notebook(notebook.read_bytes())
+        _modules.load([], lambda: [*inner, *modules_with_inner_tasks()])
     else:
-        _modules.load(modules or modules_with_tasks())
+        _modules.load(modules or modules_with_tasks(), modules_with_inner_tasks)
     if not TASKS:
         sys.exit("error: the program defines no task")
+    _shipping.check_loaded(Path(FOLDER))
     for task in TASKS.values():
         # All of a job's tasks run the same program, so none needs a shape.
         task._type = task.name, ""
     gc.freeze()
-    names = {word(name): name for name in TASKS}
-    worker.say(f"allback 1 {' '.join(names)}")
-    while line := worker.hear():
+    worker.names = {word(name): name for name in TASKS}
+    worker.line.say(_line(f"allback 1 {' '.join(worker.names)}"))
+    while line := worker.line.next_task():
         words, _, arguments = line.partition(b" : ")
-        _, name, count = words.decode().split()
-        worker.serve(names[name], _pickling.from_line(arguments), int(count))
+        _, name, count = words.decode().split(" ")
+        worker.serve(worker.names[name], _pickling.from_line(arguments), int(count))
 
 
 def modules_with_tasks() -> list[str]:
-    files = [path for path in Path().rglob("*.py") if DEFINES_A_TASK.search(path.read_bytes())]
-    names = sorted(".".join(path.with_suffix("").parts) for path in files)
+    files = Path(FOLDER).rglob("*.py")
+    files = (path for path in files if _sources.DEFINES_A_TASK.search(path.read_bytes()))
+    names = sorted(".".join(path.relative_to(FOLDER).with_suffix("").parts) for path in files)
     return [name.removesuffix(".__init__") for name in names]
 
 
@@ -73,12 +85,13 @@ class Worker:
     """The line to the worker, and what outlasts a task."""
 
     def __init__(self) -> None:
-        self._from, self._to = open(os.dup(0), "rb"), open(os.dup(1), "wb")  # noqa: SIM115
+        self.line = Line(os.dup(0), os.dup(1))
         # Nothing that a task's libraries read or print must get into the conversation.
         os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
         os.dup2(2, 1)
-        # A task may use its context from several threads.
-        self.lock = threading.RLock()
+        # The tasks that the worker was told of, by their words.
+        self.names: dict[str, str] = {}
+        self.conversation = Conversation(None)
         self.kept: dict[Any, Any] = {}
         # The references that are alive, by their numbers in this task's conversation.
         self.tables: dict[int, weakref.ref[TableRef]] = {}
@@ -88,16 +101,16 @@ class Worker:
         if self.tables:
             self.renumber(count)
         cx: Any = Conversation(self)
+        self.conversation = cx
         tables: Any = [TableRef(self, number) for number in range(count)]
-        error = run(cx, name, arguments, tables)
-        with self.lock:
-            cx.end()
-            del tables
-            if self.tables:
-                self.forget_dead_tables()
-            if self.tables:
-                self.say(f"keep {','.join(map(str, self.tables))}")
-            self.say("done" if error is None else f"error : {word(error)}")
+        error = run(cx, name, arguments, tables, ShippedContext)
+        cx.end()
+        del tables
+        if self.tables:
+            self.forget_dead_tables()
+        if self.tables:
+            self.line.say(_line(f"keep {','.join(map(str, self.tables))}"))
+        self.line.say(_line("done" if error is None else f"error : {word(error)}"))
 
     def forget_dead_tables(self) -> None:
         if time.monotonic() >= self._collect_at and any(table() for table in self.tables.values()):
@@ -114,25 +127,70 @@ class Worker:
             if (table := reference()) is not None:
                 table.number = number
 
-    def say(self, words: str, text: bytes | None = None) -> None:
-        line = words.encode() if text is None else b"%b : %b" % (words.encode(), text)
-        self._to.write(line + b"\n")
 
-    def ask(self, words: str, text: bytes | None = None, data: bytes = b"") -> list[str]:
-        """The words of the answer, after the first."""
-        with self.lock:
-            self.say(words, text)
-            self._to.write(data)
-            return os.fsdecode(self.hear()).split(" ", 3)[1:]
+class ShippedContext(Context):
+    __slots__ = ()
 
-    def hear(self) -> bytes:
-        self._to.flush()
-        return self._from.readline()[:-1]
+    def _given(self, data: TableData) -> Any:
+        if isinstance(data, os.PathLike | TableWriter):
+            return super()._given(data)
+        # The worker takes all of it before `put` returns, so it needs no copy.
+        view = memoryview(data)
+        return view.cast("B") if view.c_contiguous and view.nbytes else view.tobytes()
 
-    def hear_bytes(self, count: int) -> bytes:
-        data = self._from.read(count)
-        self._from.readline()
-        return data
+
+class Writer:
+    """Keeps a table's bytes in a file, for the worker to read."""
+
+    def __init__(self) -> None:
+        with _without_blame():
+            self._file = tempfile.NamedTemporaryFile(dir=FOLDER)  # noqa: SIM115
+
+    def write(self, data: bytes) -> None:
+        self._check()
+        with _without_blame():
+            self._file.write(data)
+
+    @contextmanager
+    def taken(self) -> Iterator[Path]:
+        self._check()
+        with self._file:
+            with _without_blame():
+                self._file.flush()
+            yield Path(self._file.name)
+
+    def _check(self) -> None:
+        if self._file.closed:
+            raise ValueError("this table has been put")
+
+
+@contextmanager
+def _without_blame() -> Iterator[None]:
+    """A full or broken disk is no fault of the task, and a prover that is killed is not charged."""
+    try:
+        yield
+    except OSError as error:
+        # One without a number is from the task's own handler of a signal.
+        if error.errno:
+            print(f"cannot keep a table's bytes in {FOLDER}: {error}", file=sys.stderr, flush=True)
+            os.kill(os.getpid(), signal.SIGKILL)
+        raise
+
+
+class PendingTable:
+    """A table that is being saved. Dropping it gives the table up."""
+
+    def __init__(self, table: TableRef) -> None:
+        self._table: TableRef | None = table
+
+    def take(self) -> TableRef:
+        table, self._table = self._table, None
+        if table is None:
+            raise ValueError("this table has been put")
+        return table
+
+    def __reduce__(self) -> Any:
+        raise TypeError("cannot pickle a pending table")
 
 
 class TableRef:
@@ -144,7 +202,7 @@ class TableRef:
 
     @cached_property
     def _about(self) -> list[str]:
-        return self._worker.ask(f"about {self.number}")
+        return self._worker.conversation.ask(f"about {self.number}")
 
     @property
     def id(self) -> str:
@@ -176,123 +234,128 @@ class TableRef:
 class Conversation:
     """What a running task says to its worker."""
 
-    def __init__(self, worker: Worker) -> None:
-        self._line: Worker | None = worker
+    def __init__(self, worker: Worker | None) -> None:
+        self._to = worker
         self._mapped: dict[int, mmap.mmap] = {}
+        # A thread that outlives its task must not get a line in after `done`.
+        self._lock = threading.RLock()
 
     @property
     def _worker(self) -> Worker:
-        if not self._line:
+        if not self._to:
             raise AllbackError("this context's task has ended")
-        return self._line
+        return self._to
 
     def end(self) -> None:
-        self._mapped.clear()
-        self._line = None
+        with self._lock:
+            self._mapped.clear()
+            self._to = None
+
+    def ask(self, words: str, text: bytes | None = None, data: bytes = b"") -> list[str]:
+        """The words of the answer, after the first."""
+        return self._exchange(words, text, data)[0]
 
     def spawn(self, child: Child) -> None:
-        call, members, goal = child
-        with self._worker.lock:
-            if members is not None:
-                self._say(*_line("scope", call))
-                for member in members:
-                    self.spawn(member)
-                self._say("end")
-            elif goal is None:
-                self._say(*_line("spawn", call, _place(call)))
-            elif goal[0] is None:
-                self._say(*_line(f"once x{goal[1].hex()}", call))
-            elif goal[0] not in ("plain", "alternative", "premise"):
-                raise ValueError(f"there is no role {goal[0]!r}")
-            else:
-                role = "" if goal[0] == "plain" else f"role={goal[0]}"
-                self._say(*_line(f"wait x{goal[1].hex()}", call, role))
+        self._say(b"".join(self._lines_of(child, 0)))
 
     def limit(self, seconds: float, instead: Call) -> None:
-        self._say_now(*_line(f"limit {float(seconds)}", instead, _place(instead)))
+        words = f"limit {float(seconds)}"
+        self._say(_line(*self._call(words, instead, _place(instead))), is_urgent=True)
 
     def cancel_scope(self) -> None:
-        self._say("cancel")
+        self._say(_line("cancel"))
 
     def results(self) -> list[Any]:
-        return self._gather()[0]
+        with self._lock:
+            lines = [line.partition(b" : ") for line in self._exchange("results")[1]]
+            heads = [words.decode().split() for words, _, _ in lines]
+            tables: Any = [self._numbered(*head[1:3]) for head in heads]
+        return [
+            _pickling.from_prover(text, "pickle" in head, own)
+            for head, (_, _, text), own in zip(heads, lines, tables, strict=True)
+        ]
 
     def scope_was_cancelled(self) -> bool:
-        return self._gather()[1]
+        return self.ask("outcome")[0] == "cancelled"
 
     def unresolved(self) -> int:
-        return int(self._worker.ask("unresolved")[0])
+        return int(self.ask("unresolved")[0])
 
     def is_provisional(self) -> bool:
-        return self._worker.ask("unresolved")[1] == "provisional"
+        return self.ask("unresolved")[1] == "provisional"
 
     def flush(self, name: int) -> None:
-        self._worker.ask(f"flush {_unsigned(name)}")
+        self.ask(f"flush {_unsigned(name)}")
 
-    def put(self, given: bytes | os.PathLike[str] | IO[bytes], inner: Sequence[Any]) -> TableRef:
-        if isinstance(given, bytes):
-            return self._table(f"put {len(given)} {_tables(inner)}", data=given)
+    def put(self, given: bytes | os.PathLike[str] | Writer, inner: Sequence[Any]) -> TableRef:
+        if isinstance(given, Writer):
+            with given.taken() as path:
+                return self.put(path, inner)
         if isinstance(given, os.PathLike):
             # The task may want to catch this, and the worker would end it.
             open(given, "rb").close()
-            return self._table(f"put file {_tables(inner)}", os.fsencode(os.path.abspath(given)))
-        with given:
-            given.flush()
-            return self.put(Path(given.name), inner)
+            path = Path(given).absolute()
+            if "\n" in str(path):
+                return self.put(path.read_bytes(), inner)
+            return self._table(f"put file {_tables(inner)}", os.fsencode(path))
+        return self._table(f"put {len(given)} {_tables(inner)}", data=given)
 
-    def start_put(self, given: bytes | os.PathLike[str] | IO[bytes]) -> TableRef:
-        return self.put(given, [])
+    def start_put(self, given: bytes | os.PathLike[str] | Writer) -> PendingTable:
+        return PendingTable(self.put(given, []))
 
-    def finish_put(self, pending: TableRef) -> TableRef:
-        return pending
+    def finish_put(self, pending: PendingTable) -> TableRef:
+        return pending.take()
 
-    def writer(self) -> IO[bytes]:
-        return tempfile.NamedTemporaryFile(dir=FOLDER)
+    def writer(self) -> Writer:
+        return Writer()
 
     def put_object(self, location: str, cleanup: Call) -> TableRef:
-        return self._table(*_line(f"object {word(location)}", cleanup))
+        return self._table(*self._call(f"object {_pickling.key(location.encode())}", cleanup))
 
     def references(self, table: TableRef) -> list[TableRef]:
-        return self._numbered(*self._worker.ask(f"references {table.number}"))
+        with self._lock:
+            return self._numbered(*self.ask(f"references {table.number}"))
 
     def map(self, table: TableRef) -> memoryview:
-        if table.number not in self._mapped:
-            _, length, path = self._worker.ask(f"map {table.number}")
-            if length == "0":
-                return memoryview(b"")
-            with open(path, "rb") as file:
-                pages = mmap.mmap(file.fileno(), int(length), prot=mmap.PROT_READ)
-            self._mapped[table.number] = pages
-        return memoryview(self._mapped[table.number])
+        with self._lock:
+            if table.number not in self._mapped:
+                _, length, path = self.ask(f"map {table.number}")
+                if length == "0":
+                    return memoryview(b"")
+                with open(path, "rb") as file:
+                    pages = mmap.mmap(file.fileno(), int(length), prot=mmap.PROT_READ)
+                self._mapped[table.number] = pages
+            return memoryview(self._mapped[table.number])
 
     def read(self, table: TableRef, start: int, stop: int) -> bytes:
-        if not 0 <= start <= stop <= table.nbytes:
+        start, stop = _unsigned(start), _unsigned(stop)
+        if not start <= stop <= table.nbytes:
             raise ValueError(f"{table} has no bytes from {start} up to {stop}")
-        with self._worker.lock:
-            self._worker.ask(f"read {table.number} {start} {stop - start}")
-            return self._worker.hear_bytes(stop - start)
+        return self._exchange(f"read {table.number} {start} {stop - start}")[1][0]
 
     def emit(self, value: object) -> None:
-        self._say(*_result("emit", value))
+        self._say(_result("emit", value))
 
     def offer(self, is_max: bool, name: str, value: Any, result: object) -> None:
-        score = operator.index(value) if hasattr(value, "__index__") else float(value)
-        if math.isnan(score):
+        if not hasattr(value, "__index__") and math.isnan(value):
             raise ValueError("a bound cannot be NaN")
+        score = operator.index(value) if hasattr(value, "__index__") else float(value)
         if isinstance(score, int) and not -(2**63) <= score < 2**63:
             raise OverflowError(f"{score} does not fit in 64 bits")
         sense = "max" if is_max else "min"
-        self._say_now(*_result(f"offer {sense} {_name(name)} {score}", result))
+        self._say(_result(f"offer {sense} {_name(name)} {score}", result), is_urgent=True)
 
     def best(self, name: str) -> float | None:
-        [best] = self._worker.ask(f"best {_name(name)}")
+        if not 1 <= len(name.encode()) <= 256:
+            return None
+        [best] = self.ask(f"best {_name(name)}")
         return None if best == "none" else int(best) if best.lstrip("-").isdigit() else float(best)
 
     def add(self, name: str, amount: int) -> None:
-        self._say(f"add {_name(name)} {_unsigned(amount)}")
+        self._say(_line(f"add {_name(name)} {_unsigned(amount)}"))
 
     def max(self, name: str, value: int) -> None:
-        self._say(f"max {_name(name)} {_unsigned(value)}")
+        self._say(_line(f"max {_name(name)} {_unsigned(value)}"))
 
     def kept(self) -> dict[Any, Any]:
         return self._worker.kept
@@ -302,50 +365,72 @@ class Conversation:
         return False
 
     def depth(self) -> int:
-        return int(self._worker.ask("where")[0])
+        return int(self.ask("where")[0])
 
     def worker(self) -> str:
-        return self._worker.ask("where")[1]
+        return self.ask("where")[1]
 
-    def _say(self, words: str, text: bytes | None = None) -> None:
-        """It leaves with the next question, or at the task's end."""
-        with self._worker.lock:
-            self._worker.say(words, text)
+    def _lines_of(self, child: Child, scopes: int) -> Iterator[bytes]:
+        if scopes > MAX_OPEN_SCOPES:
+            raise ValueError(f"it went over the limit of {MAX_OPEN_SCOPES} scopes in one task")
+        call, members, goal = child
+        if members is not None:
+            yield _line(*self._call("scope", call))
+            for member in members:
+                yield from self._lines_of(member, scopes + 1)
+            yield _line("end")
+        elif goal is None:
+            yield _line(*self._call("spawn", call, _place(call)))
+        elif goal[0] is None:
+            yield _line(*self._call(f"once {_pickling.key(goal[1])}", call))
+        elif goal[0] not in ("plain", "alternative", "premise"):
+            raise ValueError(f"there is no role {goal[0]!r}")
+        else:
+            role = "" if goal[0] == "plain" else f"role={goal[0]}"
+            yield _line(*self._call(f"wait {_pickling.key(goal[1])}", call, role))
 
-    def _say_now(self, words: str, text: bytes) -> None:
-        self._say(words, text)
-        self._worker._to.flush()
+    def _call(self, start: str, call: Call, option: str = "") -> tuple[str, bytes]:
+        (name, _), arguments, tables, priority, _ = call
+        if word(name) not in self._worker.names:
+            # It would wait for ever, for a worker that has it.
+            raise AllbackError(f"the task {name} is defined too late: import it at a module's top")
+        if not hasattr(priority, "__float__"):
+            raise TypeError(f"a priority must be a number, not {priority!r}")
+        words = f"{start} {word(name)} {_tables(tables)} priority={float(priority)} {option}"
+        return words, _pickling.to_line(arguments)
+
+    def _say(self, lines: bytes, *, is_urgent: bool = False) -> None:
+        with self._lock:
+            self._worker.line.say(lines, is_urgent=is_urgent)
+
+    def _exchange(
+        self, words: str, text: bytes | None = None, data: bytes = b""
+    ) -> tuple[list[str], list[bytes]]:
+        with self._lock:
+            first, *rest = self._worker.line.ask(_line(words, text), data)
+        return os.fsdecode(first).split(" ", 3)[1:], rest
 
     def _table(self, words: str, text: bytes | None = None, data: bytes = b"") -> TableRef:
-        return self._numbered(self._worker.ask(words, text, data)[0], "1")[0]
+        with self._lock:
+            return self._numbered(self.ask(words, text, data)[0], "1")[0]
 
     def _numbered(self, first: str, count: str) -> list[TableRef]:
         return [TableRef(self._worker, int(first) + n) for n in range(int(count))]
 
-    def _gather(self) -> tuple[list[Any], bool]:
-        with self._worker.lock:
-            count, how = self._worker.ask("results")
-            lines = [self._worker.hear().partition(b" : ") for _ in range(int(count))]
-        results = []
-        for words, _, text in lines:
-            tables: Any = self._numbered(*words.decode().split()[1:])
-            results.append(_pickling.from_json(json.loads(text), tables))
-        return results, how == "cancelled"
 
-
-def _line(start: str, call: Call, option: str = "") -> tuple[str, bytes]:
-    (name, _), arguments, tables, priority, _ = call
-    words = f"{start} {word(name)} {_tables(tables)} priority={float(priority)} {option}"
-    return words, _pickling.to_line(arguments)
+def _line(words: str, text: bytes | None = None) -> bytes:
+    return words.encode() + b"\n" if text is None else b"%b : %b\n" % (words.encode(), text)
 
 
 def _place(call: Call) -> str:
     return "" if call[4] is None else f"key={call[4]}"
 
 
-def _result(start: str, value: object) -> tuple[str, bytes]:
-    plain, tables = _pickling.to_json(value)
-    return f"{start} {_tables(tables)}", json.dumps(plain).encode()
+def _result(start: str, value: object) -> bytes:
+    if _pickling.is_plain(value):
+        return _line(start, json.dumps(value, ensure_ascii=False).encode())
+    data, tables = _pickling.dumps(value)
+    return _line(f"{start} pickle {_tables(tables)}", _pickling.to_line(data))
 
 
 def _tables(tables: Iterable[Any]) -> str:

@@ -7,7 +7,7 @@ from collections.abc import Sequence
 
 from . import _native, _output, _pickling
 from ._context import Context
-from ._task import TASKS
+from ._task import TASKS, check_needs
 
 # A verdict's reason is cut at 4 KiB, and a traceback's end matters most.
 TRACEBACK_BYTES = 3200
@@ -18,14 +18,24 @@ _brief.maxstring = _brief.maxother = 100
 
 
 def run(
-    native: _native.Context, name: str, arguments: bytes, tables: Sequence[_native.TableRef]
+    native: _native.Context,
+    name: str,
+    arguments: bytes,
+    tables: Sequence[_native.TableRef],
+    context: type[Context] = Context,
 ) -> str | None:
     """Returns its traceback if it fails."""
     # No JSON begins as a pickle does.
     is_pickle = arguments.startswith(b"\x80")
     try:
-        args, kwargs = _pickling.loads(arguments, tables) if is_pickle else from_json(arguments)
-        result = TASKS[name].function(Context(native), *args, **kwargs)
+        args, kwargs, *needs = (
+            _pickling.loads(arguments, tables) if is_pickle else from_json(arguments)
+        )
+        if needs:
+            check_needs(*needs)
+        cx = context(native)
+        result = TASKS[name].function(cx, *args, **kwargs)
+        cx._check_scopes()
         if result is not None:
             native.emit(result)
     except BaseException as error:  # noqa: BLE001
@@ -44,7 +54,7 @@ def run(
 def describe(arguments: bytes, tables: Sequence[_native.TableRef]) -> str:
     """They are decoded anew, since the task may have changed them."""
     try:
-        args, kwargs = _pickling.loads(arguments, tables)
+        args, kwargs, *_ = _pickling.loads(arguments, tables)
         parts = [*map(_brief.repr, args), *(f"{k}={_brief.repr(v)}" for k, v in kwargs.items())]
     except BaseException:  # noqa: BLE001
         return ""

@@ -6,13 +6,18 @@ and is pickled by value.
 
 from __future__ import annotations
 
+import dis
+import functools
 import io
+import json
 import linecache
 import marshal
 import pickle
 import sys
+from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
-from types import CodeType, FunctionType, ModuleType
+from types import CodeType, ModuleType
 from typing import Any
 
 from . import _pickling, _sources
@@ -22,6 +27,8 @@ from .errors import AllbackError
 
 # The file in a program that has a notebook's definitions.
 NOTEBOOK = "__notebook__.pickle"
+# The one that has the versions of the tasks that do not travel, since they are installed.
+INSTALLED = "__installed__.json"
 
 
 def is_in_notebook(module: str | None) -> bool:
@@ -32,7 +39,12 @@ def gather(task: Task[...], arguments: object) -> tuple[list[str], dict[str, byt
     """The modules that a worker is to import, and the files."""
     met: list[Any] = []
     _dumps((task, arguments), met)
-    names = {it.__name__ if isinstance(it, ModuleType) else it.__module__ or "" for it in met}
+    notebook = _definitions(met) if is_in_notebook("__main__") else {}
+    _dumps(notebook, met)
+    names = {
+        it.__name__ if isinstance(it, ModuleType) else getattr(it, "__module__", None) or ""
+        for it in met
+    }
     # An installed module is not shipped, but must be imported if it has tasks.
     with_tasks = {task.function.__module__ for task in TASKS.values()}
     # The first is known as `__main__` too.
@@ -41,7 +53,10 @@ def gather(task: Task[...], arguments: object) -> tuple[list[str], dict[str, byt
         for name in sorted(names, key=lambda name: (name != "__main__", name))
         if (source := _sources.of(name)) and (name in with_tasks or not source.is_installed)
     }
-    own = [source for source in _sources.closure(modules) if not source.is_installed]
+    imported = _sources.with_parents(name for it in met for name in _imported_by(it))
+    inner = [*filter(_sources.is_own, imported)]
+    sources = _sources.closure([*modules, *inner])
+    own = [source for source in sources if not source.is_installed]
     files = {source.name: source.text for source in own}
     # A package may import its parts by other means than statements.
     for package in (source for source in own if source.is_package and "." not in source.module):
@@ -50,13 +65,25 @@ def gather(task: Task[...], arguments: object) -> tuple[list[str], dict[str, byt
             files.setdefault(str(name), path.read_bytes())
     if typed_in := [it for it in met if is_in_notebook(getattr(it, "__module__", None))]:
         # A task is known by its name, and not only as a function.
-        tasks = [task for task in TASKS.values() if task.function in typed_in]
-        files[NOTEBOOK] = _python() + b"\n" + _dumps([*typed_in, *tasks], None)
+        tasks = [task for task in TASKS.values() if any(task.function is it for it in typed_in)]
+        files[NOTEBOOK] = (
+            _python() + b"\n" + _dumps((notebook, tasks, _sources.with_tasks(inner)), None)
+        )
+    installed = {
+        name: task._type_now()
+        for name, task in sorted(TASKS.items())
+        if (source := _sources.of(task.function.__module__)) and source.is_installed
+    }
+    if installed:
+        files[INSTALLED] = json.dumps(installed).encode()
     return [source.module for source in modules.values()], files
 
 
-def load_notebook(data: bytes) -> None:
-    """In a worker: defines what the notebook had, under the names by which pickles look for it."""
+def load_notebook(data: bytes) -> list[str]:
+    """In a worker: defines what the notebook had, under the names by which pickles look for it.
+
+    It returns the modules with tasks that those functions may import.
+    """
     python, _, data = data.partition(b"\n")
     if python != _python():
         raise AllbackError(
@@ -64,9 +91,54 @@ def load_notebook(data: bytes) -> None:
             f"and this worker has {_python().decode()}"
         )
     main = sys.modules["__main__"] = ModuleType("__main__")
-    for definition in pickle.loads(data):
-        if "." not in definition.__qualname__:
-            setattr(main, definition.__name__, definition)
+    definitions, _tasks, inner = pickle.loads(data)
+    vars(main).update(definitions)
+    return list(inner)
+
+
+def check_loaded(folder: Path) -> None:
+    """In a worker: makes sure that none of its own code has taken the place of the client's."""
+    if (folder / INSTALLED).exists():
+        for name, (_, version) in json.loads((folder / INSTALLED).read_bytes()).items():
+            if name in TASKS and TASKS[name]._type_now()[1] != version:
+                raise AllbackError(
+                    f"{TASKS[name].function.__module__} is installed, and so does not travel with "
+                    f"the job, but this worker has other code for its task {name}"
+                )
+    # Python prefers any package that it has to a folder without an `__init__.py`.
+    for name, module in list(sys.modules.items()):
+        file = getattr(module, "__file__", None) if "." in name else None
+        shipped = Path(folder, *name.split("."))
+        is_shipped = file and (
+            shipped.with_suffix(".py").exists() or (shipped / "__init__.py").exists()
+        )
+        if file and is_shipped and not Path(file).is_relative_to(folder):
+            raise AllbackError(f"this worker's own {file} hides the {name} of the job")
+
+
+def _definitions(met: list[Any]) -> dict[str, Any]:
+    """What the notebook has under the names of those. A decorated function is not what it wraps."""
+    main, found = vars(sys.modules["__main__"]), {}
+    for definition in met:
+        if getattr(definition, "__module__", None) == "__main__":
+            name, *inner = getattr(definition, "__qualname__", "").split(".")
+            with suppress(KeyError, AttributeError):
+                if functools.reduce(getattr, inner, main[name]) is definition:
+                    found[name] = main[name]
+    return found
+
+
+def _imported_by(code: object) -> Iterator[str]:
+    """The modules that a notebook's function may import while it runs."""
+    if isinstance(code, CodeType):
+        module = ""
+        for instruction in dis.get_instructions(code):
+            if instruction.opname == "IMPORT_NAME":
+                yield (module := instruction.argval)
+            elif instruction.opname == "IMPORT_FROM":
+                yield f"{module}.{instruction.argval}"
+        for inner in code.co_consts:
+            yield from _imported_by(inner)
 
 
 def _python() -> bytes:
@@ -86,9 +158,11 @@ def _dumps(value: object, met: list[Any] | None) -> bytes:
             if met is not None and type(value) is TableRef:
                 return tuple, ()
             if type(value) is CodeType:
+                if met is not None:
+                    met.append(value)
                 return _code, (marshal.dumps(value), linecache.getlines(value.co_filename))
             definition = value._newest().function if isinstance(value, Task) else value
-            if met is not None and isinstance(definition, type | FunctionType | ModuleType):
+            if met is not None and (callable(definition) or isinstance(definition, ModuleType)):
                 met.append(definition)
             if isinstance(value, Task) and is_in_notebook(definition.__module__):
                 return _revive, (definition, value.name, value._priority, value._key)

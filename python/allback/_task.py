@@ -6,11 +6,16 @@ import copy
 import functools
 import hashlib
 import inspect
+import pickle
+import sys
+import traceback
 from collections.abc import Callable, Sequence
+from types import CodeType, FrameType
 from typing import TYPE_CHECKING, Any, Concatenate, Generic, Literal, ParamSpec, overload
 
 from . import _modules, _pickling, _shapes, _sources
 from ._native import TableRef
+from .errors import AllbackError
 
 if TYPE_CHECKING:
     from ._context import Context
@@ -23,6 +28,11 @@ Call = tuple[tuple[str, str], bytes, Sequence[TableRef], float, int | None]
 Child = tuple[Call, "list[Child] | None", tuple[str | None, bytes] | None]
 GoalKey = bytes | str | int | tuple["GoalKey", ...]
 Role = Literal["plain", "alternative", "premise"]
+# The version of each task, module or script that a task's arguments refer to, by kind and name.
+Needs = dict[tuple[str, str], str]
+
+# Begins a key that is neither a string nor bytes. No string begins with its first byte.
+WRITTEN_OUT = b"\xffallback.python:"
 
 # Every task that this process has defined.
 TASKS: dict[str, Task[...]] = {}
@@ -54,15 +64,26 @@ def task(function: Any = None, /, *, name: str | None = None, version: int | str
     if any(test(function) for test in deferred):
         raise TypeError(f"{function.__name__} must be a plain function, without async or yield")
     new: Task[...] = Task(function, name or function.__name__, version)
+    top = _top_level()
+    new._load = top.f_code if top else None
     old = TASKS.get(new.name)
-    if old and _modules.of(old.function) != _modules.of(function):
+    if old and not new._replaces(old):
         module = old.function.__module__
         raise ValueError(f"{module} has a task called {new.name} too: use @task(name=...)")
     _modules.name_main()
-    # Now, while the file is as it was imported.
-    _sources.of(function.__module__)
+    module = function.__module__
+    if not any(it._load is new._load and it.function.__module__ == module for it in TASKS.values()):
+        # Now, while the files are as they were imported.
+        _sources.of(module, is_new=bool(top and top.f_globals.get("__name__") == module))
+        _sources.closure([module])
     TASKS[new.name], new._is_defined = new, True
     return new
+
+
+def _top_level() -> FrameType | None:
+    """The module or the cell that is being run. Each load of one has its own code object."""
+    frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()))
+    return next((frame for frame in frames if frame.f_code.co_name == "<module>"), None)
 
 
 class Task(Generic[P]):
@@ -78,6 +99,7 @@ class Task(Generic[P]):
         self._priority: float = 0
         self._key: int | None = None
         self._is_defined = False
+        self._load: CodeType | None = None
 
     def options(self, *, priority: float = 0, key: int | str | bytes | None = None) -> Task[P]:
         """The same task, to be spawned with these options.
@@ -89,6 +111,18 @@ class Task(Generic[P]):
         other._type = self._type
         other._priority, other._key = priority, None if key is None else _number(key)
         return other
+
+    def _replaces(self, old: Task[...]) -> bool:
+        """Whether it is `old` defined anew, and not another task that has the same name."""
+        new_source, old_source = (_sources.of(it.function.__module__) for it in (self, old))
+        # A script may be loaded under several names.
+        is_same_file = new_source and old_source and new_source.path == old_source.path
+        if not is_same_file and _modules.of(old.function) != _modules.of(self.function):
+            return False
+        if not new_source:
+            # A notebook's cells run again and again, in one module.
+            return self.function.__qualname__ == old.function.__qualname__
+        return self.function is old.function or bool(self._load and self._load is not old._load)
 
     def _newest(self) -> Task[P]:
         """The same task, as it has been defined since by a reload or in a notebook."""
@@ -117,8 +151,9 @@ class Task(Generic[P]):
         return self._type_now()
 
     def _type_now(self) -> tuple[str, str]:
-        version = self.version or _sources.digest(self.function.__module__)
-        return self.name, f"version {version} of {_shapes.of(self.function)}"
+        # Even with a version of the user's own, since that is how edits are noticed.
+        digest = _sources.digest(self.function.__module__)
+        return self.name, f"version {self.version or digest} of {_shapes.of(self.function)}"
 
 
 def call(task: Task[...], args: tuple[Any, ...], kwargs: dict[str, Any]) -> Call:
@@ -127,8 +162,67 @@ def call(task: Task[...], args: tuple[Any, ...], kwargs: dict[str, Any]) -> Call
     except AttributeError:
         checked(task)
         raise
-    arguments, tables = _pickling.dumps((args, kwargs))
+    arguments, tables, _ = pickle_arguments(task, args, kwargs)
     return type, arguments, tables, priority, key
+
+
+def pickle_arguments(
+    task: Task[...], args: tuple[Any, ...], kwargs: dict[str, Any]
+) -> tuple[bytes, Sequence[TableRef], Needs]:
+    """A pickle has functions, classes and tasks only by name. So their versions go with it.
+
+    None is needed inside a shipped job, whose tasks all run one program.
+    """
+    needs: Needs = {}
+    data, tables = _pickling.dumps((args, kwargs))
+    if _modules.is_shipped or pickle.STACK_GLOBAL not in data:
+        return data, tables, needs
+
+    def note(named: object) -> None:
+        module = getattr(named, "__module__", None)
+        if isinstance(named, Task):
+            needs["task", named.name] = _version("task", named.name)
+        elif isinstance(module, str) and (module == "__main__" or _sources.is_own(module)):
+            if not (task.version and _has_own_version(module)):
+                needs["module", module] = _version("module", module)
+            elif module == "__main__":
+                # A worker may take another script for that.
+                needs["script", module] = _version("script", module)
+
+    # It comes last, and so is full by the time that it is pickled.
+    noted = _pickling.dumps_noting((args, kwargs, needs), note)
+    return (*noted, needs) if needs else (data, tables, needs)
+
+
+@_sources.cached_in_workers
+def _has_own_version(module: str) -> bool:
+    """Whether the user answers for its code, by a task's `version`."""
+    modules = {task.function.__module__ for task in TASKS.values() if task.version}
+    return _sources.of(module) in _sources.closure(modules)
+
+
+def check_needs(needs: Needs) -> None:
+    for (kind, name), version in needs.items():
+        if not _modules.is_shipped and _version(kind, name) != version:
+            raise AllbackError(
+                f"the arguments refer to the {kind} {name}, of which this worker has other code. "
+                "Restart the workers, or send the code along with Client(ship=True)"
+            )
+
+
+def _version(kind: str, name: str) -> str:
+    if kind == "task":
+        task = TASKS.get(name)
+        return "" if not task else (task._type if _sources.is_pinned else task._type_now())[1]
+    if kind == "script":
+        return getattr(_sources.of(name), "module", "")
+    return _sources.digest(name)
+
+
+def modules_with_inner_tasks() -> list[str]:
+    """Those that have tasks, and that the tasks so far may import while they run."""
+    modules = _sources.with_tasks({task.function.__module__ for task in TASKS.values()})
+    return [module for module in modules if module not in sys.modules]
 
 
 def checked(task: Task[P]) -> Task[P]:
@@ -142,6 +236,8 @@ def checked(task: Task[P]) -> Task[P]:
 
 
 def _find(name: str, priority: float, key: int | None) -> Task[...]:
+    if name not in TASKS:
+        raise AllbackError(f"there is no task called {name} here: import its module")
     return TASKS[name].options(priority=priority, key=key)
 
 
@@ -149,8 +245,10 @@ def goal_key(key: GoalKey) -> bytes:
     """The same bytes on every worker, which a pickle is not: it shows which strings are one object."""
     if isinstance(key, str):
         return key.encode()
-    # No string begins with this byte.
-    return key if isinstance(key, bytes) else b"\xff" + ascii(_plain(key)).encode()
+    # Other languages share a tag of bytes, so it stands for itself unless it could be mistaken.
+    if isinstance(key, bytes) and not key.startswith(WRITTEN_OUT):
+        return bytes(key)
+    return WRITTEN_OUT + ascii(_plain(key)).encode()
 
 
 def _plain(key: GoalKey) -> GoalKey:

@@ -5,6 +5,7 @@ It takes its options from the environment.
 
 import gc
 import os
+import pickle
 import posix
 import signal
 import sys
@@ -14,9 +15,9 @@ import traceback
 from contextlib import suppress
 from typing import NoReturn
 
-from . import _modules, _native, _output
+from . import _modules, _native, _output, _sources
 from ._running import run
-from ._task import TASKS
+from ._task import TASKS, modules_with_inner_tasks
 from .errors import AllbackError
 
 # A child that a task has forked has no worker's threads.
@@ -34,11 +35,16 @@ def main(modules: list[str]) -> NoReturn:
     # Before the tasks are imported, since they may take it by name.
     os._exit = report_and_exit
     _output.capture(log)
-    _modules.load(modules)
+    given = os.environ.get(_sources.TEXTS)
+    texts = pickle.loads(os.pread(int(given), os.fstat(int(given)).st_size, 0)) if given else {}
+    _sources.pin(texts)
+    # Elsewhere, a task that is imported inside another may be meant for other workers.
+    _modules.load(modules, modules_with_inner_tasks if given else list)
     if modules and not TASKS:
         sys.exit(f"error: {', '.join(modules)} defines no task")
     # The worker drains on SIGINT by itself.
     signal.signal(signal.SIGINT, signal.SIG_DFL)
+    prepare_for_forks()
     gc.freeze()
     threading.Thread(target=collect_cycles, daemon=True).start()
     try:
@@ -49,6 +55,34 @@ def main(modules: list[str]) -> NoReturn:
     sys.stdout.flush()
     # Threads may still be in tasks that were handed back, so the interpreter must not be finalized.
     os._exit(0)
+
+
+def prepare_for_forks() -> None:
+    """A child that a task forks inherits the worker's handlers, its ports and its folder's lock.
+
+    So it gets the usual handlers back, and ends with the worker, which could not restart otherwise.
+    """
+    handled = signal.SIGTERM, signal.SIGINT
+    worker_has_ended, kept_open = os.pipe()
+    forking = threading.local()
+
+    def block() -> None:
+        forking.is_worker = os.getpid() == PID
+        # The worker's handler would swallow a signal that came just after the fork.
+        forking.mask = signal.pthread_sigmask(signal.SIG_BLOCK, handled)
+
+    def unblock() -> None:
+        signal.pthread_sigmask(signal.SIG_SETMASK, forking.mask)
+
+    def begin_child() -> None:
+        if forking.is_worker:
+            os.close(kept_open)
+            for number in handled:
+                signal.signal(number, signal.SIG_DFL)
+        _native.end_with_worker(worker_has_ended)
+        unblock()
+
+    os.register_at_fork(before=block, after_in_parent=unblock, after_in_child=begin_child)
 
 
 def report_and_exit(status: int) -> NoReturn:

@@ -6,12 +6,12 @@ use std::path::PathBuf;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::sync::{Arc, Weak};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use allback::{ClientOptions, DynamicTask, Error, JobId};
 use allback_prover::{Program, Start};
 use parking_lot::Mutex;
-use pyo3::exceptions::PyStopIteration;
+use pyo3::exceptions::{PyStopIteration, PyTimeoutError};
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyMemoryView};
 use serde::Serialize;
@@ -36,6 +36,8 @@ pub(crate) struct Job(JobId);
 pub(crate) struct Results {
     client: Client,
     outputs: Mutex<Receiver<Result<Output, Error>>>,
+    /// One whose unpickling raised, as it does at Ctrl-C. It comes next, and is not skipped.
+    undecoded: Mutex<Option<Output>>,
 }
 
 /// Every client, with the process that made it: a forked child must leave its parent's alone.
@@ -52,6 +54,8 @@ pub(crate) fn close_clients(py: Python) {
 }
 
 const POLL: Duration = Duration::from_millis(50);
+/// Even `wait(0)` should tell of a verdict that a busy bank has.
+const PATIENCE: Duration = Duration::from_secs(2);
 const RESULTS_AHEAD: usize = 256;
 
 #[pymethods]
@@ -200,8 +204,20 @@ impl Client {
         self.call(py, move |client| client.pinned(&name)).map(TableRef)
     }
 
+    fn job_status(&self, py: Python, job: Job) -> PyResult<String> {
+        self.call(py, move |client| client.job_with_id(job.0)?.status().map(json))
+    }
+
+    /// Raises `TimeoutError` if the first bank has not answered soon after the `timeout`.
     fn wait(&self, py: Python, job: Job, timeout: Option<Duration>) -> PyResult<String> {
-        self.call(py, move |client| {
+        let (client, began) = (self.open()?, Instant::now());
+        let check = || match timeout {
+            Some(timeout) if began.elapsed() > timeout.saturating_add(PATIENCE) => {
+                Err(PyTimeoutError::new_err("the cluster's first bank does not answer"))
+            }
+            _ => self.open().map(drop),
+        };
+        interruptibly(py, check, move || {
             let job = client.job_with_id(job.0)?;
             timeout.map_or_else(|| job.wait(), |timeout| job.wait_timeout(timeout)).map(json)
         })
@@ -251,7 +267,11 @@ impl Client {
         let (sender, outputs) = mpsc::sync_channel(RESULTS_AHEAD);
         let read = move || job.results().all(|output| sender.send(output).is_ok());
         thread::Builder::new().name("results".into()).spawn(read)?;
-        Ok(Results { client: self.clone(), outputs: Mutex::new(outputs) })
+        Ok(Results {
+            client: self.clone(),
+            outputs: Mutex::new(outputs),
+            undecoded: Mutex::new(None),
+        })
     }
 }
 
@@ -262,8 +282,14 @@ impl Results {
     }
 
     fn __next__<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
-        let output = receive(py, || self.client.open().map(drop), &self.outputs)?;
-        output.ok_or_else(|| PyStopIteration::new_err(()))?.map_err(raise)?.decode(py)
+        let undecoded = self.undecoded.lock().take();
+        let output = match undecoded {
+            Some(output) => output,
+            None => receive(py, || self.client.open().map(drop), &self.outputs)?
+                .ok_or_else(|| PyStopIteration::new_err(()))?
+                .map_err(raise)?,
+        };
+        output.clone().decode(py).inspect_err(|_| *self.undecoded.lock() = Some(output))
     }
 }
 

@@ -14,6 +14,6 @@ mod _native {
     #[pymodule_export]
     use crate::{
         client::Client, client::close_clients, context::Context, table::PendingTable,
-        table::TableRef, table::Writer, worker::report_exit, worker::work,
+        table::TableRef, table::Writer, worker::end_with_worker, worker::report_exit, worker::work,
     };
 }

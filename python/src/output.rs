@@ -9,11 +9,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::table::{self, TableRef};
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 #[serde(untagged, deny_unknown_fields)]
 pub(crate) enum Output {
     Pickled {
-        #[serde(rename = "$pickle", with = "serde_bytes")]
+        #[serde(rename = "$pickle", serialize_with = "serde_bytes::serialize")]
+        #[serde(deserialize_with = "only_bytes")]
         pickle: Vec<u8>,
         tables: Vec<allback::TableRef>,
     },
@@ -71,25 +72,21 @@ impl Output {
             Output::Pickled { pickle, tables } => {
                 pickling(py)?.call_method1("loads", (pickle, table::wrap(tables)))
             }
-            Output::WithTables { value, tables } => from_prover(object(py, value)?, tables),
-            Output::Plain(value) if is_pickle(&value) => {
-                from_prover(object(py, value)?, Vec::new())
+            Output::WithTables { value, tables } => {
+                let dict = PyDict::new(py);
+                dict.set_item("value", object(py, value)?)?;
+                dict.set_item("tables", table::wrap(tables))?;
+                Ok(dict.into_any())
             }
             Output::Plain(value) => object(py, value),
         }
     }
 }
 
-/// A shipped program's results are JSON, with any pickle inside that.
-fn is_pickle(value: &Value) -> bool {
-    value.as_map().is_some_and(|map| map.len() == 1 && map[0].0.as_text() == Some("$pickle"))
-}
-
-fn from_prover<'py>(
-    value: Bound<'py, PyAny>,
-    tables: Vec<allback::TableRef>,
-) -> PyResult<Bound<'py, PyAny>> {
-    pickling(value.py())?.call_method1("from_json", (value, table::wrap(tables)))
+/// Unpickling runs code, and JSON may be anybody's data. It has no bytes, but `serde_bytes` would
+/// take a string or an array for them.
+fn only_bytes<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Vec<u8>, D::Error> {
+    Value::deserialize(from)?.into_bytes().map_err(|_| serde::de::Error::custom("no bytes"))
 }
 
 fn pickling(py: Python) -> PyResult<Bound<PyModule>> {

@@ -3,9 +3,11 @@
 use std::cell::Cell;
 use std::env;
 use std::ffi::OsString;
+use std::os::fd::RawFd;
 use std::path::PathBuf;
 use std::process::Command;
 use std::sync::Arc;
+use std::thread;
 
 use allback::{DynamicTask, TaskError, Worker, WorkerFlags};
 use clap::Parser;
@@ -55,6 +57,25 @@ pub(crate) fn work(
 #[pyfunction]
 pub(crate) fn report_exit() {
     allback::report_exit();
+}
+
+/// In a child that a task has forked: ends this process once the pipe at `descriptor` does.
+///
+/// A thread of Python's could not, while a solver holds the interpreter's lock.
+#[pyfunction]
+pub(crate) fn end_with_worker(descriptor: RawFd) -> PyResult<()> {
+    let watch = move || {
+        let mut pipe = libc::pollfd { fd: descriptor, events: libc::POLLIN, revents: 0 };
+        // SAFETY: `poll` writes only to this local, and the other calls touch no memory.
+        unsafe {
+            while libc::poll(&mut pipe, 1, -1) < 0 {}
+            // Otherwise the child has closed the descriptor.
+            if pipe.revents == libc::POLLHUP {
+                libc::kill(libc::getpid(), libc::SIGKILL);
+            }
+        }
+    };
+    Ok(thread::Builder::new().stack_size(256 << 10).spawn(watch).map(drop)?)
 }
 
 fn run_task(

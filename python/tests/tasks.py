@@ -1,11 +1,17 @@
 """What the tests' workers run."""
 
+import asyncio
 import ctypes
 import json
+import multiprocessing
 import os
 import pickle
+import resource
+import signal
 import sys
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -370,3 +376,203 @@ def keep_for_a_child(cx, left, table=None):
 
 def read_file(cx, path):
     return Path(path).read_text()
+
+
+def spawn_from_threads(cx, how):
+    """Spawns in some scopes, and then once outside them."""
+    is_open, may_end = threading.Event(), threading.Event()
+
+    def hold_a_scope():
+        with cx.scope(total):
+            is_open.set()
+            may_end.wait()
+            cx.spawn(echo, 1)
+
+    async def leaf():
+        cx.spawn(echo, 1)
+
+    async def leaves():
+        await asyncio.gather(leaf(), leaf())
+
+    def generate():
+        with cx.scope(total):
+            yield
+
+    with ThreadPoolExecutor(2) as pool:
+        match how:
+            case "threads of the block":
+                with cx.scope(total):
+                    list(pool.map(lambda _: cx.spawn(echo, 1), range(2)))
+            case "coroutines of the block":
+                with cx.scope(total):
+                    asyncio.run(leaves())
+            case "overlapping blocks":
+                first = pool.submit(hold_a_scope)
+                is_open.wait()
+                try:
+                    with suppress(allback.AllbackError), cx.scope(total):
+                        may_end.set()
+                        first.result()
+                finally:
+                    may_end.set()
+            case "beside a block":
+                pool.submit(hold_a_scope)
+                is_open.wait()
+                pool.submit(cx.spawn, echo, 1).exception()
+                may_end.set()
+            case "unfinished block":
+                cx.kept["generator"] = generator = generate()
+                next(generator)
+    cx.spawn(echo, 10)
+
+
+def map_after_an_alarm(cx, first, second):
+    def time_is_up(*_):
+        raise TimeoutError
+
+    signal.signal(signal.SIGALRM, time_is_up)
+    for interrupted in lambda: cx.map(first), lambda: cx.put(bytes(8 << 20)):
+        # So that the call is still waiting when the alarm comes.
+        os.kill(os.getppid(), signal.SIGSTOP)
+        with suppress(TimeoutError):
+            signal.setitimer(signal.ITIMER_REAL, 0.05)
+            interrupted()
+            time.sleep(60)
+        os.kill(os.getppid(), signal.SIGCONT)
+    return bytes(cx.map(second))
+
+
+def wait_for_all(cx, keys):
+    with cx.scope(pass_on):
+        for key in keys:
+            cx.wait_for(key, echo, repr(key))
+
+
+def spawn_each_once(cx, tags):
+    for tag in tags:
+        cx.spawn_once(tag, echo, repr(tag))
+
+
+def echo_through_a_scope(cx, values):
+    with cx.scope(pass_on):
+        cx.spawn(echo, values)
+        for value in values:
+            cx.spawn(echo, value)
+
+
+def try_odd_calls(cx):
+    """What each gives, or else the type of what it raises."""
+    table = cx.put(b"abc")
+
+    def put_twice():
+        writer = cx.writer()
+        cx.put(writer)
+        cx.put(writer)
+
+    def finish_twice():
+        pending = cx.start_put(b"x")
+        cx.finish_put(pending)
+        cx.finish_put(pending)
+
+    def bad_role_in_a_scope():
+        with cx.scope(total):
+            cx.wait_as("best", 1, echo)
+
+    for attempt in [
+        lambda: cx.read(table, True, np.int64(2)),
+        lambda: cx.read(table, -1, 2),
+        lambda: cx.read(table, 0.0, 2),
+        lambda: cx.read(table, 0, 4),
+        lambda: cx.read(table, 3, 3),
+        lambda: bytes(cx.map(cx.put(np.arange(6, dtype=np.uint8).reshape(2, 3).T))),
+        lambda: bytes(cx.map(cx.put(np.zeros((0, 2))))),
+        lambda: bytes(cx.map(cx.put_object("", echo))),
+        lambda: bytes(cx.map(cx.put_object("é :@\n\x1b41", echo))),
+        lambda: cx.references(cx.put(b"", [table, table])) == [table, table],
+        lambda: isinstance(cx.start_put(b"x"), allback.PendingTable),
+        lambda: cx.put("text"),
+        lambda: cx.offer_min("least", "1.5"),
+        lambda: cx.best(""),
+        lambda: cx.add("é :@\n\x1b41", True),
+        lambda: cx.spawn(echo.options(priority=float("nan"))),
+        lambda: cx.spawn(echo.options(priority="1")),
+        lambda: (cx.scope_was_cancelled(), cx.unresolved(), cx.is_provisional()),
+        put_twice,
+        finish_twice,
+        bad_role_in_a_scope,
+    ]:
+        try:
+            cx.emit(repr(attempt()))
+        except Exception as error:  # noqa: BLE001
+            cx.emit(type(error).__name__)
+
+
+def put_while_files_cannot_grow(cx, note):
+    """As if the disk were full, for more runs than a task may fail."""
+    signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+    with note.open("a") as file:
+        file.write(".")
+    is_full = len(note.read_text()) <= 3
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (1000, limits[1]))
+    array = cx.put(bytearray(1 << 20))
+    if not is_full:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    writer = cx.writer()
+    writer.write(bytes(1 << 20))
+    return array.nbytes, cx.put(writer).nbytes
+
+
+def terminate_a_child(cx):
+    child = multiprocessing.get_context("fork").Process(target=time.sleep, args=[600])
+    child.start()
+    child.terminate()
+    child.join(20)
+    child.kill()
+    return child.exitcode
+
+
+def fork_and_stay(cx, note):
+    if not note.exists():
+        if not (child := os.fork()):
+            ctypes.PyDLL(None).sleep(60)
+            os._exit(0)
+        note.write_text(f"{os.getpid()} {child}")
+        time.sleep(600)
+
+
+def count_in_a_child(cx):
+    child = multiprocessing.get_context("fork").Process(target=cx.add, args=["lost"])
+    child.start()
+    child.join()
+    return child.exitcode
+
+
+def square(n):
+    return n * n
+
+
+def use_a_pool(cx, method):
+    with multiprocessing.get_context(method).Pool(1) as pool:
+        return pool.map_async(square, [1, 2, 3]).get(30)
+
+
+class Fragile:
+    """Its first unpickling in the client is interrupted."""
+
+    is_interrupted = False
+
+    def __reduce__(self):
+        return interrupt_once, ()
+
+
+def interrupt_once():
+    if not Fragile.is_interrupted:
+        Fragile.is_interrupted = True
+        raise KeyboardInterrupt
+    return "fragile"
+
+
+def emit_fragile(cx):
+    for result in "first", Fragile(), "last":
+        cx.emit(result)

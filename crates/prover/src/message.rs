@@ -11,11 +11,11 @@ use allback::{Place, Role, Score};
 #[derive(Debug, PartialEq)]
 pub(crate) enum Message<'a> {
     Spawn(Child<'a>),
-    Once(&'a str, Child<'a>),
+    Once(Vec<u8>, Child<'a>),
     Scope(Child<'a>),
     Limit(Duration, Child<'a>),
     Wait {
-        key: &'a str,
+        key: Vec<u8>,
         role: Role,
         goal: Child<'a>,
     },
@@ -23,6 +23,7 @@ pub(crate) enum Message<'a> {
     Cancel,
     Results,
     Unresolved,
+    Outcome,
     Flush(u64),
     Map(usize),
     Read {
@@ -38,16 +39,12 @@ pub(crate) enum Message<'a> {
     About(usize),
     Keep(Vec<usize>),
     Where,
-    Emit {
-        tables: Vec<usize>,
-        value: ciborium::Value,
-    },
+    Emit(Given),
     Offer {
         is_max: bool,
         name: Cow<'a, str>,
         score: Score,
-        tables: Vec<usize>,
-        value: ciborium::Value,
+        result: Given,
     },
     Best(Cow<'a, str>),
     Add(Cow<'a, str>, u64),
@@ -63,6 +60,14 @@ pub(crate) struct Child<'a> {
     pub priority: f64,
     pub place: Place,
     pub arguments: &'a [u8],
+}
+
+/// A result, with the tables that it keeps.
+#[derive(Debug, PartialEq)]
+pub(crate) enum Given {
+    Json(ciborium::Value, Vec<usize>),
+    /// Reading it runs code, so a prover must say that it is one: JSON may be anybody's data.
+    Pickle(Vec<u8>, Vec<usize>),
 }
 
 const ESCAPE: char = '\x1b';
@@ -88,25 +93,25 @@ pub(crate) fn parse(line: &[u8]) -> Result<Message<'_>, Problem> {
     let (words, text) = split(line)?;
     Ok(match words[..] {
         ["spawn", name, ref options @ ..] => Message::Spawn(child(name, options, text)?),
-        ["once", key, name, ref options @ ..] => Message::Once(key, child(name, options, text)?),
+        ["once", key, name, ref options @ ..] => {
+            Message::Once(bytes_of(key), child(name, options, text)?)
+        }
         ["scope", name, ref options @ ..] => Message::Scope(child(name, options, text)?),
         ["limit", time, name, ref options @ ..] => {
             Message::Limit(seconds(time)?, child(name, options, text)?)
         }
         ["wait", key, name, ref options @ ..] => wait(key, name, options, text)?,
         ["unresolved"] => Message::Unresolved,
+        ["outcome"] => Message::Outcome,
         ["end"] => Message::End,
         ["cancel"] => Message::Cancel,
         ["results"] => Message::Results,
-        ["emit", ref options @ ..] => {
-            Message::Emit { tables: tables(options)?, value: json(text)? }
-        }
+        ["emit", ref options @ ..] => Message::Emit(given(options, text)?),
         ["offer", sense @ ("min" | "max"), bound, score, ref options @ ..] => Message::Offer {
             is_max: sense == "max",
             name: free_name(bound)?,
             score: number(score).map(Score::Int).or_else(|_| number(score).map(Score::Float))?,
-            tables: tables(options)?,
-            value: json(text)?,
+            result: given(options, text)?,
         },
         ["best", bound] => Message::Best(free_name(bound)?),
         ["flush", name] => Message::Flush(number(name)?),
@@ -117,7 +122,8 @@ pub(crate) fn parse(line: &[u8]) -> Result<Message<'_>, Problem> {
         ["put", "file", ref options @ ..] => Message::PutFile(text, tables(options)?),
         ["put", len, ref options @ ..] => Message::Put(number(len)?, tables(options)?),
         ["object", location, name, ref options @ ..] => {
-            Message::Object(unescape(location).into(), child(name, options, text)?)
+            let location = String::from_utf8_lossy(&bytes_of(location)).into();
+            Message::Object(location, child(name, options, text)?)
         }
         ["references", table] => Message::References(number(table)?),
         ["about", table] => Message::About(number(table)?),
@@ -162,7 +168,7 @@ fn wait<'a>(
     if goal.place != Place::Anywhere {
         return Err("a shared goal has no other key than its own".into());
     }
-    Ok(Message::Wait { key, role, goal })
+    Ok(Message::Wait { key: bytes_of(key), role, goal })
 }
 
 fn split(line: &[u8]) -> Result<(Vec<&str>, &[u8]), Problem> {
@@ -200,6 +206,42 @@ fn unescape(text: &str) -> Cow<'_, str> {
     (start.to_owned() + &pieces.collect::<String>()).into()
 }
 
+/// What a tag, a statement or a location stands for. The escape character alone is the empty one.
+fn bytes_of(word: &str) -> Vec<u8> {
+    if word.as_bytes() == [ESCAPE as u8] { Vec::new() } else { unescape_bytes(word.as_bytes()) }
+}
+
+/// Like [`unescape`], but the digits stand for any byte.
+fn unescape_bytes(mut text: &[u8]) -> Vec<u8> {
+    let digit = |byte: &u8| char::from(*byte).to_digit(16);
+    let mut bytes = Vec::with_capacity(text.len());
+    while let [first, rest @ ..] = text {
+        text = rest;
+        if let [high, low, rest @ ..] = rest
+            && *first == ESCAPE as u8
+            && let (Some(high), Some(low)) = (digit(high), digit(low))
+        {
+            bytes.push((high * 16 + low) as u8);
+            text = rest;
+        } else {
+            bytes.push(*first);
+        }
+    }
+    bytes
+}
+
+/// Makes a free text of any bytes.
+pub(crate) fn escape(bytes: &[u8]) -> Vec<u8> {
+    let mut text = Vec::with_capacity(bytes.len());
+    for &byte in bytes {
+        match byte {
+            b'\n' | b'\x1b' => text.extend(format!("{ESCAPE}{byte:02x}").bytes()),
+            _ => text.push(byte),
+        }
+    }
+    text
+}
+
 fn number<N: FromStr>(word: &str) -> Result<N, Problem> {
     word.parse().map_err(|_| format!("`{word}` is not a number in range"))
 }
@@ -209,6 +251,13 @@ fn seconds(word: &str) -> Result<Duration, Problem> {
         seconds @ 0.0.. => Ok(Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX)),
         _ => Err(format!("`{word}` is not a number of seconds")),
     }
+}
+
+fn given(options: &[&str], text: &[u8]) -> Result<Given, Problem> {
+    Ok(match options {
+        ["pickle", options @ ..] => Given::Pickle(unescape_bytes(text), tables(options)?),
+        _ => Given::Json(json(text)?, tables(options)?),
+    })
 }
 
 /// The tables in a result, or in a new table.

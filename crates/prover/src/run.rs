@@ -11,7 +11,7 @@ use allback::{Context, DynamicTask, Mapped, Prioritized, TableBytes, TableRef};
 use ciborium::Value;
 use serde::{Deserialize, Serialize};
 
-use crate::message::{self, Child, Message};
+use crate::message::{self, Child, Given, Message};
 use crate::process::{Process, breach};
 use crate::{Error, program};
 
@@ -80,8 +80,23 @@ struct Conversation<'a> {
 #[derive(Serialize, Deserialize)]
 #[serde(untagged, deny_unknown_fields)]
 enum Output {
-    WithTables { value: Value, tables: Vec<TableRef> },
+    /// As a worker of Python's makes it.
+    Pickled {
+        #[serde(rename = "$pickle", serialize_with = "serde_bytes::serialize")]
+        #[serde(deserialize_with = "only_bytes")]
+        pickle: Vec<u8>,
+        tables: Vec<TableRef>,
+    },
+    WithTables {
+        value: Value,
+        tables: Vec<TableRef>,
+    },
     Plain(Value),
+}
+
+/// No JSON has bytes. `serde_bytes` would take a string or an array for them.
+fn only_bytes<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Vec<u8>, D::Error> {
+    Value::deserialize(from)?.into_bytes().map_err(|_| serde::de::Error::custom("no bytes"))
 }
 
 impl Conversation<'_> {
@@ -106,12 +121,13 @@ impl Conversation<'_> {
                     let how = if cx.is_provisional() { "provisional" } else { "final" };
                     self.answer(cx, &[format!("unresolved {} {how}", cx.unresolved()).as_bytes()])?;
                 }
+                Message::Outcome => self.answer(cx, &[b"outcome ", outcome(cx).as_bytes()])?,
                 Message::Cancel => cx.cancel_scope()?,
                 Message::Results => self.tell_results(cx)?,
-                Message::Emit { tables, value } => cx.emit(&self.output(&line, &tables, value)?)?,
-                Message::Offer { is_max, name, score, tables, value } => {
+                Message::Emit(result) => cx.emit(&self.output(&line, result)?)?,
+                Message::Offer { is_max, name, score, result } => {
                     let offer = if is_max { Context::offer_max } else { Context::offer_min };
-                    offer(cx, &name, score, &self.output(&line, &tables, value)?)?;
+                    offer(cx, &name, score, &self.output(&line, result)?)?;
                 }
                 Message::Best(name) => {
                     let best = cx.best(&name).map_or("none".into(), |best| best.to_string());
@@ -210,23 +226,28 @@ impl Conversation<'_> {
 
     fn tell_results(&mut self, cx: &Context) -> Result<(), Error> {
         let outputs = cx.results::<Output>()?;
-        let how = if cx.scope_was_cancelled() { "cancelled" } else { "done" };
-        self.answer(cx, &[format!("results {} {how}", outputs.len()).as_bytes()])?;
+        self.answer(cx, &[format!("results {} {}", outputs.len(), outcome(cx)).as_bytes()])?;
         outputs.into_iter().try_for_each(|output| {
-            let (value, tables) = match output {
-                Output::WithTables { value, tables } => (value, tables),
-                Output::Plain(value) => (value, Vec::new()),
+            let (kind, text, tables) = match output {
+                Output::Pickled { pickle, tables } => (" pickle", message::escape(&pickle), tables),
+                Output::WithTables { value, tables } => ("", json(&value).into(), tables),
+                Output::Plain(value) => ("", json(&value).into(), Vec::new()),
             };
-            let line = format!("result {} {} : {}", self.tables.len(), tables.len(), json(&value));
+            let words = format!("result {} {}{kind} : ", self.tables.len(), tables.len());
             self.tables.extend(tables);
-            self.answer(cx, &[line.as_bytes()])
+            self.answer(cx, &[words.as_bytes(), &text])
         })
     }
 
-    fn output(&self, line: &[u8], tables: &[usize], value: Value) -> Result<Output, Error> {
-        Ok(match tables {
-            [] => Output::Plain(value),
-            _ => Output::WithTables { value, tables: self.choose(line, tables)? },
+    fn output(&self, line: &[u8], result: Given) -> Result<Output, Error> {
+        Ok(match result {
+            Given::Json(value, tables) if tables.is_empty() => Output::Plain(value),
+            Given::Json(value, tables) => {
+                Output::WithTables { value, tables: self.choose(line, &tables)? }
+            }
+            Given::Pickle(pickle, tables) => {
+                Output::Pickled { pickle, tables: self.choose(line, &tables)? }
+            }
         })
     }
 
@@ -262,6 +283,10 @@ impl Conversation<'_> {
     fn answer(&mut self, cx: &Context, parts: &[&[u8]]) -> Result<(), Error> {
         self.process.say(parts, &|| cx.is_cancelled())
     }
+}
+
+fn outcome(cx: &Context) -> &'static str {
+    if cx.scope_was_cancelled() { "cancelled" } else { "done" }
 }
 
 /// Serde would write a float that fits in 32 bits with too few digits for one of 64.

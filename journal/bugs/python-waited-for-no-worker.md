@@ -1,0 +1,16 @@
+# A Python job waited in silence for a worker that could not come
+
+**What happened.** A job never ended if a task imported another inside its body, if its script was saved before a `LocalCluster`'s workers restarted, if it was submitted
+before any worker had joined, or under Slurm with `--python`.
+
+**The cause.** A worker names its tasks as it starts, and so lacked the late one. Restarted workers imported the edited file. Without workers that run tasks, the client
+had to guess whether to ship.
+
+**The fix.** Shipped programs and a `LocalCluster`'s workers also import the modules with tasks that their tasks may import, and a shipped task that is later still is refused
+at `spawn`. A `LocalCluster` hands its workers the texts that its program loaded. `submit` waits for a first worker, and `up --slurm` says in `cluster/env`
+whether its workers allow programs. In any other case `wait` and `run` warn after 5 s.
+
+**The test.** `test_a_task_may_import_another_inside_its_body`, `test_a_script_runs_what_it_has_imported_whatever_is_saved_later`,
+`test_a_job_that_comes_before_any_worker_runs`, `test_a_job_is_not_shipped_to_workers_that_will_not_take_it`, `test_a_wait_tells_of_a_task_that_no_worker_has`.
+
+**What it cost.** Without any worker, `submit` takes up to the client's `timeout`, and then warns. A long wait asks for the cluster's status every 5 s.

@@ -1,0 +1,11 @@
+# Python's `job.wait(1)` blocked while the first bank was away
+
+**What happened.** It returned only when the bank was back.
+
+**The cause.** Before and after the wait itself, it asked for the job's status, which waits out any outage.
+
+**The fix.** The caller's thread keeps the time, and raises `TimeoutError` if there is no answer 2 s after the timeout.
+
+**The test.** `test_a_wait_ends_in_time_while_the_bank_is_away`.
+
+**What it cost.** Nothing. Rust's `Job::wait_timeout` promises a status, and still waits for one.

@@ -1,0 +1,186 @@
+"""Calls whose outcome must be exact, and the same whether or not their task is shipped."""
+
+import math
+import os
+import signal
+import subprocess
+import time
+from base64 import b64encode
+
+import pytest
+import tasks
+from support import is_gone, pids, within
+from tasks import call
+from test_scripts import started, write
+
+import allback
+
+KEYS = [1, b"\xff1", "1", "", "é :\n\x1b41", b"\xfe\x00", (1,), b"\xffallback.python:1", "x31"]
+
+
+@pytest.fixture(scope="module")
+def shipping(cluster):
+    credentials = cluster.dir / "credentials"
+    credentials = credentials if credentials.exists() else None
+    with allback.Client(cluster.join, credentials=credentials, ship=True) as client:
+        yield client
+
+
+@pytest.fixture(params=["cluster", "shipping"])
+def client(request):
+    return request.getfixturevalue(request.param)
+
+
+@pytest.mark.parametrize("how", ["threads of the block", "coroutines of the block"])
+def test_what_a_block_starts_spawns_into_its_scope(client, how):
+    assert sorted(client.run(call, tasks.spawn_from_threads, how).results) == [2, 10]
+
+
+@pytest.mark.parametrize("how", ["overlapping blocks", "beside a block", "unfinished block"])
+def test_a_spawn_whose_scope_is_unclear_fails_the_job(client, how):
+    with pytest.raises(allback.JobFailed, match="with cx.scope"):
+        client.run(call, tasks.spawn_from_threads, how)
+
+
+def test_a_caught_alarm_gives_no_call_the_answer_of_another(shipping):
+    tables = shipping.put(b"first"), shipping.put(b"second")
+    assert shipping.run(call, tasks.map_after_an_alarm, *tables).results == [b"second"]
+
+
+def test_tags_that_differ_do_not_collide(client):
+    outcome = client.run(call, tasks.spawn_each_once, KEYS * 2)
+    assert sorted(outcome.results) == sorted(map(repr, KEYS))
+
+
+def test_a_lemma_is_found_by_its_statement(client):
+    job = client.submit_keeping_lemmas("lemmas", call, tasks.wait_for_all, KEYS)
+    job.wait()
+    found = [job.lemma(key) for key in KEYS]
+    job.delete()
+    assert found == [([repr(key)], False) for key in KEYS]
+
+
+def test_results_pass_through_a_scope_as_they_are(client):
+    values = [0.1, -0.0, 1e300, math.inf, 2**64, "é\n\x7f\u2028", b"\n\x1b0a", {"$pickle": "x"}]
+    values += [{"value": 1, "tables": []}, {"b": 1, "a": [2.0]}, bytes(500_000)]
+    outcome = client.run(call, tasks.echo_through_a_scope, values)
+    assert sorted(map(repr, outcome.results)) == sorted(map(repr, [*values, values]))
+
+
+def test_odd_calls_end_alike(cluster, shipping):
+    here, there = (it.run(call, tasks.try_odd_calls) for it in (cluster, shipping))
+    assert (there.results, there.counters) == (here.results, here.counters)
+
+
+def test_a_full_disk_is_not_blamed_on_a_shipped_task(shipping, tmp_path):
+    outcome = shipping.run(call, tasks.put_while_files_cannot_grow, tmp_path / "runs")
+    assert outcome.results == [(1 << 20, 1 << 20)]
+
+
+def test_a_forked_child_can_be_terminated_and_cannot_lose_a_count(client):
+    assert client.run(call, tasks.terminate_a_child).results == [-signal.SIGTERM]
+    assert client.run(call, tasks.count_in_a_child).results == [1]
+
+
+@pytest.mark.parametrize("method", ["fork", "spawn"])
+def test_a_task_uses_a_pool_of_processes(client, method):
+    assert client.run(call, tasks.use_a_pool, method).results == [[1, 4, 9]]
+
+
+def test_a_forked_child_ends_with_its_worker(tmp_path):
+    note = tmp_path / "note"
+    with allback.LocalCluster(1, modules=["tasks"]) as cluster:
+        job = cluster.submit("fork", call, tasks.fork_and_stay, note)
+        worker, child = map(int, within(60, lambda: note.exists() and note.read_text()).split())
+        os.kill(worker, signal.SIGKILL)
+        within(20, lambda: is_gone(child))
+        job.wait(60)
+
+
+def test_results_go_on_after_ctrl_c(cluster):
+    job = cluster.submit("fragile", call, tasks.emit_fragile)
+    results = job.results()
+    assert next(results) == "first"
+    with pytest.raises(KeyboardInterrupt):
+        next(results)
+    assert list(results) == ["fragile", "last"]
+    job.delete()
+
+
+def test_a_wait_ends_in_time_while_the_bank_is_away():
+    with allback.LocalCluster(1, modules=[]) as cluster:
+        job = cluster.submit_json("job", "stranger", None)
+        replicas = pids(cluster.dir, "bank")
+        for pid in replicas:
+            os.kill(pid, signal.SIGSTOP)
+        wake = f"read -r _; kill -CONT {' '.join(map(str, replicas))}"
+        with (
+            subprocess.Popen(["sh", "-c", wake], stdin=subprocess.PIPE),
+            pytest.raises(TimeoutError),
+        ):
+            job.wait(0.1)
+
+
+def join_env(cluster):
+    credentials = cluster.dir / "credentials"
+    env = {"ALLBACK_CREDENTIALS": str(credentials)} if credentials.exists() else {}
+    return {**os.environ, **env, "ALLBACK_JOIN": cluster.join}
+
+
+def test_no_json_is_taken_for_a_pickle(cluster, tmp_path):
+    pickle = f"cos\nmkdir\n(V{tmp_path}/marker\ntR."
+    echo = 'echo allback 1 parrot; while read -r _ _ _ _ it; do printf "emit : %s\\ndone\\n" "$it"; done'
+    worker = ["-m", "allback", "worker", "--slots=1", "--", "sh", "-c", echo]
+    with started(*worker, env=join_env(cluster)) as prover:
+        for data in [
+            {"$pickle": b64encode(pickle.encode()).decode()},
+            {"$pickle": pickle, "tables": []},
+            {"$pickle": list(pickle.encode()), "tables": []},
+        ]:
+            job = cluster.submit_json("parrot", "parrot", data)
+            results = list(job.results())
+            job.delete()
+            assert results == [data] and not (tmp_path / "marker").exists()
+        prover.terminate()
+        prover.wait()
+
+
+LATE = """
+import allback
+
+@allback.task
+def answer(cx):
+    return 42
+
+if __name__ == "__main__":
+    client = allback.Client(timeout=120)
+    print("submitting", flush=True)
+    print(client.submit("job", answer).wait(30).verdict)
+"""
+
+
+def test_a_job_is_not_shipped_to_workers_that_will_not_take_it(tmp_path):
+    """As under Slurm: only workers that keep tables are there at first."""
+    script = write(tmp_path, LATE, "late.py")
+    with allback.LocalCluster(1, modules=[]) as cluster:
+        os.kill(*pids(cluster.dir, "worker"), signal.SIGSTOP)
+        within(30, lambda: not cluster.status()["banks"][0]["workers"])
+        env, worker = join_env(cluster), ["-m", "allback", "worker"]
+        with started(*worker, "--dir=tables", "--tables-only", env=env):
+            within(60, lambda: cluster.status()["banks"][0]["workers"])
+            with started(script, env={**env, "ALLBACK_SHIP": "false"}) as client:
+                within(60, cluster.jobs)
+                with started("-Pm", "allback._worker", script, env=env):
+                    assert client.stdout.read() == "submitting\ndone\n"
+
+
+def test_a_job_that_comes_before_any_worker_runs(tmp_path):
+    with allback.LocalCluster(1, modules=[]) as cluster:
+        [worker] = pids(cluster.dir, "worker")
+        os.kill(worker, signal.SIGSTOP)
+        within(30, lambda: not cluster.status()["banks"][0]["workers"])
+        with started(write(tmp_path, LATE), env=join_env(cluster)) as script:
+            script.stdout.readline()
+            time.sleep(0.5)
+            os.kill(worker, signal.SIGCONT)
+            assert script.stdout.readline() == "done\n"
