@@ -163,3 +163,9 @@ Each says what happened, what found it, and what fixed it.
 - [Keys travelled with a shipped folder](bugs/keys-travelled-with-a-program.md).
 - [A task's own processes hung its job](bugs/forked-children-of-a-task.md).
 - [Python's `job.wait(1)` blocked while the first bank was away](bugs/wait-ignored-its-timeout.md).
+- [A caught panic in a scope swallowed other jobs' tasks](bugs/caught-panic-in-scope.md).
+- [Tasks and results arrived as other values](bugs/misread-values.md).
+- [A counter wrapped in silence](bugs/counter-overflow.md).
+- [A prover's late line was credited to its next task](bugs/prover-late-line.md).
+- [What a prover had started outlived its worker](bugs/prover-children.md).
+- [Showing a task's arguments or error stopped its worker](bugs/user-code-beside-the-lease.md).

@@ -5,7 +5,7 @@ use ciborium::Value;
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyList, PyString};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 
 use crate::table::{self, TableRef};
 
@@ -21,9 +21,16 @@ pub(crate) enum Output {
     /// From a prover.
     WithTables {
         value: Value,
+        #[serde(deserialize_with = "some_tables")]
         tables: Vec<allback::TableRef>,
     },
     Plain(Value),
+}
+
+/// With none, it is a plain object that happens to have those two keys.
+fn some_tables<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<allback::TableRef>, D::Error> {
+    let tables = Vec::deserialize(from)?;
+    if tables.is_empty() { Err(de::Error::custom("no tables")) } else { Ok(tables) }
 }
 
 /// The value of a bound: an `int` or a `float`.

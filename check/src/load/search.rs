@@ -146,7 +146,7 @@ impl Run {
         let Seek { index, parent, .. } = self.task;
         let counted = Counted { index, run: self.number, parent };
         cx.add("tasks", 1);
-        cx.add("runs", self.number);
+        cx.add_wrapping("runs", self.number);
         cx.max("index", index.into());
         cx.emit(&Outcome { counted, table: None, is_tower: false })
     }

@@ -244,7 +244,7 @@ impl Run {
         let is_tower = branch.shape == Shape::Tower && table.is_some();
         cx.emit(&Outcome { counted: branch.counted(run), table: table.cloned(), is_tower })?;
         cx.add("tasks", 1);
-        cx.add("runs", run);
+        cx.add_wrapping("runs", run);
         cx.max("index", branch.index.into());
         if let Some(scope) = branch.gathers {
             let outcomes = cx.results::<Outcome>()?;

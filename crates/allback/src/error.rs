@@ -49,6 +49,12 @@ pub enum Error {
     /// A value's `Serialize` or `Deserialize` failed.
     #[error("cannot encode or decode a value: {0}")]
     Encoding(String),
+    /// A task's run would not get the value that was spawned or submitted.
+    #[error(
+        "a task of type `{0}` would not be read as it was written: a task's encoding has no names, so serde's \
+         `skip_serializing_if`, `untagged`, `tag`, and `skip` on a variant or in one direction do not work in it"
+    )]
+    Misread(&'static str),
     /// A task type's `Deserialize` refuses the made-up values by which its shape is found.
     #[error("part of task type `{name}` cannot be traced, so give it a `VERSION` above 0: {shape}")]
     Untraceable {

@@ -3,44 +3,156 @@
 //! Tasks are many and read by code that knows their type, so they use postcard. Results are few and
 //! read by anyone, the command line included, so they use CBOR, which describes itself.
 
+use std::any::TypeId;
+use std::cell::Cell;
+use std::hash::BuildHasher;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::thread;
+
 use allback_protocol::codec;
-use allback_protocol::limits::MAX_PAYLOAD_BYTES;
+use allback_protocol::limits::{Limit, MAX_PAYLOAD_BYTES, MAX_RESULT_LEVELS};
 use allback_worker::{Emitted, Handles};
+use ciborium::Value;
+use rustc_hash::FxBuildHasher;
 use serde::de::{self, DeserializeOwned};
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::Error;
+use crate::survey::Survey;
 use crate::table::{OpenPassage, with_tables};
+use crate::worker::large_stack;
+use crate::{Error, Task};
 
 /// What a reference counts for toward the size of a payload.
 const REFERENCE_BYTES: usize = 10;
+/// CBOR's tags for integers beyond 64 bits.
+const BIG_POSITIVE: u64 = 2;
+const BIG_NEGATIVE: u64 = 3;
+/// How many outlines a thread remembers. To forget one costs only time.
+const OUTLINES: usize = 256;
 
-/// Encodes a task at the end of `payload`. After an error, part of it may be there.
+thread_local! {
+    /// The outlines of the tasks that this thread has encoded, and how many had each.
+    static SEEN: [Cell<(u64, u64)>; OUTLINES] = const { [const { Cell::new((0, 0)) }; OUTLINES] };
+}
+
+/// Encodes a task at the end of `payload`. After an error or a panic, part of it may be there.
 #[inline(always)]
-pub(crate) fn encode_task(
-    task: &impl Serialize,
+pub(crate) fn encode_task<T: Task>(
+    task: &T,
     payload: &mut Vec<u8>,
     tables: &mut Handles,
 ) -> Result<(), Error> {
     let (start, passage) = (payload.len(), OpenPassage::new(tables));
     codec::try_append(payload, task).map_err(encoding)?;
     drop(passage);
-    check_size(&payload[start..], tables)
+    check_size(&payload[start..], tables)?;
+    if task.as_dynamic().is_some() {
+        return Ok(());
+    }
+    // Whether `Deserialize` keeps in step with `Serialize` depends on the outline, and decoding may be
+    // slow. So of the tasks with one outline only the first, second, fourth and so on are read back.
+    let Some(Survey { outline, .. }) = Survey::of(task) else { return Err(misread::<T>()) };
+    let outline = outline ^ FxBuildHasher.hash_one(TypeId::of::<T>());
+    let at = outline as usize % OUTLINES;
+    let (last, count) = SEEN.with(|seen| seen[at].get());
+    let count = if last == outline { count + 1 } else { 1 };
+    if count.is_power_of_two() {
+        read_back(task, &payload[start..], tables)?;
+    }
+    SEEN.with(|seen| seen[at].set((outline, count)));
+    Ok(())
+}
+
+/// Refuses a task if its run would get another value from `payload`.
+#[cold]
+#[inline(never)]
+fn read_back<T: Task>(task: &T, payload: &[u8], tables: &mut Handles) -> Result<(), Error> {
+    let given = Survey::of(task).ok_or_else(misread::<T>)?;
+    let mut is_misread = || {
+        let read = || match with_tables(tables, || postcard::take_from_bytes::<T>(payload)) {
+            Ok((task, [])) => Survey::of(&task).is_none_or(|it| it.content != given.content),
+            Ok(_) => true,
+            // The type's own refusal, or its panic, may be for lack of something that only workers have.
+            // If not, the run fails in the same way.
+            Err(error) => error != postcard::Error::SerdeDeCustom,
+        };
+        catch_unwind(AssertUnwindSafe(read)).unwrap_or(false)
+    };
+    let is_deep = given.is_cut || given.levels as usize > MAX_RESULT_LEVELS;
+    let is_misread = if is_deep {
+        // The caller's thread may have far less stack than the task's will.
+        thread::scope(|scope| large_stack().spawn_scoped(scope, is_misread).map(|it| it.join()))?
+            .unwrap_or(false)
+    } else {
+        is_misread()
+    };
+    if is_misread { Err(misread::<T>()) } else { Ok(()) }
+}
+
+#[cold]
+pub(crate) fn misread<T: Task>() -> Error {
+    Error::Misread(T::NAME)
 }
 
 pub(crate) fn encode_result(result: &impl Serialize) -> Result<Emitted, Error> {
     let (mut payload, mut tables) = (Vec::new(), Handles::new());
     with_tables(&mut tables, || ciborium::into_writer(result, &mut payload)).map_err(encoding)?;
     check_size(&payload, &tables)?;
-    Ok(Emitted { tables, payload, bound: None })
+    match Survey::of(result).ok_or_else(|| encoding("it can be serialized only once"))? {
+        it if it.is_cut || it.levels as usize > MAX_RESULT_LEVELS => {
+            Err(Error::OverLimit(Limit::ResultLevels))
+        }
+        it if it.has_some_null => Err(encoding(
+            "in a result, `Some(None)` or `Some(())` would be read as `None`: use an enum or a `bool`",
+        )),
+        it if it.has_bare_mention => Err(encoding(
+            "the result has a table reference that was read as plain data: read it as a `TableRef` to pass it on",
+        )),
+        _ => Ok(Emitted { tables, payload, bound: None }),
+    }
 }
 
 pub(crate) fn decode_result<T: DeserializeOwned>(
     payload: &[u8],
     mut tables: Handles,
 ) -> Result<T, Error> {
-    let result = with_tables(&mut tables, || ciborium::from_reader(payload));
-    result.map(|Strict(result)| result).map_err(encoding)
+    // That type would take them for `null`.
+    if typeid::of::<T>() == TypeId::of::<serde_json::Value>()
+        && spell_out(&mut decode_result(payload, Handles::new())?)
+    {
+        return Err(encoding("the result has a number that a `serde_json::Value` cannot hold"));
+    }
+    // A variant without fields counts as a level when it is read.
+    let (mut rest, levels) = (payload, MAX_RESULT_LEVELS + 1);
+    let read = || ciborium::de::from_reader_with_recursion_limit(&mut rest, levels);
+    let Strict(result) = with_tables(&mut tables, read).map_err(encoding)?;
+    rest.is_empty().then_some(result).ok_or_else(|| encoding("the result has more than the type"))
+}
+
+/// A result, for a reader that does not know its type.
+pub(crate) fn result_to_json(payload: &[u8]) -> Result<serde_json::Value, Error> {
+    let mut value = decode_result(payload, Handles::new())?;
+    spell_out(&mut value);
+    serde_json::to_value(value).map_err(encoding)
+}
+
+/// Makes strings of the numbers that JSON values cannot hold, and says whether there were any.
+fn spell_out(value: &mut Value) -> bool {
+    let all = |values: &mut dyn Iterator<Item = &mut Value>| {
+        values.map(spell_out).filter(|&was_changed| was_changed).count() > 0
+    };
+    let text = match value {
+        Value::Array(items) => return all(&mut items.iter_mut()),
+        Value::Map(entries) => return all(&mut entries.iter_mut().flat_map(|(a, b)| [a, b])),
+        Value::Float(float) if !float.is_finite() => Some(float.to_string()),
+        Value::Integer(int) if i128::from(*int) < i64::MIN.into() => {
+            Some(i128::from(*int).to_string())
+        }
+        Value::Tag(BIG_POSITIVE, _) => value.deserialized().ok().map(|it: u128| it.to_string()),
+        Value::Tag(BIG_NEGATIVE, _) => value.deserialized().ok().map(|it: i128| it.to_string()),
+        _ => None,
+    };
+    text.map(|text| *value = Value::Text(text)).is_some()
 }
 
 /// A value in a format that names its fields, of which the type must know every one. Serde would skip
@@ -72,3 +184,6 @@ pub(crate) fn check_size(payload: &[u8], tables: &Handles) -> Result<(), Error> 
 pub(crate) fn encoding(error: impl ToString) -> Error {
     Error::Encoding(error.to_string())
 }
+
+#[cfg(test)]
+mod tests;

@@ -63,6 +63,9 @@ struct Mention {
     nesting: u32,
 }
 
+/// The fields of a [`Mention`]. In any other payload than its own, its index would name another table.
+pub(crate) const MENTION_FIELDS: [&str; 3] = ["table_index", "len", "nesting"];
+
 /// What this thread is doing with a payload. Most payloads have no references, and for those this
 /// is all that is touched.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -71,6 +74,8 @@ enum Passage {
     Open,
     /// There are handles in `BESIDE`.
     Used,
+    /// A value is only being looked at, and nothing travels.
+    ById,
 }
 
 thread_local! {
@@ -89,6 +94,20 @@ pub(crate) fn take_largest_encoded() -> u64 {
 #[inline]
 pub(crate) fn with_tables<R>(tables: &mut Handles, work: impl FnOnce() -> R) -> R {
     let _open = OpenPassage::new(tables);
+    work()
+}
+
+/// Has references serialize as their tables' ids during `work`, which must keep none of those.
+#[inline(always)]
+pub(crate) fn by_id<R>(work: impl FnOnce() -> R) -> R {
+    struct Restore(Passage);
+    impl Drop for Restore {
+        #[inline]
+        fn drop(&mut self) {
+            PASSAGE.set(self.0);
+        }
+    }
+    let _restore = Restore(PASSAGE.replace(Passage::ById));
     work()
 }
 
@@ -126,10 +145,11 @@ const UNCOUNTED: &str = "a table reference can only travel in a task or a result
 
 impl Serialize for TableRef {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        if PASSAGE.get() == Passage::Closed {
-            return Err(ser::Error::custom(UNCOUNTED));
+        match PASSAGE.get() {
+            Passage::Closed => return Err(ser::Error::custom(UNCOUNTED)),
+            Passage::ById => return (self.id(),).serialize(serializer),
+            Passage::Open | Passage::Used => PASSAGE.set(Passage::Used),
         }
-        PASSAGE.set(Passage::Used);
         LARGEST.set(LARGEST.get().max(self.len));
         let table_index = BESIDE.with_borrow_mut(|tables| {
             tables.push(self.handle.clone());

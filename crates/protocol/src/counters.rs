@@ -13,24 +13,33 @@ const FEW: usize = 16;
 /// A value that tasks build up in any order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Counter {
-    /// Values add up, wrapping.
+    /// Values add up.
     Sum(u64),
     /// The largest value stays.
     Max(u64),
+    /// Values add up, wrapping.
+    Wrapping(u64),
+    /// A sum that has outgrown 64 bits. It stays so wherever it is folded in, and fails its job at home.
+    Overflowed,
 }
 
 impl Counter {
     /// Its present value.
     pub fn value(self) -> u64 {
-        let (Counter::Sum(value) | Counter::Max(value)) = self;
-        value
+        match self {
+            Counter::Sum(value) | Counter::Max(value) | Counter::Wrapping(value) => value,
+            Counter::Overflowed => u64::MAX,
+        }
     }
 
     #[inline]
     fn fold(&mut self, change: Counter) {
-        match self {
-            Counter::Sum(sum) => *sum = sum.wrapping_add(change.value()),
-            Counter::Max(max) => *max = change.value().max(*max),
+        use Counter::{Max, Overflowed, Sum, Wrapping};
+        *self = match (*self, change) {
+            (Overflowed, _) | (_, Overflowed) => Overflowed,
+            (Sum(sum), _) => sum.checked_add(change.value()).map_or(Overflowed, Sum),
+            (Max(max), _) => Max(max.max(change.value())),
+            (Wrapping(sum), _) => Wrapping(sum.wrapping_add(change.value())),
         }
     }
 }
@@ -92,8 +101,12 @@ impl Counters {
 
     /// Every counter's name and value.
     pub fn iter(&self) -> impl Iterator<Item = (&str, u64)> {
-        let few = self.few.iter().filter_map(|(name, counter)| Some((name, counter.as_ref()?)));
-        few.chain(&self.more).map(|(name, counter)| (&**name, counter.value()))
+        self.counters().map(|(name, counter)| (name, counter.value()))
+    }
+
+    /// The name of one that has [overflowed](Counter::Overflowed).
+    pub fn overflowed(&self) -> Option<&str> {
+        self.counters().find(|(_, counter)| *counter == Counter::Overflowed).map(|(name, _)| name)
     }
 
     /// How many names they hold. Beyond a few, each of those has a value.
@@ -106,6 +119,11 @@ impl Counters {
     #[inline]
     pub fn bytes(&self) -> usize {
         self.names() * (MAX_NAME_BYTES + 16)
+    }
+
+    fn counters(&self) -> impl Iterator<Item = (&str, Counter)> {
+        let few = self.few.iter().filter_map(|(name, counter)| Some((name, counter.as_ref()?)));
+        few.chain(&self.more).map(|(name, counter)| (&**name, *counter))
     }
 
     #[inline(always)]

@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 
 /// The largest encoded task or result. Anything larger belongs in a table.
 pub const MAX_PAYLOAD_BYTES: usize = 1 << 20;
+/// The most arrays and maps that a result may have one in the other. Its readers recurse.
+pub const MAX_RESULT_LEVELS: usize = 256;
 /// The largest table. The hashes of its chunks travel in one frame.
 pub const MAX_TABLE_BYTES: u64 = 128 << 30;
 /// The longest name of a job, pin, counter, bound or task type.
@@ -119,6 +121,8 @@ pub enum Limit {
     Bounds,
     /// See [`MAX_SEEN_KEYS`].
     Goals,
+    /// See [`MAX_RESULT_LEVELS`].
+    ResultLevels,
 }
 
 impl Limit {
@@ -138,6 +142,11 @@ impl Limit {
                 Count(MAX_OPEN_SCOPES),
                 "scopes that one task fills at once",
                 "have their members open the deeper ones",
+            ),
+            Limit::ResultLevels => (
+                Count(MAX_RESULT_LEVELS),
+                "levels of nesting in a result",
+                "flatten it, or put it in a table",
             ),
             Limit::Counters => (Count(MAX_COUNTERS), "counters in one job", "emit results instead"),
             Limit::Bounds => (Count(MAX_BOUNDS), "bounds in one job", "emit results instead"),
@@ -236,6 +245,7 @@ mod tests {
             Children,
             Flushes,
             OpenScopes,
+            ResultLevels,
             Counters,
             Bounds,
             ScopeResults,

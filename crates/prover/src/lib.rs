@@ -12,11 +12,13 @@
 //!  run        one task's conversation, turned into calls on its `Context`
 //!  message    what a prover can say
 //!  process    starting, hearing and ending a prover
+//!  leash      ending what it has started, if the worker is killed
 //!  stderr     what it prints
 //!  memory     how much of it a prover has
 //! ```
 
 mod host;
+mod leash;
 mod memory;
 mod message;
 mod process;
@@ -119,6 +121,9 @@ pub enum Error {
         /// What is wrong with that.
         problem: String,
     },
+    /// It said this, or more, after its first line, `done` or `error`, and before it read its next task.
+    #[error("the prover said {0:?} while it had no task; logs belong on standard error")]
+    LateLine(String),
     /// A task from elsewhere has arguments that the protocol cannot carry.
     #[error("the arguments of a prover's task must be one line")]
     Arguments,

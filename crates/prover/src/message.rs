@@ -110,7 +110,10 @@ pub(crate) fn parse(line: &[u8]) -> Result<Message<'_>, Problem> {
         ["offer", sense @ ("min" | "max"), bound, score, ref options @ ..] => Message::Offer {
             is_max: sense == "max",
             name: free_name(bound)?,
-            score: number(score).map(Score::Int).or_else(|_| number(score).map(Score::Float))?,
+            score: match is_integer(score.as_bytes()) {
+                true => Score::Int(number(score)?),
+                false => Score::Float(number(score)?),
+            },
             result: given(options, text)?,
         },
         ["best", bound] => Message::Best(free_name(bound)?),
@@ -274,7 +277,30 @@ fn numbers(list: &str) -> Result<Vec<usize>, Problem> {
 }
 
 fn json(text: &[u8]) -> Result<ciborium::Value, Problem> {
-    serde_json::from_slice(text).map_err(|error| format!("a result must be JSON: {error}"))
+    let value =
+        serde_json::from_slice(text).map_err(|error| format!("a result must be JSON: {error}"))?;
+    // Serde has rounded any that is too large to a float.
+    let fits = |word: &str| word.parse::<u64>().is_ok() || word.parse::<i64>().is_ok();
+    let mut integers = bare_words(text).filter(|word| is_integer(word));
+    match integers.find(|word| !str::from_utf8(word).is_ok_and(fits)) {
+        Some(_) => Err("an integer in a result must fit in 64 bits: make it a string".into()),
+        None => Ok(value),
+    }
+}
+
+/// The numbers and keywords in sound JSON.
+fn bare_words(json: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let (mut is_quoted, mut is_escaped) = (false, false);
+    json.split(move |&byte| {
+        is_quoted ^= byte == b'"' && !is_escaped;
+        is_escaped = byte == b'\\' && !is_escaped;
+        is_quoted || !(byte.is_ascii_alphanumeric() || b"+-.".contains(&byte))
+    })
+}
+
+fn is_integer(word: &[u8]) -> bool {
+    let ([b'+' | b'-', digits @ ..] | digits) = word;
+    !digits.is_empty() && digits.iter().all(u8::is_ascii_digit)
 }
 
 #[cfg(test)]
@@ -294,6 +320,25 @@ mod tests {
             parse(b"spawn goal tables=2,0 key=7 priority=-3.5 :  a : \xff "),
             Ok(Message::Spawn(child))
         );
+    }
+
+    #[test]
+    fn an_integer_is_never_rounded() {
+        for line in [
+            "emit : 18446744073709551616",
+            r#"emit : {"a\\\\":[1,-9223372036854775809]}"#,
+            "offer max most 9223372036854775808 : null",
+            "offer min least 1 : [100000000000000000000]",
+        ] {
+            assert!(parse(line.as_bytes()).is_err(), "{line}");
+        }
+        for line in [
+            "emit : [18446744073709551615, -9223372036854775808, 1e30, 0.100000000000000000000001]",
+            r#"emit : "\" 18446744073709551616""#,
+            "offer max most 9223372036854775808.0 : 100000000000000000000.5",
+        ] {
+            assert!(parse(line.as_bytes()).is_ok(), "{line}");
+        }
     }
 
     #[test]

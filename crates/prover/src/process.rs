@@ -1,8 +1,13 @@
 //! A prover's process, and the line to it.
+//!
+//! Its lines do not say which task they are for. But it flushes before it reads, so once it has read the first
+//! byte of its next task, all that it has to say of the last one is here. That byte is always the same, and is
+//! sent as soon as a task ends. Whatever comes before the rest has been sent is late, and counts for no task.
 
 use std::ffi::OsString;
 use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
-use std::os::fd::OwnedFd;
+use std::mem::MaybeUninit;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::PathBuf;
@@ -11,7 +16,10 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use allback::{Context, MAX_PAYLOAD_BYTES, TableRef, TableWriter};
+use rustix::event::epoll;
+use rustix::net::{RecvFlags, recv};
 
+use crate::leash::Leash;
 use crate::message::{self, Problem, Types};
 use crate::stderr::Stderr;
 use crate::{Error, memory};
@@ -22,6 +30,10 @@ const POLL: Duration = Duration::from_millis(100);
 const DYING: Duration = Duration::from_millis(500);
 /// How long a program's file may be busy.
 const BUSY: Duration = Duration::from_secs(5);
+/// How long a task that has ended waits for its prover to read again. It may be tidying up.
+const TIDYING: Duration = Duration::from_secs(1);
+/// How every task's line starts, in its two parts.
+const TASK: (&[u8], &[u8]) = (b"t", b"ask ");
 const PIECE_BYTES: u64 = 256 << 10;
 const MAX_LINE_BYTES: usize = 2 * MAX_PAYLOAD_BYTES;
 
@@ -40,6 +52,11 @@ pub(crate) struct Process {
     /// Its standard input and output. A socket has timeouts, and tells whether a prover that ended
     /// had read everything; pipes do neither.
     socket: BufReader<UnixStream>,
+    _leash: Leash,
+    /// Has an event whenever the prover has read or written something.
+    stirrings: OwnedFd,
+    /// Whether it has been sent the first byte of its next task.
+    is_prompted: bool,
     pub stderr: Stderr,
     pub types: Types,
     /// The tables that it keeps for its next task.
@@ -74,9 +91,65 @@ impl Process {
         Ok(process)
     }
 
+    /// `parts` are what follows the word `task`.
     pub fn give_task(&mut self, parts: &[&[u8]], is_cancelled: IsCancelled) -> Result<(), Error> {
         self.has_spoken = false;
-        self.say(parts, is_cancelled)
+        self.prompt();
+        while !self.awaits_task()? {
+            self.look(is_cancelled)?;
+            if self.has_exited() {
+                return Err(self.ended(true));
+            }
+        }
+        let first = if std::mem::take(&mut self.is_prompted) { &[] } else { TASK.0 };
+        self.say(&[&[first, TASK.1], parts].concat(), is_cancelled)
+    }
+
+    /// It has said `done` or `error`. Errs if it says more. If that comes only after [`TIDYING`],
+    /// [`Process::give_task`] does.
+    pub fn end_task(&mut self) -> Result<(), Error> {
+        self.prompt();
+        let began = Instant::now();
+        while !self.awaits_task()? && began.elapsed() < TIDYING && !self.has_exited() {}
+        Ok(())
+    }
+
+    /// Sends the first byte of its next task. If that fails, so will the task, which then says why.
+    fn prompt(&mut self) {
+        self.is_prompted = self.is_prompted || self.socket.get_mut().write_all(TASK.0).is_ok();
+    }
+
+    /// Waits a while for it to read all that it was sent, or to close its input. Errs if it has spoken.
+    fn awaits_task(&mut self) -> Result<bool, Error> {
+        let (began, mut heard) = (Instant::now(), [0; 200]);
+        loop {
+            // In this order: what it said before it read is then certain to be found.
+            let has_read = self.has_read_all();
+            let flags = RecvFlags::PEEK | RecvFlags::DONTWAIT;
+            let late = match self.socket.buffer() {
+                [] => recv(self.socket.get_ref(), &mut heard, flags)
+                    .map_or(&[][..], |(len, _)| &heard[..len]),
+                buffered => &buffered[..buffered.len().min(heard.len())],
+            };
+            if !late.is_empty() {
+                return Err(Error::LateLine(String::from_utf8_lossy(late).trim_end().into()));
+            }
+            let left = POLL.saturating_sub(began.elapsed());
+            if has_read || left.is_zero() {
+                return Ok(has_read);
+            }
+            let mut events = [MaybeUninit::<epoll::Event>::uninit()];
+            _ = epoll::wait(&self.stirrings, &mut events, left.try_into().ok().as_ref());
+        }
+    }
+
+    fn has_read_all(&self) -> bool {
+        let mut unread: libc::c_int = 0;
+        // SAFETY: this request writes one int, to that local.
+        unsafe { libc::ioctl(self.socket.get_ref().as_raw_fd(), libc::TIOCOUTQ, &mut unread) };
+        // Linux counts the memory of what is unread, which is hundreds of bytes. It leaves 1 of
+        // those until it has announced the read.
+        unread <= 1
     }
 
     /// Writes one line.
@@ -125,6 +198,9 @@ impl Process {
         let (ours, theirs) = UnixStream::pair()?;
         ours.set_read_timeout(Some(POLL))?;
         ours.set_write_timeout(Some(POLL))?;
+        let stirrings = epoll::create(epoll::CreateFlags::CLOEXEC)?;
+        let changes = epoll::EventFlags::IN | epoll::EventFlags::OUT | epoll::EventFlags::ET;
+        epoll::add(&stirrings, &ours, epoll::EventData::new_u64(0), changes)?;
         let (mut stderr, their_stderr) = Stderr::listen()?;
         task.inspect(|(cx, name)| stderr.attribute_to(name, cx));
         let mut prover = Command::new(&launch.command[0]);
@@ -143,7 +219,7 @@ impl Process {
                 Ok(())
             })
         };
-        let began = Instant::now();
+        let (began, leash) = (Instant::now(), Leash::new()?);
         let child = loop {
             match prover.spawn() {
                 // Another thread forked while this file was being unpacked, and its child has not yet
@@ -156,10 +232,14 @@ impl Process {
                 spawned => break spawned?,
             }
         };
+        leash.tie(child.id());
         let (socket, looked_at) = (BufReader::new(ours), Instant::now());
         Ok(Process {
             child,
             socket,
+            _leash: leash,
+            stirrings,
+            is_prompted: false,
             stderr,
             types: Types::new(),
             kept: Vec::new(),
@@ -178,17 +258,7 @@ impl Process {
         mut attempt: impl FnMut(&mut BufReader<UnixStream>) -> io::Result<usize>,
     ) -> Result<usize, Error> {
         loop {
-            if self.looked_at.elapsed() >= POLL {
-                self.looked_at = Instant::now();
-                if is_cancelled() {
-                    return Err(allback::Error::Cancelled.into());
-                }
-                if let Some(most) =
-                    self.memory.filter(|&most| memory::of_family(self.child.id()) > most)
-                {
-                    return Err(Error::OutOfMemory(most));
-                }
-            }
+            self.look(is_cancelled)?;
             match attempt(&mut self.socket).map_err(|error| error.kind()) {
                 Ok(0) => return Err(self.ended(false)),
                 Ok(bytes) => return Ok(bytes),
@@ -199,6 +269,19 @@ impl Process {
                 Err(_) => return Err(self.ended(!self.has_spoken)),
             }
         }
+    }
+
+    /// Now and then looks whether to stop waiting for it.
+    fn look(&mut self, is_cancelled: IsCancelled) -> Result<(), Error> {
+        if self.looked_at.elapsed() < POLL {
+            return Ok(());
+        }
+        self.looked_at = Instant::now();
+        if is_cancelled() {
+            return Err(allback::Error::Cancelled.into());
+        }
+        let exceeded = self.memory.filter(|&most| memory::of_family(self.child.id()) > most);
+        exceeded.map_or(Ok(()), |most| Err(Error::OutOfMemory(most)))
     }
 
     /// Does not reap it, so that its id still names its group.

@@ -9,7 +9,7 @@ use std::path::PathBuf;
 
 use allback::{Context, DynamicTask, Mapped, Prioritized, TableBytes, TableRef};
 use ciborium::Value;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 
 use crate::message::{self, Child, Given, Message};
 use crate::process::{Process, breach};
@@ -32,11 +32,17 @@ pub(crate) fn in_prover(
             Err(error) => return (Err(error), None),
         };
         return match converse(&mut process, task, program, cx) {
-            result @ (Ok(()) | Err(Error::Reported(_) | Error::UnknownType(_))) => {
-                (result, Some(process))
-            }
+            result @ (Ok(()) | Err(Error::Reported(_))) => match process.end_task() {
+                Ok(()) => (result, Some(process)),
+                Err(breach) => (result.and(Err(breach)), None),
+            },
+            result @ Err(Error::UnknownType(_)) => (result, Some(process)),
             // It ended between two tasks, which is no fault of this one.
             Err(Error::Ended { was_idle: true, .. }) if !is_new => continue,
+            Err(error @ Error::LateLine(_)) if !is_new => {
+                tracing::warn!("{error}; it is replaced");
+                continue;
+            }
             Err(Error::OutOfMemory(_)) if cx.exceed_limit() => (Ok(()), None),
             Err(error) => {
                 error.excuse(cx);
@@ -59,7 +65,7 @@ fn converse(
         return Err(Error::UnknownType(process.types.keys().cloned().collect()));
     }
     process.stderr.attribute_to(&task.name, cx);
-    let words = format!("task {} {} : ", task.name, task.tables.len());
+    let words = format!("{} {} : ", task.name, task.tables.len());
     process.give_task(&[words.as_bytes(), &task.arguments], &|| cx.is_cancelled())?;
     let tables = task.tables.iter().cloned().chain(process.kept.drain(..)).collect();
     Conversation { process, program, tables, mapped: Vec::new(), copies: Vec::new() }.obey(cx, 0)
@@ -89,6 +95,7 @@ enum Output {
     },
     WithTables {
         value: Value,
+        #[serde(deserialize_with = "some_tables")]
         tables: Vec<TableRef>,
     },
     Plain(Value),
@@ -97,6 +104,12 @@ enum Output {
 /// No JSON has bytes. `serde_bytes` would take a string or an array for them.
 fn only_bytes<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Vec<u8>, D::Error> {
     Value::deserialize(from)?.into_bytes().map_err(|_| serde::de::Error::custom("no bytes"))
+}
+
+/// With none, it is a plain object that happens to have those two keys.
+fn some_tables<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<TableRef>, D::Error> {
+    let tables = Vec::deserialize(deserializer)?;
+    if tables.is_empty() { Err(de::Error::custom("no tables")) } else { Ok(tables) }
 }
 
 impl Conversation<'_> {
@@ -230,8 +243,8 @@ impl Conversation<'_> {
         outputs.into_iter().try_for_each(|output| {
             let (kind, text, tables) = match output {
                 Output::Pickled { pickle, tables } => (" pickle", message::escape(&pickle), tables),
-                Output::WithTables { value, tables } => ("", json(&value).into(), tables),
-                Output::Plain(value) => ("", json(&value).into(), Vec::new()),
+                Output::WithTables { value, tables } => ("", json(&value)?.into(), tables),
+                Output::Plain(value) => ("", json(&value)?.into(), Vec::new()),
             };
             let words = format!("result {} {}{kind} : ", self.tables.len(), tables.len());
             self.tables.extend(tables);
@@ -290,15 +303,20 @@ fn outcome(cx: &Context) -> &'static str {
 }
 
 /// Serde would write a float that fits in 32 bits with too few digits for one of 64.
-fn json(value: &Value) -> String {
-    let list = |items: Vec<String>| items.join(",");
-    match value {
-        Value::Float(float) => serde_json::Value::from(*float).to_string(),
-        Value::Array(items) => format!("[{}]", list(items.iter().map(json).collect())),
+fn json(value: &Value) -> Result<String, Error> {
+    let list = |items: Result<Vec<String>, Error>| items.map(|items| items.join(","));
+    let refuse =
+        || allback::Error::Encoding(format!("a result has {value:?}, which JSON cannot hold"));
+    Ok(match value {
+        Value::Float(float) => serde_json::Number::from_f64(*float).ok_or_else(refuse)?.to_string(),
+        Value::Array(items) => format!("[{}]", list(items.iter().map(json).collect())?),
         Value::Map(entries) => {
-            let entry = |(key, value): &(Value, Value)| format!("{}:{}", json(key), json(value));
-            format!("{{{}}}", list(entries.iter().map(entry).collect()))
+            let entry = |(key, value): &(Value, Value)| {
+                let key = if key.is_text() { json(key)? } else { json(&json(key)?.into())? };
+                Ok(format!("{key}:{}", json(value)?))
+            };
+            format!("{{{}}}", list(entries.iter().map(entry).collect())?)
         }
-        other => serde_json::to_string(other).unwrap_or("null".into()),
-    }
+        other => serde_json::to_string(other).map_err(|_| refuse())?,
+    })
 }

@@ -66,7 +66,7 @@ impl Task for Hop {
     fn run(self, cx: &mut Context) -> Result<(), TaskError> {
         count_task(cx);
         let draw = mix(self.chain.seed, 2 * u64::from(cx.depth()));
-        cx.add(CHECKSUM, draw);
+        cx.add_wrapping(CHECKSUM, draw);
         if cx.depth() == self.chain.depth {
             return self.chain.content().read(cx, &self.table);
         }
@@ -84,7 +84,7 @@ impl Task for Leaf {
 
     fn run(self, cx: &mut Context) -> Result<(), TaskError> {
         count_task(cx);
-        cx.add(CHECKSUM, mix(self.seed, 2 * u64::from(cx.depth()) - 1));
+        cx.add_wrapping(CHECKSUM, mix(self.seed, 2 * u64::from(cx.depth()) - 1));
         Ok(())
     }
 }

@@ -55,7 +55,7 @@ impl Task for State {
 
     fn run(self, cx: &mut Context) -> Result<(), TaskError> {
         count_task(cx);
-        cx.add(CHECKSUM, mix(self.seed, self.number()));
+        cx.add_wrapping(CHECKSUM, mix(self.seed, self.number()));
         TURNS.iter().try_for_each(|(from, twist)| {
             let corners = from.map(|from| self.corners[from]);
             let twists = array::from_fn(|at| (self.twists[from[at]] + twist[at]) % 3);

@@ -58,7 +58,7 @@ impl Task for Leaf {
 
     fn run(self, cx: &mut Context) -> Result<(), TaskError> {
         count_task(cx);
-        cx.add(CHECKSUM, self.0);
+        cx.add_wrapping(CHECKSUM, self.0);
         Ok(())
     }
 }

@@ -67,7 +67,9 @@ impl Task for Step {
                 count_task(cx);
                 cx.emit(&mix(seed, block))?;
             }
-            Step::AddUp => cx.results()?.into_iter().for_each(|value| cx.add(CHECKSUM, value)),
+            Step::AddUp => {
+                cx.results()?.into_iter().for_each(|value| cx.add_wrapping(CHECKSUM, value))
+            }
         }
         Ok(())
     }

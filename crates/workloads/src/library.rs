@@ -113,7 +113,7 @@ impl Task for LookUp {
 
     fn run(self, cx: &mut Context) -> Result<(), TaskError> {
         count_task(cx);
-        cx.add(CHECKSUM, self.seed);
+        cx.add_wrapping(CHECKSUM, self.seed);
         let len = LOOKED_UP_BYTES.min(self.content.len);
         let at = mix(self.seed, 2) % (self.content.len - len + 1);
         let is_right = |bytes: &[u8]| bytes.iter().copied().eq(self.content.part(at..at + len));

@@ -48,7 +48,7 @@ impl Task for Step {
     fn run(self, cx: &mut Context) -> Result<(), TaskError> {
         let (Step { line, seed, last }, draw) = (&self, mix(self.seed, cx.depth().into()));
         count_task(cx);
-        cx.add(CHECKSUM, draw);
+        cx.add_wrapping(CHECKSUM, draw);
         std::thread::sleep(Duration::from_micros(line.task_us));
         let inner = if line.nested { last.as_slice() } else { &[] };
         let last = Some(line.table_bytes.content(draw).put_with(cx, inner)?);

@@ -72,7 +72,7 @@ impl Task for Step {
 impl Start {
     fn pass(self, cx: &mut Context, baton: TableRef) -> Result<(), TaskError> {
         let draw = mix(self.seed, cx.depth().into());
-        cx.add(CHECKSUM, draw);
+        cx.add_wrapping(CHECKSUM, draw);
         let table = self.content(cx.depth()).put_with(cx, std::slice::from_ref(&baton))?;
         if cx.depth() == self.depth {
             return self.baton().read(cx, &baton);

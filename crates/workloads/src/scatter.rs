@@ -68,7 +68,7 @@ impl Task for Range {
 
     fn run(mut self, cx: &mut Context) -> Result<(), TaskError> {
         count_task(cx);
-        cx.add(CHECKSUM, mix(self.seed, self.first));
+        cx.add_wrapping(CHECKSUM, mix(self.seed, self.first));
         let (end, each) = (self.first + self.tasks, (self.tasks - 1).div_ceil(FAN_OUT));
         self.first += 1;
         while self.first < end {

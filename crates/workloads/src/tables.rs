@@ -127,7 +127,7 @@ impl Task for Create {
     fn run(self, cx: &mut Context) -> Result<(), TaskError> {
         count_task(cx);
         let content = self.stream.content(self.number);
-        cx.add(CHECKSUM, content.seed);
+        cx.add_wrapping(CHECKSUM, content.seed);
         let read = Read { of: self, table: content.put(cx)?, readers_left: READERS };
         Ok(cx.spawn_at(Place::Away(mix(content.seed, READERS)), &read)?)
     }
@@ -183,7 +183,7 @@ impl Task for ReadHot {
             cx.max(SLOWEST_MAP_US, began.elapsed().as_micros() as u64);
             cx.add(HOT_NODES, 1);
             // No checksum is expected, so a wrong byte spoils the answer.
-            cx.add(CHECKSUM, (!self.content.matches(&bytes)).into());
+            cx.add_wrapping(CHECKSUM, (!self.content.matches(&bytes)).into());
         }
         Ok(())
     }

@@ -98,9 +98,10 @@ impl Job {
         self.outputs().map(move |output| job.decode(&output?))
     }
 
-    /// Like [`Job::results`], for a program that does not know their type.
+    /// Like [`Job::results`], for a program that does not know their type. Numbers that such a value cannot
+    /// hold are strings: `inf`, `-inf`, `NaN`, and the digits of integers beyond 64 bits.
     pub fn results_json(&self) -> impl Iterator<Item = Result<serde_json::Value, Error>> + use<> {
-        self.outputs().map(|output| to_json(&output?))
+        self.outputs().map(|output| payload::result_to_json(&output?.payload))
     }
 
     /// Its lemmas in the order in which they finished, as they do. The stream ends when the job has.
@@ -145,7 +146,7 @@ impl Job {
     /// Like [`Job::best`], for a program that does not know the result's type.
     pub fn best_json(&self, name: &str) -> Result<Option<Best<serde_json::Value>>, Error> {
         let Some(Best { value, result }) = self.best_offer(name)? else { return Ok(None) };
-        Ok(Some(Best { value, result: to_json(&result)? }))
+        Ok(Some(Best { value, result: payload::result_to_json(&result.payload)? }))
     }
 
     fn best_offer(&self, name: &str) -> Result<Option<Best<Output>>, Error> {
@@ -202,9 +203,4 @@ fn read_pages<T>(
         }
     });
     pages.flatten()
-}
-
-fn to_json(output: &Output) -> Result<serde_json::Value, Error> {
-    let value: ciborium::Value = payload::decode_result(&output.payload, Handles::new())?;
-    serde_json::to_value(value).map_err(payload::encoding)
 }

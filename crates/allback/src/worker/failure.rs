@@ -3,6 +3,7 @@
 use std::any::Any;
 use std::cell::Cell;
 use std::fmt::Write;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Once;
 
 use allback_protocol::limits;
@@ -37,15 +38,10 @@ impl Failure {
     #[cold]
     pub fn explain(self, task: &str, arguments: Option<String>, cx: &Context) -> String {
         let mut text = format!("task `{task}` at depth {}", cx.depth());
-        match self {
-            Failure::Error(error) => _ = write!(text, ": {error}"),
-            Failure::Panic(panic) => {
-                let message = panic.downcast_ref::<String>().map(String::as_str);
-                let message = message.or(panic.downcast_ref::<&str>().copied());
-                _ = write!(text, " panicked: {}", message.unwrap_or("(no message)"));
-                PANICKED_AT.take().inspect(|at| _ = write!(text, "\n  at {at}"));
-            }
-        }
+        // To show an error, or to drop it, is the user's code too.
+        text += &catch_unwind(AssertUnwindSafe(|| self.into_words())).unwrap_or_else(|panic| {
+            format!(" erred, and showing the error{}", Failure::Panic(panic).into_words())
+        });
         if cx.was_hindered {
             return text;
         }
@@ -58,5 +54,17 @@ impl Failure {
             cx.logger(task).add(text.clone(), true);
         }
         text
+    }
+
+    fn into_words(self) -> String {
+        match self {
+            Failure::Error(error) => format!(": {error}"),
+            Failure::Panic(panic) => {
+                let message = panic.downcast_ref::<String>().map(String::as_str);
+                let message = message.or(panic.downcast_ref::<&str>().copied());
+                let at = PANICKED_AT.take().map_or(String::new(), |at| format!("\n  at {at}"));
+                format!(" panicked: {}{at}", message.unwrap_or("(no message)"))
+            }
+        }
     }
 }

@@ -96,7 +96,8 @@ impl Handlers {
         })
     }
 
-    /// The start of a task's arguments, if they can be shown as text.
+    /// The start of a task's arguments, if they can be shown as text. This runs the user's code, which may
+    /// be slow or recurse deeply.
     pub fn arguments(&self, kind: Kind, payload: &[u8], tables: &mut Handles) -> Option<String> {
         let (handler, payload) = self.open(kind, payload)?;
         let mut text = match handler.form {
@@ -215,13 +216,15 @@ fn decode_and<T: Task>(
     tables: &mut Handles,
     run: impl FnOnce(T) -> Result<(), TaskError>,
 ) -> Result<(), TaskError> {
-    let passage = OpenPassage::new(tables);
-    match T::deserialize(&mut postcard::Deserializer::from_bytes(payload)) {
-        Ok(task) => {
+    let (passage, mut decoder) =
+        (OpenPassage::new(tables), postcard::Deserializer::from_bytes(payload));
+    match (T::deserialize(&mut decoder), decoder.finalize()) {
+        (Ok(task), Ok([])) => {
             drop(passage);
             run(task)
         }
-        Err(error) => Err(payload::encoding(error).into()),
+        (Ok(_), _) => Err(payload::misread::<T>().into()),
+        (Err(error), _) => Err(payload::encoding(error).into()),
     }
 }
 
@@ -246,5 +249,12 @@ fn attempt(
 
 fn to_json<T: Task>(payload: &[u8], tables: &mut Handles) -> Option<String> {
     let task: T = with_tables(tables, || postcard::from_bytes(payload)).ok()?;
-    with_tables(&mut Handles::new(), || serde_json::to_string(&task)).ok()
+    // Writing fails once this is full, so it never recurses deeply.
+    let mut start = vec![0; MAX_ARGUMENTS_BYTES + 8];
+    let mut room = &mut start[..];
+    let written = with_tables(&mut Handles::new(), || serde_json::to_writer(&mut room, &task));
+    let len = MAX_ARGUMENTS_BYTES + 8 - room.len();
+    written
+        .map_or_else(|error| error.is_io(), |()| true)
+        .then(|| String::from_utf8_lossy(&start[..len]).into())
 }

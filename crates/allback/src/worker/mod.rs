@@ -48,6 +48,7 @@ pub use self::dynamic::{DynamicTask, Prioritized};
 use self::handlers::Handlers;
 pub use self::log::Logger;
 use self::pool::ThreadPool;
+pub(crate) use self::pool::large_stack;
 pub use self::putting::PendingTable;
 use self::reporter::Reporter;
 use self::restart::Lookout;

@@ -119,3 +119,9 @@ fn run_as_batch() {
         }
     }
 }
+
+/// A thread on which the user's code can recurse as deeply as in a task. It has twice the stack, since the
+/// compiler may give the same code larger frames where another function calls it.
+pub(crate) fn large_stack() -> thread::Builder {
+    thread::Builder::new().stack_size(2 * STACK_BYTES)
+}

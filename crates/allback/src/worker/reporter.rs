@@ -14,6 +14,7 @@ use allback_protocol::activity::{LONG_RUNS, LongRun, Machine, Report};
 
 use super::handlers::Handlers;
 use super::log::Log;
+use super::pool::large_stack;
 use crate::node::Identity;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
@@ -78,14 +79,14 @@ impl Reporter {
             };
             let slot_ms: Vec<_> = looks.into_iter().flat_map(of_job).collect();
             if std::mem::replace(&mut was_busy, !slot_ms.is_empty()) || was_busy {
-                let long_runs = Some(self.long_runs());
+                let long_runs = self.long_runs().await;
                 self.send(Report { slot_ms, long_runs, ..Report::default() });
             }
         }
     }
 
     /// The longest few of each job.
-    fn long_runs(&self) -> Vec<LongRun> {
+    async fn long_runs(&self) -> Option<Vec<LongRun>> {
         let longest: Vec<_> = self.identity.with(|state, now| {
             let ages = state.worker.runs().map(|(call, since)| (call, now.saturating_sub(since)));
             let mut long: Vec<_> = ages.filter(|(_, age)| *age >= LONG).collect();
@@ -94,16 +95,25 @@ impl Reporter {
             let longest = jobs.flat_map(|runs| runs.iter().take(LONG_RUNS));
             longest.map(|&(call, age)| (call.clone(), age)).collect()
         });
-        let describe = |(mut call, age): (allback_worker::Call, Duration)| LongRun {
+        if longest.is_empty() {
+            return Some(Vec::new());
+        }
+        let (handlers, worker) = (self.handlers.clone(), self.identity.id());
+        let host = self.identity.host().to_string();
+        let describe = move |(mut call, age): (allback_worker::Call, Duration)| LongRun {
             seconds: age.as_secs() as u32,
             job: call.label.job,
-            task: self.handlers.name_of(call.label.kind, &call.payload).into(),
+            task: handlers.name_of(call.label.kind, &call.payload).into(),
             depth: call.label.depth,
-            arguments: self.handlers.arguments(call.label.kind, &call.payload, &mut call.tables),
-            worker: self.identity.id(),
-            host: self.identity.host().to_string(),
+            arguments: handlers.arguments(call.label.kind, &call.payload, &mut call.tables),
+            worker,
+            host: host.clone(),
         };
-        longest.into_iter().map(describe).collect()
+        // This thread keeps the lease, so it must not run the user's `Deserialize`.
+        let (sender, described) = tokio::sync::oneshot::channel();
+        let work = move || _ = sender.send(longest.into_iter().map(describe).collect());
+        large_stack().name("arguments".into()).spawn(work).ok()?;
+        described.await.ok()
     }
 
     /// A machine's workers share the work by chance, so that it does not grow with their number.

@@ -1,5 +1,7 @@
 //! What a task can do with scopes.
 
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+
 use allback_protocol::limits::{Limit, MAX_OPEN_SCOPES};
 use allback_protocol::scope::{Continuation, Piece};
 use allback_protocol::task::{Members, Place};
@@ -20,7 +22,7 @@ impl Context {
     /// the job. `then` is a child of this task, so it is in this task's scope: scopes nest.
     ///
     /// Nothing blocks, here or anywhere. Like any children, they all start after this task has
-    /// returned or flushed. If `members` errs, none of them is spawned.
+    /// returned or flushed. If `members` errs or panics, none of them is spawned.
     ///
     /// ```no_run
     /// # use allback::{Context, Task, TaskError};
@@ -66,12 +68,14 @@ impl Context {
         let (at, bytes) = (self.children().len(), self.spending.children_bytes);
         self.spawn_at(FILLING, then)?;
         self.spending.open_scopes += 1;
-        let filled = members(self);
+        // The task may catch a panic and go on. A scope that was left open would take in whatever came next.
+        let filled = catch_unwind(AssertUnwindSafe(|| members(self)));
         self.spending.open_scopes -= 1;
-        filled.inspect_err(|_| {
+        if !matches!(filled, Ok(Ok(()))) {
             self.children().truncate(at);
             self.spending.children_bytes = bytes;
-        })?;
+            return filled.unwrap_or_else(|panic| resume_unwind(panic));
+        }
         let members = Members((self.children().len() - at - 1) as u32);
         self.effects.children[at].place = Place::After(members);
         Ok(())

@@ -61,16 +61,14 @@ impl Stack {
         check: impl FnOnce(&[Handle]) -> Result<(), Error>,
     ) -> Result<(), Error> {
         let (start, mut handles) = (self.payloads.len(), Handles::new());
-        if let Err(error) = payload::encode_task(task, &mut self.payloads, &mut handles) {
-            return self.refuse(start, error);
-        }
+        let draft = Draft { payloads: &mut self.payloads, start };
+        payload::encode_task(task, draft.payloads, &mut handles)?;
         let tables = handles.len() as u32;
         if tables > 0 {
-            if let Err(error) = check(&handles) {
-                return self.refuse(start, error);
-            }
+            check(&handles)?;
             self.tables.extend(handles.drain(..));
         }
+        std::mem::forget(draft);
         let bytes = (self.payloads.len() - start) as u32;
         self.children.push(Packed { kind, depth, bytes, tables });
         Ok(())
@@ -115,17 +113,25 @@ impl Stack {
     pub fn clear(&mut self) {
         self.children.clear();
         self.tables.clear();
-        self.cut_payloads(0);
+        cut(&mut self.payloads, 0);
     }
+}
 
+/// The payload of a child that is not pushed yet. It is dropped after an error, and also after a panic in
+/// the user's `Serialize`, which the task may catch. Bytes that stayed would shift those of every later child.
+struct Draft<'a> {
+    payloads: &'a mut Vec<u8>,
+    start: usize,
+}
+
+impl Drop for Draft<'_> {
     #[cold]
-    fn refuse(&mut self, start: usize, error: Error) -> Result<(), Error> {
-        self.cut_payloads(start);
-        Err(error)
+    fn drop(&mut self) {
+        cut(self.payloads, self.start);
     }
+}
 
-    fn cut_payloads(&mut self, len: usize) {
-        self.payloads.truncate(len);
-        self.payloads.shrink_to(2 * FULL_BYTES);
-    }
+fn cut(payloads: &mut Vec<u8>, len: usize) {
+    payloads.truncate(len);
+    payloads.shrink_to(2 * FULL_BYTES);
 }

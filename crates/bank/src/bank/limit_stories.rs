@@ -7,7 +7,7 @@ use allback_protocol::credential::Credential;
 use allback_protocol::limits::*;
 use allback_protocol::message::{Lane, Profile};
 use allback_protocol::status::Verdict;
-use allback_protocol::task::{Kind, Label, Output, Place, Spawn};
+use allback_protocol::task::{Counter, Kind, Label, Members, Output, Place, Spawn};
 use allback_protocol::{BankId, JobId, TableId, TaskId, WorkerId, codec};
 
 use super::Bank;
@@ -111,6 +111,35 @@ fn a_full_cluster_refuses_jobs_and_fails_large_ones_but_lets_small_ones_finish()
     assert_eq!(story.ask([submission(3)]), [over(Limit::AllJobs)]);
     story.ask([Request::Delete(first)]);
     story.submit(3);
+}
+
+#[test]
+fn a_scope_that_claims_too_many_members_takes_none_of_another_job() {
+    let mut story = Story::new(Rules::default());
+    let (opener, other) = (story.submit(0), story.submit(1));
+    let child = |job, place| {
+        let family = Default::default();
+        let label = Label { job, scope: None, kind: KIND, depth: 1, priority: 0, family };
+        Spawn { label, place, tables: Default::default(), payload: &[] }
+    };
+    let sent = vec![child(opener, Place::After(Members(u32::MAX))), child(other, Place::Anywhere)];
+    story.commit(Commit { sent, ..Commit::default() });
+    let tasks = &story.bank.identities.live[&story.worker].tasks;
+    let scopes = (2..4).map(|n| tasks.get(&TaskId::delivered(n)).map(|task| task.scope()));
+    assert_eq!(scopes.collect::<Vec<_>>(), [Some(None); 2]);
+}
+
+#[test]
+fn a_sum_that_overflows_only_at_home_fails_its_job_by_name() {
+    let mut story = Story::new(Rules::default());
+    let job = story.submit(0);
+    for amount in [u64::MAX, 1] {
+        assert!(story.bank.cancelled.accounts().is_empty());
+        let mut report = Report::empty(job);
+        report.counters.count("models", Counter::Sum(amount));
+        story.commit(Commit { reports: vec![report], ..Commit::default() });
+    }
+    assert!(story.finish(0, job, 0).reason().unwrap().contains("`models` overflowed"));
 }
 
 #[test]

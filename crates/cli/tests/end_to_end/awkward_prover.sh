@@ -3,7 +3,7 @@ notes=$1
 [ -e "$notes/broken" ] && exit 1
 echo allback 1 ring crash crash-once chatter err hang leave orphan pid@2$(cat "$notes/revision" 2>/dev/null) put scribble stray flush spawn-stranger \
     either gather win tally nest unended spawn-older upgrade killed excerpt put-large slow greedy \
-    ask room rings haggle doomed
+    ask room rings haggle doomed finally afterthought dawdle models envelope opened
 while read -r _ type tables _ arguments; do
     case $type in
     crash) echo "add lost 1" && echo "about to crash" >&2 && kill -SEGV $$ ;;
@@ -19,6 +19,12 @@ while read -r _ type tables _ arguments; do
         until [ "${best-}" = -3 ]; do echo "best price" && read -r _ best; done
         echo "emit : \"$first\"" && echo "spawn pid priority=0.5 :"
         ;;
+    finally) echo "error : the solver failed" && sleep "$arguments" ;;
+    afterthought) printf 'done\nadd lost 1\n' && continue ;;
+    dawdle) echo "spawn pid :" && echo done && until [ -e "$notes/go" ]; do sleep 0.05; done && echo "add lost 1" ;;
+    models) echo "emit : 18446744073709551617" ;;
+    envelope) printf 'scope gather :\nspawn opened :\nend\n' ;;
+    opened) echo 'emit : {"value": 1, "tables": []}' ;;
     chatter) echo "c solving" ;;
     err) echo "error : no proof of $arguments" && continue ;;
     hang) sleep 600 & echo "$$ $!" >"$notes/new" && mv "$notes/new" "$notes/hanging" && wait ;;

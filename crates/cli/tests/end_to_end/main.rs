@@ -22,6 +22,7 @@ mod goodbyes;
 mod harness;
 mod limits;
 mod names;
+mod odd_uses;
 mod operators;
 mod outages;
 mod output;

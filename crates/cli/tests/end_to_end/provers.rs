@@ -184,6 +184,34 @@ fn an_error_keeps_the_prover() {
 }
 
 #[test]
+fn a_line_after_the_end_of_a_task_counts_for_no_other() {
+    let turn = Turn::take();
+    let (_up, client) = awkward(&turn);
+    for seconds in ["0", "0.05"] {
+        let reason = failure(&submit(&client, "finally", seconds));
+        assert!(reason.contains("the solver failed"), "{reason}");
+    }
+    let reason = failure(&submit(&client, "afterthought", "0"));
+    assert!(reason.contains(r#"said "add lost 1" while it had no task"#), "{reason}");
+
+    // This one speaks only after its task has counted.
+    let job = submit(&client, "dawdle", "0");
+    eventually("the first task has counted", || job.status().unwrap().tally.finished == 1);
+    fs::write(turn.path("go"), "").unwrap();
+    let status = done(&job);
+    assert_eq!((status.counters.len(), status.results, status.tally.requeued), (0, 1, 0));
+}
+
+#[test]
+fn a_result_arrives_as_it_was_said_or_is_refused() {
+    let turn = Turn::take();
+    let (_up, client) = awkward(&turn);
+    assert!(failure(&submit(&client, "models", "0")).contains("must fit in 64 bits"));
+    let gathered = submit(&client, "envelope", "0").results_json().next().unwrap().unwrap();
+    assert_eq!(gathered, serde_json::json!(["done", {"value": 1, "tables": []}]));
+}
+
+#[test]
 fn no_task_is_charged_for_a_prover_that_ends_between_tasks_or_cannot_start() {
     let turn = Turn::take();
     let (_up, client) = awkward(&turn);
@@ -285,8 +313,7 @@ fn a_killed_worker_takes_its_prover_along() {
     // Or the rerun would hang too.
     fs::write(turn.path("broken"), "").unwrap();
     signal(up.pids("worker")[0], libc::SIGKILL);
-    within(5, "the prover is gone", || is_gone(pids[0]));
-    signal(pids[1], libc::SIGKILL);
+    within(5, "the prover and its child are gone", || pids.iter().copied().all(is_gone));
     assert_eq!(job.status().unwrap().verdict, None);
 }
 

@@ -39,6 +39,7 @@ fn worker_program() {
             .task::<Handover>()
             .task::<Search>()
             .task::<Greed>()
+            .task::<crate::odd_uses::Odd>()
             .task::<Emitter>()
             .task::<Growth>()
             .task::<Bid>()

@@ -153,7 +153,7 @@ impl Goal {
         let (plan, tree, depth) = (self.plan, self.plan.tree, cx.depth());
         let step = tree.step(&self.node, depth);
         cx.add(TASKS, 1);
-        cx.add(CHECKSUM, step.checksum);
+        cx.add_wrapping(CHECKSUM, step.checksum);
 
         let content = |n: usize| plan.table_bytes.content(mix(tree.seed, step.carried[n].into()));
         for n in 0..2 {

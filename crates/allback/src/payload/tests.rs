@@ -1,0 +1,171 @@
+use std::collections::{BTreeMap, HashMap};
+
+use allback_worker::Handle;
+use serde_json::json;
+
+use super::*;
+use crate::{Context, TableRef, TaskError};
+
+#[derive(Serialize, Deserialize)]
+struct With<T>(T);
+
+impl<T: Serialize + DeserializeOwned + 'static> Task for With<T> {
+    const NAME: &'static str = "with";
+
+    fn run(self, _: &mut Context) -> Result<(), TaskError> {
+        Ok(())
+    }
+}
+
+fn is_refused<T: Serialize + DeserializeOwned + 'static>(argument: T) -> bool {
+    match encode_task(&With(argument), &mut Vec::new(), &mut Handles::new()) {
+        Err(Error::Misread("with")) => true,
+        other => other.map(|()| false).unwrap(),
+    }
+}
+
+fn table() -> TableRef {
+    TableRef::new(Handle::void(), Default::default())
+}
+
+fn read<T: DeserializeOwned>(result: &impl Serialize) -> Result<T, Error> {
+    let Emitted { payload, tables, .. } = encode_result(result)?;
+    decode_result(&payload, tables)
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+enum Term {
+    Zero,
+    Next(Box<Term>),
+}
+
+fn term(depth: usize) -> Term {
+    (0..depth).fold(Term::Zero, |inner, _| Term::Next(Box::new(inner)))
+}
+
+#[test]
+fn a_task_is_refused_if_it_would_get_another_variant() {
+    #[derive(Serialize, Deserialize)]
+    enum Move {
+        Stay,
+        #[serde(skip)]
+        _Undecided,
+        #[serde(alias = "Port")]
+        Left,
+        Right,
+    }
+    for _ in 0..10 {
+        assert!(!is_refused(Move::Stay) && !is_refused(vec![Move::Stay, Move::Stay]));
+        assert!(is_refused(Move::Left) && is_refused(vec![Move::Stay, Move::Left]));
+    }
+    assert!(is_refused((term(3000), Move::Left)));
+}
+
+#[test]
+fn a_task_is_refused_if_it_would_get_other_numbers() {
+    #[derive(Serialize, Deserialize)]
+    struct Terms {
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        hint: Option<u32>,
+        first: u32,
+        rest: Vec<u32>,
+    }
+    #[derive(Serialize, Deserialize)]
+    struct Unwritten(#[serde(skip_serializing)] u32, Vec<u32>);
+    #[derive(Serialize, Deserialize)]
+    struct Unread(#[serde(skip_deserializing)] u32, u32);
+
+    assert!(!is_refused(Terms { hint: Some(1), first: 0, rest: vec![1, 20, 30] }));
+    assert!(is_refused(Terms { hint: None, first: 0, rest: vec![1, 20, 30] }));
+    // These bytes are also exactly those of `Some(3), 5, [9]`.
+    assert!(is_refused(Terms { hint: None, first: 1, rest: vec![5, 1, 9] }));
+    let unwritten = Unwritten(0, vec![1, 7]);
+    assert!(unwritten.0 == 0 && is_refused(unwritten) && is_refused(Unread(1, 2)));
+}
+
+#[test]
+fn sound_tasks_are_accepted_whatever_their_attributes_order_or_depth() {
+    #[derive(Serialize, Deserialize)]
+    #[serde(rename_all = "UPPERCASE")]
+    struct Sound {
+        #[serde(skip)]
+        _cache: u8,
+        #[serde(default, alias = "other", with = "serde_bytes")]
+        bytes: Vec<u8>,
+        tables: HashMap<u32, TableRef>,
+        found: Option<Option<()>>,
+        weight: f64,
+    }
+    let tables = (0..50).map(|n| (n, table())).collect();
+    let sound = Sound { _cache: 7, bytes: vec![1], tables, found: Some(None), weight: f64::NAN };
+    assert!(!is_refused(sound) && !is_refused(term(3000)));
+}
+
+#[test]
+fn few_tasks_of_one_outline_are_read_back() {
+    thread_local!(static READS: Cell<u32> = const { Cell::new(0) });
+    #[derive(Serialize)]
+    struct Slow(Vec<u64>);
+    impl<'de> Deserialize<'de> for Slow {
+        fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Slow, D::Error> {
+            READS.set(READS.get() + 1);
+            Vec::deserialize(deserializer).map(Slow)
+        }
+    }
+    assert!(!(1..1000).any(|n| is_refused(Slow((0..n).collect()))));
+    assert_eq!(READS.get(), 10);
+}
+
+#[test]
+fn a_result_is_accepted_only_as_deep_as_it_can_be_read() {
+    let deepest = term(MAX_RESULT_LEVELS);
+    assert_eq!(read::<Term>(&deepest).unwrap(), deepest);
+    result_to_json(&encode_result(&deepest).unwrap().payload).unwrap();
+    for depth in [MAX_RESULT_LEVELS + 1, 3000] {
+        assert!(matches!(encode_result(&term(depth)), Err(Error::OverLimit(Limit::ResultLevels))));
+    }
+}
+
+#[test]
+fn a_result_is_refused_if_a_some_would_be_read_as_none() {
+    #[derive(Serialize)]
+    struct Found(());
+    assert!(encode_result(&Some(())).is_err() && encode_result(&[Some(Found(()))]).is_err());
+    assert!(encode_result(&BTreeMap::from([(1, Some(None::<u32>))])).is_err());
+    let sound = (None::<()>, Some(Some(1)), Some(vec![()]), ());
+    assert_eq!(read::<(_, _, _, _)>(&sound).unwrap(), sound);
+}
+
+#[test]
+fn a_reference_is_passed_on_only_as_a_reference() {
+    let (plain, cbor) = (read::<serde_json::Value>(&table()), read::<Value>(&[table()]));
+    assert!(encode_result(&(table(), plain.unwrap())).is_err());
+    assert!(encode_result(&cbor.unwrap()).is_err());
+    assert_eq!(
+        encode_result(&(table(), read::<TableRef>(&table()).unwrap())).unwrap().tables.len(),
+        2
+    );
+    encode_result(&json!({"table_index": 1, "len": 2})).unwrap();
+}
+
+#[test]
+fn a_tuple_is_not_read_as_a_shorter_one() {
+    assert!(read::<((u8, u8), u8)>(&((1, 2, 3), 4)).is_err());
+}
+
+#[test]
+fn json_spells_out_the_numbers_that_it_cannot_hold() {
+    let result = (f64::INFINITY, [f32::NEG_INFINITY], f64::NAN, u128::MAX, i128::MIN, 0.1, 7_u128);
+    let (most, least) = (u128::MAX.to_string(), i128::MIN.to_string());
+    assert_eq!(
+        result_to_json(&encode_result(&result).unwrap().payload).unwrap(),
+        json!(["inf", ["-inf"], "NaN", most, least, 0.1, 7])
+    );
+    assert!(read::<serde_json::Value>(&[f64::INFINITY]).is_err());
+}
+
+#[test]
+fn a_float_in_json_keeps_its_last_bit() {
+    let Strict(float): Strict<f64> = serde_json::from_str("0.9662636808280649").unwrap();
+    assert_eq!(float, 0.9662636808280649);
+}

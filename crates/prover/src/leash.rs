@@ -1,0 +1,32 @@
+//! Ends a process group when this process ends, even by SIGKILL.
+//!
+//! The signal that a child gets at its parent's death does not reach the child's own children. But when one end of
+//! a pipe is closed, Linux signals the owner of the other, and that owner may be a group.
+
+use std::io::{self, PipeReader, PipeWriter};
+use std::os::fd::AsRawFd;
+
+/// Chooses that signal. The `libc` crate lacks it.
+const F_SETSIG: libc::c_int = 10;
+
+/// A pipe that nothing is written to. Only this process has it.
+pub(crate) struct Leash(PipeReader, PipeWriter);
+
+impl Leash {
+    pub fn new() -> io::Result<Leash> {
+        io::pipe().map(|(reader, writer)| Leash(reader, writer))
+    }
+
+    /// From now on, `group` is killed when this is closed.
+    pub fn tie(&self, group: u32) {
+        // Either end may be closed first.
+        for end in [self.0.as_raw_fd(), self.1.as_raw_fd()] {
+            // SAFETY: these requests take integers, and touch no memory.
+            unsafe {
+                libc::fcntl(end, libc::F_SETOWN, -(group as libc::c_int));
+                libc::fcntl(end, F_SETSIG, libc::SIGKILL);
+                libc::fcntl(end, libc::F_SETFL, libc::O_ASYNC);
+            }
+        }
+    }
+}

@@ -1,0 +1,26 @@
+# Tasks and results arrived as other values
+
+Each of these ended in `done`.
+
+| what showed | cause | now |
+|---|---|---|
+| With `#[serde(skip)]` on a variant, a task got the next one. With `skip_serializing_if`, it got other numbers. | Only `Deserialize` was traced, the encoding has no names, and leftover bytes were ignored. | `Error::Misread` at the call. Leftover bytes are an error. |
+| After a caught panic in `Serialize`, later children had wrong arguments. | Half a payload stayed among the packed children. | It is dropped as the panic unwinds. |
+| A result that was passed on as a `serde_json::Value` named another table. | A reference is an index into the tables beside its own payload. | `emit` and `offer` refuse plain data that looks like a reference. |
+| A result that was nested 300 deep could not be read. | CBOR is written to any depth, and read to 256. | A limit of 256, at the call. |
+| `Some(None)` and `Some(())` were read as `None`. | CBOR has one `null`. | An error at the call. |
+| A tuple was read as a shorter one, which shifted what followed. | Leftover bytes were ignored. | An error at the read. |
+| `wait` printed `inf` as `null`. | JSON has no such number. | A string, as for bounds. A prover's continuation gets an error. |
+| Outside this workspace, one float in nine of a first task in JSON changed in its last bit. | Only the prover's crate asked for `float_roundtrip`. | `allback` does. |
+
+**How a misread task is found.** No list of attributes would be complete, and hand-written code has the same faults. So the task is read back, and a hash of what its
+`Serialize` says is compared before and after. Bytes are not compared: a hash map changes their order, and two values can have the same ones. Decoding may take seconds, and a parent
+would do it for all its children in turn. So of the tasks with one outline (types, fields and variants, but no numbers or lengths) a thread reads back only the first, second, fourth and so on.
+
+**Not found this way:** a hand-written pair that disagrees only for some numbers, unless one of those is read back; and a disagreement that shows only over 2,048 levels down.
+
+**Not chosen:** names in every task, which would make tiny tasks several times as large; and refusing whole types, most of whose values may be sound.
+
+**Tests.** `allback/src/payload/tests.rs`, and `odd_uses::a_caught_panic_undoes_its_call_and_nothing_else`.
+
+**Cost.** A task or result is serialized twice, so a `Serialize` that works only once is an error. So is a type whose `Deserialize` changes the value on purpose.

@@ -1,0 +1,18 @@
+# A prover's late line was credited to its next task
+
+A prover said `error` and then `done`, as from a `finally`. The `done` ended the rerun, so a task that always fails counted as finished.
+
+**Cause.** No line says which task it is for, and provers that exist cannot be made to say so.
+
+**Fix.** A prover flushes before it reads. So the worker sends the first byte of the next task's line, which is always `t`, as soon as a task ends, and waits until the socket says that it was read.
+Whatever has come by then is late: the task that just ended is charged, and the prover is replaced. After a second the task counts anyway, since a prover may be tidying up, and the wait goes on
+before the next task. A line that comes then counts for no task.
+
+**What it cannot see.** If a thread or a filter reads ahead for the prover, a late line is found only if it comes before the next task is given.
+
+**Values.** An integer beyond 64 bits, in a result or a bound, was rounded to a float: it is now refused. `{"value": 1, "tables": []}` was taken for the wrapping of a result with tables, by
+continuations and by Python: a wrapping now has at least one.
+
+**Tests.** `provers::a_line_after_the_end_of_a_task_counts_for_no_other`, `a_result_arrives_as_it_was_said_or_is_refused`, and `message::tests::an_integer_is_never_rounded`.
+
+**Cost.** The bytes of the protocol are the same, but a task's line comes in two pieces, so a prover must not take one `read` for a line. One more round trip for each task.
