@@ -298,6 +298,10 @@ pub enum Entry {
         from: Time,
         to: Time,
     },
+    /// The retirement of a bank is about to be ordered.
+    Retiring {
+        bank: u16,
+    },
     /// The write-off of a bank, which was ordered at `from`, has returned.
     WrittenOff {
         bank: u16,

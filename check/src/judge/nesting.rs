@@ -23,12 +23,24 @@ fn deep_tables_share_a_home(history: &History, report: &mut Report) {
         Entry::Contains { outer, inner } => Some((line.at, outer.as_str(), inner.as_str())),
         _ => None,
     });
+    let retirements = history.lines.iter().filter_map(|line| match line.entry {
+        Entry::Retiring { bank } => Some((bank, line.at)),
+        _ => None,
+    });
+    let retirements: HashMap<u16, Time> = retirements.collect();
+    // The first bank becomes the home of a retired bank's tables, which keep their ids.
+    let may_have_moved = |table, at| {
+        let ordered = bank_of(table).and_then(|bank| retirements.get(&bank));
+        ordered.is_some_and(|&ordered| !history.surely_before(at, ordered))
+    };
     let mut levels: HashMap<&str, u32> = HashMap::new();
     for (at, outer, inner) in contents.filter(|&(at, ..)| history.timeline.tolerates(at)) {
         let below = levels.get(inner).unwrap_or(&0) + 1;
         levels.insert(outer, below);
         report.deep_tables += u64::from(below > SHALLOW);
-        if below > SHALLOW && bank_of(outer) != bank_of(inner) {
+        let is_at_home = bank_of(outer) == bank_of(inner)
+            || bank_of(outer) == Some(0) && may_have_moved(inner, at);
+        if below > SHALLOW && !is_at_home {
             let what = format!("table {outer} is {below} deep, and not at the home of {inner}");
             report.broken(Promise::Service, at, what);
         }

@@ -220,13 +220,20 @@ fn a_free_at_the_foot_of_a_tower_whatever_the_order_of_its_lines() {
 
 #[test]
 fn a_deep_table_has_another_home() {
-    let tower = |levels| {
+    let tower = |levels, top| {
         let level = |i| contains(&format!("1.{i}"), &format!("1.{}", i - 1));
         let below = (1..levels).fold(Record::sound(), |record, i| record.and(i, level(i)));
-        below.and(levels, contains("2.0", &format!("1.{}", levels - 1)))
+        below.and(levels, contains(top, &format!("1.{}", levels - 1)))
     };
-    assert_eq!(tower(64).broken(), []);
-    assert_eq!(tower(65).broken(), [Service]);
+    assert_eq!(tower(64, "2.0").broken(), []);
+    assert_eq!(tower(65, "2.0").broken(), [Service]);
+
+    // Only the first bank takes over, from that very bank, and only once it has been told to.
+    let retiring = |top, at, bank| tower(65, top).and(at, Entry::Retiring { bank }).broken();
+    assert_eq!(retiring("0.99", 60, 1), []);
+    assert_eq!(retiring("0.99", 70, 1), [Service]);
+    assert_eq!(retiring("0.99", 60, 2), [Service]);
+    assert_eq!(retiring("2.0", 60, 1), [Service]);
 }
 
 #[test]

@@ -395,6 +395,7 @@ impl Strike<'_> {
         let (bank, c) = (self.cluster.banks - 1, &mut *self.cluster);
         let replicas = c.of_bank(bank, Role::Replica);
         allow_exit(c, &replicas, true);
+        record::write(Entry::Retiring { bank });
         let order = c.order(&format!("retire {bank}"))?;
         // The rig does not follow the record meanwhile, so it still knows that bank's seats.
         std::thread::sleep(std::time::Duration::from_millis(c.rng.u64(20..300)));
