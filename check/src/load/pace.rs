@@ -35,7 +35,10 @@ impl Task for Pace {
                 cx.spawn_at(Place::Key(key), &Pace::FanOut(key + 1))?
             }
             Pace::FanOut(_) => (0..LEAVES).try_for_each(|_| cx.spawn(&Pace::Leaf))?,
-            Pace::Leaf if record::strikes() == 0 => sleep(Duration::from_millis(20)),
+            Pace::Leaf if record::strikes() == 0 => {
+                sleep(Duration::from_millis(20));
+                cx.add("before", 1);
+            }
             Pace::Leaf | Pace::Hop(0) => {}
             Pace::Hop(left) => cx.spawn_at(Place::Away(left.into()), &Pace::Hop(left - 1))?,
         }
@@ -47,11 +50,12 @@ impl Task for Pace {
 pub fn deserted(client: &Client, name: &str, _: u64) -> Result<Option<String>, Error> {
     let job = client.submit(name, &Pace::FanOut(0))?;
     record::await_strike();
-    let before = job.status()?.tally.finished;
     let status = job.wait_timeout(LEAVES_WITHIN)?;
     job.cancel()?;
     job.wait()?;
     job.delete()?;
+    // The leaves count this themselves, since very many run before a client can ask.
+    let before = status.counters.get("before").copied().unwrap_or(0);
     let (verdict, after) = (status.verdict, status.tally.finished);
     let is_right = verdict == Some(Verdict::Done) && before < LEAVES / 2;
     Ok((!is_right).then(|| format!("{verdict:?}: {before} tasks at the fault, and then {after}")))
