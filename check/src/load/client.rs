@@ -20,7 +20,7 @@ use super::task::{Outcome, Step};
 use super::tree::Branch;
 use super::{
     bounds, crash, editions, flood, is_expected, job_name, job_number, lemmas, pace, prover, ring,
-    swarm, tails, timed, tower,
+    stranded, swarm, tails, timed, tower,
 };
 use crate::record::{self, Entry, JobNumber, Reader, Shape, Status};
 
@@ -164,7 +164,6 @@ enum Work {
     Attacks,
     Editions,
     Hindered,
-    Stranded,
     Crashes,
     Hangs,
     Ring,
@@ -229,7 +228,7 @@ impl Mix {
                 lanes
             }
             Mix::Outage => [Mix::Loans.lanes(), vec![Work::RareJobs(Relay); 12]].concat(),
-            Mix::Stranded => [Mix::Outage.lanes(), vec![Work::Stranded]].concat(),
+            Mix::Stranded => [Mix::Outage.lanes(), vec![Work::Once(stranded::trial)]].concat(),
             Mix::Hindered => [Mix::Loans.lanes(), vec![Work::Hindered]].concat(),
             Mix::Editions => [jobs(&[Short, Hops]), vec![Work::Pins, Work::Editions]].concat(),
             Mix::Crashes => [jobs(&[Short, Bushy, Hops]), vec![Work::Pins, Work::Crashes]].concat(),
@@ -288,7 +287,6 @@ impl Lane {
                 }
                 Work::Editions => (load.trial("editions", editions::trial), 100),
                 Work::Hindered => (load.trial("hindered", super::hindered::trial), 100),
-                Work::Stranded => (load.trial("stranded", super::stranded::trial), 2_000),
                 Work::Crashes => (load.trial("crashes", crash::trial), 12_000),
                 Work::Hangs => (load.submit(Shape::Hung, fastrand::bool()), 10_000),
                 Work::Swarms(swarm) => (load.trial("swarm", swarm), 2_000),

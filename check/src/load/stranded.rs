@@ -1,15 +1,18 @@
 //! A task that passes on a table of a bank that is stopped, beside long tasks that need nothing of that bank.
 
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use allback::{Client, Context, Error, Place, TableRef, Task, TaskError, Verdict};
 use serde::{Deserialize, Serialize};
 
+use crate::record::{self, Entry};
+
 /// The bank that the scenario stops.
 const STOPPED: u16 = 2;
 const LONG: Duration = Duration::from_secs(12);
+/// Until then `docs/loans.md` lets a task be sent to that bank's workers, where it would wait.
+const CIRCLE_HOLDS: Duration = Duration::from_secs(10);
 
 /// The numbers are keys, which are tried in turn until one leads to the right bank.
 #[derive(Serialize, Deserialize)]
@@ -52,23 +55,20 @@ impl Task for Stranded {
     }
 }
 
-/// Nests two tables, waits for the outage, and says what that cost the bystanders. It does so only once.
+/// Nests two tables, waits for the outage, and says what that cost the bystanders.
 pub fn trial(client: &Client, name: &str, _: u64) -> Result<Option<String>, Error> {
-    static WAS_TRIED: AtomicBool = AtomicBool::new(false);
-    if WAS_TRIED.swap(true, Ordering::Relaxed) {
-        return Ok(None);
-    }
     let nesting = client.submit(&format!("{name}-nest"), &Stranded::PutInner(0))?;
     nesting.wait()?;
     let outer = nesting.results().next().expect("it has a result")?;
-    let began = Instant::now();
-    while client.status()?.unreachable.is_empty() {
-        if began.elapsed() > Duration::from_secs(20) {
-            return Ok(Some("no bank was stopped".into()));
-        }
-        sleep(Duration::from_millis(200));
+    // The rig waits for this before it stops the bank.
+    record::write(Entry::Tried { what: format!("{name}-nest"), wrong: None });
+    record::await_strike();
+    let struck = Instant::now();
+    sleep(Duration::from_secs(1));
+    if client.status()?.unreachable.is_empty() {
+        return Ok(Some("no bank was stopped".into()));
     }
-    sleep(Duration::from_secs(2));
+    sleep(CIRCLE_HOLDS.saturating_sub(struck.elapsed()));
 
     let bystanders = client.submit(&format!("{name}-beside"), &Stranded::Bystanders)?;
     let opener = client.submit(name, &Stranded::Open(outer))?;

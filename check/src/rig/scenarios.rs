@@ -105,7 +105,7 @@ pub const FULL: &[Scenario] = &[
     scenario("loans-outage", Layout { banks: 3, workers: 3, ..mix(Mix::Outage) }, 1, &[
         Outage(40_000), Calm(3_000), Datagrams(LOSSY, &Split(BankNumber(2), OtherBanks, 15_000)),
     ]),
-    scenario("loans-stranded", Layout { banks: 3, workers: 3, ..mix(Mix::Stranded) }, 1, &[Calm(5_000), Outage(40_000)]),
+    scenario("loans-stranded", Layout { banks: 3, workers: 3, ..mix(Mix::Stranded) }, 1, &[CalmUntilTried, Calm(5_000), Outage(40_000)]),
     scenario("loans-disks", LOANS, 1, &[
         Disk(Machines(0), Old), PowerLoss(AllWorkers), Disk(Owner, Empty), RestartApart(4_000),
         FullDisk(Worker, 3_000), DeadDisk(Worker, 3_000),
