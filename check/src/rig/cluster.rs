@@ -185,6 +185,18 @@ impl Cluster {
         self.wait(400 * SECOND, |c| c.seen.trials >= CLIENTS)
     }
 
+    /// Waits until the banks have so many tables. That takes any time, so long as they get more.
+    pub fn await_tables(&mut self, wanted: u64) -> Result<bool> {
+        let live = |c: &Cluster| c.seen.banks.1.iter().map(|bank| bank.tables_live).sum::<u64>();
+        loop {
+            let more = wanted.min(live(self) + wanted / 1_000);
+            let came = self.wait(20 * SECOND, |c| live(c) >= more)?;
+            if !came || more == wanted {
+                return Ok(came);
+            }
+        }
+    }
+
     /// Waits until every seat is filled and every worker has joined.
     pub fn await_whole(&mut self) -> Result<bool> {
         // A leader takes a moment to notice that it no longer hears a replica.

@@ -112,6 +112,8 @@ pub enum Fault {
     Calm(Ms),
     /// Nothing happens until the clients' long job has ended.
     CalmUntilTried,
+    /// Nothing happens until the banks have so many tables.
+    CalmUntilTables(u64),
 }
 
 /// Victims. Those of one bank are of a bank drawn anew for each fault.
@@ -300,6 +302,10 @@ impl Strike<'_> {
             }
             Fault::LastWords(ms) => self.last_words(ms),
             Fault::Calm(ms) => self.cluster.sleep(time(ms)),
+            Fault::CalmUntilTables(tables) => {
+                expect(self.cluster.await_tables(tables)?, "hardly a table was put in 20 s");
+                Ok(())
+            }
             Fault::CalmUntilTried => {
                 expect(self.cluster.await_trials()?, "the long job had not ended after 400 s");
                 Ok(())
