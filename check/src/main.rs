@@ -10,6 +10,7 @@ mod judge;
 mod load;
 mod record;
 mod rig;
+mod trouble;
 mod watcher;
 
 use std::os::unix::process::CommandExt;

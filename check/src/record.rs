@@ -271,6 +271,11 @@ pub enum Entry {
     Banks {
         banks: Vec<Bank>,
     },
+    /// By its bank's own wall clock, a worker was fenced or left no sooner than this.
+    LiveUntil {
+        worker: String,
+        until: Time,
+    },
 
     // The census.
     Appeared {
@@ -371,6 +376,10 @@ pub enum Shape {
     Freight,
     /// The same with tables of many chunks, so that some save is always under way.
     Cargo,
+    /// Each task wraps the table of the one before in a new one. Leaves read what is deep inside.
+    Line,
+    /// The same, and tasks leave those tables in `cx.kept`.
+    KeptLine,
     /// Its tasks are goals, each reached by several paths and in circles.
     Graph,
     /// An AND/OR search, whose waits for shared goals have roles.
@@ -388,7 +397,13 @@ pub enum Shape {
 impl Shape {
     /// Whether two runs of a task do different things.
     pub fn is_fickle(self) -> bool {
-        self.is_relay() || matches!(self, Shape::Coins | Shape::Hops | Shape::Lingering)
+        self.is_relay()
+            || self.is_line()
+            || matches!(self, Shape::Coins | Shape::Hops | Shape::Lingering)
+    }
+
+    pub fn is_line(self) -> bool {
+        matches!(self, Shape::Line | Shape::KeptLine)
     }
 
     /// Whether each task reads the table of the one before, and puts another.

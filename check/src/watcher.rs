@@ -17,6 +17,10 @@ pub fn run(options: ClientOptions) -> Result<()> {
         loop {
             for event in follower.events(true).map_while(Result::ok) {
                 let (bank, seq) = (event.bank.0, event.seq);
+                if let EventKind::Fenced { worker, .. } | EventKind::Left { worker } = &event.kind {
+                    let (worker, until) = (worker.to_string(), event.unix_ms * 1_000);
+                    record::write(Entry::LiveUntil { worker, until });
+                }
                 record::write(Entry::Event { bank, seq, event: event.kind.into() });
             }
             thread::sleep(PERIOD);

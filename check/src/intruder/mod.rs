@@ -2,6 +2,7 @@
 //! credentials in the wrong `roles`.
 
 mod roles;
+mod vandal;
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
@@ -28,6 +29,9 @@ pub struct Options {
     /// A client's credential that it may revoke
     #[arg(long)]
     revocable: PathBuf,
+    /// Try instead what a client can spoil with its own credentials
+    #[arg(long)]
+    vandal: bool,
     /// Where replicas and workers listen
     #[arg(required = true)]
     addresses: Vec<String>,
@@ -35,6 +39,9 @@ pub struct Options {
 
 /// Attacks every address at once.
 pub fn run(options: &Options) -> Result<()> {
+    if options.vandal {
+        return vandal::attack(options);
+    }
     std::thread::scope(|scope| {
         let attacks = options.addresses.iter().map(|address| {
             scope.spawn(move || attack(options, address).with_context(|| format!("at {address}")))

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use allback::credential::{Credential, Role};
-use allback::{BankId, Client, ClientOptions, DiskId};
+use allback::{BankId, Client, ClientOptions, DiskId, WorkerId};
 use allback_protocol::commit::{Commit, Refusal, Reply, Request};
 use allback_protocol::membership::Order;
 use allback_protocol::message::{Answer, Caller, FromBank, Hello, Profile, Query, ToBank};
@@ -29,24 +29,16 @@ const RAFT: u8 = 0;
 const BANK: u8 = 1;
 const TABLES: u8 = 2;
 
-struct Intruder<'a> {
+pub struct Intruder<'a> {
     options: &'a Options,
     greeting: [u8; GREETING_BYTES],
     /// An honest operator, who says where the first bank's leader is.
-    operator: Client,
+    pub operator: Client,
     cluster: Option<ClusterId>,
 }
 
 pub fn attack(options: &Options) -> Result<()> {
-    let mut honest = ClientOptions::new(&options.addresses);
-    honest.credentials = Some(options.credentials.join("operator"));
-    // Other banks and workers would turn a client away, so it is given one address at a time.
-    let operator = options.addresses.iter().find_map(|address| {
-        Client::connect(ClientOptions { join: vec![address.clone()], ..honest.clone() }).ok()
-    });
-    let (greeting, operator) = (learn_greeting(options)?, operator.context("no bank answers")?);
-    let mut intruder = Intruder { options, greeting, operator, cluster: None };
-    intruder.cluster = intruder.admitted(&intruder.folder(Role::Watcher), Caller::Reader)?.cluster;
+    let intruder = Intruder::new(options)?;
     intruder.try_services()?;
     intruder.try_hellos()?;
     intruder.try_messages()?;
@@ -54,7 +46,21 @@ pub fn attack(options: &Options) -> Result<()> {
     intruder.try_after_revocation()
 }
 
-impl Intruder<'_> {
+impl<'a> Intruder<'a> {
+    pub fn new(options: &'a Options) -> Result<Self> {
+        let mut honest = ClientOptions::new(&options.addresses);
+        honest.credentials = Some(options.credentials.join("operator"));
+        // Other banks and workers would turn a client away, so it is given one address at a time.
+        let operator = options.addresses.iter().find_map(|address| {
+            Client::connect(ClientOptions { join: vec![address.clone()], ..honest.clone() }).ok()
+        });
+        let (greeting, operator) = (learn_greeting(options)?, operator.context("no bank answers")?);
+        let mut intruder = Intruder { options, greeting, operator, cluster: None };
+        intruder.cluster =
+            intruder.admitted(&intruder.folder(Role::Watcher), Caller::Reader)?.cluster;
+        Ok(intruder)
+    }
+
     fn try_services(&self) -> Result<()> {
         let (replica, worker) = (self.leader()?, self.options.addresses.last().context("no port")?);
         let dial = |role, address, service| self.dial(&self.folder(role), address, service);
@@ -176,13 +182,13 @@ impl Intruder<'_> {
     }
 
     /// A link that the first bank's leader has welcomed.
-    fn admitted(&self, folder: &Path, caller: Caller) -> Result<Link> {
+    pub fn admitted(&self, folder: &Path, caller: Caller) -> Result<Link> {
         let mut link = self.call(folder, caller, 0)?;
         ensure!(link.is_welcomed(), "{} is turned away", folder.display());
         Ok(link)
     }
 
-    fn call(&self, folder: &Path, caller: Caller, position: u64) -> Result<Link> {
+    pub fn call(&self, folder: &Path, caller: Caller, position: u64) -> Result<Link> {
         let mut link = self.dial(folder, &self.leader()?, BANK)?;
         let hello = Hello { cluster: self.cluster, bank: BankId::FIRST, position, caller };
         link.send(&ToBank::Hello(hello));
@@ -194,34 +200,35 @@ impl Intruder<'_> {
         greeting[GREETING_BYTES - 1] = service;
         let mut stream = secure(address, &greeting, folder, Some(folder))?;
         stream.write_all(&greeting).and_then(|()| stream.flush())?;
-        Ok(Link { stream, cluster: None })
+        Ok(Link { stream, cluster: None, me: None })
     }
 
-    fn leader(&self) -> Result<String> {
+    pub fn leader(&self) -> Result<String> {
         let first = self.operator.status()?.banks.into_iter().find(|it| it.id == BankId::FIRST);
         first.and_then(|bank| bank.leader).context("the first bank has no leader")
     }
 
-    fn folder(&self, role: Role) -> std::path::PathBuf {
+    pub fn folder(&self, role: Role) -> std::path::PathBuf {
         self.options.credentials.join(role.name())
     }
 }
 
-struct Link {
+pub struct Link {
     stream: Secure,
-    /// As the welcome gave it.
-    cluster: Option<ClusterId>,
+    /// As the welcome gave them.
+    pub cluster: Option<ClusterId>,
+    pub me: Option<WorkerId>,
 }
 
 impl Link {
-    fn send(&mut self, message: &ToBank) {
+    pub fn send(&mut self, message: &ToBank) {
         let frame = codec::encode(message);
         let bytes = [&(frame.len() as u32).to_le_bytes()[..], &frame].concat();
         self.stream.write_all(&bytes).and_then(|()| self.stream.flush()).ok();
     }
 
     /// The first message of which `pick` makes something, unless the link ends before it.
-    fn wait_for<T>(&mut self, pick: impl Fn(FromBank) -> Option<T>) -> Option<T> {
+    pub fn wait_for<T>(&mut self, pick: impl Fn(FromBank) -> Option<T>) -> Option<T> {
         let began = Instant::now();
         while began.elapsed() < PATIENCE {
             let (mut len, mut frame) = ([0; 4], Vec::new());
@@ -234,17 +241,21 @@ impl Link {
         None
     }
 
-    fn is_welcomed(&mut self) -> bool {
-        self.cluster = self.wait_for(|message| match message {
-            FromBank::Welcome { cluster, .. } => Some(cluster),
+    pub fn is_welcomed(&mut self) -> bool {
+        let welcome = self.wait_for(|message| match message {
+            FromBank::Welcome { cluster, worker, .. } => Some((Some(cluster), worker)),
             _ => None,
         });
+        (self.cluster, self.me) = welcome.unwrap_or_default();
         self.cluster.is_some()
     }
 
-    fn commit(&mut self, seq: u64, requests: Vec<Request>) -> Option<Vec<Reply>> {
-        let commit = &codec::encode(&Commit { requests, ..Commit::default() });
-        self.send(&ToBank::Commit { seq, commit });
+    pub fn commit(&mut self, seq: u64, requests: Vec<Request>) -> Option<Vec<Reply>> {
+        self.send_commit(seq, &Commit { requests, ..Commit::default() })
+    }
+
+    pub fn send_commit(&mut self, seq: u64, commit: &Commit) -> Option<Vec<Reply>> {
+        self.send(&ToBank::Commit { seq, commit: &codec::encode(commit) });
         self.wait_for(|message| match message {
             FromBank::Receipt { replies, .. } => Some(replies),
             _ => None,
@@ -252,7 +263,7 @@ impl Link {
     }
 }
 
-fn tried(role: Role, what: &str, got_in: bool) {
+pub fn tried(role: Role, what: &str, got_in: bool) {
     record::write(Entry::Intruded { how: format!("the {role} tried {what}"), got_in });
 }
 
@@ -260,7 +271,7 @@ fn all_but(allowed: &[Role]) -> impl Iterator<Item = Role> {
     Role::ALL.into_iter().filter(|role| !allowed.contains(role))
 }
 
-fn joining(slots: u32) -> Caller {
+pub fn joining(slots: u32) -> Caller {
     let (nonce, host, types) = (fastrand::u64(..), "intruder".into(), Default::default());
     Caller::Joining(Profile { nonce, host, pid: 0, slots, disk: None, inbox: None, types })
 }

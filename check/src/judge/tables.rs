@@ -8,7 +8,7 @@ use super::FREED_WITHIN;
 use super::history::{History, WriteOff};
 use super::report::{Promise, Report, seconds};
 use crate::load::LARGE_TABLE_BYTES;
-use crate::record::{Entry, Event, Time};
+use crate::record::{Entry, Event, Shape, Time};
 
 pub fn judge(history: &History, report: &mut Report) {
     let lives = lives(history);
@@ -56,6 +56,12 @@ fn lives<'a>(history: &'a History) -> HashMap<&'a str, Life> {
     let mut held = |table, surely, at_most| lives.entry(table).or_default().held(surely, at_most);
     let mut handles: HashMap<(usize, &str), u32> = HashMap::new();
     let mut pins: HashMap<&str, bool> = HashMap::new();
+    // The scenarios with lines have one wall clock, which nothing makes jump.
+    let stamps = history.lines.iter().filter_map(|line| match &line.entry {
+        Entry::LiveUntil { worker, until } => Some((worker.as_str(), *until)),
+        _ => None,
+    });
+    let stamps: HashMap<&str, Time> = stamps.collect();
     for line in history.lines {
         match &line.entry {
             Entry::Holds { run: Some(number), table } => {
@@ -64,6 +70,14 @@ fn lives<'a>(history: &'a History) -> HashMap<&'a str, Life> {
                 let was_live = run.end.is_some() && history.was_live(run.worker, run.until);
                 let surely = was_live || history.counted.contains(number);
                 held(table, if surely { run.until } else { 0 }, run.until);
+                // An early free may itself end the worker's identity, and so hide behind that.
+                if let Some(&until) = stamps.get(run.worker)
+                    && history.jobs[&run.job].shape.is_some_and(Shape::is_line)
+                    && run.end.is_some()
+                    && line.at < until
+                {
+                    held(table, until.min(run.until), run.until);
+                }
                 // A cancel or a failure drops tasks that never ran, and so never showed their tables.
                 let job = &history.jobs[&run.job];
                 match job.first_verdict() {

@@ -35,6 +35,26 @@ fn a_free_while_a_task_holds_the_table() {
 }
 
 #[test]
+fn a_free_under_a_line_whose_worker_is_fenced_only_afterwards() {
+    let fenced_at = |ms: u64| {
+        let worker = || String::from("w0.9");
+        let record = Record::sound().changed(|entry| {
+            if let Entry::Submitting { shape, .. } = entry {
+                *shape = Shape::Line;
+            }
+        });
+        record
+            .and(150, Entry::Began { run: 99, job: 1, index: 1, worker: worker() })
+            .and(151, Entry::Holds { run: Some(99), table: "0.99".into() })
+            .and(200, event(7, Event::TableFreed { table: "0.99".into() }))
+            .and(300, Entry::Ended { run: 99, end: End::Stopped, last: false })
+            .and(350, Entry::LiveUntil { worker: worker(), until: ms * 1_000 })
+    };
+    assert_eq!(fenced_at(190).broken(), []);
+    assert_eq!(fenced_at(210).broken(), [P3]);
+}
+
+#[test]
 fn a_run_counts_after_its_fence() {
     let fenced = Event::Fenced { worker: SECOND_WORKER.into(), reason: String::new() };
     assert_eq!(Record::sound().and(250, event(7, fenced)).broken(), [P4]);

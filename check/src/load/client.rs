@@ -19,8 +19,8 @@ use super::table::{Held, Table, everyday_len};
 use super::task::{Outcome, Step};
 use super::tree::Branch;
 use super::{
-    bounds, crash, editions, flood, is_expected, job_name, job_number, lemmas, pace, prover, ring,
-    stranded, swarm, tails, timed, tower,
+    bounds, crash, editions, flood, graphs, is_expected, job_name, job_number, lemmas, lines, pace,
+    programs, prover, questions, ring, stranded, swarm, tails, timed, tower, wander,
 };
 use crate::record::{self, Entry, JobNumber, Reader, Shape, Status};
 
@@ -101,6 +101,22 @@ pub enum Mix {
     Deserted,
     /// Lines that must be lent during a fault, on workers that advertise names
     Nameless,
+    /// Lines that wrap each unsaved table in the next
+    Lines,
+    /// The same, with references in `cx.kept`
+    KeptLines,
+    /// Tasks that emit much and go on running, while every running job is explained
+    Questions,
+    /// Scopes that wait for thousands of goals, beside tasks that soon make the banks take snapshots
+    Graphs,
+    /// Small and large tables that are pinned at first and read again and again, beside short jobs
+    Archive,
+    /// The same with a table of 100 MB, which is read only at the end
+    LargeArchive,
+    /// Like `Archive`, and tasks change their working directory once a fault has struck
+    Wandering,
+    /// Shipped Python and provers, for some more workers that allow programs, beside short jobs
+    Programs,
     /// Jobs for workers that run `record prover`
     Provers,
 }
@@ -169,6 +185,9 @@ enum Work {
     Ring,
     Swarms(Trial),
     Once(Trial),
+    Trials(&'static str, Trial),
+    /// Pins tables of these sizes until the end.
+    Archive(&'static [usize]),
     Floods,
 }
 
@@ -188,6 +207,8 @@ const READ_AGAIN_AFTER: Duration = Duration::from_secs(3);
 
 /// Long enough for a table to be freed, if a reference to it was wrongly left uncounted.
 const TIME_TO_FREE: Duration = Duration::from_millis(300);
+/// On both sides of the size from which a copy has a file of its own.
+const ARCHIVE: &[usize] = &[10_000, 300_000, 2_000_000, 5_000_000];
 /// What `docs/tables.md` allows in one table.
 const MOST_REFERENCES: usize = 100_000;
 
@@ -257,6 +278,26 @@ impl Mix {
             Mix::ManyTables => vec![Work::Jobs(Short), Work::Pins, Work::Once(tails::cancel)],
             Mix::Deserted => vec![Work::Jobs(Short), Work::Pins, Work::Once(pace::deserted)],
             Mix::Nameless => vec![Work::Jobs(Short), Work::Pins, Work::Once(pace::nameless)],
+            Mix::Lines => {
+                [jobs(&[Short]), jobs(&[Line; 8]), vec![Work::RareJobs(Line); 12]].concat()
+            }
+            Mix::KeptLines => {
+                [jobs(&[Short]), jobs(&[KeptLine; 8]), vec![Work::RareJobs(KeptLine); 12]].concat()
+            }
+            Mix::Questions => {
+                let questions = vec![Work::Trials("talker", questions::trial); 2];
+                [jobs(&[Short, Hops, Pruned, Proofs]), vec![Work::Pins], questions].concat()
+            }
+            Mix::Graphs => {
+                [jobs(&[Short, Bulky]), vec![Work::Pins, Work::Trials("graph", graphs::trial)]]
+                    .concat()
+            }
+            Mix::Archive => vec![Work::Jobs(Short), Work::Archive(ARCHIVE)],
+            Mix::LargeArchive => vec![Work::Jobs(Short), Work::Archive(&[100_000_000])],
+            Mix::Wandering => [Mix::Archive.lanes(), vec![Work::Once(wander::trial)]].concat(),
+            Mix::Programs => {
+                vec![Work::Jobs(Short), Work::Pins, Work::Trials("program", programs::trial)]
+            }
             Mix::Provers => {
                 let mut lanes = jobs(&[Short, Short, Short, Bushy, Pruned, Slow, Doomed]);
                 lanes.extend([Work::CancelledJobs(Pruned), Work::Pins]);
@@ -293,6 +334,11 @@ impl Lane {
                 Work::Once(trial) => {
                     load.trial("once", trial);
                     load.await_end();
+                    (None, 1)
+                }
+                Work::Trials(what, trial) => (load.trial(what, trial), 200),
+                Work::Archive(sizes) => {
+                    self.at_the_end = load.archive(sizes);
                     (None, 1)
                 }
                 Work::Ring => {
@@ -352,12 +398,14 @@ impl Load {
             Shape::Coins | Shape::Hops => rng.u32(50..300),
             Shape::Relay | Shape::Freight | Shape::Cargo => rng.u32(4..24),
             Shape::Library => rng.u32(10..60),
+            Shape::Line | Shape::KeptLine if lines::is_detour(job) => lines::DETOUR_TASKS,
+            Shape::Line | Shape::KeptLine => rng.u32(6..40),
             Shape::Lingering => rng.u32(2..8),
         };
         let with_table = match shape {
             _ if self.mix == Mix::Provers || shape.is_search() => false,
             Shape::Chain | Shape::Abandoned | Shape::Hops | Shape::Lingering => true,
-            Shape::Tower | Shape::Library => false,
+            Shape::Tower | Shape::Library | Shape::Line | Shape::KeptLine => false,
             _ => rng.u8(..8) == 0,
         };
         let held = if with_table { self.put(&mut rng) } else { None };
@@ -449,6 +497,32 @@ impl Load {
         self.tidy(pin);
         sleep(TIME_TO_FREE);
         Some(self.pin(&inner))
+    }
+
+    /// Pins tables, lets the rig know, and reads those that are small enough until the end.
+    fn archive(&self, sizes: &[usize]) -> Vec<Chore> {
+        let put = |&len| allowed("put", Table::put(len, |bytes, _| self.client.put(bytes)));
+        let pins = Vec::from_iter(sizes.iter().filter_map(put).map(|it| self.pin(&Held::new(it))));
+        record::write(Entry::Tried { what: "archive".into(), wrong: None });
+        while !self.until.exists() {
+            if let Some(&Chore::Pin { ref table, seed }) = fastrand::choice(&pins)
+                && ARCHIVE.contains(&(seed as u32 as usize))
+            {
+                self.read_pin(table, seed);
+            }
+            sleep(Duration::from_millis(200));
+        }
+        pins
+    }
+
+    fn read_pin(&self, table: &str, seed: u64) {
+        let read = persist(|| {
+            let reference = self.client.pinned(table)?;
+            Table { reference, seed, inner: None }.verify(|reference| self.client.map(reference))
+        });
+        if let Err(error) = read {
+            record::write(Entry::Missing { what: format!("pin {table}: {error}") });
+        }
     }
 
     /// Runs the next kind of hostile job.
@@ -594,14 +668,7 @@ impl Load {
                 self.delete(job, &handle);
             }
             Chore::Pin { table, seed } => {
-                let read = persist(|| {
-                    let reference = self.client.pinned(&table)?;
-                    Table { reference, seed, inner: None }
-                        .verify(|reference| self.client.map(reference))
-                });
-                if let Err(error) = read {
-                    record::write(Entry::Missing { what: format!("pin {table}: {error}") });
-                }
+                self.read_pin(&table, seed);
                 self.tidy(Chore::MaybePin { table });
             }
             Chore::MaybePin { table } => {

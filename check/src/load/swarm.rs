@@ -60,6 +60,10 @@ impl Task for Swarm {
                 // Or the workers would keep up with the broods, and little would wait.
                 std::thread::sleep(Duration::from_millis(10));
             }
+            // Most of a task's bytes are these, so they show whether a bank has changed any.
+            if self.ballast.bytes().any(|byte| byte != b'x') {
+                cx.add("changed", 1);
+            }
             cx.add("leaves", 1);
             cx.add("sum", weight(from));
         }

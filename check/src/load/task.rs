@@ -11,7 +11,7 @@ use super::object::CleanUp;
 use super::shelf::{SHELF_LIFE, Shelf};
 use super::table::{Table, everyday_len};
 use super::tree::{Branch, Duty, Spawn};
-use super::{LARGE_TABLE_BYTES, is_expected, library, loans, timed, tower};
+use super::{LARGE_TABLE_BYTES, is_expected, library, lines, loans, timed, tower};
 use crate::record::{self, Counted, End, Entry, RunNumber, Shape};
 
 /// One task of a job.
@@ -54,6 +54,7 @@ impl Task for Step {
         match run.step.branch.shape {
             Shape::Abandoned => run.sit_on_tables(cx, length),
             Shape::Lingering if run.step.branch.is_last() => run.linger(cx, length),
+            shape if shape.is_line() && run.step.branch.is_leaf() => run.read_inside(cx, length),
             Shape::Waiting => run.wait_twice(cx, length / 2),
             Shape::Pruned | Shape::Ranked if run.rng.bool() => run.wait_twice(cx, length / 2),
             _ => {
@@ -113,6 +114,8 @@ impl Run {
     fn first_half(&mut self, cx: &mut Context) -> Result<(), Error> {
         if self.step.branch.shape == Shape::Tower {
             self.raise_tower(cx)?;
+        } else if self.step.branch.shape.is_line() {
+            self.wrap_table(cx)?;
         } else if self.step.branch.shape.is_fickle() {
             self.pass_tables_on(cx)?;
         } else if self.step.branch.shape == Shape::Library {
@@ -134,6 +137,43 @@ impl Run {
             return Ok(());
         }
         tower::descend(&top, self.step.branch.index, |at| Ok((cx.map(at)?, cx.references(at)?)))
+    }
+
+    /// A line's first task only finds its first worker, and a leaf only reads.
+    fn wrap_table(&mut self, cx: &mut Context) -> Result<(), Error> {
+        let (branch, rng) = (self.step.branch, &mut self.rng.fork());
+        if branch.index == 0 || branch.is_leaf() {
+            return Ok(());
+        }
+        if self.step.tables.is_empty() {
+            let first = lines::begin(cx, branch.job, rng)?;
+            self.hold(first);
+        }
+        for _ in 0..=u8::from(lines::wraps_twice(&branch, rng)) {
+            let outer = lines::wrap(cx, branch.job, &self.step.tables[self.step.tables.len() - 1])?;
+            self.hold(outer);
+        }
+        if branch.shape == Shape::KeptLine && rng.u8(..4) == 0 {
+            let worker = cx.worker().to_string();
+            cx.kept::<Shelf>().keep(&self.step.tables[0], worker, OUTLASTS_AN_EPOCH);
+        }
+        Ok(())
+    }
+
+    /// Takes out a table that is deep inside, and reads it only when the rest of the line is over.
+    fn read_inside(mut self, cx: &mut Context, length: Duration) -> Result<(), TaskError> {
+        let top =
+            self.step.tables.last().filter(|_| length == Duration::from_millis(lines::READER_MS));
+        let inner = top.map(|top| lines::unwrap(cx, self.step.branch.job, top)).transpose();
+        let read = inner.and_then(|inner| {
+            inner.iter().for_each(|inner| self.hold(inner.clone()));
+            sleep(length);
+            inner.map_or(Ok(()), |inner| inner.verify(|reference| cx.map(reference)))
+        });
+        match read {
+            Ok(()) => self.finish(cx),
+            Err(error) => self.end(Err(error)),
+        }
     }
 
     /// Reads, puts and keeps small tables. Few runs keep any one, so none hides another's loss.
@@ -286,7 +326,11 @@ impl Run {
         use Shape::{Chain, Freight, Hops, Lingering, Relay, Tower};
         let Run { step, rng, plain, .. } = self;
         let mut branches = step.branch.children(self.number, rng);
-        let place = |_| match rng.u8(..4) {
+        let (is_line, last) = (step.branch.shape.is_line(), branches.len().saturating_sub(1));
+        let depth = u64::from(cx.depth());
+        let place = |i| match rng.u8(..4) {
+            // A leaf beside the line stays where it is.
+            _ if is_line => lines::place(step.branch.job, depth + u64::from(i == last), rng),
             _ if matches!(
                 step.branch.shape,
                 Chain | Tower | Hops | Relay | Lingering | Freight
@@ -303,8 +347,17 @@ impl Run {
         let how = step.branch.arrange(&mut branches, *plain, rng);
         // Newer references push older ones out, so that tables die in the middle of a job.
         let tables = &step.tables[step.tables.len().saturating_sub(2)..];
-        let child = |branch| Step { branch, tables: tables.into(), ballast: step.ballast.clone() };
-        let children = Vec::from_iter(places.into_iter().zip(branches.into_iter().map(child)));
+        let child = |(i, branch)| {
+            // A line goes on with only the newest table, and its leaf has the one that came.
+            let tables = match is_line {
+                true if i == last => Vec::from_iter(tables.last().cloned()),
+                true => Vec::from_iter(step.tables.first().cloned()),
+                false => tables.into(),
+            };
+            Step { branch, tables, ballast: step.ballast.clone() }
+        };
+        let children = branches.into_iter().enumerate().map(child);
+        let children = Vec::from_iter(places.into_iter().zip(children));
 
         let spawn = |cx: &mut Context, children: &[(Place, Step)]| {
             children.iter().try_for_each(|(place, child)| cx.spawn_at(*place, child))

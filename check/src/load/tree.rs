@@ -5,6 +5,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use serde::{Deserialize, Serialize};
 
+use super::lines;
 use crate::record::{Counted, JobNumber, Members, RunNumber, Shape};
 
 /// Task `index` of a job. Its subtree is the tasks `index..index + span`.
@@ -52,6 +53,10 @@ impl Branch {
         self.index + 1 == self.size
     }
 
+    pub fn is_leaf(&self) -> bool {
+        self.span == 1
+    }
+
     pub fn children(&self, run: RunNumber, rng: &mut Rng) -> Vec<Branch> {
         let (mut children, mut index) = (Vec::new(), self.index + 1);
         while index < self.index + self.span {
@@ -60,8 +65,9 @@ impl Branch {
                 (Shape::Chain | Shape::Layered, 0) => 1,
                 (_, 0) if self.flushes_a_leaf() => 1,
                 (Shape::Hops, 0) if rng.u8(..4) == 0 => 1,
+                (shape, 0) if shape.is_line() && lines::has_leaf(self, rng) => 1,
                 (Shape::Hops | Shape::Lingering, _) => left,
-                (shape, _) if shape.is_relay() => left,
+                (shape, _) if shape.is_relay() || shape.is_line() => left,
                 (Shape::Layered, _) => (left - 1).max(1),
                 (Shape::Tower, _) => left,
                 (Shape::Chain, _) | (_, 3) => left,
@@ -138,6 +144,8 @@ impl Branch {
             Shape::Tiny | Shape::Hops | Shape::Relay | Shape::Freight | Shape::Cargo => 0,
             Shape::Lingering if self.is_last() => rng.u64(50..200),
             Shape::Lingering => 0,
+            Shape::Line | Shape::KeptLine if self.is_leaf() => lines::leaf_ms(self, rng),
+            Shape::Line | Shape::KeptLine => 0,
             Shape::Coins => rng.u64(..3),
             _ => rng.u64(..15),
         })

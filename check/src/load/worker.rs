@@ -6,10 +6,12 @@ use anyhow::Result;
 use super::crash::Saboteur;
 use super::editions;
 use super::flood::Flood;
+use super::graphs::Graph;
 use super::hindered::Unlucky;
 use super::hostile::Greed;
 use super::object::{CleanUp, Unruly};
 use super::pace::Pace;
+use super::questions::Talker;
 use super::ring::Ring;
 use super::search::Seek;
 use super::shelf::clear_shelves;
@@ -17,6 +19,7 @@ use super::stranded::Stranded;
 use super::swarm::Swarm;
 use super::tails::Tail;
 use super::task::Step;
+use super::wander::Wander;
 
 /// Works until SIGTERM.
 pub fn run(options: WorkerOptions, edition: Option<usize>) -> Result<()> {
@@ -27,6 +30,7 @@ pub fn run(options: WorkerOptions, edition: Option<usize>) -> Result<()> {
         libc::mallopt(libc::M_MMAP_THRESHOLD, 128 << 10);
     }
     std::thread::spawn(clear_shelves);
+    std::thread::spawn(crate::trouble::follow);
     let worker = Worker::new()
         .task::<Step>()
         .task::<Seek>()
@@ -40,6 +44,9 @@ pub fn run(options: WorkerOptions, edition: Option<usize>) -> Result<()> {
         .task::<Flood>()
         .task::<Tail>()
         .task::<Pace>()
+        .task::<Talker>()
+        .task::<Graph>()
+        .task::<Wander>()
         .task::<Saboteur>();
     Ok(edition.into_iter().fold(worker, editions::teach).run(options)?)
 }

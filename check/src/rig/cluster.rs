@@ -90,6 +90,8 @@ struct Seen {
     /// When such a last task last began, and on which other node the first had run.
     last_owner: (Time, String),
     finished: HashSet<usize>,
+    /// The pinned tables, and their lengths.
+    pins: HashMap<String, u32>,
     /// Outside objects that were made, and those that were cleaned up.
     objects: (HashSet<u64>, HashSet<u64>),
     /// When a worker's memory was last seen to be clean, and not to be.
@@ -102,6 +104,13 @@ impl Cluster {
         record::start(&record::Options { record: "record".into(), node: "rig".into() })?;
         fs::create_dir("logs")?;
         fs::write("load.py", include_str!("../../load.py"))?;
+        if layout.load == Load::Rust(Mix::Programs) {
+            fs::write("programs.py", include_str!("../../programs.py"))?;
+            system(&format!("{} programs.py install", std::env::var(PYTHON)?), "")?;
+        }
+        if layout.load == Load::Rust(Mix::Wandering) {
+            std::os::unix::fs::symlink("/run", "run")?;
+        }
         system("mount -t tmpfs rig /run", "")?;
         system("mount -t tmpfs rig /dev/shm", "")?;
         let mut cluster = Cluster {
@@ -185,6 +194,13 @@ impl Cluster {
         self.wait(400 * SECOND, |c| c.seen.trials >= CLIENTS)
     }
 
+    /// Waits until as many more such jobs have ended as there are clients.
+    pub fn await_next_trials(&mut self) -> Result<bool> {
+        let trials = self.seen.trials;
+        // Their clients give up on them after two minutes.
+        self.wait(150 * SECOND, |c| c.seen.trials >= trials + CLIENTS)
+    }
+
     /// Waits until the banks have so many tables. That takes any time, so long as they get more.
     pub fn await_tables(&mut self, wanted: u64) -> Result<bool> {
         let live = |c: &Cluster| c.seen.banks.1.iter().map(|bank| bank.tables_live).sum::<u64>();
@@ -204,12 +220,46 @@ impl Cluster {
         self.wait(30 * SECOND, |c| c.seen.banks.0 > since && c.is_whole())
     }
 
+    /// Waits until the watcher has asked anew, and has been told that the cluster is whole.
+    pub fn await_word_of_health(&mut self) -> Result<bool> {
+        // The first answer from now on may be to an older question.
+        let now = record::now();
+        self.wait(30 * SECOND, |c| c.seen.banks.0 > now)?;
+        let first = self.seen.banks.0;
+        self.wait(30 * SECOND, |c| c.seen.banks.0 > first && c.is_whole())
+    }
+
     /// Waits until some replica has tasks or marks in files.
     pub fn await_blobs(&mut self) -> Result<()> {
         let has_some = |disk: &Disk| !files_below(&disk.dir().join("volumes")).is_empty();
         let some = |c: &Cluster| c.nodes.iter().filter_map(|node| node.disk.as_ref()).any(has_some);
         ensure!(self.wait(120 * SECOND, some)?, "no bank put anything on disk");
         Ok(())
+    }
+
+    /// The worker that has a copy of the largest pinned table, leaving out some.
+    pub fn keeper(&self, but: &[usize]) -> Result<usize> {
+        let (table, _) = self.seen.pins.iter().max_by_key(|pin| pin.1).context("no pin")?;
+        let has_it = |i: &usize| self.nodes[*i].disk().is_ok_and(|it| it.copies().contains(table));
+        let mut workers = self.all(Role::Worker).into_iter().filter(|i| !but.contains(i));
+        workers.find(has_it).with_context(|| format!("no disk has table {table}"))
+    }
+
+    /// Waits until each pinned table is on three disks, leaving out some. Notes one that is not by then.
+    pub fn await_repair(&mut self, limit: Time, but: &[usize]) -> Result<bool> {
+        let short = |c: &Cluster| {
+            let workers = c.all(Role::Worker).into_iter().filter(|i| !but.contains(i));
+            let disks = Vec::from_iter(workers.flat_map(|i| c.nodes[i].disk()).map(Disk::copies));
+            let copies = |table| disks.iter().filter(|disk| disk.contains::<String>(table)).count();
+            let pins = c.seen.pins.keys().map(|table| (copies(table), table.clone()));
+            pins.min().filter(|(copies, _)| *copies < 3)
+        };
+        let repaired = self.poll(limit, Duration::from_millis(500), |c| short(c).is_none())?;
+        if let Some((copies, table)) = short(self).filter(|_| !repaired) {
+            let what = format!("table {table} had {copies} copies after {} s", limit / SECOND);
+            record::write(Entry::Surprise { what });
+        }
+        Ok(repaired)
     }
 
     /// Starts the bank that was left out, and its workers.
@@ -270,13 +320,16 @@ impl Cluster {
     /// Starts a program on that machine.
     pub fn run_aside(&self, program: &str, arguments: &str) -> Result<Child> {
         let log = fs::File::options().create(true).append(true).open("logs/operator.log")?;
-        let first = self.of_bank(0, Role::Replica).into_iter().map(address);
         let mut command = Command::new("nsenter");
         command.arg(format!("--net={}", network::namespace(self.nodes.len())));
         command.arg(self.bin.join(program)).args(arguments.split(' '));
-        command.env("ALLBACK_JOIN", Vec::from_iter(first).join(","));
+        command.env("ALLBACK_JOIN", self.first_bank());
         command.env("ALLBACK_CREDENTIALS", "credentials");
         Ok(command.stdout(log.try_clone()?).stderr(log).spawn()?)
+    }
+
+    fn first_bank(&self) -> String {
+        Vec::from_iter(self.of_bank(0, Role::Replica).into_iter().map(address)).join(",")
     }
 
     /// Waits for a command, which must succeed within a minute.
@@ -302,7 +355,7 @@ impl Cluster {
     }
 
     /// Runs the intruder against every port, while the load goes on.
-    pub fn intrude(&mut self) -> Result<()> {
+    pub fn intrude(&mut self, flags: &[&str]) -> Result<()> {
         fs::remove_dir_all("foreign").ok();
         self.allback(&["credentials", "foreign"])?;
         fs::remove_dir_all("credentials/stolen").ok();
@@ -314,6 +367,7 @@ impl Cluster {
             .args("record --record record --node intruder intruder".split(' '))
             .args("--credentials credentials --foreign foreign".split(' '))
             .args(["--revocable", "credentials/stolen"])
+            .args(flags)
             .args(ports.into_iter().map(address))
             .spawn()?;
         for _ in 0..600 {
@@ -358,7 +412,8 @@ impl Cluster {
         }
         let (patient, mut census) = (format!("{join} --connect-timeout 10m"), BTreeSet::new());
         for (bank, i) in (0..banks).flat_map(|bank| (0..workers).map(move |i| (bank, i))) {
-            let place = format!("--dir DIR --listen ADDRESS --domain NAME --bank {bank}");
+            let dir = if load == Load::Rust(Mix::Wandering) { "RELATIVE" } else { "DIR" };
+            let place = format!("--dir {dir} --listen ADDRESS --domain NAME --bank {bank}");
             // Some share a cache and some do not, or no table would have to cross a cut.
             let number = usize::from(bank) * workers + i;
             let cache = format!("--cache-name m{} --memory-budget", number / 2);
@@ -380,11 +435,15 @@ impl Cluster {
                     let name = names::of(self.nodes.len());
                     format!("allback-check record {node} worker {flags} --advertise {name}")
                 }
+                Load::Rust(Mix::Programs) if i % 2 == 1 => format!(
+                    "allback-check record {node} exec BIN/allback worker {flags} --allow-programs"
+                ),
                 Load::Rust(_) => format!("allback-check record {node} worker {flags}"),
                 Load::Python { .. } => format!("allback worker --python load.py {flags}"),
             };
             let worker = self.add(format!("worker-{bank}-{i}"), Role::Worker, bank, &line)?;
-            census.insert(format!("{}={}", worker.name, worker.disk()?.dir().display()));
+            let dir = with_dir(dir, &worker.disk()?.dir().to_string_lossy());
+            census.insert(format!("{}={dir}", worker.name));
         }
         let first_seed = self.rng.u16(1..60_000);
         for (i, seed) in (first_seed..).take(CLIENTS).enumerate() {
@@ -420,11 +479,17 @@ impl Cluster {
         let mut node = Node::new(i, name, role, bank)?;
         let dir =
             node.disk.as_ref().map(|disk| disk.dir().display().to_string()).unwrap_or_default();
-        let line =
-            line.replace("NAME", &node.name).replace("DIR", &dir).replace("ADDRESS", &address(i));
+        let line = with_dir(line, &dir).replace("NAME", &node.name).replace("ADDRESS", &address(i));
         let bin = self.bin.display().to_string();
         let mut words = line.split_whitespace().map(|word| word.replace("BIN", &bin));
         node.command.env("CHECK_RECORD", "record").env("CHECK_NODE", &node.name);
+        if self.layout.load == Load::Rust(Mix::Programs) {
+            match role {
+                Role::Client => node.command.env("ALLBACK_JOIN", self.first_bank()),
+                _ => node.command.env("PYTHONPATH", std::path::absolute("installed")?),
+            };
+            node.command.env("ALLBACK_CREDENTIALS", std::path::absolute("credentials")?);
+        }
         if self.layout.false_clocks && role != Role::Witness {
             node.set_clock(0)?;
             let file = format!("FAKETIME_TIMESTAMP_FILE={}", node.clock_file());
@@ -540,6 +605,8 @@ impl Seen {
             }
             Entry::Object { seed, .. } => _ = self.objects.0.insert(seed),
             Entry::CleanedUp { seed } => _ = self.objects.1.insert(seed),
+            Entry::Pinning { table, seed } => _ = self.pins.insert(table, seed as u32),
+            Entry::Unpinning { table } => _ = self.pins.remove(&table),
             Entry::Finished => _ = self.finished.insert(process),
             Entry::Memory { bytes, files: 0, .. } if bytes < LARGE_TABLE_BYTES as u64 => {
                 self.memory.0 = at
@@ -548,6 +615,11 @@ impl Seen {
             _ => {}
         }
     }
+}
+
+/// Puts a data folder in the place of DIR, and a path to it by way of the link `run` in that of RELATIVE.
+fn with_dir(line: &str, dir: &str) -> String {
+    line.replace("DIR", dir).replace("RELATIVE", dir.trim_start_matches('/'))
 }
 
 /// Where distributions put libfaketime.

@@ -1,5 +1,6 @@
 //! A node's disk: a real ext4 file system on a loop device, whose image is in memory.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
@@ -11,6 +12,7 @@ use fastrand::Rng;
 use rustix::fs::{FallocateFlags, fallocate};
 
 use super::system;
+use crate::copies;
 use crate::record::files_below;
 
 pub struct Disk {
@@ -108,6 +110,34 @@ impl Disk {
             }
         }
         self.sync()
+    }
+
+    /// Flips a bit in every 16 KiB of the files in `volumes`, and one in each other file.
+    pub fn decay(&self, rng: &mut Rng) -> Result<()> {
+        for path in files_below(&self.dir()) {
+            let Ok(file) = File::options().read(true).write(true).open(&path) else { continue };
+            let len = file.metadata()?.len();
+            let is_volume = path.starts_with(self.dir().join("volumes"));
+            for _ in 0..if is_volume { len.div_ceil(16 << 10) } else { len.min(1) } {
+                let (at, mut byte) = (rng.u64(..len), [0]);
+                file.read_at(&mut byte, at)?;
+                file.write_all_at(&[byte[0] ^ 1], at)?;
+            }
+        }
+        self.sync()
+    }
+
+    /// The names of the files in the data folder that are snapshots.
+    pub fn snapshots(&self) -> BTreeSet<String> {
+        let files = fs::read_dir(self.dir()).into_iter().flatten().flatten();
+        let names = files.filter_map(|file| file.file_name().into_string().ok());
+        names.filter(|name| name.starts_with("snapshot-") && !name.contains('.')).collect()
+    }
+
+    /// The tables of which it has a saved copy.
+    pub fn copies(&self) -> BTreeSet<String> {
+        let files = files_below(&self.dir().join("tables"));
+        files.into_iter().flat_map(copies::in_file).map(|found| found.name).collect()
     }
 
     /// Takes all the free space. Call it again to take what has been freed since.

@@ -3,15 +3,17 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
 
-use super::cluster::{Cluster, address};
+use super::cluster::{Cluster, Load, address};
 use super::disk::Disk;
 use super::node::Role;
 use super::weather::Weather;
 use super::{cache, names, network};
-use crate::record::{self, Conduct, Entry, Reader, SECOND, Time};
+use crate::load::client::Mix;
+use crate::record::{self, Conduct, Entry, Reader, SECOND, Time, files_below};
+use crate::trouble::Trouble;
 
 /// Milliseconds.
 type Ms = u64;
@@ -69,6 +71,26 @@ pub enum Fault {
     Disk(Who, Harm),
     /// Their files are damaged while they run.
     Rot(Who),
+    /// Bits flip in a running replica's files, in `volumes` too if the load makes any. It may stop with an error.
+    Decay(Who),
+    /// A replica's process is killed and restarted just as it has saved a snapshot.
+    AfterSnapshot(Who),
+    /// A bank's machines restart in turn, each as soon as `status` calls the one before healthy.
+    Rolling,
+    /// The same, and each comes back with an empty disk.
+    RollingEmpty,
+    /// The disks with the largest pin fail under their workers, so many in turn. Each is repaired first.
+    BrokenDisks(usize),
+    /// Their saved copies have this trouble for so long.
+    Storage(Who, Trouble, Ms),
+    /// Every pinned table must be on three disks within this time.
+    Repaired(Ms),
+    /// The other fault so many times, half a second apart.
+    Again(u32, &'static Fault),
+    /// The other fault, at this bank.
+    At(u16, &'static Fault),
+    /// The other fault, while a monitor runs. Its page must then answer.
+    Watched(&'static Fault),
     FullDisk(Who, Ms),
     /// Every write and sync gives an error.
     FailingDisk(Who, Ms),
@@ -92,6 +114,8 @@ pub enum Fault {
     OneWitness(Ms),
     /// Garbage and foreign credentials on every port. This is no excuse for a delay.
     Intruder,
+    /// A client tries to overwrite a table, and sends huge names and lists. Nor is this.
+    Vandal,
     /// The last bank and its workers are added. This is no excuse either.
     Grow,
     /// The other fault, once a bank keeps tasks or marks in files.
@@ -125,6 +149,8 @@ pub enum Who {
     Owner,
     /// The bank's workers `from..to`. Lost disks are aimed so, to keep within what P7 allows.
     Workers(usize, usize),
+    /// A worker whose disk has the largest pinned table.
+    Keeper,
     AllWorkers,
     /// All workers but the bank's first.
     OtherWorkers,
@@ -258,6 +284,22 @@ impl Strike<'_> {
                 })
             }
             Fault::Rot(who) => self.hit(who, damage),
+            Fault::Decay(who) => self.decay(who),
+            Fault::AfterSnapshot(who) => self.after_snapshot(who),
+            Fault::Rolling | Fault::RollingEmpty => self.rolling(),
+            Fault::BrokenDisks(count) => self.broken_disks(count),
+            Fault::Storage(who, trouble, ms) => self.hit(who, |c, them| {
+                let nodes = Vec::from_iter(them.iter().map(|&i| c.nodes[i].name.clone()));
+                trouble.during(&nodes, || c.sleep(time(ms)))
+            }),
+            Fault::Repaired(ms) => self.cluster.await_repair(time(ms), &[]).map(drop),
+            Fault::Again(times, fault) => (0..times).try_for_each(|_| {
+                fault.inject(self.cluster).and_then(|()| self.cluster.sleep(SECOND / 2))
+            }),
+            Fault::At(bank, &fault) => {
+                Strike { cluster: self.cluster, fault, bank, aimed: self.aimed }.run()
+            }
+            Fault::Watched(fault) => watched(self.cluster, *fault),
             Fault::FullDisk(who, ms) => self.hit(who, |c, them| full_disk(c, them, ms)),
             Fault::FailingDisk(who, ms) => self.hit(who, |c, them| {
                 allow_exit(c, them, true);
@@ -281,7 +323,8 @@ impl Strike<'_> {
                 self.cluster.sleep(2 * SECOND)
             }
             Fault::Storm(ms) => self.hit(Who::Everything, |c, them| storm(c, them, ms)),
-            Fault::Intruder => self.cluster.intrude(),
+            Fault::Intruder => self.cluster.intrude(&[]),
+            Fault::Vandal => self.cluster.intrude(&["--vandal"]),
             Fault::Grow => self.cluster.grow(),
             Fault::OnDisk(fault) => {
                 self.cluster.await_blobs().and_then(|()| fault.inject(self.cluster))
@@ -329,6 +372,75 @@ impl Strike<'_> {
             record::write(Entry::Surprise { what: "no spare took the seat within 30 s".into() });
         }
         self.cluster.restart(&them)
+    }
+
+    /// It may find the damage at any time. Only a restart makes sure, before the next disk is harmed.
+    fn decay(&mut self, who: Who) -> Result<()> {
+        let them = self.find(who)?;
+        if self.cluster.layout.load == Load::Rust(Mix::Frontier) {
+            let volumes = self.cluster.nodes[them[0]].disk()?.dir().join("volumes");
+            let has_some =
+                self.cluster.wait(120 * SECOND, |_| !files_below(&volumes).is_empty())?;
+            ensure!(has_some, "a replica put nothing on disk");
+        }
+        allow_exit(self.cluster, &them, true);
+        let mut rng = self.cluster.rng.fork();
+        // More than once, since a file may be still empty, or soon replaced.
+        for _ in 0..4 {
+            self.cluster.sleep(2 * SECOND)?;
+            self.record(&them, |c| disks(c, &them, |disk| disk.decay(&mut rng)))?;
+        }
+        ensure!(self.cluster.await_next_trials()?, "the long jobs had not ended after 150 s");
+        self.record(&them, |c| c.kill(&them).and_then(|()| c.restart(&them)))?;
+        allow_exit(self.cluster, &them, false);
+        Ok(())
+    }
+
+    fn after_snapshot(&mut self, who: Who) -> Result<()> {
+        let them = self.find(who)?;
+        let snapshots =
+            |c: &Cluster| c.nodes[them[0]].disk().map(Disk::snapshots).unwrap_or_default();
+        let old = snapshots(self.cluster);
+        let has_new = self.cluster.wait(120 * SECOND, |c| !snapshots(c).is_subset(&old))?;
+        ensure!(has_new, "a replica took no snapshot");
+        self.record(&them, |c| c.kill(&them).and_then(|()| c.restart(&them)))
+    }
+
+    /// Like dead machines they first go silent, so that no connection tells the leader.
+    fn rolling(&mut self) -> Result<()> {
+        let empties = matches!(self.fault, Fault::RollingEmpty);
+        for seat in self.find(Who::Bank)?.into_iter().rev() {
+            let them = &[seat];
+            self.record(them, |c| {
+                start_cut(c, them, Way::Both)?;
+                switch_off(c, them)?;
+                if empties {
+                    disks(c, them, Disk::empty)?;
+                }
+                c.restart(them).and_then(|()| network::heal())
+            })?;
+            ensure!(self.cluster.await_word_of_health()?, "a replica was not back after 30 s");
+        }
+        Ok(())
+    }
+
+    /// The cluster counts as healed without each disk.
+    fn broken_disks(&mut self, count: usize) -> Result<()> {
+        let mut broken = Vec::new();
+        for _ in 0..count {
+            let them = &[self.cluster.keeper(&broken)?];
+            broken.extend(them);
+            allow_exit(self.cluster, them, true);
+            self.record(them, |c| disks(c, them, Disk::fail))?;
+            if !self.cluster.await_repair(60 * SECOND, &broken)? {
+                break;
+            }
+        }
+        self.record(&broken, |c| {
+            c.kill(&broken)?;
+            allow_exit(c, &broken, false);
+            disks(c, &broken, Disk::remount).and_then(|()| c.restart(&broken))
+        })
     }
 
     fn last_words(&mut self, ms: Ms) -> Result<()> {
@@ -524,6 +636,7 @@ impl Strike<'_> {
             Who::Worker => vec![self.aimed.unwrap_or(workers[0])],
             Who::Owner => vec![c.aim_at_owner()?.unwrap_or(workers[0])],
             Who::Workers(from, to) => workers[from..to].to_vec(),
+            Who::Keeper => vec![c.keeper(&[])?],
             Who::AllWorkers => c.all(Role::Worker),
             Who::OtherWorkers => {
                 c.all(Role::Worker).into_iter().filter(|&i| i != workers[0]).collect()
@@ -576,12 +689,22 @@ fn pile_up(cluster: &mut Cluster, them: &[usize], ms: Ms, most_mb: u64) -> Resul
     let sizes = memory(cluster).into_iter().zip(before);
     let growth = sizes.filter_map(|(after, before)| Some(after?.saturating_sub(before?))).max();
     let growth = growth.context("no other bank runs")?;
-    println!("{} a replica grew by {growth} MiB", record::now());
+    println!("{} a replica grew by {growth} MiB, to {:?}", record::now(), memory(cluster));
     expect(
         growth <= most_mb,
         &format!("a replica grew by {growth} MiB while the first bank was down"),
     );
     signal(cluster, them, Signal::CONT)
+}
+
+fn watched(cluster: &mut Cluster, fault: Fault) -> Result<()> {
+    let mut monitor = cluster.order("monitor --http 127.0.0.1:7480")?;
+    cluster.sleep(3 * SECOND)?;
+    fault.inject(cluster)?;
+    let fetch = "curl -sSf -m 10 -o /dev/null -o /dev/null localhost:7480 localhost:7480/metrics";
+    let page = cluster.run_aside("/usr/bin/env", fetch)?;
+    expect(cluster.await_order(page).is_ok(), "the status page does not answer");
+    Ok(monitor.kill().and_then(|()| monitor.wait()).map(drop)?)
 }
 
 fn any_way(cluster: &mut Cluster) -> Way {

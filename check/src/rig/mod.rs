@@ -19,6 +19,8 @@ use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 
+pub use cluster::PYTHON;
+
 /// Runs a command line, whose words are split at spaces, with `input` on its standard input.
 fn system(line: &str, input: &str) -> Result<()> {
     let mut words = line.split_whitespace();

@@ -12,6 +12,7 @@ use super::weather::Weather;
 use crate::load::client::Mix;
 use crate::load::pace::WITHOUT_NAMES_MS;
 use crate::record::{self, Entry, SECOND};
+use crate::trouble::Trouble::*;
 
 pub struct Scenario {
     pub name: &'static str,
@@ -54,6 +55,39 @@ pub const FULL: &[Scenario] = &[
     scenario("long-flap-and-pause", USUAL, 1, &[Flap(Machines(0), 65_000), Pause(Machines(0), 65_000)]),
     // No client is harmed, since one that restarts does not take these jobs up again.
     scenario("search-frontier", mix(Mix::Frontier), 3, ON_DISK),
+    scenario("decay-volumes", mix(Mix::Frontier), 1, &[At(0, &Decay(Leader)), At(0, &Decay(Follower)), At(0, &Crash(Leader))]),
+    scenario("decay-logs", mix(Mix::Graphs), 2, &[At(0, &Decay(Leader)), At(0, &Decay(Follower)), PowerLoss(AllBanks)]),
+    scenario("archive-broken-disks", mix(Mix::Archive), 1, &[CalmUntilTried, BrokenDisks(3)]),
+    scenario("archive-read-errors", mix(Mix::Archive), 1, &[
+        CalmUntilTried, Storage(AllWorkers, Unreadable, 2_000), Calm(5_000), Repaired(30_000),
+        Storage(AllWorkers, Unreadable, 10_000), Calm(5_000), Repaired(30_000),
+    ]),
+    scenario("archive-slow-disks", mix(Mix::Archive), 1, &[
+        CalmUntilTried, Storage(Keeper, Slow, 10_000), Storage(AllWorkers, Slow, 10_000), Repaired(30_000),
+    ]),
+    // A copy then takes 20 s from the one disk that is left, which may have to send four.
+    scenario("archive-slow-repair", mix(Mix::LargeArchive), 1, &[
+        CalmUntilTried, NarrowWorkers(40), Again(2, &Disk(Keeper, Empty)), Repaired(150_000), NarrowWorkers(10_000),
+    ]),
+    scenario("archive-wandering", mix(Mix::Wandering), 1, &[CalmUntilTried, Pause(Follower, 100), Calm(15_000), Repaired(30_000)]),
+    // The pauses are too short for a fence, or for a circle.
+    scenario("lines-pauses", LINES, 2, SHORT_PAUSES),
+    scenario("lines-kept-pauses", Layout { load: Load::Rust(Mix::KeptLines), ..LINES }, 2, SHORT_PAUSES),
+    scenario("lines-outage", Layout { banks: 3, ..LINES }, 1, &[Calm(3_000), Outage(40_000)]),
+    scenario("lines-kept-outage", Layout { banks: 3, workers: 2, ..mix(Mix::KeptLines) }, 1, &[Calm(3_000), Outage(40_000)]),
+    scenario("questions", mix(Mix::Questions), 1, &[
+        Watched(&Calm(5_000)), Watched(&Crash(Leader)), Watched(&Crash(Worker)), Watched(&Split(Bank, OtherBanks, 3_000)),
+    ]),
+    // A replica that has diverged shows it only once it leads.
+    scenario("graphs-snapshots", mix(Mix::Graphs), 3, &[
+        At(0, &AfterSnapshot(Follower)), At(0, &Disk(Follower, Empty)), At(0, &Crash(Leader)),
+        At(0, &AfterSnapshot(Leader)), At(0, &Disk(Leader, Empty)), At(0, &Crash(Leader)),
+    ]),
+    scenario("graphs-rolling", mix(Mix::Graphs), 3, &[At(0, &Rolling), At(0, &RollingEmpty), At(1, &Rolling), At(1, &RollingEmpty)]),
+    scenario("programs", Layout { slots: 8, ..mix(Mix::Programs) }, 1, &[
+        Calm(15_000), Crash(Leader), Crash(AllWorkers), Calm(5_000), Pause(Workers(1, 2), 4_000), Calm(10_000),
+    ]),
+    scenario("vandals", USUAL, 1, &[Vandal, Crash(Everything)]),
     scenario("search-ring", mix(Mix::Ring), 1, &[Calm(3_000), Crash(Leader), Crash(Worker), CalmUntilTried]),
     scenario("search-marks", mix(Mix::Marks), 2, ON_DISK),
     // The bank keeps seen keys until their job is over, and must meanwhile hand its goals to others'
@@ -265,6 +299,11 @@ const NETWORK: &[Fault] = &[
     Vanish(Machines(0)), Flap(BankAndWorkers, 5_000), Lossy(10, 4_000), Storm(10_000),
 ];
 
+#[rustfmt::skip]
+const SHORT_PAUSES: &[Fault] = &[
+    Again(15, &Pause(BankNumber(1), 500)), Again(5, &Pause(BankNumber(0), 700)), Again(3, &Pause(Worker, 1_200)),
+];
+
 /// A bank loses most of its replicas for a moment, and must then hear from every seat and every bank.
 #[rustfmt::skip]
 const RESTARTS: &[Fault] = &[
@@ -314,6 +353,7 @@ const PYTHON: Layout = Layout { slots: 32, load: Load::Python { hogs: false }, .
 const THREE_BANKS: Layout = Layout { banks: 3, workers: 3, ..USUAL };
 const NESTING: Layout = Layout { load: Load::Rust(Mix::Nesting), ..THREE_BANKS };
 const LOANS: Layout = mix(Mix::Loans);
+const LINES: Layout = Layout { workers: 2, ..mix(Mix::Lines) };
 const GOALS: Layout = mix(Mix::Goals);
 const BOUNDS: Layout = mix(Mix::Bounds);
 const FOUR_BANKS: Layout = Layout { banks: 4, workers: 2, ..LOANS };
@@ -334,7 +374,7 @@ const fn scenario(
 
 impl Scenario {
     pub fn needs_python(&self) -> bool {
-        matches!(self.layout.load, Load::Python { .. })
+        matches!(self.layout.load, Load::Python { .. } | Load::Rust(Mix::Programs))
     }
 
     /// Plays the scenario in the working directory. The process must have namespaces of its own.
