@@ -91,6 +91,8 @@ pub enum Mix {
     Ring,
     /// Jobs that send hundreds of megabytes of results or waits to the first bank, beside short ones
     Floods,
+    /// The same, all from the second bank, and only once a fault has struck
+    LateFloods,
     /// One run that emits much once a fault has struck, beside short jobs
     LargeResults,
     /// One run that puts a large table then
@@ -272,6 +274,10 @@ impl Mix {
             Mix::Ring => vec![Work::Jobs(Short), Work::Pins, Work::Ring],
             Mix::Floods => {
                 [jobs(&[Short; 3]), vec![Work::Pins, Work::Floods, Work::Floods]].concat()
+            }
+            Mix::LateFloods => {
+                let floods = vec![Work::Trials("flood", flood::late_trial); 2];
+                [jobs(&[Short; 3]), vec![Work::Pins], floods].concat()
             }
             Mix::LargeResults => vec![Work::Jobs(Short), Work::Pins, Work::Once(tails::results)],
             Mix::LargePut => vec![Work::Jobs(Short), Work::Pins, Work::Once(tails::table)],

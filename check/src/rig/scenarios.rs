@@ -267,6 +267,8 @@ pub const FULL: &[Scenario] = &[
     ]),
     scenario("floods-cut", mix(Mix::Floods), 2, &[Narrow(500), Split(Bank, OtherBanks, 15_000), Calm(20_000)]),
     scenario("floods-outage", mix(Mix::Floods), 1, &[PileUp(20_000, 100), Calm(10_000)]),
+    // There it is chance how much of the flood is at the second bank, and often none is.
+    scenario("floods-outage-late", mix(Mix::LateFloods), 1, &[CalmUntilTried, Calm(1_000), PileUp(20_000, 100), Calm(10_000)]),
     scenario("tail-results", mix(Mix::LargeResults), 1, &[Narrow(200), CalmUntilTried]),
     scenario("tail-put", mix(Mix::LargePut), 1, &[NarrowWorkers(80), CalmUntilTried]),
     scenario("pace-deserted", Layout { slots: 2, ..mix(Mix::Deserted) }, 1, &[Calm(3_000), Desert]),
