@@ -166,3 +166,38 @@ explains, which no old scenario has.
 - A paused client died of SIGHUP as the shell that had started the check exited, as in the second round. Start it with `setsid`.
 
 A `flush` or `map` often blocks for 4.0 s after a fault. No job waited for it, so we take it for a stray's, but did not confirm that.
+
+## The round of the known bugs
+
+The check had passed 108 of 109 scenarios on code that freed a table early, lost data and gave wrong answers. It got a scenario for each kind of request and fault behind those bugs, and each was run once on the runtime of f82361c.
+
+| scenario | at f82361c |
+|---|---|
+| `lines-pauses`, `lines-outage` | 28 and 4 tables were freed early. |
+| `questions` | The first bank's replicas panicked over 100 times. |
+| `decay-volumes` | A replica panicked, and the first bank halted for good. |
+| `archive-broken-disks`, `archive-slow-repair` | A pinned table still had two copies after 60 s, and one after 150 s. |
+| `archive-read-errors`, `archive-wandering` | Copies were deleted, and jobs never ended. |
+| `vandals` | Both tables were overwritten, and the first bank stopped answering. |
+| `programs` | Six of its seven programs ended wrongly. |
+| `graphs-snapshots`, `graphs-rolling`, `archive-slow-disks`, `floods-outage-late` | Passed. |
+| `decay-logs`, `lines-kept-pauses`, `lines-kept-outage` | Not run in their present form. |
+
+**`graphs-snapshots` does not catch the replica that diverged.** That needs a snapshot just after one kind of entry and just before another, and a load that never rests makes it rare. The simulator's twin is the better guard.
+
+**Lines drawn at random missed the early free** in 28 pauses. It needs seven tasks in one order on three workers, so half of the lines now have that shape. The free also got its victim fenced, and the judge took a worker for live only
+if a later run of it counted. For lines it now also goes by the time on the fence's event.
+
+**A borrowed run can count though it ended just after its worker's fence.** That was seen once, 9 ms after a fence for a refused commit, which the early free had caused. The worker had not heard yet, and its owner was at another bank. The job was exact, but the rule
+for P4 forbids it, and stays.
+
+### Tests that failed now and then
+
+- **`retire-nesting`** took a table's id for its home. A retired bank's tables keep their ids at the first bank, so a deep table around one is homed there. That alone is now allowed, from the order to retire on.
+- **`pace-deserted`** asked how many leaves had run only after the fault had made them quick, so a fast machine could be past half by then. The slow leaves now count themselves.
+- **`loans-stranded`** had to nest its tables before an outage that did not wait for that, gave that outage 20 s to come, and began its bystanders about 4 s into it, when a key may still lead to the stopped bank. The rig now waits for the tables,
+  and the bystanders begin after the 10 s that `docs/loans.md` allows. It also failed for the runtime's fault: in one run 1,420 of 1,762 new tables waited for the stopped bank.
+- **`tail-cancel`** gave the saving of a million tables 700 s, which nobody promises. The rig now waits while at least a thousand more come in every 20 s. What follows the cancel is judged as before.
+- **`floods-outage`** passed eight times, so its one failure is still unexplained, and it is unchanged. In two of those runs nothing of the flood was at the second bank, whose replicas had 2 MiB. `floods-outage-late` puts all of it there.
+
+The first three causes were found by reading the tests, and none of those failures was seen again.
