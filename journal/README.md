@@ -169,3 +169,9 @@ Each says what happened, what found it, and what fixed it.
 - [A prover's late line was credited to its next task](bugs/prover-late-line.md).
 - [What a prover had started outlived its worker](bugs/prover-children.md).
 - [Showing a task's arguments or error stopped its worker](bugs/user-code-beside-the-lease.md).
+- [A spare gave one zone a majority of the seats](bugs/spare-made-a-majority.md).
+- [`status` called an emptied replica healthy](bugs/emptied-replica-was-healthy.md).
+- [Two sound replicas of three never elected a leader](bugs/majority-without-a-leader.md).
+- [A replica that was stuck, replaying or without a disk looked well](bugs/useless-replica-looked-well.md).
+- [A replaced replica never caught up under load](bugs/never-caught-up.md).
+- [A worker that redialed while the log stood still was fenced](bugs/fenced-while-its-hello-waited.md).

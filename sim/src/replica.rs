@@ -158,7 +158,7 @@ impl Replica {
                     self.leads = Some(term);
                 }
                 Output::Follow(_) => self.leads = None,
-                Output::Replicas(_) | Output::Need(_) => {}
+                Output::Replicas(_) | Output::Checked | Output::Need(_) => {}
             }
             shared.trace(format_args!("m{machine} (bank {}): {output:?}", self.bank));
         }

@@ -94,9 +94,11 @@ pub enum Output {
     },
     /// This replica does not lead. The one at this address may.
     Follow(Option<Address>),
-    /// The replicas, as the leader sees them now. One with a seat is healthy if it answers and has
-    /// caught up since it last started.
+    /// The replicas, as the leader sees them now. One with a seat is healthy if it answers, has
+    /// caught up since it last started, and keeps up.
     Replicas(Vec<ReplicaStatus>),
+    /// The last of those holds for a moment after [`Consensus::check_replicas`] was called.
+    Checked,
     /// The bank has had no leader for some seconds, for want of this. `None` takes that back.
     Need(Option<Need>),
 }

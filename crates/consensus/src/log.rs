@@ -36,13 +36,17 @@ impl Log {
         }
     }
 
-    /// Adds entries in the place of any from the first one's index on.
-    pub fn append(&mut self, entries: &[Entry]) {
-        let Some(first) = entries.first() else { return };
-        let replaced = self.entries.drain(self.offset(first.position.index)..);
+    /// Adds entries in the place of any from the first one's index on. If there were some, it
+    /// returns the last that was kept.
+    pub fn append(&mut self, entries: &[Entry]) -> Option<Position> {
+        let offset = self.offset(entries.first()?.position.index);
+        let kept = offset.checked_sub(1).map_or(self.base, |last| self.entries[last].position);
+        let kept = (offset < self.entries.len()).then_some(kept);
+        let replaced = self.entries.drain(offset..);
         self.bytes -= replaced.map(|entry| entry.bytes()).sum::<usize>();
         self.bytes += entries.iter().map(Entry::bytes).sum::<usize>();
         self.entries.extend(entries.iter().cloned());
+        kept
     }
 
     /// Forgets everything, and continues after `base`.

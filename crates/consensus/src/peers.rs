@@ -10,11 +10,11 @@ use allback_protocol::codec;
 use allback_protocol::link::{Address, LinkCommand, LinkEvent, LinkId, Time};
 
 use crate::configuration::Id;
-use crate::wire::{Frame, Lane, Message, Name, PeerAnswer, Presence};
+use crate::wire::{Fitness, Frame, Lane, Message, Name, PeerAnswer, Presence};
 
 const HELLO_EVERY: Duration = Duration::from_millis(200);
 /// A link that is silent for this long is given up, since TCP's own backoff is far too patient.
-const SILENCE: Duration = Duration::from_secs(1);
+pub const SILENCE: Duration = Duration::from_secs(1);
 /// A new link gets longer, for the round trips of its handshake. TCP tries again within it.
 const FIRST_SILENCE: Duration = Duration::from_millis(1500);
 /// Without a leader, a link is also given up if it answers, but this far behind. An election would
@@ -123,6 +123,19 @@ impl Peers {
         self.peers.get(address).map_or(Time::ZERO, |peer| peer.seen_at)
     }
 
+    /// Says hello to everyone out of turn, so that their answers show who is there now.
+    pub fn ask_all(&mut self, now: Time) {
+        for [control, _] in self.peers.values_mut().filter_map(|peer| peer.links.as_mut()) {
+            self.commands.push_back(control.say_hello(&self.me.name, Lane::Control, now));
+        }
+    }
+
+    /// When the oldest hello was sent that the replica at `address` has not answered.
+    pub fn unanswered_since(&self, address: &str) -> Option<Time> {
+        let [control, _] = self.peers.get(address)?.links.as_ref()?;
+        control.hellos.front().map(|&(sent_at, _)| sent_at)
+    }
+
     /// The bulk link to a process, and how many bytes are on their way through it.
     pub fn backlog(&self, id: Id) -> Option<(LinkId, u64)> {
         let [_, bulk] = self.peers.get(self.address_of(id)?)?.links.as_ref()?;
@@ -134,7 +147,8 @@ impl Peers {
         if me.leader != self.me.leader {
             self.settles_at = now + NEW_LEADER;
         }
-        let urgent = me != self.me && (me.leader.is_none() || me.leader != self.me.leader);
+        let is_news = (&me.leader, me.fitness) != (&self.me.leader, self.me.fitness);
+        let urgent = is_news || me != self.me && me.leader.is_none();
         self.me = me;
         if urgent {
             let frame = codec::encode(&PeerAnswer::Presence(self.me.clone()));
@@ -294,6 +308,9 @@ impl Peers {
                 link.hellos.retain(|&(_, sent)| sent > bytes);
                 return None;
             }
+            Some(PeerAnswer::Presence(presence)) if presence.fitness == Fitness::Hung => {
+                peer.presence = None;
+            }
             Some(PeerAnswer::Presence(presence)) if presence.is_well_formed() => {
                 if presence.name.is_kin(&self.me.name) {
                     peer.seen_at = now;
@@ -373,6 +390,8 @@ mod tests {
             is_swamped: false,
             is_writing: false,
             awaits_roll_call: false,
+            is_electable: false,
+            fitness: Fitness::Fit,
         });
         peers.keep(["other".into()].into(), Time::ZERO);
         let (mut unread, mut received) = (VecDeque::new(), BTreeMap::new());

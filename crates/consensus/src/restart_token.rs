@@ -28,7 +28,8 @@ impl RestartToken {
         let snapshot = saved.snapshot.as_ref();
         let lineage = (snapshot.map(|snapshot| snapshot.configuration.lineage))
             .or_else(|| Some(saved.entries.iter().find_map(Entry::configuration)?.lineage));
-        let is_covered = |at: Position| at == self.last || at.index > self.last.index;
+        // A snapshot is committed. So whatever it lacks of an older term can never be.
+        let is_covered = |at: Position| at >= self.last || at.index > self.last.index;
         lineage == Some(self.lineage)
             && (snapshot.is_some_and(|snapshot| is_covered(snapshot.position))
                 || saved.entries.iter().any(|entry| entry.position == self.last))

@@ -96,6 +96,19 @@ pub struct Presence {
     pub is_writing: bool,
     /// Whether it has answered a roll call that has not succeeded, and so votes in no ordinary election.
     pub awaits_roll_call: bool,
+    /// Whether it has no leader, and could win an ordinary election among those whom it hears.
+    pub is_electable: bool,
+    pub fitness: Fitness,
+}
+
+/// How well a replica keeps up, apart from its links.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fitness {
+    Fit,
+    /// Its state machine or its disk is seconds behind, so it had better not lead.
+    Behind,
+    /// Its disk has stood still for so long that it counts as absent.
+    Hung,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -115,6 +128,8 @@ pub enum Message {
         term: Term,
         successor: Id,
     },
+    /// The sender lacks a blob that came as a repeat, and has dropped that snapshot.
+    LacksBlob,
     /// Part of a snapshot, from the leader of `term`.
     Chunk {
         term: Term,
@@ -129,6 +144,8 @@ pub struct Chunk {
     pub part: usize,
     /// Which blob the part is. None for the data.
     pub blob: Option<BlobId>,
+    /// Whether the receiver was sent that blob with the last snapshot, so that it comes without bytes.
+    pub is_repeat: bool,
     pub part_bytes: usize,
     pub offset: usize,
     pub bytes: Bytes,
@@ -223,6 +240,7 @@ impl Message {
             Message::RollCall { term, .. }
             | Message::Present { term }
             | Message::Resigned { term, .. } => is_number(*term),
+            Message::LacksBlob => true,
             Message::Chunk { term, of, .. } => {
                 is_number(*term)
                     && is_number(of.position.index)

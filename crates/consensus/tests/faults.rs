@@ -16,6 +16,50 @@ fn nor_when_processes_resume_leaders_hand_over_and_disks_are_declared_gone() {
     for_each_seed(150, |seed| drop(storm_with(seed, Some(fastrand::Rng::with_seed(seed << 1)))));
 }
 
+/// No machine loses its memory, so no roll call is needed, and any majority must be enough.
+#[test]
+fn a_bank_recovers_though_a_minority_stays_dead() {
+    for_each_seed(100, |seed| {
+        let mut rng = fastrand::Rng::with_seed(!seed);
+        let seats = [3, 3, 5][rng.usize(..3)];
+        let count = seats + rng.usize(..3);
+        let mut cluster = Cluster::new(seed, seats, count - seats);
+        cluster.expect_health(seats, ms(1000));
+        cluster.run(ms(200));
+        cluster.keeps_tokens = true;
+        cluster.settings.replace_after = ms(rng.u64(200..3000));
+        cluster.max_delay = ms([1, 5, 40][rng.usize(..3)]);
+        let mean_gap_ms = [10, 100, 700][rng.usize(..3)];
+        for _ in 0..40 {
+            cluster.run(ms(rng.u64(1..2 * mean_gap_ms)));
+            let n = cluster.leader().filter(|_| rng.u8(..3) == 0).unwrap_or(rng.usize(..count));
+            match rng.u8(..14) {
+                0 => cluster.kill(n),
+                1 | 2 => {
+                    cluster.kill(n);
+                    cluster.start(n);
+                }
+                3 => cluster.machines[n].paused = true,
+                4 => cluster.isolate(n),
+                5 => _ = cluster.cuts.insert((n, rng.usize(..count))),
+                6 => cluster.machines[n].sync_time = ms([1, 300, 1000][rng.usize(..3)]),
+                7 => cluster.hand_over(n),
+                8 | 9 => cluster.cuts.clear(),
+                10 | 11 => cluster.machines.iter_mut().for_each(|machine| machine.paused = false),
+                _ => cluster.start_all(),
+            }
+        }
+        cluster.cuts.clear();
+        cluster.max_delay = ms(2);
+        for machine in &mut cluster.machines {
+            (machine.paused, machine.sync_time) = (false, ms(1));
+        }
+        cluster.start_all();
+        (0..seats / 2).for_each(|_| cluster.power_off(rng.usize(..count)));
+        cluster.expect_progress(ms(5000));
+    });
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..10 {

@@ -3,6 +3,7 @@
 mod cluster;
 
 use allback_consensus::{MemoryDisk, Saved};
+use allback_protocol::blob::Blob;
 use allback_protocol::wait::Need;
 use cluster::{Cluster, address, ms};
 
@@ -305,6 +306,213 @@ fn the_log_on_disk_stays_short_and_a_blank_replica_gets_a_snapshot() {
     cluster.restart_on((cluster.leader().unwrap() + 1) % 3, Saved::default());
     cluster.expect_health(3, ms(500));
     assert_eq!(cluster.restores, 1);
+}
+
+#[test]
+fn no_spare_gives_one_domain_a_majority() {
+    let mut cluster = Cluster::new(1, 5, 2);
+    for (n, domain) in "aabbcac".chars().enumerate() {
+        cluster.power_off(n);
+        cluster.machines[n].domain = domain.into();
+    }
+    (0..6).for_each(|n| cluster.start(n));
+    cluster.expect_health(5, ms(1000));
+    cluster.power_off(2);
+    cluster.run(ms(10_000));
+    assert!(!cluster.process(5).consensus.is_voter());
+    cluster.start(6);
+    cluster.expect_health(5, ms(1000));
+    assert!(cluster.process(6).consensus.is_voter());
+}
+
+#[test]
+fn a_check_finds_no_replica_healthy_that_was_emptied_just_before() {
+    for_many_banks(|mut cluster, seats| {
+        let leader = cluster.leader().unwrap();
+        let healthy = |cluster: &mut Cluster| {
+            let term = cluster.process(leader).leads.unwrap();
+            cluster.consensus(leader).check_replicas(term);
+            cluster.run_until(ms(1200), |c| c.process(leader).checked.is_some()).unwrap();
+            cluster.machines[leader].process.as_mut().unwrap().checked.take().unwrap().len()
+        };
+        let (began, n) = (cluster.now, (leader + 1) % seats);
+        assert_eq!(healthy(&mut cluster), seats);
+        assert!(cluster.now < began + ms(20));
+        cluster.isolate(n);
+        cluster.restart_on(n, Saved::default());
+        assert_eq!(healthy(&mut cluster), seats - 1);
+    });
+}
+
+#[test]
+fn a_slow_election_leaves_the_bank_able_to_lose_a_replica() {
+    for seed in 0..40 {
+        let mut cluster = healthy(seed, 3, 0);
+        let leader = cluster.leader().unwrap();
+        cluster.machines.iter_mut().for_each(|machine| machine.sync_time = ms(1000));
+        cluster.machines[leader].paused = true;
+        cluster.run(ms(900));
+        cluster.machines[leader].paused = false;
+        cluster.run(ms(1000 + 100 * seed));
+        cluster.kill(seed as usize % 3);
+        cluster.machines.iter_mut().for_each(|machine| machine.sync_time = ms(1));
+        cluster.expect_progress(ms(3000));
+    }
+}
+
+/// The spare has the best log, and only a request for its vote can tell it that it has a seat.
+#[test]
+fn a_majority_elects_a_leader_after_a_change_of_seats_and_of_term() {
+    let changes = |cluster: &Cluster, n: usize| {
+        let entries = cluster.machines[n].disk.saved.entries.iter();
+        entries.filter(|entry| entry.data.len() > 16).count()
+    };
+    for seed in 0..20 {
+        let mut cluster = Cluster::new(seed, 3, 1);
+        (cluster.keeps_tokens, cluster.settings.snapshot_after_bytes) = (true, 1 << 20);
+        (0..4).for_each(|n| cluster.power_off(n));
+        cluster.start_all();
+        cluster.expect_progress(ms(3000));
+        cluster.expect_health(3, ms(3000));
+        cluster.busy = false;
+        cluster.run(ms(300));
+        let leader = cluster.leader().unwrap();
+        let (away, behind, spare) = ((leader + 1) % 3, (leader + 2) % 3, 3);
+
+        let before = changes(&cluster, behind);
+        cluster.isolate(away);
+        cluster.run_until(ms(10_000), |c| changes(c, behind) == before + 2).unwrap();
+        cluster.cuts.insert((behind, leader));
+        cluster.consensus(behind).set_congested(true);
+        cluster.busy = true;
+        cluster.run(ms(100));
+        cluster.isolate(spare);
+        cluster.cuts.remove(&(behind, leader));
+        cluster.run(ms(250));
+
+        let term = cluster.machines[behind].disk.saved.term;
+        cluster.kill(leader);
+        cluster.start(leader);
+        cluster.run_until(ms(3000), |c| c.machines[behind].disk.saved.term > term).unwrap();
+        cluster.power_off(leader);
+        cluster.cuts.clear();
+        cluster.isolate(leader);
+        cluster.consensus(behind).set_congested(false);
+        cluster.expect_progress(ms(3000));
+    }
+}
+
+#[test]
+fn a_kill_while_an_uncommitted_tail_is_replaced_costs_no_vote() {
+    for_many_banks(|mut cluster, seats| {
+        cluster.keeps_tokens = true;
+        let n = cluster.leader().unwrap();
+        cluster.isolate(n);
+        cluster.run(ms(1500));
+        let stale = cluster.machines[n].disk.saved.entries.last().unwrap().position;
+        cluster.cuts.clear();
+        cluster.machines[n].sync_time = ms(1_000_000);
+        cluster.expect_progress(ms(1000));
+        while cluster.machines[n].disk.saved.entries.iter().any(|it| it.position == stale) {
+            // The write is durable, and the process has not been told so.
+            cluster.run(ms(1));
+            let mut disk = cluster.machines[n].disk.clone();
+            disk.sync(usize::MAX);
+            match disk.saved.entries.iter().any(|it| it.position == stale) {
+                true => {
+                    let count = cluster.machines[n].disk.sync(usize::MAX);
+                    let now = cluster.now;
+                    cluster.consensus(n).handle_written(count, now);
+                }
+                false => cluster.machines[n].disk = disk,
+            }
+        }
+        (1..=seats / 2).for_each(|other| cluster.power_off((n + other) % seats));
+        cluster.machines[n].sync_time = ms(1);
+        cluster.kill(n);
+        cluster.start(n);
+        assert!(cluster.process(n).consensus.is_voter());
+        cluster.expect_progress(ms(2000));
+    });
+}
+
+#[test]
+fn a_replica_whose_state_machine_is_behind_is_not_healthy_and_leads_only_if_it_must() {
+    for_many_banks(|mut cluster, seats| {
+        let stuck = cluster.leader().unwrap();
+        cluster.consensus(stuck).set_behind(true);
+        cluster.run(ms(300));
+        let second = cluster.leader().filter(|&it| it != stuck).unwrap();
+        assert_eq!(cluster.process(second).healthy_voters.len(), seats - 1);
+        cluster.kill(second);
+        cluster.run(ms(1000));
+        assert!(cluster.leader().is_some_and(|it| it != stuck));
+
+        let running = || (0..seats).filter(|&n| n != second);
+        running().for_each(|n| cluster.consensus(n).set_behind(true));
+        cluster.hand_over(stuck);
+        cluster.expect_progress(ms(1000));
+    });
+}
+
+#[test]
+fn a_follower_whose_disk_hangs_hoards_nothing_and_is_named_or_replaced() {
+    for spares in [0, 1] {
+        let mut cluster = healthy(1, 3, spares);
+        let leader = cluster.leader().unwrap();
+        let (hung, other) = ((leader + 1) % 3, (leader + 2) % 3);
+        cluster.machines[hung].sync_time = ms(1_000_000);
+        cluster.run(ms(3000));
+        assert!(!cluster.process(leader).healthy_voters.contains(&address(hung)));
+        let waiting = cluster.machines[hung].disk.unsynced();
+        cluster.run(ms(12_000));
+        assert!(cluster.machines[hung].disk.unsynced() <= waiting + 1);
+        cluster.kill(other);
+        cluster.run(ms(2000));
+        if spares == 0 {
+            let Some(Need::Replicas(absent)) = cluster.process(leader).consensus.need() else {
+                panic!("nobody is named")
+            };
+            assert!(absent.contains(&address(hung)));
+            cluster.machines[hung].sync_time = ms(1);
+        }
+        cluster.expect_progress(ms(2000));
+    }
+}
+
+#[test]
+fn a_blob_is_sent_only_once_to_a_replica_that_needs_several_snapshots() {
+    let mut cluster = healthy(1, 3, 0);
+    cluster.blobs = vec![Blob::new(vec![7; 400_000].into())];
+    let n = (cluster.leader().unwrap() + 1) % 3;
+    for round in 0..3 {
+        cluster.isolate(n);
+        cluster.run(ms(25_000));
+        cluster.cuts.clear();
+        let (restores, before) = (cluster.restores, cluster.sent_bytes);
+        cluster.expect_health(3, ms(1000));
+        assert!(cluster.restores > restores);
+        assert_eq!(cluster.sent_bytes - before > 400_000, round == 0);
+    }
+}
+
+#[test]
+fn a_blob_that_arrives_damaged_is_not_installed() {
+    let mut cluster = healthy(1, 3, 0);
+    cluster.blobs = vec![Blob::new(vec![7; 400].into())];
+    cluster.run(ms(5000));
+    cluster.tamper = Some(|_, frame| {
+        let mut frame = frame.to_vec();
+        frame.windows(100).position(|it| it == [7; 100]).inspect(|&at| frame[at + 50] = 6);
+        frame.into()
+    });
+    let n = (cluster.leader().unwrap() + 1) % 3;
+    cluster.restart_on(n, Saved::default());
+    cluster.run(ms(500));
+    assert!(cluster.machines[n].disk.saved.is_blank());
+    // Nothing is applied while frames are altered, so only the disk can show what follows.
+    cluster.tamper = Some(|_, frame| frame);
+    cluster.run_until(ms(1000), |c| c.machines[n].disk.saved.snapshot.is_some()).unwrap();
 }
 
 fn for_many_banks(story: fn(Cluster, usize)) {

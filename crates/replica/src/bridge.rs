@@ -51,6 +51,7 @@ impl Bridge {
             }
             Output::Need(need) => server.handle_need(need),
             Output::Replicas(replicas) => server.handle_replicas(replicas),
+            Output::Checked => server.handle_checked(now),
         }
         Ok(None)
     }
@@ -59,7 +60,9 @@ impl Bridge {
     pub fn poll(&self, server: &mut Server, now: Time) -> Option<Request> {
         let term = self.term?;
         let proposal = server.poll_proposal(now).map(|entry| Request::Propose(term, entry));
-        proposal.or_else(|| Some(Request::HandOver(term, server.poll_successor()?)))
+        proposal
+            .or_else(|| server.poll_check().then_some(Request::CheckReplicas(term)))
+            .or_else(|| Some(Request::HandOver(term, server.poll_successor()?)))
     }
 
     /// Whether most of the blobs have gone. Their files stay until the next snapshot, which an idle
@@ -89,6 +92,8 @@ pub enum Request {
     Propose(Term, Bytes),
     /// Have the replica at this address lead instead, if this one still leads in that term.
     HandOver(Term, Address),
+    /// Find out which replicas are healthy now, if this one still leads in that term.
+    CheckReplicas(Term),
     /// Here is the snapshot that was asked for.
     Snapshot(Ticket, Bytes),
     /// That snapshot could not be taken.
@@ -105,6 +110,7 @@ impl Request {
         match self {
             Request::Propose(term, entry) => consensus.propose(term, entry),
             Request::HandOver(term, address) => consensus.hand_over(term, &address),
+            Request::CheckReplicas(term) => consensus.check_replicas(term),
             Request::Snapshot(ticket, state) => consensus.handle_snapshot(ticket, state),
             Request::NoSnapshot(ticket) => consensus.handle_no_snapshot(ticket),
             Request::HastenSnapshot => consensus.hasten_snapshot(),

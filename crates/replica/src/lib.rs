@@ -20,6 +20,7 @@ mod folder;
 mod fork;
 mod gone;
 mod options;
+mod pace;
 mod replication;
 mod restart_token;
 mod room;

@@ -16,6 +16,7 @@ use tokio::runtime::Handle;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use crate::folder::reading_blobs;
+use crate::pace::{Mark, Pace};
 use crate::restart_token::TokenFile;
 use crate::turns::{self, Alarm};
 use crate::{Error, Folder, Options, Request, random};
@@ -32,9 +33,14 @@ pub struct Replication {
 
 /// The queue from consensus to the state machine. An error is the last thing in it.
 pub struct Outputs {
-    queue: UnboundedReceiver<Result<Output, Error>>,
+    queue: UnboundedReceiver<Queued>,
     /// The size of the entries in it.
     bytes: Arc<AtomicUsize>,
+}
+
+enum Queued {
+    Output(Result<Output, Error>),
+    Mark(Mark),
 }
 
 /// With more than this waiting to be applied, a follower takes no more.
@@ -52,7 +58,8 @@ struct Driver {
     listener: Listener,
     hub: Hub,
     requests: UnboundedReceiver<Request>,
-    outputs: UnboundedSender<Result<Output, Error>>,
+    outputs: UnboundedSender<Queued>,
+    pace: Pace,
     /// The thread that takes those, which may be [napping](turns::nap).
     server: thread::Thread,
     leads: bool,
@@ -125,6 +132,7 @@ impl Replication {
                 hub: Hub::new(Service::Consensus, security),
                 requests: requests_in,
                 outputs: outputs_out,
+                pace: Pace::new(Instant::now()),
                 server,
                 leads: false,
                 unapplied_bytes,
@@ -140,7 +148,7 @@ impl Replication {
         let drive = move || {
             let runtime = turns::runtime().expect("no runtime");
             if let Err(error) = reading_blobs(&dir, || runtime.block_on(drive)) {
-                let _ = last_word.send(Err(error));
+                let _ = last_word.send(Queued::Output(Err(error)));
             }
         };
         let threads = vec![
@@ -170,13 +178,22 @@ impl Drop for Replication {
 impl Outputs {
     /// Waits for the next output. Cancel-safe.
     pub async fn next(&mut self) -> Result<Output, Error> {
-        let output = self.queue.recv().await.unwrap_or(Err(Error::Panicked));
-        output.inspect(|output| self.count(output))
+        loop {
+            let queued = self.queue.recv().await.ok_or(Error::Panicked)?;
+            if let Some(output) = self.take(queued) {
+                return output;
+            }
+        }
     }
 
     /// The next output, if one is waiting.
     pub fn try_next(&mut self) -> Option<Result<Output, Error>> {
-        Some(self.queue.try_recv().ok()?.inspect(|output| self.count(output)))
+        loop {
+            let queued = self.queue.try_recv().ok()?;
+            if let Some(output) = self.take(queued) {
+                return Some(output);
+            }
+        }
     }
 
     /// Whether no output is waiting.
@@ -184,9 +201,18 @@ impl Outputs {
         self.queue.is_empty()
     }
 
-    fn count(&self, taken: &Output) {
-        if let Output::Apply(entry) = taken {
-            self.bytes.fetch_sub(entry.len(), Relaxed);
+    fn take(&self, queued: Queued) -> Option<Result<Output, Error>> {
+        match queued {
+            Queued::Output(output) => {
+                if let Ok(Output::Apply(entry)) = &output {
+                    self.bytes.fetch_sub(entry.len(), Relaxed);
+                }
+                Some(output)
+            }
+            Queued::Mark(mark) => {
+                drop(mark);
+                None
+            }
         }
     }
 }
@@ -235,15 +261,17 @@ impl Driver {
     }
 
     fn carry_out(&mut self) -> Result<(), Error> {
+        self.consensus.set_behind(self.pace.is_behind());
         let writes: Vec<_> = std::iter::from_fn(|| self.consensus.poll_write()).collect();
+        let outputs: Vec<_> = std::iter::from_fn(|| self.consensus.poll_output()).collect();
+        let commands: Vec<_> = std::iter::from_fn(|| self.consensus.poll_link()).collect();
+        // The last two may vouch for something that the next process must not forget, and a write may
+        // replace the entry that the old token names.
+        self.token_file.as_mut().map_or(Ok(()), |file| file.store(self.consensus.token()))?;
         if !writes.is_empty() {
             // If the disk thread has stopped, its error is on its way here.
             let _ = self.writes.send(writes);
         }
-        let outputs: Vec<_> = std::iter::from_fn(|| self.consensus.poll_output()).collect();
-        let commands: Vec<_> = std::iter::from_fn(|| self.consensus.poll_link()).collect();
-        // Both may vouch for something that the next process must not forget.
-        self.token_file.as_mut().map_or(Ok(()), |file| file.store(self.consensus.token()))?;
         for output in outputs {
             match &output {
                 Output::Apply(entry) => _ = self.unapplied_bytes.fetch_add(entry.len(), Relaxed),
@@ -256,10 +284,13 @@ impl Driver {
             }
             // Nobody waits for a follower to apply an entry.
             let is_awaited = self.leads || !matches!(output, Output::Apply(_));
-            let _ = self.outputs.send(Ok(output));
+            let _ = self.outputs.send(Queued::Output(Ok(output)));
             if is_awaited {
                 self.server.unpark();
             }
+        }
+        if let Some(mark) = self.pace.poll(Instant::now()) {
+            let _ = self.outputs.send(Queued::Mark(mark));
         }
         self.consensus.set_congested(self.unapplied_bytes.load(Relaxed) > MAX_UNAPPLIED_BYTES);
         commands.into_iter().for_each(|command| self.hub.execute(command));

@@ -73,6 +73,16 @@ impl Leader {
         state.links.promote(link, Standing::Considered);
     }
 
+    /// A worker that has redialed is alive, however long the log takes over its hello.
+    pub fn hear_returning(&mut self, state: &ServerState, link: LinkId) {
+        if let Some(&Caller::Returning { worker, .. }) =
+            state.links.hello(link).map(|it| &it.caller)
+            && !is_impostor(state, link)
+        {
+            self.renew_lease(worker);
+        }
+    }
+
     /// Answers a hello that has been through the log.
     pub fn admit(&mut self, state: &mut ServerState, link: LinkId, now: Time) {
         let (Some(cluster), Some(hello)) = (state.bank.cluster, state.links.hello(link)) else {

@@ -324,6 +324,26 @@ impl Server {
         }
     }
 
+    /// Whether the replicas are to be asked anew how they are. [`Server::handle_checked`] must follow.
+    pub fn poll_check(&mut self) -> bool {
+        let Some(Leader { readers, .. }) = &mut self.leader else { return false };
+        let is_due = readers.in_check.is_none() && !readers.unchecked.is_empty();
+        if is_due {
+            readers.in_check = Some(std::mem::take(&mut readers.unchecked));
+        }
+        is_due
+    }
+
+    /// What it knows of the replicas is now no older than the last [`Server::poll_check`].
+    pub fn handle_checked(&mut self, now: Time) {
+        if let Some(leader) = &mut self.leader {
+            for (link, id) in leader.readers.in_check.take().unwrap_or_default() {
+                leader.readers.push(link, id, Query::Status);
+            }
+            leader.answer_queries(&mut self.state, now);
+        }
+    }
+
     /// Takes a change in what the bank needs in order to have a leader.
     pub fn handle_need(&mut self, need: Option<Need>) {
         self.state.need = need;

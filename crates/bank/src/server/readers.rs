@@ -11,6 +11,10 @@ use allback_protocol::{AccountId, BankId, WorkerId};
 pub(super) struct Readers {
     /// The queries that have no answer yet, each with its reader's number for it.
     pub waiting: Vec<(LinkId, u64, Query)>,
+    /// Those who ask for the status wait until the replicas have been heard from since: an operator
+    /// takes `healthy` as leave to stop the next one. These wait for a check to begin, or to end.
+    pub unchecked: Vec<(LinkId, u64)>,
+    pub in_check: Option<Vec<(LinkId, u64)>>,
     /// How much each reader has been sent since the last tick.
     pub answered_bytes: BTreeMap<LinkId, usize>,
     pub inquiries: VecDeque<Inquiry>,
@@ -43,6 +47,10 @@ impl Readers {
 
     pub fn withdraw(&mut self, link: LinkId, id: u64) {
         self.waiting.retain(|waiting| (waiting.0, waiting.1) != (link, id));
+        self.in_check
+            .iter_mut()
+            .chain([&mut self.unchecked])
+            .for_each(|it| it.retain(|&it| it != (link, id)));
         self.inquiries.retain(|inquiry| (inquiry.link, inquiry.id) != (link, id));
     }
 }

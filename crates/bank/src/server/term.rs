@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use allback_catalog::Placer;
 use allback_protocol::link::{LinkId, Time};
-use allback_protocol::message::{BankInfo, FromBank, ToBank};
+use allback_protocol::message::{BankInfo, FromBank, Query, ToBank};
 
 use super::ServerState;
 use super::leader::{Leader, Rebalancing};
@@ -78,6 +78,7 @@ impl Leader {
                 self.proposals.wait(Waiter::Query(link, id, query));
             }
             (Standing::Reader, ToBank::Withdraw(id)) => self.readers.withdraw(link, id),
+            (Standing::Considered, ToBank::Ping) => self.hear_returning(state, link),
             (_, ToBank::Ping) => {}
             _ => state.links.refuse(link, "a message that is not a reader's"),
         }
@@ -89,6 +90,9 @@ impl Leader {
         for waiter in self.proposals.handle_applied(&state.bank, now) {
             match waiter {
                 Waiter::Hello(link) => self.admit(state, link, now),
+                Waiter::Query(link, id, Query::Status) if state.replicas.len() > 1 => {
+                    self.readers.unchecked.push((link, id));
+                }
                 Waiter::Query(link, id, query) => self.readers.push(link, id, query),
             }
         }

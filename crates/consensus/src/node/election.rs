@@ -8,7 +8,8 @@ use allback_protocol::wait::Need;
 use raft::INVALID_ID;
 
 use super::Consensus;
-use crate::configuration::Id;
+use super::fitness::DISK_PATIENCE;
+use crate::configuration::{Id, Replica};
 use crate::wire::Name;
 use crate::{Output, Term};
 
@@ -18,9 +19,6 @@ const PATIENCE: Duration = Duration::from_millis(500);
 /// moment, so they take turns by seat: random delays alone split the vote too often.
 const FIRST_TRY_MS: Range<u64> = 15..25;
 const TURN_MS: u64 = 50;
-/// How long a leader's disk may stand still while its followers' do not. It cannot apply what it
-/// has not saved, so it had better leave the bank to them.
-const DISK_PATIENCE: Duration = Duration::from_millis(2500);
 /// How long an election may take. It doubles with each that fails, in case the disks are slow.
 const NEXT_TRY_MS: Range<u64> = 150..300;
 const MAX_DOUBLINGS: u32 = 4;
@@ -148,11 +146,26 @@ impl Consensus {
             self.wait_for_election();
         }
         let is_calling = self.tend_roll_call(is_due);
-        if is_due && !is_calling && self.is_voter() && self.may_elect(self.applied) {
+        let may_stand = self.is_voter() && self.may_elect(self.applied);
+        if is_due && !is_calling && may_stand && !self.has_fitter_rival() {
             // After a roll call that came to nothing, Raft may still count by its configuration.
             self.configure_raft(&self.configuration.clone());
             self.node.campaign().expect("a local message is never refused");
         }
+    }
+
+    /// Whether enough of those who answer would vote for this replica in an ordinary election.
+    pub(super) fn is_electable(&self) -> bool {
+        let would_vote = |seat: &Replica| {
+            seat.id == self.id()
+                || self.peers.at(&seat.address).is_some_and(|there| {
+                    there.name.id == seat.id && there.last <= self.last() && !there.awaits_roll_call
+                })
+        };
+        self.leader_address().is_none()
+            && self.is_voter()
+            && self.has_taken_seats()
+            && self.configuration.has_quorum(would_vote)
     }
 
     fn forget_leader(&mut self) {

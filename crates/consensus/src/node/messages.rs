@@ -1,8 +1,11 @@
 //! What other replicas send, and which of it Raft may see.
 
+use raft::INVALID_ID;
+
 use super::Consensus;
+use super::fitness::DISK_PATIENCE;
 use crate::Position;
-use crate::wire::{Kind, Message, Name, RaftMessage};
+use crate::wire::{Fitness, Kind, Message, Name, RaftMessage};
 
 /// A bulk link with more than this on its way is busy enough without repeats.
 const BUSY_BYTES: u64 = 1 << 20;
@@ -14,6 +17,7 @@ impl Consensus {
             Message::RollCall { term, last } => self.answer_roll_call(from.id, term, last),
             Message::Present { term } => self.count_present(from.id, term),
             Message::Resigned { term, successor } => self.handle_resignation(term, successor),
+            Message::LacksBlob => self.send_in_full(from.id),
             Message::Chunk { term, of, chunk } => self.take_chunk(from, term, of, &chunk),
         }
     }
@@ -24,12 +28,22 @@ impl Consensus {
         match message.kind {
             Kind::AskPreVote | Kind::AskVote if !self.may_elect(message.commit) => return,
             // Raft learns the commit index from this, but not the term. A deposed leader that we
-            // still accept could then contradict that index, and look like lost data.
+            // still accept could then contradict that index, and look like lost data. Without a
+            // leader we take the term too: only that index may tell us that we have a seat.
             Kind::AskPreVote if message.term > self.term() + 1 => {
-                message.commit = Position::default()
+                if self.node.raft.leader_id == INVALID_ID {
+                    self.node.raft.become_follower(message.term - 1, INVALID_ID);
+                } else {
+                    message.commit = Position::default();
+                }
             }
             Kind::Append | Kind::Heartbeat if message.term == self.election.resigned => return,
-            Kind::Append if self.is_congested => return,
+            // Entries would pile up in memory.
+            Kind::Append if self.is_congested || self.disk_stands_still_for(DISK_PATIENCE) => {
+                return;
+            }
+            // The leader must not count this replica toward its majority.
+            Kind::Heartbeat if self.fitness() == Fitness::Hung => return,
             Kind::Append if is_current => {
                 if let Some(lost) = message.positions().find(|&at| self.contradicts_commit(at)) {
                     return self.halt(self.config.address.clone(), lost.index);

@@ -3,6 +3,7 @@
 mod clock;
 mod divergence;
 mod election;
+mod fitness;
 mod gone;
 mod hand_over;
 mod messages;
@@ -23,7 +24,7 @@ use self::writes::Disk;
 use crate::configuration::{Configuration, FIRST_REAL_ID, Id};
 use crate::log::Log;
 use crate::peers::{News, Peers};
-use crate::wire::{Name, PeerAnswer, Presence};
+use crate::wire::{Fitness, Name, PeerAnswer, Presence};
 use crate::{Append, Config, Diverged, Entry, Output, Position, RestartToken, Saved, Term, Write};
 
 /// One replica's part in keeping a bank's log.
@@ -54,6 +55,8 @@ pub struct Consensus {
     disk: Disk,
     outputs: VecDeque<Output>,
     is_congested: bool,
+    /// Whether the state machine is seconds behind, or stuck.
+    is_behind: bool,
     is_short_of_room: bool,
     /// Whether anything has happened since Raft was last drained.
     is_dirty: bool,
@@ -127,6 +130,8 @@ impl Consensus {
                 is_swamped: false,
                 is_writing: false,
                 awaits_roll_call: false,
+                is_electable: false,
+                fitness: Fitness::Fit,
             }),
             clock: Clock { now: Time::ZERO, outside: now, tick_at: TICK },
             applied,
@@ -142,6 +147,7 @@ impl Consensus {
             disk,
             outputs: VecDeque::new(),
             is_congested: false,
+            is_behind: false,
             is_short_of_room: false,
             is_dirty: true,
             is_stirred: true,
@@ -259,7 +265,7 @@ impl Consensus {
         self.clock.outside + pending.fold(due, Time::min).saturating_sub(self.clock.now)
     }
 
-    /// All that has been vouched for so far. Keep it before passing on what has been polled.
+    /// All that has been vouched for so far. Keep it before passing on what has been polled, writes too.
     pub fn token(&self) -> RestartToken {
         RestartToken {
             id: self.id(),
@@ -293,6 +299,7 @@ impl Consensus {
             self.peers.announce(self.presence(), self.clock.now);
             self.keep_links();
             self.check_nothing_is_lost();
+            self.make_way_if_behind();
             self.tend_hand_over();
             self.seek_leader();
             self.fill_seats();
@@ -301,6 +308,7 @@ impl Consensus {
                 break;
             }
         }
+        self.tend_check();
         self.tend_snapshots();
     }
 
@@ -345,6 +353,8 @@ impl Consensus {
             is_swamped: !self.disk.is_idle() && self.snapshots.has_much_unwritten(),
             is_writing: !self.disk.is_idle() && self.leader_address().is_none(),
             awaits_roll_call: !self.has_taken_seats(),
+            is_electable: self.is_electable(),
+            fitness: self.fitness(),
         }
     }
 

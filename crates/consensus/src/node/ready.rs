@@ -26,7 +26,9 @@ impl Consensus {
                 self.finish_install();
             }
             let entries: Vec<Entry> = ready.take_entries().into_iter().map(Into::into).collect();
-            self.node.mut_store().append(&entries);
+            if let Some(kept) = self.node.mut_store().append(&entries) {
+                self.disk.give_up_after(kept);
+            }
             let mut configuration_changed = false;
             for entry in ready.take_committed_entries() {
                 configuration_changed |= entry.entry_type != eraftpb::EntryType::EntryNormal;

@@ -30,13 +30,13 @@ use crate::configuration::{Configuration, FIRST_REAL_ID, Id, Replica};
 use crate::wire::{Message, Presence};
 use crate::{Entry, Position, Term};
 
-/// How long an ordinary election gets, if it looks possible, before a roll call is held anyway.
+/// How long nobody must have been electable before a roll call is held that does not look needed.
 const LAST_RESORT: Duration = Duration::from_millis(1500);
 
 pub struct RollCall {
     /// The term of the last roll call that this process answered or held.
     promised: Term,
-    /// Since when every seat has been present and without a leader.
+    /// Since when every seat has been present and without a leader, and nobody electable.
     possible_since: Option<Time>,
     call: Option<OpenCall>,
 }
@@ -166,7 +166,10 @@ impl Consensus {
     /// Holds a roll call if it can succeed, is needed, and is ours to hold.
     fn consider_roll_call(&mut self) -> bool {
         let roll = self.roll();
-        let Some(present) = self.all_present(&roll) else {
+        // Whoever answers a roll call votes in no ordinary election, so that one more death would
+        // stop the bank. That is too high a price for an election that is merely slow.
+        let is_avoidable = self.is_electable() || self.peers.present().any(|it| it.is_electable);
+        let Some(present) = self.all_present(&roll).filter(|_| !is_avoidable) else {
             self.roll_call.possible_since = None;
             return false;
         };

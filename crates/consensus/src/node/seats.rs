@@ -14,8 +14,9 @@ use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, Conf
 
 use super::{Consensus, RaftRole};
 use crate::configuration::{Configuration, Id, Replica};
+use crate::peers::SILENCE;
 use crate::wire::Presence;
-use crate::{Entry, Output, Position};
+use crate::{Entry, Output, Position, Term};
 
 #[derive(Default)]
 pub struct Seats {
@@ -23,6 +24,8 @@ pub struct Seats {
     /// A learner has caught up once it has this entry, which was committed within the last tick.
     catch_up_to: u64,
     reported: Vec<ReplicaStatus>,
+    /// For which term, and when, the replicas were asked whether they are still there.
+    check: Option<(Term, Time)>,
 }
 
 impl Seats {
@@ -37,6 +40,36 @@ impl Seats {
 }
 
 impl Consensus {
+    /// Asks every replica whether it is still there, if this one still leads in `term`.
+    ///
+    /// A machine that falls silent is missed only after a second, and may be back with an empty disk
+    /// by then. What is reported at [`Output::Checked`] is no older than this call.
+    pub fn check_replicas(&mut self, term: Term) {
+        if self.role == RaftRole::Leader(term) {
+            self.peers.ask_all(self.clock.now);
+            (self.seats.check, self.is_dirty) = (Some((term, self.clock.now)), true);
+        }
+    }
+
+    pub(super) fn tend_check(&mut self) {
+        self.seats.check.take_if(|(term, _)| self.role != RaftRole::Leader(*term));
+        let Some((_, asked_at)) = self.seats.check else { return };
+        let is_awaited = |it: &Presence| {
+            self.peers.unanswered_since(&it.name.address).is_some_and(|since| since <= asked_at)
+                && self.is_healthy(it)
+        };
+        if !self.peers.present().any(is_awaited) {
+            self.seats.check = None;
+            self.report_replicas();
+            self.outputs.push_back(Output::Checked);
+        }
+    }
+
+    fn is_healthy(&self, replica: &Presence) -> bool {
+        let since = self.peers.unanswered_since(&replica.name.address);
+        replica.is_fit() && since.is_none_or(|since| self.clock.now < since + SILENCE)
+    }
+
     pub(super) fn has_learners(&self) -> bool {
         !self.configuration.learners.is_empty()
     }
@@ -152,7 +185,7 @@ impl Consensus {
         // The voters as they will be once every successor has its seat.
         let mut planned = next.voters.clone();
         for seat in 0..planned.len() {
-            let Some(successor) = self.successor(&planned, seat) else { continue };
+            let Some(successor) = self.successor(&planned, &next.voters, seat) else { continue };
             planned[seat] = successor.clone();
             if self.has_caught_up(&successor) {
                 next.outgoing.clone_from(&self.configuration.voters);
@@ -164,7 +197,8 @@ impl Consensus {
         next
     }
 
-    fn successor(&self, voters: &[Replica], seat: usize) -> Option<Replica> {
+    /// `voters` are as planned, and `next` as they will be meanwhile.
+    fn successor(&self, voters: &[Replica], next: &[Replica], seat: usize) -> Option<Replica> {
         let holder = &voters[seat];
         if let Some(there) = self.peers.at(&holder.address) {
             return (there.name.id != holder.id).then(|| there.into());
@@ -174,17 +208,25 @@ impl Consensus {
         if is_awaited && !self.gone.contains(&holder.address) {
             return None;
         }
-        // A spare must not leave the bank in fewer failure domains than before.
-        let is_shared = |domain: &str| {
-            voters.iter().any(|other| other.id != holder.id && other.domain == domain)
+        // A spare must neither leave the bank in fewer failure domains, nor give one of them a
+        // majority of the seats: that one's loss could then take confirmed entries along.
+        let others_in = |domain: &str| {
+            let is_in = |other: usize| [voters, next].iter().any(|it| it[other].domain == domain);
+            (0..voters.len()).filter(|&other| other != seat && is_in(other)).count()
+        };
+        let is_as_safe = |domain: &str| {
+            let others = others_in(domain);
+            domain == holder.domain
+                || others == 0
+                || others_in(&holder.domain) > 0 && 2 * (others + 1) < voters.len()
         };
         let spares = self.spares().filter(|spare| {
             voters.iter().all(|voter| voter.address != spare.name.address)
-                && (!is_shared(&spare.domain) || is_shared(&holder.domain))
+                && is_as_safe(&spare.domain)
         });
         let is_learner = |id| self.configuration.learners.iter().any(|learner| learner.id == id);
         spares
-            .max_by_key(|spare| (is_learner(spare.name.id), !is_shared(&spare.domain)))
+            .max_by_key(|spare| (is_learner(spare.name.id), others_in(&spare.domain) == 0))
             .map(Into::into)
     }
 
@@ -205,7 +247,10 @@ impl Consensus {
             domain: voter.domain.clone(),
             voter: true,
             leads: voter.id == self.id(),
-            healthy: self.peers.at(&voter.address).is_some_and(|there| there.name.id == voter.id)
+            healthy: self
+                .peers
+                .at(&voter.address)
+                .is_some_and(|there| there.name.id == voter.id && self.is_healthy(there))
                 && (!self.configuration.is_joint() || self.configuration.outgoing.contains(voter)),
             is_short_of_room: self.peers.at(&voter.address).is_some_and(|it| it.is_short_of_room),
         });
@@ -214,7 +259,7 @@ impl Consensus {
             domain: spare.domain.clone(),
             voter: false,
             leads: false,
-            healthy: true,
+            healthy: self.is_healthy(spare),
             is_short_of_room: spare.is_short_of_room,
         });
         let replicas: Vec<_> = voters.chain(spares).collect();

@@ -1,9 +1,9 @@
 //! Taking snapshots, sending them in chunks, and forgetting old entries.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use allback_protocol::blob::Blob;
+use allback_protocol::blob::{Blob, BlobId};
 use allback_protocol::link::{LinkId, Time};
 use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
@@ -38,6 +38,10 @@ pub struct Snapshots {
     taking: Option<u64>,
     offer_ends_at: Time,
     sending: BTreeMap<Id, SnapshotTransfer>,
+    /// The blobs of the last snapshot that each replica was sent to its end.
+    sent: BTreeMap<Id, BTreeSet<BlobId>>,
+    /// The blobs of the last one that was installed here, as long as the state has them.
+    installed: BTreeMap<BlobId, Blob>,
     /// The snapshot that is arriving, with its whole blobs, and the bytes so far of its next part.
     arriving: Option<(Snapshot, Vec<u8>)>,
     /// The snapshot that Raft is deciding on.
@@ -48,6 +52,9 @@ struct SnapshotTransfer {
     snapshot: Snapshot,
     term: Term,
     link: LinkId,
+    /// The blobs that the receiver has. If they were all sent again each time, the log that follows
+    /// might always be gone by the end.
+    repeats: BTreeSet<BlobId>,
     /// The part and the offset of the next chunk. None once the last has been sent.
     next: Option<(usize, usize)>,
 }
@@ -100,6 +107,10 @@ impl Consensus {
         let Ticket { position, configuration, blobs } = ticket;
         let snapshot = Snapshot { position, configuration, data, blobs };
         self.snapshots.note_size(&snapshot);
+        let installed = std::mem::take(&mut self.snapshots.installed);
+        let in_use = snapshot.blobs.iter().filter(|it| installed.contains_key(&it.id()));
+        self.snapshots.installed = in_use.map(|it| (it.id(), it.clone())).collect();
+        self.snapshots.sent.retain(|&id, _| self.node.raft.prs().get(id).is_some());
         if self.node.store().snapshot_wanted.take() && self.is_leader() {
             self.node.mut_store().on_offer = Some(snapshot.clone());
             self.snapshots.offer_ends_at = self.clock.now + OFFER_FOR;
@@ -154,11 +165,22 @@ impl Consensus {
     pub(super) fn start_transfer(&mut self, to: Id) {
         match (self.node.store().on_offer.clone(), self.peers.backlog(to)) {
             (Some(snapshot), Some((link, _))) => {
+                let repeats = self.snapshots.sent.get(&to).cloned().unwrap_or_default();
+                let term = self.term();
                 let transfer =
-                    SnapshotTransfer { snapshot, term: self.term(), link, next: Some((0, 0)) };
+                    SnapshotTransfer { snapshot, term, link, repeats, next: Some((0, 0)) };
                 self.snapshots.sending.insert(to, transfer);
             }
             _ => self.node.report_snapshot(to, SnapshotStatus::Failure),
+        }
+    }
+
+    /// Makes the next snapshot for `to` one without repeats, and gives up any that has some.
+    pub(super) fn send_in_full(&mut self, to: Id) {
+        self.snapshots.sent.remove(&to);
+        if self.snapshots.sending.get(&to).is_some_and(|it| !it.repeats.is_empty()) {
+            self.snapshots.sending.remove(&to);
+            self.node.report_snapshot(to, SnapshotStatus::Failure);
         }
     }
 
@@ -167,13 +189,17 @@ impl Consensus {
         if let Some((snapshot, _)) = self.snapshots.arriving.take_if(|_| chunk.blob.is_none()) {
             self.install(leader, term, Snapshot { data: part, ..snapshot });
         } else if let Some((snapshot, _)) = &mut self.snapshots.arriving {
-            let blob = Blob::new(part);
-            if Some(blob.id()) != chunk.blob {
+            let blob = match chunk.blob.filter(|_| chunk.is_repeat) {
+                Some(id) => self.snapshots.installed.get(&id).cloned(),
+                None => Some(Blob::new(part)),
+            };
+            let Some(blob) = blob.filter(|it| Some(it.id()) == chunk.blob) else {
                 // It must not take the place of a sound log. The leader will try again.
-                tracing::warn!("a snapshot from {} has arrived damaged", leader.address);
+                tracing::warn!("a snapshot from {} is damaged or incomplete", leader.address);
                 self.snapshots.arriving = None;
+                self.peers.send(leader.id, Message::LacksBlob);
                 return;
-            }
+            };
             snapshot.blobs.push(blob.clone());
             self.disk.write(Write::Blob(blob));
         }
@@ -208,6 +234,7 @@ impl Consensus {
         let snapshot = self.snapshots.installing.take().expect("Raft got it from `install`");
         self.node.mut_store().reset(snapshot.position);
         self.disk.write(Write::Install(snapshot.clone()));
+        self.snapshots.installed = snapshot.blobs.iter().map(|it| (it.id(), it.clone())).collect();
         self.restore(snapshot);
     }
 
@@ -221,7 +248,7 @@ impl Consensus {
 
     /// Sends as much as the window allows, and hands back the transfer unless it is over.
     fn send_chunks(&mut self, to: Id, mut transfer: SnapshotTransfer) -> Option<SnapshotTransfer> {
-        let SnapshotTransfer { snapshot, term, link, next } = &mut transfer;
+        let SnapshotTransfer { snapshot, term, link, repeats, next } = &mut transfer;
         let Snapshot { position, configuration, data, blobs } = &*snapshot;
         let state = self.node.raft.prs().get(to)?.state;
         if *term != self.term() || state != ProgressState::Snapshot {
@@ -233,12 +260,17 @@ impl Consensus {
             match (backlog, *next) {
                 (None, _) => break SnapshotStatus::Failure,
                 // What Raft sends next follows on the same link, and is refused if this is lost.
-                (Some(_), None) => break SnapshotStatus::Finish,
+                (Some(_), None) => {
+                    self.snapshots.sent.insert(to, blobs.iter().map(Blob::id).collect());
+                    break SnapshotStatus::Finish;
+                }
                 (Some((_, WINDOW_BYTES..)), _) => return Some(transfer),
                 (Some(_), _) if is_swamped => return Some(transfer),
                 (Some(_), Some((part, offset))) => {
                     let blob = blobs.get(part);
-                    let part_bytes = blob.map_or(data.len(), Blob::size);
+                    let is_repeat = blob.is_some_and(|it| repeats.contains(&it.id()));
+                    let part_bytes =
+                        if is_repeat { 0 } else { blob.map_or(data.len(), Blob::size) };
                     if let Some(blob) = blob.filter(|_| offset == 0) {
                         blob.read_ahead(0..part_bytes);
                     }
@@ -246,7 +278,8 @@ impl Consensus {
                     let bytes =
                         blob.map_or_else(|| data.slice(offset..end), |it| it.read(offset..end));
                     let blob = blob.map(Blob::id);
-                    let chunk = Box::new(Chunk { part, blob, part_bytes, offset, bytes });
+                    let chunk =
+                        Box::new(Chunk { part, blob, is_repeat, part_bytes, offset, bytes });
                     let (configuration, data, blobs) =
                         (configuration.clone(), Bytes::new(), Vec::new());
                     let of = Snapshot { position: *position, configuration, data, blobs };

@@ -43,6 +43,18 @@ impl Disk {
         self.held.extend(last.map(|last| (self.issued, Held::Last(last))));
     }
 
+    /// Notes that the entries after `kept` are about to be replaced. A kill may come before or after
+    /// that is durable, so only what both logs have can be counted on. No leader needs the rest.
+    pub fn give_up_after(&mut self, kept: Position) {
+        let held = self.held.iter_mut().filter_map(|(_, held)| match held {
+            Held::Last(last) => Some(last),
+            _ => None,
+        });
+        for last in held.chain([&mut self.last]).filter(|last| last.index > kept.index) {
+            *last = kept;
+        }
+    }
+
     /// Holds something back until every write so far is durable.
     pub fn hold(&mut self, held: Held) {
         self.held.push_back((self.issued, held));

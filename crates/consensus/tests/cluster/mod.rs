@@ -8,6 +8,7 @@ use std::time::Duration;
 use allback_consensus::{
     Config, Consensus, MemoryDisk, Output, RestartToken, Saved, Settings, Term,
 };
+use allback_protocol::blob::Blob;
 use allback_protocol::link::{LinkCommand, LinkEvent, LinkId, Time};
 use allback_protocol::{BankId, codec};
 use bytes::Bytes;
@@ -37,6 +38,10 @@ pub struct Cluster {
     pub restores: usize,
     /// Alters frames on their way.
     pub tamper: Option<fn(&mut fastrand::Rng, Bytes) -> Bytes>,
+    /// What every snapshot has beside the list.
+    pub blobs: Vec<Blob>,
+    /// The size of all frames so far.
+    pub sent_bytes: usize,
     links: Vec<Link>,
     proposed: u64,
 }
@@ -58,6 +63,8 @@ pub struct Process {
     pub state: Vec<u64>,
     pub leads: Option<Term>,
     pub healthy_voters: Vec<String>,
+    /// The same, when the replicas were last checked.
+    pub checked: Option<Vec<String>>,
     proposals: VecDeque<u64>,
 }
 
@@ -102,6 +109,8 @@ impl Cluster {
             leads: 0,
             restores: 0,
             tamper: None,
+            blobs: Vec::new(),
+            sent_bytes: 0,
             links: Vec::new(),
             proposed: 0,
         };
@@ -137,6 +146,7 @@ impl Cluster {
             state: Vec::new(),
             leads: None,
             healthy_voters: Vec::new(),
+            checked: None,
             proposals: VecDeque::new(),
         });
         self.drain(n);
@@ -190,6 +200,10 @@ impl Cluster {
 
     pub fn process(&self, n: usize) -> &Process {
         self.machines[n].process.as_ref().expect("it runs")
+    }
+
+    pub fn consensus(&mut self, n: usize) -> &mut Consensus {
+        &mut self.machines[n].process.as_mut().expect("it runs").consensus
     }
 
     /// The running replica that leads in the highest term.
@@ -327,6 +341,9 @@ impl Cluster {
         let machine = &mut self.machines[n];
         let process = machine.process.as_mut().unwrap();
         while let Some(output) = process.consensus.poll_output() {
+            if let Output::Restore(_, blobs) = &output {
+                assert!(self.blobs.starts_with(blobs), "m{n} installed a damaged blob");
+            }
             match output {
                 Output::Apply(entry) if self.tamper.is_none() => {
                     let number = codec::decode(&entry).unwrap();
@@ -347,6 +364,7 @@ impl Cluster {
                 }
                 Output::Apply(_) | Output::Restore(..) => process.proposals.clear(),
                 Output::Snapshot(ticket) => {
+                    let ticket = ticket.with_blobs(self.blobs.clone());
                     process.consensus.handle_snapshot(ticket, codec::encode(&process.state));
                 }
                 Output::Lead { term, .. } => {
@@ -355,6 +373,7 @@ impl Cluster {
                 }
                 Output::Follow(_) => (process.leads, process.proposals) = (None, VecDeque::new()),
                 Output::Need(_) => {}
+                Output::Checked => process.checked = Some(process.healthy_voters.clone()),
                 Output::Replicas(replicas) => {
                     let healthy = replicas.into_iter().filter(|r| r.voter && r.healthy);
                     process.healthy_voters = healthy.map(|replica| replica.address).collect();
@@ -395,6 +414,7 @@ impl Cluster {
                     self.links.push(Link { ends: [end(n, start, id), end(to, None, accepted)] });
                 }
                 (LinkCommand::Send(_, frame), Some((side, link))) => {
+                    self.sent_bytes += frame.len();
                     link.ends[1 - side].arriving.push_back((at, Some(frame)));
                 }
                 (LinkCommand::Close(_), Some((side, link))) => link.close(side, at),
