@@ -175,3 +175,7 @@ Each says what happened, what found it, and what fixed it.
 - [A replica that was stuck, replaying or without a disk looked well](bugs/useless-replica-looked-well.md).
 - [A replaced replica never caught up under load](bugs/never-caught-up.md).
 - [A worker that redialed while the log stood still was fenced](bugs/fenced-while-its-hello-waited.md).
+- [A cancellation was never forgotten after two removals](bugs/stale-list-of-cancellations.md).
+- [A cancel read a whole frontier from the disk](bugs/cancel-read-the-frontier.md).
+- [The files of seen keys outlasted their 30 s](bugs/seen-keys-stayed.md).
+- [Flushes, and the results that many jobs sent ahead, could fill a bank's memory](bugs/flushes-and-early-results-unbounded.md).

@@ -207,6 +207,16 @@ impl World {
         self.shared.disks.borrow().get(&machine).map_or(0, |disk| disk.tables.len())
     }
 
+    /// How many blobs a running replica has on its disk that are no longer part of its state.
+    pub fn unused_blobs(&self, machine: Machine) -> usize {
+        let Role::Replica { folder, process: Some(replica), .. } = &self.machines[machine].role
+        else {
+            return 0;
+        };
+        let (saved, used) = (&folder.disk.saved.snapshot, replica.server.blobs());
+        saved.iter().flat_map(|it| &it.blobs).filter(|blob| !used.contains(blob)).count()
+    }
+
     /// About how much memory a bank's state takes.
     pub fn bank_bytes(&self, bank: u16) -> usize {
         self.shared.checker().state.bank(BankId(bank)).bytes()

@@ -1,5 +1,6 @@
 //! Jobs that have much to send between banks, beside jobs that have little.
 
+use allback_protocol::goal::GoalKey;
 use allback_protocol::task::Place;
 use allback_sim::{Fault, Mission, Report, Shape, Step, TaskNo, World, ms};
 
@@ -77,6 +78,24 @@ fn no_long_wait_follows_a_run_that_has_spawned_much() {
     let ended_at = world.now();
     world.run_until(|world| world.report().runs > 1);
     assert!(world.now() - ended_at < ms(4000), "P5: nothing ran for {:?}", world.now() - ended_at);
+    assert_eq!(world.settle().done, 1);
+}
+
+#[test]
+fn a_run_that_keeps_flushing_does_not_fill_its_bank_while_another_is_away() {
+    let mut world = narrow_world();
+    let mut steps = vec![Step::Work(ms(1000))];
+    for _ in 0..200 {
+        let (child, priority, tables, padding) = (world.task([]), 0, 0, 100_000);
+        let place = Place::Once(GoalKey::of(&child.to_le_bytes()));
+        steps.extend([Step::Spawn { child, place, priority, tables, padding }, Step::Flush]);
+    }
+    let root = world.task(steps);
+    world.submit(Mission::new(root));
+    world.run_until(|world| world.report().runs == 1);
+    world.inject(Fault::CutSets(0b11, 0b11));
+    world.run(ms(20_000));
+    assert!(world.bank_bytes(1) < 3 << 20, "{} bytes", world.bank_bytes(1));
     assert_eq!(world.settle().done, 1);
 }
 

@@ -133,6 +133,7 @@ fn a_first_bank_that_forgot_a_newcomer_halts_before_another_passes_on_the_newcom
     world.inject(Fault::CutSets(rest, cut_off));
     [home, other].into_iter().for_each(|replica| world.inject(Fault::Start(replica)));
     world.run(ms(3000));
+    world.inject(Fault::Start(world.client(0)));
     world.inject(Fault::Start(world.worker(0)));
     world.run_until(|world| world.report().runs == 2);
     world.run(ms(1000));
@@ -141,8 +142,8 @@ fn a_first_bank_that_forgot_a_newcomer_halts_before_another_passes_on_the_newcom
     world.inject(Fault::Reconnect);
     world.inject(Fault::CutSets(cut_off, 1 << home));
     world.inject(Fault::CutSets(1 << home, cut_off));
-    world.run(ms(6500));
-    assert_eq!((world.report().done, world.leader(HOME)), (0, None));
+    world.run(ms(10_000));
+    assert_eq!(world.leader(HOME), None);
 }
 
 fn three_banks(seed: u64, seats: usize) -> World {

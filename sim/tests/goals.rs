@@ -48,6 +48,22 @@ fn seen_keys_outlast_every_disk_of_their_bank_being_wiped_in_turn() {
     assert_eq!(world.settle().done, 1);
 }
 
+#[test]
+fn the_files_of_seen_keys_go_in_time_though_another_job_has_more() {
+    let mut world = World::new(Shape { snapshot_after_bytes: 2000, ..Shape::default() });
+    let [_, short] = [(600, 2000, 100_000), (200, 0, 5000)].map(|(goals, at, work)| {
+        let goals = Vec::from_iter((0..goals).map(|_| Step::goal(world.task([]))));
+        let root = world.task([&goals[..], &[Step::Flush, Step::Work(ms(work))]].concat());
+        world.submit(Mission { at: ms(at), ..Mission::new(root) });
+        root
+    });
+    world.run_until(|world| world.is_done(short));
+    world.run(ms(500));
+    assert!(world.replicas(0).all(|replica| world.unused_blobs(replica) > 0));
+    world.run(ms(30_000));
+    assert!(world.replicas(0).all(|replica| world.unused_blobs(replica) == 0));
+}
+
 /// A task at the first bank has flushed its goals, and they have run. It will spawn them all again.
 fn between_two_rounds_of_the_same_goals(shape: Shape) -> World {
     let banks = vec![3; shape.banks.len().max(2)];

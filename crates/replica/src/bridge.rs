@@ -1,5 +1,7 @@
 //! What the server and consensus say to each other.
 
+use std::time::Duration;
+
 use allback_bank::{BadSnapshot, Role, Server};
 use allback_consensus::{Consensus, Output, Term, Ticket};
 use allback_protocol::link::{Address, Time};
@@ -9,6 +11,8 @@ use bytes::Bytes;
 const SHED_BYTES: u64 = 256 << 20;
 /// So is freeing this much memory, unless the snapshot would be much larger.
 const GAINED_BYTES: u64 = 32 << 20;
+/// The files of a job's seen keys must go within 30 s. One snapshot serves all the jobs that end in this time.
+const KEYS_LINGER: Duration = Duration::from_secs(10);
 
 /// Joins a [`Server`] to consensus. It does no I/O, so a simulator can use it too.
 #[derive(Debug, Default)]
@@ -20,6 +24,9 @@ pub struct Bridge {
     /// What they took after the last entry, and what they have gained since a snapshot was last hastened.
     blob_bytes: u64,
     gained_bytes: u64,
+    /// How many seen keys were in blobs after the last entry, and when to be rid of those that have gone.
+    keys_in_blobs: u64,
+    forget_keys_at: Option<Time>,
 }
 
 impl Bridge {
@@ -33,6 +40,7 @@ impl Bridge {
         match output {
             Output::Apply(entry) => {
                 server.apply(&entry, now);
+                self.note_forgotten_keys(server, now);
                 let is_due = self.has_shed_blobs(server) | self.has_gained_blobs(server);
                 return Ok(is_due.then_some(Request::HastenSnapshot));
             }
@@ -57,12 +65,22 @@ impl Bridge {
     }
 
     /// The server's next request.
-    pub fn poll(&self, server: &mut Server, now: Time) -> Option<Request> {
+    pub fn poll(&mut self, server: &mut Server, now: Time) -> Option<Request> {
+        if self.forget_keys_at.take_if(|at| *at <= now).is_some() {
+            return Some(Request::HastenSnapshot);
+        }
         let term = self.term?;
         let proposal = server.poll_proposal(now).map(|entry| Request::Propose(term, entry));
         proposal
             .or_else(|| server.poll_check().then_some(Request::CheckReplicas(term)))
             .or_else(|| Some(Request::HandOver(term, server.poll_successor()?)))
+    }
+
+    fn note_forgotten_keys(&mut self, server: &Server, now: Time) {
+        let left = server.bank().seen_keys_in_blobs();
+        if left < std::mem::replace(&mut self.keys_in_blobs, left) {
+            self.forget_keys_at.get_or_insert(now + KEYS_LINGER);
+        }
     }
 
     /// Whether most of the blobs have gone. Their files stay until the next snapshot, which an idle

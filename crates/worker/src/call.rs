@@ -154,7 +154,7 @@ pub fn should_send_ahead(unsent: usize, sent: usize) -> bool {
     unsent >= (sent / 4).clamp(64 << 10, 512 << 10)
 }
 
-/// A run that has sent something ahead keeps its slot for this long. On a busy worker it takes up to a
+/// A run that flushes or sends something ahead keeps its slot for this long. On a busy worker it takes up to a
 /// second to get one back, which a run that sends hundreds of times cannot afford each time.
 pub const IN_SLOT_PATIENCE: Duration = Duration::from_millis(250);
 

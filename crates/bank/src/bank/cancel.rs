@@ -38,7 +38,7 @@ impl Bank {
         while !budget.is_spent()
             && let Some(account) = self.cancelled.next_to_sweep()
         {
-            let spills = self.queues.iter_mut().filter_map(|it| it.take_spill(account));
+            let spills = self.queues.all_mut().filter_map(|it| it.take_spill(account));
             spills.for_each(|spill| self.deferred.add(spill.into_deferred()));
             while !budget.is_spent() {
                 let Some(task) = self.queues.pop_next_of(account) else { break };

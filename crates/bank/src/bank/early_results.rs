@@ -10,15 +10,19 @@
 use std::collections::BTreeMap;
 
 use allback_credit::{Ledger, Share};
+use allback_protocol::limits::{JOB_ALLOWANCE_BYTES, Limit};
 use allback_protocol::{BankId, TaskId, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use super::deferred::Deferred;
-use super::task_report::TaskReport;
+use super::task_report::{Failure, TaskReport};
+use crate::Rules;
 
 /// What waits here for one job may be this many times its limit on results. More than once, since
 /// runs that will not count may not have been heard of yet, and those must not fail the job.
 const LIMITS_PER_JOB: usize = 4;
+/// The same for all jobs together, and the limit on those.
+const LIMITS_FOR_ALL: usize = 2;
 
 /// Names a run. A task that runs again has a new id, even on the same worker.
 pub(super) type RunId = (WorkerId, TaskId);
@@ -44,11 +48,18 @@ struct OfRun {
 }
 
 impl EarlyResults {
-    /// Keeps a report of `run`, whose job may have `limit` bytes of results.
-    pub fn add(&mut self, run: RunId, mut report: TaskReport, limit: usize, ledger: &mut Ledger) {
-        let of_job = self.by_run.values().filter(|it| it.reports[0].job == report.job);
-        if of_job.map(|it| it.bytes).sum::<usize>() > limit.saturating_mul(LIMITS_PER_JOB) {
+    /// Keeps a report of `run`. Beyond a limit it keeps no results, and fails the job if the run counts.
+    pub fn add(&mut self, run: RunId, mut report: TaskReport, rules: &Rules, ledger: &mut Ledger) {
+        let runs_of_job = self.by_run.values().filter(|it| it.reports[0].job == report.job);
+        let of_job: usize = runs_of_job.map(|it| it.bytes).sum();
+        if of_job > rules.job_results_bytes.saturating_mul(LIMITS_PER_JOB) {
             report.overflow(ledger);
+        } else if of_job + report.results_bytes() > JOB_ALLOWANCE_BYTES
+            && self.bytes() > rules.jobs_bytes.saturating_mul(LIMITS_FOR_ALL)
+        {
+            report.overflow(ledger);
+            let error = format!("the job went {}", Limit::AllJobs);
+            report.failure = Some(Failure { errors: 0, error });
         }
         let of_run = self.by_run.entry(run).or_default();
         of_run.bytes += report.results_bytes();

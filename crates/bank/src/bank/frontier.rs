@@ -98,6 +98,11 @@ impl Bank {
         self.blob_stores().map(Blobs::bytes).sum()
     }
 
+    /// How many seen keys are among those. It falls only when a job ends.
+    pub fn seen_keys_in_blobs(&self) -> u64 {
+        self.goals.seen_keys_in_blobs()
+    }
+
     /// How many tasks wait on disk.
     pub fn spilled_tasks(&self) -> usize {
         self.queues.spills().map(|(_, spill)| spill.len()).sum()

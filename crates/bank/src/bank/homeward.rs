@@ -46,7 +46,7 @@ impl Bank {
         }
         match report.early.take().expect("only such reports are sent ahead") {
             Early::Results(run) => {
-                self.early_results.add(run, report, self.rules.job_results_bytes, &mut self.ledger)
+                self.early_results.add(run, report, &self.rules, &mut self.ledger)
             }
             Early::End { run, counts } => {
                 self.deferred.add(self.early_results.end(run, counts));

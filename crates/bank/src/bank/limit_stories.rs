@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use allback_protocol::commit::{Commit, Contents, Refusal, Reply, Report, Request, WorkerDemand};
+use allback_protocol::commit::{
+    Commit, Contents, Part, Refusal, Reply, Report, Request, WorkerDemand,
+};
 use allback_protocol::credential::Credential;
 use allback_protocol::limits::*;
 use allback_protocol::message::{Lane, Profile};
@@ -11,6 +13,7 @@ use allback_protocol::task::{Counter, Kind, Label, Members, Output, Place, Spawn
 use allback_protocol::{BankId, JobId, TableId, TaskId, WorkerId, codec};
 
 use super::Bank;
+use super::task::Task;
 use super::task_report::TaskReport;
 use crate::Rules;
 use crate::command::Command;
@@ -140,6 +143,52 @@ fn a_sum_that_overflows_only_at_home_fails_its_job_by_name() {
         story.commit(Commit { reports: vec![report], ..Commit::default() });
     }
     assert!(story.finish(0, job, 0).reason().unwrap().contains("`models` overflowed"));
+}
+
+#[test]
+fn the_results_that_many_jobs_send_ahead_have_one_limit() {
+    const LIMIT: usize = 1 << 20;
+    let mut story = Story::new(Rules { jobs_bytes: LIMIT, ..Rules::default() });
+    let jobs = Vec::from_iter((0..8).map(|name| story.submit(name)));
+    for (n, &account) in (0..).zip(&jobs) {
+        let outputs = vec![output(if n < 7 { 900_000 } else { 1000 })];
+        let (parent, children) = (TaskId::delivered(n), Vec::new());
+        let part = Part { parent, account, children, outputs, goes_ahead: true };
+        story.commit(Commit { staged: vec![part], ..Commit::default() });
+    }
+    assert!(story.bank.early_results.bytes() < 3 * LIMIT);
+
+    let mut finish = |n: usize| {
+        let task = vec![TaskId::delivered(n as u64)];
+        story.commit(Commit { finished: task.clone(), confirmed: task, ..Commit::default() });
+        story.bank.jobs.verdict(jobs[n]).unwrap().clone()
+    };
+    assert!(names(finish(6), Limit::AllJobs));
+    assert_eq!([finish(7), finish(0)], [Verdict::Done, Verdict::Done]);
+}
+
+#[test]
+fn a_job_is_dropped_unread_though_its_tasks_on_disk_are_moving_to_another_queue() {
+    let mut story = Story::new(Rules { work_per_entry: 1000, ..Rules::default() });
+    story.apply(Command::SpillAbove(Some(50_000)));
+    let (bank, born) = (&mut story.bank, story.worker);
+    let mut share = bank.ledger.open();
+    for _ in 0..100_000 {
+        let task = Task::first(bank.ledger.split(&mut share), KIND, Vec::new(), &[], born);
+        bank.place_here(Place::Anywhere, task);
+    }
+    while story.bank.is_behind() {
+        story.bank.apply(&[]);
+    }
+
+    // This worker lacks the type, so the tasks cannot stay in the common queue.
+    let (host, disk, inbox) = Default::default();
+    let types = [(Kind(1 << 32), "other")].into_iter().collect();
+    story.apply(Command::Join(Profile { nonce: 2, host, pid: 2, slots: 1, disk, inbox, types }));
+    assert!(story.bank.queues.has_displaced() && story.bank.spilled_tasks() > 90_000);
+    story.bank.handle_cancel(share.account());
+    story.bank.apply(&[]);
+    assert_eq!(story.bank.spilled_tasks(), 0);
 }
 
 #[test]

@@ -143,6 +143,10 @@ impl Goals {
         self.seen_keys.len()
     }
 
+    pub fn seen_keys_in_blobs(&self) -> u64 {
+        self.seen_keys.len_in_runs()
+    }
+
     pub fn blobs(&self) -> &Blobs {
         &self.runs.blobs
     }

@@ -74,6 +74,10 @@ impl<V: Value> Index<V> {
         self.len
     }
 
+    pub fn len_in_runs(&self) -> u64 {
+        self.len - self.recent as u64
+    }
+
     pub fn len_of(&self, job: JobId) -> u64 {
         self.by_job.get(&job).map_or(0, |trie| trie.len)
     }

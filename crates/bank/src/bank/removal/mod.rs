@@ -278,6 +278,7 @@ impl Bank {
                 // The successor has had its own.
                 Item::Cancel(_) | Item::Forget(_) | Item::Epochs(_) => {}
                 Item::Owners(..) | Item::Swamped(..) | Item::ForgetGoals(_) => {}
+                Item::RemovalMessage(it) if matches!(*it, RemovalMessage::Cancelled { .. }) => {}
                 item if self.id == BankId::FIRST => self.handle_item(self.id, lane, item),
                 item => self.channels.with(BankId::FIRST).push(lane, &item),
             }

@@ -8,8 +8,9 @@ use allback_credit::Share;
 use allback_protocol::membership::{Order, Removal};
 use allback_protocol::message::{BankInfo, Lane, Profile};
 use allback_protocol::task::{Kind, Members, Place};
-use allback_protocol::{BankId, WorkerId, codec};
+use allback_protocol::{AccountId, BankId, WorkerId, codec};
 
+use crate::bank::channel::Item;
 use crate::bank::task::Task;
 use crate::command::Command;
 use crate::{Bank, Rules};
@@ -174,4 +175,23 @@ fn a_bank_with_large_state_is_written_off_a_part_at_a_time() {
     let handles = &story.banks[2].identities.live.values().next().unwrap().handles;
     assert!(handles.keys().all(|&table| story.banks[0].catalog.is_orphan(table)));
     assert!(story.banks[0].catalog.len() < 4, "only the lost bank held those");
+}
+
+#[test]
+fn a_cancellation_is_forgotten_though_one_bank_was_written_off_while_another_retired() {
+    let (mut first, [lost, retiring, stayer]) = (Bank::new(BankId::FIRST), [1, 2, 3].map(BankId));
+    for id in (0..4).map(BankId) {
+        first.learn(BankInfo { id, nonce: 1, version: 0, replicas: vec![] });
+    }
+    first.decide(&[retiring], Removal::HandingOver);
+    first.decide(&[lost], Removal::WrittenOff);
+
+    // The list of the lost bank's cancelled scopes is parked for the retiring one, and now goes stale.
+    let scope = AccountId::new(lost, 0);
+    first.cancel(scope);
+    first.decide(&[retiring], Removal::Retired);
+    first.apply(&[]);
+    first.forget(scope);
+    let mut sent = first.channels.in_transit(|_, _| 0);
+    assert!(sent.any(|(to, item)| to == stayer && matches!(item, Item::Forget(it) if it == scope)));
 }

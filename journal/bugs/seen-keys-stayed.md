@@ -1,0 +1,11 @@
+# The files of seen keys outlasted their 30 s
+
+**How it showed.** Beside a job that kept 200 MB of lemmas, a finished job's keys stayed on the disk of an idle bank for good.
+
+**Cause.** Files go with the next snapshot, and one was hastened only when most of all blobs had gone.
+
+**Fix.** One is also taken 10 s after any seen keys in blobs have been forgotten.
+
+**Test.** `the_files_of_seen_keys_go_in_time_though_another_job_has_more`, in `sim/tests/goals.rs`.
+
+**Cost.** At most one more snapshot in 10 s, while such jobs keep ending.
