@@ -37,7 +37,8 @@ Our first idea, "hear from every replica, then take the best log", has only the 
 
 - *Who is "every seat"* when the last change of seating may or may not be committed? The joint one of the two.
 - *The best log may be a learner's*, if a leader sent an entry and died before its own sync. So after 1.5 s a replica
-  without a seat may hold the roll call too. It steps down once the seats are handed out.
+  without a seat may hold the roll call too. It steps down once the seats are handed out. Nobody holds one while
+  [an ordinary election could be won](bugs/majority-without-a-leader.md).
 - *A majority of blank disks* is refused, since it is known to be beyond the rule. A majority of *old* ones cannot be
   seen from inside. Then a replica that has a newer commit, or a worker that has a newer ack, halts the bank.
 - *Creation* writes a first entry, with a random lineage, on one disk. Blank replicas copy it only from a replica that
