@@ -6,7 +6,7 @@
 a mapping, of which Linux allows 65,530. The limit on lemmas counted 1 MiB for each, which allowed twice too many, and a modest job is never failed for it anyway.
 
 **Fix.** Pages and runs are now *parts* of blobs (`bank/parts.rs`). When 64 blobs have less than 4 MiB in use, each new one has the oldest merged. So the 128 GiB take about 32,000 blobs at most, however
-many jobs they belong to. Past that limit a new job that would keep its lemmas is refused, since modest ones could otherwise grow without end. A small page now counts what it takes.
+many jobs they belong to. Past that limit a new job that would keep its lemmas is refused, since modest ones could otherwise grow without end. A small page now counts what it takes. And the largest open page is found without a look at every job, which had made each entry slower as they piled up.
 
 **Tests.** `very_many_small_jobs_keep_their_lemmas_in_few_blobs` in `lemmas.rs`, and one in `parts.rs`. The simulator's pages are all small, so its seeds merge them too.
 

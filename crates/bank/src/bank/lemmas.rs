@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::blobs::Blobs;
 use super::index::Index;
+use super::largest::Largest;
 use super::parts::{PartId, Parts};
 use super::results::Results;
 use super::sizes::MemorySize;
@@ -35,7 +36,7 @@ pub(crate) struct Lemmas {
     index: Index<u64>,
     parts: Parts,
     /// The size of the pages that are in no blob yet.
-    open_bytes: usize,
+    open_bytes: Largest,
     /// What all logs count against their limit.
     disk_bytes: usize,
     lookups: u64,
@@ -102,7 +103,7 @@ impl Lemmas {
         self.index.put(job, key, (log.pages.len() as u64) << 32 | start as u64);
         codec::append(&mut log.open_page, &Lemma { key, results, is_provisional });
         log.disk_bytes += INDEX_BYTES;
-        self.open_bytes += log.open_page.len() - start;
+        self.open_bytes.change(job, start, log.open_page.len());
         self.disk_bytes += INDEX_BYTES;
         // One share of each table is enough.
         let spare = tables.into_iter().flat_map(|share| log.tables.insert(share.account(), share));
@@ -137,13 +138,10 @@ impl Lemmas {
     pub(super) fn tidy(&mut self, rules: &Rules) {
         self.index.tidy(rules.run_keys as usize, &mut self.parts);
         let full = rules.run_keys as usize * INDEX_BYTES;
-        while self.open_bytes >= full
-            && let Some((&job, log)) =
-                self.logs.iter_mut().max_by_key(|(_, log)| log.open_page.len())
-            && (log.open_page.len() >= full || self.open_bytes >= OPEN_PAGES * full)
-        {
+        while let Some(job) = self.open_bytes.over(full, OPEN_PAGES) {
+            let log = self.logs.get_mut(&job).expect("it has an open page");
             let page = std::mem::take(&mut log.open_page);
-            self.open_bytes -= page.len();
+            self.open_bytes.change(job, page.len(), 0);
             self.disk_bytes += page.len();
             log.disk_bytes += page.len();
             log.pages.push((self.parts.add(page), self.index.len_of(job)));
@@ -155,7 +153,7 @@ impl Lemmas {
         let log = self.logs.remove(&job).unwrap_or_default();
         self.index.forget(job, &mut self.parts);
         log.pages.into_iter().for_each(|(page, _)| self.parts.remove(page));
-        self.open_bytes -= log.open_page.len();
+        self.open_bytes.change(job, log.open_page.len(), 0);
         self.disk_bytes -= log.disk_bytes;
         log.tables.into_values()
     }
@@ -193,7 +191,7 @@ impl Lemmas {
     }
 
     pub(super) fn remembered(&self) -> usize {
-        self.logs.len() + self.index.len() as usize + self.open_bytes + self.disk_bytes
+        self.logs.len() + self.index.len() as usize + self.open_bytes.total() + self.disk_bytes
     }
 }
 
@@ -213,7 +211,7 @@ fn lemmas_are_found_and_listed_wherever_they_are_and_leave_nothing_behind() {
         let results = Results::new(payloads(n).into_iter().map(output).collect(), Vec::new());
         lemmas.add(job(n), key(n), (results, n % 5 == 0), &mut ledger);
         lemmas.tidy(&rules);
-        assert!(lemmas.open_bytes < 2 * 50 * INDEX_BYTES);
+        assert!(lemmas.open_bytes.total() < 2 * 50 * INDEX_BYTES);
     }
     for n in 0..COUNT {
         let listed = lemmas.read(job(n), n / 2, |rest| rest.next());

@@ -15,6 +15,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use self::run::{KeyRun, Value};
+use super::largest::Largest;
 use super::parts::{Part, PartId, Parts};
 
 const BITS_PER_LEVEL: u32 = 2;
@@ -30,7 +31,7 @@ pub(super) struct Index<V> {
     by_job: BTreeMap<JobId, Trie<V>>,
     len: u64,
     /// How many are in no run yet.
-    recent: usize,
+    recent: Largest,
     /// How many more keys splits may move. Each new run adds to it.
     to_split: usize,
 }
@@ -64,7 +65,8 @@ impl Index<()> {
         let are_new: Vec<_> = keys.iter().zip(are_in_runs).map(is_new).collect();
         let new = are_new.iter().filter(|&&is_new| is_new).count();
         trie.len += new as u64;
-        (self.len, self.recent) = (self.len + new as u64, self.recent + new);
+        self.len += new as u64;
+        self.recent.change(job, trie.recent.len() - new, trie.recent.len());
         are_new
     }
 }
@@ -75,7 +77,7 @@ impl<V: Value> Index<V> {
     }
 
     pub fn len_in_runs(&self) -> u64 {
-        self.len - self.recent as u64
+        self.len - self.recent.total() as u64
     }
 
     pub fn len_of(&self, job: JobId) -> u64 {
@@ -85,8 +87,10 @@ impl<V: Value> Index<V> {
     /// Adds a key that is not here.
     pub fn put(&mut self, job: JobId, key: GoalKey, value: V) {
         let trie = self.by_job.entry(job).or_default();
+        let before = trie.recent.len();
         trie.recent.insert(key, value);
-        (trie.len, self.len, self.recent) = (trie.len + 1, self.len + 1, self.recent + 1);
+        self.recent.change(job, before, trie.recent.len());
+        (trie.len, self.len) = (trie.len + 1, self.len + 1);
     }
 
     pub fn get(&self, job: JobId, key: GoalKey, parts: &Parts) -> Option<V> {
@@ -102,12 +106,10 @@ impl<V: Value> Index<V> {
     /// Moves recent keys into runs of `run_keys`, or else splits about one node of such runs.
     pub fn tidy(&mut self, run_keys: usize, parts: &mut Parts) {
         let mut moved = 0;
-        while self.recent >= run_keys
-            && let Some(largest) = self.by_job.values_mut().max_by_key(|trie| trie.recent.len())
-            && (largest.recent.len() >= run_keys || self.recent >= RECENT_RUNS * run_keys)
-        {
-            let keys = largest.make_run(parts);
-            (self.recent, moved) = (self.recent - keys, moved + keys);
+        while let Some(job) = self.recent.over(run_keys, RECENT_RUNS) {
+            let keys = self.by_job.get_mut(&job).expect("it has recent keys").make_run(parts);
+            self.recent.change(job, keys, 0);
+            moved += keys;
             self.to_split += LEVELS * keys;
         }
         while self.to_split > if moved < run_keys { 0 } else { 2 * LEVELS * run_keys } {
@@ -123,7 +125,8 @@ impl<V: Value> Index<V> {
 
     pub fn forget(&mut self, job: JobId, parts: &mut Parts) {
         let Some(trie) = self.by_job.remove(&job) else { return };
-        (self.len, self.recent) = (self.len - trie.len, self.recent - trie.recent.len());
+        self.len -= trie.len;
+        self.recent.change(job, trie.recent.len(), 0);
         trie.runs.into_values().flatten().for_each(|run| parts.remove(run));
     }
 }
@@ -237,11 +240,13 @@ mod tests {
                 assert_eq!(seen_keys.insert(job, &keys, &parts), are_new);
                 seen_keys.tidy(run_keys, &mut parts);
             }
-            assert!(seen_keys.len() == plain.len() as u64 && seen_keys.recent < 2 * run_keys);
+            assert!(
+                seen_keys.len() == plain.len() as u64 && seen_keys.recent.total() < 2 * run_keys
+            );
             let runs = seen_keys.by_job.values().flat_map(|trie| trie.runs.values());
             assert!(runs.map(Vec::len).max().unwrap() <= 3 * FAN_OUT, "splits keep up");
             jobs.into_iter().for_each(|job| seen_keys.forget(job, &mut parts));
-            assert_eq!((seen_keys.len(), seen_keys.recent, parts.blobs.bytes()), (0, 0, 0));
+            assert_eq!((seen_keys.len(), seen_keys.recent.total(), parts.blobs.bytes()), (0, 0, 0));
         }
     }
 
@@ -254,7 +259,7 @@ mod tests {
             assert_eq!(seen_keys.insert(job, &[key(n)], &parts), [true]);
             if n % 80 == 0 {
                 seen_keys.tidy(RUN_KEYS, &mut parts);
-                assert!(seen_keys.recent < RECENT_RUNS * RUN_KEYS);
+                assert!(seen_keys.recent.total() < RECENT_RUNS * RUN_KEYS);
             }
         }
         assert!(parts.blobs.all().len() < 4 * 400_000 / RUN_KEYS, "{}", parts.blobs.all().len());
