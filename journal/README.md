@@ -179,3 +179,6 @@ Each says what happened, what found it, and what fixed it.
 - [A cancel read a whole frontier from the disk](bugs/cancel-read-the-frontier.md).
 - [The files of seen keys outlasted their 30 s](bugs/seen-keys-stayed.md).
 - [Flushes, and the results that many jobs sent ahead, could fill a bank's memory](bugs/flushes-and-early-results-unbounded.md).
+- [A table that was cached on disk was not checked when it was paged in](bugs/paged-in-unchecked.md).
+- [On ext4 without a journal, a power loss could take confirmed copies](bugs/no-journal.md).
+- [Jobs hung or failed for want of room that was there](bugs/room-for-tables.md).

@@ -83,6 +83,11 @@ impl Host {
         };
         let (result, idle) =
             run::in_prover(self.take_idle(&program), start, &task, Some(&table), cx);
+        if result.is_err() && program.has_lost_its_disk() {
+            cx.excuse();
+            self.programs.lock().remove(&(cx.worker(), table.id()));
+            return result;
+        }
         *program.used_at.lock() = Instant::now();
         if let Some(process) = idle {
             let mut idle = self.idle.lock();
@@ -173,6 +178,14 @@ impl Host {
                 _ = remove_if_left_over(&entry.path());
             }
         }
+    }
+}
+
+impl Unpacked {
+    /// Whether the disk of its files has failed, for which no task is to blame.
+    fn has_lost_its_disk(&self) -> bool {
+        let error = self.launch.folder.as_ref().and_then(|it| tempfile::tempfile_in(it).err());
+        error.is_some_and(|error| matches!(error.raw_os_error(), Some(libc::EIO | libc::EROFS)))
     }
 }
 

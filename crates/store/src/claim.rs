@@ -69,14 +69,15 @@ pub(crate) async fn get(
             in_line.get_or_insert_with(|| node.cache.line_up(began));
         }
         if shortage.is_hopeless {
-            node.cache.check_sure_fit(in_hand.bytes + len)?;
             return Err(StoreError::NoCache { table, reason: shortage.reason });
         } else if shortage.is_behind && in_line.is_some() {
             return Err(StoreError::TablesFull { table, reason: shortage.reason });
         } else if shortage.is_filling && in_line.is_some() {
             *since = Instant::now();
         } else if since.elapsed() > FULL_WAIT {
-            node.cache.check_sure_fit(in_hand.bytes + len)?;
+            if shortage.is_alone {
+                node.cache.check_sure_fit(in_hand.bytes + len)?;
+            }
             return Err(StoreError::TablesFull { table, reason: shortage.reason });
         }
         sleep((since.elapsed() / 4).clamp(ROOM_RETRY, node.cache.tick())).await;

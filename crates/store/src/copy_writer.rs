@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use allback_protocol::TableId;
 
+use crate::drive::is_disk_full;
 use crate::folder::{Folder, OWN_FILE_BYTES, PartialCopy};
 use crate::manifest::{Chunk, Manifest};
 use crate::node::StoreState;
@@ -52,8 +53,11 @@ impl CopyWriter {
             bytes.resize(len as usize, 0);
             Target::Pack(folder, bytes)
         } else {
-            let partial = Arc::new(drive.write(move || folder.partial(table, len)).await?);
-            Target::File { partial, unsynced: 0 }
+            let partial = drive.write(move || folder.partial(table, len)).await;
+            if partial.as_ref().is_err_and(is_disk_full) {
+                node.cache.make_way_for_saves().await;
+            }
+            Target::File { partial: Arc::new(partial?), unsynced: 0 }
         };
         Ok(CopyWriter { table, manifest: of.clone(), target })
     }

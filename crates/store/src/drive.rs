@@ -207,6 +207,11 @@ pub(crate) fn check_room(file: &File, bytes: u64) -> io::Result<()> {
     Ok(())
 }
 
+/// Whether it is the disk that has no room, and not a budget.
+pub(crate) fn is_disk_full(error: &io::Error) -> bool {
+    error.kind() == ErrorKind::StorageFull
+}
+
 pub(crate) fn hung() -> io::Error {
     io::Error::new(ErrorKind::TimedOut, "its disk does not answer")
 }

@@ -281,7 +281,7 @@ impl Folder {
         let replaced = packed.or(self.saved.lock().get(&table).copied()).unwrap_or(0);
         let room = Reservation { folder: self, size };
         if room.folder.saved_bytes() + partials > room.folder.budget.saturating_add(replaced) {
-            return Err(io::Error::new(ErrorKind::StorageFull, "its disk budget is used up"));
+            return Err(io::Error::new(ErrorKind::QuotaExceeded, "its disk budget is used up"));
         }
         Ok(room)
     }
@@ -325,9 +325,10 @@ impl Folder {
             let entry = entry?;
             let name = entry.file_name().to_string_lossy().into_owned();
             if let Some(table) = TableId::parse(&name) {
-                saved.insert(table, entry.metadata()?.len());
+                // One that cannot be read is set aside later, and must not keep the others from being served.
+                saved.insert(table, entry.metadata().map_or(0, |file| file.len()));
             } else if name.contains(".draft-") {
-                fs::remove_file(entry.path())?;
+                _ = fs::remove_file(entry.path());
             }
         }
         let cluster = find_marker(root, "cluster-")?.map(ClusterId);

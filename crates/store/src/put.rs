@@ -124,20 +124,22 @@ impl Put {
                     matches!(why.trouble(), Trouble::Full | Trouble::Failing)
                 };
                 if let Some(full) = self.failures.iter().find(is_full)
-                    && began.elapsed() > FULL_WAIT
                     && self.hopeful_domains() < self.copies
                 {
-                    return Err(StoreError::TablesFull {
-                        table: self.table,
-                        reason: explain(full),
-                    });
+                    if began.elapsed() > FULL_WAIT {
+                        let (table, reason) = (self.table, explain(full));
+                        return Err(StoreError::TablesFull { table, reason });
+                    }
+                    // Puts that each kept some copies while they waited could wait for each other for ever.
+                    self.running.drain(..).for_each(|attempt| attempt.task.abort());
                 }
                 if patience.wears_thin() {
                     self.warn();
                 }
                 self.suspects.clear();
                 self.failures.clear();
-                next_question = Instant::now() + RETRY;
+                // At random, so that puts which have got in each other's way do not again.
+                next_question = Instant::now() + RETRY.mul_f32(0.5 + fastrand::f32());
             }
             if let Some(left) = self.unsaved_bytes().filter(|&left| left < self.bytes.len()) {
                 report(left);

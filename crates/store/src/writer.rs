@@ -36,6 +36,8 @@ struct Spooled {
     file: File,
     drive: Drive,
     len: u64,
+    /// Half of the largest disk that it might have waited on, had all been well.
+    max_len: u64,
     hashes: Vec<[u8; 32]>,
 }
 
@@ -107,7 +109,7 @@ impl From<TableWriter> for TableBytes {
         }
         writer.spool_batch();
         TableBytes(match writer.wait().expect("a batch was just started") {
-            Ok(Spooled { file, drive, len, hashes }) => {
+            Ok(Spooled { file, drive, len, hashes, .. }) => {
                 let manifest = Manifest::try_from((len, hashes)).expect("each chunk was hashed");
                 Place::Spool(Arc::new(Spool { file, drive, manifest: Arc::new(manifest) }))
             }
@@ -119,7 +121,20 @@ impl From<TableWriter> for TableBytes {
 impl Spooled {
     async fn create(folders: Vec<(PathBuf, Drive)>) -> io::Result<Spooled> {
         let mut outcome = Err(ErrorKind::NotFound.into());
-        for (folder, drive) in folders.into_iter().filter(|(_, drive)| drive.check().is_ok()) {
+        let mut max_len = 0;
+        for (folder, drive) in folders {
+            let path = folder.clone();
+            let measure = async {
+                drive.check()?;
+                drive.read(move || Ok(rustix::fs::statvfs(&path)?)).await
+            };
+            let space = measure.await;
+            max_len =
+                max_len.max(space.as_ref().map_or(u64::MAX, |it| it.f_blocks * it.f_frsize / 2));
+            if let Err(error) = space {
+                outcome = Err(error);
+                continue;
+            }
             let create = || {
                 let file = tempfile::tempfile_in(folder)?;
                 check_room(&file, BATCH_BYTES as u64).map(|()| file)
@@ -129,6 +144,7 @@ impl Spooled {
                 file,
                 drive,
                 len: 0,
+                max_len,
                 hashes: Vec::new(),
             });
             if outcome.is_ok() {
@@ -153,8 +169,7 @@ impl Spooled {
     /// Refuses a table that takes over half the disk. No free would make room for the rest of it and
     /// its copy, so trying again would go on for ever.
     fn check_size(&self) -> io::Result<()> {
-        let space = rustix::fs::fstatvfs(&self.file)?;
-        if self.len > space.f_blocks * space.f_frsize / 2 {
+        if self.len > self.max_len {
             let why = "a written table may take at most half of the disk that it waits on";
             return Err(io::Error::new(ErrorKind::FileTooLarge, why));
         }

@@ -6,8 +6,8 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -20,6 +20,7 @@ use tokio::time::timeout;
 
 use super::files::{self, Aside, Backing, OnDisk};
 use super::machine::Room;
+use super::witness::Sight;
 use crate::blocking::blocking;
 use crate::manifest::{CHUNK_BYTES, Manifest};
 
@@ -84,6 +85,8 @@ struct FillProgress {
 struct Whole {
     digest: Digest,
     was_leased: bool,
+    /// Whether its disk has been found to change or withhold it.
+    is_spoilt: AtomicBool,
 }
 
 /// A disk that takes longer than this over one chunk is taken to hang.
@@ -115,10 +118,20 @@ impl Cached {
         whole.is_some_and(|(disk, whole)| whole.was_leased && !disk.has_lease())
     }
 
-    /// Whether somebody has succeeded.
+    /// Whether somebody has succeeded, or its disk is known to have failed it.
     pub fn is_damaged(&self) -> bool {
         let whole = self.on_disk().zip(self.whole.get());
-        whole.is_some_and(|(disk, whole)| !disk.has_lease() && disk.check(whole.digest).is_err())
+        whole.is_some_and(|(disk, whole)| {
+            whole.is_spoilt.load(Relaxed) || !disk.has_lease() && disk.check(whole.digest).is_err()
+        })
+    }
+
+    /// Whether a reader may have `seen` other bytes than the table's. This may read the disk.
+    pub fn has_misled(&self, seen: Sight) -> bool {
+        if let Some((disk, whole)) = self.on_disk().zip(self.whole.get()) {
+            disk.vouch(self.table, whole.digest, seen, &whole.is_spoilt);
+        }
+        self.is_damaged()
     }
 
     pub async fn filled(&self) -> Result<(), Setback> {
@@ -166,7 +179,7 @@ impl Cached {
 
     fn declare_whole(&self, digest: Digest) {
         let was_leased = self.on_disk().is_some_and(OnDisk::has_lease);
-        self.whole.get_or_init(|| Whole { digest, was_leased });
+        self.whole.get_or_init(|| Whole { digest, was_leased, is_spoilt: false.into() });
     }
 
     async fn wait(&self, mut reached: impl FnMut(&FillProgress) -> bool) -> Result<(), Setback> {

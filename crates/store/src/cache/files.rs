@@ -14,14 +14,19 @@ use std::ops::Deref;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 
 use allback_protocol::TableId;
 use allback_protocol::tables::Digest;
 use memmap2::{MmapMut, MmapOptions, MmapRaw};
+use parking_lot::Mutex;
 
 use super::bus_error::Explained;
 use super::machine::{Offer, Tier};
+use super::witness::{Sight, Witness};
 use crate::manifest::{CHUNK_BYTES, Manifest};
 
 pub(super) enum Backing {
@@ -31,7 +36,7 @@ pub(super) enum Backing {
     Disk(OnDisk),
 }
 
-pub(super) struct OnDisk(Aside<(Explained, MmapRaw, File)>);
+pub(super) struct OnDisk(Aside<(Explained, MmapRaw, File, Mutex<Witness>)>);
 
 /// Is dropped on a thread of its own, since letting go of a file takes as long as its disk likes.
 pub(super) struct Aside<T: Send + 'static> {
@@ -50,11 +55,12 @@ pub(super) fn own_path(file: &File) -> PathBuf {
     descriptor_path(std::process::id(), file.as_raw_fd())
 }
 
-/// Raises this process's limit on open files as far as it may go, since each mapped table is one.
-pub(super) fn allow_many() {
+/// Raises this process's limit on open files as far as it may go, since each mapped table is one, and gives it.
+pub(super) fn allow_many() -> u64 {
     use rustix::process::{Resource::Nofile, Rlimit, getrlimit, setrlimit};
     let maximum = getrlimit(Nofile).maximum;
     let _ = setrlimit(Nofile, Rlimit { current: maximum, maximum });
+    getrlimit(Nofile).current.unwrap_or(u64::MAX)
 }
 
 impl Backing {
@@ -111,7 +117,8 @@ impl Backing {
 impl OnDisk {
     fn map(file: File) -> io::Result<OnDisk> {
         let memory = MmapOptions::new().map_raw_read_only(&file)?;
-        Ok(OnDisk(Aside::new((Explained::new(&memory), memory, file))))
+        let witness = Mutex::new(Witness::new(&file)?);
+        Ok(OnDisk(Aside::new((Explained::new(&memory), memory, file, witness))))
     }
 
     fn file(&self) -> &File {
@@ -126,7 +133,7 @@ impl OnDisk {
     }
 
     /// Guards a file whose writer has been closed, and checks that it holds what was written.
-    pub fn guard(&self, manifest: &Manifest, digest: Digest) -> io::Result<()> {
+    pub fn guard(&self, manifest: &Arc<Manifest>, digest: Digest) -> io::Result<()> {
         // The writer takes a moment to close, above all while a child process is being started.
         let is_held_up = || {
             let is_held_up = os::take_lease(self.file()).is_err();
@@ -137,8 +144,29 @@ impl OnDisk {
             return Err(damaged());
         }
         stamp(self.file(), digest)?;
-        (0..manifest.chunks()).try_for_each(|index| self.read(manifest, index).map(drop))?;
+        self.0.3.lock().check_new(self.file(), manifest)?;
         self.check(digest)
+    }
+
+    /// Notes that it `is_spoilt` if the disk has changed what a reader has `seen`, or lets nobody open it.
+    pub fn vouch(&self, table: TableId, digest: Digest, seen: Sight, is_spoilt: &AtomicBool) {
+        // Held until the verdict is in, since a chunk looks checked as soon as its check begins.
+        let mut witness = self.0.3.lock();
+        // A reader in another process opens it anew, and its failure must not be charged to its task.
+        let opened = match seen {
+            Sight::Mapped(_) => os::reader(self.file()).err(),
+            Sight::Bytes(_) => None,
+        };
+        let failure = opened.filter(|error| error.raw_os_error() == Some(libc::EIO));
+        if !is_spoilt.load(Relaxed)
+            && let Some(error) =
+                failure.or_else(|| witness.check(self.file(), (table, digest), seen).err())
+        {
+            tracing::warn!("dropping the copy of table {table} that is cached on disk: {error}");
+            is_spoilt.store(true, Relaxed);
+            // Without its stamp, no other worker adopts it.
+            _ = self.file().set_modified(SystemTime::now());
+        }
     }
 
     /// Fails if anyone has written to it since it was stamped.
@@ -219,8 +247,17 @@ fn stamp_of(digest: Digest) -> SystemTime {
 }
 
 fn check_stamp(file: &fs::Metadata, len: u64, digest: Digest) -> io::Result<()> {
-    let is_sound = file.is_file() && file.len() == len && file.modified()? == stamp_of(digest);
+    let is_sound = file.is_file() && file.len() == len && is_stamp(file.modified()?, digest);
     is_sound.then_some(()).ok_or_else(damaged)
+}
+
+/// A file system cuts a time down to what it can keep, which may be only every other second.
+fn is_stamp(time: SystemTime, digest: Digest) -> bool {
+    let nanos =
+        |time: SystemTime| time.duration_since(SystemTime::UNIX_EPOCH).map(|it| it.as_nanos());
+    let (Ok(time), Ok(stamp)) = (nanos(time), nanos(stamp_of(digest))) else { return false };
+    let mut steps = (0..=9).map(|digits| 10_u128.pow(digits)).chain([2_000_000_000]);
+    steps.any(|step| time == stamp - stamp % step)
 }
 
 fn damaged() -> io::Error {
@@ -298,5 +335,17 @@ mod os {
 
     pub fn has_lease(_: &File) -> bool {
         false
+    }
+}
+
+#[test]
+fn a_stamp_is_known_on_a_file_system_that_keeps_whole_seconds() {
+    let digest = Manifest::of(&[7]).digest(TableId::new(allback_protocol::BankId::FIRST, 0));
+    let seconds = stamp_of(digest).duration_since(SystemTime::UNIX_EPOCH).unwrap().as_secs();
+    let file = tempfile::tempfile().unwrap();
+    file.set_len(1).unwrap();
+    for (seconds, is_sound) in [(seconds, true), (seconds + 1, false), (seconds - 2, false)] {
+        file.set_modified(SystemTime::UNIX_EPOCH + Duration::from_secs(seconds)).unwrap();
+        assert_eq!(check_stamp(&file.metadata().unwrap(), 1, digest).is_ok(), is_sound);
     }
 }

@@ -209,7 +209,14 @@ impl Machine {
         self.files(tier, Uptime::ZERO).values().map(|file| file.len).sum()
     }
 
-    /// A member's part of those bytes: each file is divided among its holders.
+    /// The bytes that no eviction would give back: of the files that are not idle, and of puts.
+    pub fn in_use(&self, now: Uptime) -> u64 {
+        let files = [Tier::Memory, Tier::Disk].map(|tier| self.files(tier, now).into_values());
+        let files = files.into_iter().flatten().filter(|file| file.idle_since.is_none());
+        files.map(|file| file.len).chain(self.members.iter().map(|it| it.putting_bytes)).sum()
+    }
+
+    /// A member's part of the bytes in a tier: each file is divided among its holders.
     pub fn share(&self, of: Badge, tier: Tier) -> u64 {
         let files = self.files(tier, Uptime::ZERO);
         let own = self.holdings().filter(|(member, _)| member.badge == of);

@@ -11,7 +11,7 @@
 //!  reader          what a task has mapped
 //!  copy  parts     one copy, and filling it; what partial reads have fetched
 //!  index  machine  what the other workers hold, and where there is room
-//!  files           what is behind a copy, and how it is kept from harm
+//!  files  witness  what is behind a copy, and how it is kept from harm
 //! ```
 
 mod bus_error;
@@ -21,6 +21,7 @@ mod index;
 mod machine;
 mod parts;
 mod reader;
+mod witness;
 
 use std::io::{self, ErrorKind};
 use std::num::NonZero;
@@ -52,6 +53,7 @@ pub(crate) use self::parts::Part;
 use self::parts::Parts;
 pub(crate) use self::reader::InHand;
 pub use self::reader::{Mapped, Reader};
+pub(crate) use self::witness::Sight;
 use crate::blocking::blocking;
 use crate::manifest::{CHUNK_BYTES, Manifest};
 use crate::{Options, Role, StoreError};
@@ -62,6 +64,8 @@ pub(crate) struct Cache {
     /// Each call that is making a file there has a clone.
     making: Arc<()>,
     as_files: bool,
+    /// How many small copies it keeps, unless they are in use.
+    max_small_copies: usize,
     /// What tells this cache from others of the same cluster. A client shares with nobody.
     name: Option<String>,
     /// Set once the node knows its cluster, before which it reads nothing.
@@ -145,6 +149,8 @@ pub(crate) struct Shortage {
     pub is_filling: bool,
     /// Whether the disk is at fault, so that waiting for other readers would not help.
     pub is_hopeless: bool,
+    /// Whether nothing takes up room but what the reader itself holds, so that no other try would do better.
+    pub is_alone: bool,
     /// Whether it should be over in a moment.
     pub is_passing: bool,
 }
@@ -154,7 +160,7 @@ pub(crate) struct Waiter(#[allow(dead_code, reason = "it counts until it is drop
 
 /// The longest that a copy is not shared.
 const SMALL_BYTES: u64 = CHUNK_BYTES as u64;
-/// Each copy is a mapping, and Linux allows a process 65,530 by default.
+/// Each copy is a mapping, and Linux allows a process 65,530 by default, counting neighbours as one.
 const MAX_SMALL_COPIES: usize = 16_384;
 /// Each shared copy takes a file descriptor, and a line in the index.
 const MAX_SHARED_COPIES: usize = 512;
@@ -177,7 +183,8 @@ impl Cache {
         {
             return Err(StoreError::Folder { path: overflow.0, cause });
         }
-        files::allow_many();
+        let descriptors = files::allow_many();
+        let max_files = if options.as_files { descriptors as usize / 4 } else { usize::MAX };
         let disk = overflow.capacity().min(options.cache_disk_budget.unwrap_or(u64::MAX));
         let copies = || LruCache::unbounded_with_hasher(FxBuildHasher);
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get) as u64;
@@ -200,6 +207,7 @@ impl Cache {
             overflow,
             making: Arc::default(),
             as_files: options.as_files,
+            max_small_copies: MAX_SMALL_COPIES.min(max_files),
             name: (role == Role::Disk).then(|| options.cache_name.clone().unwrap_or_default()),
             index: OnceLock::new(),
             own: Mutex::new(own),
@@ -322,9 +330,17 @@ impl Cache {
         let limit = self.budget.small() / own.seen.members.max(1);
         loop {
             let has_bytes = self.small_bytes.load(Relaxed) + len <= limit;
-            if has_bytes && own.small.len() < MAX_SMALL_COPIES || len > limit {
+            if has_bytes && own.small.len() < self.max_small_copies || len > limit {
                 return has_bytes;
-            } else if has_bytes || !own.parts.evict() {
+            } else if has_bytes {
+                // To share one more instead would take a descriptor too, besides a line in the index.
+                let Some((&oldest, (copy, _))) = own.small.peek_lru() else { return true };
+                if !is_idle(copy) {
+                    own.small.promote(&oldest);
+                    return true;
+                }
+                own.small.pop(&oldest);
+            } else if !own.parts.evict() {
                 let idle = own.small.iter().rev().find(|(_, (copy, _))| is_idle(copy));
                 let Some((&idle, _)) = idle else { return false };
                 own.small.pop(&idle);
@@ -461,6 +477,7 @@ impl Cache {
                         is_behind,
                         is_filling,
                         is_hopeless,
+                        is_alone: trouble.is_none() && machine.in_use(now) <= in_hand.bytes,
                         is_passing: false,
                     }))
                 }
@@ -602,6 +619,11 @@ impl Cache {
                 written = state;
             }
         }
+    }
+
+    /// Has idle copies on disk make way for a saved one that has found no room.
+    pub async fn make_way_for_saves(&self) {
+        self.update(|machine| machine.make_way_on_disk(0, uptime())).await;
     }
 
     /// Has copies on disk make way when that disk is filling up.
@@ -772,6 +794,7 @@ impl Claim {
             is_behind: false,
             is_filling: false,
             is_hopeless: false,
+            is_alone: false,
             is_passing: true,
         })
     }
@@ -796,4 +819,16 @@ fn take(
     let tables: Vec<_> =
         all.filter_map(|(&table, (copy, used_at))| goes(copy, used_at).then_some(table)).collect();
     tables.iter().filter_map(|table| copies.pop(table)).map(|(copy, _)| copy).collect()
+}
+
+#[test]
+fn small_copies_are_bounded_while_idle_and_stay_private_while_in_use() {
+    let mut cache = Cache::new(&Options::default(), Role::Client).unwrap();
+    cache.max_small_copies = 4;
+    let claim =
+        |serial| cache.claim_small(TableId::new(allback_protocol::BankId::FIRST, serial), 1);
+    let held = Vec::from_iter((0..10).map(|serial| claim(serial).expect("it needs no file")));
+    drop((held, claim(10)));
+    drop(claim(11));
+    assert_eq!(cache.tables().len(), 4);
 }

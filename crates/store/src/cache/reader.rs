@@ -14,6 +14,7 @@ use rustc_hash::FxHashMap;
 use super::copy::Cached;
 use super::index::uptime;
 use super::machine::Uptime;
+use super::witness::Sight;
 
 /// A table's bytes, read-only and page-aligned, shared by every reader on this machine.
 ///
@@ -44,7 +45,8 @@ pub(crate) struct InHand {
 
 struct Hold {
     copy: Arc<Cached>,
-    saw_damage: Option<Arc<AtomicBool>>,
+    /// For a copy on disk: its reader's flag, and since when it has been mapped.
+    watch: Option<(Arc<AtomicBool>, Uptime)>,
 }
 
 impl Mapped {
@@ -82,7 +84,7 @@ impl Reader {
     pub fn saw_damage(&self) -> bool {
         self.saw_damage.as_ref().is_some_and(|saw_damage| {
             let mut holds = self.holds.iter().filter_map(Weak::upgrade);
-            holds.any(|hold| hold.copy.is_damaged()) || saw_damage.load(Relaxed)
+            holds.any(|hold| hold.has_misled()) || saw_damage.load(Relaxed)
         })
     }
 
@@ -107,9 +109,10 @@ impl Reader {
     }
 
     pub(crate) fn hold(&mut self, copy: Arc<Cached>) -> Mapped {
-        let saw_damage = copy.is_on_disk().then(|| self.saw_damage.get_or_insert_default().clone());
+        let watch =
+            copy.is_on_disk().then(|| (self.saw_damage.get_or_insert_default().clone(), uptime()));
         self.note(Access { table: copy.table, len: copy.len(), is_mapped: true });
-        let hold = Arc::new(Hold { copy, saw_damage });
+        let hold = Arc::new(Hold { copy, watch });
         if self.holds.len() == self.holds.capacity() {
             self.holds.retain(|hold| hold.strong_count() > 0);
             self.holds.reserve(self.holds.len());
@@ -126,9 +129,17 @@ impl Reader {
     }
 }
 
+impl Hold {
+    fn has_misled(&self) -> bool {
+        self.watch
+            .as_ref()
+            .is_some_and(|(_, since)| self.copy.has_misled(Sight::Mapped(uptime() - *since)))
+    }
+}
+
 impl Drop for Hold {
     fn drop(&mut self) {
-        if let Some(saw_damage) = self.saw_damage.as_ref().filter(|_| self.copy.is_damaged()) {
+        if let Some((saw_damage, _)) = self.watch.as_ref().filter(|_| self.has_misled()) {
             saw_damage.store(true, Relaxed);
         }
     }

@@ -261,3 +261,34 @@ async fn a_partial_read_may_be_larger_than_the_memory_budget() {
         assert!(bytes.await.unwrap() == tables[0].bytes[1..]);
     }
 }
+
+#[tokio::test]
+async fn a_reader_that_fits_alone_is_not_refused_for_good_beside_another() {
+    let cluster = Cluster::new();
+    let (_keepers, tables) = library(&cluster, &[4 * MB; 5]).await;
+    let nodes = machine(&cluster, 1, 10, 10).await;
+    let map_all = async |tables: &[Table]| {
+        let (mut reader, mut held) = (Reader::default(), Vec::new());
+        for table in tables {
+            held.push(nodes[0].store.map_for(&mut reader, table.id, 4 * MB as u64).await?);
+        }
+        Ok::<_, StoreError>(held)
+    };
+    let others = map_all(&tables[3..]).await.unwrap();
+    assert!(matches!(map_all(&tables[..3]).await, Err(StoreError::TablesFull { .. })));
+    drop(others);
+    map_all(&tables[..3]).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_put_that_has_been_saved_leaves_its_task_room_to_map() {
+    let cluster = Cluster::new();
+    let (_keepers, tables) = library(&cluster, &[5 * MB]).await;
+    let nodes = machine(&cluster, 1, 10, 0).await;
+    let pending = Table::new(cluster.open(), 5 * MB);
+    let _saving = nodes[0].store.start_save(pending.id, pending.bytes.clone().into());
+    // Home runs on this thread, so nothing has been saved yet.
+    assert_eq!(nodes[0].store.usage().memory_bytes, 5 * MB as u64);
+    within(30, "the save", || nodes[0].store.usage().memory_bytes == 0).await;
+    tables[0].read(&nodes[0]).await;
+}

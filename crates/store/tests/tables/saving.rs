@@ -179,3 +179,17 @@ async fn a_table_with_no_room_in_memory_waits_in_a_file_and_is_saved_from_there(
     putter.store.save(large.id, unsaved.bytes().clone()).await.unwrap();
     assert_eq!(cluster.sound_copies(&large), 3);
 }
+
+#[tokio::test]
+async fn a_put_that_waits_for_room_keeps_none_meanwhile() {
+    let cluster = Cluster::new();
+    let (nodes, client) = (cluster.workers(2).await, cluster.client().await);
+    let _full = cluster.start(Options { disk_budget: Some(0), ..cluster.options("full") }).await;
+    for node in &nodes {
+        cap(&cluster, node, 4.0 * MB as f64, f64::INFINITY).await;
+    }
+    let table = Table::new(cluster.open(), 6 * MB);
+    let refused = client.store.save(table.id, table.bytes.clone()).await;
+    assert!(matches!(refused, Err(StoreError::TablesFull { .. })), "{refused:?}");
+    within(30, "its copies go", || cluster.files(table.id).is_empty()).await;
+}

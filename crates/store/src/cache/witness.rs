@@ -1,0 +1,200 @@
+//! Notices that a disk has given back other bytes than a cached copy had.
+//!
+//! The kernel may drop any page of a copy on disk and read it in again, and nobody is told. So each chunk is
+//! mapped a second time when it is checked, in a **witness** that no reader touches. The kernel takes a page
+//! that it drops out of every mapping, and puts it back only in the one that asks for it. A chunk of which
+//! the witness has every page is thus still the very memory that was checked, and any other is checked anew.
+
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use allback_protocol::TableId;
+use allback_protocol::tables::Digest;
+use memmap2::{MmapOptions, MmapRaw};
+
+use crate::manifest::{CHUNK_BYTES, Manifest};
+
+pub(super) struct Witness {
+    memory: MmapRaw,
+    /// One who has adopted a copy works it out from the file.
+    manifest: Option<Arc<Manifest>>,
+}
+
+/// What a reader may have seen of a copy.
+#[derive(Clone)]
+pub(crate) enum Sight {
+    /// These bytes, just now.
+    Bytes(Range<usize>),
+    /// Any, during so long.
+    Mapped(Duration),
+}
+
+/// In bytes a second. To check what has left memory takes a read of the disk, so it is done only for a
+/// reader that has had the time to read it all at this rate. Otherwise each short task on a table that is
+/// larger than memory would read the whole table.
+const FASTEST_DISK: f64 = 2e9;
+
+static PAGE_MAP: LazyLock<Option<File>> = LazyLock::new(|| File::open("/proc/self/pagemap").ok());
+
+impl Witness {
+    pub fn new(file: &File) -> io::Result<Witness> {
+        Ok(Witness { memory: MmapOptions::new().map_raw_read_only(file)?, manifest: None })
+    }
+
+    /// Checks all of a `file` that has just been filled.
+    pub fn check_new(&mut self, file: &File, manifest: &Arc<Manifest>) -> io::Result<()> {
+        self.manifest = Some(manifest.clone());
+        (0..manifest.chunks()).try_for_each(|index| self.check_chunk(file, manifest, index))
+    }
+
+    /// Fails if what a reader has `seen` may not have been the bytes of `table`.
+    pub fn check(
+        &mut self,
+        file: &File,
+        (table, digest): (TableId, Digest),
+        seen: Sight,
+    ) -> io::Result<()> {
+        let Some(manifest) = self.manifest.clone() else {
+            let hashes =
+                self.chunks().map(|index| Ok(*blake3::hash(&self.read(file, index)?).as_bytes()));
+            let manifest = Manifest::try_from((digest.len, hashes.collect::<io::Result<_>>()?));
+            self.manifest = manifest.ok().filter(|it| it.digest(table) == digest).map(Arc::new);
+            return self.manifest.as_ref().map(drop).ok_or_else(changed);
+        };
+        // A fault maps the neighbours of its page too, as far as the largest page reaches.
+        let reach = (2 << 20) / CHUNK_BYTES;
+        let (wanted, nearby) = match &seen {
+            Sight::Bytes(bytes) => {
+                let (first, end) = (bytes.start / CHUNK_BYTES, bytes.end.div_ceil(CHUNK_BYTES));
+                (first..end, first.saturating_sub(reach)..self.chunks().end.min(end + reach))
+            }
+            Sight::Mapped(_) => (self.chunks(), self.chunks()),
+        };
+        let dropped = self.dropped(nearby.clone());
+        let is_thorough = match seen {
+            Sight::Bytes(_) => true,
+            Sight::Mapped(time) => {
+                (dropped.len() * CHUNK_BYTES) as f64 <= time.as_secs_f64() * FASTEST_DISK
+            }
+        };
+        let (due, left): (Vec<_>, Vec<_>) = (dropped.into_iter())
+            .partition(|&it| wanted.contains(&it) && (is_thorough || self.is_in_memory(it)));
+        due.iter().try_for_each(|&index| self.check_chunk(file, &manifest, index))?;
+        if due.is_empty() {
+            return Ok(());
+        }
+        let still = self.dropped(nearby);
+        let mut swept_in = left.into_iter().filter(|index| still.binary_search(index).is_err());
+        swept_in.try_for_each(|index| compare(&manifest, index, &self.bytes(file, index)?))
+    }
+
+    fn check_chunk(&self, file: &File, manifest: &Manifest, index: usize) -> io::Result<()> {
+        compare(manifest, index, &self.read(file, index)?)
+    }
+
+    /// Maps a chunk, and reads it after that, so that a page which is dropped in between counts as dropped.
+    fn read(&self, file: &File, index: usize) -> io::Result<Vec<u8>> {
+        #[cfg(target_os = "linux")]
+        {
+            let range = self.range(index);
+            _ = self.memory.advise_range(memmap2::Advice::PopulateRead, range.start, range.len());
+        }
+        self.bytes(file, index)
+    }
+
+    /// Not through the mapping, where an error of the disk would end the process.
+    fn bytes(&self, file: &File, index: usize) -> io::Result<Vec<u8>> {
+        let mut chunk = vec![0; self.range(index).len()];
+        file.read_exact_at(&mut chunk, self.range(index).start as u64).map(|()| chunk)
+    }
+
+    /// Those of `chunks` of which it lacks a page. A system that does not tell has none.
+    fn dropped(&self, chunks: Range<usize>) -> Vec<usize> {
+        const PRESENT: u64 = 1 << 63;
+        const CHUNKS_PER_LOOK: usize = 256;
+        let (page, mut dropped) = (rustix::param::page_size(), Vec::new());
+        let Some(map) = PAGE_MAP.as_ref().filter(|_| *CAN_MAP_AHEAD) else { return dropped };
+        for first in chunks.clone().step_by(CHUNKS_PER_LOOK) {
+            let last = chunks.end.min(first + CHUNKS_PER_LOOK) - 1;
+            let (start, end) = (self.range(first).start, self.range(last).end);
+            let mut entries = vec![0; (end - start).div_ceil(page) * 8];
+            let at = (self.memory.as_ptr().addr() + start) / page * 8;
+            // If that fails, they all count as dropped.
+            _ = map.read_exact_at(&mut entries, at as u64);
+            let lacks =
+                |pages: &[[u8; 8]]| pages.iter().any(|it| u64::from_ne_bytes(*it) & PRESENT == 0);
+            let each = (first..).zip(entries.as_chunks().0.chunks(CHUNK_BYTES / page));
+            dropped.extend(each.filter(|(_, pages)| lacks(pages)).map(|(index, _)| index));
+        }
+        dropped
+    }
+
+    /// Whether the kernel has any page of a chunk.
+    fn is_in_memory(&self, index: usize) -> bool {
+        let range = self.range(index);
+        let mut pages = vec![0_u8; range.len().div_ceil(rustix::param::page_size())];
+        // SAFETY: the range is inside the mapping, and there is a byte for each of its pages.
+        let has_failed = unsafe {
+            let start = self.memory.as_mut_ptr().add(range.start);
+            libc::mincore(start.cast(), range.len(), pages.as_mut_ptr().cast()) != 0
+        };
+        has_failed || pages.iter().any(|page| page & 1 != 0)
+    }
+
+    fn chunks(&self) -> Range<usize> {
+        0..self.memory.len().div_ceil(CHUNK_BYTES)
+    }
+
+    fn range(&self, index: usize) -> Range<usize> {
+        index * CHUNK_BYTES..self.memory.len().min((index + 1) * CHUNK_BYTES)
+    }
+}
+
+/// Before Linux 5.14 a witness gets no pages, so every chunk would be checked for every reader.
+static CAN_MAP_AHEAD: LazyLock<bool> = LazyLock::new(|| {
+    #[cfg(target_os = "linux")]
+    return memmap2::MmapMut::map_anon(1)
+        .is_ok_and(|it| it.advise(memmap2::Advice::PopulateRead).is_ok());
+    #[cfg(not(target_os = "linux"))]
+    false
+});
+
+fn compare(manifest: &Manifest, index: usize, chunk: &[u8]) -> io::Result<()> {
+    manifest.matches(index, chunk).then_some(()).ok_or_else(changed)
+}
+
+fn changed() -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, "a cached file has other bytes than were written to it")
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_page_that_comes_back_changed_is_noticed_by_whoever_may_have_seen_it() {
+    let (table, bytes) =
+        (TableId::new(allback_protocol::BankId::FIRST, 0), vec![7; 40 * CHUNK_BYTES + 5]);
+    let manifest = Arc::new(Manifest::of(&bytes));
+    let (of, at) = ((table, manifest.digest(table)), 20 * CHUNK_BYTES);
+    for (seen, is_noticed) in [
+        (Sight::Bytes(0..1), false),
+        (Sight::Bytes(at..at + 1), true),
+        (Sight::Mapped(Duration::ZERO), true),
+    ] {
+        let file = tempfile::tempfile().unwrap();
+        file.write_all_at(&bytes, 0).unwrap();
+        let (mut filler, mut adopter) =
+            (Witness::new(&file).unwrap(), Witness::new(&file).unwrap());
+        filler.check_new(&file, &manifest).unwrap();
+        filler.check(&file, of, seen.clone()).unwrap();
+        // As the kernel does when it drops a page.
+        let dont_need = memmap2::UncheckedAdvice::DontNeed;
+        // SAFETY: nothing refers to the witness's bytes.
+        unsafe { filler.memory.unchecked_advise_range(dont_need, at, 1).unwrap() };
+        file.write_all_at(&[8], at as u64).unwrap();
+        assert_eq!(filler.check(&file, of, seen.clone()).is_err(), is_noticed);
+        assert!(adopter.check(&file, of, seen).is_err());
+    }
+}
