@@ -15,5 +15,15 @@ the circle's guess at what a stub might hide.
 **Tests:** `nothing_is_freed_inside_a_table_that_comes_home_by_two_ways` in `sim/tests/stubs.rs` frees a table early without the fix. [A new model](../../models/src/nested.rs) has nested tables, and frees one early
 when lists are cut short.
 
+The circle could also hold late for another reason. A hold that waited for the bank that was down renewed the claims below it for 5 s, in their old epoch, and each claim that was confirmed began that anew.
+Now no renewal keeps a claim for longer unless it is in the current epoch. `no_renewal_keeps_a_claim_for_longer_that_it_cannot_bring_into_the_current_epoch` in the worker tests that, and
+`sim/tests/circles.rs` has a story of nested lines under which a bank stops. Such a claim's task runs again if it cannot get its shares within 3 s.
+
 **Cost:** a stub on the wire always has its list, which changes the protocol. A line whose tables each contain the last carries up to 17 KB of lists on a hop, and its workers fetch shares of all that
 is listed. Once it is about 110 tables ahead of its saves it waits for them, and goes through the banks. So does a task whose unsaved table has over 690 references.
+
+## What the events still show
+
+`allback events` can have an inner table freed seconds before one that was put around it. In the case that we traced, the outer one was never saved, and its home had neither copies nor a list of it. What
+closed late was its reserved id, which is held back for an epoch like any table that a borrower has passed on. Whoever has a reference to such a table has handles to all that is in it, so no reader can meet
+this. To order the two events, a bank would have to be told the contents of every unsaved table before it is used, which a putter that dies cannot do.

@@ -74,6 +74,44 @@ fn a_borrowed_table_of_that_bank_delays_no_other_free_and_is_kept() {
     assert!(stuck > 0, "no key had a task run at that bank");
 }
 
+/// The lines nest their tables, and take up those that others have left on their workers. Many of those can
+/// never be saved without the bank that stops under them.
+#[test]
+fn lines_of_nested_tables_that_need_that_bank_keep_no_circle_from_holding_in_time() {
+    for seed in 0..4 {
+        let workers = (0..6).map(|n| Some(n % 3)).collect();
+        let shape = Shape { banks: vec![1; 3], workers, keepers: 6, slots: 4, ..Shape::default() };
+        let mut world = World::new(Shape { seed, snapshot_after_bytes: 1 << 30, ..shape });
+        world.run(ms(1500));
+        let mut lines = Vec::new();
+        for line in 0..6 {
+            let mut next = world.task([]);
+            for n in 0..200 {
+                let mut steps = vec![Step::Work(ms(5)), Step::Keep(ms(100))];
+                steps.extend((seed % 2 == 0).then_some(Step::Borrow));
+                steps.push(if n % 8 == 0 { Step::UnsavedTable(100) } else { Step::PutWith });
+                let place = Place::Key(seed << 32 | line << 16 | n);
+                steps.push(Step::Spawn { child: next, place, priority: 0, tables: 1, padding: 0 });
+                next = world.task(steps);
+            }
+            lines.push(Step::spawn(next));
+        }
+        let root = world.task(lines);
+        world.submit(Mission::new(root));
+        world.run(ms(1000));
+        world.inject(Fault::Pause(world.replicas(AWAY).start));
+        world.run(ms(10_000));
+        let before = world.report();
+        put_along_a_chain(&mut world, 600);
+        world.run(ms(20_000));
+        let after = world.report();
+        let (put, freed) =
+            (after.unsaved_tables - before.unsaved_tables, after.frees - before.frees);
+        assert!(put >= 600 && freed > 600 - 64, "seed {seed}: {freed} of {put} were freed");
+        world.settle();
+    }
+}
+
 #[test]
 fn a_table_that_was_lent_to_a_worker_of_that_bank_stays() {
     let mut orphans = 0;

@@ -120,8 +120,9 @@ impl Tasks {
             } else if now + lead < speculation.halts_at + RENEW_AFTER / 2 {
                 continue;
             }
-            // A save may never end, so a claim that only waits for one must not keep an old epoch.
-            let is_stale = lead.is_zero() && speculation.epoch < current;
+            // Its line may wait for a bank that is down, so a claim in an old epoch is never kept for longer. All frees
+            // wait for that epoch.
+            let is_stale = speculation.epoch < current;
             if !is_blocked && !is_draining && !is_stale {
                 speculation.ends_at =
                     speculation.ends_at.max(now + lead + CLAIM_PATIENCE - MAX_LEAD);
