@@ -149,7 +149,7 @@ impl Shape {
             has_dice: false,
             forces_bursts: true,
             forces_sending_ahead: true,
-            // It makes a run several times slower.
+            // It makes a run take twice as long.
             restores_always: (seed >> 24) % 24 == 0,
             trace: false,
         }
