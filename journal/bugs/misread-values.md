@@ -24,3 +24,4 @@ would do it for all its children in turn. So of the tasks with one outline (type
 **Tests.** `allback/src/payload/tests.rs`, and `odd_uses::a_caught_panic_undoes_its_call_and_nothing_else`.
 
 **Cost.** A task or result is serialized twice, so a `Serialize` that works only once is an error. So is a type whose `Deserialize` changes the value on purpose.
+A search of empty tasks on one slot went from 2.84 and 2.90 to 2.46 and 2.64 million a second (dev profile, a shared machine).

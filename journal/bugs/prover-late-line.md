@@ -15,4 +15,4 @@ continuations and by Python: a wrapping now has at least one.
 
 **Tests.** `provers::a_line_after_the_end_of_a_task_counts_for_no_other`, `a_result_arrives_as_it_was_said_or_is_refused`, and `message::tests::an_integer_is_never_rounded`.
 
-**Cost.** The bytes of the protocol are the same, but a task's line comes in two pieces, so a prover must not take one `read` for a line. One more round trip for each task.
+**Cost.** The bytes of the protocol are the same, but a task's line comes in two pieces, so a prover must not take one `read` for a line. Each task takes one more round trip: an empty one in Python went from 75 and 84 to 135 and 155 µs (dev profile, a shared machine).
