@@ -188,7 +188,7 @@ async fn a_put_that_waits_for_room_keeps_none_meanwhile() {
     for node in &nodes {
         cap(&cluster, node, 4.0 * MB as f64, f64::INFINITY).await;
     }
-    let table = Table::new(cluster.open(), 6 * MB);
+    let table = Table::new(cluster.open(), 40 * MB);
     let refused = client.store.save(table.id, table.bytes.clone()).await;
     assert!(matches!(refused, Err(StoreError::TablesFull { .. })), "{refused:?}");
     within(30, "its copies go", || cluster.files(table.id).is_empty()).await;
