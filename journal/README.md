@@ -182,3 +182,13 @@ Each says what happened, what found it, and what fixed it.
 - [A table that was cached on disk was not checked when it was paged in](bugs/paged-in-unchecked.md).
 - [On ext4 without a journal, a power loss could take confirmed copies](bugs/no-journal.md).
 - [Jobs hung or failed for want of room that was there](bugs/room-for-tables.md).
+- [Other users of a machine could read the data folders](bugs/folders-open-to-other-users.md).
+- [Any user of the machine could run code in a `LocalCluster`](bugs/local-cluster-without-credentials.md).
+- [One message from a client stopped a bank](bugs/one-message-stopped-a-bank.md).
+- [A watcher stalled a bank, or filled its memory](bugs/watcher-stalled-a-bank.md).
+- [A client kept a table from being freed, or a bank from retiring](bugs/client-blocked-a-free.md).
+- [A stranger at one replica's address failed clients and starting workers](bugs/stranger-at-one-address.md).
+- [Idle connections shut the status page](bugs/idle-connections-shut-the-page.md).
+- [Other users' files in shared folders misled a worker](bugs/shared-folders.md).
+- [Names and logs could forge lines on an operator's terminal](bugs/terminal-escapes.md).
+- [`up` never returned if its worker was slow to fail](bugs/up-waited-for-a-slow-failure.md).

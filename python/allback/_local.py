@@ -31,7 +31,8 @@ class LocalCluster(Client):
     """Starts a cluster on this machine, and is its client. Closing it leaves no process behind.
 
     It is the real thing: three bank replicas that sync to disk, and workers that are restarted if
-    they die. What tasks print appears here, and is kept in the folder `logs`.
+    they die. What tasks print appears here, and is kept in the folder `logs`. It has
+    credentials, so the machine's other users cannot join it.
     """
 
     def __init__(
@@ -72,8 +73,7 @@ class LocalCluster(Client):
             self.dir = Path(dir).absolute()
             self.logs = self.dir / "logs"
             join = _up([f"--dir={self.dir}", *flags, "--", *worker], cleanup)
-            credentials = self.dir / "credentials"
-            self._connect(join, credentials if credentials.exists() else None, timeout=60)
+            self._connect(join, self.dir / "credentials", timeout=60)
             self._cleanup = cleanup.pop_all()
 
     def close(self) -> None:
@@ -87,6 +87,8 @@ class LocalCluster(Client):
         kept = Path(state, "allback", "logs")
         with suppress(OSError):
             kept.mkdir(parents=True, exist_ok=True)
+            # What tasks print is as private as the folder that it comes from.
+            kept.chmod(0o700)
             name = f"{time.strftime('%Y-%m-%d-%H%M%S')}-{self.dir.name}"
             self.logs = Path(shutil.move(self.logs, kept / name))
             for old in sorted(kept.glob("*-allback-*"))[:-LOGS_KEPT]:

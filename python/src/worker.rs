@@ -34,6 +34,9 @@ pub(crate) fn work(
     (options.cores, options.slots) = (Some(1), options.slots.or(Some(1)));
     logging.start("info");
 
+    // Arguments may be pickles.
+    allback_prover::ensure_callers_are_known()
+        .map_err(|error| raise(allback::Error::from(error)))?;
     let run = Arc::new(run);
     // A thread that ended would take every `threading.local` with it.
     let mut worker = types.iter().fold(Worker::new().keep_threads(), |worker, (name, shape)| {

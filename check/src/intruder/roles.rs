@@ -16,7 +16,7 @@ use allback_protocol::membership::Order;
 use allback_protocol::message::{Answer, Caller, FromBank, Hello, Profile, Query, ToBank};
 use allback_protocol::tables::ToCatalog;
 use allback_protocol::{ClusterId, codec};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::{ServerConfig, ServerConnection, StreamOwned};
@@ -42,6 +42,7 @@ pub fn attack(options: &Options) -> Result<()> {
     intruder.try_services()?;
     intruder.try_hellos()?;
     intruder.try_messages()?;
+    intruder.try_excesses()?;
     intruder.try_posing_as_a_bank()?;
     intruder.try_after_revocation()
 }
@@ -136,6 +137,27 @@ impl<'a> Intruder<'a> {
                 _ => tried(role, "the loss of a table", is_still_open),
             }
         }
+        Ok(())
+    }
+
+    /// What a client may say, but too much of it, or about what is not its own.
+    fn try_excesses(&self) -> Result<()> {
+        let client = self.folder(Role::Client);
+        let Caller::Joining(profile) = joining(0) else { unreachable!("it joins") };
+        let long = Caller::Joining(Profile { host: "x".repeat(10_000), ..profile });
+        tried(Role::Client, "a long host name", self.call(&client, long, 0)?.is_welcomed());
+
+        let mut link = self.admitted(&client, joining(0))?;
+        let opened = link.commit(1, vec![Request::OpenTable]).unwrap_or_default();
+        let [Reply::Table(table, extent)] = opened[..] else { bail!("a client gets no table") };
+        let cycle = Request::Fill { table, references: vec![(table, extent)] };
+        let nowhere = Request::ReserveIds { home: BankId(999), count: 1 };
+        let replies = link.commit(2, vec![cycle, nowhere]).context("no receipt")?;
+        for (reply, what) in replies.into_iter().zip(["a table in itself", "ids at no bank"]) {
+            tried(Role::Client, what, !matches!(reply, Reply::Refused(_)));
+        }
+        let pin = Request::Pin { name: "x".repeat(10_000), table, extent };
+        tried(Role::Client, "a long name for a pin", link.commit(3, vec![pin]).is_some());
         Ok(())
     }
 

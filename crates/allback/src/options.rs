@@ -3,6 +3,9 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use allback_net::{NetError, Security};
+use allback_protocol::credential::Role;
+
 use crate::{LogOptions, TableOptions};
 
 /// How to reach a cluster.
@@ -20,6 +23,14 @@ pub struct ClientOptions {
     #[arg(long, env = "ALLBACK_CONNECT_TIMEOUT", value_name = "TIME")]
     #[arg(value_parser = humantime::parse_duration, default_value = "15s")]
     pub connect_timeout: Duration,
+}
+
+impl ClientOptions {
+    /// Reads the credentials: those that are named, or else those that this user's `allback up` has made.
+    pub(crate) fn security(&self, roles: &[Role]) -> Result<Security, NetError> {
+        let dir = self.credentials.clone().or_else(|| allback_net::find_credentials(&self.join));
+        Security::load(dir.as_deref(), roles)
+    }
 }
 
 /// How a worker runs.

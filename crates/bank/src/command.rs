@@ -100,7 +100,7 @@ pub(crate) enum Command<'a> {
     Join(Profile),
     Commit {
         worker: WorkerId,
-        /// That of the link on which it came. The leader does not decode it, so this is checked later.
+        /// That of the link on which it came. The leader does not decode a worker's, so this is checked later.
         role: Role,
         seq: u64,
         #[serde(with = "serde_bytes")]
@@ -155,6 +155,11 @@ pub(crate) enum Command<'a> {
     Catalog(Change),
     /// A caller has proved that the bank forgot something.
     Halt(String),
+    /// A client sent a commit that cannot be applied, and that was kept out of the log.
+    Refuse {
+        worker: WorkerId,
+        reason: String,
+    },
 }
 
 /// What a bank has no more of.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
+use allback_protocol::limits::MAX_SAVED_DISKS;
 use allback_protocol::link::Time;
 use allback_protocol::membership::WrittenOff;
 use allback_protocol::tables::{Copies, Digest, DiskId};
@@ -202,6 +203,10 @@ impl Record {
 
     fn add(&mut self, disk: DiskId) {
         if !self.disks.contains(&disk) {
+            // Only a client that makes disks up gets this far. The first copies stay, and so do repairs.
+            if self.disks.len() == 2 * MAX_SAVED_DISKS {
+                self.disks.remove(MAX_SAVED_DISKS);
+            }
             self.disks.push(disk);
         }
     }

@@ -1,6 +1,6 @@
 //! Answers workers' questions about tables, and tells them what to copy and to delete.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use allback_protocol::limits::MAX_LISTED;
 use allback_protocol::link::Time;
@@ -281,7 +281,8 @@ impl Placer {
         for &(disk, _) in avoid {
             self.disk_list.shun(disk, now);
         }
-        let is_avoided = |disk: &Disk| avoid.iter().any(|&(avoided, _)| avoided == disk.id);
+        let avoided = BTreeSet::from_iter(avoid.iter().map(|&(disk, _)| disk));
+        let is_avoided = |disk: &Disk| avoided.contains(&disk.id);
         let mut disks = Vec::<Disk>::new();
         while covered.len() < self.copies {
             // Two workers may have copies of one folder, and the catalog would record them as one.

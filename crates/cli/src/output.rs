@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::io::{self, Write};
 
 use allback::{Error, LogOptions};
+use allback_protocol::text::{one_line, printable};
 use serde::Serialize;
 use serde_json::json;
 
@@ -17,7 +18,7 @@ impl Output {
     /// Prints one thing, in the form that was asked for.
     pub fn print(self, json: impl Serialize, text: impl Display) -> anyhow::Result<()> {
         let line = if self.json { serde_json::to_string(&json)? } else { text.to_string() };
-        Ok(writeln!(io::stdout(), "{line}")?)
+        Ok(writeln!(io::stdout(), "{}", printable(line))?)
     }
 
     pub fn error(self, error: &anyhow::Error, logging: &LogOptions) {
@@ -26,7 +27,7 @@ impl Output {
         {
             return;
         }
-        logging.report(format_args!("{error:#}"));
+        logging.report(printable(format_args!("{error:#}")));
         if self.json {
             let mut json = json!({ "error": format!("{error:#}") });
             if let Some(Error::Unreachable { wait: Some(wait), .. }) = error.downcast_ref() {
@@ -39,12 +40,12 @@ impl Output {
 
 /// Tells the user something that is not a result.
 pub fn note(text: impl Display) {
-    let _ = writeln!(io::stderr(), "{text}");
+    let _ = writeln!(io::stderr(), "{}", printable(text));
 }
 
 /// Lines up rows of text.
 pub fn table<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) -> String {
-    let rows: Vec<_> = rows.into_iter().collect();
+    let rows: Vec<_> = rows.into_iter().map(|row| row.map(one_line)).collect();
     let width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
     let widths: [usize; N] = std::array::from_fn(width);
     let line = |row: &[String; N]| {

@@ -1,6 +1,8 @@
 //! The HTTP side. Every route is a GET, and none reaches the cluster.
 
-use std::net::{SocketAddr, TcpListener};
+use std::collections::VecDeque;
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::{io, thread};
 
@@ -9,6 +11,7 @@ use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
+use axum::serve::ListenerExt;
 use axum::{Json, Router};
 use parking_lot::Mutex;
 
@@ -28,11 +31,27 @@ pub(crate) fn start(
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     listener.set_nonblocking(true)?;
     let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
+    let mut latest = VecDeque::new();
+    let listener = listener.tap_io(move |stream| make_room(&mut latest, stream));
     let serve = axum::serve(listener, routes(access, history));
     thread::Builder::new()
         .name("http".into())
         .spawn(move || runtime.block_on(serve.into_future()))?;
     Ok(address)
+}
+
+/// Each takes two descriptors, of the 1,024 that a process often has.
+const MAX_CONNECTIONS: usize = 128;
+
+/// Ends the oldest connection for a new one. Or else idle ones, which need no password, could take
+/// every descriptor.
+fn make_room(latest: &mut VecDeque<TcpStream>, new: &impl AsFd) {
+    latest.extend(new.as_fd().try_clone_to_owned().map(TcpStream::from));
+    if latest.len() > MAX_CONNECTIONS
+        && let Some(oldest) = latest.pop_front()
+    {
+        _ = oldest.shutdown(Shutdown::Both);
+    }
 }
 
 /// The browser loads nothing from elsewhere, and runs no script that a job's name may contain.

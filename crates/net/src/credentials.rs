@@ -4,9 +4,9 @@
 //! the folder of its own. A certificate's role is one of its DNS names, such as `worker.allback`.
 
 use std::fmt::Display;
-use std::fs::{self, DirBuilder, OpenOptions};
+use std::fs::{self, OpenOptions};
 use std::io::Write;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use allback_protocol::credential::{Credential, Role};
@@ -20,7 +20,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::server::ParsedCertificate;
 
-use crate::NetError;
+use crate::{NetError, make_private};
 
 /// The name that every certificate has besides its role: it is the authority that tells clusters apart.
 pub(crate) const NODE_NAME: &str = "node.allback";
@@ -106,7 +106,7 @@ fn write<const N: usize>(dir: &Path, files: [(&str, String); N]) -> Result<(), N
     if let Some((name, _)) = files.iter().find(|(name, _)| dir.join(name).exists()) {
         return Err(unusable(&dir.join(name), "it exists already, and is never overwritten"));
     }
-    DirBuilder::new().recursive(true).mode(0o700).create(dir).map_err(|it| unusable(dir, it))?;
+    make_private(dir).map_err(|it| unusable(dir, it))?;
     for (name, pem) in files {
         let path = dir.join(name);
         let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&path);

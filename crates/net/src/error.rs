@@ -5,7 +5,6 @@ use std::path::PathBuf;
 
 use allback_protocol::VERSION;
 use allback_protocol::credential::Credential;
-use allback_protocol::limits::MAX_FRAME_BYTES;
 use allback_protocol::link::Address;
 
 /// Why a connection could not be made or kept. [`NetError::is_refusal`] says if retrying can help.
@@ -89,7 +88,7 @@ pub enum NetError {
     #[error("these credentials have been revoked: ask the cluster's operator for new ones")]
     Revoked,
     /// A frame that was to be sent or received is too long.
-    #[error("a frame of {0} bytes is over the limit of {MAX_FRAME_BYTES}")]
+    #[error("a frame of {0} bytes is over the limit for this link")]
     FrameTooLarge(usize),
     /// The connection ended.
     #[error("the peer closed the connection")]
@@ -100,6 +99,20 @@ pub enum NetError {
 }
 
 impl NetError {
+    /// Whether it rests on the word of a peer that has not proved to be what was dialed.
+    pub fn is_said_by_peer(&self) -> bool {
+        use NetError::*;
+        matches!(
+            self,
+            NotAllback(_)
+                | OtherVersion { .. }
+                | PeerHasCredentials(_)
+                | PeerLacksCredentials(_)
+                | OtherCluster(_)
+                | WrongRole { .. }
+        )
+    }
+
     /// Whether the same attempt will fail again until someone changes a setting.
     pub fn is_refusal(&self) -> bool {
         use NetError::*;

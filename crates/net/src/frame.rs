@@ -12,12 +12,14 @@ pub struct FrameReader<R> {
     buffer: BytesMut,
     /// How much room to make for the next read: little on a quiet link, more on a busy one.
     room: usize,
+    /// The largest frame that it takes.
+    pub(crate) most: usize,
 }
 
 impl<R: AsyncRead + Unpin> FrameReader<R> {
     /// Reads from `stream`.
     pub fn new(stream: R) -> Self {
-        FrameReader { stream, buffer: BytesMut::new(), room: MIN_ROOM }
+        FrameReader { stream, buffer: BytesMut::new(), room: MIN_ROOM, most: MAX_FRAME_BYTES }
     }
 
     /// Waits for the next frame. Cancel-safe.
@@ -25,7 +27,9 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         loop {
             let wanted = match self.buffer.first_chunk() {
                 Some(&REVOKED) => return Err(NetError::Revoked),
-                Some(&header) => HEADER_BYTES + check_len(u32::from_le_bytes(header) as usize)?,
+                Some(&header) => {
+                    HEADER_BYTES + check_len(u32::from_le_bytes(header) as usize, self.most)?
+                }
                 None => HEADER_BYTES,
             };
             if self.buffer.len() >= wanted {
@@ -80,7 +84,7 @@ impl<W: AsyncWrite + Unpin> FrameWriter<W> {
         let total = small.sum::<usize>() + HEADER_BYTES * frames.len();
         let mut batch = Vec::with_capacity(total.min(2 * MAX_ROOM));
         for frame in frames.iter().map(AsRef::as_ref) {
-            batch.extend((check_len(frame.len())? as u32).to_le_bytes());
+            batch.extend((check_len(frame.len(), MAX_FRAME_BYTES)? as u32).to_le_bytes());
             if frame.len() >= MAX_ROOM {
                 stream.write_all_buf(&mut Buf::chain(&batch[..], frame)).await?;
                 batch.clear();
@@ -109,8 +113,8 @@ const HEADER_BYTES: usize = 4;
 const MIN_ROOM: usize = 2 << 10;
 const MAX_ROOM: usize = 64 << 10;
 
-fn check_len(len: usize) -> Result<usize, NetError> {
-    if len > MAX_FRAME_BYTES { Err(NetError::FrameTooLarge(len)) } else { Ok(len) }
+fn check_len(len: usize, most: usize) -> Result<usize, NetError> {
+    if len > most { Err(NetError::FrameTooLarge(len)) } else { Ok(len) }
 }
 
 #[cfg(test)]

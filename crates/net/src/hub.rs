@@ -6,14 +6,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use allback_protocol::credential::Role;
-use allback_protocol::limits::MAX_FRAME_BYTES;
+use allback_protocol::limits::{MAX_FRAME_BYTES, MAX_QUESTION_BYTES};
 use allback_protocol::link::{LinkCommand, LinkEvent, LinkId};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::task::AbortHandle;
 
-use crate::{Connection, NetError, Security, Service, connect};
+use crate::{Connection, NetError, Security, Service, connect, handshake};
 
 /// Runs one core's links on real sockets.
 ///
@@ -65,9 +65,15 @@ impl Hub {
     }
 
     /// Takes over a connection that a [`Listener`](crate::Listener) accepted.
-    pub fn adopt(&mut self, connection: Connection) {
+    pub fn adopt(&mut self, mut connection: Connection) {
         self.accepted += 1;
-        self.start(LinkId::Accepted(self.accepted), connection.credential().role, async {
+        let (id, inbox) = (LinkId::Accepted(self.accepted), self.inbox.clone());
+        let (role, service) = (connection.credential().role, self.service);
+        self.start(id, role, async move {
+            if service == Service::Bank {
+                let hello = first_frame(&mut connection, role).await?;
+                inbox.put(id, hello).await;
+            }
             Ok(connection)
         });
     }
@@ -184,6 +190,14 @@ struct Inbox {
     room: Arc<Semaphore>,
 }
 
+impl Inbox {
+    async fn put(&self, id: LinkId, frame: Bytes) {
+        let room = self.room.acquire_many(cost(&frame) as u32).await;
+        room.expect("the semaphore is never closed").forget();
+        let _ = self.reports.send(LinkReport::Frame(id, frame));
+    }
+}
+
 enum LinkReport {
     Frame(LinkId, Bytes),
     Closed(LinkId, Option<NetError>),
@@ -192,6 +206,22 @@ enum LinkReport {
 /// The memory that a queued frame takes: even an empty one is not free.
 fn cost(frame: &Bytes) -> usize {
     frame.len() + 64
+}
+
+/// Waits for the hello of a bank's caller, and limits its frames to what its role has to say.
+///
+/// A bank closes the links that fall silent, but knows of none before its hello. So until then a caller
+/// could hold a descriptor and a buffer for ever, even after it was revoked.
+async fn first_frame(connection: &mut Connection, role: Role) -> Result<Bytes, NetError> {
+    let (first, later) = match role {
+        Role::Watcher => (MAX_QUESTION_BYTES, MAX_QUESTION_BYTES),
+        Role::Client | Role::Operator => (MAX_QUESTION_BYTES, MAX_FRAME_BYTES),
+        Role::Worker | Role::Replica => (MAX_FRAME_BYTES, MAX_FRAME_BYTES),
+    };
+    connection.incoming.most = first;
+    let frame = tokio::time::timeout(handshake::TIMEOUT, connection.recv()).await;
+    connection.incoming.most = later;
+    frame.map_err(std::io::Error::from)?
 }
 
 /// Moves frames both ways, and returns why it stopped.
@@ -207,10 +237,7 @@ async fn carry(
     let Connection { mut incoming, mut outgoing, .. } = connection;
     let read = async {
         loop {
-            let frame = incoming.recv().await?;
-            let room = inbox.room.acquire_many(cost(&frame) as u32).await;
-            room.expect("the semaphore is never closed").forget();
-            let _ = inbox.reports.send(LinkReport::Frame(id, frame));
+            inbox.put(id, incoming.recv().await?).await;
         }
     };
     let write = async {

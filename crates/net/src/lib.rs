@@ -12,8 +12,10 @@ mod handshake;
 mod host;
 mod hub;
 mod listener;
+mod private;
 mod revocation;
 mod security;
+mod signpost;
 
 pub use connection::{Connection, Incoming, Outgoing, connect};
 pub use credentials::{add_credential, make_credentials, read_credential};
@@ -24,4 +26,6 @@ pub use handshake::{Hello, Service, answer};
 pub use host::host_name;
 pub use hub::Hub;
 pub use listener::Listener;
+pub use private::make_private;
 pub use security::Security;
+pub use signpost::{find_credentials, point_to_credentials};

@@ -85,6 +85,13 @@ pub struct LongRun {
     pub host: String,
 }
 
+impl LongRun {
+    /// The length of its texts.
+    pub fn bytes(&self) -> usize {
+        self.task.len() + self.host.len() + self.arguments.as_ref().map_or(0, String::len)
+    }
+}
+
 /// How busy a machine is, with allback and with all else.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Machine {

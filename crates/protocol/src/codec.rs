@@ -1,10 +1,14 @@
 //! One encoding for messages, log entries and snapshots.
 
-use std::io;
+use std::marker::PhantomData;
+use std::{fmt, io};
 
 use bytes::Bytes;
 use postcard::ser_flavors::Flavor;
-use serde::{Deserialize, Serialize};
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
+
+use crate::limits::MAX_NAME_BYTES;
 
 /// Bytes that are not what they were expected to be. Retrying cannot help.
 #[derive(Debug, thiserror::Error)]
@@ -57,6 +61,43 @@ pub fn decode_each<'a, T: Deserialize<'a>>(
             Ok(value)
         })
     })
+}
+
+/// Decodes a field that is a list of at most `MOST` items. A longer one is malformed, and costs no more
+/// memory than that: an item may be a hundred times as large as its encoding.
+pub(crate) fn at_most<'de, const MOST: usize, D: Deserializer<'de>, T: Deserialize<'de>>(
+    field: D,
+) -> Result<Vec<T>, D::Error> {
+    struct List<const MOST: usize, T>(PhantomData<T>);
+
+    impl<'de, const MOST: usize, T: Deserialize<'de>> Visitor<'de> for List<MOST, T> {
+        type Value = Vec<T>;
+
+        fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+            write!(f, "at most {MOST} items")
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<Vec<T>, A::Error> {
+            let mut list = Vec::with_capacity(items.size_hint().unwrap_or(0).min(MOST));
+            while let Some(item) = items.next_element()? {
+                if list.len() == MOST {
+                    return Err(Error::invalid_length(MOST + 1, &self));
+                }
+                list.push(item);
+            }
+            Ok(list)
+        }
+    }
+
+    field.deserialize_seq(List::<MOST, T>(PhantomData))
+}
+
+/// Decodes a field that is a name. Its sender has refused the call that gave a longer one.
+pub(crate) fn name<'de, D: Deserializer<'de>>(field: D) -> Result<String, D::Error> {
+    match String::deserialize(field)? {
+        name if name.len() > MAX_NAME_BYTES => Err(Error::invalid_length(name.len(), &"a name")),
+        name => Ok(name),
+    }
 }
 
 /// Postcard's own way to extend a vector copies payloads a byte at a time.

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::crash::Crash;
 use crate::credential::Role;
-use crate::limits::Limit;
+use crate::limits::{Limit, MAX_REQUESTS};
 use crate::loan::{Claim, Cleared};
 use crate::membership::Order;
 use crate::nesting::Extent;
@@ -13,7 +13,7 @@ use crate::summary::QueueSummary;
 use crate::tables::{Copies, Likeness};
 pub use crate::task::Report;
 use crate::task::{Kind, Output, Place, Spawn, TableIds};
-use crate::{AccountId, BankId, JobId, TableId, TaskId};
+use crate::{AccountId, BankId, JobId, TableId, TaskId, codec};
 
 /// One consistent cut through a worker's work. The bank applies it whole and once.
 ///
@@ -64,6 +64,7 @@ pub struct Commit<'a> {
     /// Copies of this bank's new tables. Nobody else can learn of those before this is applied.
     pub saved: Vec<Copies>,
     /// Each gets a [`Reply`] in the receipt.
+    #[serde(deserialize_with = "codec::at_most::<MAX_REQUESTS, _, _>")]
     pub requests: Vec<Request>,
     /// How much work the worker can use.
     pub demand: WorkerDemand,
@@ -153,12 +154,14 @@ pub enum Request {
     /// table's home issues one. The loan's cover keeps the table open meanwhile.
     KeepBorrowed(TableId),
     /// Names a type that the worker spawns and cannot run, for the status.
-    NameType(Kind, String),
+    NameType(Kind, #[serde(deserialize_with = "codec::name")] String),
     /// Starts a job, unless the same was submitted under this name before.
     Submit {
         /// The job's name.
+        #[serde(deserialize_with = "codec::name")]
         name: String,
         /// The name of its first task's type.
+        #[serde(deserialize_with = "codec::name")]
         type_name: String,
         /// The handler of that task.
         kind: Kind,
@@ -179,6 +182,7 @@ pub enum Request {
     /// Keeps a table under a name, in place of any other of that name.
     Pin {
         /// The pin's name.
+        #[serde(deserialize_with = "codec::name")]
         name: String,
         /// The table, of which the sender holds a share.
         table: TableId,
@@ -188,11 +192,13 @@ pub enum Request {
     /// Forgets a pin.
     Unpin {
         /// The pin's name.
+        #[serde(deserialize_with = "codec::name")]
         name: String,
     },
     /// Keeps a handle to a pinned table.
     KeepPinned {
         /// The pin's name.
+        #[serde(deserialize_with = "codec::name")]
         name: String,
     },
     /// Keeps a handle to a table that one of a job's results refers to.
@@ -227,6 +233,18 @@ pub struct Cleanup {
 }
 
 impl Request {
+    /// How many tables it has the bank split a share of.
+    pub fn references(&self) -> usize {
+        match self {
+            Request::Submit { tables, .. } => tables.len(),
+            Request::Fill { references, .. } => references.len(),
+            Request::OpenTableWith(Contents { references, cleanup }) => {
+                references.len() + cleanup.as_ref().map_or(0, |task| task.tables.len())
+            }
+            _ => 0,
+        }
+    }
+
     /// The size of the task in it, if there is one.
     pub fn payload_bytes(&self) -> usize {
         match self {

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::activity::{LONG_RUNS, LongRun};
 use crate::count::Count;
+use crate::text::one_line;
 use crate::wait::Wait;
 use crate::{AccountId, BankId, JobId};
 
@@ -174,7 +175,7 @@ impl fmt::Display for Explanation {
         for Holding { kind, shares, holders, longest } in &self.holdings {
             write!(f, "\n  {} in {kind}", Count(*shares, "share"))?;
             for Holder { name, shares, seconds, .. } in longest {
-                write!(f, "\n    {name}: {}", Count(*shares, "share"))?;
+                write!(f, "\n    {}: {}", one_line(name), Count(*shares, "share"))?;
                 seconds.map_or(Ok(()), |seconds| write!(f, ", held for {}", Age(seconds)))?;
             }
             if *holders > longest.len() as u64 {
@@ -184,12 +185,14 @@ impl fmt::Display for Explanation {
         if !self.long_runs.is_empty() {
             f.write_str("\n  the tasks that have run longest")?;
         }
-        self.long_runs.iter().try_for_each(|run| write!(f, "\n    {run}"))?;
+        self.long_runs.iter().try_for_each(|run| write!(f, "\n    {}", one_line(run)))?;
         self.suspect.map_or(Ok(()), |suspect| write!(f, "\n  {suspect}"))?;
         for bank in &self.unreachable {
             write!(f, "\n  bank {bank} did not answer, and may hold more")?;
         }
-        self.waits.iter().try_for_each(|wait| write!(f, "\n  waiting for an operator: {wait}"))
+        self.waits
+            .iter()
+            .try_for_each(|wait| write!(f, "\n  waiting for an operator: {}", one_line(wait)))
     }
 }
 

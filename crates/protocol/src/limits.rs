@@ -89,6 +89,20 @@ pub const PAGE_BYTES: usize = 1 << 20;
 pub const PAGE_ITEMS: usize = 1000;
 /// The most tables, or cancelled jobs and scopes, that one message lists.
 pub const MAX_LISTED: usize = 8192;
+/// The most tables, disks or banks that a bank takes in one list of a message. No sender comes near it.
+pub const MAX_TAKEN: usize = 8 * MAX_LISTED;
+/// The most disks that one save lists, which is more than `--copies` can ask for.
+pub const MAX_SAVED_DISKS: usize = 512;
+/// The most requests in one commit.
+pub const MAX_REQUESTS: usize = 1024;
+/// The most references in all of those. A worker adds no request once they list a tenth of this.
+pub const MAX_REQUESTED_REFERENCES: usize = 512 << 10;
+/// The largest hello, which lists all of a worker's task types.
+pub const MAX_HELLO_BYTES: usize = 1 << 20;
+/// The longest host name, address or failure domain of a worker.
+pub const MAX_LABEL_BYTES: usize = 512;
+/// The largest frame that a bank reads from a watcher, and from a client before its hello.
+pub const MAX_QUESTION_BYTES: usize = 64 << 10;
 
 /// A limit that a call or a job has gone over. It displays as the end of a sentence about that.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::activity::{Activity, Cursor, Line, Report};
+use crate::activity::{Activity, Cursor, Line, MAX_JOBS_ASKED, Report};
 use crate::commit::Reply;
 use crate::credential::Credential;
 use crate::explain::Explanation;
@@ -10,6 +10,7 @@ use crate::feed::{Changes, News, Version};
 use crate::fleet::Inbox;
 use crate::goal::{GoalKey, Lemma};
 use crate::kind::{Kind, TaskTypes};
+use crate::limits::{MAX_LABEL_BYTES, MAX_TAKEN};
 use crate::link::Address;
 pub use crate::membership::BankInfo;
 use crate::membership::Membership;
@@ -18,7 +19,7 @@ use crate::summary::{Pass, QueueSummary};
 use crate::tables::{Disk, DiskId, FromCatalog, ToCatalog, Usage};
 use crate::task::{Delivery, Label, Output};
 use crate::wait::{Need, Wait};
-use crate::{AccountId, BankId, ClusterId, JobId, WorkerId};
+use crate::{AccountId, BankId, ClusterId, JobId, WorkerId, codec};
 
 /// What a caller sends to a bank.
 #[derive(Debug, Serialize, Deserialize)]
@@ -38,7 +39,7 @@ pub enum ToBank<'a> {
     /// A worker has read so many more bytes of deliveries, which makes room for others.
     Read(u32),
     /// How far a worker has heard of each bank's feed. It is told the rest from then on.
-    Follow(Vec<(BankId, Version)>),
+    Follow(#[serde(deserialize_with = "codec::at_most::<MAX_TAKEN, _, _>")] Vec<(BankId, Version)>),
     /// A worker's table bytes, for the status.
     Usage(Usage),
     /// What a worker's tasks have printed and done, for people to read.
@@ -266,9 +267,16 @@ impl Profile {
         self.slots > 0 && self.types.iter().len() > 0
     }
 
+    /// Whether a text in it is too long for the status, the events and the feed, which repeat it.
+    pub fn has_long_label(&self) -> bool {
+        let of_disk = self.disk.iter().flat_map(|disk| [&disk.address, &disk.domain]);
+        let mut labels = of_disk.chain(self.inbox.iter().map(|it| &it.address)).chain([&self.host]);
+        labels.any(|label| label.len() > MAX_LABEL_BYTES)
+    }
+
     /// Whether it asks for no tasks, no copies of tables and no loans.
     pub fn offers_nothing(&self) -> bool {
-        self.is_client() && self.disk.is_none() && self.inbox.is_none()
+        self.is_client() && self.types.is_empty() && self.disk.is_none() && self.inbox.is_none()
     }
 }
 
@@ -360,7 +368,7 @@ pub enum Query {
         from: Option<JobId>,
     },
     /// The job with this name.
-    JobNamed(String),
+    JobNamed(#[serde(deserialize_with = "codec::name")] String),
     /// This job, now or once it has a verdict.
     Job {
         /// Which job.
@@ -390,7 +398,7 @@ pub enum Query {
         after: Cursor,
     },
     /// What these jobs' tasks have been doing on this bank's workers.
-    Activity(Vec<JobId>),
+    Activity(#[serde(deserialize_with = "codec::at_most::<MAX_JOBS_ASKED, _, _>")] Vec<JobId>),
     /// Whether one of this bank's workers knows a task type.
     CanRun(Kind),
     /// Who at this bank holds an account's credit.
@@ -400,6 +408,7 @@ pub enum Query {
         /// Which job.
         job: JobId,
         /// Which of its bounds.
+        #[serde(deserialize_with = "codec::name")]
         name: String,
     },
     /// A page of a job's lemmas, once there is one or the job has a verdict.

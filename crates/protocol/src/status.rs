@@ -121,6 +121,8 @@ pub struct BankStatus {
     pub replicas: Vec<ReplicaStatus>,
     /// How many log entries it has applied.
     pub position: u64,
+    /// Whether it exchanges tasks and credit with the other banks. After a start, each must first vouch for it.
+    pub trades: bool,
     /// Its live workers, without clients.
     pub workers: Vec<WorkerStatus>,
     /// How their machines are, by name, as far as they have reported lately.

@@ -6,7 +6,7 @@
 use std::collections::{HashMap, VecDeque};
 use std::ffi::OsString;
 use std::fs::{self, File};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -191,8 +191,20 @@ impl Unpacked {
 
 /// Removes a program's folder if the worker that made it is gone.
 fn remove_if_left_over(path: &Path) -> io::Result<()> {
-    let folder = File::open(path)?;
+    // Other users may put anything here, and to open a FIFO would wait for ever.
+    let flags = libc::O_DIRECTORY | libc::O_NOFOLLOW;
+    let folder = File::options().read(true).custom_flags(flags).open(path)?;
     // A new one may not be locked yet.
     let is_old = folder.metadata()?.modified()?.elapsed().is_ok_and(|age| age > UNUSED_FOR);
     if is_old && folder.try_lock().is_ok() { fs::remove_dir_all(path) } else { Ok(()) }
+}
+
+#[test]
+fn a_fifo_among_the_programs_is_not_waited_for() {
+    let folder = tempfile::tempdir().unwrap();
+    let fifo = folder.path().join(FOLDER_PREFIX);
+    assert!(std::process::Command::new("mkfifo").arg(&fifo).status().unwrap().success());
+    let (sender, outcome) = std::sync::mpsc::channel();
+    thread::spawn(move || sender.send(remove_if_left_over(&fifo)));
+    assert!(outcome.recv_timeout(Duration::from_secs(30)).unwrap().is_err());
 }

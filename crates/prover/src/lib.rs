@@ -62,6 +62,17 @@ pub fn run_within(
     Ok(worker.run(options)?)
 }
 
+/// The variable by which `allback up` tells its workers that the cluster has no credentials.
+pub const OPEN_TO_ALL: &str = "ALLBACK_OPEN_TO_ALL";
+
+/// For a worker that runs code which callers send. It fails under an `allback up` that could not tell,
+/// as when a script starts the worker, and so has made no credentials.
+pub fn ensure_callers_are_known() -> std::io::Result<()> {
+    let why = "this worker runs code that callers send, so any user of this machine could run code \
+               as you: give `allback up` the flag --tls";
+    std::env::var_os(OPEN_TO_ALL).map_or(Ok(()), |_| Err(std::io::Error::other(why)))
+}
+
 /// Has a worker also run any [`Program`] that comes with a job, with this process's rights. `options`
 /// are those that it will run with, and `memory` is as in [`run_within`].
 pub fn allow_programs(
@@ -69,6 +80,7 @@ pub fn allow_programs(
     memory: Option<u64>,
     options: &mut WorkerOptions,
 ) -> Result<Worker, allback::Error> {
+    ensure_callers_are_known()?;
     let host = Host::start(memory, options)?;
     let run = move |task, cx: &mut Context| Ok(host.run(task, cx)?);
     Ok(for_provers(worker, options).dynamic_task(DynamicTask::SHIPPED, run))

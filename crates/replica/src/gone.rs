@@ -37,7 +37,8 @@ pub fn declare_gone(options: &GoneOptions) -> Result<Succession, Error> {
         let mut had_seat = false;
         loop {
             let seats = tell_all(&mut hub, options, &mut links).await;
-            if let Some(refusal) = hub.take_refusal() {
+            // Anybody may listen at the address of a replica that is gone.
+            if let Some(refusal) = hub.take_refusal().filter(|_| seats.is_empty()) {
                 return Err(refusal.into());
             } else if seats.contains(&Seat::Answers) {
                 return Err(Error::NotGone(address.clone()));

@@ -93,6 +93,7 @@ impl Folder {
     /// Opens or makes a data folder, and says which cluster it belongs to.
     pub fn open(root: &Path, budget: u64) -> Result<(Folder, Option<ClusterId>), StoreError> {
         let failed = |cause| StoreError::Folder { path: root.into(), cause };
+        allback_net::make_private(root).map_err(failed)?;
         fs::create_dir_all(root.join("tables")).map_err(failed)?;
         let lock = File::create(root.join("lock")).map_err(failed)?;
         match lock.try_lock() {

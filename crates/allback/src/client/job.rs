@@ -150,6 +150,7 @@ impl Job {
     }
 
     fn best_offer(&self, name: &str) -> Result<Option<Best<Output>>, Error> {
+        crate::error::check_name(name)?;
         match self.client.ask(Query::Best { job: self.id, name: name.into() })? {
             Answer::Outputs(mut page) => Ok(page
                 .pop()

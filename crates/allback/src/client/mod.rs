@@ -57,7 +57,7 @@ struct ClientState {
 impl Client {
     /// Connects, or says why it cannot.
     pub fn connect(options: ClientOptions) -> Result<Client, Error> {
-        let security = Security::load(options.credentials.as_deref(), &Role::ALL)?;
+        let security = options.security(&Role::ALL)?;
         let background = Background::start()?;
         let (first_bank, cluster) = background.run({
             let (options, security) = (options.clone(), security.clone());

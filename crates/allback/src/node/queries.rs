@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::time::{Duration, Instant};
 
 use allback_net::{Hub, NetError, Security, Service};
-use allback_protocol::link::Address;
+use allback_protocol::link::{Address, LinkEvent};
 use allback_protocol::message::{Answer, Query};
 use allback_protocol::wait::{Need, Wait};
 use allback_protocol::{BankId, ClusterId};
@@ -58,6 +58,7 @@ impl Queries {
             Hub::new(Service::Bank, security.clone()),
             inbox,
             report,
+            replicas.len() > 1,
         ));
         Queries { orders, news }
     }
@@ -175,9 +176,10 @@ async fn serve(
     mut hub: Hub,
     mut orders: mpsc::UnboundedReceiver<Instruction>,
     report: watch::Sender<BankNews>,
+    has_others: bool,
 ) {
     let (born, mut greeter) = (Instant::now(), None::<oneshot::Sender<_>>);
-    let mut revoked = None;
+    let (mut revoked, mut hearsay, mut has_heard) = (None, None, false);
     loop {
         let now = born.elapsed();
         reader.withdraw(oneshot::Sender::is_closed, now);
@@ -201,6 +203,7 @@ async fn serve(
                 None => return,
             },
             event = hub.next() => {
+                has_heard |= matches!(event, LinkEvent::Frame(..));
                 if let Some((asker, answer)) = reader.handle_link(&event, born.elapsed()) {
                     let _ = asker.send(answer);
                 }
@@ -208,10 +211,15 @@ async fn serve(
             () = tokio::time::sleep_until(wake_at.into()) => {}
         }
 
-        let refusal = hub
-            .take_refusal()
-            .map(Error::from)
-            .or(reader.take_turned_away().map(Error::TurnedAway));
+        // Anybody may listen at a replica's address, and say anything in a handshake. So that ends a
+        // greeting only once no other address has led to a replica.
+        let mut refusal = hub.take_refusal();
+        if greeter.is_some() {
+            let is_hearsay = |it: &mut NetError| has_others && it.is_said_by_peer();
+            hearsay = refusal.take_if(is_hearsay).or(hearsay.take());
+            refusal = refusal.or(hearsay.take_if(|_| !has_heard && born.elapsed() >= REFUSALS));
+        }
+        let refusal = refusal.map(Error::from).or(reader.take_turned_away().map(Error::TurnedAway));
         if let Some(error @ Error::Net(NetError::Revoked)) = &refusal {
             revoked = Some(error.to_string());
         }

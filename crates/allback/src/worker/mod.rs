@@ -164,8 +164,7 @@ impl Worker {
         self.handlers.log();
         let mut signals =
             Signals([signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?]);
-        let credentials = options.cluster.credentials.as_deref();
-        let security = Security::load(credentials, &[credential::Role::Worker])?;
+        let security = options.cluster.security(&[credential::Role::Worker])?;
         let mut node = Node::start(options.tables.clone(), security.clone(), Role::Disk).await?;
         node.host = options.host_label.clone().unwrap_or(node.host);
         let mut post = tokio::select! {

@@ -2,13 +2,13 @@
 
 use allback_catalog::Change;
 use allback_credit::{Ledger, Pool};
-use allback_protocol::commit::{Commit, Part, Report};
+use allback_protocol::commit::{Commit, Hindrance, Part, Report};
 use allback_protocol::credential::Role;
-use allback_protocol::limits::{Limit, MAX_FLUSHES};
+use allback_protocol::limits::{Limit, MAX_FLUSHES, shorten};
 use allback_protocol::loan::Claim;
 use allback_protocol::summary::MAX_JOBS;
 use allback_protocol::task::{Place, Spawn};
-use allback_protocol::{AccountId, TaskId, WorkerId, codec};
+use allback_protocol::{AccountId, TaskId, WorkerId};
 use rustc_hash::FxHashMap;
 
 use super::child_batch::ChildBatch;
@@ -19,7 +19,7 @@ use super::identities::{Identity, ShareSource, Staged};
 use super::scopes::Opening;
 use super::task::{Origin, Task};
 use super::task_report::TaskReport;
-use super::vetting::{Breach, spawns, vet};
+use super::vetting::{Breach, read_commit, spawns, vet};
 use super::{Bank, Effect};
 
 impl Bank {
@@ -35,8 +35,8 @@ impl Bank {
         if self.identities.live.get(&worker).is_none_or(|identity| seq != identity.commits + 1) {
             return;
         }
-        let checked = codec::decode(commit).map_err(Breach::from).and_then(|commit| {
-            let lenders = vet(&self.identities.live[&worker], role, &commit, &mut self.pool)?;
+        let checked = read_commit(role, commit).and_then(|commit| {
+            let lenders = vet(&self.identities.live[&worker], &commit, &mut self.pool)?;
             Ok((commit, lenders))
         });
         match checked {
@@ -109,6 +109,7 @@ impl Bank {
                 deferred.add(staged.reports.into_iter().chain(staged.end).map(Deferred::Send));
             }
         }
+        commit.dropped.iter().for_each(|table| _ = identity.unfilled.remove(table));
         for (share, _) in commit.dropped.iter().filter_map(|table| identity.handles.remove(table)) {
             totals.shares_returned += 1;
             pool.deposit(ledger, share);
@@ -143,7 +144,7 @@ impl Bank {
         commit
             .hindrances
             .into_iter()
-            .for_each(|hindrance| identity.tasks.note_hindrance(hindrance));
+            .for_each(|it| identity.tasks.note_hindrance(Hindrance::new(it.task, it.reason)));
         let mut take_back = |id| identity.take_back(id, deferred);
         let given_up: Vec<_> = commit.given_up.into_iter().filter_map(&mut take_back).collect();
         let passed = commit.passed.into_iter().filter_map(|(id, to)| Some((to, take_back(id)?)));
@@ -152,7 +153,8 @@ impl Bank {
             commit.erred.into_iter().filter_map(|(id, error)| Some((take_back(id)?, error)));
 
         // Whatever leaves this worker goes on its way.
-        for (task, error) in erred.collect::<Vec<_>>() {
+        for (task, mut error) in erred.collect::<Vec<_>>() {
+            shorten(&mut error);
             self.retry(task, error);
         }
         given_up.into_iter().for_each(|task| self.place_here(Place::Anywhere, task));
@@ -170,7 +172,8 @@ impl Bank {
         reports.into_iter().for_each(|report| self.send_home(report));
 
         self.serve(worker, role, commit.requests);
-        if let Some(crash) = commit.crash {
+        if let Some(mut crash) = commit.crash {
+            shorten(&mut crash.cause);
             self.handle_crash(worker, crash);
         } else if commit.leaving {
             self.leave(worker);

@@ -12,14 +12,18 @@ use super::identities::Identity;
 use super::task::Task;
 
 /// Reading this many tasks, tables or shares takes some 20 ms.
-const QUICK_ITEMS: usize = 100_000;
+pub(crate) const QUICK_ITEMS: usize = 100_000;
 
 impl Bank {
-    pub(crate) fn is_slow_to_explain(&self) -> bool {
+    /// How many items an explanation reads, if that is quick enough to be done between two entries.
+    pub(crate) fn quick_items(&self) -> Option<usize> {
         let handles: usize = self.identities.live.values().map(|it| it.handles.len()).sum();
         let tasks = (self.frontier().bytes() + self.shared.bytes()) / FRONTIER_TASK_BYTES;
-        tasks + handles + self.jobs.items() + self.catalog.len() > QUICK_ITEMS
-            || self.deferred.len() > 0
+        let named = self.jobs.items() + self.pins.iter().len() + self.identities.live.len();
+        let inside: usize =
+            self.contents.iter().take(QUICK_ITEMS).map(|(_, it)| it.references.len()).sum();
+        let items = tasks + handles + named + inside + self.catalog.len();
+        (items <= QUICK_ITEMS && self.deferred.len() == 0).then_some(items)
     }
 
     pub(crate) fn explain(&self, account: AccountId) -> Explanation {

@@ -1,7 +1,7 @@
 //! The live workers and clients of a bank, and the shares that each of them holds.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
 use allback_credit::{Ledger, Share};
 use allback_protocol::commit::{Reply, WorkerDemand};
@@ -63,6 +63,9 @@ pub(crate) struct Identity {
     pub handles: BTreeMap<TableId, (Share, Stamp)>,
     /// How many of those are to reserved ids that it has not used yet.
     pub(super) reserved_ids: u32,
+    /// The ids that a client has reserved and not filled. It can fill no others, and can refer to none
+    /// of these, so it can neither change a table nor make a cycle.
+    pub(super) unfilled: BTreeSet<TableId>,
     pub remote_calls: RemoteCalls,
     pub(super) staged: BTreeMap<TaskId, Staged>,
 }
@@ -206,6 +209,7 @@ impl Identities {
             absence: None,
             commits: 0,
             replies: Vec::new(),
+            unfilled: BTreeSet::new(),
 
             delivered_at_roll_call: None,
             tasks: HeldTasks::default(),

@@ -52,7 +52,10 @@ impl Story {
     }
 
     fn ask(&mut self, requests: impl IntoIterator<Item = Request>) -> Vec<Reply> {
-        self.commit(Commit { requests: requests.into_iter().collect(), ..Commit::default() })
+        let requests = Vec::from_iter(requests);
+        let commit =
+            |some: &[_]| self.commit(Commit { requests: some.into(), ..Commit::default() });
+        requests.chunks(MAX_REQUESTS).flat_map(commit).collect()
     }
 
     fn submit(&mut self, name: usize) -> JobId {

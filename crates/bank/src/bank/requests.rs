@@ -109,7 +109,11 @@ impl Bank {
         if first_task.keeps_lemmas && self.lemmas.is_full(&self.rules) {
             return Err(Refusal::OverLimit(Limit::Lemmas));
         }
-        if !tables.iter().all(|it| self.identities.committing(client).handles.contains_key(it)) {
+        let is_held = |table| {
+            let Identity { handles, unfilled, .. } = self.identities.committing(client);
+            handles.contains_key(table) && !unfilled.contains(table)
+        };
+        if !tables.iter().all(is_held) {
             return Err(Refusal::NoSuchTable);
         }
         let tables = tables.iter().flat_map(|&table| self.split_handle(client, table)).collect();
@@ -132,7 +136,9 @@ impl Bank {
         worker: WorkerId,
         table: TableId,
     ) -> Result<Share, Refusal> {
-        let handle = self.identities.committing(worker).share_of(table);
+        let identity = self.identities.committing(worker);
+        let is_unfilled = identity.unfilled.contains(&table);
+        let handle = identity.share_of(table).filter(|_| !is_unfilled);
         Ok(self.ledger.split(handle.ok_or(Refusal::NoSuchTable)?))
     }
 

@@ -36,8 +36,17 @@ impl Bank {
         home: BankId,
         count: u32,
     ) -> Result<Reply, Refusal> {
+        let is_client = self.identities.committing(worker).profile.is_client();
+        // A channel to such a bank would never be empty, and this one could never retire.
+        if is_client && self.directory.get(home).is_none() && self.removal(home).is_none() {
+            return Err(Refusal::NoSuchBank);
+        }
         let work = |_: &mut Bank| Ok(TableWork::ReserveIds(home, count));
         let ids = self.call_home(worker, Purpose::ReservedIds(home), work)?;
+        if is_client {
+            let unfilled = &mut self.identities.committing(worker).unfilled;
+            unfilled.extend(ids.iter().flatten().map(|(share, _)| share.account()));
+        }
         Ok(ids.map_or(Reply::Later, |ids| self.hand_out_all(worker, ids)))
     }
 
@@ -48,11 +57,19 @@ impl Bank {
         table: TableId,
         references: Vec<(TableId, Extent)>,
     ) -> Result<Reply, Refusal> {
+        let identity = self.identities.committing(worker);
+        if identity.profile.is_client() && !identity.unfilled.contains(&table) {
+            return Err(Refusal::NoSuchTable);
+        }
         let done = self.call_home(worker, Purpose::Fill(table), |bank| {
             let contents = bank.gather(worker, commit::Contents { references, cleanup: None })?;
             Ok(TableWork::Fill(table, contents.into()))
         })?;
-        Ok(done.map_or(Reply::Later, |_| Reply::Ok))
+        if done.is_none() {
+            return Ok(Reply::Later);
+        }
+        self.identities.committing(worker).unfilled.remove(&table);
+        Ok(Reply::Ok)
     }
 
     /// Splits shares off the worker's for all that a new table is to hold.
@@ -69,6 +86,9 @@ impl Bank {
         let payload_bytes = cleanup.as_ref().map_or(0, |cleanup| cleanup.payload.len());
         if payload_bytes.max(5 * named.clone().count()) > MAX_PAYLOAD_BYTES {
             return Err(Refusal::Oversized);
+        }
+        if named.clone().any(|table| identity.unfilled.contains(table)) {
+            return Err(Refusal::NoSuchTable);
         }
         let lenders = identity.lenders(named.copied()).map_err(|_| Refusal::NoSuchTable)?;
         let mut split = |table| self.ledger.split(identity.lend(lenders[&table], table));

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use allback_credit::Pool;
-use allback_protocol::commit::Commit;
+use allback_protocol::commit::{Commit, Request};
 use allback_protocol::credential::Role;
-use allback_protocol::limits::{MAX_COMMIT_BYTES, MAX_PAYLOAD_BYTES};
+use allback_protocol::limits::{MAX_COMMIT_BYTES, MAX_PAYLOAD_BYTES, MAX_REQUESTED_REFERENCES};
 use allback_protocol::task::{Output, Spawn};
 use allback_protocol::{AccountId, TaskId, codec};
 
@@ -13,7 +13,7 @@ use super::identities::{Identity, ShareSource};
 
 /// Why a commit is refused and its sender fenced. A correct worker never causes one.
 #[derive(Debug, thiserror::Error)]
-pub(super) enum Breach {
+pub(crate) enum Breach {
     #[error(transparent)]
     Malformed(#[from] codec::Malformed),
     #[error("credentials of the role {0} do not allow it to make tasks or results")]
@@ -26,18 +26,34 @@ pub(super) enum Breach {
     Oversized,
     #[error("it has {0} bytes, which is over the limit of {MAX_COMMIT_BYTES}")]
     Commit(usize),
+    #[error("it names more tables than any worker or client does in one commit")]
+    TooManyTables,
+    #[error("{0}")]
+    FoundByLeader(String),
+}
+
+/// Decodes a commit, and checks what can be checked without any state.
+pub(crate) fn read_commit(role: Role, bytes: &[u8]) -> Result<Commit<'_>, Breach> {
+    let commit: Commit = codec::decode(bytes)?;
+    let references: usize = commit.requests.iter().map(Request::references).sum();
+    let handles = commit.kept.len() + commit.held_back.len();
+    if !role.may_commit(&commit) {
+        Err(Breach::NotAllowed(role))
+    } else if references > MAX_REQUESTED_REFERENCES
+        || (!role.is_trusted() && handles > MAX_REQUESTED_REFERENCES)
+    {
+        Err(Breach::TooManyTables)
+    } else {
+        Ok(commit)
+    }
 }
 
 /// Tells `pool` what the commit wants, and finds a source for all of it. It moves no credit.
 pub(super) fn vet(
     identity: &Identity,
-    role: Role,
     commit: &Commit,
     pool: &mut Pool,
 ) -> Result<Vec<(AccountId, ShareSource)>, Breach> {
-    if !role.may_commit(commit) {
-        return Err(Breach::NotAllowed(role));
-    }
     want_shares(commit, pool)?;
     cover_with_what_ended(identity, commit, pool)?;
     find_lenders(identity, pool)

@@ -63,7 +63,10 @@ impl Reports {
             let sum = by_type.entry(task).or_default();
             *sum = sum.saturating_add(ms);
         }
-        self.long_runs.extend(long_runs.map(|runs| (worker, (now, runs))));
+        if let Some(mut runs) = long_runs {
+            runs.retain(|run| run.bytes() <= MAX_ERROR_BYTES);
+            self.long_runs.insert(worker, (now, runs));
+        }
         self.machines.extend(machine.map(|machine| (host.into(), (now, machine))));
     }
 

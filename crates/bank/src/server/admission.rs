@@ -1,5 +1,6 @@
 //! Answers a hello: welcomes the caller, turns it away, or learns from it that data was lost.
 
+use allback_protocol::limits::MAX_HELLO_BYTES;
 use allback_protocol::link::{LinkId, Time};
 use allback_protocol::membership::Removal;
 use allback_protocol::message::{BankInfo, Caller, FromBank, Hello, Lane, Profile};
@@ -141,6 +142,13 @@ impl Leader {
             _ => {}
         }
     }
+}
+
+/// Whether a hello, which came in `frame`, is too large. It would go into the log as it is, and an entry
+/// that fits in no frame can never be replicated.
+pub(super) fn is_oversized(hello: &Hello, frame: &[u8]) -> bool {
+    frame.len() > MAX_HELLO_BYTES
+        || matches!(&hello.caller, Caller::Joining(profile) if profile.has_long_label())
 }
 
 /// Whether a caller that may only be a client names an identity that is a worker's, or not its own.

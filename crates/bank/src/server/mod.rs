@@ -42,7 +42,9 @@ use allback_protocol::codec::{self, Malformed};
 use allback_protocol::commit::Refusal;
 use allback_protocol::credential::{self, Credential};
 use allback_protocol::dialer::GIVE_UP;
-use allback_protocol::limits::{DEFAULT_FRONTIER_DISK_MB, DEFAULT_FRONTIER_MB};
+use allback_protocol::limits::{
+    DEFAULT_FRONTIER_DISK_MB, DEFAULT_FRONTIER_MB, MAX_HELLO_BYTES, MAX_LABEL_BYTES,
+};
 use allback_protocol::link::{Address, LinkCommand, LinkEvent, LinkId, Time};
 use allback_protocol::membership::Removal;
 use allback_protocol::message::{Answer, Caller, FromBank, Query, ToBank};
@@ -50,6 +52,7 @@ use allback_protocol::status::{Explanation, ReplicaStatus, Stall};
 use allback_protocol::wait::Need;
 use bytes::Bytes;
 
+use self::admission::is_oversized;
 use self::leader::Leader;
 use self::links::{Links, Standing};
 pub use self::readers::Inquiry;
@@ -371,6 +374,13 @@ impl Server {
         match (state.links.hear(link, now), codec::decode(frame), &mut self.leader) {
             (None, Ok(ToBank::Hello(hello)), _) if !role.may_call_as(&hello.caller) => {
                 let reason = Refusal::NotAllowed(role).to_string();
+                state.links.dismiss(link, &FromBank::TurnedAway(reason));
+            }
+            (None, Ok(ToBank::Hello(hello)), _) if is_oversized(&hello, frame) => {
+                let reason = format!(
+                    "a host's name, an address or a failure domain may have {MAX_LABEL_BYTES} bytes, \
+                     and all the names of a worker's task types {MAX_HELLO_BYTES}"
+                );
                 state.links.dismiss(link, &FromBank::TurnedAway(reason));
             }
             (_, Ok(message), _) if !role.may_send(&message) => {

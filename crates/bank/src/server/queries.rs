@@ -3,22 +3,24 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use allback_protocol::BankId;
-use allback_protocol::activity::MAX_JOBS_ASKED;
 use allback_protocol::goal::Lemma;
 use allback_protocol::limits::{PAGE_BYTES, PAGE_ITEMS};
 use allback_protocol::link::Time;
 use allback_protocol::message::{Answer, FromBank, Query};
 use allback_protocol::status::{BankStatus, Explanation, WorkerStatus};
 use allback_protocol::tables::DiskId;
+use allback_protocol::{BankId, codec};
 
 use super::leader::Leader;
 use super::readers::Inquiry;
 use super::{ServerState, waits};
+use crate::bank::explain::QUICK_ITEMS;
 
 /// A reader that has been sent this much waits for the next tick. If its link were closed for being
 /// too far behind, it would put all its queries again, with the same outcome.
 const TICK_BYTES: usize = 16 << 20;
+/// What an answer counts toward that at least: a short one may have taken long to find.
+const LEAST_ANSWER_BYTES: usize = 4 << 10;
 /// More queries than this cannot be from well-behaved readers.
 const MAX_WAITING: usize = 100_000;
 /// A referred worker that is not on its bank's disk list by now is not coming, or has no disk.
@@ -26,15 +28,20 @@ const REFERRAL_MEMORY: Duration = Duration::from_secs(30);
 
 impl Leader {
     pub fn answer_queries(&mut self, state: &mut ServerState, now: Time) {
+        self.readers.forget_withdrawn(&state.links);
         let mut waiting = std::mem::take(&mut self.readers.waiting);
         self.readers.wishes.clear();
-        if waiting.len() > MAX_WAITING {
+        if waiting.len() + self.readers.inquiries.len() > MAX_WAITING {
             let mut queries = BTreeMap::<_, usize>::new();
-            waiting.iter().for_each(|&(link, ..)| *queries.entry(link).or_default() += 1);
+            let inquirers = self.readers.inquiries.iter().map(|it| it.link);
+            for link in waiting.iter().map(|it| it.0).chain(inquirers) {
+                *queries.entry(link).or_default() += 1;
+            }
             if let Some((link, most)) = queries.into_iter().max_by_key(|&(_, queries)| queries) {
                 state.links.refuse(link, format_args!("{most} queries that wait at once"));
             }
         }
+        let mut explanation_cost = None;
         waiting.retain(|&(link, id, ref query)| {
             if !state.links.is_open(link) {
                 return false;
@@ -42,11 +49,17 @@ impl Leader {
             if self.readers.answered_bytes.get(&link).is_some_and(|&bytes| bytes >= TICK_BYTES) {
                 return true;
             }
-            if let &Query::Explain(account) = query
-                && state.bank.is_slow_to_explain()
-            {
-                self.readers.inquiries.push_back(Inquiry { link, id, account });
-                return false;
+            if let &Query::Explain(account) = query {
+                let Some(cost) = *explanation_cost.get_or_insert_with(|| state.bank.quick_items())
+                else {
+                    self.readers.inquiries.push_back(Inquiry { link, id, account });
+                    return false;
+                };
+                // Each reads all the state, and nobody is served meanwhile.
+                if self.readers.explained_items >= QUICK_ITEMS {
+                    return true;
+                }
+                self.readers.explained_items += cost;
             }
             let Some(answer) = self.answer(state, query, now) else {
                 if let &Query::Referral { wish: Some(bank), .. } = query {
@@ -55,16 +68,19 @@ impl Leader {
                 return true;
             };
             let bytes = state.links.send(link, &FromBank::Answer { id, answer });
-            *self.readers.answered_bytes.entry(link).or_default() += bytes;
+            *self.readers.answered_bytes.entry(link).or_default() += bytes.max(LEAST_ANSWER_BYTES);
             false
         });
         self.readers.waiting = waiting;
     }
 
-    /// Once a tick: lets those readers go on that had been sent too much.
+    /// Once a tick: lets those readers go on that had been given their part.
     pub fn answer_held_back(&mut self, state: &mut ServerState, now: Time) {
         let answered = std::mem::take(&mut self.readers.answered_bytes);
-        if answered.into_values().any(|bytes| bytes >= TICK_BYTES) {
+        if std::mem::take(&mut self.readers.explained_items) >= QUICK_ITEMS
+            || answered.into_values().any(|bytes| bytes >= TICK_BYTES)
+            || !self.readers.withdrawn.is_empty()
+        {
             self.answer_queries(state, now);
         }
     }
@@ -93,9 +109,9 @@ impl Leader {
                 let (lines, cursor) = self.reports.lines(job, after);
                 Answer::Lines(lines, cursor)
             }
-            Query::Activity(jobs) => Answer::Activity(
-                jobs.iter().take(MAX_JOBS_ASKED).map(|&job| self.reports.activity(job)).collect(),
-            ),
+            Query::Activity(jobs) => {
+                Answer::Activity(jobs.iter().map(|&job| self.reports.activity(job)).collect())
+            }
             &Query::CanRun(kind) => Answer::CanRun(
                 bank.identities.live.values().any(|it| it.profile.types.contains(kind)),
             ),
@@ -144,7 +160,8 @@ impl Leader {
                 return None;
             }
             Query::Events { from, .. } => {
-                Answer::Events(bank.events.since(*from).take(PAGE_ITEMS).cloned().collect())
+                let rest = bank.events.since(*from).take(PAGE_ITEMS);
+                Answer::Events(page(rest, |event| codec::encode(event).len()).cloned().collect())
             }
         })
     }
@@ -202,6 +219,7 @@ impl Leader {
             leader: None,
             replicas: state.replicas.clone(),
             position: bank.position,
+            trades: !self.doubts(),
             tasks_surplus: (bank.queues.len() + bank.unplaced.len()) as u64,
             tasks_staged: bank.identities.live.values().map(|it| it.staged_children() as u64).sum(),
             frontier_bytes: bank.frontier().bytes() as u64,

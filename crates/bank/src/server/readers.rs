@@ -7,6 +7,8 @@ use allback_protocol::message::Query;
 use allback_protocol::tables::{Disk, DiskId};
 use allback_protocol::{AccountId, BankId, WorkerId};
 
+use super::links::Links;
+
 #[derive(Default)]
 pub(super) struct Readers {
     /// The queries that have no answer yet, each with its reader's number for it.
@@ -17,6 +19,10 @@ pub(super) struct Readers {
     pub in_check: Option<Vec<(LinkId, u64)>>,
     /// How much each reader has been sent since the last tick.
     pub answered_bytes: BTreeMap<LinkId, usize>,
+    /// How much of the state has been read for explanations since the last tick.
+    pub explained_items: usize,
+    /// The queries whose answers are no longer wanted. To look for each at once would take quadratic time.
+    pub withdrawn: BTreeSet<(LinkId, u64)>,
     pub inquiries: VecDeque<Inquiry>,
     /// The banks that those queries wish to be referred to, and that do not exist.
     pub wishes: BTreeSet<BankId>,
@@ -46,11 +52,15 @@ impl Readers {
     }
 
     pub fn withdraw(&mut self, link: LinkId, id: u64) {
-        self.waiting.retain(|waiting| (waiting.0, waiting.1) != (link, id));
-        self.in_check
-            .iter_mut()
-            .chain([&mut self.unchecked])
-            .for_each(|it| it.retain(|&it| it != (link, id)));
-        self.inquiries.retain(|inquiry| (inquiry.link, inquiry.id) != (link, id));
+        self.withdrawn.insert((link, id));
+    }
+
+    pub fn forget_withdrawn(&mut self, links: &Links) {
+        let withdrawn = std::mem::take(&mut self.withdrawn);
+        self.waiting.retain(|&(link, id, _)| !withdrawn.contains(&(link, id)));
+        self.inquiries
+            .retain(|it| links.is_open(it.link) && !withdrawn.contains(&(it.link, it.id)));
+        let checks = self.in_check.iter_mut().chain([&mut self.unchecked]);
+        checks.for_each(|it| it.retain(|query| !withdrawn.contains(query)));
     }
 }

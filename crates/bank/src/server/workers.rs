@@ -16,6 +16,7 @@ use super::ServerState;
 use super::attendance::{ABSENCE, WorkerLink};
 use super::leader::Leader;
 use super::news::Follower;
+use crate::bank::vetting::read_commit;
 use crate::command::Command;
 
 /// Once those fenced in one tick held this many tasks, the others wait for the next tick. Taking a
@@ -86,7 +87,11 @@ impl Leader {
                 if seq == identity.commits + 1 && seq > line.proposed {
                     line.proposed = seq;
                     let role = state.links.role(link);
-                    self.proposals.push(&Command::Commit { worker, role, seq, commit });
+                    let breach = (!role.is_trusted()).then(|| read_commit(role, commit).err());
+                    self.proposals.push(&match breach.flatten() {
+                        Some(breach) => Command::Refuse { worker, reason: breach.to_string() },
+                        None => Command::Commit { worker, role, seq, commit },
+                    });
                 }
             }
             ToBank::Read(bytes) => {

@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 use allback::status::{BankStatus, ClusterStatus, Event, EventKind, JobStatus, Wait};
 use allback::{Client, ClientOptions};
 use allback_monitor::waits_json;
+use allback_protocol::text::{indented, one_line};
 use anyhow::Result;
 use indicatif::{DecimalBytes, HumanCount};
 use serde_json::{Value, json};
@@ -74,13 +75,17 @@ pub fn events(args: EventsArgs, out: Output) -> Result<Exit> {
         let event = event?;
         let time = SystemTime::UNIX_EPOCH + Duration::from_millis(event.unix_ms);
         let time = humantime::format_rfc3339_millis(time);
-        out.print(event_json(&event), format_args!("{time} bank {}: {event}", event.bank))?;
+        out.print(
+            event_json(&event),
+            format_args!("{time} bank {}: {}", event.bank, indented(&event)),
+        )?;
     }
     Ok(Exit::Success)
 }
 
 fn wait_text(wait: &Wait) -> String {
-    format!("Waiting for an operator: {}.\n  To end the wait, {}.", wait.what(), wait.remedy())
+    let (what, remedy) = (one_line(wait.what()), one_line(wait.remedy()));
+    format!("Waiting for an operator: {what}.\n  To end the wait, {remedy}.")
 }
 
 fn banks_table(cluster: &ClusterStatus) -> String {

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use allback::status::{JobStatus, Verdict, Wait};
 use allback::{Client, ClientOptions, Job};
+use allback_protocol::text::{indented, one_line};
 use allback_prover::{Program, Shipped, Start};
 use anyhow::{Context, Result};
 use indicatif::HumanCount;
@@ -117,12 +118,15 @@ pub fn logs(LogsArgs { job, follow }: LogsArgs, out: Output) -> Result<Exit> {
         let mut json = json!(line);
         (json["job"], json["worker"]) = (job.name().into(), line.worker.to_string().into());
         let time = UNIX_EPOCH + Duration::from_millis(line.unix_ms);
-        out.print(json, format_args!("{} {line}", humantime::format_rfc3339_millis(time)))?;
+        out.print(
+            json,
+            format_args!("{} {}", humantime::format_rfc3339_millis(time), indented(line)),
+        )?;
     }
     // Lines may be lost, and some failures are no task's error. The verdict is saved.
     if let Some(verdict @ Verdict::Failed { .. }) = job.status()?.verdict {
         let verdict = if has_shown_error { verdict.word().into() } else { verdict.to_string() };
-        output::note(format_args!("job {}: {verdict}", job.name()));
+        output::note(format_args!("job {}: {}", one_line(job.name()), indented(verdict)));
     }
     Ok(Exit::Success)
 }
@@ -177,7 +181,7 @@ pub fn to_text(job: &JobStatus) -> String {
     let bounds =
         job.bounds.iter().map(|(name, best)| [format!("  bound {name}"), best.to_string()]);
     let rows = output::table(counts.chain(counters).chain(bounds));
-    format!("job {}: {}\n{rows}", job.name, state(job))
+    format!("job {}: {}\n{rows}", one_line(&job.name), indented(state(job)))
 }
 
 pub fn state(job: &JobStatus) -> String {
@@ -252,7 +256,7 @@ fn follow(client: &Client, job: &Job, timeout: Option<Duration>, out: Output) ->
                 progress.update(status.tally.finished, format!("depth {}", status.tally.max_depth));
                 latest = status;
             }
-            News::Wait(wait) => progress.above(|| output::note(wait)),
+            News::Wait(wait) => progress.above(|| output::note(one_line(wait))),
             News::Verdict(status) => {
                 latest = status;
                 break;
@@ -263,7 +267,7 @@ fn follow(client: &Client, job: &Job, timeout: Option<Duration>, out: Output) ->
     for name in latest.bounds.keys().filter(|_| latest.verdict.is_some()) {
         if let Some(allback::Best { value, result }) = job.best_json(name)? {
             let json = json!({ "bound": name, "value": value, "best": result });
-            out.print(json, format!("{name} = {value}: {result}"))?;
+            out.print(json, format!("{} = {value}: {result}", one_line(name)))?;
         }
     }
     show(&latest, out)?;

@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
+use allback_net::make_private;
 use allback_protocol::Restoration;
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
@@ -44,6 +45,7 @@ pub fn run(Args { backup, dir, name }: Args, out: Output) -> Result<Exit> {
         dir.display()
     );
     ensure!(!dir.canonicalize()?.starts_with(&backup), "--dir must not be inside the backup");
+    make_private(&dir).with_context(|| cannot_use(&dir))?;
 
     let (staging, mut restored) = (dir.join(STAGING), Restored::default());
     let copied = copy(&backup, &staging, Restoration::named(&name), &mut restored).and_then(|()| {
@@ -68,7 +70,7 @@ pub fn run(Args { backup, dir, name }: Args, out: Output) -> Result<Exit> {
 }
 
 fn copy(from: &Path, to: &Path, restoration: Restoration, restored: &mut Restored) -> Result<()> {
-    fs::create_dir(to)?;
+    make_private(to)?;
     for entry in fs::read_dir(from)? {
         let entry = entry?;
         let (from, to) = (entry.path(), to.join(entry.file_name()));

@@ -106,7 +106,7 @@ fn supervise(options: &WorkerOptions, count: u16) -> Result<Exit> {
     let starting = processes.clone();
     let started = interrupts.race(move || {
         thread::sleep(Duration::from_secs(3));
-        starting.check()
+        starting.check(Duration::MAX)
     })?;
     started.inspect(|()| interrupts.wait());
     interrupts.race(move || {

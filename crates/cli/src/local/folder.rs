@@ -3,6 +3,7 @@
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 
+use allback_net::make_private;
 use anyhow::{Context, Result, bail};
 use tempfile::TempDir;
 
@@ -27,7 +28,7 @@ impl Folder {
                 (temporary.path().to_owned(), Some(temporary))
             }
         };
-        let lock = fs::create_dir_all(&path).and_then(|()| File::create(path.join("up.lock")));
+        let lock = make_private(&path).and_then(|()| File::create(path.join("up.lock")));
         let lock = lock.with_context(|| format!("cannot use {}", path.display()))?;
         match lock.try_lock() {
             Err(TryLockError::WouldBlock) => {

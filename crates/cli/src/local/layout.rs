@@ -67,7 +67,7 @@ impl Layout {
             layout.host.map_or("without --slurm".into(), |it| format!("with --slurm on {it}")),
         );
         layout.host.clone_from(&options.host);
-        layout.tls |= options.tls;
+        layout.tls |= options.needs_tls();
         layout.grow(options, ports).with_context(|| format!("cannot use {}", dir.display()))?;
         Ok(layout)
     }

@@ -49,7 +49,7 @@ pub struct Options {
     /// Have the workers run the programs that come with jobs
     #[arg(long, env = "ALLBACK_ALLOW_PROGRAMS")]
     pub allow_programs: bool,
-    /// Whether connections use TLS. The credentials are made in the cluster's folder.
+    /// Whether TLS was asked for. The credentials are made in the cluster's folder.
     #[arg(skip)]
     pub tls: bool,
     /// The name or address by which other machines reach the cluster. Without it, it is on loopback.
@@ -64,6 +64,25 @@ pub struct Options {
     /// How the nodes log, if not as the environment says.
     #[arg(skip)]
     pub logging: Option<LogOptions>,
+}
+
+impl Options {
+    /// Whether the workers run code that a caller sends, as programs and Python's pickles are. Without
+    /// credentials, every user of the machine could be that caller.
+    fn runs_callers_code(&self) -> bool {
+        let signs = ["--allow-programs", "--python", "allback._worker"];
+        let is_sign = |word: &OsString| signs.iter().any(|it| word.to_string_lossy().contains(it));
+        self.allow_programs || self.program.iter().any(is_sign)
+    }
+
+    fn needs_tls(&self) -> bool {
+        self.tls || self.runs_callers_code()
+    }
+
+    /// A user who has not asked for credentials need not name them.
+    fn has_signposts(&self) -> bool {
+        self.needs_tls() && !self.tls
+    }
 }
 
 /// Owns a local cluster: dropping it ends the processes, and removes a temporary folder.
@@ -98,7 +117,7 @@ impl Owner {
         let folder = Folder::claim(dir)?;
         let (dir, mut ports) = (folder.path.clone(), Ports::default());
         let credentials = dir.join("credentials");
-        if options.tls && !credentials.exists() {
+        if options.needs_tls() && !credentials.exists() {
             allback_net::make_credentials(&credentials)?;
         }
         let mut layout = Layout::open(&dir, &options, &mut ports)?;
@@ -114,6 +133,12 @@ impl Owner {
             options,
             allback: std::env::current_exe()?,
         };
+        if cluster.options.has_signposts() {
+            for address in &cluster.join {
+                allback_net::point_to_credentials(address, &cluster.dir.join("credentials"))
+                    .with_context(|| format!("cannot point to the credentials for {address}"))?;
+            }
+        }
         Ok(Owner { cluster, _supervisor: supervisor, _folder: folder, _ports: ports })
     }
 
@@ -123,7 +148,7 @@ impl Owner {
 }
 
 impl Cluster {
-    /// Starts the processes, and waits until every replica votes and every worker has joined.
+    /// Starts the processes, and waits until every replica votes, every worker has joined and the banks trade.
     pub fn start(&self) -> Result<Client> {
         fs::create_dir_all(self.dir.join("logs"))?;
         self.launch(Role::Bank)?;
@@ -140,6 +165,13 @@ impl Cluster {
             let pids = bank.workers.iter().map(|worker| worker.pid);
             pids.filter(|&pid| self.processes.includes(pid)).collect::<HashSet<_>>().len()
         })?;
+        // Or else a bank that failed at once would leave the others waiting for it. Banks that were
+        // added by hand may be down, and must not keep this cluster from starting.
+        let banks = self.count(Role::Bank) / self.join.len();
+        if client.status()?.unreachable.iter().all(|bank| usize::from(bank.0) < banks) {
+            let staying = (0..banks).filter(|&bank| !removals.contains_key(&BankId(bank as u16)));
+            self.wait_until(&client, "banks trade", staying.count(), |bank| bank.trades.into())?;
+        }
         Ok(client)
     }
 
@@ -205,7 +237,7 @@ impl Cluster {
     fn connect(&self) -> Result<Client> {
         let began = Instant::now();
         loop {
-            self.processes.check()?;
+            self.processes.check(Duration::MAX)?;
             let connect_timeout = Duration::from_secs(5);
             match Client::connect(ClientOptions { connect_timeout, ..self.client_options() }) {
                 Ok(client) => return Ok(client),
@@ -227,7 +259,7 @@ impl Cluster {
     ) -> Result<()> {
         let (began, mut last_note) = (Instant::now(), Instant::now());
         loop {
-            self.processes.check()?;
+            self.processes.check(Duration::MAX)?;
             let so_far: usize = client.status()?.banks.iter().map(&count).sum();
             if so_far >= goal {
                 return Ok(());

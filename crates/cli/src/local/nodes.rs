@@ -83,6 +83,18 @@ impl Node {
         }
     }
 
+    /// Tasks inherit a worker's variables, which must not lead them to the authority's key. Credentials
+    /// that were made unasked only keep other users out: a worker finds them by itself, and so does a
+    /// task that is a client.
+    fn credentials(&self, cluster: &Cluster) -> Option<PathBuf> {
+        let all = cluster.credentials.as_ref()?;
+        Some(match self.role {
+            Role::Bank => all.join("replica"),
+            Role::Worker if cluster.options.has_signposts() => return None,
+            Role::Worker => all.join("worker"),
+        })
+    }
+
     pub(super) fn program(&self, cluster: &Cluster) -> Program {
         let text = |value: &dyn ToString| Some(OsString::from(value.to_string()));
         let mut env = vec![
@@ -93,7 +105,8 @@ impl Node {
             ("ALLBACK_DOMAIN", text(&self.name)),
             ("ALLBACK_BANK", text(&self.bank)),
             ("ALLBACK_JOIN", text(&cluster.join.join(","))),
-            ("ALLBACK_CREDENTIALS", cluster.credentials.clone().map(Into::into)),
+            ("ALLBACK_CREDENTIALS", self.credentials(cluster).map(Into::into)),
+            (allback_prover::OPEN_TO_ALL, cluster.credentials.is_none().then(|| "true".into())),
         ];
         if let Some(LogOptions { log, log_format }) = &cluster.options.logging {
             let format = log_format.to_possible_value().map(|format| format.get_name().into());

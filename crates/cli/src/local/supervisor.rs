@@ -84,7 +84,14 @@ impl Processes {
             bail!("the processes are being stopped");
         }
         let (cpu, started) = (Duration::ZERO, Instant::now());
-        state.all.push(Process { program, pid: None, started, failures: 0, cpu });
+        state.all.push(Process {
+            program,
+            pid: None,
+            started,
+            failures: 0,
+            lives: Vec::new(),
+            cpu,
+        });
         let number = state.all.len() - 1;
         state.start(number)
     }
@@ -127,9 +134,12 @@ impl Processes {
         }
     }
 
-    /// Fails if one of them keeps failing as soon as it starts.
-    pub fn check(&self) -> Result<()> {
-        match self.0.lock().all.iter().find(|process| process.failures >= HOPELESS) {
+    /// Fails if one of them keeps ending by itself within `start` of being started.
+    pub fn check(&self, start: Duration) -> Result<()> {
+        let is_hopeless = |process: &&Process| {
+            process.lives.len() == HOPELESS && process.lives.iter().all(|&life| life <= start)
+        };
+        match self.0.lock().all.iter().find(is_hopeless) {
             Some(Process { program, .. }) => {
                 bail!("{} fails to start{}", program.name, program.last_words())
             }
@@ -140,7 +150,7 @@ impl Processes {
 
 /// Failures in a row. A few are forgiven, since a killed cluster takes a moment to let go of its
 /// folders and ports.
-const HOPELESS: u32 = 5;
+const HOPELESS: usize = 5;
 
 #[derive(Default)]
 struct State {
@@ -166,6 +176,8 @@ struct Process {
     started: Instant,
     /// How many times in a row it has ended by itself soon after its start.
     failures: u32,
+    /// How long it lasted, the last few times in a row that it ended by itself.
+    lives: Vec<Duration>,
     /// Of its earlier lives.
     cpu: Duration,
 }
@@ -199,6 +211,8 @@ impl State {
             return;
         }
         let killed = matches!(status.signal(), Some(libc::SIGKILL | libc::SIGTERM));
+        process.lives.insert(0, process.started.elapsed());
+        process.lives.truncate(if killed { 0 } else { HOPELESS });
         if killed || process.started.elapsed() > Duration::from_secs(2) {
             process.failures = 0;
         } else {

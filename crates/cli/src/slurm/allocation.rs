@@ -14,6 +14,8 @@ use crate::interrupt::Interrupts;
 use crate::local::{Program, Supervisor, allow_many_files, cores};
 
 const PROBE_EVERY: Duration = Duration::from_secs(2);
+/// Imports from a shared file system can take this long to fail.
+const SLOWEST_START: Duration = Duration::from_secs(120);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -40,7 +42,7 @@ pub fn run(args: Args) -> Result<Exit> {
         let (mut reached_at, patience) = (Instant::now(), args.slurm.idle_timeout);
         loop {
             thread::sleep(PROBE_EVERY);
-            starting.check()?;
+            starting.check(SLOWEST_START)?;
             reached_at = reach(join).map_or(reached_at, |_| Instant::now());
             ensure!(reached_at.elapsed() <= patience, "the cluster has gone");
         }

@@ -111,6 +111,8 @@ fn script(
         .extend(options.cores_per_worker.map(|it| ("ALLBACK_CORES_PER_WORKER", it.to_string())));
     variables.extend(std::env::var("ALLBACK_PYTHON").ok().map(|it| ("ALLBACK_PYTHON", it)));
     if let Some(dir) = &cluster.credentials {
+        // Of a whole cluster's folder, which has the authority's key, tasks are shown only their part.
+        let dir = Some(dir.join("worker")).filter(|own| own.exists()).unwrap_or(dir.clone());
         variables.push(("ALLBACK_CREDENTIALS", text(std::path::absolute(dir)?.into())?));
     }
     let allback = text(std::env::current_exe()?.into())?;

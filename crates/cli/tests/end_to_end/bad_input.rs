@@ -141,3 +141,13 @@ fn a_worker_program_that_cannot_start() {
     up(&["/no/such/program"]).assert_error("/no/such/program");
     up(&["sh", "-c", "echo no licence; exit 1"]).assert_error("no licence");
 }
+
+#[test]
+fn a_worker_program_that_is_slow_to_fail() {
+    let turn = Turn::take();
+    let mut up = allback("up --banks 1 --replicas 1 --workers 1 --dir");
+    up.arg(turn.path("d")).args(["--", "sh", "-c", "sleep 2.1; echo no licence; exit 1"]);
+    let mut up = Process::capture(&mut up);
+    within(60, "`up` gives up", || !up.is_running());
+    up.finish().assert_error("fails to start\n  | no licence");
+}

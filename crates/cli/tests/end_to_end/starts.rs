@@ -106,3 +106,10 @@ fn tear(dir: &Path) {
     }
     .unwrap();
 }
+
+#[test]
+fn a_cluster_is_ready_only_once_its_banks_trade() {
+    let turn = Turn::take();
+    let up = Up::new(&turn, "--banks 4 --replicas 1 --workers 4");
+    assert_eq!(total(&up.client(), |bank| bank.trades.into()), 4);
+}

@@ -26,7 +26,7 @@ impl From<Error> for ReadError {
 }
 
 pub fn lock(dir: &Path) -> Result<File, Error> {
-    fs::create_dir_all(dir).at(dir)?;
+    allback_net::make_private(dir).at(dir)?;
     // Without this, a power loss could take the whole of a new folder.
     dir.canonicalize().at(dir)?.ancestors().skip(1).for_each(|parent| _ = sync_dir(parent));
     let path = dir.join("lock");

@@ -11,16 +11,17 @@ use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, Write};
 use std::ops::RangeInclusive;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use allback_protocol::codec::{decode, encode};
 use parking_lot::Mutex;
+use rustix::fs::OFlags;
 use tokio::time::{Instant, sleep};
 
-use super::files::descriptor_path;
+use super::files::{descriptor_path, own_path};
 use super::machine::{Badge, Machine, Uptime};
 
 #[derive(Default)]
@@ -34,7 +35,8 @@ pub(super) struct CacheIndex {
 type Checksum = [u8; 32];
 
 struct SharedFile {
-    path: PathBuf,
+    folder: PathBuf,
+    name: String,
     badge: Badge,
     _badge_file: File,
 }
@@ -69,7 +71,7 @@ impl CacheIndex {
     /// Reads it without waiting, and at little cost if it has not changed. It may name members that
     /// have died.
     pub fn glance(&self) -> Arc<Machine> {
-        let file = self.shared.as_ref().and_then(|shared| File::open(&shared.path).ok());
+        let file = self.shared.as_ref().and_then(|shared| shared.at(|it| File::open(it)).ok());
         self.refresh(file.as_ref())
     }
 
@@ -129,29 +131,36 @@ impl SharedFile {
     fn join(name: &str) -> io::Result<SharedFile> {
         let user = rustix::process::geteuid().as_raw();
         let folder = PathBuf::from(format!("/dev/shm/allback-{user}"));
-        DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
-        if fs::symlink_metadata(&folder)?.uid() != user {
-            return Err(io::Error::other(format!("{} is another user's", folder.display())));
-        }
-        for entry in fs::read_dir(&folder)?.flatten() {
+        SharedFile::join_in(folder, name)
+    }
+
+    fn join_in(folder: PathBuf, name: &str) -> io::Result<SharedFile> {
+        let opened = open_own(&folder)?;
+        for entry in fs::read_dir(own_path(&opened))?.flatten() {
             let age = || entry.metadata().ok()?.modified().ok()?.elapsed().ok();
             if age() > Some(ABANDONED) {
                 let _ = fs::remove_file(entry.path());
             }
         }
-        let file = tempfile::tempfile_in(&folder)?;
+        let file = tempfile::tempfile_in(own_path(&opened))?;
         let (pid, fd, inode) = (std::process::id(), file.as_raw_fd(), file.metadata()?.ino());
         let badge = Badge { pid, fd, inode };
         if !badge.is_alive() {
             return Err(io::Error::other("/proc does not show this process's files"));
         }
-        Ok(SharedFile { path: folder.join(name.replace('/', "-")), badge, _badge_file: file })
+        Ok(SharedFile { folder, name: name.replace('/', "-"), badge, _badge_file: file })
+    }
+
+    /// Gives `act` the file's path, through a folder that is this user's whatever happens to its name.
+    fn at<R>(&self, act: impl FnOnce(&Path) -> io::Result<R>) -> io::Result<R> {
+        let folder = open_own(&self.folder)?;
+        act(&own_path(&folder).join(&self.name))
     }
 
     async fn lock(&self) -> io::Result<File> {
         let (mut seen, mut since, mut pause) = (None, Instant::now(), *LOCK_RETRY.start());
         loop {
-            let file = open(&self.path)?;
+            let file = self.at(open)?;
             match file.try_lock() {
                 Ok(()) if file.metadata()?.nlink() == 0 => continue,
                 Ok(()) => return Ok(file),
@@ -173,9 +182,11 @@ impl SharedFile {
     /// Leaves a paused holder with the old file. The new one is complete before anybody sees it,
     /// since whoever found an empty index would take the whole budget to be free.
     fn replace(&self) -> io::Result<()> {
-        let mut copy = tempfile::NamedTempFile::new_in(self.path.parent().unwrap_or(&self.path))?;
-        copy.write_all(&fs::read(&self.path).unwrap_or_default())?;
-        copy.persist(&self.path).map(drop).map_err(io::Error::from)
+        self.at(|path| {
+            let mut copy = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(path))?;
+            copy.write_all(&fs::read(path).unwrap_or_default())?;
+            copy.persist(path).map(drop).map_err(io::Error::from)
+        })
     }
 }
 
@@ -183,11 +194,11 @@ impl Drop for SharedFile {
     /// The last to leave takes the file away.
     fn drop(&mut self) {
         let is_other = |badge: Badge| badge != self.badge && badge.is_alive();
-        if let Ok(file) = File::open(&self.path)
+        if let Ok(file) = self.at(|it| File::open(it))
             && file.try_lock().is_ok()
             && read(&file).is_none_or(|(_, it)| !it.members.iter().any(|it| is_other(it.badge)))
         {
-            let _ = fs::remove_file(&self.path);
+            let _ = self.at(|it| fs::remove_file(it));
         }
     }
 }
@@ -199,11 +210,23 @@ impl Badge {
 }
 
 fn open(path: &Path) -> io::Result<File> {
-    let open = || File::options().read(true).write(true).create(true).truncate(false).open(path);
-    open().or_else(|_| {
-        DirBuilder::new().recursive(true).mode(0o700).create(path.parent().unwrap_or(path))?;
+    File::options().read(true).write(true).create(true).truncate(false).open(path)
+}
+
+/// Opens or makes a folder that only this user can write to. It is checked each time: logind and Slurm
+/// remove such folders, and another user could then make one with links to this user's files.
+fn open_own(path: &Path) -> io::Result<File> {
+    let flags = (OFlags::DIRECTORY | OFlags::NOFOLLOW).bits() as i32;
+    let open = || File::options().read(true).custom_flags(flags).open(path);
+    let folder = open().or_else(|_| {
+        DirBuilder::new().recursive(true).mode(0o700).create(path)?;
         open()
-    })
+    })?;
+    let found = folder.metadata()?;
+    if found.uid() != rustix::process::geteuid().as_raw() || found.mode() & 0o022 != 0 {
+        return Err(io::Error::other(format!("another user can write to {}", path.display())));
+    }
+    Ok(folder)
 }
 
 fn read_header(file: &File) -> Option<(Checksum, usize)> {
@@ -231,4 +254,24 @@ fn write(file: &File, machine: &Machine) -> io::Result<Checksum> {
 fn warn_alone(error: &io::Error) {
     static ONCE: Once = Once::new();
     ONCE.call_once(|| tracing::warn!("cannot share a cache with this machine's workers: {error}"));
+}
+
+#[tokio::test]
+async fn a_folder_that_is_made_anew_for_others_to_write_to_is_not_used() {
+    use std::os::unix::fs::{PermissionsExt, symlink};
+
+    let top = tempfile::tempdir().unwrap();
+    let (folder, precious) = (top.path().join("shared"), top.path().join("precious"));
+    let shared = SharedFile::join_in(folder.clone(), "index").ok();
+    let index = CacheIndex { shared, latest: Mutex::default() };
+    index.update(|_| ()).await;
+    assert!(folder.join("index").exists());
+
+    fs::write(&precious, "precious").unwrap();
+    fs::remove_dir_all(&folder).unwrap();
+    fs::create_dir(&folder).unwrap();
+    fs::set_permissions(&folder, fs::Permissions::from_mode(0o777)).unwrap();
+    symlink(&precious, folder.join("index")).unwrap();
+    index.update(|_| ()).await;
+    assert_eq!(fs::read(&precious).unwrap(), b"precious");
 }

@@ -1,0 +1,121 @@
+//! What a user of the same machine, who has no credentials, cannot do.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::thread;
+use std::time::Duration;
+
+use allback_net::{Hello, NetError, Security, Service};
+
+use crate::harness::*;
+
+const SMALL: &str = "--banks 1 --replicas 1 --workers 1";
+
+fn is_private(dir: &Path) -> bool {
+    fs::metadata(dir).unwrap().permissions().mode() & 0o077 == 0
+}
+
+fn open_to_all(dir: &Path) {
+    fs::create_dir_all(dir).unwrap();
+    fs::set_permissions(dir, fs::Permissions::from_mode(0o755)).unwrap();
+}
+
+#[test]
+fn folders_are_private_whether_they_are_new_old_or_restored() {
+    let turn = Turn::take();
+    let folders = |top| ["", "bank-0-0", "worker-0"].map(|name| turn.path(top).join(name));
+    for _ in ["new", "old"] {
+        let up = Up::new(&turn, SMALL);
+        let pids = [up.pids("worker"), up.pids("bank")].concat();
+        drop(up);
+        eventually("the cluster is gone", || pids.iter().all(|&pid| is_gone(pid)));
+        assert_eq!(folders("cluster").map(|it| is_private(&it)), [true; 3]);
+        folders("cluster").iter().for_each(|it| open_to_all(it));
+    }
+    open_to_all(&turn.path("restored"));
+    let mut restore = allback("restore --json --name one --dir");
+    run(restore.arg(turn.path("restored")).arg(turn.path("cluster"))).json();
+    assert_eq!(folders("restored").map(|it| is_private(&it)), [true; 3]);
+
+    // Or else systemd opens the folder again at each start.
+    for unit in ["deploy/allback-bank.service", "deploy/allback-worker@.service"] {
+        assert!(crate::docs::read(unit).contains("\nStateDirectoryMode=0700\n"));
+    }
+}
+
+#[test]
+fn a_cluster_that_runs_its_callers_code_has_credentials_which_its_owner_need_not_name() {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let of_its_own = [ALLBACK, "worker", "--allow-programs"];
+    for (flag, program) in [("--allow-programs", &[][..]), ("", &of_its_own)] {
+        let turn = Turn::take();
+        let up = Up::with_program(&turn, &format!("{SMALL} {flag}"), program);
+        let plain = Security::default();
+        let dialed = runtime.block_on(allback_net::connect(&up.join, Service::Bank, &plain));
+        assert!(matches!(dialed, Err(NetError::PeerHasCredentials(_))), "{dialed:?}");
+        up.run("status --json").json();
+    }
+}
+
+#[test]
+fn a_worker_that_runs_its_callers_code_does_not_start_in_a_local_cluster_without_credentials() {
+    let turn = Turn::take();
+    let script = turn.path("start.sh");
+    fs::write(&script, format!("exec {ALLBACK} worker --allow-programs")).unwrap();
+    let mut up = allback(&format!("up {SMALL} --dir"));
+    let mut up = Process::capture(up.arg(turn.path("d")).args(["--", "sh"]).arg(script));
+    within(60, "`up` gives up", || !up.is_running());
+    up.finish().assert_error("the flag --tls");
+}
+
+#[test]
+fn a_worker_is_not_pointed_at_the_authoritys_key() {
+    let turn = Turn::take();
+    let up = Up::new(&turn, &format!("{SMALL} --tls"));
+    let variables = fs::read_to_string(format!("/proc/{}/environ", up.pids("worker")[0])).unwrap();
+    let folder = variables.split('\0').find_map(|it| it.strip_prefix("ALLBACK_CREDENTIALS="));
+    let has = |name| Path::new(folder.unwrap()).join(name).exists();
+    assert!(has("node.key") && !has("ca.key"));
+}
+
+#[test]
+fn a_stranger_at_one_address_fails_no_client() {
+    let turn = Turn::take();
+    let up = Up::new(&turn, &format!("{SMALL} --tls"));
+    let (stranger, bank) = (TcpListener::bind("127.0.0.1:0").unwrap(), up.pids("bank")[0]);
+    let join = format!("{},{}", stranger.local_addr().unwrap(), up.join);
+    // So that the stranger is the first to answer.
+    signal(bank, libc::SIGSTOP);
+    let mut status = allback(&format!("status --json --join {join} --credentials"));
+    let status = Process::capture(status.arg(up.dir.join("credentials")));
+    let mut link = stranger.accept().unwrap().0;
+    link.write_all(&Hello { version: 0, tls: true, service: 1 }.encode()).unwrap();
+    _ = link.read_to_end(&mut Vec::new());
+    signal(bank, libc::SIGCONT);
+    status.finish().json();
+}
+
+#[test]
+fn idle_connections_to_the_status_page_make_room_for_new_ones() {
+    let turn = Turn::take();
+    let up = Up::new(&turn, SMALL);
+    let page = up.status_page();
+    let address = page.trim_start_matches("http://").trim_end_matches('/');
+    let dial = || {
+        let link = TcpStream::connect(address).unwrap();
+        link.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+        // The listener's queue is short.
+        thread::sleep(Duration::from_millis(1));
+        link
+    };
+    let mut idle = Vec::from_iter((0..200).map(|_| dial()));
+    assert_eq!(idle[0].read(&mut [0]).unwrap(), 0, "the oldest is closed");
+
+    let (mut link, mut answer) = (dial(), String::new());
+    write!(link, "GET /metrics HTTP/1.0\r\nHost: {address}\r\n\r\n").unwrap();
+    link.read_to_string(&mut answer).unwrap();
+    assert!(answer.contains("200 OK"), "{answer}");
+}

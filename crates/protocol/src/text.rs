@@ -1,0 +1,27 @@
+//! Makes what a client or a task has written safe to show on a terminal.
+//!
+//! With a control character it could clear the screen, and with a newline forge a line of allback's own.
+
+use std::fmt::Display;
+
+/// Spells out the control characters in a text, as JSON does, but for newlines and tabs.
+pub fn printable(text: impl Display) -> String {
+    let mut shown = String::new();
+    for c in text.to_string().chars() {
+        match c.is_control() && !matches!(c, '\n' | '\t') {
+            true => shown += &format!("\\u{:04x}", c as u32),
+            false => shown.push(c),
+        }
+    }
+    shown
+}
+
+/// The same for a name, which must stay on its line.
+pub fn one_line(text: impl Display) -> String {
+    printable(text).replace('\n', "\\n")
+}
+
+/// The same for an error, of which only the first line may begin at the margin.
+pub fn indented(text: impl Display) -> String {
+    printable(text).replace("\n  ", "\n").replace('\n', "\n  ")
+}
