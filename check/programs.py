@@ -114,7 +114,7 @@ def lemma(name):
         job.wait()
         found = job.lemma("a = a")
         job.delete()
-        expect("a shipped job's lemma", found, ["by reflexivity"])
+        expect("a shipped job's lemma", found and found.results, ["by reflexivity"])
 
 
 def edited(name):
