@@ -259,6 +259,29 @@ pub fn done(job: &Job) -> JobStatus {
     status
 }
 
+/// How long a search of 15 queens may take under faults: 120 s, unless the search of 14 that
+/// `submit` starts, without faults, shows that this machine is too slow for that.
+pub fn time_for_15_queens(submit: impl FnOnce() -> Job) -> Duration {
+    let began = Instant::now();
+    assert_eq!(done(&submit()).counters["solutions"], 365_596);
+    // A row more is over eight times the work. The kills may make that three times as slow.
+    (3 * 8 * began.elapsed()).max(Duration::from_secs(120))
+}
+
+/// Like [`done`], but within `limit`, and some task must finish every 15 s.
+#[track_caller]
+pub fn done_without_a_stall(job: &Job, limit: Duration) -> JobStatus {
+    let (began, mut finished) = (Instant::now(), job.status().unwrap().tally.finished);
+    while let status = job.wait_timeout(Duration::from_secs(15)).unwrap()
+        && status.verdict.is_none()
+    {
+        assert!(status.tally.finished > finished, "no task has finished for 15 s: {status:?}");
+        assert!(began.elapsed() < limit, "it is not done after {limit:?}: {status:?}");
+        finished = status.tally.finished;
+    }
+    done(job)
+}
+
 /// Why a job failed.
 #[track_caller]
 pub fn failure(job: &Job) -> String {

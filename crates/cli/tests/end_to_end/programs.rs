@@ -55,6 +55,10 @@ fn an_executable_counts_queens_while_workers_and_a_leader_are_killed_and_then_go
     );
     let up = Up::new(&turn, "--allow-programs --workers 3 --banks 1 --slots 2");
     let client = up.client();
+    let limit = time_for_15_queens(|| {
+        assert_eq!(ship(&up, "trial board 14", &queens, &[]).code, Some(0));
+        client.job("trial").unwrap()
+    });
     assert_eq!(ship(&up, "queens board 15", &queens, &[]).code, Some(0));
     fs::remove_file(queens).unwrap();
 
@@ -63,7 +67,7 @@ fn an_executable_counts_queens_while_workers_and_a_leader_are_killed_and_then_go
     assert!(unpacked(&up) > 0);
     up.kill_worker_and_leader(&client, 0, 0);
     signal(up.pids("worker")[1], libc::SIGKILL);
-    let status = done(&job);
+    let status = done_without_a_stall(&job, limit);
     assert_eq!(status.counters["solutions"], 2_279_184);
     assert!(status.tally.requeued > 0, "the kills came too late");
     within(30, "the files are gone, those of the killed workers too", || unpacked(&up) == 0);

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::process::Command;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use allback::{Client, Job, TableRef, Verdict};
 
@@ -54,23 +54,11 @@ fn the_c_example_counts_queens_while_workers_are_killed() {
     assert_eq!(done(&submit(&client, "board", "8")).counters["solutions"], 92);
     assert!(failure(&submit(&client, "board", "99")).contains("1 to 20 rows, not 99"));
 
-    // A row more is over eight times the work. The kills may make that three times as slow.
-    let began = Instant::now();
-    assert_eq!(done(&submit(&client, "board", "14")).counters["solutions"], 365_596);
-    let limit = (3 * 8 * began.elapsed()).max(Duration::from_secs(120));
-
+    let limit = time_for_15_queens(|| submit(&client, "board", "14"));
     let job = submit(&client, "board", "15");
     eventually("the search is under way", || job.status().unwrap().tally.finished > 1000);
     up.pids("worker").iter().take(2).for_each(|&pid| signal(pid, libc::SIGKILL));
-    let (killed_at, mut finished) = (Instant::now(), job.status().unwrap().tally.finished);
-    while let status = job.wait_timeout(Duration::from_secs(15)).unwrap()
-        && status.verdict.is_none()
-    {
-        assert!(status.tally.finished > finished, "no task has finished for 15 s: {status:?}");
-        assert!(killed_at.elapsed() < limit, "it is not done after {limit:?}: {status:?}");
-        finished = status.tally.finished;
-    }
-    let status = done(&job);
+    let status = done_without_a_stall(&job, limit);
     assert_eq!(status.counters["solutions"], 2_279_184);
     assert!(status.tally.requeued > 0, "the kills came too late");
     up.expect_no_tables(&client);
