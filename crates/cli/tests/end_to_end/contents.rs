@@ -412,8 +412,11 @@ fn a_name_is_taken_by_what_the_first_tasks_tables_hold_and_not_by_their_ids() {
         let middle = client.put_with(vec![1], &inner).unwrap();
         client.put_with(vec![2], &[middle, inner[0].clone()]).unwrap()
     };
-    let kinds: [(_, &dyn Fn(&Client, _) -> _); 2] = [("plain", &plain), ("nested", &nested)];
-    for (name, put) in kinds {
+    for name in ["plain", "nested"] {
+        let put = |client, bytes| match name {
+            "plain" => plain(client, bytes),
+            _ => nested(client, bytes),
+        };
         let job = submit(&first, name, put(&first, [1, 2, 3])).unwrap();
         assert_eq!(submit(&restarted, name, put(&restarted, [1, 2, 4])), None, "{name}");
         assert_eq!(submit(&restarted, name, put(&restarted, [1, 2, 3])), Some(job), "{name}");
