@@ -14,3 +14,8 @@ of them until then.
 commits of 17 and 18 MB.
 
 **Cost:** the claims in a return that waits are not renewed. If the save takes over 4 s more, their tasks run again.
+
+## What the fix broke
+
+The returns of the loans that a waiting return tells of were still forgotten after 2 s, and by then their borrowers had forgotten them too. So with a slower save and no fault, hundreds of tasks ran again, and healthy
+workers were shunned as silent. Now such returns are kept for as long as the one before them waits. `returns_that_wait_for_a_full_hold_outlast_a_slow_save` in the same file tests that.

@@ -234,12 +234,22 @@ fn a_claim_waits_for_a_slow_save_and_its_task_runs_once() {
 
 #[test]
 fn a_hold_takes_no_more_returns_than_fit_in_a_commit() {
+    overfill_a_hold(5_000_000);
+}
+
+/// The checker sees to it that no loan is taken back.
+#[test]
+fn returns_that_wait_for_a_full_hold_outlast_a_slow_save() {
+    overfill_a_hold(2_000_000);
+}
+
+fn overfill_a_hold(save_rate: u32) {
     let shape = Shape {
         workers: vec![None; 8],
         keepers: 3,
         copies: 3,
         slots: 16,
-        save_rate: Some(5_000_000),
+        save_rate: Some(save_rate),
         snapshot_after_bytes: 1 << 30,
         chunk_bytes: 512 << 10,
         note_units: u32::MAX,

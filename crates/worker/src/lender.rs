@@ -23,6 +23,8 @@ const MAX_TASK_BYTES: usize = 16 << 10;
 const REMIND: Duration = Duration::from_millis(50);
 /// After this long the task runs again. It is less than a lease, so a borrower costs no more than that.
 const GIVE_UP: Duration = Duration::from_secs(1);
+/// An early return is a stray if none has told of its loan in this time.
+const KEEP_EARLY: Duration = Duration::from_secs(2);
 /// A line that carries unsaved tables takes so many times as long to pass through the banks, since that
 /// saves them.
 const UNSAVED_TERMS: u32 = 4;
@@ -32,7 +34,7 @@ pub(crate) struct Lender {
     serial: u64,
     /// The loans whose returns come here.
     owned: BTreeMap<LoanId, Owned>,
-    /// Returns that came before the return that tells of their loan, and when they came.
+    /// Returns that came before the return that tells of their loan, and until when they are kept.
     early: BTreeMap<LoanId, (Time, Bytes)>,
     /// Returns that came while there was no room for them.
     put_off: BTreeMap<LoanId, Bytes>,
@@ -176,7 +178,7 @@ impl Lender {
         now: Time,
     ) {
         if !self.owned.contains_key(&back.loan) {
-            self.early.insert(back.loan, (now, datagram.clone()));
+            self.early.insert(back.loan, (now + KEEP_EARLY, datagram.clone()));
             return;
         }
         let waiting = self.settle(tasks, (back, datagram), floor, now);
@@ -264,7 +266,7 @@ impl Lender {
         me: WorkerId,
         now: Time,
     ) {
-        self.early.retain(|_, (came_at, _)| now < *came_at + 2 * GIVE_UP);
+        self.forget_strays(now);
         if now < self.first_reminder {
             return;
         }
@@ -320,6 +322,28 @@ impl Lender {
 
     pub fn remembered(&self) -> usize {
         self.owned.len() + self.early.len() + self.put_off.len()
+    }
+
+    /// Forgets the old early returns, but not those that wait behind one that is put off. That may take as long
+    /// as a save, and by then their borrowers could not repeat them.
+    fn forget_strays(&mut self, now: Time) {
+        if self.early.values().all(|(until, _)| now < *until) {
+            return;
+        }
+        let (mut next, mut kept) =
+            (Vec::from_iter(self.put_off.values().cloned()), BTreeMap::new());
+        while let Some(datagram) = next.pop() {
+            let Ok(Datagram::Return(back)) = codec::decode(&datagram) else { continue };
+            for (loan, ..) in back.lent {
+                if let Some((_, datagram)) = self.early.remove(&loan) {
+                    next.push(datagram.clone());
+                    kept.insert(loan, (now + KEEP_EARLY, datagram));
+                }
+            }
+        }
+        // Any that are nearly as old go too, or this would be done again for each of them.
+        self.early.retain(|_, (until, _)| now + REMIND < *until);
+        self.early.append(&mut kept);
     }
 
     fn own(&mut self, loan: LoanId, owned: Owned) {
