@@ -192,3 +192,4 @@ Each says what happened, what found it, and what fixed it.
 - [Other users' files in shared folders misled a worker](bugs/shared-folders.md).
 - [Names and logs could forge lines on an operator's terminal](bugs/terminal-escapes.md).
 - [`up` never returned if its worker was slow to fail](bugs/up-waited-for-a-slow-failure.md).
+- [Puts that waited for a stopped bank stopped every job](bugs/puts-kept-their-slots.md).

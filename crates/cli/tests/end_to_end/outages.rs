@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use crate::harness::*;
-use crate::tasks::pattern;
+use crate::tasks::{Do, Gate, pattern};
 
 const CHAINS: u64 = 20;
 
@@ -219,4 +219,73 @@ fn resident_mb(pid: u32) -> u64 {
     let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
     let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:")).unwrap();
     line.trim_end_matches("kB").trim().parse::<u64>().unwrap() >> 10
+}
+
+/// Builds a tower of tables at the second bank, and has a task in each of four slots put one more on it.
+#[derive(Serialize, Deserialize)]
+pub enum Tower {
+    Build {
+        key: u64,
+        gates: [Gate; 2],
+    },
+    /// It passes the second gate if its put is cancelled.
+    Extend {
+        tower: TableRef,
+        gates: [Gate; 2],
+    },
+}
+
+impl Task for Tower {
+    const NAME: &'static str = "tower";
+
+    fn run(self, cx: &mut Context) -> Result<(), TaskError> {
+        match self {
+            Tower::Build { key, gates } => {
+                let mut tower = cx.put("ground")?;
+                if tower.id().home().0 != 1 {
+                    let again = Tower::Build { key: key + 1, gates };
+                    return Ok(cx.spawn_at(Place::Key(key), &again)?);
+                }
+                for _ in 0..70 {
+                    tower = cx.put_with("floor", &[tower])?;
+                }
+                let extend = Tower::Extend { tower, gates };
+                (0..4).try_for_each(|_| cx.spawn(&extend))?;
+                Ok(cx.flush(0)?)
+            }
+            Tower::Extend { tower, gates: [before, cancelled] } => {
+                before.pass();
+                let put = cx.put_with("roof", &[tower]);
+                if let Err(allback::Error::Cancelled) = put {
+                    cancelled.pass();
+                }
+                Ok(put.map(drop)?)
+            }
+        }
+    }
+}
+
+#[test]
+fn puts_that_wait_for_a_stopped_bank_keep_no_slot_and_end_at_a_cancel() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 2 --workers 4 --slots 1");
+    let (client, before, cancelled) = (up.client(), Gate::new(&turn, "a"), Gate::new(&turn, "b"));
+    cancelled.open();
+    let gates = [before.clone(), cancelled.clone()];
+    let job = client.submit("tower", &Tower::Build { key: 0, gates }).unwrap();
+    eventually("every slot is taken", || before.arrived().len() == 4);
+
+    let is_stopped = |it: &Value| it["role"] == "bank" && it["bank"] == 1;
+    let stopped = up.processes().into_iter().filter(is_stopped);
+    let stopped: Vec<_> = stopped.map(|it| it["pid"].as_u64().unwrap() as u32).collect();
+    stopped.iter().for_each(|&pid| signal(pid, libc::SIGSTOP));
+    before.open();
+    // A task that went to that bank would wait for it, so let the other notice first.
+    eventually("the bank is missed", || client.status().unwrap().unreachable.len() == 1);
+    std::thread::sleep(Duration::from_secs(1));
+    done(&client.submit("other", &Do::Count).unwrap());
+
+    job.cancel().unwrap();
+    eventually("both puts at the first bank's workers end", || cancelled.arrived().len() >= 2);
+    stopped.iter().for_each(|&pid| signal(pid, libc::SIGCONT));
 }

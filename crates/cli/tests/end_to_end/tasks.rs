@@ -16,7 +16,7 @@ use crate::early_results::Emitter;
 use crate::goals::Search;
 use crate::harness::{Turn, eventually, signal};
 use crate::limits::Greed;
-use crate::outages::{Chains, Unattended};
+use crate::outages::{Chains, Tower, Unattended};
 use crate::output::Talk;
 use crate::reading::Reader;
 use crate::scheduling::Chore;
@@ -44,6 +44,7 @@ fn worker_program() {
             .task::<Growth>()
             .task::<Bid>()
             .task::<Chains>()
+            .task::<Tower>()
             .task::<Unattended>()
             .task::<Breadth>()
             .task::<Link>()

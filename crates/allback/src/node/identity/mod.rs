@@ -328,7 +328,16 @@ impl Identity {
         into_result(self.wait_for(answer)?.ok())
     }
 
-    /// The same, but gives nothing if that takes longer than `patience`.
+    /// The same, but gives up soon after the answer is no longer wanted.
+    pub fn await_wanted_answer(
+        self: &Arc<Self>,
+        answer: &mut oneshot::Receiver<Outcome>,
+        is_wanted: &dyn Fn() -> bool,
+    ) -> Result<Outcome, Error> {
+        into_result(self.wait_for_bytes(answer, is_wanted)?.ok())
+    }
+
+    /// Like [`Identity::await_answer`], but gives nothing if that takes longer than `patience`.
     pub fn await_answer_within(
         self: &Arc<Self>,
         answer: &mut oneshot::Receiver<Outcome>,
