@@ -8,4 +8,7 @@
 
 **The test.** `no_key_travels_from_the_folder_itself_or_through_a_link`.
 
-**What it cost.** A program cannot have a file called `node.key` or `ca.key`. A copy under another name still travels.
+**What it cost.** A program cannot have a file called `node.key` or `ca.key`.
+
+**A copy under another name,** such as `node.key.bak`, still travelled. Any file in PEM that has a private key is now left out, the user's own too. One inside an archive
+is not found. The test is `no_key_travels_under_another_name`.

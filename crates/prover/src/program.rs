@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, OpenOptions};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Component, Path, PathBuf};
 
@@ -17,6 +17,8 @@ pub(crate) const MAX_PROGRAM_BYTES: u64 = 1 << 30;
 const CACHE_SIGNS: [&str; 2] = ["pyvenv.cfg", "CACHEDIR.TAG"];
 /// The secret files among credentials.
 const KEYS: [&str; 2] = ["node.key", "ca.key"];
+/// So much of a file is searched for a key, which may follow a chain of certificates.
+const PEM_BYTES: u64 = 1 << 16;
 
 /// Some files, and how to start a prover among them.
 ///
@@ -204,6 +206,17 @@ fn is_secret(path: &Path) -> bool {
     is_key(path)
         || path.canonicalize().is_ok_and(|target| is_key(&target))
         || (has_key && path.join("ca.pem").exists())
+        || (path.is_file() && has_private_key(path).unwrap_or(false))
+}
+
+/// Whether it is a file in PEM with a key, whatever its name. Code that only speaks of keys is not.
+fn has_private_key(path: &Path) -> io::Result<bool> {
+    let mut start = Vec::new();
+    fs::File::open(path)?.take(PEM_BYTES).read_to_end(&mut start)?;
+    let begins_key =
+        |line: &[u8]| line.starts_with(b"-----BEGIN ") && line.ends_with(b"PRIVATE KEY-----");
+    Ok(start.trim_ascii_start().starts_with(b"-----BEGIN ")
+        && start.split(|&byte| byte == b'\n').map(<[u8]>::trim_ascii).any(begins_key))
 }
 
 fn is_python(path: &Path) -> bool {
@@ -241,6 +254,19 @@ mod tests {
         ]);
         assert_eq!(shipped(folder.path()), ["chip/layout.json", "trust/ca.pem"]);
         assert!(Program::at(&folder.path().join("cluster")).is_err());
+    }
+
+    #[test]
+    fn no_key_travels_under_another_name() {
+        let pem = |label| format!("-----BEGIN {label}-----\nAAAA\n-----END {label}-----\n");
+        let (key, certificate) = (pem("PRIVATE KEY"), pem("CERTIFICATE"));
+        let folder = folder_with(&[
+            ("node.key.bak", &key),
+            ("old/both.pem", &format!("{certificate}{key}")),
+            ("parser.py", &format!("SAMPLE = '''\n{key}'''")),
+            ("trusted.pem", &certificate),
+        ]);
+        assert_eq!(shipped(folder.path()), ["parser.py", "trusted.pem"]);
     }
 
     #[test]
