@@ -8,4 +8,7 @@
 
 **The test.** `test_a_wait_ends_in_time_while_the_bank_is_away`.
 
-**What it cost.** Nothing. Rust's `Job::wait_timeout` promises a status, and still waits for one.
+**What it cost.** Nothing.
+
+**In Rust** `Job::wait_timeout` did the same, since it must give a status. After 2 s more it now gives the last one that the handle has had, whose counts may be old, or zero.
+The test is `api::a_wait_ends_in_time_while_the_first_bank_is_away`.

@@ -1,5 +1,6 @@
 //! A client's view of one job.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use allback_protocol::JobId;
@@ -10,17 +11,23 @@ use allback_protocol::message::{Answer, Query};
 use allback_protocol::status::JobStatus;
 use allback_protocol::task::Output;
 use allback_worker::Handles;
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
 use super::{Client, one_job};
 use crate::{Error, payload};
+
+/// How long a wait that has timed out gives a busy bank to say how the job is.
+const PATIENCE: Duration = Duration::from_secs(2);
 
 /// A submitted job. The job runs whether or not anyone holds this, and is kept until it is deleted.
 #[derive(Clone)]
 pub struct Job {
     pub(super) client: Client,
     pub(super) id: JobId,
-    pub(super) name: String,
+    name: String,
+    /// The last that its bank has said of it.
+    latest: Arc<Mutex<JobStatus>>,
 }
 
 /// The best offer to one of a job's bounds.
@@ -50,6 +57,30 @@ impl<T> Lemma<T> {
 }
 
 impl Job {
+    pub(super) fn new(client: &Client, status: JobStatus) -> Job {
+        let (id, name) = (status.id, status.name.clone());
+        Job { client: client.clone(), id, name, latest: Arc::new(Mutex::new(status)) }
+    }
+
+    /// One of which nothing has been heard but its id.
+    pub(super) fn submitted(client: &Client, id: JobId, name: &str) -> Job {
+        let (verdict, submitted_unix_ms, elapsed_ms, tally, counters, bounds, results, shared) =
+            Default::default();
+        let status = JobStatus {
+            id,
+            name: name.into(),
+            verdict,
+            submitted_unix_ms,
+            elapsed_ms,
+            tally,
+            counters,
+            bounds,
+            results,
+            shared,
+        };
+        Job::new(client, status)
+    }
+
     /// Its id, which is never reused.
     pub fn id(&self) -> JobId {
         self.id
@@ -62,24 +93,30 @@ impl Job {
 
     /// How it is now.
     pub fn status(&self) -> Result<JobStatus, Error> {
-        one_job(self.client.ask(Query::Job { job: self.id, wait: false })?)
+        self.note(self.client.ask(Query::Job { job: self.id, wait: false })?)
     }
 
     /// Waits for the verdict. By then the counters are final, and every result can be read.
     pub fn wait(&self) -> Result<JobStatus, Error> {
-        one_job(self.client.ask(Query::Job { job: self.id, wait: true })?)
+        self.note(self.client.ask(Query::Job { job: self.id, wait: true })?)
     }
 
     /// Waits for the verdict, but after `timeout` settles for the [status](Job::status).
+    ///
+    /// If the first bank gives none in 2 s more, that is the last status that this handle has had. Its
+    /// counts and times are zero if it has had none.
     pub fn wait_timeout(&self, timeout: Duration) -> Result<JobStatus, Error> {
-        let (first_bank, query) =
-            (self.client.0.first_bank.clone(), Query::Job { job: self.id, wait: true });
-        let verdict = async move { tokio::time::timeout(timeout, first_bank.try_ask(query)).await };
-        self.client
-            .0
-            .background
-            .run(verdict)
-            .map_or_else(|_| self.status(), |answer| one_job(answer?))
+        let (first_bank, job) = (self.client.0.first_bank.clone(), self.id);
+        let answer = self.client.0.background.run(async move {
+            let ask = |wait, limit| {
+                tokio::time::timeout(limit, first_bank.try_ask(Query::Job { job, wait }))
+            };
+            match ask(true, timeout).await {
+                Err(_) => ask(false, PATIENCE).await,
+                answer => answer,
+            }
+        });
+        answer.map_or_else(|_| Ok(self.latest.lock().clone()), |answer| self.note(answer?))
     }
 
     /// Ends it early, unless it has ended. The verdict follows once every node has dropped its tasks.
@@ -147,6 +184,10 @@ impl Job {
     pub fn best_json(&self, name: &str) -> Result<Option<Best<serde_json::Value>>, Error> {
         let Some(Best { value, result }) = self.best_offer(name)? else { return Ok(None) };
         Ok(Some(Best { value, result: payload::result_to_json(&result.payload)? }))
+    }
+
+    fn note(&self, answer: Answer) -> Result<JobStatus, Error> {
+        one_job(answer).inspect(|status| self.latest.lock().clone_from(status))
     }
 
     fn best_offer(&self, name: &str) -> Result<Option<Best<Output>>, Error> {

@@ -122,14 +122,12 @@ impl Client {
     /// The job that was submitted under `name`, by any client.
     pub fn job(&self, name: &str) -> Result<Job, Error> {
         check_name(name)?;
-        let JobStatus { id, name, .. } = one_job(self.ask(Query::JobNamed(name.into()))?)?;
-        Ok(Job { client: self.clone(), id, name })
+        Ok(Job::new(self, one_job(self.ask(Query::JobNamed(name.into()))?)?))
     }
 
     /// The job with this id, unless it has been deleted.
     pub fn job_with_id(&self, id: JobId) -> Result<Job, Error> {
-        let JobStatus { name, .. } = one_job(self.ask(Query::Job { job: id, wait: false })?)?;
-        Ok(Job { client: self.clone(), id, name })
+        Ok(Job::new(self, one_job(self.ask(Query::Job { job: id, wait: false })?)?))
     }
 
     /// Every job that has not been deleted, oldest first.
@@ -265,7 +263,7 @@ impl Client {
             },
             tables,
         )? {
-            Outcome::Job(id) => Ok(Job { client: self.clone(), id, name: name.into() }),
+            Outcome::Job(id) => Ok(Job::submitted(self, id, name)),
             _ => Err(Error::Protocol),
         }
     }

@@ -21,6 +21,21 @@ pub fn expect_tree(job: &Job, depth: u32) {
 }
 
 #[test]
+fn a_wait_ends_in_time_while_the_first_bank_is_away() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 1 --workers 1");
+    let job = up.client().submit("long", &Do::After(3_600_000, Do::Count.into())).unwrap();
+    let replicas = up.pids("bank");
+    replicas.iter().for_each(|&pid| signal(pid, libc::SIGSTOP));
+    let (sender, waited) = std::sync::mpsc::channel();
+    thread::spawn(move || sender.send(job.wait_timeout(Duration::from_millis(100))));
+    let status = waited.recv_timeout(Duration::from_secs(30));
+    replicas.iter().for_each(|&pid| signal(pid, libc::SIGCONT));
+    let status = status.expect("the wait goes on").unwrap();
+    assert_eq!((status.name.as_str(), status.verdict), ("long", None));
+}
+
+#[test]
 fn many_jobs_run_at_once_and_stay_apart() {
     let turn = Turn::take();
     let up = Up::with_test_tasks(&turn, TWO_BANKS);
