@@ -193,3 +193,4 @@ Each says what happened, what found it, and what fixed it.
 - [Names and logs could forge lines on an operator's terminal](bugs/terminal-escapes.md).
 - [`up` never returned if its worker was slow to fail](bugs/up-waited-for-a-slow-failure.md).
 - [Puts that waited for a stopped bank stopped every job](bugs/puts-kept-their-slots.md).
+- [More ways in which a Python job ran other code](bugs/python-ran-other-code-again.md).

@@ -11,3 +11,6 @@ A task may be defined again by another load of the same file.
 **The test.** `test_a_forked_child_can_be_terminated_and_cannot_lose_a_count`, `test_a_forked_child_ends_with_its_worker`, `test_a_task_uses_a_pool_of_processes`.
 
 **What it cost.** A thread in each forked child, which cannot outlive its worker.
+
+**A child of `os.fork` that left the task,** by `sys.exit` or by returning, went on as the worker. It hung the job, or in a shipped task answered in its parent's place.
+It now ends as a script would. The test is `test_a_forked_child_that_leaves_the_task_does_not_speak_for_it`.

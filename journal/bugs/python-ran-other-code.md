@@ -21,4 +21,4 @@ names are bound as they are in the notebook. A second task of one name is refuse
 
 **What it cost.** Workers compile the user's own files at each start, without cached bytecode. Arguments that have an instance of a class or a function are pickled twice, which
 takes some microseconds, and grow by some 40 bytes for each module. Some jobs are shipped that were not. If old and new workers share a task's version and differ
-in an argument's, the job may fail. A client that has edited a module between importing it and defining a task sends the newer text.
+in an argument's, the job may fail.

@@ -7,10 +7,9 @@ import sys
 import threading
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager, suppress
-from contextvars import ContextVar
 from typing import TYPE_CHECKING, Any
 
-from . import _native
+from . import _native, _threads
 from ._native import PendingTable, TableRef
 from ._tables import Tables
 from ._task import Call, Child, GoalKey, P, Role, Task, call, goal_key
@@ -20,8 +19,8 @@ if TYPE_CHECKING:
     from ._tables import TableData
 
 # A forked child has a copy of its task's context, and what it did to that would be lost.
-_process = object()
-os.register_at_fork(after_in_child=lambda: globals().update(_process=object()))
+process = object()
+os.register_at_fork(after_in_child=lambda: globals().update(process=object()))
 
 
 class _Scope:
@@ -30,17 +29,8 @@ class _Scope:
     def __init__(self, scopes: list[_Scope], is_in_task: bool) -> None:
         self.scopes = scopes
         self.members: list[Child] = []
-        # While the task itself is in the block, and runs no coroutines, new threads are the block's.
-        is_alone = is_in_task and not _runs_coroutines()
-        self.older_threads = threading.enumerate() if is_alone else None
-
-    def has_started_this_thread(self) -> bool:
-        older = self.older_threads
-        return older is not None and threading.current_thread() not in older
-
-
-# The innermost block that this thread or coroutine is in.
-_innermost: ContextVar[_Scope | None] = ContextVar("scope", default=None)
+        # While the task itself is in the block, and runs no coroutines, it waits for a library's threads.
+        self.has_foreign_threads = is_in_task and not _runs_coroutines()
 
 
 def _runs_coroutines() -> bool:
@@ -57,7 +47,7 @@ class Context(Tables):
     __slots__ = ("_lock", "_misuse", "_own_native", "_process", "_scopes", "_thread")
 
     def __init__(self, native: _native.Context) -> None:
-        self._own_native, self._process, self._thread = native, _process, threading.get_ident()
+        self._own_native, self._process, self._thread = native, process, threading.get_ident()
         # The open `with scope` blocks, the innermost last. Each is spawned whole as it ends.
         self._scopes: list[_Scope] = []
         self._lock = threading.RLock()
@@ -66,7 +56,7 @@ class Context(Tables):
 
     @property
     def _native(self) -> _native.Context:  # type: ignore[override]
-        if self._process is not _process:
+        if self._process is not process:
             raise AllbackError("a forked process cannot use its task's context: return to the task")
         return self._own_native
 
@@ -90,7 +80,8 @@ class Context(Tables):
         Their results go to `then` and not to the job. Nothing blocks, and scopes nest. If the block
         raises, none of it is spawned.
 
-        While it is open, only the block and the threads and coroutines that it starts may spawn.
+        While it is open, only the block may spawn, with the threads, coroutines and pools that it
+        sets to work. Those must have spawned before it ends.
         """
         return self._scope(call(then, args, kwargs))
 
@@ -239,7 +230,8 @@ class Context(Tables):
         with self._lock:
             self._scope_of_caller()
             self._scopes.append(scope)
-        token = _innermost.set(scope)
+        _threads.follow_pools()
+        token = _threads.opened.set(scope)
         try:
             yield
         except GeneratorExit:
@@ -254,20 +246,26 @@ class Context(Tables):
                     self._misuse = "a `with cx.scope` block ended before one that began inside it"
                     self._scopes.remove(scope)
             members, scope.members = scope.members, []
+            _threads.follow_pools()
             with suppress(ValueError):
-                _innermost.reset(token)
+                _threads.opened.reset(token)
         self._spawn((then, members, None))
 
     def _scope_of_caller(self) -> _Scope | None:
         """The scope that a spawn goes to. If the caller is not plainly in it, nobody can tell."""
-        innermost, own = self._scopes[-1] if self._scopes else None, _innermost.get()
+        innermost = self._scopes[-1] if self._scopes else None
+        is_in_task = threading.get_ident() == self._thread
+        own = _threads.opened.get() if is_in_task else _threads.block()
         if own and own.scopes is not self._scopes:
             own = None
-        if own is innermost or (not own and innermost and innermost.has_started_this_thread()):
+        if own is innermost:
+            return innermost
+        may_be_foreign = innermost and innermost.has_foreign_threads and not (own or is_in_task)
+        if may_be_foreign and _threads.is_foreign():
             return innermost
         self._misuse = (
-            "a thread or a coroutine spawned beside another's `with cx.scope` block, so it is "
-            "unclear which scope it meant: open scopes and spawn in one thread"
+            "a thread or a coroutine spawned beside another's `with cx.scope` block, or after its "
+            "own, so it is unclear which scope it meant: open scopes and spawn in one thread"
         )
         raise AllbackError(self._misuse)
 

@@ -25,8 +25,10 @@ def of(function: Callable[..., object]) -> str | None:
     if function.__module__ != "__main__":
         return function.__module__
     main = sys.modules["__main__"]
-    if main.__spec__ and main.__spec__.name != "__main__":
-        return main.__spec__.name
+    # IPython's `%run` may leave it without one.
+    spec = getattr(main, "__spec__", None)
+    if spec and spec.name != "__main__":
+        return str(spec.name)
     path = getattr(main, "__file__", "")
     return os.path.abspath(path) if os.path.isfile(path) else None
 
@@ -35,7 +37,8 @@ def name_main() -> None:
     """In a client: adds the name by which workers know `__main__`."""
     main = sys.modules["__main__"]
     if not is_loading and getattr(main, "__file__", None):
-        name = main.__spec__.name if main.__spec__ else Path(main.__file__ or "").stem
+        spec = getattr(main, "__spec__", None)
+        name = spec.name if spec else Path(main.__file__ or "").stem
         sys.modules.setdefault(name, main)
 
 

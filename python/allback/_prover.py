@@ -25,7 +25,7 @@ from functools import cached_property
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
-from . import _modules, _output, _pickling, _shipping, _sources
+from . import _modules, _output, _pickling, _shipping, _sources, _threads
 from ._context import Context
 from ._line import Line
 from ._pickling import word
@@ -46,6 +46,7 @@ def main(modules: list[str]) -> None:
     worker = Worker()
     faulthandler.enable()
     _output.capture()
+    _threads.follow_starts()
     # Only the worker has real references. Tasks get these, under the same name.
     for module in sys.modules["allback"], _pickling:
         module.TableRef = TableRef  # type: ignore[attr-defined]

@@ -1,11 +1,14 @@
 """Runs one task, in a worker or in a shipped program's prover."""
 
 import json
+import posix
 import reprlib
+import sys
 import traceback
 from collections.abc import Sequence
+from typing import NoReturn
 
-from . import _native, _output, _pickling
+from . import _context, _native, _output, _pickling
 from ._context import Context
 from ._task import TASKS, check_needs
 
@@ -27,6 +30,7 @@ def run(
     """Returns its traceback if it fails."""
     # No JSON begins as a pickle does.
     is_pickle = arguments.startswith(b"\x80")
+    process = _context.process
     try:
         args, kwargs, *needs = (
             _pickling.loads(arguments, tables) if is_pickle else from_json(arguments)
@@ -35,10 +39,14 @@ def run(
             check_needs(*needs)
         cx = context(native)
         result = TASKS[name].function(cx, *args, **kwargs)
+        if process is not _context.process:
+            end_child(SystemExit())
         cx._check_scopes()
         if result is not None:
             native.emit(result)
     except BaseException as error:  # noqa: BLE001
+        if process is not _context.process:
+            end_child(error)
         # Without this frame. In a variable, the traceback would make a cycle that keeps tables.
         error.with_traceback(error.__traceback__ and error.__traceback__.tb_next)
         text = "".join(traceback.format_exception(error))
@@ -49,6 +57,22 @@ def run(
         if _output.unfinished:
             _output.end_lines()
     return None
+
+
+def end_child(error: BaseException) -> NoReturn:
+    """Ends a forked child that has left its task as a script would end. It must not answer for that."""
+    status = 1
+    try:
+        match error:
+            case SystemExit(code=None | int() as code):
+                status = (code or 0) % 256
+            case SystemExit(code=message):
+                print(message, file=sys.stderr)
+            case _:
+                traceback.print_exception(error)
+        _output.end_lines()
+    finally:
+        posix._exit(status)
 
 
 def describe(arguments: bytes, tables: Sequence[_native.TableRef]) -> str:

@@ -17,34 +17,46 @@ import re
 import site
 import sys
 import sysconfig
+import traceback
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from importlib.machinery import SourceFileLoader
+from itertools import dropwhile
 from pathlib import Path
-from types import CodeType
+from types import CodeType, ModuleType
 from typing import Any, TypeVar
 
 from . import _modules
+from .errors import AllbackError
 
 T = TypeVar("T")
 
 # Names the descriptor from which a `LocalCluster`'s workers read the files as its program has them.
 TEXTS = "ALLBACK_PYTHON_SOURCES"
+OWN = Path(__file__).absolute().parent
 # Stands for a module that is imported by a name which the code computes.
 COMPUTED = "?"
 DEFINES_A_TASK = re.compile(rb"^[ \t]*@(allback\.)?task\b", re.MULTILINE)
+STARTS_A_PROCESS = {"subprocess.Popen", "os.system", "os.fork", "os.forkpty", "os.posix_spawn"}
 
 # How often a module has been found with other code. Workers that imported it may have the old.
 edits = 0
 # Whether this is a worker, which runs each file as it first read it.
 is_pinned = False
+# In a worker: a digest of each module that a task has imported with another text than that.
+rewritten: dict[str, str] = {}
 
 _read: dict[Path, Source] = {}
 # In a worker: the text of each file that has been read for an import or for a digest.
 _texts: dict[Path, bytes] = {}
 # In a worker: when each file that it has imported had last been changed.
 _imported: dict[Path, int] = {}
-_caches: list[dict[str, Any]] = []
+# In a worker: the files that its tasks have written, once that matters.
+_written: set[str] | None = None
+# In a worker: whether its tasks have started a process since then, which may have written others.
+_has_children = False
+# In a client: the user's files as they were loaded, each with the load that it is of.
+_loaded: dict[Path, tuple[object, bytes]] = {}
 
 
 class Source:
@@ -122,27 +134,31 @@ def of(module: str, *, is_new: bool = False) -> Source | None:
         return None
     path = Path(file).absolute()
     known = _read.get(path)
-    # Reloading gives a module a new spec. One that is not loaded is whatever its file says now.
-    if known and loaded and not is_new and (known.load is spec or not spec):
+    # One that is not loaded is whatever its file says now. So is one that `%autoreload` may patch.
+    is_as_loaded = bool(loaded) and "IPython.extensions.autoreload" not in sys.modules
+    load = _load_of(loaded) if loaded else None
+    if known and is_as_loaded and not is_new and (known.load is load or not load):
         return known
     if module == "__main__":
         module = spec.name if spec and spec.name != "__main__" else path.stem
     try:
-        text = _pinned_text(path) if is_pinned else path.read_bytes()
+        if is_pinned:
+            text = _pinned_text(path)
+        else:
+            text = _loaded_text(path, load) if is_as_loaded and load else path.read_bytes()
     except OSError:
         return None
     if known and (known.text, known.module) == (text, module):
-        known.load = spec or known.load
+        known.load = load or known.load
         return known
     edits += bool(known and known.text != text)
-    source = _read[path] = Source(path, module, spec, text)
+    source = _read[path] = Source(path, module, load, text)
     return source
 
 
 def cached_in_workers(function: Callable[[str], T]) -> Callable[[str], T]:
     """Every spawn may ask. In a client the answer changes with each edit."""
     answers: dict[str, T] = {}
-    _caches.append(answers)
 
     @functools.wraps(function)
     def ask(module: str) -> T:
@@ -161,6 +177,32 @@ def is_own(module: str) -> bool:
     return bool(source and not source.is_installed)
 
 
+def note_loads() -> None:
+    """Keeps the text of the user's modules from now on, since one may be edited before it is needed."""
+
+    # Not for good: the program may yet change them.
+    installed = _installed_folders.__wrapped__()
+    from_disk = SourceFileLoader.get_code
+
+    def note(module: object, file: str) -> None:
+        if type(module) is ModuleType and not file.startswith(installed):
+            with suppress(OSError):
+                path = Path(file).absolute()
+                _loaded[path] = _load_of(module), path.read_bytes()
+
+    def get_code(loader: SourceFileLoader, name: str) -> CodeType | None:
+        code = from_disk(loader, name)
+        note(sys.modules.get(name), os.fspath(loader.path))
+        return code
+
+    for module in list(sys.modules.values()):
+        # A lazy module would be imported for any of its attributes.
+        file = vars(module).get("__file__") if type(module) is ModuleType else None
+        if isinstance(file, str) and file.endswith(".py"):
+            note(module, file)
+    SourceFileLoader.get_code = get_code  # type: ignore[assignment, method-assign]
+
+
 def pin(texts: dict[Path, bytes]) -> None:
     """In a worker: has digests and imports share one reading of each file, which may be in `texts`.
 
@@ -176,17 +218,42 @@ def pin(texts: dict[Path, bytes]) -> None:
 
     def get_code(loader: SourceFileLoader, name: str) -> CodeType | None:
         path = Path(loader.path).absolute()
-        # A task imports it anew, and may have written it anew.
-        if path in _imported and not _modules.is_loading:
-            _texts.pop(path, None)
-            for answers in _caches:
-                answers.clear()
+        text = None if _modules.is_loading else _text_for_task(path)
         _imported[path] = os.stat(path).st_ctime_ns
+        rewritten.pop(name, None)
+        if text is not None:
+            rewritten[name] = hashlib.blake2b(text, digest_size=8).hexdigest()
+            return loader.source_to_code(text, loader.path)
         if path not in _texts and _is_installed(name, path):
             return from_disk(loader, name)
         return loader.source_to_code(_pinned_text(path), loader.path)
 
     SourceFileLoader.get_code = get_code  # type: ignore[assignment, method-assign]
+
+
+def watch_unimported() -> None:
+    """In a worker: if it has digested a file that it has yet to import, sees whether tasks write it.
+
+    Otherwise it does not, since the hook slows every call that Python audits.
+    """
+    global _written
+    unimported = (path for path in list(_texts) if path not in _imported)
+    if _written is not None or all(
+        _is_installed("", path) or OWN in path.parents for path in unimported
+    ):
+        return
+    written = _written = set()
+
+    def hook(event: str, args: tuple[Any, ...]) -> None:
+        global _has_children
+        if event in STARTS_A_PROCESS:
+            _has_children = True
+        elif event == "os.rename" or (event == "open" and args[2] & (os.O_WRONLY | os.O_RDWR)):
+            file = args[event == "os.rename"]
+            if not isinstance(file, int) and (file := os.fsdecode(file)).endswith(".py"):
+                written.add(os.path.realpath(file))
+
+    sys.addaudithook(hook)
 
 
 def with_parents(modules: Iterable[str]) -> set[str]:
@@ -209,6 +276,8 @@ def closure(modules: Iterable[str], *, with_guesses: bool = True) -> list[Source
 def digest(module: str) -> str:
     """Changes with the module and with all of the user's that it imports, wherever they lie."""
     digests = sorted(source.digest for source in closure([module]))
+    if is_pinned and not _modules.is_loading:
+        watch_unimported()
     return hashlib.blake2b(b"".join(digests), digest_size=8).hexdigest()
 
 
@@ -216,6 +285,40 @@ def with_tasks(modules: Iterable[str]) -> list[str]:
     """The user's modules that seem to define a task, among these and all that they import."""
     own = [it for it in closure(modules, with_guesses=False) if not it.is_installed]
     return sorted(source.module for source in own if DEFINES_A_TASK.search(source.text))
+
+
+def _load_of(module: ModuleType) -> object:
+    """Tells one load of it from the next: its spec, or a script's code while this thread runs that."""
+    if spec := getattr(module, "__spec__", None):
+        return spec
+    top = "<module>", getattr(module, "__file__", None)
+    codes = (frame.f_code for frame, _ in traceback.walk_stack(sys._getframe()))
+    return next((code for code in codes if (code.co_name, code.co_filename) == top), None)
+
+
+def _loaded_text(path: Path, load: object) -> bytes:
+    noted, text = _loaded.pop(path, (None, b""))
+    return text if noted is load else path.read_bytes()
+
+
+def _text_for_task(path: Path) -> bytes | None:
+    """What it is to import in place of the digested text, if anything. An edit is not its job's.
+
+    It gets what it has written itself, and what it asks for by importing a module anew.
+    """
+    if path not in _texts or (text := path.read_bytes()) == _texts[path]:
+        return None
+    if path in _imported or os.path.realpath(path) in (_written or ()):
+        return text
+    # Code that has the file's name may have written it on another worker.
+    named = re.compile(rb"""["'/]%b["']""" % re.escape(os.fsencode(path.name)))
+    own = (text for it, text in list(_texts.items()) if not _is_installed("", it))
+    if _has_children or any(map(named.search, own)):
+        raise AllbackError(
+            f"{path} has changed since this worker started, and it is unclear whether by an edit or "
+            "by a task. Import it at a module's top, or give each text that tasks write its own name"
+        )
+    return None
 
 
 def _pinned_text(path: Path) -> bytes:
@@ -258,8 +361,13 @@ def _modules_in(folders: list[str], prefix: str) -> list[str]:
 def _find(module: str) -> importlib.machinery.ModuleSpec | None:
     parent, _, name = module.rpartition(".")
     if not parent:
-        is_builtin = name in sys.builtin_module_names
-        return None if is_builtin else importlib.machinery.PathFinder.find_spec(name)
+        if name in sys.builtin_module_names:
+            return None
+        # An editable installation may add a finder after Python's own.
+        usual: Any = importlib.machinery.PathFinder
+        finders = [*dropwhile(lambda it: it is not usual, sys.meta_path)] or [usual]
+        specs = (it.find_spec(name, None) for it in finders if hasattr(it, "find_spec"))
+        return next(filter(None, specs), None)
     folders = getattr(sys.modules.get(parent), "__path__", None)
     folders = folders or getattr(_find(parent), "submodule_search_locations", None)
     return importlib.machinery.PathFinder.find_spec(name, list(folders)) if folders else None

@@ -11,7 +11,16 @@ import sys
 import traceback
 from collections.abc import Callable, Sequence
 from types import CodeType, FrameType
-from typing import TYPE_CHECKING, Any, Concatenate, Generic, Literal, ParamSpec, overload
+from typing import (
+    TYPE_CHECKING,
+    Any,
+    Concatenate,
+    Generic,
+    Literal,
+    NamedTuple,
+    ParamSpec,
+    overload,
+)
 
 from . import _modules, _pickling, _shapes, _sources
 from ._native import TableRef
@@ -73,7 +82,7 @@ def task(function: Any = None, /, *, name: str | None = None, version: int | str
     _modules.name_main()
     module = function.__module__
     if not any(it._load is new._load and it.function.__module__ == module for it in TASKS.values()):
-        # Now, while the files are as they were imported.
+        # Now, while the files that it has yet to import are as they were when it began.
         _sources.of(module, is_new=bool(top and top.f_globals.get("__name__") == module))
         _sources.closure([module])
     TASKS[new.name], new._is_defined = new, True
@@ -178,20 +187,47 @@ def pickle_arguments(
     if _modules.is_shipped or pickle.STACK_GLOBAL not in data:
         return data, tables, needs
 
-    def note(named: object) -> None:
-        module = getattr(named, "__module__", None)
-        if isinstance(named, Task):
-            needs["task", named.name] = _version("task", named.name)
-        elif isinstance(module, str) and (module == "__main__" or _sources.is_own(module)):
-            if not (task.version and _has_own_version(module)):
-                needs["module", module] = _version("module", module)
-            elif module == "__main__":
-                # A worker may take another script for that.
-                needs["script", module] = _version("script", module)
-
     # It comes last, and so is full by the time that it is pickled.
+    note = functools.partial(_note, needs, bool(task.version))
     noted = _pickling.dumps_noting((args, kwargs, needs), note)
     return (*noted, needs) if needs else (data, tables, needs)
+
+
+def pickle_result(value: object) -> tuple[bytes, Sequence[TableRef]]:
+    """In a worker. Versions go with a result too, since its continuation may run on another."""
+    needs: Needs = {}
+    data, tables = _pickling.dumps(value)
+    if pickle.STACK_GLOBAL not in data:
+        return data, tables
+    noted = _pickling.dumps_noting(_Result(value, needs), functools.partial(_note, needs, True))
+    return noted if needs else (data, tables)
+
+
+class _Result(NamedTuple):
+    value: object
+    needs: Needs
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _open_result, tuple(self)
+
+
+def _open_result(value: object, needs: Needs) -> object:
+    # A client reads results with the code that it has, also those of a job from before an edit.
+    if _sources.is_pinned:
+        check_needs(needs, "results")
+    return value
+
+
+def _note(needs: Needs, trusts_own_versions: bool, named: object) -> None:
+    module = getattr(named, "__module__", None)
+    if isinstance(named, Task):
+        needs["task", named.name] = _version("task", named.name)
+    elif isinstance(module, str) and (module == "__main__" or _sources.is_own(module)):
+        if not (trusts_own_versions and _has_own_version(module)):
+            needs["module", module] = _version("module", module)
+        elif module == "__main__":
+            # A worker may take another script for that.
+            needs["script", module] = _version("script", module)
 
 
 @_sources.cached_in_workers
@@ -201,11 +237,11 @@ def _has_own_version(module: str) -> bool:
     return _sources.of(module) in _sources.closure(modules)
 
 
-def check_needs(needs: Needs) -> None:
+def check_needs(needs: Needs, what: str = "arguments") -> None:
     for (kind, name), version in needs.items():
         if not _modules.is_shipped and _version(kind, name) != version:
             raise AllbackError(
-                f"the arguments refer to the {kind} {name}, of which this worker has other code. "
+                f"the {what} refer to the {kind} {name}, of which this worker has other code. "
                 "Restart the workers, or send the code along with Client(ship=True)"
             )
 
@@ -216,7 +252,7 @@ def _version(kind: str, name: str) -> str:
         return "" if not task else (task._type if _sources.is_pinned else task._type_now())[1]
     if kind == "script":
         return getattr(_sources.of(name), "module", "")
-    return _sources.digest(name)
+    return _sources.digest(name) + _sources.rewritten.get(name, "")
 
 
 def modules_with_inner_tasks() -> list[str]:

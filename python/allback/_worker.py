@@ -15,7 +15,7 @@ import traceback
 from contextlib import suppress
 from typing import NoReturn
 
-from . import _modules, _native, _output, _sources
+from . import _modules, _native, _output, _sources, _threads
 from ._running import run
 from ._task import TASKS, modules_with_inner_tasks
 from .errors import AllbackError
@@ -38,6 +38,7 @@ def main(modules: list[str]) -> NoReturn:
     given = os.environ.get(_sources.TEXTS)
     texts = pickle.loads(os.pread(int(given), os.fstat(int(given)).st_size, 0)) if given else {}
     _sources.pin(texts)
+    _threads.follow_starts()
     # Elsewhere, a task that is imported inside another may be meant for other workers.
     _modules.load(modules, modules_with_inner_tasks if given else list)
     if modules and not TASKS:
@@ -47,8 +48,10 @@ def main(modules: list[str]) -> NoReturn:
     prepare_for_forks()
     gc.freeze()
     threading.Thread(target=collect_cycles, daemon=True).start()
+    types = [task._type for task in TASKS.values()]
+    _sources.watch_unimported()
     try:
-        _native.work([task._type for task in TASKS.values()], run, restart)
+        _native.work(types, run, restart)
     except AllbackError as error:
         print(f"error: {error}", file=sys.stderr, flush=True)
         os._exit(1)

@@ -69,15 +69,18 @@ impl Output {
         if let Some(plain) = plain(value, PLAIN_DEPTH) {
             return Ok(Output::Plain(plain));
         }
-        let (pickle, tables): (Bound<PyBytes>, Vec<TableRef>) =
-            pickling(value.py())?.call_method1("dumps", (value,))?.extract()?;
+        let (pickle, tables): (Bound<PyBytes>, Vec<TableRef>) = value
+            .py()
+            .import("allback._task")?
+            .call_method1("pickle_result", (value,))?
+            .extract()?;
         Ok(Output::Pickled { pickle: pickle.as_bytes().into(), tables: table::unwrap(tables) })
     }
 
     pub fn decode(self, py: Python) -> PyResult<Bound<PyAny>> {
         match self {
             Output::Pickled { pickle, tables } => {
-                pickling(py)?.call_method1("loads", (pickle, table::wrap(tables)))
+                py.import("allback._pickling")?.call_method1("loads", (pickle, table::wrap(tables)))
             }
             Output::WithTables { value, tables } => {
                 let dict = PyDict::new(py);
@@ -94,10 +97,6 @@ impl Output {
 /// take a string or an array for them.
 fn only_bytes<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Vec<u8>, D::Error> {
     Value::deserialize(from)?.into_bytes().map_err(|_| serde::de::Error::custom("no bytes"))
-}
-
-fn pickling(py: Python) -> PyResult<Bound<PyModule>> {
-    py.import("allback._pickling")
 }
 
 /// The value, if it would come back exactly as it is. A tuple or a subclass would not.

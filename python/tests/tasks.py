@@ -14,6 +14,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
+from multiprocessing.pool import ThreadPool
 from pathlib import Path
 
 import numpy as np
@@ -424,6 +425,42 @@ def spawn_from_threads(cx, how):
                 cx.kept["generator"] = generator = generate()
                 next(generator)
     cx.spawn(echo, 10)
+
+
+def spawn_from_a_pool(cx, kind):
+    """One pool serves several blocks in turn, and then the task itself."""
+    with ThreadPoolExecutor(1) if kind == "futures" else ThreadPool(1) as pool:
+        for n in 1, 2, 3:
+            with cx.scope(total):
+                list(pool.map(lambda it: cx.spawn(echo, it), [n, n]))
+        list(pool.map(lambda it: cx.spawn(echo, it), [10]))
+
+
+def spawn_from_an_outsiders_thread(cx):
+    """The thread begins while the block is open, and has nothing to do with it."""
+    is_open = threading.Event()
+
+    def start_another():
+        is_open.wait()
+        inner = threading.Thread(target=cx.spawn, args=[echo, 10])
+        inner.start()
+        inner.join()
+
+    outsider = threading.Thread(target=start_another)
+    outsider.start()
+    with cx.scope(total):
+        is_open.set()
+        outsider.join()
+
+
+def exit_in_a_child(cx):
+    cx.add("runs")
+    statuses = []
+    for status in 0, 3, "a message":
+        if not (child := os.fork()):
+            sys.exit(status)
+        statuses.append(os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]))
+    return statuses
 
 
 def map_after_an_alarm(cx, first, second):

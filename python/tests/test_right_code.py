@@ -7,7 +7,8 @@ import textwrap
 from pathlib import Path
 
 import pytest
-from test_scripts import run
+from test_same_when_shipped import join_env
+from test_scripts import run, started
 
 import allback
 
@@ -154,6 +155,25 @@ SEARCH = """
 """
 
 
+def test_a_script_without_tasks_that_is_run_again_sends_its_new_function(bare):
+    """As by IPython's `%run`, which the second time leaves it without a `__spec__`."""
+    script = """
+        def score(n): return n * %d
+        if __name__ == "__main__":
+            del __spec__
+            import library
+            print(*client.run(library.search, 7, score).results)
+    """
+    put({"library.py": SEARCH, "main.py": script % 2, "next": script % 1000})
+    code = """
+        import os, runpy
+        runpy.run_path("main.py", {"client": client}, "__main__")
+        os.rename("next", "main.py")
+        runpy.run_path("main.py", {"client": client}, "__main__")
+    """
+    assert client(bare, code).split() == ["14", "7000"]
+
+
 def test_a_scripts_function_is_not_taken_for_its_namesake():
     script = """
         import os, allback
@@ -252,3 +272,153 @@ def test_a_wait_tells_of_a_task_that_no_worker_has(bare, monkeypatch):
             if warnings:
                 break
     job.cancel()
+
+
+@pytest.mark.parametrize(
+    "write",
+    [
+        "open('rules.py', 'w').write(f'N = {n}')",
+        "open('new', 'w').write(f'N = {n}'); os.replace('new', 'rules.py')",
+        "os.system(f'echo N = {n} > rules.py')",
+    ],
+)
+def test_a_task_that_writes_a_module_does_not_import_the_text_from_before(write):
+    work = f"import os, allback\n@allback.task\ndef solve(cx, n):\n    {write}\n"
+    put({"rules.py": "N = 0", "work.py": work + "    import rules\n    return rules.N"})
+    with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
+        job = cluster.submit_json("job", "solve", 1000)
+        if "system" in write:
+            assert "rules.py has changed" in (job.wait(check=False).reason or "")
+        else:
+            assert list(job.results()) == [1000]
+
+
+def test_a_module_that_another_worker_may_have_written_is_refused():
+    work = task("open('rules.py', 'w').write('N = 1000')", "write")
+    put({"rules.py": "N = 0", "work.py": work + task("import rules; return rules.N")})
+    with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
+        # As `write` does.
+        put({"rules.py": "N = 1000"})
+        reason = cluster.submit_json("job", "solve", None).wait(check=False).reason
+        assert "rules.py has changed" in (reason or "")
+
+
+def test_a_script_that_stopped_before_its_tasks_runs_its_new_code_the_next_time(bare):
+    submit = f"with allback.Client({bare.join!r}) as client: print(*client.run(solve).results)"
+    new = task("return 'new'") + "if __name__ == '__main__':\n    " + submit
+    put({"main.py": "import allback", "next": new})
+    code = """
+        import os
+        __file__ = "main.py"
+        exec(compile(open("main.py").read(), "main.py", "exec"))
+        os.rename("next", "main.py")
+        exec(compile(open("main.py").read(), "main.py", "exec"))
+    """
+    assert output("-c", textwrap.dedent(code), env=join_env(bare)) == "new"
+
+
+@pytest.mark.parametrize("start", ["import allback, rules", "import rules, allback"])
+def test_an_edit_between_an_import_and_a_tasks_definition_is_not_sent(start):
+    script = f"""
+        {start}
+        if __name__ == "__main__":
+            open("rules.py", "w").write("FACTOR = 1000")
+            text = open(__file__).read()
+            open(__file__, "w").write(text.replace("+ " + "1", "+ 500"))
+        @allback.task
+        def solve(cx):
+            return rules.FACTOR + 1
+        if __name__ == "__main__":
+            with allback.LocalCluster(1) as cluster:
+                print(*cluster.run(solve).results)
+                cluster._ship = True
+                print(*cluster.run(solve).results)
+    """
+    put({"rules.py": "FACTOR = 2", "main.py": script})
+    assert output("main.py").split() == ["3", "3"]
+
+
+def test_a_module_that_a_notebook_patches_in_place_runs_its_new_code(bare):
+    """IPython's `%autoreload` does so, without importing it again."""
+    put({"rules.py": "N = 2"})
+    code = """
+        import sys, rules
+        sys.modules["IPython.extensions.autoreload"] = type(sys)("autoreload")
+        @allback.task
+        def solve(cx): return rules.N
+        print(*client.run(solve).results)
+        open("rules.py", "w").write("N = 1000")
+        rules.N = 1000
+        print(*client.run(solve).results)
+    """
+    assert client(bare, code).split() == ["2", "1000"]
+
+
+def test_a_module_that_a_finder_of_its_own_finds_is_part_of_the_version():
+    """As after `pip install -e`."""
+    finder = """
+        import importlib.util, os, sys
+        class Finder:
+            def find_spec(name, path, target=None):
+                if name == "rules":
+                    return importlib.util.spec_from_file_location(name, os.path.abspath("far/it.py"))
+        sys.meta_path.append(Finder)
+    """
+    put({"finder.py": finder, "far/it.py": "N = 2"})
+    put({"work.py": "import finder\n" + task("import rules; return rules.N")})
+    with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
+        code = "import work; print(*client.run(work.solve).results)"
+        assert client(cluster, code) == "2"
+        put({"far/it.py": "N = 1000"})
+        assert client(cluster, code) == "1000"
+
+
+@pytest.mark.parametrize("result", ["rule", "step"])
+@pytest.mark.parametrize("other", [1000, 2])
+def test_a_function_in_a_result_is_not_taken_for_another_workers(result, other):
+    """Only the first worker has `produce`, and only the second has `consume`."""
+    rules = "import allback\ndef rule(cx): return %d\n@allback.task\ndef step(cx): return rule(cx)"
+    consume = task("return cx.results()[0](cx)", "consume")
+    first = f"""
+        import allback, last, rules
+        @allback.task
+        def produce(cx): return rules.{result}
+        @allback.task
+        def solve(cx):
+            with cx.scope(last.consume): cx.spawn(produce)
+        del allback._task.TASKS["consume"]
+    """
+    put({"a/first.py": first, "a/last.py": consume, "a/rules.py": rules % 2})
+    put({"b/last.py": consume, "b/rules.py": rules % other})
+    with allback.LocalCluster(1, modules=["./a/first.py"]) as cluster:
+        second = ["-Pm", "allback._worker", "b/last.py", "b/rules.py"]
+        with started(*second, env=join_env(cluster)):
+            job = cluster.submit_json("job", "solve", None)
+            if other == 2:
+                assert list(job.results()) == [2]
+            else:
+                assert "has other code" in (job.wait(check=False).reason or "")
+
+
+def test_a_task_that_rewrites_a_module_changes_the_version_of_no_other():
+    work = """
+        import importlib, allback
+        class Goal: pass
+        @allback.task
+        def rewrite(cx):
+            open("rules.py", "w").write("def rule(): return 1000")
+            import rules
+            importlib.reload(rules)
+        @allback.task
+        def take(cx, it): return callable(it) and it()
+    """
+    put({"rules.py": "def rule(): return 2", "work.py": work})
+    with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
+        code = """
+            import work, rules
+            client.run(work.rewrite)
+            print(*client.run(work.take, work.Goal()).results)
+            try: print(*client.run(work.take, rules.rule).results)
+            except allback.JobFailed as failure: print("has other code" in str(failure))
+        """
+        assert client(cluster, code, ship=False).split() == ["False", "True"]

@@ -42,6 +42,16 @@ def test_a_spawn_whose_scope_is_unclear_fails_the_job(client, how):
         client.run(call, tasks.spawn_from_threads, how)
 
 
+@pytest.mark.parametrize("kind", ["futures", "multiprocessing"])
+def test_a_pool_spawns_into_the_block_that_gave_it_the_work(client, kind):
+    assert sorted(client.run(call, tasks.spawn_from_a_pool, kind).results) == [2, 4, 6, 10]
+
+
+def test_a_new_thread_is_not_the_blocks_if_another_has_started_it(client):
+    with pytest.raises(allback.JobFailed, match="with cx.scope"):
+        client.run(call, tasks.spawn_from_an_outsiders_thread)
+
+
 def test_a_caught_alarm_gives_no_call_the_answer_of_another(shipping):
     tables = shipping.put(b"first"), shipping.put(b"second")
     assert shipping.run(call, tasks.map_after_an_alarm, *tables).results == [b"second"]
@@ -80,6 +90,14 @@ def test_a_full_disk_is_not_blamed_on_a_shipped_task(shipping, tmp_path):
 def test_a_forked_child_can_be_terminated_and_cannot_lose_a_count(client):
     assert client.run(call, tasks.terminate_a_child).results == [-signal.SIGTERM]
     assert client.run(call, tasks.count_in_a_child).results == [1]
+
+
+def test_a_forked_child_that_leaves_the_task_does_not_speak_for_it(client):
+    job = client.submit("fork", call, tasks.exit_in_a_child)
+    status = job.wait(30)
+    results = list(job.results())
+    job.delete()
+    assert (results, status.counters["runs"], status.requeued) == ([[0, 3, 1]], 1, 0)
 
 
 @pytest.mark.parametrize("method", ["fork", "spawn"])
