@@ -196,8 +196,8 @@ for P4 forbids it, and stays.
 - **`retire-nesting`** took a table's id for its home. A retired bank's tables keep their ids at the first bank, so a deep table around one is homed there. That alone is now allowed, from the order to retire on.
 - **`pace-deserted`** asked how many leaves had run only after the fault had made them quick, so a fast machine could be past half by then. The slow leaves now count themselves.
 - **`loans-stranded`** had to nest its tables before an outage that did not wait for that, gave that outage 20 s to come, and began its bystanders about 4 s into it, when a key may still lead to the stopped bank. The rig now waits for the tables,
-  and the bystanders begin after the 10 s that `docs/loans.md` allows. It also failed for the runtime's fault: in one run 1,420 of 1,762 new tables waited for the stopped bank.
-- **`tail-cancel`** gave the saving of a million tables 700 s, which nobody promises. The rig now waits while at least a thousand more come in every 20 s. What follows the cancel is judged as before.
+  and the bystanders begin after the 10 s that `docs/loans.md` allows. One task is still stranded at 4 s, before the circle is sure to hold. It also failed for the runtime's fault: in one run 1,420 of 1,762 new tables waited for the stopped bank.
+- **`tail-cancel`** gave its job 700 s, and on a busy machine that ended the scenario before its cancel. The 700 s stay, and a thousand more tables must come in every 20 s. A job that is late now fails the scenario, but gets 400 s more in which to reach its cancel and be judged.
 - **`floods-outage`** passed eight times, so its one failure is still unexplained, and it is unchanged. In two of those runs nothing of the flood was at the second bank, whose replicas had 2 MiB. `floods-outage-late` puts all of it there.
 
 The first three causes were found by reading the tests, and none of those failures was seen again.

@@ -20,3 +20,7 @@ in the same line, and are held back by the commit that gives their task up. Unti
 - A table was freed 42 s late, since it waited that long for its turn to be saved. Small saves end in batches, so some showed a rate of gigabytes a second, and puts ran far ahead. No measure now counts as shorter than 100 ms.
 
 That scenario has passed only once, on an easier set-up, in which the puts were spread by key. Its limit was raised from 400 to 700 s while it was being written. It has since failed in two full runs of the check, both times before its cancel: saving the tables takes too long on a busy machine.
+
+**Still open: the verdict waits for all of those commits.** In a later run it came 7.3 s after the cancel, with 18 processes on five cores. The 1.1 million tables need 11 commits, one after another, and no pace holds them up.
+Applying one took a replica 72 to 117 ms of processor time (one run), and the job's credit comes back only with the last task. A cure would return a task's share of its job at once, and its shares of tables later.
+The bank would then hold shares in a new place, which fences, recounts and `explain` must all know. That was not tried.

@@ -68,12 +68,16 @@ pub fn trial(client: &Client, name: &str, _: u64) -> Result<Option<String>, Erro
     if client.status()?.unreachable.is_empty() {
         return Ok(Some("no bank was stopped".into()));
     }
+    sleep(Duration::from_secs(4).saturating_sub(struck.elapsed()));
+    // A task that is stranded before the circle holds must not keep it from holding.
+    let early =
+        client.submit(&format!("{name}-early"), &Stranded::Open(TableRef::clone(&outer)))?;
     sleep(CIRCLE_HOLDS.saturating_sub(struck.elapsed()));
 
     let bystanders = client.submit(&format!("{name}-beside"), &Stranded::Bystanders)?;
     let opener = client.submit(name, &Stranded::Open(outer))?;
     let status = bystanders.wait_timeout(LONG + Duration::from_secs(5))?;
-    for job in [nesting, bystanders, opener] {
+    for job in [nesting, early, bystanders, opener] {
         job.wait()?;
         job.delete()?;
     }

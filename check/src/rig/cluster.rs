@@ -201,16 +201,17 @@ impl Cluster {
         self.wait(150 * SECOND, |c| c.seen.trials >= trials + CLIENTS)
     }
 
-    /// Waits until the banks have so many tables. That takes any time, so long as they get more.
-    pub fn await_tables(&mut self, wanted: u64) -> Result<bool> {
+    /// Waits until the banks have so many tables. Gives up at `deadline`, or if they get hardly any for 20 s.
+    pub fn await_tables(&mut self, wanted: u64, deadline: Time) -> Result<bool> {
         let live = |c: &Cluster| c.seen.banks.1.iter().map(|bank| bank.tables_live).sum::<u64>();
-        loop {
+        while record::now() < deadline {
             let more = wanted.min(live(self) + wanted / 1_000);
             let came = self.wait(20 * SECOND, |c| live(c) >= more)?;
             if !came || more == wanted {
                 return Ok(came);
             }
         }
+        Ok(false)
     }
 
     /// Waits until every seat is filled and every worker has joined.

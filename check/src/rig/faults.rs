@@ -8,7 +8,7 @@ use rustix::process::Signal;
 
 use super::cluster::{Cluster, Load, address};
 use super::disk::Disk;
-use super::node::Role;
+use super::node::{Excuse, Role};
 use super::weather::Weather;
 use super::{cache, names, network};
 use crate::load::client::Mix;
@@ -71,7 +71,7 @@ pub enum Fault {
     Disk(Who, Harm),
     /// Their files are damaged while they run.
     Rot(Who),
-    /// Bits flip in a running replica's files, in `volumes` too if the load makes any. It may stop with an error.
+    /// Bits flip in a running replica's files, in `volumes` too if the load makes any. It may stop, if it names one.
     Decay(Who),
     /// A replica's process is killed and restarted just as it has saved a snapshot.
     AfterSnapshot(Who),
@@ -136,8 +136,8 @@ pub enum Fault {
     Calm(Ms),
     /// Nothing happens until the clients' long job has ended.
     CalmUntilTried,
-    /// Nothing happens until the banks have so many tables.
-    CalmUntilTables(u64),
+    /// The same for a job that puts so many tables first. All of it must end in this time, but is judged if it is late.
+    CalmUntilTables(u64, Ms),
 }
 
 /// Victims. Those of one bank are of a bank drawn anew for each fault.
@@ -345,8 +345,11 @@ impl Strike<'_> {
             }
             Fault::LastWords(ms) => self.last_words(ms),
             Fault::Calm(ms) => self.cluster.sleep(time(ms)),
-            Fault::CalmUntilTables(tables) => {
-                expect(self.cluster.await_tables(tables)?, "hardly a table was put in 20 s");
+            Fault::CalmUntilTables(tables, ms) => {
+                let deadline = record::now() + time(ms);
+                expect(self.cluster.await_tables(tables, deadline)?, "tables were put too slowly");
+                let in_time = self.cluster.await_trials()? && record::now() <= deadline;
+                expect(in_time, "the job with very many tables did not end in time");
                 Ok(())
             }
             Fault::CalmUntilTried => {
@@ -383,7 +386,7 @@ impl Strike<'_> {
                 self.cluster.wait(120 * SECOND, |_| !files_below(&volumes).is_empty())?;
             ensure!(has_some, "a replica put nothing on disk");
         }
-        allow_exit(self.cluster, &them, true);
+        them.iter().for_each(|&i| self.cluster.nodes[i].may_exit = Excuse::Damage);
         let mut rng = self.cluster.rng.fork();
         // More than once, since a file may be still empty, or soon replaced.
         for _ in 0..4 {
@@ -876,7 +879,8 @@ fn signal(cluster: &Cluster, them: &[usize], signal: Signal) -> Result<()> {
 }
 
 fn allow_exit(cluster: &mut Cluster, them: &[usize], allowed: bool) {
-    them.iter().for_each(|&i| cluster.nodes[i].may_exit = allowed);
+    let excuse = if allowed { Excuse::AnyError } else { Excuse::None };
+    them.iter().for_each(|&i| cluster.nodes[i].may_exit = excuse);
 }
 
 fn time(ms: Ms) -> Time {

@@ -27,13 +27,33 @@ pub struct Node {
     pub role: Role,
     pub bank: u16,
     pub disk: Option<Disk>,
-    /// Whether the documents allow it to stop with an error just now.
-    pub may_exit: bool,
+    pub may_exit: Excuse,
     pub command: Command,
     log: PathBuf,
     /// The file in shared memory that lets a replica keep its vote, once it has been seen.
     token: Option<PathBuf>,
     state: State,
+}
+
+/// For what the documents allow a node to stop just now.
+#[derive(Clone, Copy)]
+pub enum Excuse {
+    None,
+    /// An error which says that a file in its own folder is damaged.
+    Damage,
+    AnyError,
+}
+
+impl Excuse {
+    fn covers(self, code: Option<i32>, last_words: &str, dir: Option<PathBuf>) -> bool {
+        // A clear error has an exit code of its own. A panic or a signal is never excused.
+        let names_a_file = |dir: PathBuf| last_words.contains(&format!("{}/", dir.display()));
+        match (self, code) {
+            (Excuse::None, _) | (_, None | Some(101)) | (Excuse::Damage, Some(0)) => false,
+            (Excuse::Damage, _) => last_words.contains("damaged") && dir.is_some_and(names_a_file),
+            (Excuse::AnyError, _) => true,
+        }
+    }
 }
 
 enum State {
@@ -56,7 +76,7 @@ impl Node {
             role,
             bank,
             disk,
-            may_exit: false,
+            may_exit: Excuse::None,
             command,
             log,
             token: None,
@@ -132,8 +152,8 @@ impl Node {
                 let Some(status) = child.try_wait()? else { return Ok(()) };
                 let log = String::from_utf8_lossy(&fs::read(&self.log)?).into_owned();
                 let how = format!("{status}: {}", log.lines().last().unwrap_or_default());
-                // A clear error has an exit code of its own. A panic or a signal is never excused.
-                let excused = self.may_exit && status.code().is_some_and(|code| code != 101);
+                let dir = self.disk.as_ref().map(Disk::dir);
+                let excused = self.may_exit.covers(status.code(), &how, dir);
                 record::write(Entry::Exited { node: self.name.clone(), how, excused });
                 self.state = State::Exited(record::now());
             }
@@ -152,4 +172,14 @@ impl Node {
     pub fn clock_file(&self) -> String {
         format!("/run/{}.clock", self.name)
     }
+}
+
+#[test]
+fn damage_excuses_only_an_error_that_names_a_damaged_file_of_that_node() {
+    let covers = |code, words| Excuse::Damage.covers(code, words, Some("/run/a".into()));
+    let right = "/run/a/volumes/7 is damaged";
+    assert!(covers(Some(1), right));
+    assert!([None, Some(0), Some(101)].iter().all(|&code| !covers(code, right)));
+    let wrong = ["the bank has halted", "/run/b/volumes/7 is damaged", "cannot write /run/a/log"];
+    assert!(wrong.iter().all(|words| !covers(Some(1), words)));
 }

@@ -48,8 +48,8 @@ pub const QUICK: &[Scenario] = &[
 /// The rest of a full run, longest first.
 #[rustfmt::skip]
 pub const FULL: &[Scenario] = &[
-    // Nothing says how soon a million tables are saved, and on a busy machine that takes over ten minutes.
-    scenario("tail-cancel", Layout { slots: 128, ..mix(Mix::ManyTables) }, 1, &[CalmUntilTables(1_000_000), CalmUntilTried]),
+    // On a busy machine it takes eight minutes to save a million tables.
+    scenario("tail-cancel", Layout { slots: 128, ..mix(Mix::ManyTables) }, 1, &[CalmUntilTables(1_000_000, 700_000)]),
     scenario("long-cuts", USUAL, 1, &[Cut(Machines(0), 65_000), Split(Bank, OtherBanks, 65_000)]),
     scenario("long-one-way", USUAL, 1, &[Deaf(BankAndWorkers, 65_000), Mute(Machines(0), 65_000)]),
     scenario("long-flap-and-pause", USUAL, 1, &[Flap(Machines(0), 65_000), Pause(Machines(0), 65_000)]),
