@@ -194,3 +194,4 @@ Each says what happened, what found it, and what fixed it.
 - [`up` never returned if its worker was slow to fail](bugs/up-waited-for-a-slow-failure.md).
 - [Puts that waited for a stopped bank stopped every job](bugs/puts-kept-their-slots.md).
 - [More ways in which a Python job ran other code](bugs/python-ran-other-code-again.md).
+- [A `tmpfs` that was mounted for one node was refused as its folder](bugs/own-tmpfs-refused.md).

@@ -19,7 +19,7 @@ pub fn make_private(dir: &Path) -> io::Result<()> {
         return Ok(());
     }
     // Root could close /tmp, and the machine would stop working.
-    if mode & STICKY != 0 {
+    if mode & STICKY != 0 && is_shared(dir)? {
         return Err(io::Error::other("it is there for all users: name a folder inside it"));
     }
     fs::set_permissions(dir, Permissions::from_mode(mode & !OF_OTHERS)).map_err(|cause| {
@@ -28,10 +28,37 @@ pub fn make_private(dir: &Path) -> io::Result<()> {
     })
 }
 
+/// Whether others rely on a folder that is open to all. Its mode does not tell, since a `tmpfs` that
+/// was mounted for one node alone has the same.
+fn is_shared(dir: &Path) -> io::Result<bool> {
+    let found = fs::metadata(dir)?;
+    let is_it = |place| {
+        fs::metadata(place).is_ok_and(|it| (it.dev(), it.ino()) == (found.dev(), found.ino()))
+    };
+    let mut entries = fs::read_dir(dir)?.flatten().flat_map(|entry| entry.metadata());
+    let me = rustix::process::geteuid().as_raw();
+    Ok(["/tmp", "/var/tmp", "/dev/shm", "/run/lock"].into_iter().any(is_it)
+        || entries.any(|entry| entry.uid() != me))
+}
+
 #[test]
-fn a_folder_that_is_there_for_all_users_is_refused_and_left_as_it_is() {
+fn a_disk_that_was_mounted_for_a_node_is_closed_though_it_began_open_to_all() {
     let dir = tempfile::tempdir().unwrap();
     fs::set_permissions(&dir, Permissions::from_mode(0o1777)).unwrap();
+    make_private(dir.path()).unwrap();
+    assert_eq!(fs::metadata(&dir).unwrap().mode() & 0o777, 0o700);
+}
+
+#[test]
+fn a_folder_that_is_there_for_all_users_is_refused_and_left_as_it_is() {
+    assert!(is_shared(Path::new("/tmp")).unwrap());
+    let dir = tempfile::tempdir().unwrap();
+    fs::set_permissions(&dir, Permissions::from_mode(0o1777)).unwrap();
+    fs::write(dir.path().join("theirs"), "").unwrap();
+    // Only root can give a file away, and only root could close a folder of all users.
+    if std::os::unix::fs::chown(dir.path().join("theirs"), Some(54321), None).is_err() {
+        return;
+    }
     assert!(make_private(dir.path()).is_err());
     assert_eq!(fs::metadata(&dir).unwrap().mode() & 0o7777, 0o1777);
 }
