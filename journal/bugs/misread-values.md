@@ -11,17 +11,20 @@ Each of these ended in `done`.
 | `Some(None)` and `Some(())` were read as `None`. | CBOR has one `null`. | An error at the call. |
 | A tuple was read as a shorter one, which shifted what followed. | Leftover bytes were ignored. | An error at the read. |
 | `wait` printed `inf` as `null`. | JSON has no such number. | A string, as for bounds. A prover's continuation gets an error. |
+| A `serde_json::Value` inside a result read `inf` as `null`. | That type does so in silence. | An error at the read, by a wrapper around the decoder. |
 | Outside this workspace, one float in nine of a first task in JSON changed in its last bit. | Only the prover's crate asked for `float_roundtrip`. | `allback` does. |
 
 **How a misread task is found.** No list of attributes would be complete, and hand-written code has the same faults. So the task is read back, and a hash of what its
-`Serialize` says is compared before and after. Bytes are not compared: a hash map changes their order, and two values can have the same ones. Decoding may take seconds, and a parent
-would do it for all its children in turn. So of the tasks with one outline (types, fields and variants, but no numbers or lengths) a thread reads back only the first, second, fourth and so on.
+`Serialize` says is compared before and after. Bytes are not compared: a hash map changes their order, and two values can have the same ones. Nor does the order within a text count, since that may be a hash map as JSON. Decoding may take seconds, and a parent
+would do it for all its children in turn. So where it takes over 2 ms, of the tasks with one outline (types, fields and variants, but no numbers or lengths) a thread reads back only the first, second, fourth and so on.
 
-**Not found this way:** a hand-written pair that disagrees only for some numbers, unless one of those is read back; and a disagreement that shows only over 2,048 levels down.
+**Not found this way:** a slow, hand-written pair that disagrees only for some numbers, unless one of those is read back; and a disagreement that shows only over 2,048 levels down.
+Nor is an `inf` that reaches a `serde_json::Value` under `flatten`, `tag` or `untagged`, where serde decodes from a copy of its own.
 
 **Not chosen:** names in every task, which would make tiny tasks several times as large; and refusing whole types, most of whose values may be sound.
 
 **Tests.** `allback/src/payload/tests.rs`, and `odd_uses::a_caught_panic_undoes_its_call_and_nothing_else`.
 
 **Cost.** A task or result is serialized twice, so a `Serialize` that works only once is an error. So is a type whose `Deserialize` changes the value on purpose.
-A search of empty tasks on one slot went from 2.84 and 2.90 to 2.46 and 2.64 million a second (dev profile, a shared machine).
+A search of empty tasks on one slot went from 2.84 and 2.90 to 2.46 and 2.64 million a second (dev profile, a shared machine) while only a few were read back.
+That let a pair through which wrote an `i64` and read a `u64`. To read back every one costs about 0.35 µs more for each: the same search went from 1.96 and 2.66 to 1.30 and 1.31 million.

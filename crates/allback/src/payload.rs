@@ -3,11 +3,14 @@
 //! Tasks are many and read by code that knows their type, so they use postcard. Results are few and
 //! read by anyone, the command line included, so they use CBOR, which describes itself.
 
+mod finite;
+
 use std::any::TypeId;
 use std::cell::Cell;
 use std::hash::BuildHasher;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::thread;
+use std::time::{Duration, Instant};
 
 use allback_protocol::codec;
 use allback_protocol::limits::{Limit, MAX_PAYLOAD_BYTES, MAX_RESULT_LEVELS};
@@ -17,6 +20,7 @@ use rustc_hash::FxBuildHasher;
 use serde::de::{self, DeserializeOwned};
 use serde::{Deserialize, Deserializer, Serialize};
 
+use self::finite::Finite;
 use crate::survey::Survey;
 use crate::table::{OpenPassage, with_tables};
 use crate::worker::large_stack;
@@ -29,10 +33,13 @@ const BIG_POSITIVE: u64 = 2;
 const BIG_NEGATIVE: u64 = 3;
 /// How many outlines a thread remembers. To forget one costs only time.
 const OUTLINES: usize = 256;
+/// A parent reads back its children one after the other, so beyond this it spares most of them.
+const SLOW_READ: Duration = Duration::from_millis(2);
 
 thread_local! {
-    /// The outlines of the tasks that this thread has encoded, and how many had each.
-    static SEEN: [Cell<(u64, u64)>; OUTLINES] = const { [const { Cell::new((0, 0)) }; OUTLINES] };
+    /// The outlines of the tasks that this thread has encoded, how many had each, and whether those are slow to read.
+    static SEEN: [Cell<(u64, u64, bool)>; OUTLINES] =
+        const { [const { Cell::new((0, 0, false)) }; OUTLINES] };
 }
 
 /// Encodes a task at the end of `payload`. After an error or a panic, part of it may be there.
@@ -49,25 +56,26 @@ pub(crate) fn encode_task<T: Task>(
     if task.as_dynamic().is_some() {
         return Ok(());
     }
-    // Whether `Deserialize` keeps in step with `Serialize` depends on the outline, and decoding may be
-    // slow. So of the tasks with one outline only the first, second, fourth and so on are read back.
-    let Some(Survey { outline, .. }) = Survey::of(task) else { return Err(misread::<T>()) };
-    let outline = outline ^ FxBuildHasher.hash_one(TypeId::of::<T>());
+    // Whether `Deserialize` keeps in step with `Serialize` mostly depends on the outline. So where it is
+    // slow, of the tasks with one outline only the first, second, fourth and so on are read back.
+    let Some(given) = Survey::of(task) else { return Err(misread::<T>()) };
+    let outline = given.outline ^ FxBuildHasher.hash_one(TypeId::of::<T>());
     let at = outline as usize % OUTLINES;
-    let (last, count) = SEEN.with(|seen| seen[at].get());
+    let (last, count, mut is_slow) = SEEN.with(|seen| seen[at].get());
     let count = if last == outline { count + 1 } else { 1 };
     if count.is_power_of_two() {
-        read_back(task, &payload[start..], tables)?;
+        let began = Instant::now();
+        read_back::<T>(given, &payload[start..], tables)?;
+        is_slow = began.elapsed() > SLOW_READ;
+    } else if !is_slow {
+        read_back::<T>(given, &payload[start..], tables)?;
     }
-    SEEN.with(|seen| seen[at].set((outline, count)));
+    SEEN.with(|seen| seen[at].set((outline, count, is_slow)));
     Ok(())
 }
 
-/// Refuses a task if its run would get another value from `payload`.
-#[cold]
-#[inline(never)]
-fn read_back<T: Task>(task: &T, payload: &[u8], tables: &mut Handles) -> Result<(), Error> {
-    let given = Survey::of(task).ok_or_else(misread::<T>)?;
+/// Refuses a task if its run would get another value from `payload` than the one that was `given`.
+fn read_back<T: Task>(given: Survey, payload: &[u8], tables: &mut Handles) -> Result<(), Error> {
     let mut is_misread = || {
         let read = || match with_tables(tables, || postcard::take_from_bytes::<T>(payload)) {
             Ok((task, [])) => Survey::of(&task).is_none_or(|it| it.content != given.content),
@@ -116,12 +124,6 @@ pub(crate) fn decode_result<T: DeserializeOwned>(
     payload: &[u8],
     mut tables: Handles,
 ) -> Result<T, Error> {
-    // That type would take them for `null`.
-    if typeid::of::<T>() == TypeId::of::<serde_json::Value>()
-        && spell_out(&mut decode_result(payload, Handles::new())?)
-    {
-        return Err(encoding("the result has a number that a `serde_json::Value` cannot hold"));
-    }
     // A variant without fields counts as a level when it is read.
     let (mut rest, levels) = (payload, MAX_RESULT_LEVELS + 1);
     let read = || ciborium::de::from_reader_with_recursion_limit(&mut rest, levels);
@@ -136,23 +138,23 @@ pub(crate) fn result_to_json(payload: &[u8]) -> Result<serde_json::Value, Error>
     serde_json::to_value(value).map_err(encoding)
 }
 
-/// Makes strings of the numbers that JSON values cannot hold, and says whether there were any.
-fn spell_out(value: &mut Value) -> bool {
-    let all = |values: &mut dyn Iterator<Item = &mut Value>| {
-        values.map(spell_out).filter(|&was_changed| was_changed).count() > 0
-    };
+/// Makes strings of the numbers that JSON values cannot hold.
+fn spell_out(value: &mut Value) {
     let text = match value {
-        Value::Array(items) => return all(&mut items.iter_mut()),
-        Value::Map(entries) => return all(&mut entries.iter_mut().flat_map(|(a, b)| [a, b])),
+        Value::Array(items) => return items.iter_mut().for_each(spell_out),
+        Value::Map(all) => return all.iter_mut().flat_map(|(a, b)| [a, b]).for_each(spell_out),
         Value::Float(float) if !float.is_finite() => Some(float.to_string()),
         Value::Integer(int) if i128::from(*int) < i64::MIN.into() => {
             Some(i128::from(*int).to_string())
         }
         Value::Tag(BIG_POSITIVE, _) => value.deserialized().ok().map(|it: u128| it.to_string()),
         Value::Tag(BIG_NEGATIVE, _) => value.deserialized().ok().map(|it: i128| it.to_string()),
+        Value::Tag(_, inner) => return spell_out(inner),
         _ => None,
     };
-    text.map(|text| *value = Value::Text(text)).is_some()
+    if let Some(text) = text {
+        *value = Value::Text(text);
+    }
 }
 
 /// A value in a format that names its fields, of which the type must know every one. Serde would skip
@@ -162,7 +164,7 @@ pub(crate) struct Strict<T>(pub T);
 impl<'de, T: Deserialize<'de>> Deserialize<'de> for Strict<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let mut unknown = None;
-        let value = serde_ignored::deserialize(deserializer, |path| {
+        let value = serde_ignored::deserialize(Finite(deserializer), |path| {
             if matches!(path, serde_ignored::Path::Map { .. }) {
                 unknown.get_or_insert_with(|| path.to_string());
             }

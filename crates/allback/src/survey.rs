@@ -19,7 +19,7 @@ const MAX_DEPTH: u32 = 2048;
 pub(crate) struct Survey {
     /// A hash of its types, fields and variants. Numbers, texts and lengths make no difference.
     pub outline: u64,
-    /// A hash of all of it, but for the order in collections, which a hash map does not keep.
+    /// A hash of all of it, but for the order in collections and texts, which a hash map does not keep.
     pub content: u64,
     /// How many arrays and maps it has one in the other, as a result.
     pub levels: u32,
@@ -68,9 +68,23 @@ fn hash(value: impl std::hash::Hash) -> u64 {
     FxBuildHasher.hash_one(value)
 }
 
+/// A text or bytes may be a hash map in another encoding.
 #[inline(always)]
-fn mix(first: u64, second: u64) -> u64 {
-    let product = u128::from(first.rotate_left(23) ^ second) * 0x9e37_79b9_7f4a_7c15;
+fn hash_in_any_order(bytes: &[u8]) -> u64 {
+    static HASHES: [u64; 256] = {
+        let (mut hashes, mut at) = ([1; 256], 1);
+        while at < hashes.len() {
+            hashes[at] = mix(hashes[at - 1], at as u64);
+            at += 1;
+        }
+        hashes
+    };
+    bytes.iter().fold(0, |sum: u64, &byte| sum.wrapping_add(HASHES[usize::from(byte)]))
+}
+
+#[inline(always)]
+const fn mix(first: u64, second: u64) -> u64 {
+    let product = (first.rotate_left(23) ^ second) as u128 * 0x9e37_79b9_7f4a_7c15;
     product as u64 ^ (product >> 64) as u64
 }
 
@@ -136,7 +150,7 @@ impl Parts {
 /// The content of a string.
 #[inline(always)]
 fn text(text: &str) -> u64 {
-    Survey::leaf("str", hash(text)).content
+    Survey::leaf("str", hash_in_any_order(text.as_bytes())).content
 }
 
 macro_rules! leaves {
@@ -176,8 +190,8 @@ impl Serializer for Surveyor {
         serialize_f32 "f32" |it: f32| it.to_bits().into();
         serialize_f64 "f64" |it: f64| it.to_bits();
         serialize_char "char" |it: char| it.into();
-        serialize_str "str" |it: &str| hash(it);
-        serialize_bytes "bytes" |it: &[u8]| hash(it);
+        serialize_str "str" |it: &str| hash_in_any_order(it.as_bytes());
+        serialize_bytes "bytes" |it: &[u8]| hash_in_any_order(it);
     }
 
     #[inline(always)]

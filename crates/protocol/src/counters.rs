@@ -21,6 +21,8 @@ pub enum Counter {
     Wrapping(u64),
     /// A sum that has outgrown 64 bits. It stays so wherever it is folded in, and fails its job at home.
     Overflowed,
+    /// It was changed in two ways, so its value would depend on their order. It fails its job likewise.
+    Mixed,
 }
 
 impl Counter {
@@ -28,18 +30,19 @@ impl Counter {
     pub fn value(self) -> u64 {
         match self {
             Counter::Sum(value) | Counter::Max(value) | Counter::Wrapping(value) => value,
-            Counter::Overflowed => u64::MAX,
+            Counter::Overflowed | Counter::Mixed => u64::MAX,
         }
     }
 
     #[inline]
     fn fold(&mut self, change: Counter) {
-        use Counter::{Max, Overflowed, Sum, Wrapping};
+        use Counter::{Max, Mixed, Overflowed, Sum, Wrapping};
         *self = match (*self, change) {
             (Overflowed, _) | (_, Overflowed) => Overflowed,
-            (Sum(sum), _) => sum.checked_add(change.value()).map_or(Overflowed, Sum),
-            (Max(max), _) => Max(max.max(change.value())),
-            (Wrapping(sum), _) => Wrapping(sum.wrapping_add(change.value())),
+            (Sum(sum), Sum(more)) => sum.checked_add(more).map_or(Overflowed, Sum),
+            (Max(max), Max(other)) => Max(max.max(other)),
+            (Wrapping(sum), Wrapping(more)) => Wrapping(sum.wrapping_add(more)),
+            _ => Mixed,
         }
     }
 }
@@ -104,9 +107,18 @@ impl Counters {
         self.counters().map(|(name, counter)| (name, counter.value()))
     }
 
-    /// The name of one that has [overflowed](Counter::Overflowed).
-    pub fn overflowed(&self) -> Option<&str> {
-        self.counters().find(|(_, counter)| *counter == Counter::Overflowed).map(|(name, _)| name)
+    /// Why their job must fail, if one of them has no value.
+    pub fn failure(&self) -> Option<String> {
+        self.counters().find_map(|(name, counter)| match counter {
+            Counter::Overflowed => Some(format!(
+                "the counter `{name}` overflowed, and went over the limit of {}: emit results instead",
+                u64::MAX
+            )),
+            Counter::Mixed => Some(format!(
+                "the counter `{name}` was changed in two ways, such as `add` and `max`: use two counters"
+            )),
+            Counter::Sum(_) | Counter::Max(_) | Counter::Wrapping(_) => None,
+        })
     }
 
     /// How many names they hold. Beyond a few, each of those has a value.

@@ -137,6 +137,7 @@ impl Host {
         _ = lock.try_lock();
         program.unpack(folder.path())?;
         let mut command: Vec<OsString> = Vec::new();
+        let is_own = matches!(program.start, Start::Python(_));
         match program.start {
             Start::Command(words) => {
                 let is_shipped = words[0].contains('/');
@@ -151,7 +152,8 @@ impl Host {
                 command.extend(modules.into_iter().map(Into::into));
             }
         }
-        let launch = Launch { command, memory: self.memory, folder: Some(folder.path().into()) };
+        let launch =
+            Launch { command, memory: self.memory, folder: Some(folder.path().into()), is_own };
         Ok(Unpacked { launch, used_at: Mutex::new(Instant::now()), _folder: folder, _lock: lock })
     }
 

@@ -50,7 +50,7 @@ pub fn run_within(
     command: Vec<OsString>,
     mut options: WorkerOptions,
 ) -> Result<(), Error> {
-    let launch = Launch { command, memory, folder: None };
+    let launch = Launch { command, memory, folder: None, is_own: false };
     let types = Process::start(&launch, None)?.types.clone();
     let (prover, mut worker) =
         (Arc::new(Installed { launch, types }), for_provers(Worker::new(), &mut options));

@@ -3,6 +3,9 @@
 //! Its lines do not say which task they are for. But it flushes before it reads, so once it has read the first
 //! byte of its next task, all that it has to say of the last one is here. That byte is always the same, and is
 //! sent as soon as a task ends. Whatever comes before the rest has been sent is late, and counts for no task.
+//!
+//! That shows nothing if a filter or a thread reads ahead for it. Then only time can tell, and it is taken
+//! where a late line is most likely: after an `error`.
 
 use std::ffi::OsString;
 use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
@@ -44,6 +47,8 @@ pub(crate) struct Launch {
     pub memory: Option<u64>,
     /// Where its files are, if it came with its job.
     pub folder: Option<PathBuf>,
+    /// Whether it is this project's own, for which nothing reads ahead.
+    pub is_own: bool,
 }
 
 /// Dropping it kills the prover, and whatever that has started.
@@ -57,6 +62,9 @@ pub(crate) struct Process {
     stirrings: OwnedFd,
     /// Whether it has been sent the first byte of its next task.
     is_prompted: bool,
+    /// It gets no task before this time, so that a line until then is found to be late.
+    silent_until: Instant,
+    is_own: bool,
     pub stderr: Stderr,
     pub types: Types,
     /// The tables that it keeps for its next task.
@@ -107,10 +115,13 @@ impl Process {
 
     /// It has said `done` or `error`. Errs if it says more. If that comes only after [`TIDYING`],
     /// [`Process::give_task`] does.
-    pub fn end_task(&mut self) -> Result<(), Error> {
+    pub fn end_task(&mut self, has_erred: bool) -> Result<(), Error> {
         self.prompt();
         let began = Instant::now();
         while !self.awaits_task()? && began.elapsed() < TIDYING && !self.has_exited() {}
+        if has_erred && !self.is_own {
+            self.silent_until = began + TIDYING;
+        }
         Ok(())
     }
 
@@ -124,7 +135,7 @@ impl Process {
         let (began, mut heard) = (Instant::now(), [0; 200]);
         loop {
             // In this order: what it said before it read is then certain to be found.
-            let has_read = self.has_read_all();
+            let is_ready = self.has_read_all() && Instant::now() >= self.silent_until;
             let flags = RecvFlags::PEEK | RecvFlags::DONTWAIT;
             let late = match self.socket.buffer() {
                 [] => recv(self.socket.get_ref(), &mut heard, flags)
@@ -135,8 +146,8 @@ impl Process {
                 return Err(Error::LateLine(String::from_utf8_lossy(late).trim_end().into()));
             }
             let left = POLL.saturating_sub(began.elapsed());
-            if has_read || left.is_zero() {
-                return Ok(has_read);
+            if is_ready || left.is_zero() {
+                return Ok(is_ready);
             }
             let mut events = [MaybeUninit::<epoll::Event>::uninit()];
             _ = epoll::wait(&self.stirrings, &mut events, left.try_into().ok().as_ref());
@@ -240,6 +251,8 @@ impl Process {
             _leash: leash,
             stirrings,
             is_prompted: false,
+            silent_until: began,
+            is_own: launch.is_own,
             stderr,
             types: Types::new(),
             kept: Vec::new(),

@@ -32,10 +32,12 @@ pub(crate) fn in_prover(
             Err(error) => return (Err(error), None),
         };
         return match converse(&mut process, task, program, cx) {
-            result @ (Ok(()) | Err(Error::Reported(_))) => match process.end_task() {
-                Ok(()) => (result, Some(process)),
-                Err(breach) => (result.and(Err(breach)), None),
-            },
+            result @ (Ok(()) | Err(Error::Reported(_))) => {
+                match process.end_task(result.is_err()) {
+                    Ok(()) => (result, Some(process)),
+                    Err(breach) => (result.and(Err(breach)), None),
+                }
+            }
             result @ Err(Error::UnknownType(_)) => (result, Some(process)),
             // It ended between two tasks, which is no fault of this one.
             Err(Error::Ended { was_idle: true, .. }) if !is_new => continue,

@@ -1,6 +1,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use allback_worker::Handle;
+use serde::Serializer;
 use serde_json::json;
 
 use super::*;
@@ -102,13 +103,47 @@ fn sound_tasks_are_accepted_whatever_their_attributes_order_or_depth() {
 }
 
 #[test]
-fn few_tasks_of_one_outline_are_read_back() {
+fn a_sound_task_is_accepted_with_a_hash_map_inside_a_text() {
+    struct AsJson(HashMap<u32, u32>);
+    impl Serialize for AsJson {
+        fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+            let text = serde_json::to_string(&self.0).unwrap();
+            (&text, serde_bytes::Bytes::new(text.as_bytes())).serialize(serializer)
+        }
+    }
+    impl<'de> Deserialize<'de> for AsJson {
+        fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<AsJson, D::Error> {
+            let (text, _) = <(String, serde_bytes::ByteBuf)>::deserialize(deserializer)?;
+            serde_json::from_str(&text).map(AsJson).map_err(de::Error::custom)
+        }
+    }
+    assert!(!is_refused(AsJson((0..50).map(|n| (n, n * n)).collect())));
+}
+
+#[test]
+fn a_task_is_refused_if_only_some_of_its_numbers_would_change() {
+    /// Written with a sign, and read without one.
+    #[derive(Deserialize)]
+    struct Count(u64);
+    impl Serialize for Count {
+        fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+            serializer.serialize_i64(self.0 as i64)
+        }
+    }
+    let refusals = || [0, 0, 7].map(|n| is_refused(Count(n))) == [false, false, true];
+    // A thread that loses its core may take the type for a slow one.
+    assert!((0..10).any(|_| thread::spawn(refusals).join().unwrap()));
+}
+
+#[test]
+fn few_tasks_of_one_outline_are_read_back_if_that_is_slow() {
     thread_local!(static READS: Cell<u32> = const { Cell::new(0) });
     #[derive(Serialize)]
     struct Slow(Vec<u64>);
     impl<'de> Deserialize<'de> for Slow {
         fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Slow, D::Error> {
             READS.set(READS.get() + 1);
+            thread::sleep(std::time::Duration::from_millis(10));
             Vec::deserialize(deserializer).map(Slow)
         }
     }
@@ -162,6 +197,28 @@ fn json_spells_out_the_numbers_that_it_cannot_hold() {
         json!(["inf", ["-inf"], "NaN", most, least, 0.1, 7])
     );
     assert!(read::<serde_json::Value>(&[f64::INFINITY]).is_err());
+}
+
+#[test]
+fn a_json_value_inside_a_result_takes_no_number_for_null() {
+    #[derive(Debug, Serialize, Deserialize)]
+    enum Found<T> {
+        Named { cost: f64, more: Option<BTreeMap<u8, T>> },
+        Pair(f32, T),
+        Alone(T),
+    }
+    type Read = Vec<Found<serde_json::Value>>;
+    for (number, is_read) in [(0.5, true), (f64::INFINITY, false), (f64::NAN, false)] {
+        let more = Some(BTreeMap::from([(1, [number])]));
+        let named = Found::Named { cost: f64::INFINITY, more };
+        for found in [named, Found::Pair(f32::NAN, [number]), Found::Alone([number])] {
+            assert_eq!(read::<Read>(&[&found]).is_ok(), is_read, "{found:?}");
+            read::<Vec<Found<Value>>>(&[found]).unwrap();
+        }
+    }
+    assert!(read::<(serde_json::Value,)>(&(u128::MAX,)).is_err());
+    assert!(read::<serde_json::Value>(&u128::MAX).is_err());
+    assert!(read::<serde_json::Value>(&(i128::from(i64::MIN) - 1)).is_err());
 }
 
 #[test]

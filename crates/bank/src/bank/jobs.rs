@@ -279,10 +279,9 @@ impl Jobs {
         self.news.extend(offers.has_improved.then_some(id));
         report.tables.extend(offers.spare);
         let failure = report.failure.take().map(Failure::into_reason).or(offers.failure);
-        failure.or_else(|| Some(format!("the job went {}", limit?))).or_else(|| {
-            let (name, most) = (job.counters.overflowed()?, u64::MAX);
-            Some(format!("the counter `{name}` overflowed, and went over the limit of {most}: emit results instead"))
-        })
+        failure
+            .or_else(|| Some(format!("the job went {}", limit?)))
+            .or_else(|| job.counters.failure())
     }
 
     pub(super) fn count_shared(&mut self, id: JobId, more: SharedTally) {

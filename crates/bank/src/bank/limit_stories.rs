@@ -149,6 +149,20 @@ fn a_sum_that_overflows_only_at_home_fails_its_job_by_name() {
 }
 
 #[test]
+fn a_counter_that_is_changed_in_two_ways_fails_its_job_by_name() {
+    for changes in [[Counter::Sum(2), Counter::Max(3)], [Counter::Max(3), Counter::Sum(2)]] {
+        let mut story = Story::new(Rules::default());
+        let job = story.submit(0);
+        for change in changes {
+            let mut report = Report::empty(job);
+            report.counters.count("size", change);
+            story.commit(Commit { reports: vec![report], ..Commit::default() });
+        }
+        assert!(story.finish(0, job, 0).reason().unwrap().contains("`size` was changed in two"));
+    }
+}
+
+#[test]
 fn the_results_that_many_jobs_send_ahead_have_one_limit() {
     const LIMIT: usize = 1 << 20;
     let mut story = Story::new(Rules { jobs_bytes: LIMIT, ..Rules::default() });

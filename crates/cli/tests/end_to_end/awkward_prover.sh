@@ -3,7 +3,7 @@ notes=$1
 [ -e "$notes/broken" ] && exit 1
 echo allback 1 ring crash crash-once chatter err hang leave orphan pid@2$(cat "$notes/revision" 2>/dev/null) put scribble stray flush spawn-stranger \
     either gather win tally nest unended spawn-older upgrade killed excerpt put-large slow greedy \
-    ask room rings haggle doomed finally afterthought dawdle models envelope opened
+    ask room rings haggle doomed finally afterthought dawdle models envelope opened pair stumble plod
 while read -r _ type tables _ arguments; do
     case $type in
     crash) echo "add lost 1" && echo "about to crash" >&2 && kill -SEGV $$ ;;
@@ -22,6 +22,9 @@ while read -r _ type tables _ arguments; do
     finally) echo "error : the solver failed" && sleep "$arguments" ;;
     afterthought) printf 'done\nadd lost 1\n' && continue ;;
     dawdle) echo "spawn pid :" && echo done && until [ -e "$notes/go" ]; do sleep 0.05; done && echo "add lost 1" ;;
+    pair) echo "spawn stumble priority=1 :" && echo "spawn plod :" ;;
+    stumble) mkdir "$notes/stumbled" 2>/dev/null && echo "error : bad luck" && sleep 0.1 || { sleep 0.2 && echo "add steps 1"; } ;;
+    plod) sleep 0.2 && echo "add steps 1" ;;
     models) echo "emit : 18446744073709551617" ;;
     envelope) printf 'scope gather :\nspawn opened :\nend\n' ;;
     opened) echo 'emit : {"value": 1, "tables": []}' ;;

@@ -157,7 +157,8 @@ fn the_page_shows_what_a_job_and_its_machines_are_doing() {
 #[test]
 fn wait_does_not_count_what_was_done_before_it_began() {
     let turn = Turn::take();
-    let up = Up::with_test_tasks(&turn, "--banks 1 --workers 2");
+    // Half of the tree must run on the worker that waits, so that needs a second slot.
+    let up = Up::with_test_tasks(&turn, "--banks 1 --workers 2 --slots 2");
     let wait = Do::Spawn(Do::Wait(Gate::new(&turn, "gate")).into());
     let job = up.client().submit("old", &Do::All(vec![Do::tree(9, 0), wait])).unwrap();
     eventually("only the last task is left", || job.status().unwrap().tally.finished == 1023);

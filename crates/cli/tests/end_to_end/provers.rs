@@ -191,6 +191,14 @@ fn a_line_after_the_end_of_a_task_counts_for_no_other() {
 }
 
 #[test]
+fn a_line_after_an_error_counts_for_no_other_task_though_a_filter_reads_ahead() {
+    let turn = Turn::take();
+    let filtered = format!("cat | sh '{AWKWARD}' '{}'", turn.path("").display());
+    let up = up(&turn, "--workers 1 --banks 1 --slots 1", &["sh", "-c", &filtered]);
+    assert_eq!(done(&submit(&up.client(), "pair", "0")).counters.get("steps"), Some(&2));
+}
+
+#[test]
 fn a_result_arrives_as_it_was_said_or_is_refused() {
     let turn = Turn::take();
     let (_up, client) = awkward(&turn);

@@ -1,0 +1,154 @@
+//! A `serde_json::Value` takes an infinity or NaN for `null`. Wherever in a result one is read, this makes that an error.
+
+use std::any::TypeId;
+use std::fmt;
+
+use serde::de::{
+    DeserializeSeed, Deserializer, EnumAccess, Error, MapAccess, SeqAccess, VariantAccess, Visitor,
+};
+
+/// Wraps a deserializer, and then each of serde's helpers on the way down to a number.
+pub(super) struct Finite<T>(pub T);
+
+type Name = &'static str;
+type Names = &'static [Name];
+
+/// Methods that take a visitor, after any other arguments.
+macro_rules! with_visitor {
+    ($($method:ident($($name:ident: $type:ty),*))*) => {$(
+        fn $method<V: Visitor<'de>>(self, $($name: $type,)* visitor: V) -> Result<V::Value, Self::Error> {
+            self.0.$method($($name,)* Finite(visitor))
+        }
+    )*};
+}
+
+macro_rules! unchanged {
+    ($($method:ident($($value:ident: $type:ty)?))*) => {$(
+        fn $method<E: Error>(self, $($value: $type)?) -> Result<Self::Value, E> {
+            self.0.$method($($value)?)
+        }
+    )*};
+}
+
+macro_rules! with_parts {
+    ($($method:ident($parts:ident))*) => {$(
+        fn $method<P: $parts<'de>>(self, parts: P) -> Result<Self::Value, P::Error> {
+            self.0.$method(Finite(parts))
+        }
+    )*};
+}
+
+impl<'de, T: Visitor<'de>> Visitor<'de> for Finite<T> {
+    type Value = T::Value;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.0.expecting(formatter)
+    }
+
+    /// CBOR's decoder gives every float to a reader of any value in this way.
+    fn visit_f64<E: Error>(self, float: f64) -> Result<T::Value, E> {
+        if !float.is_finite() && typeid::of::<T::Value>() == TypeId::of::<serde_json::Value>() {
+            return Err(E::custom(format!("a `serde_json::Value` cannot hold the number {float}")));
+        }
+        self.0.visit_f64(float)
+    }
+
+    unchanged! {
+        visit_unit() visit_none() visit_bool(it: bool) visit_char(it: char) visit_f32(it: f32)
+        visit_i8(it: i8) visit_i16(it: i16) visit_i32(it: i32) visit_i64(it: i64) visit_i128(it: i128)
+        visit_u8(it: u8) visit_u16(it: u16) visit_u32(it: u32) visit_u64(it: u64) visit_u128(it: u128)
+        visit_str(it: &str) visit_borrowed_str(it: &'de str) visit_string(it: String)
+        visit_bytes(it: &[u8]) visit_borrowed_bytes(it: &'de [u8]) visit_byte_buf(it: Vec<u8>)
+    }
+
+    with_parts! {
+        visit_some(Deserializer) visit_newtype_struct(Deserializer)
+        visit_seq(SeqAccess) visit_map(MapAccess) visit_enum(EnumAccess)
+    }
+}
+
+impl<'de, T: Deserializer<'de>> Deserializer<'de> for Finite<T> {
+    type Error = T::Error;
+
+    with_visitor! {
+        deserialize_any() deserialize_ignored_any() deserialize_identifier()
+        deserialize_unit() deserialize_bool() deserialize_char() deserialize_f32() deserialize_f64()
+        deserialize_i8() deserialize_i16() deserialize_i32() deserialize_i64() deserialize_i128()
+        deserialize_u8() deserialize_u16() deserialize_u32() deserialize_u64() deserialize_u128()
+        deserialize_str() deserialize_string() deserialize_bytes() deserialize_byte_buf()
+        deserialize_option() deserialize_seq() deserialize_map() deserialize_tuple(len: usize)
+        deserialize_unit_struct(name: Name) deserialize_newtype_struct(name: Name)
+        deserialize_tuple_struct(name: Name, len: usize)
+        deserialize_struct(name: Name, fields: Names) deserialize_enum(name: Name, variants: Names)
+    }
+
+    fn is_human_readable(&self) -> bool {
+        self.0.is_human_readable()
+    }
+}
+
+impl<'de, T: DeserializeSeed<'de>> DeserializeSeed<'de> for Finite<T> {
+    type Value = T::Value;
+
+    with_parts! { deserialize(Deserializer) }
+}
+
+impl<'de, T: SeqAccess<'de>> SeqAccess<'de> for Finite<T> {
+    type Error = T::Error;
+
+    fn next_element_seed<S: DeserializeSeed<'de>>(
+        &mut self,
+        seed: S,
+    ) -> Result<Option<S::Value>, T::Error> {
+        self.0.next_element_seed(Finite(seed))
+    }
+
+    fn size_hint(&self) -> Option<usize> {
+        self.0.size_hint()
+    }
+}
+
+impl<'de, T: MapAccess<'de>> MapAccess<'de> for Finite<T> {
+    type Error = T::Error;
+
+    fn next_key_seed<S: DeserializeSeed<'de>>(
+        &mut self,
+        seed: S,
+    ) -> Result<Option<S::Value>, T::Error> {
+        self.0.next_key_seed(Finite(seed))
+    }
+
+    fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value, T::Error> {
+        self.0.next_value_seed(Finite(seed))
+    }
+
+    fn size_hint(&self) -> Option<usize> {
+        self.0.size_hint()
+    }
+}
+
+impl<'de, T: EnumAccess<'de>> EnumAccess<'de> for Finite<T> {
+    type Error = T::Error;
+    type Variant = Finite<T::Variant>;
+
+    fn variant_seed<S: DeserializeSeed<'de>>(
+        self,
+        seed: S,
+    ) -> Result<(S::Value, Self::Variant), T::Error> {
+        self.0.variant_seed(seed).map(|(name, variant)| (name, Finite(variant)))
+    }
+}
+
+impl<'de, T: VariantAccess<'de>> VariantAccess<'de> for Finite<T> {
+    type Error = T::Error;
+
+    fn unit_variant(self) -> Result<(), T::Error> {
+        self.0.unit_variant()
+    }
+
+    fn newtype_variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Result<S::Value, T::Error> {
+        self.0.newtype_variant_seed(Finite(seed))
+    }
+
+    with_visitor! { tuple_variant(len: usize) struct_variant(fields: Names) }
+}
