@@ -195,3 +195,4 @@ Each says what happened, what found it, and what fixed it.
 - [Puts that waited for a stopped bank stopped every job](bugs/puts-kept-their-slots.md).
 - [More ways in which a Python job ran other code](bugs/python-ran-other-code-again.md).
 - [A `tmpfs` that was mounted for one node was refused as its folder](bugs/own-tmpfs-refused.md).
+- [Cancellations piled up for a bank that was down](bugs/cancellations-piled-up.md).

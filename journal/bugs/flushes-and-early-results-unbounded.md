@@ -11,5 +11,3 @@ jobs. When the results that were sent ahead take twice the limit on all jobs' re
 **Tests.** `a_run_that_keeps_flushing_does_not_fill_its_bank_while_another_is_away` in `sim/tests/channels.rs`, and `the_results_that_many_jobs_send_ahead_have_one_limit` in `limit_stories.rs`.
 
 **Cost.** A run that has left its slot may have to wait for another.
-
-**What remains.** Cancellations for a bank that is down still pile up, at some tens of bytes each.

@@ -11,6 +11,7 @@ or unread between entries, so nothing rests on that any more. It leaves out only
 the pool, which is checked to be empty after each commit, and a queue's spare pile.
 
 **Tests.** `a_restored_replica_opens_the_same_accounts_as_one_that_was_not`, in `two_bank_stories.rs`. In one seed of 24 the simulator restores its
-own copy of each bank before every entry, and compares it with the replica afterwards.
+own copy of each bank before every entry, and compares it with the replica afterwards. That alone missed this bug in 2,400 seeds, since so few entries read the field before they set it. So it also compares
+all that `Debug` shows of the copy before and after a restore, which finds a field that is left out whether or not anything reads it: 12 of the first 300 seeds fail under `sim/planted/inner/field-left-out.patch`.
 
 **Cost.** Some ten bytes in a snapshot, and so a new version of the replica's folder.

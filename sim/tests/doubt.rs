@@ -143,7 +143,7 @@ fn a_first_bank_that_forgot_a_newcomer_halts_before_another_passes_on_the_newcom
     world.inject(Fault::CutSets(cut_off, 1 << home));
     world.inject(Fault::CutSets(1 << home, cut_off));
     world.run(ms(10_000));
-    assert_eq!(world.leader(HOME), None);
+    assert_eq!((world.report().done, world.leader(HOME)), (0, None));
 }
 
 fn three_banks(seed: u64, seats: usize) -> World {

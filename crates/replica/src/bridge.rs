@@ -24,8 +24,8 @@ pub struct Bridge {
     /// What they took after the last entry, and what they have gained since a snapshot was last hastened.
     blob_bytes: u64,
     gained_bytes: u64,
-    /// How many seen keys were in blobs after the last entry, and when to be rid of those that have gone.
-    keys_in_blobs: u64,
+    /// How often seen keys had been forgotten after the last entry, and when to be rid of their files.
+    keys_forgotten: u64,
     forget_keys_at: Option<Time>,
 }
 
@@ -44,7 +44,10 @@ impl Bridge {
                 let is_due = self.has_shed_blobs(server) | self.has_gained_blobs(server);
                 return Ok(is_due.then_some(Request::HastenSnapshot));
             }
-            Output::Restore(snapshot, blobs) => server.restore(&snapshot, blobs)?,
+            Output::Restore(snapshot, blobs) => {
+                server.restore(&snapshot, blobs)?;
+                self.keys_forgotten = server.bank().seen_keys_forgotten();
+            }
             Output::Snapshot(ticket) => {
                 let ticket = ticket.with_blobs(server.blobs());
                 return Ok(Some(Request::Snapshot(ticket, server.snapshot().into())));
@@ -77,8 +80,8 @@ impl Bridge {
     }
 
     fn note_forgotten_keys(&mut self, server: &Server, now: Time) {
-        let left = server.bank().seen_keys_in_blobs();
-        if left < std::mem::replace(&mut self.keys_in_blobs, left) {
+        let forgotten = server.bank().seen_keys_forgotten();
+        if forgotten > std::mem::replace(&mut self.keys_forgotten, forgotten) {
             self.forget_keys_at.get_or_insert(now + KEYS_LINGER);
         }
     }

@@ -3,7 +3,8 @@
 //! Together the copies are a consistent cut through the cluster, so credit can be counted over them.
 //!
 //! In some runs each copy is restored from its own snapshot before every entry. It then differs from
-//! the replicas at once, if an entry depends on anything that a snapshot leaves out.
+//! the replicas at once, if an entry depends on anything that a snapshot leaves out. But an entry may
+//! seldom do that, so now and then the copy is also read field by field, for what it has lost.
 
 use std::hash::BuildHasher;
 
@@ -29,6 +30,26 @@ struct Copy {
     history: Vec<(u64, Option<u64>)>,
     events: u64,
     restores_always: bool,
+}
+
+impl Copy {
+    fn restore(&mut self, is_checked: bool) {
+        let describe = |server: &Server| format!("{:?}", server.bank());
+        // Blobs that only wait to be unmapped are rightly left out.
+        let before = is_checked.then(|| describe(&self.server)).filter(|it| !it.contains("Unmap"));
+        let (snapshot, blobs) = (self.server.snapshot(), self.server.blobs());
+        self.server.restore(&snapshot, blobs).expect("it was just taken");
+
+        let Some(before) = before else { return };
+        let (after, mut surplus) = (describe(&self.server), FxHashMap::<_, i64>::default());
+        // They are counted, since hash maps now have another order.
+        for (text, sign) in [(&before, 1), (&after, -1)] {
+            let fields = text.split([',', '{', '}', '[', ']', '(', ')']);
+            fields.for_each(|field| *surplus.entry(field.trim()).or_default() += sign);
+        }
+        surplus.retain(|_, surplus| *surplus != 0);
+        assert!(surplus.is_empty(), "P7: a snapshot leaves something out: {surplus:?}");
+    }
 }
 
 impl Books {
@@ -60,8 +81,7 @@ impl Books {
         let sample = |bank| position.is_multiple_of(COMPARE_EVERY).then(|| fingerprint(bank));
         if is_new {
             if copy.restores_always {
-                let (snapshot, blobs) = (copy.server.snapshot(), copy.server.blobs());
-                copy.server.restore(&snapshot, blobs).expect("it was just taken");
+                copy.restore(position.is_multiple_of(COMPARE_EVERY));
             }
             copy.server.apply(entry, Time::ZERO);
             assert!(

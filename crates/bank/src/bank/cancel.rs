@@ -1,8 +1,8 @@
 //! Drops the tasks of a job or scope that ends early. Their credit comes back as usual.
 
 use allback_credit::Share;
+use allback_protocol::message::Lane;
 use allback_protocol::status::Verdict;
-
 use allback_protocol::{AccountId, JobId};
 
 use super::Bank;
@@ -15,14 +15,40 @@ impl Bank {
     /// Has every bank drop the job's tasks, unless it is ending already.
     pub(super) fn end_early(&mut self, job: JobId, verdict: Verdict) {
         if self.jobs.end_early(job, verdict) {
-            self.cancel(job);
+            self.cancel_job(job);
         }
     }
 
-    /// Has every bank drop the tasks of an account whose home is here.
+    /// Tells even a bank that is away. One that the job has outgrown cancels it unasked, and must hear of its end.
+    pub(super) fn cancel_job(&mut self, job: JobId) {
+        self.broadcast(&Item::Cancel(job));
+        self.handle_cancel(job);
+    }
+
+    /// Has every bank drop the tasks of a scope whose home is here. One that is away is told when it is back.
     pub(super) fn cancel(&mut self, account: AccountId) {
-        self.broadcast(&Item::Cancel(account));
+        // Of any other scope, a bank may have heard already. It must then hear of the end too.
+        let is_news = account.home() == self.id && !self.cancelled.contains(&account);
+        for bank in self.directory.ids().filter(|&bank| bank != self.id) {
+            if is_news && self.epochs.shuts_out(bank) || self.cancelled.never_tell(bank, account) {
+                self.cancelled.tell_later(bank, account);
+            } else {
+                self.channels.with(bank).push(Lane::Credit, &Item::Cancel(account));
+            }
+        }
         self.handle_cancel(account);
+    }
+
+    /// Sends the cancellations that have waited for banks that were away. A bank that retires keeps none back.
+    pub(super) fn tell_untold(&mut self) {
+        let stays = self.removal(self.id).is_none();
+        let wait =
+            |bank| stays && self.epochs.shuts_out(bank) && self.directory.get(bank).is_some();
+        for (bank, accounts) in self.cancelled.take_untold(wait) {
+            for account in accounts.into_iter().filter(|_| self.directory.get(bank).is_some()) {
+                self.channels.with(bank).push(Lane::Credit, &Item::Cancel(account));
+            }
+        }
     }
 
     /// Drops the account's tasks that come from now on. Workers drop theirs when told.
@@ -66,7 +92,11 @@ impl Bank {
     /// The account has closed, so none of its tasks can come any more.
     pub(super) fn forget(&mut self, account: AccountId) {
         if self.cancelled.remove(&account) {
-            self.broadcast(&Item::Forget(account));
+            for bank in self.directory.ids().filter(|&bank| bank != self.id) {
+                if !self.cancelled.never_tell(bank, account) {
+                    self.channels.with(bank).push(Lane::Credit, &Item::Forget(account));
+                }
+            }
         }
     }
 

@@ -98,9 +98,9 @@ impl Bank {
         self.blob_stores().map(Blobs::bytes).sum()
     }
 
-    /// How many seen keys are among those. It falls only when a job ends.
-    pub fn seen_keys_in_blobs(&self) -> u64 {
-        self.goals.seen_keys_in_blobs()
+    /// How often some of those have gone because they had the seen keys of a job that has ended.
+    pub fn seen_keys_forgotten(&self) -> u64 {
+        self.goals.forgotten()
     }
 
     /// How many tasks wait on disk.

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::blobs::Blobs;
 
-/// When there are so many small blobs, each new one has the oldest merged.
+/// When there are so many small blobs, each new part has the oldest merged.
 const MOST_SMALL: usize = 64;
 
 /// Names a part for as long as it lasts, whichever blob it is moved to.
@@ -84,7 +84,7 @@ impl Parts {
         self.serial += 1;
         let (id, len) = (PartId(self.serial), bytes.len());
         self.add_group(bytes, vec![(id, 0..len)]);
-        if len < self.small_bytes && self.small_groups.len() >= MOST_SMALL {
+        if self.small_groups.len() >= MOST_SMALL {
             self.merge_oldest();
         }
         id
@@ -119,13 +119,15 @@ impl Parts {
     }
 
     /// It aims at twice what is small, so that the loss of one part does not have the rest copied again.
+    /// It counts what it reads, most of which may be unused. But it takes two blobs, or they would get more.
     fn merge_oldest(&mut self) {
-        let (mut bytes, mut parts) = (Vec::new(), Vec::new());
-        while bytes.len() < 2 * self.small_bytes
+        let (mut bytes, mut parts, mut blobs, mut read) = (Vec::new(), Vec::new(), 0, 0);
+        while (blobs < 2 || blobs < MOST_SMALL && read < 2 * self.small_bytes)
             && let Some(number) = self.small_groups.pop_first()
         {
             let group = self.groups.remove(&number).expect("it was listed");
             let old = self.blobs.consult(group.blob).read_all();
+            (blobs, read) = (blobs + 1, read + old.len());
             for id in group.parts {
                 let start = bytes.len();
                 bytes.extend_from_slice(&old[self.places[&id].1.clone()]);
@@ -157,4 +159,24 @@ fn parts_keep_their_bytes_in_few_blobs_however_they_come_and_go() {
     }
     kept.into_iter().for_each(|(id, _)| parts.remove(id));
     assert_eq!((parts.blobs.bytes(), parts.groups.len(), parts.small_groups.len()), (0, 0, 0));
+}
+
+#[test]
+fn unused_bytes_go_a_few_blobs_at_a_time() {
+    const SMALL: usize = 1000;
+    for len in [10, SMALL] {
+        let mut parts = Parts::merged_below(SMALL);
+        let ids = Vec::from_iter((0..50_000).map(|n| parts.add(format!("{n:10}").into_bytes())));
+        (0..ids.len()).filter(|n| n % 100 > 0).for_each(|n| parts.remove(ids[n]));
+        assert!(parts.blobs.bytes() > 400 * SMALL as u64);
+
+        for n in 0..500 {
+            let before = parts.blobs.bytes() as usize;
+            parts.add(format!("{n:<len$}").into_bytes());
+            let freed = (before + len).saturating_sub(parts.blobs.bytes() as usize);
+            assert!(freed < 6 * SMALL, "one merge has read {freed} unused bytes");
+        }
+        let unused = parts.blobs.bytes() as usize - 500 * len;
+        assert!(unused < 3 * MOST_SMALL * SMALL, "{unused} unused bytes have stayed");
+    }
 }

@@ -195,7 +195,7 @@ impl Bank {
     /// outgrown a bank.
     pub(super) fn file_for_cleanup(&mut self, mut report: TaskReport) {
         if report.ending.is_some() {
-            self.cancel(report.share.account());
+            self.cancel_job(report.share.account());
         }
         if let Some(failure) = report.failure.take() {
             self.events.push(EventKind::CleanupFailed { error: failure.error });

@@ -60,6 +60,16 @@ fn batch(from: &mut Bank, to: &Bank) -> Bytes {
     codec::encode(&Command::Batch { from: from.id, lane, seq, items })
 }
 
+/// Has `to` take all the credit and news that `sender` has for it.
+fn catch_up(sender: &mut Bank, to: &mut Bank) {
+    let (from, lane) = (sender.id, Lane::Credit);
+    apply(sender, Command::Seal(lane));
+    let outbox = &sender.channels.get(to.id).unwrap().outboxes()[lane as usize];
+    for seq in to.received(from, lane) + 1..=outbox.sealed() {
+        apply(to, Command::Batch { from, lane, seq, items: outbox.batch(seq).unwrap() });
+    }
+}
+
 /// Submits a job, and has its first task go to the second bank's worker.
 fn start(first: &mut Bank, second: &mut Bank, name: &str) -> JobId {
     let job = submit(first, name);
@@ -131,4 +141,50 @@ fn results_that_another_banks_worker_has_sent_ahead_are_explained() {
     let explanation = first.explain(job);
     let holders = &explanation.holding(HolderKind::Staged).unwrap().longest;
     assert_eq!(holders[0].name, format!("worker {}", identity(&second)));
+}
+
+#[test]
+fn cancellations_do_not_pile_up_for_a_bank_that_is_away() {
+    let [mut first, mut second] = two_banks();
+    let cancel = |bank: &mut Bank| {
+        let share = bank.ledger.open();
+        // To be told twice must make no difference.
+        (0..2).for_each(|_| bank.cancel(share.account()));
+        share
+    };
+    let earlier = cancel(&mut first);
+    catch_up(&mut first, &mut second);
+    assert!(second.cancelled.contains(&earlier.account()));
+
+    apply(&mut first, Command::Circle(Some(vec![BankId::FIRST])));
+    first.cancel(earlier.account());
+    first.ledger.give_back(earlier);
+    let lasting = cancel(&mut first);
+    for _ in 0..1000 {
+        let brief = cancel(&mut first);
+        first.ledger.give_back(brief);
+        first.apply(&[]);
+    }
+    assert!(first.channels.bytes() < 200, "{} bytes wait", first.channels.bytes());
+
+    apply(&mut first, Command::Circle(None));
+    catch_up(&mut first, &mut second);
+    assert_eq!(*second.cancelled.accounts(), [lasting.account()].into());
+    first.ledger.give_back(lasting);
+    catch_up(&mut first, &mut second);
+    assert!(second.cancelled.accounts().is_empty());
+}
+
+#[test]
+fn a_bank_that_is_away_hears_the_end_of_a_job_that_it_cancelled_itself() {
+    let [mut first, mut second] = two_banks();
+    apply(&mut first, Command::Circle(Some(vec![BankId::FIRST])));
+    let job = submit(&mut first, "job");
+    second.handle_cancel(job);
+    ask(&mut first, Request::Cancel(job));
+    assert!(first.jobs.verdict(job).is_some());
+
+    apply(&mut first, Command::Circle(None));
+    catch_up(&mut first, &mut second);
+    assert!(second.cancelled.accounts().is_empty());
 }

@@ -30,6 +30,8 @@ pub(in crate::bank) struct Goals {
     seen_keys: Index<()>,
     /// The older seen keys. Only running jobs have any, so those need not share blobs.
     runs: Parts,
+    /// How many jobs that had any of those have ended.
+    forgotten: u64,
     /// The owners that are swamped with goals to look up, job by job. This bank may be one.
     swamped: BTreeSet<(JobId, BankId)>,
     /// How many keys one entry looks up, if the leader has found its disk too slow for the usual number.
@@ -135,7 +137,9 @@ impl Goals {
 
     /// The job's account has closed, so none of its goals can come any more. Says whether it had any.
     pub fn forget(&mut self, job: JobId) -> bool {
+        let before = self.runs.blobs.bytes();
         self.seen_keys.forget(job, &mut self.runs);
+        self.forgotten += u64::from(self.runs.blobs.bytes() < before);
         self.owners.remove(&job).is_some()
     }
 
@@ -143,8 +147,8 @@ impl Goals {
         self.seen_keys.len()
     }
 
-    pub fn seen_keys_in_blobs(&self) -> u64 {
-        self.seen_keys.len_in_runs()
+    pub fn forgotten(&self) -> u64 {
+        self.forgotten
     }
 
     pub fn blobs(&self) -> &Blobs {

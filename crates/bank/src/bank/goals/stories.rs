@@ -146,3 +146,19 @@ fn a_snapshot_has_only_the_latest_seen_keys() {
     assert!(bank.blob_bytes() >= 16 * 99_000);
     assert!(allback_protocol::codec::encode(&bank.goals).len() < 20_000);
 }
+
+#[test]
+fn the_end_of_seen_keys_is_noticed_though_another_job_saves_more_in_that_entry() {
+    let mut bank = first_of(1, Rules { run_keys: 10, ..Rules::default() });
+    let (mut short, mut long) = (start(&mut bank, "short"), start(&mut bank, "long"));
+    spawn(&mut bank, &mut short, 0..10, &[]);
+    catch_up(&mut bank);
+    let (job, before) = (short.job(), bank.seen_keys_forgotten());
+
+    short.discard(&mut bank.ledger);
+    bank.end_early(job, Verdict::Cancelled);
+    spawn(&mut bank, &mut long, 0..20, &[]);
+    bank.apply(&[]);
+    assert!(bank.jobs.verdict(job).is_some() && bank.goals.seen_keys() == 20);
+    assert!(bank.seen_keys_forgotten() > before);
+}

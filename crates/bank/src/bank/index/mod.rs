@@ -32,6 +32,8 @@ pub(super) struct Index<V> {
     len: u64,
     /// How many are in no run yet.
     recent: Largest,
+    /// How many nodes are ready to be split.
+    full: Largest,
     /// How many more keys splits may move. Each new run adds to it.
     to_split: usize,
 }
@@ -76,10 +78,6 @@ impl<V: Value> Index<V> {
         self.len
     }
 
-    pub fn len_in_runs(&self) -> u64 {
-        self.len - self.recent.total() as u64
-    }
-
     pub fn len_of(&self, job: JobId) -> u64 {
         self.by_job.get(&job).map_or(0, |trie| trie.len)
     }
@@ -107,14 +105,14 @@ impl<V: Value> Index<V> {
     pub fn tidy(&mut self, run_keys: usize, parts: &mut Parts) {
         let mut moved = 0;
         while let Some(job) = self.recent.over(run_keys, RECENT_RUNS) {
-            let keys = self.by_job.get_mut(&job).expect("it has recent keys").make_run(parts);
+            let keys = self.reshape(job, |trie| trie.make_run(parts));
             self.recent.change(job, keys, 0);
             moved += keys;
             self.to_split += LEVELS * keys;
         }
         while self.to_split > if moved < run_keys { 0 } else { 2 * LEVELS * run_keys } {
-            let neediest = self.by_job.values_mut().max_by_key(|trie| trie.full.len());
-            match neediest.and_then(|trie| trie.split(run_keys, parts)) {
+            let neediest = self.full.over(1, 1);
+            match neediest.and_then(|job| self.reshape(job, |trie| trie.split(run_keys, parts))) {
                 Some(keys) => {
                     (self.to_split, moved) = (self.to_split.saturating_sub(keys), moved + keys)
                 }
@@ -127,7 +125,15 @@ impl<V: Value> Index<V> {
         let Some(trie) = self.by_job.remove(&job) else { return };
         self.len -= trie.len;
         self.recent.change(job, trie.recent.len(), 0);
+        self.full.change(job, trie.full.len(), 0);
         trie.runs.into_values().flatten().for_each(|run| parts.remove(run));
+    }
+
+    fn reshape<T>(&mut self, job: JobId, change: impl FnOnce(&mut Trie<V>) -> T) -> T {
+        let trie = self.by_job.get_mut(&job).expect("it has keys");
+        let (before, outcome) = (trie.full.len(), change(trie));
+        self.full.change(job, before, trie.full.len());
+        outcome
     }
 }
 
