@@ -7,6 +7,7 @@
 - IPython's `%autoreload` patches a module without importing it again, so the old text was sent.
 - A script without tasks that ran again in one process, as by `%run`, sent its old functions.
 - A module that an editable installation's finder finds was in no digest until it was imported.
+- A module in a folder that a task adds to `sys.path` is in no digest, and a worker kept its old code.
 - A continuation took a function or a task in a result for its own worker's, which had other code.
 
 And a task that reloaded a module changed the version of all that import it, so that right arguments were refused.
@@ -15,7 +16,7 @@ And a task that reloaded a module changed the version of all that import it, so 
 
 **The fix.** A client keeps each of the user's files as it is imported. A worker that has digested a file and has yet to import it sees, by an audit hook, whether its
 tasks write it. If the file has changed otherwise, and a child process or code that has the file's name may have done so, the import is refused. A rewritten module has a version
-of its own. Results carry versions as arguments do, and workers check them.
+of its own. Modules from an added folder are imported anew once one has changed, which costs a `stat` of each before every task. Results carry versions as arguments do, and workers check them.
 
 **The test.** `python/tests/test_right_code.py`, from `test_a_task_that_writes_a_module_does_not_import_the_text_from_before` on.
 

@@ -8,7 +8,7 @@ import traceback
 from collections.abc import Sequence
 from typing import NoReturn
 
-from . import _context, _native, _output, _pickling
+from . import _context, _native, _output, _pickling, _sources
 from ._context import Context
 from ._task import TASKS, check_needs
 
@@ -32,6 +32,8 @@ def run(
     is_pickle = arguments.startswith(b"\x80")
     process = _context.process
     try:
+        if _sources.unversioned:
+            _sources.forget_edited()
         args, kwargs, *needs = (
             _pickling.loads(arguments, tables) if is_pickle else from_json(arguments)
         )

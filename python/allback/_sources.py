@@ -17,6 +17,7 @@ import re
 import site
 import sys
 import sysconfig
+import time
 import traceback
 from collections.abc import Callable, Iterable
 from contextlib import suppress
@@ -45,6 +46,8 @@ edits = 0
 is_pinned = False
 # In a worker: a digest of each module that a task has imported with another text than that.
 rewritten: dict[str, str] = {}
+# In a worker: the modules that tasks have imported from folders which they added to the path.
+unversioned: dict[str, Path] = {}
 
 _read: dict[Path, Source] = {}
 # In a worker: the text of each file that has been read for an import or for a digest.
@@ -55,6 +58,9 @@ _imported: dict[Path, int] = {}
 _written: set[str] | None = None
 # In a worker: whether its tasks have started a process since then, which may have written others.
 _has_children = False
+# In a worker: the folders of its path before any task ran, and when to look at `unversioned` again.
+_first_folders: set[Path] | None = None
+_look_at = 0.0
 # In a client: the user's files as they were loaded, each with the load that it is of.
 _loaded: dict[Path, tuple[object, bytes]] = {}
 
@@ -221,6 +227,8 @@ def pin(texts: dict[Path, bytes]) -> None:
         text = None if _modules.is_loading else _text_for_task(path)
         _imported[path] = os.stat(path).st_ctime_ns
         rewritten.pop(name, None)
+        if _is_in_added_folder(name, path):
+            unversioned[name] = path
         if text is not None:
             rewritten[name] = hashlib.blake2b(text, digest_size=8).hexdigest()
             return loader.source_to_code(text, loader.path)
@@ -231,7 +239,44 @@ def pin(texts: dict[Path, bytes]) -> None:
     SourceFileLoader.get_code = get_code  # type: ignore[assignment, method-assign]
 
 
-def watch_unimported() -> None:
+def begin_tasks() -> None:
+    """In a worker, once it has its tasks' versions."""
+    global _first_folders
+    _first_folders = {Path(folder).absolute() for folder in sys.path}
+    _watch_unimported()
+
+
+def forget_edited() -> None:
+    """In a worker, before a task: no digest could find `unversioned`, so an edit has them imported anew."""
+    global _look_at
+    if (began := time.monotonic()) < _look_at:
+        return
+    modules = list(unversioned.items())
+    changed_at = {}
+    for name, path in modules:
+        try:
+            changed_at[name, path] = os.stat(path).st_ctime_ns
+        except OSError:
+            # It could not be imported again.
+            unversioned.pop(name, None)
+    if any(_imported[path] != now for (_, path), now in changed_at.items()):
+        for name, _ in changed_at:
+            sys.modules.pop(name, None)
+            unversioned.pop(name, None)
+    # Tasks may generate very many.
+    if len(modules) > 100:
+        _look_at = began + 100 * (time.monotonic() - began)
+
+
+def _is_in_added_folder(module: str, path: Path) -> bool:
+    depth = module.count(".") + (path.name == "__init__.py")
+    if _first_folders is None or depth >= len(path.parents) or _is_installed(module, path):
+        return False
+    folder = path.parents[depth]
+    return folder not in _first_folders and any(Path(it).absolute() == folder for it in sys.path)
+
+
+def _watch_unimported() -> None:
     """In a worker: if it has digested a file that it has yet to import, sees whether tasks write it.
 
     Otherwise it does not, since the hook slows every call that Python audits.
@@ -277,7 +322,7 @@ def digest(module: str) -> str:
     """Changes with the module and with all of the user's that it imports, wherever they lie."""
     digests = sorted(source.digest for source in closure([module]))
     if is_pinned and not _modules.is_loading:
-        watch_unimported()
+        _watch_unimported()
     return hashlib.blake2b(b"".join(digests), digest_size=8).hexdigest()
 
 

@@ -49,7 +49,7 @@ def main(modules: list[str]) -> NoReturn:
     gc.freeze()
     threading.Thread(target=collect_cycles, daemon=True).start()
     types = [task._type for task in TASKS.values()]
-    _sources.watch_unimported()
+    _sources.begin_tasks()
     try:
         _native.work(types, run, restart)
     except AllbackError as error:

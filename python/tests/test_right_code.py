@@ -422,3 +422,12 @@ def test_a_task_that_rewrites_a_module_changes_the_version_of_no_other():
             except allback.JobFailed as failure: print("has other code" in str(failure))
         """
         assert client(cluster, code, ship=False).split() == ["False", "True"]
+
+
+def test_a_module_in_a_folder_that_a_task_adds_to_the_path_runs_as_it_is_now():
+    put({"work.py": task("import sys; sys.path.append('lib'); import rules; return rules.N")})
+    put({"lib/rules.py": "from inner import N"})
+    with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
+        for n in 2, 1000, 3:
+            put({"lib/inner.py": f"N = {n}"})
+            assert client(cluster, "import work; print(*client.run(work.solve).results)") == str(n)
