@@ -3,6 +3,7 @@
 mod cluster;
 
 use allback_consensus::{MemoryDisk, Saved};
+use allback_protocol::blob::Blob;
 use bytes::Bytes;
 use cluster::{Cluster, ms};
 
@@ -57,6 +58,59 @@ fn a_bank_recovers_though_a_minority_stays_dead() {
         cluster.start_all();
         (0..seats / 2).for_each(|_| cluster.power_off(rng.usize(..count)));
         cluster.expect_progress(ms(5000));
+    });
+}
+
+/// The spells are long enough for a replica to count as behind, and then as absent.
+#[test]
+fn a_bank_recovers_from_stuck_state_machines_and_hung_disks() {
+    for_each_seed(10, |seed| {
+        let mut rng = fastrand::Rng::with_seed(!seed);
+        let seats = [3, 3, 5][rng.usize(..3)];
+        let count = seats + rng.usize(..3);
+        let mut cluster = Cluster::new(seed, seats, count - seats);
+        cluster.blobs = (1..4).map(|n| Blob::new(vec![n; 700].into())).collect();
+        cluster.expect_health(seats, ms(1000));
+        cluster.run(ms(200));
+        cluster.keeps_tokens = true;
+        cluster.settings.snapshot_after_bytes = [300, 4000][rng.usize(..2)];
+        let loses_power = rng.bool();
+        let mean_gap_ms = [100, 1000, 3000][rng.usize(..3)];
+        for _ in 0..25 {
+            cluster.run(ms(rng.u64(1..2 * mean_gap_ms)));
+            let n = cluster.leader().filter(|_| rng.u8(..3) == 0).unwrap_or(rng.usize(..count));
+            cluster.start(n);
+            match rng.u8(..13) {
+                0 => cluster.kill(n),
+                1 if loses_power => cluster.power_off(n),
+                1 | 2 => {
+                    cluster.kill(n);
+                    cluster.start(n);
+                }
+                3 | 4 => cluster.consensus(n).set_behind(rng.u8(..4) > 0),
+                5 | 6 => cluster.machines[n].sync_time = ms([300, 3000, 1_000_000][rng.usize(..3)]),
+                7 => cluster.machines[n].sync_time = ms(1),
+                8 => cluster.isolate(n),
+                9 => _ = cluster.cuts.insert((n, rng.usize(..count))),
+                10 | 11 => cluster.cuts.clear(),
+                _ => cluster.start_all(),
+            }
+        }
+        cluster.cuts.clear();
+        cluster.start_all();
+        cluster.machines.iter_mut().for_each(|machine| machine.sync_time = ms(1));
+        if !loses_power {
+            for _ in 0..seats / 2 {
+                cluster.machines[rng.usize(..count)].sync_time = ms(1_000_000);
+            }
+            cluster.run(ms(13_000));
+        }
+        cluster.expect_progress(ms(5000));
+        for n in 0..count {
+            cluster.machines[n].sync_time = ms(1);
+            cluster.consensus(n).set_behind(false);
+        }
+        cluster.expect_health(seats, ms(5000));
     });
 }
 

@@ -344,6 +344,40 @@ fn a_check_finds_no_replica_healthy_that_was_emptied_just_before() {
     });
 }
 
+/// A roll call gives it its seat at once.
+#[test]
+fn an_emptied_replica_is_not_healthy_after_a_roll_call_until_it_has_the_log() {
+    for_many_banks(|mut cluster, seats| {
+        (0..seats).for_each(|n| cluster.power_off(n));
+        cluster.restart_on(0, Saved::default());
+        cluster.consensus(0).set_congested(true);
+        cluster.start_all();
+        cluster.expect_progress(ms(2000));
+        cluster.run(ms(500));
+        assert!(cluster.machines[0].disk.saved.is_blank());
+        let leader = cluster.leader().unwrap();
+        assert!(!cluster.process(leader).healthy_voters.contains(&address(0)));
+        cluster.consensus(0).set_congested(false);
+        cluster.expect_health(seats, ms(1000));
+    });
+}
+
+#[test]
+fn a_replica_that_has_kept_its_vote_is_not_healthy_while_it_lacks_much_of_the_log() {
+    let mut cluster = healthy(1, 3, 0);
+    cluster.keeps_tokens = true;
+    let leader = cluster.leader().unwrap();
+    let n = (leader + 1) % 3;
+    cluster.kill(n);
+    cluster.run(ms(6000));
+    cluster.machines[n].sync_time = ms(2000);
+    cluster.start(n);
+    cluster.run(ms(1000));
+    assert!(!cluster.process(leader).healthy_voters.contains(&address(n)));
+    cluster.machines[n].sync_time = ms(1);
+    cluster.expect_health(3, ms(1000));
+}
+
 #[test]
 fn a_slow_election_leaves_the_bank_able_to_lose_a_replica() {
     for seed in 0..40 {
@@ -481,6 +515,35 @@ fn a_follower_whose_disk_hangs_hoards_nothing_and_is_named_or_replaced() {
 }
 
 #[test]
+fn a_snapshot_does_not_pile_up_at_a_follower_whose_disk_hangs() {
+    let mut cluster = healthy(1, 3, 0);
+    cluster.settings.chunk_bytes = 1 << 20;
+    cluster.keeps_tokens = true;
+    for n in 0..3 {
+        cluster.kill(n);
+        cluster.start(n);
+    }
+    cluster.expect_health(3, ms(2000));
+    let n = (cluster.leader().unwrap() + 1) % 3;
+    cluster.isolate(n);
+    cluster.run(ms(25_000));
+    cluster.blobs = vec![Blob::new(vec![7; 4 << 20].into()); 40];
+    // So slow that the leader hears in time when the follower has enough.
+    cluster.max_delay = ms(100);
+    cluster.cuts.clear();
+    let before = cluster.sent_blob_bytes;
+    cluster.run_until(ms(5000), |c| c.sent_blob_bytes > before + (1 << 20)).unwrap();
+    cluster.machines[n].sync_time = ms(1_000_000);
+    cluster.run(ms(9000));
+    let (sent, restores) = (cluster.sent_blob_bytes, cluster.restores);
+    assert!(sent < before + (128 << 20));
+    cluster.run(ms(6000));
+    assert!(cluster.sent_blob_bytes == sent && cluster.restores == restores);
+    cluster.machines[n].sync_time = ms(1);
+    cluster.run_until(ms(10_000), |c| c.restores > restores).unwrap();
+}
+
+#[test]
 fn a_blob_is_sent_only_once_to_a_replica_that_needs_several_snapshots() {
     let mut cluster = healthy(1, 3, 0);
     cluster.blobs = vec![Blob::new(vec![7; 400_000].into())];
@@ -489,10 +552,11 @@ fn a_blob_is_sent_only_once_to_a_replica_that_needs_several_snapshots() {
         cluster.isolate(n);
         cluster.run(ms(25_000));
         cluster.cuts.clear();
-        let (restores, before) = (cluster.restores, cluster.sent_bytes);
+        let (restores, before) = (cluster.restores, cluster.sent_blob_bytes);
         cluster.expect_health(3, ms(1000));
         assert!(cluster.restores > restores);
-        assert_eq!(cluster.sent_bytes - before > 400_000, round == 0);
+        let sent = cluster.sent_blob_bytes - before;
+        assert!(if round == 0 { sent > 400_000 } else { sent == 0 }, "{sent}");
     }
 }
 

@@ -39,6 +39,8 @@ fn nodes_start_on_whatever_a_kill_and_a_torn_write_have_left() {
     let (join, dir) = (addresses.join(","), |n: usize| turn.path(&format!("node-{n}")));
     let created = run(allback(&format!("bank create --peers {join} --dir")).arg(dir(0)));
     assert_eq!(created.code, Some(0));
+    let end_of_log = dir(0).join("end-of-log");
+    let early_end = fs::read(&end_of_log).unwrap();
     let start = |n: usize| {
         let args = match addresses.get(n) {
             Some(address) => format!("bank --listen {address} --copies 1"),
@@ -58,6 +60,10 @@ fn nodes_start_on_whatever_a_kill_and_a_torn_write_have_left() {
         thread::sleep(Duration::from_millis(fastrand::u64(..100)));
         nodes[n] = None;
         tear(&if n == 0 { dir(n) } else { dir(n).join("tables") });
+        // Only beyond that note is a broken record a tear, and not damage. A power loss leaves it behind.
+        if round % 3 == 1 {
+            fs::write(&end_of_log, &early_end).unwrap();
+        }
         let doomed = start(n);
         thread::sleep(Duration::from_micros(fastrand::u64(..20_000)));
         drop(doomed);

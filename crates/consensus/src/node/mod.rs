@@ -193,7 +193,7 @@ impl Consensus {
             }
             self.node.tick();
             self.peers.tick(self.clock.now);
-            self.seats.tick(self.node.raft.raft_log.committed);
+            self.seats.tick(self.node.raft.raft_log.committed, self.clock.now);
             self.repeat_roll_call();
             self.outputs.extend(self.complaint.update(self.need(), self.clock.now));
         }

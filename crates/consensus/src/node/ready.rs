@@ -75,7 +75,7 @@ impl Consensus {
                 if matches!(self.role, RaftRole::Leader(_)) {
                     self.outputs.push_back(Output::Follow(None));
                 }
-                self.seats.take_office(self.clock.now);
+                self.seats.take_office(self.applied.index, self.clock.now);
                 self.report_replicas();
                 let Configuration { roll_call, lineage, .. } = self.configuration;
                 self.outputs.push_back(Output::Lead { term: *term, roll_call, lineage });

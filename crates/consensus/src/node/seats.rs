@@ -7,6 +7,7 @@
 //! cannot take any.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use allback_protocol::link::Time;
 use allback_protocol::status::ReplicaStatus;
@@ -18,24 +19,36 @@ use crate::peers::SILENCE;
 use crate::wire::Presence;
 use crate::{Entry, Output, Position, Term};
 
+/// A voter is not healthy if it lacks what was committed between once and twice this long ago.
+const MAX_LAG: Duration = Duration::from_millis(2500);
+
 #[derive(Default)]
 pub struct Seats {
     leading_since: Time,
     /// A learner has caught up once it has this entry, which was committed within the last tick.
     catch_up_to: u64,
+    /// A healthy voter has this entry. A seat alone proves nothing: a roll call gives one to an empty disk.
+    keep_up_to: u64,
+    /// What that will be next, and from when on.
+    next_keep_up_to: (Time, u64),
     reported: Vec<ReplicaStatus>,
     /// For which term, and when, the replicas were asked whether they are still there.
     check: Option<(Term, Time)>,
 }
 
 impl Seats {
-    pub fn take_office(&mut self, now: Time) {
+    pub fn take_office(&mut self, applied: u64, now: Time) {
         self.leading_since = now;
+        (self.keep_up_to, self.next_keep_up_to) = (applied, (now, applied));
         self.reported.clear();
     }
 
-    pub fn tick(&mut self, committed: u64) {
+    pub fn tick(&mut self, committed: u64, now: Time) {
         self.catch_up_to = committed;
+        let (from, next) = self.next_keep_up_to;
+        if now >= from {
+            (self.keep_up_to, self.next_keep_up_to) = (next, (now + MAX_LAG, committed));
+        }
     }
 }
 
@@ -187,7 +200,7 @@ impl Consensus {
         for seat in 0..planned.len() {
             let Some(successor) = self.successor(&planned, &next.voters, seat) else { continue };
             planned[seat] = successor.clone();
-            if self.has_caught_up(&successor) {
+            if self.has_log(&successor, self.seats.catch_up_to) {
                 next.outgoing.clone_from(&self.configuration.voters);
                 next.voters[seat] = successor;
             } else {
@@ -236,9 +249,9 @@ impl Consensus {
         self.peers.present().filter(move |presence| !has_seat(presence))
     }
 
-    fn has_caught_up(&self, learner: &Replica) -> bool {
-        let progress = self.node.raft.prs().get(learner.id);
-        progress.is_some_and(|progress| progress.matched >= self.seats.catch_up_to)
+    fn has_log(&self, replica: &Replica, up_to: u64) -> bool {
+        let progress = self.node.raft.prs().get(replica.id);
+        progress.is_some_and(|progress| progress.matched >= up_to)
     }
 
     pub(super) fn report_replicas(&mut self) {
@@ -251,6 +264,7 @@ impl Consensus {
                 .peers
                 .at(&voter.address)
                 .is_some_and(|there| there.name.id == voter.id && self.is_healthy(there))
+                && self.has_log(voter, self.seats.keep_up_to)
                 && (!self.configuration.is_joint() || self.configuration.outgoing.contains(voter)),
             is_short_of_room: self.peers.at(&voter.address).is_some_and(|it| it.is_short_of_room),
         });

@@ -254,7 +254,8 @@ impl Consensus {
         if *term != self.term() || state != ProgressState::Snapshot {
             return None;
         }
-        let is_swamped = self.peers.present().any(|it| it.name.id == to && it.is_swamped);
+        // One whose disk hangs counts as absent, though its links still take all that is sent.
+        let has_room = self.peers.present().any(|it| it.name.id == to && !it.is_swamped);
         let status = loop {
             let backlog = self.peers.backlog(to).filter(|(current, _)| current == link);
             match (backlog, *next) {
@@ -265,7 +266,7 @@ impl Consensus {
                     break SnapshotStatus::Finish;
                 }
                 (Some((_, WINDOW_BYTES..)), _) => return Some(transfer),
-                (Some(_), _) if is_swamped => return Some(transfer),
+                (Some(_), _) if !has_room => return Some(transfer),
                 (Some(_), Some((part, offset))) => {
                     let blob = blobs.get(part);
                     let is_repeat = blob.is_some_and(|it| repeats.contains(&it.id()));

@@ -40,8 +40,8 @@ pub struct Cluster {
     pub tamper: Option<fn(&mut fastrand::Rng, Bytes) -> Bytes>,
     /// What every snapshot has beside the list.
     pub blobs: Vec<Blob>,
-    /// The size of all frames so far.
-    pub sent_bytes: usize,
+    /// The size of the frames so far that carried part of the first blob, whose bytes must be all alike.
+    pub sent_blob_bytes: usize,
     links: Vec<Link>,
     proposed: u64,
 }
@@ -110,7 +110,7 @@ impl Cluster {
             restores: 0,
             tamper: None,
             blobs: Vec::new(),
-            sent_bytes: 0,
+            sent_blob_bytes: 0,
             links: Vec::new(),
             proposed: 0,
         };
@@ -414,7 +414,9 @@ impl Cluster {
                     self.links.push(Link { ends: [end(n, start, id), end(to, None, accepted)] });
                 }
                 (LinkCommand::Send(_, frame), Some((side, link))) => {
-                    self.sent_bytes += frame.len();
+                    if self.blobs.first().is_some_and(|it| frame.ends_with(&it.read(0..16))) {
+                        self.sent_blob_bytes += frame.len();
+                    }
                     link.ends[1 - side].arriving.push_back((at, Some(frame)));
                 }
                 (LinkCommand::Close(_), Some((side, link))) => link.close(side, at),
