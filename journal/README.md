@@ -196,3 +196,4 @@ Each says what happened, what found it, and what fixed it.
 - [More ways in which a Python job ran other code](bugs/python-ran-other-code-again.md).
 - [A `tmpfs` that was mounted for one node was refused as its folder](bugs/own-tmpfs-refused.md).
 - [Cancellations piled up for a bank that was down](bugs/cancellations-piled-up.md).
+- [A job hung for ever on a slow or shared link](bugs/slow-link-hung-a-job.md).

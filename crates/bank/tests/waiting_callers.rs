@@ -46,6 +46,18 @@ fn the_status_waits_for_a_check_of_the_replicas_that_began_after_the_question() 
     }
 }
 
+#[test]
+fn a_caller_whose_pings_wait_behind_other_frames_gets_signs_of_life() {
+    let mut bank = Leader::new();
+    bank.call(1, None, Caller::Reader);
+    bank.run(2, |_| false);
+    let signs = (0..14).filter(|&id| {
+        bank.send(1, &ToBank::Withdraw(id));
+        bank.run(2, |it| matches!(it, FromBank::Pong)).is_some()
+    });
+    assert_eq!(signs.count(), 2);
+}
+
 struct Leader {
     server: Server,
     now: Time,

@@ -200,6 +200,7 @@ impl Peers {
                 self.handle_answer(link, codec::decode(&bytes).ok(), now)
             }
             LinkEvent::Closed(link) => self.handle_answer(link, None, now),
+            LinkEvent::Progress(_) => None,
         }
     }
 

@@ -24,6 +24,15 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
 
     /// Waits for the next frame. Cancel-safe.
     pub async fn recv(&mut self) -> Result<Bytes, NetError> {
+        self.recv_noting(|| ()).await
+    }
+
+    /// Waits for the next frame, and calls `on_part` whenever more of it has come, but not all.
+    pub(crate) async fn recv_noting(
+        &mut self,
+        mut on_part: impl FnMut(),
+    ) -> Result<Bytes, NetError> {
+        let mut has_read = false;
         loop {
             let wanted = match self.buffer.first_chunk() {
                 Some(&REVOKED) => return Err(NetError::Revoked),
@@ -40,6 +49,9 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
                     self.buffer = BytesMut::from(&self.buffer[..]);
                 }
                 return Ok(frame);
+            }
+            if std::mem::replace(&mut has_read, true) {
+                on_part();
             }
             self.make_room(wanted - self.buffer.len());
             match self.stream.read_buf(&mut self.buffer).await? {

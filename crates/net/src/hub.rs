@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use allback_protocol::credential::Role;
 use allback_protocol::limits::{MAX_FRAME_BYTES, MAX_QUESTION_BYTES};
@@ -100,9 +100,8 @@ impl Hub {
 
     /// The role of the peer that `event` is from, which must be the last event taken.
     pub fn role(&self, event: &LinkEvent) -> Role {
-        let (LinkEvent::Frame(id, _) | LinkEvent::Closed(id)) = event;
         // A link that has closed says nothing more, so the least of the roles will do.
-        self.links.get(id).map_or(Role::Watcher, |link| link.role)
+        self.links.get(&event.link()).map_or(Role::Watcher, |link| link.role)
     }
 
     /// Why a dial was last turned away for good, if one was since the last call.
@@ -144,6 +143,11 @@ impl Hub {
                 self.links.get_mut(&id)?.known = true;
                 Some(LinkEvent::Frame(id, frame))
             }
+            LinkReport::Progress(id) => {
+                // Replicas allow each other time for each byte instead.
+                let is_told = self.service == Service::Bank && self.links.get(&id)?.known;
+                is_told.then_some(LinkEvent::Progress(id))
+            }
             LinkReport::Closed(id, error) => {
                 match error {
                     Some(error) if error.is_refusal() => self.refusal = Some(error),
@@ -165,6 +169,8 @@ const MAX_UNREAD_BYTES: usize = 2 * MAX_FRAME_BYTES;
 const MAX_UNSENT_BYTES: usize = 4 * MAX_FRAME_BYTES;
 /// Stands for the unsent bytes of a link that was closed for that reason.
 const GIVEN_UP: usize = usize::MAX / 2;
+/// How often the core hears of a frame that is still arriving.
+const PROGRESS: Duration = Duration::from_millis(200);
 /// How long a link that the core closed may take to send the rest.
 const LINGER: Duration = Duration::from_millis(500);
 
@@ -200,6 +206,7 @@ impl Inbox {
 
 enum LinkReport {
     Frame(LinkId, Bytes),
+    Progress(LinkId),
     Closed(LinkId, Option<NetError>),
 }
 
@@ -237,7 +244,15 @@ async fn carry(
     let Connection { mut incoming, mut outgoing, .. } = connection;
     let read = async {
         loop {
-            inbox.put(id, incoming.recv().await?).await;
+            let mut told_at = None;
+            let on_part = || {
+                let now = Instant::now();
+                if now >= *told_at.get_or_insert(now) + PROGRESS {
+                    told_at = Some(now);
+                    let _ = inbox.reports.send(LinkReport::Progress(id));
+                }
+            };
+            inbox.put(id, incoming.recv_noting(on_part).await?).await;
         }
     };
     let write = async {

@@ -58,7 +58,11 @@ async fn frames_of_every_size_arrive_in_order_and_before_the_close() {
         }
         hub.execute(LinkCommand::Send(LINK, "too late".into()));
         for frame in &frames {
-            assert!(matches!(hub.next().await, LinkEvent::Frame(LINK, got) if got == frame));
+            let mut event = hub.next().await;
+            while let LinkEvent::Progress(LINK) = event {
+                event = hub.next().await;
+            }
+            assert!(matches!(event, LinkEvent::Frame(LINK, got) if got == frame));
         }
         assert!(matches!(hub.next().await, LinkEvent::Closed(LINK)));
     }

@@ -99,6 +99,12 @@ impl Dialer {
     pub fn handle_link<'a>(&mut self, event: &'a LinkEvent, now: Time) -> Option<FromBank<'a>> {
         match event {
             LinkEvent::Frame(link, frame) => self.handle_frame(*link, frame, now),
+            LinkEvent::Progress(link) => {
+                if let Some(DialState::Open { heard_at, .. }) = self.state(*link) {
+                    *heard_at = now;
+                }
+                None
+            }
             LinkEvent::Closed(link) => {
                 self.close(*link, now + REDIAL);
                 None

@@ -26,8 +26,20 @@ pub enum LinkId {
 pub enum LinkEvent {
     /// A frame arrived.
     Frame(LinkId, Bytes),
+    /// More has come of a frame that is long on its way, so the link is slow and not silent. Only links
+    /// to a bank's server say this.
+    Progress(LinkId),
     /// The link broke, or could not be made. A silent link may never say so: time it out.
     Closed(LinkId),
+}
+
+impl LinkEvent {
+    /// The link on which it happened.
+    pub fn link(&self) -> LinkId {
+        let (LinkEvent::Frame(link, _) | LinkEvent::Progress(link) | LinkEvent::Closed(link)) =
+            self;
+        *link
+    }
 }
 
 /// What a core asks of the network. Commands for a link that has closed are ignored.

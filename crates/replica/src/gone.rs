@@ -79,7 +79,7 @@ async fn tell_all(
     while !unanswered.is_empty()
         && let Ok(event) = tokio::time::timeout_at(deadline, hub.next()).await
     {
-        let (LinkEvent::Frame(link, _) | LinkEvent::Closed(link)) = event;
+        let link = event.link();
         if let LinkEvent::Frame(_, frame) = event {
             seats.extend(Seat::decode(&frame));
         }

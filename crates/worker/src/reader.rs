@@ -78,10 +78,10 @@ impl<T> Reader<T> {
 
     /// Takes what happened on a link, and gives the answer in it, if any.
     pub fn handle_link(&mut self, event: &LinkEvent, now: Time) -> Option<(T, Answer)> {
-        let (LinkEvent::Frame(link, _) | LinkEvent::Closed(link)) = *event;
+        let link = event.link();
         self.needs
             .retain(|&said_on, _| said_on != link && self.dialer.links().any(|l| l == said_on));
-        if let LinkEvent::Frame(..) = event {
+        if let LinkEvent::Frame(..) | LinkEvent::Progress(_) = event {
             self.heard_at = now;
         }
         match self.dialer.handle_link(event, now)? {

@@ -22,6 +22,8 @@ struct Link {
     role: Role,
     standing: Standing,
     heard_at: Time,
+    /// When it was last given a sign of life.
+    assured_at: Time,
 }
 
 /// How far a caller has come.
@@ -46,7 +48,8 @@ impl Link {
 
 impl Links {
     pub fn open(&mut self, link: LinkId, hello: Hello, role: Role, now: Time) {
-        self.open.insert(link, Link { hello, role, standing: Standing::Waiting, heard_at: now });
+        let standing = Standing::Waiting;
+        self.open.insert(link, Link { hello, role, standing, heard_at: now, assured_at: now });
     }
 
     /// Notes a frame, unless its link has been given up.
@@ -54,6 +57,13 @@ impl Links {
         let link = self.open.get_mut(&link).filter(|link| !link.is_given_up(now))?;
         link.heard_at = now;
         Some(link.standing)
+    }
+
+    /// Whether a caller that was just heard is to get a sign of life now. It gets one unasked now and
+    /// then, since on a slow link its pings wait behind frames that nothing answers.
+    pub fn owes_sign_of_life(&mut self, link: LinkId, was_asked: bool, now: Time) -> bool {
+        let is_due = |link: &&mut Link| was_asked || now >= link.assured_at + GIVE_UP / 3;
+        self.open.get_mut(&link).filter(is_due).map(|link| link.assured_at = now).is_some()
     }
 
     pub fn hello(&self, link: LinkId) -> Option<&Hello> {

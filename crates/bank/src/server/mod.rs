@@ -363,6 +363,10 @@ impl Server {
             (LinkEvent::Frame(link @ LinkId::Accepted(_), frame), _) => {
                 self.handle_frame(*link, role, frame, now)
             }
+            // The caller's pings wait behind this frame, so it stands for them.
+            (LinkEvent::Progress(link @ LinkId::Accepted(_)), _) => {
+                self.handle_frame(*link, role, &codec::encode(&ToBank::Ping), now)
+            }
             (LinkEvent::Closed(link @ LinkId::Accepted(_)), _) => self.state.links.close(*link),
             (_, Some(leader)) => leader.handle_dialed(&mut self.state, &event, now),
             (_, None) => {}
@@ -394,7 +398,7 @@ impl Server {
                 }
             }
             (Some(standing), Ok(message), leader) => {
-                if let ToBank::Ping = message {
+                if state.links.owes_sign_of_life(link, matches!(message, ToBank::Ping), now) {
                     state.links.send(link, &state.sign_of_life(link));
                 }
                 if let Some(leader) = leader {

@@ -41,6 +41,7 @@ mod scheduling;
 mod scopes;
 mod shapes;
 mod shared;
+mod slow_links;
 mod slurm;
 mod spill;
 mod stalls;

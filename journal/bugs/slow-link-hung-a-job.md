@@ -1,0 +1,13 @@
+# A job hung for ever on a slow or shared link
+
+**What happened.** With one worker behind 16 Mbit/s, or 48 that shared 250 Mbit/s, a job never ended, and a cancel did not end it either. There was no fault.
+
+**Why.** Only a whole frame counted as a sign of life, and pings wait behind a frame. So both ends gave up a link on which a commit needed over 1.5 s, and the same commit was sent again on the next.
+
+**The fix.** While a frame of a bank's link keeps arriving, its reader says so every 200 ms. The bank takes that for a ping and answers it, and a caller takes it for a word from the bank. A bank also gives a sign of life unasked, twice a second, to a caller that it hears, since pings may wait behind many small frames too.
+
+[Late bytes](late-fences.md) renew a lease no more than late pings did: a link that has been silent for 1.5 s is still given up. The machine of a worker that has died answers the next sign of life with a reset, which ends what it had queued.
+
+**Test.** `slow_links::a_commit_and_a_delivery_that_outlast_a_lease_on_their_way_both_arrive`, and the bank's `a_caller_whose_pings_wait_behind_other_frames_gets_signs_of_life`. The two cases above now take 9 and 18 s, with no fence.
+
+**Cost.** Up to two tiny frames a second on a busy link. Links between replicas are as before: they allow 1 s, and 1 s more for every 2 MB that waits.
