@@ -197,3 +197,6 @@ Each says what happened, what found it, and what fixed it.
 - [A `tmpfs` that was mounted for one node was refused as its folder](bugs/own-tmpfs-refused.md).
 - [Cancellations piled up for a bank that was down](bugs/cancellations-piled-up.md).
 - [A job hung for ever on a slow or shared link](bugs/slow-link-hung-a-job.md).
+- [Wrong bytes of a cached table outlived the run that was voided for them](bugs/kept-wrong-bytes.md).
+- [Puts held room on the disks while they waited for more](bugs/puts-held-room.md).
+- [Holding disks to home's checksum made them need home](bugs/vetting-needed-home.md).

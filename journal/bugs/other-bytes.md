@@ -14,5 +14,5 @@ that changed between two tries left copies of both versions, and tasks read one 
 
 **Tests.** The first three of `crates/store/tests/tables/keeping.rs`, `a_caller_without_a_disk_adds_no_copies_to_a_saved_table` in `crates/catalog/tests`, and `end_to_end/forged_records.rs`.
 
-**Cost.** A client's put takes one more round trip, from each disk to home, and a disk that cannot reach home takes no copy from a client. A worker's first read of its own copy takes one too, unless it put the table or home
-has expected it since: until then it cannot read that copy while home is down. `Expect` has 35 bytes more for each copy, and a worker keeps 60 more. The protocol changed, and the folder did not.
+**Cost.** A client's put takes one more round trip, from each disk to home. A worker's first read of its own copy takes one too, unless it put the table or home
+has expected it since: until then it cannot read that copy while home is down. ([An outage](vetting-needed-home.md) showed more.) `Expect` has 35 bytes more for each copy, and a worker keeps 60 more. The protocol changed, and the folder did not.

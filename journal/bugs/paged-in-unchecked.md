@@ -9,7 +9,7 @@
 and the others too if the run lasted long enough to have read them at 2 GB/s. If one is wrong the run does not count, and the copy is fetched anew. The same happens if the file can no longer be opened,
 which used to be charged to a prover's task.
 
-**What is left.** A page that is read wrong and dropped again within a short run; a disk that gives wrong bytes once, for a page that is then dropped; mappings that outlive a run or belong to a client; Linux before 5.14.
+**What is left.** A page that is read wrong and dropped again within a short run; a disk that gives wrong bytes once, for a page that is then dropped; a change while a client holds its mapping ([the other mappings that outlive a run](kept-wrong-bytes.md) are covered); Linux before 5.14.
 To check a page *before* its reader sees it takes `userfaultfd`, which containers often forbid and which does not reach a prover's own mapping, or fs-verity, which the file system must have been made with.
 To check every dropped chunk after every run would have each short task read all of a table that is larger than memory.
 

@@ -41,6 +41,8 @@ pub struct Placer {
     announced: BTreeMap<TableId, Digest>,
     /// Frees that leave together at the next timeout.
     frees: BTreeMap<WorkerId, Vec<TableId>>,
+    /// So does word of the copies that have just been recorded. Their workers then need no home to read them.
+    recorded: BTreeMap<WorkerId, Vec<(TableId, Digest)>>,
     sweep: Sweep,
     repairs_begin: Time,
     actions: VecDeque<Action>,
@@ -93,6 +95,7 @@ impl Placer {
             savers: BTreeMap::new(),
             announced: BTreeMap::new(),
             frees: BTreeMap::new(),
+            recorded: BTreeMap::new(),
             sweep: Sweep { starts: now + SWEEP_PAUSE, ..Sweep::default() },
             repairs_begin: now + WARM_UP,
             actions: VecDeque::new(),
@@ -135,11 +138,9 @@ impl Placer {
                 self.place(from, table, covered, &avoid, now);
             }
             ToCatalog::Checksum(table) => {
-                if let Some(record) = self.look_up(from, table, catalog)
-                    && let Some(digest) = record.digest.or(self.announced.get(&table).copied())
-                {
-                    self.answer(from, table, Answer::Checksum(digest));
-                }
+                let recorded = self.look_up(from, table, catalog).and_then(|it| it.digest);
+                let digest = recorded.or(self.announced.get(&table).copied());
+                self.answer(from, table, Answer::Checksum(digest));
             }
             ToCatalog::Saved(copies) => {
                 if let Some(record) = self.look_up(from, copies.table, catalog) {
@@ -185,10 +186,17 @@ impl Placer {
             Change::Saved(copies) => {
                 self.repairs.finish(copies.table);
                 self.announced.remove(&copies.table);
-                if catalog.get(copies.table).is_some_and(|record| record.covers(copies))
-                    && let Some(saver) = self.savers.remove(&copies.table)
-                {
-                    self.answer(saver, copies.table, Answer::Recorded);
+                if catalog.get(copies.table).is_some_and(|record| record.covers(copies)) {
+                    for &disk in &copies.disks {
+                        let Some(&(worker, _)) = self.disk_list.by_disk(disk) else { continue };
+                        self.recorded
+                            .entry(worker)
+                            .or_default()
+                            .push((copies.table, copies.digest));
+                    }
+                    if let Some(saver) = self.savers.remove(&copies.table) {
+                        self.answer(saver, copies.table, Answer::Recorded);
+                    }
                 }
                 std::slice::from_ref(&copies.table)
             }
@@ -220,6 +228,8 @@ impl Placer {
         self.disk_list.forgive(now);
         self.missed.forget_old(now);
         self.shortage.forget_old(now);
+        let recorded = std::mem::take(&mut self.recorded);
+        self.send_lists(recorded, FromCatalog::Expect);
         let frees = std::mem::take(&mut self.frees);
         self.send_lists(frees, FromCatalog::Free);
         if now >= self.repairs_begin {

@@ -313,6 +313,8 @@ fn a_copy_that_is_set_aside_may_go_only_once_there_are_enough_others() {
     bank.catalog.apply(change);
     assert_eq!(bank.tell(0, lost.clone()), []);
     bank.report_copy(table(0), 5);
+    let told = Action::Send(worker(5), FromCatalog::Expect(vec![(table(0), DIGEST)]));
+    assert_eq!(bank.wait(Time::ZERO), [told]);
     assert_eq!(
         bank.tell(0, lost),
         [Action::Send(worker(0), FromCatalog::Replaced(vec![table(0)]))]
@@ -325,4 +327,13 @@ fn a_caller_without_a_disk_adds_no_copies_to_a_saved_table() {
     let copies = Copies { table: table(0), digest: DIGEST, disks: vec![DiskId(7)] };
     let recorded = Action::Send(worker(99), FromCatalog::Answer(table(0), Answer::Recorded));
     assert_eq!(bank.tell(99, ToCatalog::Saved(copies)), [recorded]);
+}
+
+#[test]
+fn disks_are_told_at_once_which_bytes_are_on_record() {
+    let mut bank = Bank::with_a_table();
+    bank.report_copy(table(0), 2);
+    let digest = bank.catalog.get(table(0)).unwrap().digest.unwrap();
+    let told = Action::Send(worker(2), FromCatalog::Expect(vec![(table(0), digest)]));
+    assert!(bank.wait(Time::ZERO).contains(&told));
 }

@@ -18,7 +18,7 @@ use std::process::{Child, Command, ExitStatus};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use allback::{Context, MAX_PAYLOAD_BYTES, TableRef, TableWriter};
+use allback::{Context, Lent, MAX_PAYLOAD_BYTES, Mapped, TableRef, TableWriter};
 use rustix::event::epoll;
 use rustix::net::{RecvFlags, recv};
 
@@ -69,6 +69,8 @@ pub(crate) struct Process {
     pub types: Types,
     /// The tables that it keeps for its next task.
     pub kept: Vec<TableRef>,
+    /// The copies on disk that it was given, and may still have mapped.
+    pub lent: Vec<Lent>,
     /// Where its relative paths start.
     pub folder: PathBuf,
     /// Whether it has said anything since it was given its task.
@@ -83,6 +85,16 @@ pub(crate) struct Process {
 pub(crate) type IsCancelled<'a> = &'a dyn Fn() -> bool;
 
 impl Process {
+    /// Has the copies on disk that it still maps watched, while the result lives. If one can no longer be,
+    /// it must be given no more tasks.
+    pub fn watch_mappings(&mut self) -> Option<Vec<Mapped>> {
+        if !self.lent.is_empty() {
+            let inodes = mapped_inodes(self.child.id());
+            self.lent.retain(|copy| inodes.contains(&copy.inode));
+        }
+        self.lent.iter().map(Lent::watch).collect()
+    }
+
     /// Starts a prover, perhaps for a task of some type, and hears which types it knows. It ends with
     /// the calling thread.
     pub fn start(launch: &Launch, task: Option<(&Context, &str)>) -> Result<Process, Error> {
@@ -256,6 +268,7 @@ impl Process {
             stderr,
             types: Types::new(),
             kept: Vec::new(),
+            lent: Vec::new(),
             folder: launch.folder.clone().unwrap_or_default(),
             has_spoken: true,
             is_reaped: false,
@@ -335,6 +348,15 @@ impl Process {
         }
         self.child.wait()
     }
+}
+
+/// The files that a process and its descendants have mapped, as far as `/proc` shows them.
+fn mapped_inodes(pid: u32) -> Vec<u64> {
+    let read = |name: &str| std::fs::read(format!("/proc/{pid}/{name}")).unwrap_or_default();
+    let (maps, children) = (read("maps"), read(&format!("task/{pid}/children")));
+    let (maps, children) = (String::from_utf8_lossy(&maps), String::from_utf8_lossy(&children));
+    let own = maps.lines().filter_map(|line| line.split_whitespace().nth(4)?.parse().ok());
+    own.chain(children.split_whitespace().flat_map(str::parse).flat_map(mapped_inodes)).collect()
 }
 
 impl Drop for Process {

@@ -31,6 +31,7 @@ pub(crate) fn in_prover(
             Ok(process) => process,
             Err(error) => return (Err(error), None),
         };
+        let Some(_watched) = process.watch_mappings() else { continue };
         return match converse(&mut process, task, program, cx) {
             result @ (Ok(()) | Err(Error::Reported(_))) => {
                 match process.end_task(result.is_err()) {
@@ -211,6 +212,9 @@ impl Conversation<'_> {
                 Error::Unpack { folder: std::env::temp_dir(), cause }
             })?,
         };
+        let lent = &mut self.process.lent;
+        let new = bytes.lent().filter(|new| lent.iter().all(|old| old.inode != new.inode));
+        lent.extend(new);
         self.mapped.push(bytes);
         let words = format!("file {} {} ", table.id(), table.len());
         self.answer(cx, &[words.as_bytes(), path.as_os_str().as_bytes()])

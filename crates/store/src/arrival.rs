@@ -78,7 +78,8 @@ pub(crate) async fn receive(
     outgoing: &mut Outgoing,
 ) -> Result<Reply, Failure> {
     let admit = vetting::admit(node, table, manifest.digest(table), is_trusted);
-    busy(outgoing, async { Ok(admit.await?) }).await?;
+    let is_vouched = busy(outgoing, async { Ok(admit.await?) }).await?;
+    let partner = partner.filter(|_| is_vouched);
     let stream = Stream::new(node.arrivals.join(node, table, &manifest), is_from_partner);
     let mut relay = partner.map(|partner| Relay::start(node.clone(), partner, table, &manifest));
     loop {

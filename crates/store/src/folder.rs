@@ -163,14 +163,16 @@ impl Folder {
     }
 
     /// From now on it saves and opens only these bytes as `table`. It fails if others are confirmed.
-    pub fn expect(&self, table: TableId, digest: Digest) -> io::Result<()> {
-        self.standing.lock().expect(table, Expected { digest, is_confirmed: false });
+    pub fn expect(&self, table: TableId, digest: Digest, is_vouched: bool) -> io::Result<()> {
+        self.standing.lock().expect(table, Expected { digest, is_confirmed: false, is_vouched });
         self.check_digest(table, digest)
     }
 
     /// The same for good. Says whether its copy has yet to be held against that.
     pub fn confirm(&self, table: TableId, digest: Digest) -> bool {
-        self.standing.lock().expect(table, Expected { digest, is_confirmed: true })
+        self.standing
+            .lock()
+            .expect(table, Expected { digest, is_confirmed: true, is_vouched: true })
     }
 
     pub fn saved_bytes(&self) -> u64 {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use allback_protocol::tables::{Answer, ToCatalog};
 use allback_protocol::{BankId, TableId};
 use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
@@ -19,6 +20,8 @@ pub(crate) struct Homes {
     pub send: SendHome,
     /// Questions in progress: about one for each slot at most. `None` tells one of a free.
     askers: Mutex<Vec<(TableId, mpsc::UnboundedSender<Option<Answer>>)>>,
+    /// The homes that were found silent, and have given no answer since.
+    pub silent: Mutex<FxHashSet<BankId>>,
 }
 
 const FIRST_RETRY: Duration = Duration::from_millis(250);
@@ -26,7 +29,7 @@ const LAST_RETRY: Duration = Duration::from_millis(750);
 
 impl Homes {
     pub fn new(send: SendHome) -> Homes {
-        Homes { send, askers: Mutex::default() }
+        Homes { send, askers: Mutex::default(), silent: Mutex::default() }
     }
 
     /// Asks until there is an answer that `pick` takes. It may be one to an earlier question.
@@ -64,6 +67,7 @@ impl Homes {
 
     /// Passes on an answer about `table`, or `None` if it was freed.
     pub fn answer(&self, table: TableId, answer: Option<Answer>) {
+        self.silent.lock().remove(&table.home());
         for (_, asker) in self.askers.lock().iter().filter(|(about, _)| *about == table) {
             let _ = asker.send(answer.clone());
         }

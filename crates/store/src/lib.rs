@@ -53,7 +53,7 @@ mod vetting;
 mod wire;
 mod writer;
 
-pub use cache::{Counted, Mapped, Reader};
+pub use cache::{Counted, Lent, Mapped, Reader};
 pub use error::StoreError;
 pub use folder::restore_folder;
 pub use given::TableBytes;

@@ -8,7 +8,7 @@ use allback_protocol::ClusterId;
 use allback_protocol::tables::DiskId;
 
 use crate::arrival::Arrivals;
-use crate::cache::Cache;
+use crate::cache::{Cache, Watch};
 use crate::claim::Gates;
 use crate::folder::Folder;
 use crate::home::Homes;
@@ -27,6 +27,7 @@ pub(crate) struct StoreState {
     pub temp_dir: PathBuf,
     pub arrivals: Arrivals,
     pub cache: Cache,
+    pub watch: Arc<Watch>,
     pub gates: Gates,
     pub rentals: Rentals,
     pub offers: Offers,

@@ -24,6 +24,8 @@ pub(crate) struct Expected {
     pub digest: Digest,
     /// Whether they are known to be the table's for good. Until then its put may begin anew with others.
     pub is_confirmed: bool,
+    /// Whether a worker or home has said so. What only a client has is not reported as a copy, nor passed on.
+    pub is_vouched: bool,
 }
 
 struct Retry {

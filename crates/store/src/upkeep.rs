@@ -130,7 +130,8 @@ pub(crate) async fn audit_regularly(node: Arc<StoreState>) {
 pub(crate) async fn audit(node: &StoreState) {
     let folder = node.folder.as_ref().filter(|folder| !folder.drive.is_given_up());
     folder.inspect(|folder| report_lost(node, folder, folder.aside()));
-    let saved = folder.map(|folder| folder.tables()).unwrap_or_default();
+    let mut saved = folder.map(|folder| folder.tables()).unwrap_or_default();
+    saved.retain(|&table| folder.and_then(|it| it.expected(table)).is_none_or(|it| it.is_vouched));
     let is_saved: FxHashSet<_> = saved.iter().copied().collect();
     let mut homes = BTreeMap::<BankId, Vec<TableId>>::new();
     let remembered = node.folder.iter().flat_map(|folder| folder.remembered());

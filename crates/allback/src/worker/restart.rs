@@ -1,4 +1,5 @@
 //! Replaces the process when a task will not return. Nothing else can take a thread from it.
+//! Likewise when a cached table was changed under a task, which may have kept what it read anywhere.
 //!
 //! The process executes its own program anew. So it keeps its id, and needs no supervisor.
 
@@ -42,6 +43,9 @@ impl Lookout {
             if let Some(run) = identity.with(|it, _| it.worker.stuck_run(options.stop_timeout)) {
                 let (task, job) = (types.name(run.kind), run.job);
                 return tracing::warn!(task, %job, "restarting: a task was stopped, and does not return");
+            }
+            if identity.store.has_misled_any() {
+                return tracing::warn!("restarting: tasks may have kept wrong bytes of a table");
             }
             if self.ended.iter().any(is_busy) {
                 return tracing::warn!("restarting: a task from before a fence does not return");

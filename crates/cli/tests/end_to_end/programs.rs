@@ -134,3 +134,34 @@ fn a_program_waits_until_an_operator_allows_it_and_explains_its_failures() {
     });
     ship(&up, "e tree", &turn.path("nothing"), &[]).assert_error("cannot read");
 }
+
+#[test]
+fn a_disk_that_fails_under_a_program_does_not_fail_its_job() {
+    let turn = Turn::take();
+    // The disk goes with its thread, so that the folder can be deleted afterwards.
+    std::thread::scope(|threads| _ = threads.spawn(|| fail_a_program_s_disk(&turn)));
+}
+
+fn fail_a_program_s_disk(turn: &Turn) {
+    let (disk, program) = (turn.path("disk"), turn.path("write.sh"));
+    if !crate::spill::mount_small_disk(&disk) {
+        return eprintln!("skipped: this user may not mount a file system");
+    }
+    let (dir, once) = (disk.display(), turn.path("once"));
+    let script = format!(
+        "#!/bin/sh\necho allback 1 write\nwhile read -r _; do\n\
+         mkdir {once:?} 2>/dev/null && mount -o remount,ro {dir}\n\
+         touch note && echo done || echo 'error : cannot write'\ndone\n"
+    );
+    fs::write(&program, script).unwrap();
+    let worker = format!("exec {ALLBACK} worker --allow-programs --cache-dir {dir}");
+    let up = Up::with_program(turn, "--workers 1 --banks 1", &["sh", "-c", &worker]);
+    assert_eq!(ship(&up, "job write 0", &program, &["sh", "write.sh"]).code, Some(0));
+    let job = up.client().job("job").unwrap();
+    eventually("it is said to be hindered", || {
+        let status = up.run("status job --json").json();
+        !status["verdict"].is_null() || status["waits"][0]["kind"] == "hindered"
+    });
+    assert_eq!(run(Command::new("mount").args(["-o", "remount,rw"]).arg(&disk)).code, Some(0));
+    done(&job);
+}

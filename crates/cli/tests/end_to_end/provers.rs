@@ -347,3 +347,32 @@ fn a_prover_offers_to_bounds_and_reads_them() {
     assert_eq!(job.best_json("price").unwrap().unwrap().result, "cheap");
     assert_eq!(job.best_json("worth").unwrap().unwrap().result["value"], 1);
 }
+
+/// Its first task puts a table, and keeps it mapped. Each counts whether that is `wrong`, and emits its file.
+const KEEPER: &str = r#"
+import mmap, os, sys
+ask = lambda words: (print(words, flush=True), sys.stdin.readline().split())[1]
+print("allback 1 read", flush=True)
+file = None
+while sys.stdin.readline():
+    if not file:
+        print("put 2000000", "x" * 2000000, sep="\n", end="", flush=True)
+        file = os.open(ask(f"map {sys.stdin.readline().split()[1]}")[3], os.O_RDONLY)
+        kept = mmap.mmap(file, 0, prot=mmap.PROT_READ)
+    print(f"add wrong {int(kept[0] != ord('x'))}")
+    print(f'emit : "/proc/{os.getpid()}/fd/{file}"', "done", sep="\n", flush=True)
+"#;
+
+#[test]
+fn a_mapping_that_a_prover_has_kept_and_that_is_then_changed_misleads_no_later_run() {
+    let turn = Turn::take();
+    let flags = "--workers 1 --banks 1 --slots 1 --memory-budget 0";
+    let up = up(&turn, flags, &["python3", "-c", KEEPER]);
+    let client = up.client();
+    let path: String = submit(&client, "read", "0").results().next().unwrap().unwrap();
+    fs::set_permissions(&path, std::os::unix::fs::PermissionsExt::from_mode(0o600)).unwrap();
+    // This waits until the worker has let go of the file.
+    let file = fs::File::options().write(true).open(path).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&file, b"y", 0).unwrap();
+    assert_eq!(done(&submit(&client, "read", "0")).counters["wrong"], 0);
+}

@@ -3,10 +3,11 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
-use allback::{Client, Context, TableRef, Task, TaskError};
+use allback::{Client, Context, Mapped, TableRef, Task, TaskError};
 use serde::{Deserialize, Serialize};
 
 use crate::harness::{
@@ -32,6 +33,12 @@ pub enum Reader {
     Locked(TableRef),
     /// Gives the file of a table that it has mapped this length, the first time that it comes to the gate.
     Vandal(Gate, TableRef, u64),
+    /// Changes the file of the mapping that is kept, the first time that it comes to the gate.
+    SpoilKept(Gate),
+    /// Reads the mapping that is kept, which it makes if there is none.
+    ReadKept(TableRef),
+    /// Changes the file of a table like a vandal, and keeps a copy of its bytes for the next run.
+    KeepCopy(Gate, TableRef),
     /// Passes the table down a line of so many steps, of which only the last maps it. Counts whether
     /// that has `moved` from the process of the step before, which is given.
     Rare(TableRef, u32, u32),
@@ -80,6 +87,27 @@ impl Task for Reader {
             Reader::Rare(table, steps, _) => {
                 std::thread::sleep(Duration::from_millis(1));
                 cx.spawn(&Reader::Rare(table, steps - 1, std::process::id()))?;
+            }
+            Reader::SpoilKept(gate) => {
+                let is_first = gate.arrived().is_empty();
+                gate.pass();
+                if let Some(bytes) = cx.kept::<OnceLock<Mapped>>().get().filter(|_| is_first) {
+                    cut_short(&bytes.path().unwrap(), bytes.len() as u64 - 1)?;
+                }
+            }
+            Reader::ReadKept(table) => {
+                let (kept, new) = (cx.kept::<OnceLock<Mapped>>(), cx.map(&table)?);
+                let bytes = kept.get_or_init(|| new);
+                cx.add("wrong", (**bytes != pattern(bytes.len())).into());
+            }
+            Reader::KeepCopy(gate, table) => {
+                let (bytes, is_first) = (cx.map(&table)?, gate.arrived().is_empty());
+                gate.pass();
+                if is_first {
+                    cut_short(&bytes.path().unwrap(), bytes.len() as u64 - 1)?;
+                }
+                let kept = cx.kept::<OnceLock<Vec<u8>>>();
+                cx.add("wrong", (*kept.get_or_init(|| bytes.to_vec()) != pattern(MB)).into());
             }
             Reader::Vandal(gate, table, len) => {
                 let (bytes, is_first) = (cx.map(&table)?, gate.arrived().is_empty());
@@ -322,6 +350,26 @@ fn a_mapped_file_that_is_cut_short_costs_only_a_rerun() {
         assert_eq!(gate.arrived().len(), 1 + usize::from(is_fatal));
         assert_eq!(log().contains("the file was cut short"), is_fatal);
     }
+}
+
+#[test]
+fn a_mapping_that_is_kept_and_then_changed_misleads_no_later_run() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 1 --workers 1 --memory-budget 0");
+    let client = up.client();
+    let read = Reader::ReadKept(client.put(pattern(MB)).unwrap());
+    done(&client.submit("keep", &read).unwrap());
+    done(&client.submit("spoil", &Reader::SpoilKept(open_gate(&turn, "gate"))).unwrap());
+    assert_eq!(done(&client.submit("read", &read).unwrap()).counters["wrong"], 0);
+}
+
+#[test]
+fn what_a_misled_run_has_kept_misleads_no_later_one() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 1 --workers 1 --memory-budget 0");
+    let client = up.client();
+    let task = Reader::KeepCopy(open_gate(&turn, "gate"), client.put(pattern(MB)).unwrap());
+    assert_eq!(done(&client.submit("job", &task).unwrap()).counters["wrong"], 0);
 }
 
 /// Runs `library` on twelve workers of one slot that each have a cache of their own.

@@ -1,8 +1,81 @@
-//! What an operator sees of saved copies.
+//! Puts on disks that are too few or too small, and what an operator sees of them.
 
 use std::thread;
 
+use allback::{Context, Place, TableRef, Task, TaskError};
+use serde::{Deserialize, Serialize};
+
 use crate::harness::*;
+
+/// Every task of these tests.
+#[derive(Serialize, Deserialize)]
+pub enum Putter {
+    /// A line of so many steps. Each drops the last one's table, and puts 1.2 MB for the next, elsewhere.
+    Line(u64, Option<TableRef>),
+    /// Emits a table of this size.
+    Emit(usize),
+    /// Spawns so many tasks that each save a table of 900 KB and drop it.
+    Crowd(u32),
+}
+
+impl Task for Putter {
+    const NAME: &'static str = "putter";
+
+    fn run(self, cx: &mut Context) -> Result<(), TaskError> {
+        match self {
+            Putter::Line(0, _) => {}
+            Putter::Line(steps, _) => {
+                let table = cx.put(vec![1; 1_200_000])?;
+                cx.spawn_at(Place::Key(steps), &Putter::Line(steps - 1, Some(table)))?;
+            }
+            Putter::Emit(len) => {
+                let table = cx.put(vec![1; len])?;
+                cx.emit(&table)?;
+            }
+            Putter::Crowd(0) => {
+                let put = cx.start_put(vec![1; 900_000])?;
+                cx.finish_put(put)?;
+            }
+            Putter::Crowd(tasks) => {
+                for key in 0..tasks {
+                    cx.spawn_at(Place::Key(key.into()), &Putter::Crowd(0))?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+#[test]
+fn a_line_that_runs_ahead_of_its_saves_leaves_the_first_of_them_room() {
+    let turn = Turn::take();
+    let flags = "--banks 1 --workers 3 --slots 2 ALLBACK_DISK_BUDGET=6000000";
+    let up = Up::with_test_tasks(&turn, flags);
+    let client = up.client();
+    done(&client.submit("job", &Putter::Line(100, None)).unwrap());
+    up.expect_no_tables(&client);
+}
+
+#[test]
+fn a_cancel_frees_a_table_that_waits_for_room() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 1 --workers 3 ALLBACK_DISK_BUDGET=1000000");
+    let client = up.client();
+    let job = client.submit("job", &Putter::Emit(2_000_000)).unwrap();
+    eventually("the put waits", || up.run("status").stdout.contains("operator"));
+    job.cancel().unwrap();
+    let log = |n| std::fs::read_to_string(up.dir.join(format!("logs/worker-{n}.log"))).unwrap();
+    within(60, "no put waits", || !up.run("status").stdout.contains("operator"));
+    assert!((0..3).all(|n| !log(n).contains("fenced")));
+}
+
+#[test]
+fn puts_that_each_have_some_of_their_copies_do_not_wait_for_each_other_for_ever() {
+    let turn = Turn::take();
+    let flags = "--banks 1 --workers 3 --slots 1 ALLBACK_DISK_BUDGET=1000000";
+    let up = Up::with_test_tasks(&turn, flags);
+    done(&up.client().submit("job", &Putter::Crowd(6)).unwrap());
+}
 
 #[test]
 fn status_says_what_puts_wait_for_and_which_tables_lack_a_copy() {

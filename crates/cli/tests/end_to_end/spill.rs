@@ -148,7 +148,7 @@ fn a_job_that_is_over_the_limit_on_disk_fails_and_one_that_is_cancelled_leaves_n
 }
 
 /// Gives this thread, and the processes that it starts, a small disk at `dir`. That takes root.
-fn mount_small_disk(dir: &Path) -> bool {
+pub fn mount_small_disk(dir: &Path) -> bool {
     fs::create_dir_all(dir).unwrap();
     let (dir, none) = (CString::new(dir.to_str().unwrap()).unwrap(), std::ptr::null());
     let (tmpfs, size) = (c"tmpfs".as_ptr(), c"size=1g".as_ptr().cast());

@@ -51,6 +51,7 @@ fn worker_program() {
             .task::<Timed>()
             .task::<Chore>()
             .task::<Talk>()
+            .task::<crate::saving::Putter>()
             .task::<Reader>(),
     );
 }

@@ -51,8 +51,8 @@ use self::machine::{
 pub(crate) use self::machine::{Need, Wanted};
 pub(crate) use self::parts::Part;
 use self::parts::Parts;
-pub(crate) use self::reader::InHand;
-pub use self::reader::{Mapped, Reader};
+pub(crate) use self::reader::{InHand, Watch};
+pub use self::reader::{Lent, Mapped, Reader};
 pub(crate) use self::witness::Sight;
 use crate::blocking::blocking;
 use crate::manifest::{CHUNK_BYTES, Manifest};

@@ -1,14 +1,17 @@
 //! What one reader, such as a task, has mapped.
 
 use std::fmt;
+use std::fs::File;
 use std::ops::Deref;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Weak};
 
 use allback_protocol::JobId;
 use allback_protocol::tables::Access;
+use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use super::copy::Cached;
@@ -31,8 +34,6 @@ pub struct Reader {
     since: Option<Uptime>,
     holds: Vec<Weak<Hold>>,
     largest: Option<Access>,
-    /// Made when it first maps a copy on disk, since no other can be damaged.
-    saw_damage: Option<Arc<AtomicBool>>,
 }
 
 /// What a reader has in hand when it asks for more.
@@ -45,11 +46,126 @@ pub(crate) struct InHand {
 
 struct Hold {
     copy: Arc<Cached>,
-    /// For a copy on disk: its reader's flag, and since when it has been mapped.
-    watch: Option<(Arc<AtomicBool>, Uptime)>,
+    /// For a copy on disk, since no other can be damaged: who watches it, by which number, and since when.
+    watch: Option<(Arc<Watch>, u64, Uptime)>,
+}
+
+/// A node's mappings of copies on disk. A run may read one that another has made, and may keep what it has
+/// read for another. So once one has misled anybody, no run of the node can be believed.
+#[derive(Default)]
+pub(crate) struct Watch {
+    mappings: Mutex<FxHashMap<u64, Watched>>,
+    /// How many there are, and ever were.
+    count: AtomicUsize,
+    made: AtomicU64,
+    /// Whether runs may hand each other mappings even while they last.
+    are_all_shared: AtomicBool,
+    has_misled: AtomicBool,
+}
+
+struct Watched {
+    copy: Arc<Cached>,
+    has_outlived_its_run: bool,
+    checked_at: Uptime,
+}
+
+impl Watch {
+    pub fn share_all(&self) {
+        if !self.are_all_shared.load(Relaxed) {
+            self.are_all_shared.store(true, Relaxed);
+        }
+    }
+
+    #[inline]
+    pub fn has_misled(&self) -> bool {
+        self.has_misled.load(SeqCst)
+    }
+
+    /// Checks all that `reader` may have read, through its own mappings or through those of others.
+    #[inline]
+    pub fn check(&self, reader: &Reader) {
+        if self.count.load(SeqCst) > 0 {
+            self.check_mappings(reader);
+        }
+    }
+
+    #[cold]
+    fn check_mappings(&self, reader: &Reader) {
+        let own = Vec::from_iter(reader.holds.iter().filter_map(Weak::upgrade));
+        let (are_all_shared, now) = (self.are_all_shared.load(Relaxed), uptime());
+        let mut due = FxHashMap::<*const Cached, (Arc<Cached>, Uptime)>::default();
+        let mut add = |copy: &Arc<Cached>, since: Uptime| {
+            let (_, earliest) = due.entry(Arc::as_ptr(copy)).or_insert((copy.clone(), since));
+            *earliest = since.min(*earliest);
+        };
+        let mut mappings = self.mappings.lock();
+        for (_, number, since) in own.iter().filter_map(|hold| hold.watch.as_ref()) {
+            let watched = mappings.get_mut(number).expect("its hold is alive");
+            watched.has_outlived_its_run = true;
+            add(&watched.copy, *since);
+        }
+        for watched in mappings.values_mut().filter(|it| are_all_shared || it.has_outlived_its_run)
+        {
+            add(&watched.copy, std::mem::replace(&mut watched.checked_at, now));
+        }
+        drop(mappings);
+        due.into_values().for_each(|(copy, since)| self.check_copy(&copy, since));
+    }
+
+    fn check_copy(&self, copy: &Cached, since: Uptime) {
+        if copy.has_misled(Sight::Mapped(uptime().saturating_sub(since))) {
+            self.has_misled.store(true, SeqCst);
+        }
+    }
+
+    fn add(
+        self: &Arc<Self>,
+        copy: Arc<Cached>,
+        has_outlived_its_run: bool,
+    ) -> (Arc<Watch>, u64, Uptime) {
+        let (number, now) = (self.made.fetch_add(1, Relaxed), uptime());
+        let watched = Watched { copy, has_outlived_its_run, checked_at: now };
+        self.mappings.lock().insert(number, watched);
+        self.count.fetch_add(1, SeqCst);
+        (self.clone(), number, now)
+    }
+}
+
+/// A copy on disk that another process has mapped. It does not keep that copy in the cache.
+#[doc(hidden)]
+#[derive(Clone)]
+pub struct Lent {
+    /// Of the copy's file.
+    pub inode: u64,
+    copy: Weak<Cached>,
+    watch: Arc<Watch>,
+}
+
+impl Lent {
+    /// Has the copy checked for every run, while the result lives. Once it has left the cache, nothing can
+    /// tell whether its file is changed.
+    pub fn watch(&self) -> Option<Mapped> {
+        let copy = self.copy.upgrade()?;
+        let watch = Some(self.watch.add(copy.clone(), true));
+        Some(Mapped(Arc::new(Hold { copy, watch })))
+    }
 }
 
 impl Mapped {
+    /// For a copy on disk: what to remember, if another process may keep a mapping of its [file](Mapped::path).
+    #[doc(hidden)]
+    pub fn lent(&self) -> Option<Lent> {
+        let (Hold { copy, watch }, inode) =
+            (&*self.0, |file: &File| Some(file.metadata().ok()?.ino()));
+        let watch = watch.as_ref()?.0.clone();
+        Some(Lent { inode: inode(copy.file()?)?, copy: Arc::downgrade(copy), watch })
+    }
+
+    /// Reads all that is not known to be sound, and says whether it is.
+    pub(crate) fn verify(&self) -> bool {
+        !self.0.copy.has_misled(Sight::Bytes(0..self.len()))
+    }
+
     /// A read-only file of these very bytes, for this user's other processes to map for as long as
     /// this lives. A small table has one only under [`Options::as_files`](crate::Options::as_files).
     pub fn path(&self) -> Option<PathBuf> {
@@ -79,21 +195,12 @@ impl Reader {
         self.holds.iter().any(|hold| hold.strong_count() > 0)
     }
 
-    /// Whether a file was changed while it had it mapped. Nothing that it made may count then.
-    #[inline]
-    pub fn saw_damage(&self) -> bool {
-        self.saw_damage.as_ref().is_some_and(|saw_damage| {
-            let mut holds = self.holds.iter().filter_map(Weak::upgrade);
-            holds.any(|hold| hold.has_misled()) || saw_damage.load(Relaxed)
-        })
-    }
-
     /// Makes it another reader.
     #[inline]
     pub fn clear(&mut self) {
         if self.largest.take().is_some() {
             self.holds.clear();
-            (self.since, self.saw_damage) = (None, None);
+            self.since = None;
         }
     }
 
@@ -108,9 +215,8 @@ impl Reader {
         self.job
     }
 
-    pub(crate) fn hold(&mut self, copy: Arc<Cached>) -> Mapped {
-        let watch =
-            copy.is_on_disk().then(|| (self.saw_damage.get_or_insert_default().clone(), uptime()));
+    pub(crate) fn hold(&mut self, copy: Arc<Cached>, watch: &Arc<Watch>) -> Mapped {
+        let watch = copy.is_on_disk().then(|| watch.add(copy.clone(), false));
         self.note(Access { table: copy.table, len: copy.len(), is_mapped: true });
         let hold = Arc::new(Hold { copy, watch });
         if self.holds.len() == self.holds.capacity() {
@@ -129,18 +235,13 @@ impl Reader {
     }
 }
 
-impl Hold {
-    fn has_misled(&self) -> bool {
-        self.watch
-            .as_ref()
-            .is_some_and(|(_, since)| self.copy.has_misled(Sight::Mapped(uptime() - *since)))
-    }
-}
-
 impl Drop for Hold {
     fn drop(&mut self) {
-        if let Some((saw_damage, _)) = self.watch.as_ref().filter(|_| self.has_misled()) {
-            saw_damage.store(true, Relaxed);
+        if let Some((watch, number, since)) = &self.watch {
+            // It is watched until the verdict is in, since another run may end meanwhile.
+            watch.check_copy(&self.copy, *since);
+            watch.mappings.lock().remove(number);
+            watch.count.fetch_sub(1, SeqCst);
         }
     }
 }

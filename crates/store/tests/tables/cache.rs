@@ -292,3 +292,23 @@ async fn a_put_that_has_been_saved_leaves_its_task_room_to_map() {
     within(30, "the save", || nodes[0].store.usage().memory_bytes == 0).await;
     tables[0].read(&nodes[0]).await;
 }
+
+#[tokio::test]
+async fn a_reader_outside_any_run_maps_no_bytes_that_a_disk_has_changed_meanwhile() {
+    let cluster = Cluster::new();
+    let (_keepers, tables) = library(&cluster, &[MB]).await;
+    let (nodes, table) = (machine(&cluster, 1, 0, 100).await, &tables[0]);
+    let path = table.map(&nodes[0].store).await.unwrap().path().unwrap();
+    // As when the kernel drops its pages and the disk gives back others: its stamp and lease stay.
+    let stamp = fs::metadata(&path).unwrap().modified().unwrap();
+    let descriptor = path.file_name().unwrap().to_str().unwrap().parse().unwrap();
+    // SAFETY: the call touches no memory.
+    let lease = |kind: i32| unsafe { libc::fcntl(descriptor, libc::F_SETLEASE, kind) };
+    lease(libc::F_UNLCK);
+    let file = force_open(&path).unwrap();
+    file.set_len(0).and_then(|()| file.set_len(MB as u64)).unwrap();
+    file.set_modified(stamp).unwrap();
+    drop(file);
+    lease(libc::F_RDLCK);
+    table.read(&nodes[0]).await;
+}

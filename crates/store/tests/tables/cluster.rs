@@ -36,6 +36,8 @@ pub struct Home {
     pub catalog: Catalog,
     /// The share of messages that are lost, and of those that are late and repeated.
     pub loss: f32,
+    /// The nodes that neither reach it nor hear it, as when their own bank is down.
+    pub cut_off: BTreeSet<WorkerId>,
     /// How far the placer's clock has been put forward.
     pub skipped: Time,
     pub placer: Placer,
@@ -63,6 +65,7 @@ impl Cluster {
         let home = Arc::new(Mutex::new(Home {
             catalog: Catalog::default(),
             loss: 0.0,
+            cut_off: BTreeSet::new(),
             skipped: Time::ZERO,
             placer: Placer::new(BankId::FIRST, 3, 1, Time::ZERO),
             stores: BTreeMap::new(),
@@ -216,7 +219,7 @@ impl Home {
             self.placer.handle_applied(&change, &self.catalog);
         }
         for (from, message) in std::mem::take(&mut *self.inbox.clone().lock()) {
-            if self.rng.f32() >= self.loss {
+            if self.rng.f32() >= self.loss && !self.cut_off.contains(&from) {
                 self.placer.handle_message(from, message, &self.catalog, now);
             }
         }
@@ -234,7 +237,7 @@ impl Home {
                 }
             }
         }
-        for (to, message) in due {
+        for (to, message) in due.into_iter().filter(|(to, _)| !self.cut_off.contains(to)) {
             self.stores.get(&to).inspect(|store| store.handle(message));
         }
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use allback_net::Security;
 use allback_protocol::credential;
-use allback_protocol::tables::{Answer, FromCatalog};
+use allback_protocol::tables::{Answer, FromCatalog, Trouble};
 use allback_store::{Options, Role, Store, StoreError};
 use tokio::time::timeout;
 
@@ -45,7 +45,7 @@ async fn plant(cluster: &Cluster, role: credential::Role, table: &Table, at: &No
         // It asks to avoid the disk once that has refused.
         while let Some(allback_protocol::tables::ToCatalog::Place { avoid, .. }) =
             asked.recv().await
-            && avoid.is_empty()
+            && avoid.iter().all(|(_, trouble)| matches!(trouble, Trouble::Slow | Trouble::Hung))
         {
             let placement = Answer::Placement { disks: vec![at.store.disk().unwrap()], copies: 1 };
             store.handle(FromCatalog::Answer(table.id, placement));
@@ -72,6 +72,33 @@ async fn a_client_saves_only_the_bytes_that_the_table_s_home_expects() {
         assert_eq!((cluster.sound_copies(&saved), cluster.sound_copies(&forged)), (3, 0));
     };
     tokio::join!(attack(1000), attack(5 * MB));
+}
+
+#[tokio::test]
+async fn a_disk_that_is_cut_off_from_home_takes_a_client_s_copy_but_only_home_makes_it_count() {
+    let mut cluster = Cluster::new();
+    let (mut nodes, role) = (cluster.workers(3).await, credential::Role::Client);
+    let trusted = cluster.security.clone();
+    cluster.security = security_of(&cluster, role);
+    let client = cluster.client().await;
+    cluster.home.lock().cut_off.insert(nodes[0].id);
+    let table = timeout(Duration::from_secs(30), cluster.put(&client, 1000)).await.unwrap();
+    let forged = other_bytes(&table);
+    assert!(!plant(&cluster, role, &forged, &nodes[0]).await);
+
+    cluster.security = trusted;
+    nodes.push(cluster.start(cluster.options(3)).await);
+    cluster.home.lock().cut_off.insert(nodes[3].id);
+    assert!(plant(&cluster, role, &forged, &nodes[3]).await);
+    cluster.home.lock().cut_off.clear();
+    // This makes it audit at once, and home answers its reader after that.
+    nodes[3].store.joined(CLUSTER, nodes[3].id).unwrap();
+    for node in nodes.iter().rev() {
+        table.read(node).await;
+        assert!(!on_record(&cluster, &table, &nodes[3]));
+    }
+    within(60, "the other bytes go", || cluster.sound_copies(&forged) == 0).await;
+    assert_eq!(cluster.sound_copies(&table), 3);
 }
 
 #[tokio::test]

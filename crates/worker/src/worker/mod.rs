@@ -67,6 +67,8 @@ pub struct Worker {
     backoff: Backoff,
     /// Saves of these banks' tables are overdue. Puts had better wait for their own, and see what is wrong.
     overdue_homes: Vec<BankId>,
+    /// Until when it makes no unsaved tables, because the disks had no room for one.
+    short_of_room_until: Time,
     /// Sends each task that is given up somewhere else.
     away_key: u64,
     /// What the last commit said.
@@ -177,6 +179,7 @@ impl Worker {
             bounds: Arc::default(),
             reserved_ids: ReservedIds::default(),
             overdue_homes: Vec::new(),
+            short_of_room_until: Time::ZERO,
             keep: None,
             told: Told {
                 demand: WorkerDemand { width: slots, want: slots },

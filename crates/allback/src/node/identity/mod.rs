@@ -35,7 +35,7 @@ pub(crate) struct Identity {
     /// Those of this node's identities so far, of which this is the last.
     nonces: RangeInclusive<u64>,
     id: OnceLock<WorkerId>,
-    store: Store,
+    pub store: Store,
     mailbox: Option<Mailbox>,
     pool: Option<Box<dyn Pool>>,
     stir: Notify,

@@ -1,0 +1,76 @@
+//! File systems that are nearly full.
+
+use std::ffi::CString;
+use std::fs;
+use std::io::Write;
+use std::path::Path;
+
+use allback_store::{Options, StoreError, TableBytes};
+
+use crate::MB;
+use crate::cluster::{Cluster, Table};
+
+/// Gives this thread, and those that it starts, a disk of so many megabytes at `dir`. That takes root.
+fn mount(dir: &Path, megabytes: usize) -> bool {
+    fs::create_dir_all(dir).unwrap();
+    let (dir, none) = (CString::new(dir.to_str().unwrap()).unwrap(), std::ptr::null());
+    let (tmpfs, size) =
+        (c"tmpfs".as_ptr(), CString::new(format!("size={megabytes}m,mode=700")).unwrap());
+    // SAFETY: the strings outlive the calls, and nothing is mounted but in a namespace of our own.
+    unsafe {
+        libc::unshare(libc::CLONE_NEWNS) == 0
+            && libc::mount(none, c"/".as_ptr(), none, libc::MS_REC | libc::MS_PRIVATE, none.cast())
+                == 0
+            && libc::mount(tmpfs, dir.as_ptr(), tmpfs, 0, size.as_ptr().cast()) == 0
+    }
+}
+
+/// Runs `test` on a thread whose temporary folder has so many megabytes, and goes with it.
+fn with_small_temp_dir(megabytes: usize, test: impl AsyncFnOnce() + Send + 'static) {
+    let run = move || {
+        if !mount(&std::env::temp_dir(), megabytes) {
+            return eprintln!("skipped: this user may not mount a file system");
+        }
+        tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(test())
+    };
+    std::thread::spawn(run).join().unwrap();
+}
+
+#[test]
+fn an_idle_cached_copy_makes_way_for_a_saved_one() {
+    with_small_temp_dir(100, async || {
+        let cluster = Cluster::new();
+        let (_others, client) = (cluster.workers(2).await, cluster.client().await);
+        let options = Options { memory_budget: 0, ..cluster.options("small") };
+        assert!(mount(options.dir.as_ref().unwrap(), 20));
+        let small = cluster.start(options).await;
+        cluster.put(&client, 5 * MB).await.read(&small).await;
+        let table = Table::new(cluster.open(), 10 * MB);
+        for _ in 0..10 {
+            if client.store.save(table.id, table.bytes.clone()).await.is_ok() {
+                return;
+            }
+        }
+        panic!("the cached copy has kept it out");
+    });
+}
+
+#[test]
+fn a_writer_whose_data_disk_is_full_for_now_is_not_held_to_the_temporary_folder() {
+    with_small_temp_dir(16, async || {
+        let cluster = Cluster::new();
+        let options = cluster.options(0);
+        let dir = options.dir.clone().unwrap();
+        assert!(mount(&dir, 32));
+        let node = cluster.start(options).await;
+        fs::write(dir.join("filler"), vec![1; 30 * MB]).unwrap();
+        let write = |len| {
+            let mut writer = node.store.writer();
+            writer.write_all(&vec![7; len]).unwrap();
+            node.store.check(&TableBytes::from(writer))
+        };
+        write(10 * MB).unwrap();
+        fs::remove_file(dir.join("filler")).unwrap();
+        assert!(matches!(write(17 * MB), Err(error) if !matches!(error, StoreError::NoSpool(_))));
+    });
+}

@@ -1,0 +1,19 @@
+# Puts held room on the disks while they waited for more
+
+**How it showed.** With no fault, on disks with a small budget:
+
+- A line that put 1.2 MB at each step, and dropped the last, never ended on disks of 6 or 12 MB. The tables of later steps filled them, and could not be freed before an earlier one was saved.
+- Six puts of 900 KB on three disks of 1 MB each got one or two copies, and waited for each other for ever.
+- The table of a cancelled job went on waiting for room, and kept the copies that it had.
+
+**Cause.** A copy that is complete stays until its table is freed, and nothing ever ended a save that had begun.
+
+**Fix.** After 5 s without room, a put gives back what it holds.
+
+- One that has not returned opens a new account and drops the old one, which frees its copies. Nobody knows the table yet, and no later try can count a copy that is being deleted.
+- For an unsaved table, what is held for it runs again, and for a minute the worker's puts wait for their saves, so that no line runs ahead. Once nothing on the worker refers to the table, its save ends and it counts as lost.
+
+**Tests.** `a_line_that_runs_ahead…`, `puts_that_each_have_some…` and `a_cancel_frees…` in `crates/cli/tests/end_to_end/saving.rs`.
+
+**Cost.** A task that has ended runs again if the disks are full for over 5 s, where it used to wait, and may do so on each worker that has not learned that yet. A worker that still needs a table which its saver has given up leaves and joins anew, as if that had died.
+A `put_object` keeps its copies while it waits, since to free it would start its clean-up.
