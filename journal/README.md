@@ -200,3 +200,4 @@ Each says what happened, what found it, and what fixed it.
 - [Wrong bytes of a cached table outlived the run that was voided for them](bugs/kept-wrong-bytes.md).
 - [Puts held room on the disks while they waited for more](bugs/puts-held-room.md).
 - [Holding disks to home's checksum made them need home](bugs/vetting-needed-home.md).
+- [Tasks that asked a stopped bank for references stopped every job](bugs/references-kept-their-slots.md).

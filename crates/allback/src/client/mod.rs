@@ -178,7 +178,8 @@ impl Client {
 
     /// The references that a table was [put with](Client::put_with), in order.
     pub fn references(&self, table: &TableRef) -> Result<Vec<TableRef>, Error> {
-        self.identity()?.references(table)
+        let identity = self.identity()?;
+        identity.references(table, &mut |mut answer| identity.await_answer(&mut answer))
     }
 
     /// Reads a table and all that it contains, however indirectly, such as a proof with a table for each

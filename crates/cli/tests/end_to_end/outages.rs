@@ -221,16 +221,18 @@ fn resident_mb(pid: u32) -> u64 {
     line.trim_end_matches("kB").trim().parse::<u64>().unwrap() >> 10
 }
 
-/// Builds a tower of tables at the second bank, and has a task in each of four slots put one more on it.
+/// Builds a tower of tables at the second bank. A task in each of four slots puts one more on it, or `opens` it.
 #[derive(Serialize, Deserialize)]
 pub enum Tower {
     Build {
         key: u64,
+        opens: bool,
         gates: [Gate; 2],
     },
-    /// It passes the second gate if its put is cancelled.
-    Extend {
+    /// It passes the second gate if that call is cancelled.
+    Use {
         tower: TableRef,
+        opens: bool,
         gates: [Gate; 2],
     },
 }
@@ -240,26 +242,29 @@ impl Task for Tower {
 
     fn run(self, cx: &mut Context) -> Result<(), TaskError> {
         match self {
-            Tower::Build { key, gates } => {
+            Tower::Build { key, opens, gates } => {
                 let mut tower = cx.put("ground")?;
                 if tower.id().home().0 != 1 {
-                    let again = Tower::Build { key: key + 1, gates };
+                    let again = Tower::Build { key: key + 1, opens, gates };
                     return Ok(cx.spawn_at(Place::Key(key), &again)?);
                 }
                 for _ in 0..70 {
                     tower = cx.put_with("floor", &[tower])?;
                 }
-                let extend = Tower::Extend { tower, gates };
-                (0..4).try_for_each(|_| cx.spawn(&extend))?;
+                let user = Tower::Use { tower, opens, gates };
+                (0..4).try_for_each(|_| cx.spawn(&user))?;
                 Ok(cx.flush(0)?)
             }
-            Tower::Extend { tower, gates: [before, cancelled] } => {
+            Tower::Use { tower, opens, gates: [before, cancelled] } => {
                 before.pass();
-                let put = cx.put_with("roof", &[tower]);
-                if let Err(allback::Error::Cancelled) = put {
+                let called = match opens {
+                    true => cx.references(&tower).map(drop),
+                    false => cx.put_with("roof", &[tower]).map(drop),
+                };
+                if let Err(allback::Error::Cancelled) = called {
                     cancelled.pass();
                 }
-                Ok(put.map(drop)?)
+                Ok(called?)
             }
         }
     }
@@ -267,12 +272,21 @@ impl Task for Tower {
 
 #[test]
 fn puts_that_wait_for_a_stopped_bank_keep_no_slot_and_end_at_a_cancel() {
+    wait_for_a_stopped_home(false);
+}
+
+#[test]
+fn tasks_that_ask_a_stopped_bank_for_references_keep_no_slot_and_end_at_a_cancel() {
+    wait_for_a_stopped_home(true);
+}
+
+fn wait_for_a_stopped_home(opens: bool) {
     let turn = Turn::take();
     let up = Up::with_test_tasks(&turn, "--banks 2 --workers 4 --slots 1");
     let (client, before, cancelled) = (up.client(), Gate::new(&turn, "a"), Gate::new(&turn, "b"));
     cancelled.open();
     let gates = [before.clone(), cancelled.clone()];
-    let job = client.submit("tower", &Tower::Build { key: 0, gates }).unwrap();
+    let job = client.submit("tower", &Tower::Build { key: 0, opens, gates }).unwrap();
     eventually("every slot is taken", || before.arrived().len() == 4);
 
     let is_stopped = |it: &Value| it["role"] == "bank" && it["bank"] == 1;
@@ -286,6 +300,6 @@ fn puts_that_wait_for_a_stopped_bank_keep_no_slot_and_end_at_a_cancel() {
     done(&client.submit("other", &Do::Count).unwrap());
 
     job.cancel().unwrap();
-    eventually("both puts at the first bank's workers end", || cancelled.arrived().len() >= 2);
+    eventually("both calls at the first bank's workers end", || cancelled.arrived().len() >= 2);
     stopped.iter().for_each(|&pid| signal(pid, libc::SIGCONT));
 }
