@@ -28,7 +28,7 @@ fn a_wait_ends_in_time_while_the_first_bank_is_away() {
     let replicas = up.pids("bank");
     replicas.iter().for_each(|&pid| signal(pid, libc::SIGSTOP));
     let (sender, waited) = std::sync::mpsc::channel();
-    thread::spawn(move || sender.send(job.wait_timeout(Duration::from_millis(100))));
+    thread::spawn(move || _ = sender.send(job.wait_timeout(Duration::from_millis(100))));
     let status = waited.recv_timeout(Duration::from_secs(30));
     replicas.iter().for_each(|&pid| signal(pid, libc::SIGCONT));
     let status = status.expect("the wait goes on").unwrap();
