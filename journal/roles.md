@@ -60,4 +60,4 @@ authority could be changed by its holder.
 **What we nearly missed:** datagrams have no handshake. A revoked worker still knows the secret of every other worker's inbox, and could go on
 lending them tasks. Secrets belong to identities, so each worker drains and joins anew when it hears of such a revocation. A task that outlasts the
 drain runs again. Changing the secret in place would avoid that, at the price of a new message and two live keys for each worker, for a rare event.
-A bank that has not yet applied the order could still tell the revoked worker a new secret, for about as long as one log entry takes.
+A bank that had not yet applied the order could still tell the revoked worker a new secret: [that came later](bugs/revocation-came-late.md).

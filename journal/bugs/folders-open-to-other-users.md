@@ -6,6 +6,8 @@
 
 **The fix.** A replica, a worker, `up`, `slurm` and `restore` all go through `make_private`, at every start, so old folders are closed too. The units say `StateDirectoryMode=0700`, and the logs that a `LocalCluster` keeps are closed as well.
 
+Root can close another user's folder, but not to that user, who could have made `/tmp/cluster` first and put credentials in it. So such a folder is refused where anybody can make one.
+
 **Test.** `other_users::folders_are_private_whether_they_are_new_old_or_restored`.
 
 **Cost.** A `--dir` that is sticky, such as `/tmp` itself, is refused, and so is one that is open to others and belongs to another user. A backup must be made by the folder's owner or root.

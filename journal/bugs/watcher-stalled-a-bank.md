@@ -8,4 +8,4 @@
 
 **Test.** `a_batch_of_explanations_holds_up_no_other_question` and `a_watcher_holds_neither_a_silent_link_nor_a_large_buffer`, in `hostile_callers.rs`.
 
-**Cost.** One reader gets at most 80,000 answers a second. A flood of explanations still delays other explanations.
+**Cost.** One reader gets at most 80,000 answers a second. [More of the kind](callers-filled-a-bank.md) were found later.

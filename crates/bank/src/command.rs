@@ -4,7 +4,8 @@ use allback_catalog::Change;
 use allback_protocol::credential::Role;
 use allback_protocol::kind::TaskTypes;
 use allback_protocol::limits::{
-    MAX_JOB_RESULTS_BYTES, MAX_JOBS_BYTES, MAX_LEMMA_BYTES, MAX_SEEN_KEYS, MAX_SHARED_BYTES,
+    MAX_CLIENTS_REFERENCES, MAX_JOB_RESULTS_BYTES, MAX_JOBS_BYTES, MAX_LEMMA_BYTES, MAX_SEEN_KEYS,
+    MAX_SHARED_BYTES,
 };
 use allback_protocol::membership::Membership;
 use allback_protocol::message::{BankInfo, Lane, PerLane, Profile};
@@ -29,6 +30,8 @@ pub struct Rules {
     pub lemma_bytes: usize,
     /// The same for the seen keys of goals.
     pub seen_keys: u64,
+    /// The same for the references that clients keep.
+    pub clients_references: usize,
     /// How many seen keys or lemmas are kept in memory before they are moved to a blob.
     pub run_keys: u32,
     /// About how many tasks one entry drops, or results it sends home, of those left by earlier ones.
@@ -47,6 +50,7 @@ impl Default for Rules {
             shared_bytes: MAX_SHARED_BYTES,
             lemma_bytes: MAX_LEMMA_BYTES,
             seen_keys: MAX_SEEN_KEYS,
+            clients_references: MAX_CLIENTS_REFERENCES,
             run_keys: 200_000,
             work_per_entry: 32_000,
             window_bytes: 4 << 20,

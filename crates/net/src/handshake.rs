@@ -5,6 +5,7 @@
 //! have altered it. Each side then looks at the role in the other's certificate.
 
 use std::io;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use allback_protocol::VERSION;
@@ -154,6 +155,9 @@ pub async fn answer<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
         return Err(NetError::NotAllback(peer.into()));
     }
     let credential = shown_by(stream.get_ref().1, peer, |role| service.admits(role))?;
+    if tls.awaits_revocations.load(SeqCst) {
+        return Err(NetError::Closed);
+    }
     if tls.revoked.borrow().contains(&credential) {
         // The dialer does not wait to be accepted, so it hears this in place of its first frame.
         stream.write_all(&REVOKED).await?;

@@ -1,12 +1,13 @@
 //! Many links, served by one thread.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use allback_protocol::credential::Role;
-use allback_protocol::limits::{MAX_FRAME_BYTES, MAX_QUESTION_BYTES};
+use allback_protocol::credential::{Credential, Role};
+use allback_protocol::limits::{LINK_BYTES, MAX_CALLER_BYTES, MAX_FRAME_BYTES, MAX_QUESTION_BYTES};
 use allback_protocol::link::{LinkCommand, LinkEvent, LinkId};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -27,6 +28,8 @@ pub struct Hub {
     inbox: Inbox,
     reports: mpsc::UnboundedReceiver<LinkReport>,
     refusal: Option<NetError>,
+    /// By how much the links of watchers, clients and operators may have grown since they were weighed.
+    unweighed: usize,
 }
 
 impl Hub {
@@ -35,7 +38,7 @@ impl Hub {
         let (sender, reports) = mpsc::unbounded_channel();
         let inbox = Inbox { reports: sender, room: Arc::new(Semaphore::new(MAX_UNREAD_BYTES)) };
         let links = FxHashMap::default();
-        Hub { service, security, links, accepted: 0, inbox, reports, refusal: None }
+        Hub { service, security, links, accepted: 0, inbox, reports, refusal: None, unweighed: 0 }
     }
 
     /// Carries out a command without waiting. A link whose peer falls too far behind is closed.
@@ -46,18 +49,19 @@ impl Hub {
                 // Boxed, so that the handshake's memory goes once it is over.
                 self.start(
                     id,
-                    service.server(),
+                    // Which of the servers it is does not matter.
+                    Credential { role: service.server(), fingerprint: 0 },
                     Box::pin(async move { connect(&address, service, &security).await }),
                 );
             }
             LinkCommand::Send(id, frame) => {
                 let Some(link) = self.links.get(&id) else { return };
-                if link.unsent.fetch_add(cost(&frame), Relaxed) < MAX_UNSENT_BYTES {
+                let (role, bytes) = (link.peer.role, cost(&frame));
+                if link.unsent.fetch_add(bytes, Relaxed) < MAX_UNSENT_BYTES {
                     let _ = link.frames.send(frame);
-                } else if link.unsent.swap(GIVEN_UP, Relaxed) < GIVEN_UP {
+                    self.weigh(role, bytes);
+                } else if self.give_up(id) {
                     tracing::warn!("closing a link whose peer does not keep up");
-                    link.task.abort();
-                    let _ = self.inbox.reports.send(LinkReport::Closed(id, None));
                 }
             }
             LinkCommand::Close(id) => drop(self.links.remove(&id)),
@@ -68,14 +72,15 @@ impl Hub {
     pub fn adopt(&mut self, mut connection: Connection) {
         self.accepted += 1;
         let (id, inbox) = (LinkId::Accepted(self.accepted), self.inbox.clone());
-        let (role, service) = (connection.credential().role, self.service);
-        self.start(id, role, async move {
+        let (peer, service) = (connection.credential(), self.service);
+        self.start(id, peer, async move {
             if service == Service::Bank {
-                let hello = first_frame(&mut connection, role).await?;
+                let hello = first_frame(&mut connection, peer.role).await?;
                 inbox.put(id, hello).await;
             }
             Ok(connection)
         });
+        self.weigh(peer.role, LINK_BYTES);
     }
 
     /// Waits for the next event. Cancel-safe. A link that the core closed has no more events.
@@ -101,7 +106,7 @@ impl Hub {
     /// The role of the peer that `event` is from, which must be the last event taken.
     pub fn role(&self, event: &LinkEvent) -> Role {
         // A link that has closed says nothing more, so the least of the roles will do.
-        self.links.get(&event.link()).map_or(Role::Watcher, |link| link.role)
+        self.links.get(&event.link()).map_or(Role::Watcher, |link| link.peer.role)
     }
 
     /// Why a dial was last turned away for good, if one was since the last call.
@@ -109,10 +114,46 @@ impl Hub {
         self.refusal.take()
     }
 
+    /// Ends a link at once. Says whether it had not been given up already.
+    fn give_up(&self, id: LinkId) -> bool {
+        let link = &self.links[&id];
+        let is_new = link.unsent.swap(GIVEN_UP, Relaxed) < GIVEN_UP;
+        if is_new {
+            link.task.abort();
+            let _ = self.inbox.reports.send(LinkReport::Closed(id, None));
+        }
+        is_new
+    }
+
+    /// Notes that a link has grown. Now and then it ends those of a caller that takes too much: the ones
+    /// that are furthest behind, or else the newest. A limit for each link is none if there are many.
+    fn weigh(&mut self, role: Role, bytes: usize) {
+        self.unweighed += if role.is_trusted() { 0 } else { bytes };
+        if self.unweighed < MAX_CALLER_BYTES / 32 {
+            return;
+        }
+        self.unweighed = 0;
+        let of_callers = self.links.iter().filter(|(_, link)| !link.peer.role.is_trusted());
+        let weigh = |(&id, link): (_, &HubLink)| (link.unsent.load(Relaxed), id, link.peer);
+        let mut links = Vec::from_iter(of_callers.map(weigh).filter(|it| it.0 < GIVEN_UP));
+        links.sort_unstable();
+        let (mut taken, mut greedy) = (BTreeMap::<_, usize>::new(), None);
+        for (unsent, id, peer) in links {
+            let taken = taken.entry(peer).or_default();
+            *taken += LINK_BYTES + unsent;
+            if *taken > MAX_CALLER_BYTES && self.give_up(id) {
+                greedy = Some(peer);
+            }
+        }
+        if let Some(peer) = greedy {
+            tracing::warn!("closing links of the {peer}, which has too many or does not keep up");
+        }
+    }
+
     fn start(
         &mut self,
         id: LinkId,
-        role: Role,
+        peer: Credential,
         connecting: impl Future<Output = Result<Connection, NetError>> + Send + 'static,
     ) {
         let (frames, queue) = mpsc::unbounded_channel();
@@ -133,7 +174,7 @@ impl Hub {
         });
         let known = matches!(id, LinkId::Dialed(_));
         self.links
-            .insert(id, HubLink { frames, unsent, known, role, task: task.abort_handle(), _open });
+            .insert(id, HubLink { frames, unsent, known, peer, task: task.abort_handle(), _open });
     }
 
     fn accept(&mut self, report: LinkReport) -> Option<LinkEvent> {
@@ -180,7 +221,7 @@ struct HubLink {
     unsent: Arc<AtomicUsize>,
     /// Whether the core has heard of it.
     known: bool,
-    role: Role,
+    peer: Credential,
     task: AbortHandle,
     _open: oneshot::Sender<()>,
 }

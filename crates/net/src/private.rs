@@ -9,12 +9,22 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::Path;
 
 const OF_OTHERS: u32 = 0o077;
+const ALL_WRITE: u32 = 0o002;
 const STICKY: u32 = 0o1000;
 
 /// Makes a folder that only its owner can enter, or closes an existing one to all others.
 pub fn make_private(dir: &Path) -> io::Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
-    let mode = fs::metadata(dir)?.mode();
+    let found = fs::metadata(dir)?;
+    let (mode, owner) = (found.mode(), found.uid());
+    // Root can close anybody's folder, but not to its owner, who may have made it in /tmp to lie in wait.
+    let anybody_could_make_it =
+        fs::metadata(dir.join("..")).is_ok_and(|it| it.mode() & ALL_WRITE != 0);
+    if anybody_could_make_it && owner != rustix::process::geteuid().as_raw() && owner != 0 {
+        return Err(io::Error::other(
+            "it is another user's, in a place where anybody can make one",
+        ));
+    }
     if mode & OF_OTHERS == 0 {
         return Ok(());
     }
@@ -61,4 +71,16 @@ fn a_folder_that_is_there_for_all_users_is_refused_and_left_as_it_is() {
     }
     assert!(make_private(dir.path()).is_err());
     assert_eq!(fs::metadata(&dir).unwrap().mode() & 0o7777, 0o1777);
+}
+
+#[test]
+fn a_folder_that_another_user_has_made_in_a_shared_place_is_refused() {
+    let shared = tempfile::tempdir().unwrap();
+    let dir = shared.path().join("cluster");
+    make_private(&dir).unwrap();
+    // Only root can give a folder away, and only root could enter it afterwards.
+    let is_given = std::os::unix::fs::chown(&dir, Some(54321), None).is_ok();
+    assert!(make_private(&dir).is_ok(), "as a volume is that a container is given");
+    fs::set_permissions(&shared, Permissions::from_mode(0o1777)).unwrap();
+    assert_eq!(make_private(&dir).is_err(), is_given);
 }

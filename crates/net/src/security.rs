@@ -3,6 +3,8 @@
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::{fmt, io};
 
 use allback_protocol::credential::{Credential, Role};
@@ -55,6 +57,12 @@ impl Security {
             revoked.extend(credentials);
             revoked.len() > before
         });
+        tls.awaits_revocations.store(false, SeqCst);
+    }
+
+    /// Hangs up on every caller until [`Security::revoke`] has said who is revoked, if only nobody.
+    pub fn await_revocations(&self) {
+        self.tls.iter().for_each(|tls| tls.awaits_revocations.store(true, SeqCst));
     }
 
     /// Whether connections are authenticated and encrypted.
@@ -84,6 +92,7 @@ pub(crate) struct Tls {
     pub acceptor: TlsAcceptor,
     pub own: Credential,
     pub revoked: Revoked,
+    pub awaits_revocations: Arc<AtomicBool>,
 }
 
 impl Tls {
@@ -119,7 +128,8 @@ impl Tls {
         server.send_tls13_tickets = 0;
 
         let (connector, acceptor) = (Arc::new(client).into(), Arc::new(server).into());
-        Ok(Tls { connector, acceptor, own, revoked: Revoked::default() })
+        let (revoked, awaits_revocations) = Default::default();
+        Ok(Tls { connector, acceptor, own, revoked, awaits_revocations })
     }
 }
 

@@ -135,3 +135,32 @@ async fn a_link_whose_peer_does_not_drain_is_closed() {
     assert!(matches!(hub.try_next(), Some(LinkEvent::Closed(LINK))));
     assert!(hub.try_next().is_none());
 }
+
+#[tokio::test]
+async fn one_credential_cannot_leave_answers_unread_on_many_links() {
+    let dir = tempfile::tempdir().unwrap();
+    make_credentials(dir.path()).unwrap();
+    let load = |role| Security::load(Some(dir.path()), &[role]).unwrap();
+    let mut listener = Listener::bind("127.0.0.1:0", load(Role::Replica)).await.unwrap();
+    let address = listener.local_addr().to_string();
+    let (mut hub, mut links) = (Hub::new(Service::Bank, load(Role::Replica)), Vec::new());
+    for role in [Role::Client].into_iter().chain([Role::Watcher; 20]) {
+        let security = load(role);
+        let (dialed, (_, accepted)) =
+            tokio::join!(connect(&address, Service::Bank, &security), listener.accept());
+        let mut dialed = dialed.unwrap();
+        dialed.send(b"hello").await.unwrap();
+        hub.adopt(accepted);
+        let LinkEvent::Frame(link, _) = hub.next().await else { panic!("it was closed") };
+        links.push((link, dialed));
+    }
+
+    // Each stays below the limit for one link, and the client is furthest behind.
+    let page = Bytes::from(vec![0; 1 << 20]);
+    for (n, (link, _)) in links.iter().enumerate() {
+        (0..120 - n).for_each(|_| hub.execute(LinkCommand::Send(*link, page.clone())));
+    }
+    let closed = Vec::from_iter(std::iter::from_fn(|| hub.try_next()));
+    assert!((15..20).contains(&closed.len()), "{closed:?}");
+    assert!(!closed.iter().any(|it| matches!(it, LinkEvent::Closed(id) if *id == links[0].0)));
+}

@@ -33,6 +33,9 @@ pub enum Fact {
     Types(TaskTypes),
     /// All the bounds of a running job.
     Bounds(JobId, Vec<Bound>),
+    /// How many credentials the bank knows to be revoked. One that knows of fewer passes none of this feed
+    /// on, or it might tell a revoked worker the secrets that were made to shut it out.
+    Revocations(usize),
 }
 
 /// What a [`Fact`] is about. It replaces any earlier one with the same subject.
@@ -43,6 +46,7 @@ pub enum Subject {
     Disk(WorkerId),
     Types,
     Bounds(JobId),
+    Revocations,
 }
 
 /// A page of what has changed in one bank's feed.
@@ -79,6 +83,7 @@ impl Fact {
             Fact::Disk(worker, _) => Subject::Disk(worker),
             Fact::Types(_) => Subject::Types,
             Fact::Bounds(job, _) => Subject::Bounds(job),
+            Fact::Revocations(_) => Subject::Revocations,
         }
     }
 }

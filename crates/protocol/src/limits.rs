@@ -43,6 +43,10 @@ pub const MAX_RUNNING_JOBS: usize = 10_000;
 pub const MAX_PINS: usize = 100_000;
 /// A worker or client that keeps references to so many tables can ask for no more.
 pub const MAX_KEPT_TABLES: usize = 1_000_000;
+/// Once all clients keep so many references at one bank, in their hands or inside tables, they get no more.
+pub const MAX_CLIENTS_REFERENCES: usize = 16_000_000;
+/// About the memory that each of those takes, with its table. So much of a clean-up task counts as one.
+pub const REFERENCE_BYTES: usize = 256;
 /// The most goals that one bank may have accepted for the jobs that have no verdict. Each takes about
 /// 18 bytes of every replica's disk.
 pub const MAX_SEEN_KEYS: u64 = 4_000_000_000;
@@ -103,6 +107,10 @@ pub const MAX_HELLO_BYTES: usize = 1 << 20;
 pub const MAX_LABEL_BYTES: usize = 512;
 /// The largest frame that a bank reads from a watcher, and from a client before its hello.
 pub const MAX_QUESTION_BYTES: usize = 64 << 10;
+/// The most that the links of one watcher's, client's or operator's credential may take at a replica.
+pub const MAX_CALLER_BYTES: usize = 512 << 20;
+/// What a link counts toward that, besides what waits to be sent on it.
+pub const LINK_BYTES: usize = 64 << 10;
 
 /// A limit that a call or a job has gone over. It displays as the end of a sentence about that.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -137,6 +145,8 @@ pub enum Limit {
     Goals,
     /// See [`MAX_RESULT_LEVELS`].
     ResultLevels,
+    /// See [`MAX_CLIENTS_REFERENCES`].
+    ClientsReferences,
 }
 
 impl Limit {
@@ -195,6 +205,11 @@ impl Limit {
                 Count(MAX_KEPT_TABLES),
                 "tables that one worker or client keeps",
                 "drop references, or put them inside a table",
+            ),
+            Limit::ClientsReferences => (
+                Count(MAX_CLIENTS_REFERENCES),
+                "references that all clients keep at one bank",
+                "drop or unpin tables, or have tasks put them",
             ),
             Limit::Goals => (
                 Count(MAX_SEEN_KEYS as usize),
@@ -266,7 +281,14 @@ mod tests {
             JobResults,
             SharedGoals,
         ];
-        for limit in of_tasks.into_iter().chain([AllJobs, RunningJobs, Pins, KeptTables, Goals]) {
+        for limit in of_tasks.into_iter().chain([
+            AllJobs,
+            RunningJobs,
+            Pins,
+            KeptTables,
+            ClientsReferences,
+            Goals,
+        ]) {
             let (amount, what, _) = limit.words();
             assert!(page.contains(&format!("**{amount}** {what}")), "{limit}");
         }

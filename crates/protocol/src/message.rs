@@ -119,7 +119,8 @@ pub enum FromBank<'a> {
     TurnedAway(String),
     /// The caller's identity no longer stands.
     Fenced,
-    /// The bank is being retired: let the running tasks finish, leave, and join another.
+    /// The bank is being retired, or a revoked node may know the worker's secret: let the running tasks
+    /// finish, leave, and join anew.
     Move,
     /// What is known of removals. A bank hears it before its welcome, or in place of one if it is out.
     Membership(Membership),

@@ -30,7 +30,12 @@ impl Role {
     /// Whether it may send `commit`, whatever the requests in it.
     pub fn may_commit(self, commit: &Commit) -> bool {
         let Commit { logged, sent, claimed, reports, staged, crash, saved, .. } = commit;
-        let tasks = logged.len() + sent.len() + claimed.len() + staged.len();
+        let Commit { finished, confirmed, flushed, erred, given_up, passed, hindrances, .. } =
+            commit;
+        let made = logged.len() + sent.len() + claimed.len() + staged.len();
+        let ended = finished.len() + confirmed.len() + flushed.len() + erred.len();
+        let moved = given_up.len() + passed.len() + hindrances.len();
+        let tasks = made + ended + moved + commit.summary.as_ref().map_or(0, |it| it.stocks.len());
         self.is_trusted()
             || (tasks == 0 && reports.is_empty() && crash.is_none() && saved.is_empty())
     }

@@ -23,6 +23,7 @@ mod options;
 mod pace;
 mod replication;
 mod restart_token;
+mod revocations;
 mod room;
 mod server;
 mod surveys;

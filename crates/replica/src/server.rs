@@ -13,7 +13,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::room::Room;
 use crate::surveys::Surveys;
 use crate::turns::{self, Alarm, PageFaults, Stopwatch};
-use crate::{Bridge, Error, Options, Replication, random};
+use crate::{Bridge, Error, Options, Replication, random, revocations};
 
 /// How long the server may apply entries before it turns to its links again.
 const MAX_APPLY_TIME: Duration = Duration::from_millis(5);
@@ -29,6 +29,7 @@ pub(crate) async fn serve(options: Options) -> Result<(), Error> {
     let mut terminate = signal(SignalKind::terminate()).map_err(Error::System)?;
     let mut interrupt = signal(SignalKind::interrupt()).map_err(Error::System)?;
     let security = Security::load(options.credentials.as_deref(), &[Role::Replica])?;
+    security.revoke(revocations::recall(&options.dir));
     // In this order a delay makes time stamps late. An early one could put a verdict before its last task.
     let (started, mut server) = (Instant::now(), new_server(&options)?);
     let mut replication = Replication::start(&options, security.clone()).await?;
@@ -65,6 +66,9 @@ pub(crate) async fn serve(options: Options) -> Result<(), Error> {
             }
         }
         if std::mem::replace(&mut revoked, server.bank().revoked().len()) != revoked {
+            if let Err(error) = revocations::remember(&options.dir, server.bank().revoked()) {
+                tracing::warn!("cannot note who is revoked for the next start: {error}");
+            }
             security.revoke(server.bank().revoked().iter().copied());
         }
         // Frames come before timeouts: what has arrived may be what a timeout was waiting for.

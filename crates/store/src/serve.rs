@@ -26,6 +26,8 @@ const TURNS: usize = 8;
 const CHUNKS_PER_TURN: usize = 16;
 const LONGEST_TURN: Duration = Duration::from_millis(500);
 const MAX_CONNECTIONS: usize = 1024;
+/// So many of those are kept for workers, or else one client could keep every task from its tables.
+const FOR_WORKERS: usize = 512;
 /// With more connections than this, none is kept for reuse.
 const MAX_IDLE: usize = 128;
 
@@ -39,6 +41,9 @@ pub(crate) async fn serve(node: Arc<StoreState>, mut listener: Listener) {
     let room = Arc::new(Semaphore::new(MAX_CONNECTIONS));
     loop {
         let (Service::Tables, mut connection) = listener.accept().await else { continue };
+        if !connection.credential().role.is_trusted() && room.available_permits() <= FOR_WORKERS {
+            continue;
+        }
         let Ok(permit) = room.clone().try_acquire_owned() else { continue };
         let node = node.clone();
         tokio::spawn(async move {

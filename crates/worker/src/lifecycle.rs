@@ -28,8 +28,6 @@ pub(crate) enum Stage {
 pub(crate) struct Lifecycle {
     stage: Stage,
     is_moving: bool,
-    /// How many credentials of workers and replicas it has heard to be revoked.
-    revoked: Option<usize>,
     /// How long the next try to relocate may take. None if it must stay at its bank.
     patience: Option<Duration>,
     /// The bank that it was sent to, and when it gives that up.
@@ -62,11 +60,6 @@ impl Lifecycle {
 
     pub fn is_moving(&self) -> bool {
         self.is_moving
-    }
-
-    /// So many credentials of workers and replicas are revoked. Says whether that is more than at first.
-    pub fn note_revoked(&mut self, trusted: usize) -> bool {
-        *self.revoked.get_or_insert(trusted) < trusted
     }
 
     pub fn allow_relocation(&mut self) {

@@ -165,6 +165,7 @@ impl Worker {
         let mut signals =
             Signals([signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?]);
         let security = options.cluster.security(&[credential::Role::Worker])?;
+        security.await_revocations();
         let mut node = Node::start(options.tables.clone(), security.clone(), Role::Disk).await?;
         node.host = options.host_label.clone().unwrap_or(node.host);
         let mut post = tokio::select! {
@@ -235,7 +236,7 @@ impl Worker {
     }
 }
 
-/// Asks the first bank which bank to join.
+/// Asks the first bank who is revoked, and which bank to join.
 async fn find_post(
     node: &Node,
     options: &WorkerOptions,
@@ -244,6 +245,12 @@ async fn find_post(
 ) -> Result<Post, Error> {
     let (queries, cluster) =
         Queries::connect(&options.cluster, node.store.cluster(), security, false).await?;
+    if security.has_credentials() {
+        let Answer::Membership(membership) = queries.ask(Query::Membership).await else {
+            return Err(Error::Protocol);
+        };
+        security.revoke(membership.revoked);
+    }
     let disk = node.store.disk().map(|disk| disk.id);
     let mut referral = std::pin::pin!(queries.ask(Query::Referral { wish, disk }));
     let answer = loop {

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use allback_catalog::Catalog;
 use allback_credit::{Ledger, Share};
+use allback_protocol::limits::REFERENCE_BYTES;
 use allback_protocol::nesting::{Extent, Listing};
 use allback_protocol::tables::{Answer, MAX_LISTED_REFERENCES, ToCatalog};
 use allback_protocol::task::Kind;
@@ -20,7 +21,11 @@ pub(crate) type References = Vec<(Share, Extent)>;
 
 /// The contents of those tables that hold more than bytes.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Containers(BTreeMap<TableId, Contents>);
+pub(crate) struct Containers {
+    by_table: BTreeMap<TableId, Contents>,
+    /// What they count toward the limit on the references that clients keep.
+    of_clients: usize,
+}
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Contents {
@@ -29,6 +34,7 @@ pub(crate) struct Contents {
     /// Who put the table, and when.
     pub born: WorkerId,
     pub since: Stamp,
+    pub is_a_clients: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -62,11 +68,11 @@ impl Containers {
     }
 
     pub fn get(&self, table: TableId) -> Option<&Contents> {
-        self.0.get(&table)
+        self.by_table.get(&table)
     }
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = (TableId, &Contents)> {
-        self.0.iter().map(|(&table, contents)| (table, contents))
+        self.by_table.iter().map(|(&table, contents)| (table, contents))
     }
 
     /// Lists `table`, and then those inside it that are here, breadth first, until that has taken `ahead`
@@ -90,27 +96,33 @@ impl Containers {
 
     /// Gives an open table its contents. If it has some already, these are a repeat, and are given back.
     pub fn fill(&mut self, table: TableId, mut contents: Contents, ledger: &mut Ledger) {
-        if self.0.contains_key(&table) {
+        if self.by_table.contains_key(&table) {
             return contents.discard(ledger);
         }
         // Another bank's note would have to go there and back before the next link could be freed.
         contents.references.iter_mut().for_each(|(share, _)| ledger.repatriate(share));
-        self.0.insert(table, contents);
+        self.adopt(table, contents);
     }
 
     /// Takes over a table from a bank that retires, without moving any credit.
     pub fn adopt(&mut self, table: TableId, contents: Contents) {
-        self.0.insert(table, contents);
+        self.of_clients += contents.of_clients();
+        self.of_clients -= self.by_table.insert(table, contents).map_or(0, |it| it.of_clients());
     }
 
     /// Another share of each table that `table` refers to.
     pub fn split(&mut self, table: TableId, ledger: &mut Ledger) -> References {
-        let references = self.0.get_mut(&table).into_iter().flat_map(|it| &mut it.references);
+        let references =
+            self.by_table.get_mut(&table).into_iter().flat_map(|it| &mut it.references);
         references.map(|(share, extent)| (ledger.split(share), *extent)).collect()
     }
 
     pub fn remove(&mut self, table: TableId) -> Option<Contents> {
-        self.0.remove(&table)
+        self.by_table.remove(&table).inspect(|it| self.of_clients -= it.of_clients())
+    }
+
+    pub fn of_clients(&self) -> usize {
+        self.of_clients
     }
 }
 
@@ -131,6 +143,15 @@ impl Contents {
         self.cleanup.as_ref().map_or(0, |cleanup| cleanup.payload.len())
     }
 
+    /// What it counts toward the limit on the references that clients keep.
+    fn of_clients(&self) -> usize {
+        if self.is_a_clients {
+            1 + self.shares().count() + self.bytes() / REFERENCE_BYTES
+        } else {
+            0
+        }
+    }
+
     pub fn shares(&self) -> impl Iterator<Item = &Share> {
         let cleanup = self.cleanup.iter().flat_map(|cleanup| &cleanup.tables);
         self.references.iter().map(|(share, _)| share).chain(cleanup)
@@ -145,7 +166,13 @@ fn a_table_keeps_its_first_contents() {
     let [first, second] = [(); 2].map(|()| {
         let (inner, born) = (ledger.open(), WorkerId { bank, serial: 0 });
         let (table, references) = (inner.account(), vec![(inner, Extent::default())]);
-        let contents = Contents { references, cleanup: None, born, since: Stamp::default() };
+        let contents = Contents {
+            references,
+            cleanup: None,
+            born,
+            since: Stamp::default(),
+            is_a_clients: false,
+        };
         containers.fill(outer, contents, &mut ledger);
         table
     });

@@ -263,7 +263,13 @@ mod tests {
         let born = WorkerId { bank: BankId::FIRST, serial: 0 };
         let head = (1..TABLES).fold(bank.open_table(None), |inner, _| {
             let (references, since) = (vec![(inner, Default::default())], Default::default());
-            bank.open_table(Some(Contents { references, cleanup: None, born, since }))
+            bank.open_table(Some(Contents {
+                references,
+                cleanup: None,
+                born,
+                since,
+                is_a_clients: false,
+            }))
         });
         bank.deferred.give_back([head].into_iter());
         expect_all_freed_in_parts(bank);

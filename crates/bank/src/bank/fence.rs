@@ -32,6 +32,7 @@ impl Bank {
             pid: profile.pid,
         });
         self.identities.add(worker, profile, self.epochs.current());
+        self.identities.committing(worker).revoked_before = self.revoked_nodes();
         self.queues.note_change();
     }
 

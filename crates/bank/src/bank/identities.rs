@@ -66,6 +66,9 @@ pub(crate) struct Identity {
     /// The ids that a client has reserved and not filled. It can fill no others, and can refer to none
     /// of these, so it can neither change a table nor make a cycle.
     pub(super) unfilled: BTreeSet<TableId>,
+    /// How many credentials of nodes were revoked when it joined. The holders of any later one may know
+    /// the secret of its inbox.
+    pub revoked_before: usize,
     pub remote_calls: RemoteCalls,
     pub(super) staged: BTreeMap<TaskId, Staged>,
 }
@@ -210,6 +213,7 @@ impl Identities {
             commits: 0,
             replies: Vec::new(),
             unfilled: BTreeSet::new(),
+            revoked_before: 0,
 
             delivered_at_roll_call: None,
             tasks: HeldTasks::default(),

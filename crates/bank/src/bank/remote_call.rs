@@ -33,6 +33,7 @@ pub(super) enum TableWork {
     /// Issue a share of it. The cover of the worker's loan keeps the table open meanwhile.
     Issue(TableId),
     ReserveIds(BankId, u32),
+    /// Keep these in it. If a client has sent them and there is no room, the references come back.
     Fill(TableId, Box<Contents>),
 }
 
@@ -54,6 +55,8 @@ impl Purpose {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct RemoteCalls {
     answers: BTreeMap<Purpose, Option<References>>,
+    /// How many shares are in those.
+    fetched: usize,
     prompts: u64,
 }
 
@@ -71,6 +74,10 @@ impl RemoteCalls {
         self.answers.len()
     }
 
+    pub(super) fn fetched(&self) -> usize {
+        self.fetched
+    }
+
     pub(super) fn has_begun(&self, purpose: Purpose) -> bool {
         self.answers.contains_key(&purpose)
     }
@@ -83,6 +90,7 @@ impl RemoteCalls {
     /// answered twice.
     pub(super) fn handle_answer(&mut self, purpose: Purpose, shares: References) -> References {
         let Some(answer @ None) = self.answers.get_mut(&purpose) else { return shares };
+        self.fetched += shares.len();
         *answer = Some(shares);
         self.prompt();
         Vec::new()
@@ -92,6 +100,7 @@ impl RemoteCalls {
     pub(super) fn collect(&mut self, purpose: Purpose) -> Option<References> {
         let shares = self.answers.get_mut(&purpose)?.take()?;
         self.answers.remove(&purpose);
+        self.fetched -= shares.len();
         Some(shares)
     }
 

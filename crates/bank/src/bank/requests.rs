@@ -18,15 +18,22 @@ use super::task::Task;
 impl Bank {
     pub(super) fn serve(&mut self, worker: WorkerId, role: Role, requests: Vec<Request>) {
         let (mut replies, mut room) = (Vec::new(), PAGE_BYTES);
+        // One commit can add only so much, so once is often enough to look.
+        let is_client = self.identities.committing(worker).profile.is_client();
+        let clients_are_full = is_client && !requests.is_empty() && self.clients_are_full();
         for request in requests {
+            let identity = self.identities.committing(worker);
+            let is_for_more = is_for_more(identity, &request);
             let reply = if room == 0 {
                 // Each reply can list 100,000 tables. The server has the worker ask again at once.
-                self.identities.committing(worker).remote_calls.prompt();
+                identity.remote_calls.prompt();
                 Reply::Later
             } else if !role.may_request(&request) {
                 Reply::Refused(Refusal::NotAllowed(role))
-            } else if keeps_too_many(self.identities.committing(worker), &request) {
+            } else if is_for_more && identity.handles.len() >= MAX_KEPT_TABLES {
                 Reply::Refused(Refusal::OverLimit(Limit::KeptTables))
+            } else if is_for_more && clients_are_full {
+                Reply::Refused(Refusal::OverLimit(Limit::ClientsReferences))
             } else {
                 self.reply(worker, request).unwrap_or_else(Reply::Refused)
             };
@@ -36,6 +43,13 @@ impl Bank {
             replies.push(reply);
         }
         self.identities.committing(worker).replies = replies;
+    }
+
+    /// Each client has a limit, but it could join many times, or hide its references inside tables.
+    fn clients_are_full(&self) -> bool {
+        let clients = self.identities.live.values().filter(|it| it.profile.is_client());
+        let kept: usize = clients.map(|it| it.handles.len() + it.remote_calls.fetched()).sum();
+        kept + self.contents.of_clients() >= self.rules.clients_references
     }
 
     fn reply(&mut self, worker: WorkerId, request: Request) -> Result<Reply, Refusal> {
@@ -151,18 +165,17 @@ impl Bank {
     }
 }
 
-/// Whether the request is for more handles, from an identity that has all that it may have.
-fn keeps_too_many(identity: &Identity, request: &Request) -> bool {
+/// Whether the request is for more handles.
+fn is_for_more(identity: &Identity, request: &Request) -> bool {
     // The shares that a remote call has fetched stay with the identity until it collects them.
     let is_new = |purpose| !identity.remote_calls.has_begun(purpose);
-    identity.handles.len() >= MAX_KEPT_TABLES
-        && match *request {
-            Request::ReserveIds { home, .. } => is_new(Purpose::ReservedIds(home)),
-            Request::KeepReferences(table) => is_new(Purpose::References(table)),
-            Request::OpenTable
-            | Request::OpenTableWith(_)
-            | Request::KeepPinned { .. }
-            | Request::KeepOutput { .. } => true,
-            _ => false,
-        }
+    match *request {
+        Request::ReserveIds { home, .. } => is_new(Purpose::ReservedIds(home)),
+        Request::KeepReferences(table) => is_new(Purpose::References(table)),
+        Request::OpenTable
+        | Request::OpenTableWith(_)
+        | Request::KeepPinned { .. }
+        | Request::KeepOutput { .. } => true,
+        _ => false,
+    }
 }

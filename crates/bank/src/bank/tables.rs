@@ -2,7 +2,7 @@
 
 use allback_credit::Share;
 use allback_protocol::commit::{self, Refusal, Reply};
-use allback_protocol::limits::{MAX_PAYLOAD_BYTES, MAX_RESERVED_IDS};
+use allback_protocol::limits::{Limit, MAX_PAYLOAD_BYTES, MAX_RESERVED_IDS};
 use allback_protocol::membership::Removal;
 use allback_protocol::message::Lane;
 use allback_protocol::nesting::Extent;
@@ -65,8 +65,10 @@ impl Bank {
             let contents = bank.gather(worker, commit::Contents { references, cleanup: None })?;
             Ok(TableWork::Fill(table, contents.into()))
         })?;
-        if done.is_none() {
-            return Ok(Reply::Later);
+        let Some(unwanted) = done else { return Ok(Reply::Later) };
+        if !unwanted.is_empty() {
+            unwanted.into_iter().for_each(|(share, _)| self.ledger.give_back(share));
+            return Err(Refusal::OverLimit(Limit::ClientsReferences));
         }
         self.identities.committing(worker).unfilled.remove(&table);
         Ok(Reply::Ok)
@@ -90,6 +92,7 @@ impl Bank {
         if named.clone().any(|table| identity.unfilled.contains(table)) {
             return Err(Refusal::NoSuchTable);
         }
+        let is_a_clients = identity.profile.is_client();
         let lenders = identity.lenders(named.copied()).map_err(|_| Refusal::NoSuchTable)?;
         let mut split = |table| self.ledger.split(identity.lend(lenders[&table], table));
         Ok(Contents {
@@ -104,6 +107,7 @@ impl Bank {
             }),
             born: worker,
             since: self.events.now(),
+            is_a_clients,
         })
     }
 
@@ -259,6 +263,12 @@ impl Bank {
                 (Purpose::ReservedIds(home), self.reserve_ids(count))
             }
             TableWork::Fill(table, contents) => {
+                let is_full = self.contents.of_clients() >= self.rules.clients_references;
+                let adds_nothing =
+                    contents.references.is_empty() || self.contents.get(table).is_some();
+                if contents.is_a_clients && is_full && !adds_nothing {
+                    return (Purpose::Fill(table), contents.references);
+                }
                 self.keep_contents(table, *contents);
                 (Purpose::Fill(table), Vec::new())
             }
@@ -277,6 +287,9 @@ fn what_is_put_in_an_unsaved_table_whose_home_was_written_off_is_held_back() {
     bank.catalog.adopt(outer, None);
     let (inner, born) = (bank.open_table(None), WorkerId { bank: BankId::FIRST, serial: 0 });
     let (references, since) = (vec![(inner, Extent::default())], bank.events.now());
-    bank.keep_contents(outer, Contents { references, cleanup: None, born, since });
+    bank.keep_contents(
+        outer,
+        Contents { references, cleanup: None, born, since, is_a_clients: false },
+    );
     assert_eq!(bank.epochs.shares().count(), 1);
 }

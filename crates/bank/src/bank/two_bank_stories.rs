@@ -1,9 +1,10 @@
 //! The states of a job's home and of another bank, which has the only worker.
 
-use allback_protocol::commit::{Commit, Part, Reply, Request, WorkerDemand};
+use allback_protocol::commit::{Commit, Contents, Part, Refusal, Reply, Request, WorkerDemand};
 use allback_protocol::credential::Credential;
 use allback_protocol::explain::HolderKind;
 use allback_protocol::goal::GoalKey;
+use allback_protocol::limits::Limit;
 use allback_protocol::message::{BankInfo, Lane, Profile};
 use allback_protocol::scope::Role;
 use allback_protocol::task::{Kind, Label, Members, Output, Place, Spawn};
@@ -187,4 +188,35 @@ fn a_bank_that_is_away_hears_the_end_of_a_job_that_it_cancelled_itself() {
     apply(&mut first, Command::Circle(None));
     catch_up(&mut first, &mut second);
     assert!(second.cancelled.accounts().is_empty());
+}
+
+#[test]
+fn a_client_cannot_fill_a_bank_with_the_references_inside_tables() {
+    let over = Reply::Refused(Refusal::OverLimit(Limit::ClientsReferences));
+    let [mut first, mut second] = two_banks();
+    (first.rules.clients_references, second.rules.clients_references) = (1000, 1000);
+    let Reply::Table(inner, extent) = ask(&mut first, Request::OpenTable) else { panic!() };
+    let references = vec![(inner, extent); 600];
+
+    // At another bank, which it asks for nothing but through its own.
+    let mut call = |request: Request| {
+        assert_eq!(ask(&mut first, request.clone()), Reply::Later);
+        second.apply(&batch(&mut first, &second));
+        first.apply(&batch(&mut second, &first));
+        ask(&mut first, request)
+    };
+    let Reply::Tables(ids) = call(Request::ReserveIds { home: BankId(1), count: 3 }) else {
+        panic!()
+    };
+    let fill = |&(table, _): &_| Request::Fill { table, references: references.clone() };
+    let replies = Vec::from_iter(ids.iter().map(fill).map(call));
+    assert_eq!(replies, [Reply::Ok, Reply::Ok, over.clone()]);
+
+    // At its own, until it lets go of some.
+    let open = Request::OpenTableWith(Contents { references, cleanup: None });
+    let replies = [(); 3].map(|()| ask(&mut first, open.clone()));
+    let [Reply::Table(outer, _), Reply::Table(..), refused] = replies else { panic!() };
+    assert_eq!(refused, over);
+    commit(&mut first, Commit { dropped: vec![outer], ..Commit::default() });
+    assert!(matches!(ask(&mut first, open), Reply::Table(..)));
 }

@@ -7,6 +7,8 @@ mod activity;
 mod admission;
 mod attendance;
 mod balance;
+#[cfg(test)]
+mod caller_stories;
 mod cancellations;
 mod doubt;
 mod duplicate_banks;
@@ -259,7 +261,11 @@ impl Server {
     /// The next explanation to make elsewhere than on this thread, from a copy of the server.
     pub fn poll_inquiry(&mut self) -> Option<Inquiry> {
         let inquiries = &mut self.leader.as_mut()?.readers.inquiries;
-        std::iter::from_fn(|| inquiries.pop_front()).find(|it| self.state.links.is_open(it.link))
+        let next = std::iter::from_fn(|| inquiries.pop_front())
+            .find(|it| self.state.links.is_open(it.link))?;
+        // Readers take turns.
+        inquiries.make_contiguous().sort_by_key(|it| it.link == next.link);
+        Some(next)
     }
 
     /// If it leads, what it would answer a reader from the state as it is. Some queries must wait.

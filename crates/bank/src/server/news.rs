@@ -60,6 +60,7 @@ impl Feeds {
         self.ended_at = if tells_endings { now } else { self.ended_at };
         let (feed, live, mut members) =
             (self.own(), &bank.identities.live, bank.identities.members());
+        feed.publish(Fact::Revocations(bank.revoked().len()));
         for bucket in 0.. {
             match members.next() {
                 None if feed.get(Subject::Bucket(bucket)).is_none() => break,
@@ -78,7 +79,7 @@ impl Feeds {
         feed.withdraw(|subject| match subject {
             Subject::Disk(worker) => !live.contains_key(&worker),
             Subject::Bounds(job) => tells_endings && !bank.jobs.is_open(job),
-            Subject::Bucket(_) | Subject::Types => false,
+            Subject::Bucket(_) | Subject::Types | Subject::Revocations => false,
         });
     }
 
@@ -149,13 +150,15 @@ impl Feeds {
         let wants = |subject| match subject {
             Subject::Bucket(_) => profile.inbox.is_some(),
             Subject::Bounds(_) => !profile.is_client(),
-            Subject::Disk(_) | Subject::Types => false,
+            Subject::Disk(_) | Subject::Types | Subject::Revocations => false,
+        };
+        let is_ahead = |feed: &Feed| match feed.get(Subject::Revocations) {
+            Some(&Fact::Revocations(theirs)) => theirs > bank.revoked().len(),
+            _ => false,
         };
         let changes = bank.directory.ids().filter_map(|id| {
-            Some((
-                id,
-                self.by_bank.get(&id)?.changes(follower.cursors.entry(id).or_default(), wants)?,
-            ))
+            let feed = self.by_bank.get(&id).filter(|feed| !is_ahead(feed))?;
+            Some((id, feed.changes(follower.cursors.entry(id).or_default(), wants)?))
         });
         let (changes, epoch): (Vec<_>, _) = (changes.collect(), bank.epochs.current());
         let banks = bank.directory.openness().map(|(id, is_open)| (id, is_open && trades));

@@ -1,6 +1,6 @@
 //! Answers readers from the state. Some queries wait until there is something to say.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use allback_protocol::goal::Lemma;
@@ -41,7 +41,7 @@ impl Leader {
                 state.links.refuse(link, format_args!("{most} queries that wait at once"));
             }
         }
-        let mut explanation_cost = None;
+        let (mut explanation_cost, mut had_turns) = (None, BTreeSet::new());
         waiting.retain(|&(link, id, ref query)| {
             if !state.links.is_open(link) {
                 return false;
@@ -60,6 +60,7 @@ impl Leader {
                     return true;
                 }
                 self.readers.explained_items += cost;
+                had_turns.insert(link);
             }
             let Some(answer) = self.answer(state, query, now) else {
                 if let &Query::Referral { wish: Some(bank), .. } = query {
@@ -71,6 +72,9 @@ impl Leader {
             *self.readers.answered_bytes.entry(link).or_default() += bytes.max(LEAST_ANSWER_BYTES);
             false
         });
+        if !had_turns.is_empty() {
+            waiting.sort_by_key(|(link, ..)| had_turns.contains(link));
+        }
         self.readers.waiting = waiting;
     }
 

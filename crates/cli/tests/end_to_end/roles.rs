@@ -4,8 +4,10 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use allback::credential::Role;
 use allback::status::EventKind;
 use allback::{Client, ClientOptions};
+use allback_net::{Connection, NetError, Security, Service};
 
 use crate::api::expect_tree;
 use crate::harness::*;
@@ -127,4 +129,82 @@ fn a_replica_is_shut_out_once_its_credential_is_revoked_and_returns_with_another
     drop(running);
     let _running = spare(&add(&up, "new", "replica"));
     eventually("it is back", is_heard);
+}
+
+#[test]
+fn a_process_that_starts_while_its_bank_is_down_lets_no_revoked_caller_in() {
+    let turn = Turn::take();
+    let up = Up::new(&turn, "--banks 1 --workers 1 --tls");
+    let (stolen, thief) = (add(&up, "stolen", "replica"), add(&up, "thief", "client"));
+    revoke(&up, "stolen").json();
+    revoke(&up, "thief").json();
+    let replica = up.join.split(',').next().unwrap().to_owned();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    // What ends a connection on which the caller says nothing, once anybody listens.
+    let knock = |address: &str, service, credentials: &Path| {
+        let security = Security::load(Some(credentials), &Role::ALL).unwrap();
+        runtime.block_on(async {
+            allback_net::connect(address, service, &security).await.ok()?.recv().await.err()
+        })
+    };
+    let is_shut_out = || matches!(knock(&replica, Service::Bank, &thief), Some(NetError::Revoked));
+    eventually("that replica has heard", is_shut_out);
+    let (all, dir, join) = (folder(&up, ""), up.dir.clone(), up.join.clone());
+    drop(up);
+    eventually("it has stopped", || std::net::TcpStream::connect(&replica).is_err());
+
+    // It has lost its log, and would take one from any leader.
+    for file in fs::read_dir(dir.join("bank-0-0")).unwrap().flatten() {
+        if file.file_name().to_string_lossy().contains("log") {
+            fs::remove_file(file.path()).unwrap();
+        }
+    }
+    let mut bank = allback(&format!("bank --listen {replica} --peers {join} --dir"));
+    let _bank = Process::start(bank.arg(dir.join("bank-0-0")).arg("--credentials").arg(&all));
+    eventually("the replica listens", || std::net::TcpStream::connect(&replica).is_ok());
+    assert!(matches!(knock(&replica, Service::Bank, &stolen), Some(NetError::Revoked)));
+
+    let address = free_address();
+    let mut worker = allback(&format!("worker --listen {address} --join {join} --dir"));
+    let _worker = Process::start(worker.arg(turn.path("new")).arg("--credentials").arg(&all));
+    eventually("the worker listens", || std::net::TcpStream::connect(&address).is_ok());
+    let security = Security::load(Some(&thief), &Role::ALL).unwrap();
+    assert!(runtime.block_on(ask_for_a_table(&address, &security)).is_err(), "it was answered");
+}
+
+#[test]
+fn a_client_cannot_take_all_of_a_workers_connections_for_tables() {
+    let turn = Turn::take();
+    let up = Up::new(&turn, "--banks 1 --replicas 1 --workers 1 --tls");
+    let address = free_address();
+    let mut worker = allback(&format!("worker --listen {address} --join {} --dir", up.join));
+    let _worker =
+        Process::start(worker.arg(turn.path("new")).arg("--credentials").arg(folder(&up, "")));
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let load = |role| Security::load(Some(&folder(&up, "")), &[role]).unwrap();
+    let (worker, client) = (load(Role::Worker), load(Role::Client));
+    let is_served = || runtime.block_on(ask_for_a_table(&address, &worker)).is_ok();
+    eventually("it serves tables", is_served);
+    allow_many_files();
+    let held = (0..1024).map(|_| runtime.block_on(ask_for_a_table(&address, &client)));
+    let _held = Vec::from_iter(held.flatten());
+    assert!(is_served());
+}
+
+/// Asks for the manifest of an unsaved table, of no cluster and disk 0. Gives the link once it is refused.
+async fn ask_for_a_table(address: &str, security: &Security) -> Result<Connection, NetError> {
+    let mut connection = allback_net::connect(address, Service::Tables, security).await?;
+    let table = allback::TableId::new(allback::BankId::FIRST, 0);
+    connection.send(&allback_protocol::codec::encode(&(0u8, 0u8, table, 3u8, false))).await?;
+    connection.recv().await.map(|_| connection)
+}
+
+fn allow_many_files() {
+    let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
+    // SAFETY: both are given a pointer to a live `rlimit`.
+    unsafe {
+        libc::getrlimit(libc::RLIMIT_NOFILE, &mut limit);
+        limit.rlim_cur = limit.rlim_max;
+        libc::setrlimit(libc::RLIMIT_NOFILE, &limit);
+    }
 }

@@ -97,11 +97,6 @@ impl Worker {
             }
             Some(FromBank::TurnedAway(reason)) => self.events.push_back(Event::TurnedAway(reason)),
             Some(FromBank::Revoked(credentials)) => {
-                // Their holders know the secret of this identity's inbox, so it is time for another.
-                let trusted = credentials.iter().filter(|it| it.role.is_trusted()).count();
-                if self.lifecycle.note_revoked(trusted) && self.session.has_inbox() {
-                    self.lifecycle.move_out(Stage::Draining);
-                }
                 self.events.push_back(Event::Revoked(credentials));
             }
             Some(FromBank::Move) => self.lifecycle.move_out(Stage::Draining),

@@ -111,6 +111,11 @@ impl Bank {
         &self.directory.membership().revoked
     }
 
+    /// How many of those are of workers and replicas, which are told secrets.
+    pub(crate) fn revoked_nodes(&self) -> usize {
+        self.revoked().iter().filter(|it| it.role.is_trusted()).count()
+    }
+
     /// Takes an operator's order, at the first bank.
     pub(super) fn take_order(&mut self, order: Order) -> Result<Reply, Refusal> {
         match &order {

@@ -1,0 +1,181 @@
+//! What a leader tells its callers, when some of them mean harm.
+
+use allback_protocol::commit::{Commit, Request};
+use allback_protocol::credential::{Credential, Role};
+use allback_protocol::fleet::Inbox;
+use allback_protocol::link::{LinkCommand, LinkEvent, LinkId, Time};
+use allback_protocol::membership::{Membership, Order};
+use allback_protocol::message::{BankInfo, Caller, FromBank, Hello, Profile, Query, ToBank};
+use allback_protocol::status::ReplicaStatus;
+use allback_protocol::summary::{JobSummary, QueueSummary};
+use allback_protocol::{BankId, TableId, WorkerId, codec};
+
+use super::feed::Cursor;
+use super::news::{Feeds, Follower};
+use super::{Server, ServerConfig, TICK};
+use crate::Bank;
+use crate::command::Command;
+
+const STOLEN: Credential = Credential { role: Role::Worker, fingerprint: 7 };
+
+/// The first bank's only replica.
+struct Story {
+    server: Server,
+    now: Time,
+}
+
+impl Story {
+    fn new() -> Story {
+        let (first_bank, seed, settings) = Default::default();
+        let server = Server::new(ServerConfig { bank: BankId::FIRST, first_bank, seed, settings });
+        let mut story = Story { server, now: Time::ZERO };
+        story.server.handle_role(super::Role::Leader { roll_call: 0, lineage: 0 }, story.now);
+        let (address, domain, is_short_of_room) = Default::default();
+        let (voter, leads, healthy) = (true, true, true);
+        let only = ReplicaStatus { address, domain, voter, leads, healthy, is_short_of_room };
+        story.server.handle_replicas(vec![only]);
+        story.run(4);
+        story
+    }
+
+    /// Lets some ticks pass, and gives what was sent on each link.
+    fn run(&mut self, ticks: usize) -> Vec<(u64, FromBank<'static>)> {
+        for _ in 0..ticks {
+            self.now += TICK;
+            self.server.handle_timeout(self.now);
+            if let Some(entry) = self.server.poll_proposal(self.now) {
+                self.server.apply(&entry, self.now);
+            }
+        }
+        let sent = std::iter::from_fn(|| self.server.poll_link()).filter_map(|it| match it {
+            LinkCommand::Send(LinkId::Accepted(link), frame) => {
+                Some((link, codec::decode(frame.to_vec().leak()).unwrap()))
+            }
+            _ => None,
+        });
+        sent.collect()
+    }
+
+    fn send(&mut self, link: u64, role: Role, message: &ToBank) {
+        let event = LinkEvent::Frame(LinkId::Accepted(link), codec::encode(message));
+        self.server.handle_link_of(role, event, self.now);
+    }
+
+    fn call(&mut self, link: u64, role: Role, caller: Caller) -> Vec<(u64, FromBank<'static>)> {
+        let (cluster, bank) = (self.server.bank().cluster, BankId::FIRST);
+        self.send(link, role, &ToBank::Hello(Hello { cluster, bank, position: 0, caller }));
+        let sent = self.run(2);
+        assert!(sent.iter().any(|(_, it)| matches!(it, FromBank::Welcome { .. })), "{sent:?}");
+        sent
+    }
+
+    fn commit(
+        &mut self,
+        link: u64,
+        role: Role,
+        seq: u64,
+        commit: Commit,
+    ) -> Vec<(u64, FromBank<'static>)> {
+        self.send(link, role, &ToBank::Commit { seq, commit: &codec::encode(&commit) });
+        self.run(1)
+    }
+}
+
+fn client(nonce: u64) -> Profile {
+    let (host, pid, slots, disk, inbox, types) = Default::default();
+    Profile { nonce, host, pid, slots, disk, inbox, types }
+}
+
+fn worker(nonce: u64) -> Profile {
+    let inbox = Inbox { address: "127.0.0.1:1".into(), secret: Default::default() };
+    let types = [(allback_protocol::kind::Kind(8), "task")].into_iter().collect();
+    Profile { slots: 1, inbox: Some(inbox), types, ..client(nonce) }
+}
+
+fn asking(requests: Vec<Request>) -> Commit<'static> {
+    Commit { requests, ..Commit::default() }
+}
+
+#[test]
+fn a_worker_that_first_hears_from_its_bank_after_a_revocation_takes_a_new_secret() {
+    let mut story = Story::new();
+    // All that it is sent on this link is lost.
+    story.call(1, Role::Worker, Caller::Joining(worker(1)));
+    story.call(2, Role::Operator, Caller::Joining(client(2)));
+    story.commit(2, Role::Operator, 1, asking(vec![Request::Remove(Order::Revoke(STOLEN))]));
+
+    let must_move = |sent: Vec<_>| sent.iter().any(|(_, it)| matches!(it, FromBank::Move));
+    assert!(must_move(story.call(3, Role::Worker, Caller::Joining(worker(1)))));
+    assert!(!must_move(story.call(4, Role::Worker, Caller::Joining(worker(4)))));
+}
+
+#[test]
+fn a_bank_passes_on_no_secret_that_is_newer_than_a_revocation_which_it_has_yet_to_apply() {
+    let apply = |bank: &mut Bank, command| _ = bank.apply(&codec::encode(&command));
+    let mut banks = [1, 2].map(|id| Bank::new(BankId(id)));
+    let infos =
+        [1, 2].map(|id| BankInfo { id: BankId(id), nonce: 1, version: 0, replicas: Vec::new() });
+    let revocation = || {
+        let (banks, revoked) = (infos.to_vec(), [STOLEN].into());
+        Command::Membership(Membership { version: 1, banks, revoked, ..Default::default() })
+    };
+    for bank in &mut banks {
+        apply(bank, Command::Found { nonce: 1, rules: Default::default() });
+        infos.iter().for_each(|info| apply(bank, Command::Learn(info.clone())));
+    }
+    let [ahead, behind] = &mut banks;
+    apply(ahead, revocation());
+    apply(ahead, Command::Join(worker(1)));
+    let (mut original, mut copies) = (Feeds::new(ahead), Feeds::new(behind));
+    original.publish(ahead, Time::ZERO);
+    copies.handle_changes(ahead.id, original.for_peer(&mut Cursor::default()).unwrap());
+
+    let is_told = |bank: &Bank| {
+        let news =
+            copies.for_worker((&mut Follower::default(), &worker(2)), bank, true, Time::ZERO);
+        news.unwrap().changes.iter().any(|(from, it)| *from == ahead.id && !it.facts.is_empty())
+    };
+    assert!(!is_told(behind));
+    apply(behind, revocation());
+    assert!(is_told(behind));
+}
+
+#[test]
+fn a_client_that_speaks_of_tasks_is_fenced() {
+    let stock = JobSummary { job: TableId::new(BankId::FIRST, 0), tasks: 1, floor: 0 };
+    let summary = Some(QueueSummary { depth: 1, stocks: vec![stock; 1000].into() });
+    let given_up = vec![allback_protocol::TaskId::local(0); 1000];
+    for commit in [Commit { summary, ..asking(vec![]) }, Commit { given_up, ..asking(vec![]) }] {
+        let mut story = Story::new();
+        story.call(1, Role::Client, Caller::Joining(client(1)));
+        story.commit(1, Role::Client, 1, commit);
+        let id = WorkerId { bank: BankId::FIRST, serial: 0 };
+        assert!(!story.server.bank().identities.live.contains_key(&id));
+    }
+}
+
+#[test]
+fn readers_take_turns_at_explanations() {
+    // With that many tables an explanation is made elsewhere.
+    for commits in [30, 101] {
+        let mut story = Story::new();
+        story.call(1, Role::Client, Caller::Joining(client(1)));
+        for seq in 1..=commits {
+            story.commit(1, Role::Client, seq, asking(vec![Request::OpenTable; 1000]));
+        }
+        let query = || Query::Explain(TableId::new(BankId::FIRST, 0));
+        for link in [2, 3] {
+            story.call(link, Role::Watcher, Caller::Reader);
+        }
+        for (link, id) in (0..1000).map(|id| (2, id)).chain([(3, 0)]) {
+            story.send(link, Role::Watcher, &ToBank::Query { id, query: query() });
+        }
+        let mut sent = story.run(4);
+        for _ in 0..2 {
+            let inquiry = story.server.poll_inquiry();
+            inquiry.into_iter().for_each(|it| story.server.answer(it, None));
+        }
+        sent.extend(story.run(0));
+        assert!(sent.iter().any(|it| matches!(it, (3, FromBank::Answer { .. }))), "{commits}");
+    }
+}

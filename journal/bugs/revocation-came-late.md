@@ -1,0 +1,14 @@
+# A revoked credential still got in, or learned a new secret
+
+**What happened.** A replica that was started anew let a revoked replica in until it had applied its log, or for good if that was lost, and a worker served tables to anybody until it had joined. A bank that had yet to apply a
+revocation told the revoked worker the other workers' new secrets. A worker that joined before a revocation, and first heard from its bank after it, kept its old secret.
+
+**Why.** Knowing of no revocations was taken for knowing that there are none.
+
+**The fix.** A replica notes them in its folder. A worker hangs up on callers until it has asked the first bank. A feed says how many its bank knows of, and a bank that knows of fewer passes none of
+it on. The bank, which knows what came first, tells a worker when to join anew.
+
+**Test.** `a_process_that_starts_while_its_bank_is_down_lets_no_revoked_caller_in` in `roles.rs`, and the first two in `caller_stories.rs`.
+
+**Cost.** With credentials, a worker that starts while the first bank is down serves no tables until that is back, and each start asks one more question. A replica's folder may have the file `revoked`.
+Feeds have a new fact, and snapshots a count for each identity. A replica that was down during a revocation still learns of it only from its leader.
