@@ -24,13 +24,13 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
 
     /// Waits for the next frame. Cancel-safe.
     pub async fn recv(&mut self) -> Result<Bytes, NetError> {
-        self.recv_noting(|| ()).await
+        self.recv_noting(|_| ()).await
     }
 
     /// Waits for the next frame, and calls `on_part` whenever more of it has come, but not all.
     pub(crate) async fn recv_noting(
         &mut self,
-        mut on_part: impl FnMut(),
+        mut on_part: impl FnMut(usize),
     ) -> Result<Bytes, NetError> {
         let mut has_read = false;
         loop {
@@ -51,7 +51,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
                 return Ok(frame);
             }
             if std::mem::replace(&mut has_read, true) {
-                on_part();
+                on_part(self.buffer.len());
             }
             self.make_room(wanted - self.buffer.len());
             match self.stream.read_buf(&mut self.buffer).await? {

@@ -134,13 +134,14 @@ impl Hub {
         }
         self.unweighed = 0;
         let of_callers = self.links.iter().filter(|(_, link)| !link.peer.role.is_trusted());
-        let weigh = |(&id, link): (_, &HubLink)| (link.unsent.load(Relaxed), id, link.peer);
+        let weigh =
+            |(&id, link): (_, &HubLink)| (link.unsent.load(Relaxed) + link.arrived, id, link.peer);
         let mut links = Vec::from_iter(of_callers.map(weigh).filter(|it| it.0 < GIVEN_UP));
         links.sort_unstable();
         let (mut taken, mut greedy) = (BTreeMap::<_, usize>::new(), None);
-        for (unsent, id, peer) in links {
+        for (held, id, peer) in links {
             let taken = taken.entry(peer).or_default();
-            *taken += LINK_BYTES + unsent;
+            *taken += LINK_BYTES + held;
             if *taken > MAX_CALLER_BYTES && self.give_up(id) {
                 greedy = Some(peer);
             }
@@ -173,18 +174,24 @@ impl Hub {
             }
         });
         let known = matches!(id, LinkId::Dialed(_));
-        self.links
-            .insert(id, HubLink { frames, unsent, known, peer, task: task.abort_handle(), _open });
+        self.links.insert(
+            id,
+            HubLink { frames, unsent, arrived: 0, known, peer, task: task.abort_handle(), _open },
+        );
     }
 
     fn accept(&mut self, report: LinkReport) -> Option<LinkEvent> {
         match report {
             LinkReport::Frame(id, frame) => {
                 self.inbox.room.add_permits(cost(&frame));
-                self.links.get_mut(&id)?.known = true;
+                let link = self.links.get_mut(&id)?;
+                (link.known, link.arrived) = (true, 0);
                 Some(LinkEvent::Frame(id, frame))
             }
-            LinkReport::Progress(id) => {
+            LinkReport::Progress(id, bytes) => {
+                let link = self.links.get_mut(&id)?;
+                let (role, before) = (link.peer.role, std::mem::replace(&mut link.arrived, bytes));
+                self.weigh(role, bytes.saturating_sub(before));
                 // Replicas allow each other time for each byte instead.
                 let is_told = self.service == Service::Bank && self.links.get(&id)?.known;
                 is_told.then_some(LinkEvent::Progress(id))
@@ -219,6 +226,8 @@ const LINGER: Duration = Duration::from_millis(500);
 struct HubLink {
     frames: mpsc::UnboundedSender<Bytes>,
     unsent: Arc<AtomicUsize>,
+    /// How much it holds of an unfinished frame.
+    arrived: usize,
     /// Whether the core has heard of it.
     known: bool,
     peer: Credential,
@@ -247,7 +256,8 @@ impl Inbox {
 
 enum LinkReport {
     Frame(LinkId, Bytes),
-    Progress(LinkId),
+    /// So much of a frame has arrived.
+    Progress(LinkId, usize),
     Closed(LinkId, Option<NetError>),
 }
 
@@ -286,11 +296,11 @@ async fn carry(
     let read = async {
         loop {
             let mut told_at = None;
-            let on_part = || {
+            let on_part = |bytes| {
                 let now = Instant::now();
                 if now >= *told_at.get_or_insert(now) + PROGRESS {
                     told_at = Some(now);
-                    let _ = inbox.reports.send(LinkReport::Progress(id));
+                    let _ = inbox.reports.send(LinkReport::Progress(id, bytes));
                 }
             };
             inbox.put(id, incoming.recv_noting(on_part).await?).await;
@@ -314,4 +324,16 @@ async fn carry(
         outcome = write => outcome,
         outcome = read => outcome,
     }
+}
+
+#[tokio::test]
+async fn one_credential_cannot_trickle_large_frames_on_many_links() {
+    let mut hub = Hub::new(Service::Bank, Security::default());
+    let peer = Credential { role: Role::Client, fingerprint: 1 };
+    for id in (0..20).map(LinkId::Accepted) {
+        hub.start(id, peer, std::future::pending());
+        hub.accept(LinkReport::Progress(id, MAX_FRAME_BYTES - 1));
+    }
+    while hub.try_next().is_some() {}
+    assert_eq!(hub.links.len(), MAX_CALLER_BYTES / (MAX_FRAME_BYTES + LINK_BYTES));
 }

@@ -109,7 +109,7 @@ pub const MAX_LABEL_BYTES: usize = 512;
 pub const MAX_QUESTION_BYTES: usize = 64 << 10;
 /// The most that the links of one watcher's, client's or operator's credential may take at a replica.
 pub const MAX_CALLER_BYTES: usize = 512 << 20;
-/// What a link counts toward that, besides what waits to be sent on it.
+/// What a link counts toward that, besides the frames that it holds.
 pub const LINK_BYTES: usize = 64 << 10;
 
 /// A limit that a call or a job has gone over. It displays as the end of a sentence about that.
