@@ -11,3 +11,10 @@
 **Test.** `slow_links::a_commit_and_a_delivery_that_outlast_a_lease_on_their_way_both_arrive`, and the bank's `a_caller_whose_pings_wait_behind_other_frames_gets_signs_of_life`. The two cases above now take 9 and 18 s, with no fence.
 
 **Cost.** Up to two tiny frames a second on a busy link. Links between replicas are as before: they allow 1 s, and 1 s more for every 2 MB that waits.
+
+## What the fix broke
+
+A worker that was paused in the middle of a commit kept its lease for as long as its kernel had bytes to send: 2.6 MB, so that behind 2 Mbit/s it was fenced only after 13.7 s. A bank's caller now leaves at most 64 KiB unsent in its kernel,
+and that case takes about 4 s. `a_banks_caller_leaves_little_for_its_kernel_to_send` in `crates/net/tests/connections.rs` tests it. A large frame costs more calls to write.
+
+What is already on its way, or in a proxy, still renews the lease until it has arrived.

@@ -114,6 +114,8 @@ pub(crate) async fn dial(
     tune(&stream)?;
     if service == Service::Tables {
         make_way(&stream);
+    } else if service == Service::Bank {
+        keep_little_unsent(&stream);
     }
     let ours = Hello { version: VERSION, tls: security.has_credentials(), service: service as u8 };
     stream.write_all(&ours.encode()).await?;
@@ -189,6 +191,13 @@ pub(crate) fn tune(stream: &TcpStream) -> io::Result<()> {
     let period = Duration::from_secs(30);
     SockRef::from(stream)
         .set_tcp_keepalive(&TcpKeepalive::new().with_time(period).with_interval(period))
+}
+
+/// A bank takes any bytes that arrive for a sign of life. By default the kernel would go on sending
+/// megabytes for a caller that has been paused, and on a slow link renew its lease for many seconds.
+fn keep_little_unsent(stream: &TcpStream) {
+    // This does not limit what is on its way, so a fast link is still filled.
+    let _ = SockRef::from(stream).set_tcp_notsent_lowat(64 << 10);
 }
 
 /// Marks a socket as carrying bulk, so that queues which heed that let leases, commits and loans pass.

@@ -9,7 +9,7 @@ use allback_protocol::limits::MAX_FRAME_BYTES;
 use allback_protocol::link::{LinkCommand, LinkEvent, LinkId};
 use bytes::Bytes;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::timeout;
 
 const LINK: LinkId = LinkId::Dialed(1);
@@ -163,4 +163,27 @@ async fn one_credential_cannot_leave_answers_unread_on_many_links() {
     let closed = Vec::from_iter(std::iter::from_fn(|| hub.try_next()));
     assert!((15..20).contains(&closed.len()), "{closed:?}");
     assert!(!closed.iter().any(|it| matches!(it, LinkEvent::Closed(id) if *id == links[0].0)));
+}
+
+/// On a slow link that would go on arriving, and renew the lease of a caller that has been paused.
+#[tokio::test]
+async fn a_banks_caller_leaves_little_for_its_kernel_to_send() {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(64 << 10).unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let node = socket.listen(1).unwrap();
+    let (address, plain) = (node.local_addr().unwrap().to_string(), Security::default());
+    let (connection, _never_read) = tokio::join!(connect(&address, Service::Bank, &plain), async {
+        let (mut stream, _) = node.accept().await.unwrap();
+        let hello = Hello { version: VERSION, tls: false, service: Service::Bank as u8 };
+        stream.write_all(&hello.encode()).await.unwrap();
+        stream
+    });
+    let (mut connection, frame) = (connection.unwrap(), [0; 16 << 10]);
+    let mut taken = 0;
+    while let Ok(sent) = timeout(Duration::from_millis(200), connection.send(&frame)).await {
+        sent.unwrap();
+        taken += frame.len();
+    }
+    assert!(taken < 512 << 10, "the kernel took {taken} bytes");
 }
