@@ -38,3 +38,4 @@ step scripts/package.sh
 ALLBACK_WHEEL=$(python/wheel.sh)
 export ALLBACK_WHEEL
 step python/test.sh
+step known/run

@@ -1,0 +1,21 @@
+# If a filter reads ahead for a prover, a stray line that comes after `done` is taken for the next task's answer.
+# Here a second `done` ends the next task, and the job is done without that task's count.
+allback=$ALLBACK && dir=$(mktemp -d) || exit 2
+cat >"$dir/prover.sh" <<'END'
+echo allback 1 root leaf
+while read -r _ type _; do
+    case $type in
+    root) echo "spawn leaf :" && echo done && sleep 0.5 ;;
+    leaf) sleep 0.5 && echo "add leaves 1" ;;
+    esac
+    echo done
+done
+END
+"$allback" up --dir "$dir/c" --workers 1 --banks 1 --slots 1 -- "$allback" worker -- sh -c "cat | sh $dir/prover.sh" >/dev/null 2>&1 &
+up=$!
+trap 'kill $up; wait; rm -rf "$dir"' EXIT
+for _ in $(seq 300); do [ -f "$dir/c/cluster.json" ] && break; sleep 0.1; done
+source "$dir/c/env" || exit 2
+said=$(timeout 30 "$allback" submit job root --wait 2>&1)
+echo "$said"
+! grep -q ': done' <<<"$said" || grep -q 'leaves  *1' <<<"$said"

@@ -1,0 +1,27 @@
+# Sourced by the shell scripts: a temporary folder, and a cluster in it that ends with the script.
+set -u
+unset ALLBACK_JOIN ALLBACK_CREDENTIALS
+umask 022
+top=$(mktemp -d) && chmod 755 "$top"
+pids=
+trap 'kill $pids 2>/dev/null; wait 2>/dev/null; rm -rf "$top"' EXIT
+up() {
+    "$ALLBACK" up --dir "$top/cluster" "$@" >"$top/up.log" 2>&1 &
+    up=$! pids="$pids $!"
+    for _ in $(seq 600); do [ -e "$top/cluster/cluster.json" ] && break; sleep 0.1; done
+    . "$top/cluster/env" || exit 2
+}
+# Submits a task of `allback-known`, and fails unless its job has a verdict within so many seconds.
+ends() { # SECONDS TYPE TASK
+    "$ALLBACK" submit job "$2" "$3" >/dev/null || exit 2
+    "$ALLBACK" wait job --timeout "$1s" --json 2>/dev/null >"$top/outcome"
+    [ $? != 5 ] || { echo "no verdict after $1 s"; return 1; }
+}
+# Fails if over 5 s pass between the counter `before` of the task `late`, and the next task or else the verdict.
+is_never_idle() { # TASK
+    ends 120 late "$1" || return 1
+    local idle
+    idle=$(tail -n 1 "$top/outcome" | jq '.counters | (if .after then 4e12 - .after else now * 1000 end) - .before | round') || exit 2
+    echo "nothing ran for $idle ms"
+    ((idle <= 5000))
+}

@@ -1,0 +1,106 @@
+//! The worker for the scripts of late verdicts. They submit its task as JSON.
+//!
+//! The counter `before` has the last moment at which a task ran before the stretch in question.
+
+use std::time::SystemTime;
+
+use allback::{Context, Place, Role, Task, TaskError, Worker};
+use serde::{Deserialize, Serialize};
+
+#[derive(Serialize, Deserialize)]
+enum Late {
+    /// Runs after the stretch, and says so in the counter `after`.
+    After(String),
+    Nothing,
+    /// Opens a scope that waits for this goal.
+    Ask(Box<Late>),
+    /// One goal of a random AND/OR graph with cycles.
+    Ring {
+        at: u32,
+        goals: u32,
+        priority: i32,
+    },
+    /// One goal of a graph in which each waits for 150 others.
+    Dense {
+        at: u32,
+        goals: u32,
+    },
+    /// A line of so many goals, up which a result of 1 MB passes.
+    Carry(u32),
+    /// So many scopes, one inside the other, and then one wait.
+    Nest(u32),
+    Scope {
+        members: u32,
+        bytes: usize,
+    },
+    /// Puts so many tiny tables.
+    Hoard(usize),
+}
+
+fn wait(cx: &mut Context, role: Role, key: u32, goal: Late) -> Result<(), allback::Error> {
+    cx.wait_as(role, key.to_le_bytes(), &goal)
+}
+
+fn now_ms() -> Result<u64, TaskError> {
+    Ok(SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64)
+}
+
+impl Task for Late {
+    const NAME: &str = "late";
+
+    fn priority(&self) -> i32 {
+        if let Late::Ring { priority, .. } = *self { priority } else { 0 }
+    }
+
+    fn run(self, cx: &mut Context) -> Result<(), TaskError> {
+        let after = Late::After(String::new());
+        match self {
+            Late::Nothing => return Ok(()),
+            Late::After(_) => {
+                // Counted down from a day far ahead, so that the maximum is the earliest.
+                cx.max("after", 4_000_000_000_000 - now_ms()?);
+                return Ok(());
+            }
+            Late::Ask(goal) => cx.scope(&after, |cx| wait(cx, Role::Plain, 0, *goal))?,
+            Late::Ring { at, goals, .. } => {
+                let random = |k: u64| fastrand::Rng::with_seed(u64::from(at) << 32 | k).u32(..);
+                let role = if random(99) % 2 == 0 { Role::Premise } else { Role::Alternative };
+                for k in 0..3 {
+                    let at = (at + random(k) % 200).saturating_sub(20).min(goals - 1);
+                    let priority = -((random(k + 50) % 100) as i32);
+                    wait(cx, role, at, Late::Ring { at, goals, priority })?;
+                }
+                wait(cx, role, at, Late::Ring { at, goals, priority: 0 })?;
+            }
+            Late::Dense { at, goals } => {
+                for at in (1..=150).map(|k| (at * 7 + k) % goals) {
+                    wait(cx, Role::Plain, at, Late::Dense { at, goals })?;
+                }
+            }
+            Late::Carry(1) => cx.emit(&"x".repeat(1_000_000))?,
+            Late::Carry(n) => wait(cx, Role::Plain, n - 1, Late::Carry(n - 1))?,
+            Late::Nest(0) => wait(cx, Role::Plain, 0, after)?,
+            Late::Nest(n) => cx.scope(&Late::Nothing, |cx| {
+                cx.spawn_at(Place::Key(n.into()), &Late::Nest(n - 1))
+            })?,
+            Late::Scope { members, bytes } => {
+                let member = Late::After("x".repeat(bytes));
+                cx.scope(&after, |cx| (0..members).try_for_each(|_| cx.spawn(&member)))?;
+            }
+            Late::Hoard(count) => {
+                let tables: Vec<_> =
+                    (0..count).map(|_| cx.put(vec![7; 100])).collect::<Result<_, _>>()?;
+                for inner in tables.chunks(100_000) {
+                    let outer = cx.put_with("outer", inner)?;
+                    cx.emit(&outer)?;
+                }
+            }
+        }
+        cx.max("before", now_ms()?);
+        Ok(())
+    }
+}
+
+fn main() -> std::process::ExitCode {
+    Worker::new().task::<Late>().main()
+}
