@@ -88,6 +88,7 @@ time; [docs/performance.md](../docs/performance.md) has the current ones.
 - [The shape of `search`](search-workload.md), the main benchmark.
 - [A benchmark that cannot be fitted](shapes.md): how `shapes` is scaled and bounded, and its first figures.
 - [The baseline](baseline.md): the first version that ran every workload, and its figures.
+- [What the fixes cost](cost-of-fixes.md), against the last version without them.
 
 ## Bugs
 

@@ -1,1 +1,26 @@
 # What the fixes cost
+
+Reviews of f82361c found an early free, lost data, wrong answers and security holes. Their [fixes](README.md#bugs) were kept whatever they cost.
+This is e9e7d9e against f82361c: in turns, three runs each, on 16 cores, with `--workers 8 --banks 2 --replicas 3 --slots 256 --seed 22`. The figures are medians.
+
+| `allback bench` | before | after | times as long |
+|---|---|---|---|
+| `search --tasks 5000000 --depth 1000 --task-ms 0.5 --tables 750 --table-bytes 10KB..500KB` | 5.76 s | 6.34 s | **1.10** |
+| `chain --depth 40000` | 0.119 ms a hop | 0.118 | 0.99 |
+| `relay --depth 15000` | 0.37 ms a hop | 0.40 | **1.08** |
+| `prove --shared --slots 1` | 6.06 s | 6.08 s | 1.00 |
+| `prove --depth 8 --slots 1` | 7.84 s | 7.79 s | 0.99 |
+| `line --depth 12000` | 0.56 ms a hop | 0.55 | 0.98 |
+| `line --depth 10000 --nested` | 0.92 ms a hop | about 6.3; each run was stopped after 50 s | **about 7** |
+| `uts --tree T1L` | 1.24 s | 1.98 s | **1.60** |
+| `positions --ply 11` | 12.9 s | 16.8 s | **1.30** |
+
+In the bold rows the two ranges do not overlap. The causes are from reading, and were not bisected:
+
+- **A nested line** waits for its saves once it is some 110 tables ahead of them, since a table now leaves its worker unsaved only with the whole list of what it contains.
+- **Tiny tasks** take 100 ns more each, since each is read back to see that it arrives as it was sent. So `uts` no longer runs at half of rayon's rate.
+- **`positions`** costs its banks 13.2 µs a task where it cost 9.9. Seen keys on disk are now checked at each read, which may be why.
+
+`prove` has tasks of 5 ms, which hide small costs. Not measured: TLS in local clusters, and the last few fixes to links and revocations.
+
+The protocol is version 6, and a replica's folder version 3. An older folder is refused. Each bug's page has its other costs.
