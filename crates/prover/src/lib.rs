@@ -12,15 +12,19 @@
 //!  run        one task's conversation, turned into calls on its `Context`
 //!  message    what a prover can say
 //!  process    starting, hearing and ending a prover
+//!  pipeline   whether one behind a filter has said all that it will
 //!  leash      ending what it has started, if the worker is killed
 //!  stderr     what it prints
 //!  memory     how much of it a prover has
+//!  family     the processes that it has started
 //! ```
 
+mod family;
 mod host;
 mod leash;
 mod memory;
 mod message;
+mod pipeline;
 mod process;
 mod program;
 mod run;

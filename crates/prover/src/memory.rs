@@ -6,18 +6,15 @@
 
 use std::fs;
 
+use crate::family;
+
 /// The bytes that a process and its descendants have in memory or in swap, without files and tables.
 pub(crate) fn of_family(pid: u32) -> u64 {
-    let (mut bytes, mut family) = (0, vec![pid]);
-    while let Some(pid) = family.pop() {
+    let of_one = |pid| {
         let status = fs::read(format!("/proc/{pid}/status")).unwrap_or_default();
-        bytes += String::from_utf8_lossy(&status).lines().filter_map(own_bytes).sum::<u64>();
-        for thread in fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten() {
-            let children = fs::read_to_string(thread.path().join("children")).unwrap_or_default();
-            family.extend(children.split_whitespace().flat_map(str::parse::<u32>));
-        }
-    }
-    bytes
+        String::from_utf8_lossy(&status).lines().filter_map(own_bytes).sum::<u64>()
+    };
+    family::of(pid).into_iter().map(of_one).sum()
 }
 
 fn own_bytes(line: &str) -> Option<u64> {

@@ -4,8 +4,8 @@
 //! byte of its next task, all that it has to say of the last one is here. That byte is always the same, and is
 //! sent as soon as a task ends. Whatever comes before the rest has been sent is late, and counts for no task.
 //!
-//! That shows nothing if a filter or a thread reads ahead for it. Then only time can tell, and it is taken
-//! where a late line is most likely: after an `error`.
+//! That shows nothing if a filter reads ahead for it, so the later stages of a [`pipeline`] are looked at too.
+//! If a thread reads ahead, only time can tell, and it is taken where a late line is most likely: after an `error`.
 
 use std::ffi::OsString;
 use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
@@ -15,6 +15,7 @@ use std::os::unix::net::UnixStream;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus};
+use std::sync::Once;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -24,6 +25,7 @@ use rustix::net::{RecvFlags, recv};
 
 use crate::leash::Leash;
 use crate::message::{self, Problem, Types};
+use crate::pipeline::{self, Channel, Stages};
 use crate::stderr::Stderr;
 use crate::{Error, memory};
 
@@ -35,6 +37,8 @@ const DYING: Duration = Duration::from_millis(500);
 const BUSY: Duration = Duration::from_secs(5);
 /// How long a task that has ended waits for its prover to read again. It may be tidying up.
 const TIDYING: Duration = Duration::from_secs(1);
+/// A pipeline's stages are looked at again after no less than this.
+const GLANCE: Duration = Duration::from_micros(100);
 /// How every task's line starts, in its two parts.
 const TASK: (&[u8], &[u8]) = (b"t", b"ask ");
 const PIECE_BYTES: u64 = 256 << 10;
@@ -65,6 +69,8 @@ pub(crate) struct Process {
     /// It gets no task before this time, so that a line until then is found to be late.
     silent_until: Instant,
     is_own: bool,
+    /// Its own end of the socket, unless it is known to be no pipeline.
+    pipeline: Option<Channel>,
     pub stderr: Stderr,
     pub types: Types,
     /// The tables that it keeps for its next task.
@@ -126,15 +132,47 @@ impl Process {
     }
 
     /// It has said `done` or `error`. Errs if it says more. If that comes only after [`TIDYING`],
-    /// [`Process::give_task`] does.
-    pub fn end_task(&mut self, has_erred: bool) -> Result<(), Error> {
+    /// [`Process::give_task`] does. Says whether it may be given another task.
+    pub fn end_task(&mut self, has_erred: bool) -> Result<bool, Error> {
         self.prompt();
         let began = Instant::now();
         while !self.awaits_task()? && began.elapsed() < TIDYING && !self.has_exited() {}
+        let has_drained = self.drain_pipeline(began)?;
         if has_erred && !self.is_own {
             self.silent_until = began + TIDYING;
         }
-        Ok(())
+        Ok(has_drained)
+    }
+
+    /// Waits until [`TIDYING`] after `began` for every stage to read again, and says whether they were seen to.
+    fn drain_pipeline(&mut self, began: Instant) -> Result<bool, Error> {
+        static WARNING: Once = Once::new();
+        let Some(line) = self.pipeline else { return Ok(true) };
+        loop {
+            // In this order, as in `awaits_task`.
+            let stages = pipeline::stages(self.child.id(), line);
+            self.ensure_silence()?;
+            match stages {
+                Stages::Reading => return Ok(true),
+                Stages::Absent => {
+                    // A whole task has passed through it, so no stage is still to come.
+                    self.pipeline = None;
+                    return Ok(true);
+                }
+                Stages::Busy if began.elapsed() < TIDYING => {
+                    thread::sleep(GLANCE.max(began.elapsed() / 10))
+                }
+                Stages::Busy | Stages::Unclear => {
+                    WARNING.call_once(|| {
+                        tracing::warn!(
+                            "a prover in a pipeline is replaced after each task at whose end it \
+                             is not seen to read: let it read its own input, to spare that"
+                        )
+                    });
+                    return Ok(false);
+                }
+            }
+        }
     }
 
     /// Sends the first byte of its next task. If that fails, so will the task, which then says why.
@@ -144,25 +182,30 @@ impl Process {
 
     /// Waits a while for it to read all that it was sent, or to close its input. Errs if it has spoken.
     fn awaits_task(&mut self) -> Result<bool, Error> {
-        let (began, mut heard) = (Instant::now(), [0; 200]);
+        let began = Instant::now();
         loop {
             // In this order: what it said before it read is then certain to be found.
             let is_ready = self.has_read_all() && Instant::now() >= self.silent_until;
-            let flags = RecvFlags::PEEK | RecvFlags::DONTWAIT;
-            let late = match self.socket.buffer() {
-                [] => recv(self.socket.get_ref(), &mut heard, flags)
-                    .map_or(&[][..], |(len, _)| &heard[..len]),
-                buffered => &buffered[..buffered.len().min(heard.len())],
-            };
-            if !late.is_empty() {
-                return Err(Error::LateLine(String::from_utf8_lossy(late).trim_end().into()));
-            }
+            self.ensure_silence()?;
             let left = POLL.saturating_sub(began.elapsed());
             if is_ready || left.is_zero() {
                 return Ok(is_ready);
             }
             let mut events = [MaybeUninit::<epoll::Event>::uninit()];
             _ = epoll::wait(&self.stirrings, &mut events, left.try_into().ok().as_ref());
+        }
+    }
+
+    fn ensure_silence(&self) -> Result<(), Error> {
+        let (mut heard, flags) = ([0; 200], RecvFlags::PEEK | RecvFlags::DONTWAIT);
+        let late = match self.socket.buffer() {
+            [] => recv(self.socket.get_ref(), &mut heard, flags)
+                .map_or(&[][..], |(len, _)| &heard[..len]),
+            buffered => &buffered[..buffered.len().min(heard.len())],
+        };
+        match late {
+            [] => Ok(()),
+            _ => Err(Error::LateLine(String::from_utf8_lossy(late).trim_end().into())),
         }
     }
 
@@ -226,6 +269,7 @@ impl Process {
         epoll::add(&stirrings, &ours, epoll::EventData::new_u64(0), changes)?;
         let (mut stderr, their_stderr) = Stderr::listen()?;
         task.inspect(|(cx, name)| stderr.attribute_to(name, cx));
+        let pipeline = Channel::of_own(&theirs)?;
         let mut prover = Command::new(&launch.command[0]);
         prover.args(&launch.command[1..]).stderr(their_stderr);
         prover.stdin(OwnedFd::from(theirs.try_clone()?)).stdout(OwnedFd::from(theirs));
@@ -265,6 +309,7 @@ impl Process {
             is_prompted: false,
             silent_until: began,
             is_own: launch.is_own,
+            pipeline: Some(pipeline),
             stderr,
             types: Types::new(),
             kept: Vec::new(),

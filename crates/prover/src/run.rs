@@ -35,7 +35,7 @@ pub(crate) fn in_prover(
         return match converse(&mut process, task, program, cx) {
             result @ (Ok(()) | Err(Error::Reported(_))) => {
                 match process.end_task(result.is_err()) {
-                    Ok(()) => (result, Some(process)),
+                    Ok(is_fit) => (result, is_fit.then_some(process)),
                     Err(breach) => (result.and(Err(breach)), None),
                 }
             }

@@ -376,3 +376,56 @@ fn a_mapping_that_a_prover_has_kept_and_that_is_then_changed_misleads_no_later_r
     std::os::unix::fs::FileExt::write_all_at(&file, b"y", 0).unwrap();
     assert_eq!(done(&submit(&client, "read", "0")).counters["wrong"], 0);
 }
+
+/// It says `done` twice for its first task, the second time once it is told to. `$1` is a folder for its notes.
+const STUTTERER: &str = r#"
+echo allback 1 root leaf pid
+while read -r _ type _; do
+    case $type in
+    root) echo "spawn leaf :" && echo done && until [ -e "$1/go" ]; do sleep 0.05; done ;;
+    leaf) sleep 0.2 && echo "add leaves 1" ;;
+    pid) echo "emit : $$" ;;
+    esac
+    echo done
+done
+"#;
+
+#[test]
+fn a_line_after_done_counts_for_no_other_task_though_a_filter_reads_ahead() {
+    let turn = Turn::take();
+    for (n, pipeline) in ["cat | PROVER", "sed -u '' | cat | PROVER | cat"].iter().enumerate() {
+        let notes = turn.path(&format!("notes{n}"));
+        fs::create_dir(&notes).unwrap();
+        let command = pipeline.replace("PROVER", r#"sh -c "$0" - "$1""#);
+        let words = ["sh", "-c", &command, STUTTERER, notes.to_str().unwrap()];
+        let up = up(&turn, "--workers 1 --banks 1 --slots 1", &words);
+        let client = up.client();
+        assert_eq!(prover_pid(&client), prover_pid(&client), "a sound prover is kept");
+        let job = submit(&client, "root", "0");
+        eventually("the first task has counted", || job.status().unwrap().tally.finished > 0);
+        fs::write(notes.join("go"), "").unwrap();
+        assert_eq!(done(&job).counters.get("leaves"), Some(&1), "{pipeline}");
+    }
+}
+
+/// From outside, its wait before the stray line looks just like its wait for a task.
+const POLLER: &str = r#"
+import select, sys
+print("allback 1 root leaf", flush=True)
+while select.select([0], [], []) and (line := sys.stdin.readline()):
+    if "root" in line:
+        print("spawn leaf :", "done", sep="\n", flush=True)
+        select.select([], [], [], 2)
+    else:
+        select.select([], [], [], 0.2)
+        print("add leaves 1")
+    print("done", flush=True)
+"#;
+
+#[test]
+fn an_event_loop_behind_a_filter_gets_no_second_task() {
+    let turn = Turn::take();
+    let words = ["sh", "-c", r#"cat | python3 -c "$0""#, POLLER];
+    let up = up(&turn, "--workers 1 --banks 1 --slots 1", &words);
+    assert_eq!(done(&submit(&up.client(), "root", "0")).counters.get("leaves"), Some(&1));
+}
