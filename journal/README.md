@@ -142,6 +142,7 @@ Each says what happened, what found it, and what fixed it.
 - [A job was done, and a table in its results had no bytes anywhere](bugs/unsaved-taken-for-saved.md).
 - [A flipped bit in `volumes` gave a wrong answer](bugs/damaged-blob.md).
 - [A log that had lost its end was taken for whole](bugs/lost-end-of-the-log.md).
+- [Damage to a record of the last 100 ms before a power loss was taken for a torn write](bugs/damage-before-a-power-loss.md).
 - [Failed starts and failed snapshots filled a replica's disk](bugs/folder-grew-without-end.md).
 - [A hold outgrew a commit, and wedged its worker](bugs/hold-outgrew-a-commit.md).
 - [A healthy worker was shunned for a loan that it had passed on](bugs/forwarder-was-blamed.md).

@@ -1,6 +1,7 @@
 //! The data folder on a real disk: what survives, and what is refused.
 
 use std::fs;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -162,6 +163,23 @@ fn a_flipped_bit_in_a_confirmed_record_is_never_skipped() {
             assert_refused(dir.path());
         }
     }
+}
+
+/// Otherwise a power loss could leave a confirmed record that the note does not cover.
+#[test]
+fn no_write_is_confirmed_before_the_note_of_its_end_is_synced() {
+    let dir = tempdir().unwrap();
+    let (mut folder, _) = Folder::open(dir.path(), BANK).unwrap();
+    let note = dir.path().join(END).canonicalize().unwrap();
+    let mut descriptors = fs::read_dir("/proc/self/fd").unwrap().flatten();
+    let found = descriptors.find(|it| fs::read_link(it.path()).is_ok_and(|to| to == note));
+    let descriptor = found.unwrap().file_name().to_str().unwrap().parse().unwrap();
+    // This file takes every write, and fails every sync.
+    let null = open_file("/dev/null".as_ref());
+    // SAFETY: the descriptor stays open, and stays the folder's.
+    assert_eq!(unsafe { libc::dup2(null.as_raw_fd(), descriptor) }, descriptor);
+    let error = folder.write([append(1, 10)]).unwrap_err();
+    assert!(error.to_string().contains(END), "{error}");
 }
 
 #[test]

@@ -1,22 +1,17 @@
 //! A note of where the log ends, kept outside the log.
 //!
 //! From inside, a log that has lost its newest file or its last records looks whole, and a last record
-//! that was damaged looks torn. The note is written after each record is durable and before anyone is
-//! told so. It is synced a moment later, off the log's path: so it may lag after a power loss, but is
-//! never ahead.
+//! that was damaged looks torn. The note is made durable after each record is, and before anyone is told
+//! so. The two syncs cannot be one: a note that got ahead of its record would make a tear look like damage.
 
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::mpsc::{SyncSender, sync_channel};
-use std::thread;
-use std::time::Duration;
 
 use super::files::END;
 use crate::error::{At, Error};
 
-const SYNC_EVERY: Duration = Duration::from_millis(100);
 /// It fits in a sector, so no power loss leaves half of it.
 const BYTES: usize = 20;
 
@@ -30,7 +25,6 @@ pub struct End {
 pub struct EndFile {
     path: PathBuf,
     file: File,
-    wants_sync: SyncSender<()>,
 }
 
 impl EndFile {
@@ -39,23 +33,13 @@ impl EndFile {
         let path = dir.join(END);
         let file =
             File::options().write(true).create(true).truncate(false).open(&path).at(&path)?;
-        file.write_all_at(&end.encode(), 0).and_then(|()| file.sync_data()).at(&path)?;
-        let (to_sync, (wants_sync, wishes)) = (file.try_clone().at(&path)?, sync_channel(1));
-        let sync = move || {
-            for () in wishes {
-                // If this fails, the note only lags. The log's own sync reports a failing disk.
-                let _ = to_sync.sync_data();
-                thread::sleep(SYNC_EVERY);
-            }
-        };
-        thread::Builder::new().name(END.into()).spawn(sync).map_err(Error::System)?;
-        Ok(EndFile { path, file, wants_sync })
+        let end_file = EndFile { path, file };
+        end_file.note(end).map(|()| end_file)
     }
 
+    /// Returns once the note is durable.
     pub fn note(&self, end: End) -> Result<(), Error> {
-        self.file.write_all_at(&end.encode(), 0).at(&self.path)?;
-        let _ = self.wants_sync.try_send(());
-        Ok(())
+        self.file.write_all_at(&end.encode(), 0).and_then(|()| self.file.sync_data()).at(&self.path)
     }
 }
 

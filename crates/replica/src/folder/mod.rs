@@ -119,7 +119,7 @@ impl Folder {
         Ok((folder, saved))
     }
 
-    /// Makes writes durable, with one sync if they are small. After an error, drop the folder: a
+    /// Makes writes durable, as one record if they are small. After an error, drop the folder: a
     /// sync that failed cannot be retried.
     pub fn write(&mut self, writes: impl IntoIterator<Item = Write>) -> Result<(), Error> {
         let is_finished = self.chore.as_ref().is_some_and(JoinHandle::is_finished);
