@@ -15,10 +15,14 @@ Each of these ended in `done`.
 | Outside this workspace, one float in nine of a first task in JSON changed in its last bit. | Only the prover's crate asked for `float_roundtrip`. | `allback` does. |
 
 **How a misread task is found.** No list of attributes would be complete, and hand-written code has the same faults. So the task is read back, and a hash of what its
-`Serialize` says is compared before and after. Bytes are not compared: a hash map changes their order, and two values can have the same ones. Nor does the order within a text count, since that may be a hash map as JSON. Decoding may take seconds, and a parent
-would do it for all its children in turn. So where it takes over 2 ms, of the tasks with one outline (types, fields and variants, but no numbers or lengths) a thread reads back only the first, second, fourth and so on.
+`Serialize` says is compared before and after. Bytes are not compared: a hash map changes their order, and two values can have the same ones.
 
-**Not found this way:** a slow, hand-written pair that disagrees only for some numbers, unless one of those is read back; and a disagreement that shows only over 2,048 levels down.
+**Two holes,** which the review of that fix found. After one decoding of over 2 ms, most tasks of that type were spared, so what was found depended on a clock: now every task is read back, and a parent
+pays for the decoding of all its children in turn. And the order within a text did not count, since that may be a hash map as JSON, so "1,2" could arrive as "2,1". Now it counts, unless the text is JSON whose
+objects' fields have moved, or the order changes from one reading to the next. So a hash map with a fixed seed inside a text of another kind is refused, though it is sound: nothing tells it from a mistake.
+
+**Not found this way:** a hand-written pair that only reorders a list, which is all that a sound `HashSet` does; one that reorders a text in a task that also has a `HashSet` inside a text;
+and a disagreement that shows only over 2,048 levels down.
 Nor is an `inf` that reaches a `serde_json::Value` under `flatten`, `tag` or `untagged`, where serde decodes from a copy of its own.
 
 **Not chosen:** names in every task, which would make tiny tasks several times as large; and refusing whole types, most of whose values may be sound.

@@ -52,7 +52,8 @@ pub enum Error {
     /// A task's run would not get the value that was spawned or submitted.
     #[error(
         "a task of type `{0}` would not be read as it was written: a task's encoding has no names, so serde's \
-         `skip_serializing_if`, `untagged`, `tag`, and `skip` on a variant or in one direction do not work in it"
+         `skip_serializing_if`, `untagged`, `tag`, and `skip` on a variant or in one direction do not work in it. \
+         A hand-written `Deserialize` must bring back what was written, and texts in the same order"
     )]
     Misread(&'static str),
     /// A task type's `Deserialize` refuses the made-up values by which its shape is found.

@@ -5,23 +5,18 @@
 
 mod finite;
 
-use std::any::TypeId;
-use std::cell::Cell;
-use std::hash::BuildHasher;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::thread;
-use std::time::{Duration, Instant};
 
 use allback_protocol::codec;
 use allback_protocol::limits::{Limit, MAX_PAYLOAD_BYTES, MAX_RESULT_LEVELS};
 use allback_worker::{Emitted, Handles};
 use ciborium::Value;
-use rustc_hash::FxBuildHasher;
 use serde::de::{self, DeserializeOwned};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use self::finite::Finite;
-use crate::survey::Survey;
+use crate::survey::{Survey, Texts};
 use crate::table::{OpenPassage, with_tables};
 use crate::worker::large_stack;
 use crate::{Error, Task};
@@ -31,16 +26,9 @@ const REFERENCE_BYTES: usize = 10;
 /// CBOR's tags for integers beyond 64 bits.
 const BIG_POSITIVE: u64 = 2;
 const BIG_NEGATIVE: u64 = 3;
-/// How many outlines a thread remembers. To forget one costs only time.
-const OUTLINES: usize = 256;
-/// A parent reads back its children one after the other, so beyond this it spares most of them.
-const SLOW_READ: Duration = Duration::from_millis(2);
-
-thread_local! {
-    /// The outlines of the tasks that this thread has encoded, how many had each, and whether those are slow to read.
-    static SEEN: [Cell<(u64, u64, bool)>; OUTLINES] =
-        const { [const { Cell::new((0, 0, false)) }; OUTLINES] };
-}
+/// How often a task is read back to see whether the order in one of its texts is left to chance. A hash set
+/// of two keeps its order about every other time.
+const REREADS: usize = 100;
 
 /// Encodes a task at the end of `payload`. After an error or a panic, part of it may be there.
 #[inline(always)]
@@ -56,45 +44,59 @@ pub(crate) fn encode_task<T: Task>(
     if task.as_dynamic().is_some() {
         return Ok(());
     }
-    // Whether `Deserialize` keeps in step with `Serialize` mostly depends on the outline. So where it is
-    // slow, of the tasks with one outline only the first, second, fourth and so on are read back.
-    let Some(given) = Survey::of(task) else { return Err(misread::<T>()) };
-    let outline = given.outline ^ FxBuildHasher.hash_one(TypeId::of::<T>());
-    let at = outline as usize % OUTLINES;
-    let (last, count, mut is_slow) = SEEN.with(|seen| seen[at].get());
-    let count = if last == outline { count + 1 } else { 1 };
-    if count.is_power_of_two() {
-        let began = Instant::now();
-        read_back::<T>(given, &payload[start..], tables)?;
-        is_slow = began.elapsed() > SLOW_READ;
-    } else if !is_slow {
-        read_back::<T>(given, &payload[start..], tables)?;
-    }
-    SEEN.with(|seen| seen[at].set((outline, count, is_slow)));
-    Ok(())
+    read_back(task, &payload[start..], tables)
 }
 
-/// Refuses a task if its run would get another value from `payload` than the one that was `given`.
-fn read_back<T: Task>(given: Survey, payload: &[u8], tables: &mut Handles) -> Result<(), Error> {
-    let mut is_misread = || {
+/// Refuses a task if its run would get another value from `payload`.
+fn read_back<T: Task>(task: &T, payload: &[u8], tables: &mut Handles) -> Result<(), Error> {
+    let given = Survey::of(task).ok_or_else(misread::<T>)?;
+    let mut read = |texts| reread::<T>(&given, texts, payload, tables);
+    if read(Texts::Exact)?.is_none_or(|content| content == given.content) {
+        return Ok(());
+    }
+    // A text or bytes may be a hash map in another encoding, which comes back in another order. That
+    // is told from a mistake only if it is an object in JSON, or if the order is another at each reading.
+    let written = |texts| Survey::with(texts, task).map(|it| it.content);
+    let first = read(Texts::Json)?;
+    if first == written(Texts::Json) {
+        return Ok(());
+    }
+    if read(Texts::InAnyOrder)? == written(Texts::InAnyOrder) {
+        for _ in 0..REREADS {
+            if read(Texts::Json)? != first {
+                return Ok(());
+            }
+        }
+    }
+    Err(misread::<T>())
+}
+
+/// The content of the task that is read from `payload`, unless its type refuses or panics. That may be
+/// for lack of something that only workers have. If not, the run fails in the same way.
+fn reread<T: Task>(
+    given: &Survey,
+    texts: Texts,
+    payload: &[u8],
+    tables: &mut Handles,
+) -> Result<Option<u64>, Error> {
+    let mut content = || {
         let read = || match with_tables(tables, || postcard::take_from_bytes::<T>(payload)) {
-            Ok((task, [])) => Survey::of(&task).is_none_or(|it| it.content != given.content),
-            Ok(_) => true,
-            // The type's own refusal, or its panic, may be for lack of something that only workers have.
-            // If not, the run fails in the same way.
-            Err(error) => error != postcard::Error::SerdeDeCustom,
+            Ok((task, [])) => {
+                Survey::with(texts, &task).map(|it| Some(it.content)).ok_or_else(misread::<T>)
+            }
+            Err(postcard::Error::SerdeDeCustom) => Ok(None),
+            _ => Err(misread::<T>()),
         };
-        catch_unwind(AssertUnwindSafe(read)).unwrap_or(false)
+        catch_unwind(AssertUnwindSafe(read)).unwrap_or(Ok(None))
     };
     let is_deep = given.is_cut || given.levels as usize > MAX_RESULT_LEVELS;
-    let is_misread = if is_deep {
+    if is_deep {
         // The caller's thread may have far less stack than the task's will.
-        thread::scope(|scope| large_stack().spawn_scoped(scope, is_misread).map(|it| it.join()))?
-            .unwrap_or(false)
+        thread::scope(|scope| large_stack().spawn_scoped(scope, content).map(|it| it.join()))?
+            .unwrap_or(Ok(None))
     } else {
-        is_misread()
-    };
-    if is_misread { Err(misread::<T>()) } else { Ok(()) }
+        content()
+    }
 }
 
 #[cold]

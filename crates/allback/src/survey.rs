@@ -17,9 +17,7 @@ const MAX_DEPTH: u32 = 2048;
 /// What was found in one value.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Survey {
-    /// A hash of its types, fields and variants. Numbers, texts and lengths make no difference.
-    pub outline: u64,
-    /// A hash of all of it, but for the order in collections and texts, which a hash map does not keep.
+    /// A hash of all of it, but for the order in collections, which a hash map does not keep.
     pub content: u64,
     /// How many arrays and maps it has one in the other, as a result.
     pub levels: u32,
@@ -36,15 +34,20 @@ impl Survey {
     /// Gives nothing if the value's `Serialize` errs.
     #[inline(always)] // Part of every tiny task.
     pub fn of(value: &impl Serialize) -> Option<Survey> {
-        by_id(|| value.serialize(Surveyor { depth: 0 }).ok())
+        Survey::with(Texts::Exact, value)
+    }
+
+    #[inline(always)]
+    pub fn with(texts: Texts, value: &impl Serialize) -> Option<Survey> {
+        by_id(|| value.serialize(Surveyor { depth: 0, texts }).ok())
     }
 
     #[inline(always)]
     fn leaf(name: &str, content: u64) -> Survey {
-        Survey { outline: hash(name), content: mix(hash(name), content), ..Survey::default() }
+        Survey { content: mix(hash(name), content), ..Survey::default() }
     }
 
-    /// Takes in all that was found in a part, but for its hashes.
+    /// Takes in all that was found in a part, but for its hash.
     #[inline(always)]
     fn note(&mut self, part: &Survey) {
         self.levels = self.levels.max(part.levels);
@@ -57,7 +60,6 @@ impl Survey {
     #[inline(always)]
     fn and(mut self, part: Survey) -> Survey {
         self.note(&part);
-        self.outline = mix(self.outline, part.outline);
         self.content = mix(self.content, part.content);
         self
     }
@@ -68,8 +70,32 @@ fn hash(value: impl std::hash::Hash) -> u64 {
     FxBuildHasher.hash_one(value)
 }
 
-/// A text or bytes may be a hash map in another encoding.
-#[inline(always)]
+/// Which texts, and which bytes, count as the same.
+#[derive(Clone, Copy)]
+pub(crate) enum Texts {
+    Exact,
+    /// Also JSON that differs only in the order of its objects' fields.
+    Json,
+    InAnyOrder,
+}
+
+impl Texts {
+    #[inline(always)]
+    fn hash(self, bytes: &[u8]) -> u64 {
+        match self {
+            Texts::Exact => hash(bytes),
+            Texts::Json => hash_as_json(bytes),
+            Texts::InAnyOrder => hash_in_any_order(bytes),
+        }
+    }
+}
+
+fn hash_as_json(bytes: &[u8]) -> u64 {
+    // The bytes count too, since a number may have more digits than a JSON value keeps.
+    let of_value = |value: serde_json::Value| mix(hash(value), hash_in_any_order(bytes));
+    serde_json::from_slice(bytes).map_or_else(|_| hash(bytes), of_value)
+}
+
 fn hash_in_any_order(bytes: &[u8]) -> u64 {
     static HASHES: [u64; 256] = {
         let (mut hashes, mut at) = ([1; 256], 1);
@@ -91,6 +117,7 @@ const fn mix(first: u64, second: u64) -> u64 {
 #[derive(Clone, Copy)]
 struct Surveyor {
     depth: u32,
+    texts: Texts,
 }
 
 impl Surveyor {
@@ -98,14 +125,14 @@ impl Surveyor {
     fn part(self, value: &(impl Serialize + ?Sized)) -> Result<Survey, Error> {
         match self.depth {
             MAX_DEPTH => Ok(Survey { is_cut: true, ..Survey::default() }),
-            depth => value.serialize(Surveyor { depth: depth + 1 }),
+            depth => value.serialize(Surveyor { depth: depth + 1, ..self }),
         }
     }
 
     #[inline(always)]
     fn parts(self, name: &str, levels: u32) -> Result<Parts, Error> {
         let (whole, key) = (Survey::leaf(name, 0), Survey::default());
-        Ok(Parts { surveyor: self, whole, levels, key, keys: 0, last_outline: 0 })
+        Ok(Parts { surveyor: self, whole, levels, key, keys: 0 })
     }
 }
 
@@ -119,7 +146,6 @@ struct Parts {
     key: Survey,
     /// The sum of the hashes of its keys or its fields' names.
     keys: u64,
-    last_outline: u64,
 }
 
 impl Parts {
@@ -132,9 +158,6 @@ impl Parts {
     fn add_in_any_order(&mut self, part: Survey) {
         self.whole.note(&part);
         self.whole.content = self.whole.content.wrapping_add(part.content);
-        if std::mem::replace(&mut self.last_outline, part.outline) != part.outline {
-            self.whole.outline = mix(self.whole.outline, part.outline);
-        }
     }
 
     #[inline(always)]
@@ -150,7 +173,7 @@ impl Parts {
 /// The content of a string.
 #[inline(always)]
 fn text(text: &str) -> u64 {
-    Survey::leaf("str", hash_in_any_order(text.as_bytes())).content
+    Survey::leaf("str", hash(text.as_bytes())).content
 }
 
 macro_rules! leaves {
@@ -190,8 +213,16 @@ impl Serializer for Surveyor {
         serialize_f32 "f32" |it: f32| it.to_bits().into();
         serialize_f64 "f64" |it: f64| it.to_bits();
         serialize_char "char" |it: char| it.into();
-        serialize_str "str" |it: &str| hash_in_any_order(it.as_bytes());
-        serialize_bytes "bytes" |it: &[u8]| hash_in_any_order(it);
+    }
+
+    #[inline(always)]
+    fn serialize_str(self, text: &str) -> Result<Survey, Error> {
+        Ok(Survey::leaf("str", self.texts.hash(text.as_bytes())))
+    }
+
+    #[inline(always)]
+    fn serialize_bytes(self, bytes: &[u8]) -> Result<Survey, Error> {
+        Ok(Survey::leaf("bytes", self.texts.hash(bytes)))
     }
 
     #[inline(always)]

@@ -1,7 +1,9 @@
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::marker::PhantomData;
 
 use allback_worker::Handle;
 use serde::Serializer;
+use serde_bytes::ByteBuf;
 use serde_json::json;
 
 use super::*;
@@ -130,25 +132,73 @@ fn a_task_is_refused_if_only_some_of_its_numbers_would_change() {
             serializer.serialize_i64(self.0 as i64)
         }
     }
-    let refusals = || [0, 0, 7].map(|n| is_refused(Count(n))) == [false, false, true];
-    // A thread that loses its core may take the type for a slow one.
-    assert!((0..10).any(|_| thread::spawn(refusals).join().unwrap()));
+    assert_eq!([0, 0, 7].map(|n| is_refused(Count(n))), [false, false, true]);
 }
 
 #[test]
-fn few_tasks_of_one_outline_are_read_back_if_that_is_slow() {
-    thread_local!(static READS: Cell<u32> = const { Cell::new(0) });
+fn a_task_is_read_back_however_slow_that_is() {
     #[derive(Serialize)]
-    struct Slow(Vec<u64>);
+    struct Slow(u64);
     impl<'de> Deserialize<'de> for Slow {
         fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Slow, D::Error> {
-            READS.set(READS.get() + 1);
             thread::sleep(std::time::Duration::from_millis(10));
-            Vec::deserialize(deserializer).map(Slow)
+            u64::deserialize(deserializer).map(|n| Slow(n % 100))
         }
     }
-    assert!(!(1..1000).any(|n| is_refused(Slow((0..n).collect()))));
-    assert_eq!(READS.get(), 10);
+    assert_eq!([1, 2, 103].map(|n| is_refused(Slow(n))), [false, false, true]);
+}
+
+/// An `A` that `B` changes as it is read.
+#[derive(Serialize)]
+struct Via<A, B>(A, #[serde(skip)] PhantomData<B>);
+
+impl<'de, A: Deserialize<'de>, B: Reading<A>> Deserialize<'de> for Via<A, B> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        A::deserialize(deserializer).map(|it| Via(B::read(it), PhantomData))
+    }
+}
+
+trait Reading<A> {
+    fn read(written: A) -> A;
+}
+
+#[test]
+fn a_task_is_refused_if_a_text_would_come_in_another_order() {
+    struct Swapped;
+    impl Reading<String> for Swapped {
+        fn read(text: String) -> String {
+            text.replace('1', "_").replace('2', "1").replace('_', "2")
+        }
+    }
+    impl Reading<ByteBuf> for Swapped {
+        fn read(bytes: ByteBuf) -> ByteBuf {
+            bytes.into_iter().rev().collect::<Vec<_>>().into()
+        }
+    }
+    for text in ["1,2", "[1,2]", r#"{"x":1,"y":2}"#] {
+        assert!(is_refused(Via(text.to_owned(), PhantomData::<Swapped>)), "{text}");
+    }
+    assert!(is_refused(Via(ByteBuf::from(7_u64.to_le_bytes()), PhantomData::<Swapped>)));
+    assert!(!is_refused(Via(ByteBuf::from([1, 2, 1]), PhantomData::<Swapped>)));
+}
+
+#[test]
+fn a_sound_task_is_accepted_with_a_small_hash_set_inside_bytes_or_any_map_in_json() {
+    struct Rehashed;
+    impl Reading<ByteBuf> for Rehashed {
+        fn read(bytes: ByteBuf) -> ByteBuf {
+            bytes.into_iter().collect::<HashSet<_>>().into_iter().collect::<Vec<_>>().into()
+        }
+    }
+    impl Reading<String> for Rehashed {
+        fn read(_: String) -> String {
+            r#"{"y":2,"x":1}"#.into()
+        }
+    }
+    for _ in 0..1000 {
+        assert!(!is_refused(Via(ByteBuf::from([1, 2]), PhantomData::<Rehashed>)));
+    }
+    assert!(!is_refused(Via(r#"{"x":1,"y":2}"#.to_owned(), PhantomData::<Rehashed>)));
 }
 
 #[test]
