@@ -23,7 +23,10 @@ objects' fields have moved, or the order changes from one reading to the next. S
 
 **Not found this way:** a hand-written pair that only reorders a list, which is all that a sound `HashSet` does; one that reorders a text in a task that also has a `HashSet` inside a text;
 and a disagreement that shows only over 2,048 levels down.
-Nor is an `inf` that reaches a `serde_json::Value` under `flatten`, `tag` or `untagged`, where serde decodes from a copy of its own.
+
+**An `inf` under `flatten`, `tag` or `untagged`** was still read as `null`, since serde decodes those from a copy of its own. Its author found that by reading. If such a number has gone into that copy, the result is now
+decoded again with other things in its place, and only a JSON value takes a list of texts but not one of bytes. That is two or three more decodings for each such number, of a result whose long collections are cut down to one part.
+Beyond 256 MiB of those it is an error. So is an `inf` for an untagged `f64` that has a JSON value as another variant.
 
 **Not chosen:** names in every task, which would make tiny tasks several times as large; and refusing whole types, most of whose values may be sound.
 

@@ -4,6 +4,7 @@
 //! read by anyone, the command line included, so they use CBOR, which describes itself.
 
 mod finite;
+mod probe;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::thread;
@@ -126,10 +127,20 @@ pub(crate) fn decode_result<T: DeserializeOwned>(
     payload: &[u8],
     mut tables: Handles,
 ) -> Result<T, Error> {
+    let (result, is_in_doubt) = finite::noting_copies(|| decode_cbor(payload, &mut tables));
+    let result = result?;
+    if is_in_doubt {
+        let plain = decode_cbor(payload, &mut tables)?;
+        probe::check(&plain, |other| decode_cbor::<T>(other, &mut tables).is_ok())?;
+    }
+    Ok(result)
+}
+
+fn decode_cbor<T: DeserializeOwned>(payload: &[u8], tables: &mut Handles) -> Result<T, Error> {
     // A variant without fields counts as a level when it is read.
     let (mut rest, levels) = (payload, MAX_RESULT_LEVELS + 1);
     let read = || ciborium::de::from_reader_with_recursion_limit(&mut rest, levels);
-    let Strict(result) = with_tables(&mut tables, read).map_err(encoding)?;
+    let Strict(result) = with_tables(tables, read).map_err(encoding)?;
     rest.is_empty().then_some(result).ok_or_else(|| encoding("the result has more than the type"))
 }
 

@@ -1,6 +1,7 @@
 //! A `serde_json::Value` takes an infinity or NaN for `null`. Wherever in a result one is read, this makes that an error.
 
-use std::any::TypeId;
+use std::any::{TypeId, type_name};
+use std::cell::Cell;
 use std::fmt;
 
 use serde::de::{
@@ -9,6 +10,18 @@ use serde::de::{
 
 /// Wraps a deserializer, and then each of serde's helpers on the way down to a number.
 pub(super) struct Finite<T>(pub T);
+
+thread_local!(static WAS_COPIED: Cell<bool> = const { Cell::new(false) });
+
+/// Also says whether serde has put such a number in a copy of its own, from which any type may read it.
+pub(super) fn noting_copies<T>(read: impl FnOnce() -> T) -> (T, bool) {
+    let outer = WAS_COPIED.replace(false);
+    (read(), WAS_COPIED.replace(outer))
+}
+
+pub(super) fn refusal(number: f64) -> String {
+    format!("a `serde_json::Value` cannot hold the number {number}")
+}
 
 type Name = &'static str;
 type Names = &'static [Name];
@@ -47,8 +60,14 @@ impl<'de, T: Visitor<'de>> Visitor<'de> for Finite<T> {
 
     /// CBOR's decoder gives every float to a reader of any value in this way.
     fn visit_f64<E: Error>(self, float: f64) -> Result<T::Value, E> {
-        if !float.is_finite() && typeid::of::<T::Value>() == TypeId::of::<serde_json::Value>() {
-            return Err(E::custom(format!("a `serde_json::Value` cannot hold the number {float}")));
+        if !float.is_finite() {
+            if typeid::of::<T::Value>() == TypeId::of::<serde_json::Value>() {
+                return Err(E::custom(refusal(float)));
+            }
+            // Serde's type for its copy is private, so only its name tells.
+            let name = type_name::<T::Value>();
+            WAS_COPIED
+                .set(WAS_COPIED.get() || (name.starts_with("serde") && name.contains("Content")));
         }
         self.0.visit_f64(float)
     }

@@ -272,6 +272,58 @@ fn a_json_value_inside_a_result_takes_no_number_for_null() {
 }
 
 #[test]
+fn a_json_value_takes_no_number_for_null_though_serde_reads_it_from_a_copy() {
+    #[derive(Debug, Serialize, Deserialize)]
+    struct Flat<T> {
+        #[serde(flatten)]
+        inner: Fields<T>,
+    }
+    #[derive(Debug, Serialize, Deserialize)]
+    struct Fields<T> {
+        cost: Option<f64>,
+        more: T,
+    }
+    #[derive(Debug, Serialize, Deserialize)]
+    #[serde(tag = "kind")]
+    enum Tagged<T> {
+        Found(Fields<T>),
+    }
+    #[derive(Debug, Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Untagged<T> {
+        Text(String),
+        Found(Fields<T>),
+    }
+    #[derive(Debug, Deserialize)]
+    #[serde(untagged)]
+    #[expect(dead_code)]
+    enum Tree {
+        Number(f64),
+        Word(String),
+        List(Vec<Tree>),
+    }
+    fn reads<T: DeserializeOwned>(number: f64) -> [bool; 3] {
+        let fields = || Fields { cost: Some(f64::INFINITY), more: [number] };
+        [
+            read::<Flat<T>>(&Flat { inner: fields() }).is_ok(),
+            read::<Tagged<T>>(&Tagged::Found(fields())).is_ok(),
+            read::<Untagged<T>>(&Untagged::Found(fields())).is_ok(),
+        ]
+    }
+    assert_eq!(reads::<serde_json::Value>(0.5), [true; 3]);
+    for number in [f64::INFINITY, f64::NAN] {
+        assert_eq!(reads::<serde_json::Value>(number), [false; 3]);
+        assert_eq!(reads::<Vec<serde_json::Value>>(number), [false; 3]);
+        assert_eq!(
+            [reads::<Vec<f64>>, reads::<Value>, reads::<Tree>].map(|it| it(number)),
+            [[true; 3]; 3]
+        );
+    }
+    let far = Fields { cost: None, more: vec![f64::INFINITY; 100_000] };
+    read::<Tagged<Vec<f64>>>(&Tagged::Found(far)).unwrap();
+}
+
+#[test]
 fn a_float_in_json_keeps_its_last_bit() {
     let Strict(float): Strict<f64> = serde_json::from_str("0.9662636808280649").unwrap();
     assert_eq!(float, 0.9662636808280649);
