@@ -14,12 +14,6 @@ enum Late {
     Nothing,
     /// Opens a scope that waits for this goal.
     Ask(Box<Late>),
-    /// One goal of a random AND/OR graph with cycles.
-    Ring {
-        at: u32,
-        goals: u32,
-        priority: i32,
-    },
     /// One goal of a graph in which each waits for 150 others.
     Dense {
         at: u32,
@@ -48,10 +42,6 @@ fn now_ms() -> Result<u64, TaskError> {
 impl Task for Late {
     const NAME: &str = "late";
 
-    fn priority(&self) -> i32 {
-        if let Late::Ring { priority, .. } = *self { priority } else { 0 }
-    }
-
     fn run(self, cx: &mut Context) -> Result<(), TaskError> {
         let after = Late::After(String::new());
         match self {
@@ -62,16 +52,6 @@ impl Task for Late {
                 return Ok(());
             }
             Late::Ask(goal) => cx.scope(&after, |cx| wait(cx, Role::Plain, 0, *goal))?,
-            Late::Ring { at, goals, .. } => {
-                let random = |k: u64| fastrand::Rng::with_seed(u64::from(at) << 32 | k).u32(..);
-                let role = if random(99) % 2 == 0 { Role::Premise } else { Role::Alternative };
-                for k in 0..3 {
-                    let at = (at + random(k) % 200).saturating_sub(20).min(goals - 1);
-                    let priority = -((random(k + 50) % 100) as i32);
-                    wait(cx, role, at, Late::Ring { at, goals, priority })?;
-                }
-                wait(cx, role, at, Late::Ring { at, goals, priority: 0 })?;
-            }
             Late::Dense { at, goals } => {
                 for at in (1..=150).map(|k| (at * 7 + k) % goals) {
                     wait(cx, Role::Plain, at, Late::Dense { at, goals })?;

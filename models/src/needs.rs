@@ -5,7 +5,7 @@
 //! rises are passed on late. What the nodes then believe is held against a trace from scratch.
 //!
 //! The [model of shared results](crate::shared) takes this for granted, and shows that the answers are
-//! right however late it happens.
+//! right however late it happens. The bank may also put off its losses, which only its own tests try.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 

@@ -5,13 +5,16 @@
 //! edge that made it wanted. When that edge goes, the node and all that were wanted through it are taken
 //! for unwanted, and then each asks its other waiters. The same is done for the edge that gave a node its
 //! priority. So a withdrawn wait costs only as much as hung on it.
+//!
+//! That can still be most of the graph, again and again. So such **losses** may wait, and are then worked
+//! out together. Meanwhile a node may be wanted that should not be, but never the other way round.
 
 use std::collections::{BTreeSet, VecDeque};
 
 use allback_protocol::task::{rank, unrank};
 use serde::{Deserialize, Serialize};
 
-use super::nodes::{Edge, EdgeId, Interest, NodeId, Nodes, Way};
+use super::nodes::{Edge, EdgeId, Interest, NodeId, Nodes, Owner, Way};
 
 /// A node that has a priority again asks at most this many more waiters for a better one. Otherwise a
 /// million waiters that withdraw in turn, the best first, would each have it ask all the rest.
@@ -23,6 +26,12 @@ const MOST_ASKED: u32 = 256;
 pub(super) struct Needs {
     /// Whether it has begun on what follows. Edges must then stay as they are until it has finished.
     is_settling: bool,
+    /// Whether that began with losses or a rise, and not only with new edges.
+    is_revising: bool,
+    /// Nodes that keep their want or their priority for now, though the edge that gave it has gone.
+    losses: Vec<NodeId>,
+    /// Those that this settling deals with.
+    losing: Vec<NodeId>,
     sweep: Option<(EdgeSweep, EdgeId)>,
     /// Nodes that have lost their want or their priority, and have yet to pass that on.
     lost: Vec<NodeId>,
@@ -78,16 +87,33 @@ impl Needs {
     }
 
     pub fn note_removed(&mut self, id: EdgeId, edge: Edge, nodes: &mut Nodes) {
-        self.withdraw(id, edge.to, nodes, (false, false));
+        let need = &mut nodes[edge.to].need;
+        let gone =
+            [&mut need.wanted_by, &mut need.priority_from].map(|by| by.take_if(|it| *it == id));
+        self.losses.extend((gone != [None; 2]).then_some(edge.to));
     }
 
     pub fn is_settling(&self) -> bool {
         self.is_settling
     }
 
-    /// Whether every node knows if it is wanted.
+    pub fn is_revising(&self) -> bool {
+        self.is_revising
+    }
+
+    /// Whether every node that is wanted knows so.
     pub fn is_settled(&self) -> bool {
-        !self.is_settling && self.lost.is_empty() && self.new_edges.is_empty()
+        !self.is_settling && self.new_edges.is_empty()
+    }
+
+    pub fn has_losses(&self) -> bool {
+        !self.losses.is_empty()
+    }
+
+    /// Has the next settling work out all losses.
+    pub fn begin_losses(&mut self) {
+        self.losing = std::mem::take(&mut self.losses);
+        (self.is_settling, self.is_revising) = (true, true);
     }
 
     pub fn has_rises(&self) -> bool {
@@ -97,13 +123,15 @@ impl Needs {
     /// Has the next settling pass on the highest rise.
     pub fn begin_rise(&mut self) {
         self.gained.extend(self.raised.pop_last().map(|(_, node)| node));
-        self.is_settling = true;
+        (self.is_settling, self.is_revising) = (true, true);
     }
 
     /// Takes one step toward being settled. The last ones name the nodes that should be reviewed.
     pub fn settle_some(&mut self, nodes: &mut Nodes) -> Option<NodeId> {
         self.is_settling = true;
-        if let Some((sweep, edge)) = self.sweep.take() {
+        if let Some(id) = self.losing.pop() {
+            self.lose(id, nodes);
+        } else if let Some((sweep, edge)) = self.sweep.take() {
             self.sweep = self.sweep_one(sweep, edge, nodes);
         } else if let Some(id) = self.lost.pop() {
             self.asking.extend(nodes.get(id).map(|_| id));
@@ -118,7 +146,7 @@ impl Needs {
         } else if let Some(id) = self.gained.pop_front() {
             self.begin(EdgeSweep::Offer, id, Way::Out, nodes);
         } else {
-            self.is_settling = !self.changed.is_empty();
+            (self.is_settling, self.is_revising) = (!self.changed.is_empty(), false);
             return self.changed.pop();
         }
         None
@@ -142,9 +170,7 @@ impl Needs {
         let edge = nodes.edge(id);
         match sweep {
             EdgeSweep::Lose => {
-                let kept = &nodes[edge.from].need;
-                let kept = (kept.is_wanted, kept.priority.is_some());
-                self.withdraw(id, edge.to, nodes, kept);
+                self.withdraw(id, edge, nodes);
                 Some((sweep, edge.next(Way::Out)?))
             }
             EdgeSweep::Ask { left } => {
@@ -159,14 +185,24 @@ impl Needs {
         }
     }
 
-    /// Takes from node `to` what it had through this edge, unless the edge still passes that on.
-    fn withdraw(
-        &mut self,
-        edge: EdgeId,
-        to: NodeId,
-        nodes: &mut Nodes,
-        (passes_want, passes_priority): (bool, bool),
-    ) {
+    /// Takes from a node what no edge gives it. Only a root needs none.
+    fn lose(&mut self, id: NodeId, nodes: &mut Nodes) {
+        let Some(node) = nodes.get_mut(id).filter(|node| node.owner != Owner::Job) else { return };
+        let need = &mut node.need;
+        if need.is_wanted && need.wanted_by.is_none() {
+            *need = Interest::unwanted(need.first_priority);
+        } else if need.priority.is_some() && need.priority_from.is_none() {
+            need.priority = None;
+        } else {
+            return;
+        }
+        self.lost.push(id);
+    }
+
+    /// Takes from the node that an edge leads to what it had through that, unless the edge still passes it on.
+    fn withdraw(&mut self, edge: EdgeId, Edge { from, to, .. }: Edge, nodes: &mut Nodes) {
+        let kept = &nodes[from].need;
+        let (passes_want, passes_priority) = (kept.is_wanted, kept.priority.is_some());
         let need = &mut nodes[to].need;
         if !passes_want && need.wanted_by == Some(edge) {
             *need = Interest::unwanted(need.first_priority);

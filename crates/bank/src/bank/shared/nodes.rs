@@ -62,7 +62,8 @@ pub(super) enum Owner {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Interest {
     pub is_wanted: bool,
-    /// The edge through which it came to be wanted. Following these always leads to a root.
+    /// The edge through which it came to be wanted. Following these leads to a root, or to a node whose
+    /// loss has yet to be worked out.
     pub wanted_by: Option<EdgeId>,
     pub priority: Option<i32>,
     /// The edge that gave it that priority.

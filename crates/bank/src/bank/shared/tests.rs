@@ -9,6 +9,7 @@ use fastrand::Rng;
 
 use super::needs::Needs;
 use super::nodes::{EdgeId, Interest, NodeId, Nodes, Owner, WaitNode, Way};
+use super::probes::Probes;
 use super::rings::RingSearch;
 
 /// Every goal's task was spawned with this priority, and no wait has a higher one.
@@ -22,6 +23,7 @@ struct Trial {
     /// The first is the root.
     ids: Vec<NodeId>,
     rings_found: usize,
+    is_probed: bool,
 }
 
 impl Trial {
@@ -91,7 +93,18 @@ impl Trial {
     }
 
     fn search(&mut self) {
-        let Some(ring) = self.rings.step(&mut self.nodes) else { return };
+        // Probes are seldom made in graphs as small as these.
+        let mut probes = Probes::default();
+        probes.note_waste(1000);
+        probes.suspect(self.ids[self.rings_found % self.ids.len()]);
+        if let Some((_, Some(ring))) = probes.make_one(&self.nodes).filter(|_| self.is_probed) {
+            self.tell(ring);
+        }
+        let (_, Some(ring)) = self.rings.advance(&mut self.nodes) else { return };
+        self.tell(ring);
+    }
+
+    fn tell(&mut self, ring: Vec<NodeId>) {
         assert_eq!(self.closed_ring_of(ring[0]), Some(ring.iter().copied().collect()));
         self.rings_found += 1;
         for id in ring {
@@ -99,9 +112,19 @@ impl Trial {
         }
     }
 
+    /// However long the losses wait, all that is waited for is wanted.
+    fn settle_without_losses(&mut self) {
+        while !self.needs.is_settled() {
+            self.needs.settle_some(&mut self.nodes);
+        }
+        assert!(self.reach(self.ids[0]).iter().all(|&id| self.nodes[id].need.priority.is_some()));
+    }
+
     fn expect_right_needs(&mut self) {
-        while !self.needs.is_settled() || self.needs.has_rises() {
-            if self.needs.is_settled() {
+        while !self.needs.is_settled() || self.needs.has_losses() || self.needs.has_rises() {
+            if self.needs.has_losses() && !self.needs.is_settling() {
+                self.needs.begin_losses();
+            } else if self.needs.is_settled() {
                 self.needs.begin_rise();
             }
             self.needs.settle_some(&mut self.nodes);
@@ -127,10 +150,14 @@ fn needs_and_rings_are_those_of_a_plain_search() {
     for seed in 0..400 {
         let (rng, mut trial) = (&mut Rng::with_seed(seed), Trial::default());
         trial.ids.push(trial.nodes.insert(WaitNode::new(Owner::Job, None, Interest::of_root())));
+        trial.is_probed = seed % 3 == 0;
         let (most_nodes, most_steps) = (rng.usize(3..20), rng.usize(2..30));
         for _ in 0..20 {
             for _ in 0..30 {
                 trial.change(rng, most_nodes);
+                if seed % 2 == 1 {
+                    trial.settle_without_losses();
+                }
                 (0..rng.usize(..most_steps)).for_each(|_| trial.search());
             }
             trial.expect_right_needs();
