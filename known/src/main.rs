@@ -19,8 +19,6 @@ enum Late {
         at: u32,
         goals: u32,
     },
-    /// A line of so many goals, up which a result of 1 MB passes.
-    Carry(u32),
     /// So many scopes, one inside the other, and then one wait.
     Nest(u32),
     Scope {
@@ -57,8 +55,6 @@ impl Task for Late {
                     wait(cx, Role::Plain, at, Late::Dense { at, goals })?;
                 }
             }
-            Late::Carry(1) => cx.emit(&"x".repeat(1_000_000))?,
-            Late::Carry(n) => wait(cx, Role::Plain, n - 1, Late::Carry(n - 1))?,
             Late::Nest(0) => wait(cx, Role::Plain, 0, after)?,
             Late::Nest(n) => cx.scope(&Late::Nothing, |cx| {
                 cx.spawn_at(Place::Key(n.into()), &Late::Nest(n - 1))

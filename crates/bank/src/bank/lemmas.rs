@@ -2,17 +2,20 @@
 //!
 //! A lemma never changes, so it need not stay in memory. A job's lemmas are a log in the order in which
 //! they finished, whose full pages are [parts](super::parts) of blobs, and an [index](super::index) says where each key's is.
-//! Only a share of each table that they refer to is always in memory.
+//! Only a share of each table that they refer to is always in memory. Large results are in the log once, as
+//! [lots](super::gathered), however many lemmas have them.
 
 use std::collections::BTreeMap;
 
 use allback_credit::{Ledger, Share};
 use allback_protocol::goal::{GoalKey, Lemma};
 use allback_protocol::limits::{LEMMA_TABLE_BYTES, MAX_LEMMA_BYTES};
+use allback_protocol::task::Output;
 use allback_protocol::{JobId, TableId, codec};
 use serde::{Deserialize, Serialize};
 
 use super::blobs::Blobs;
+use super::gathered::{Gathered, Links};
 use super::index::Index;
 use super::largest::Largest;
 use super::parts::{PartId, Parts};
@@ -52,6 +55,15 @@ struct LemmaLog {
     tables: BTreeMap<TableId, Share>,
 }
 
+/// What the log is made of.
+#[derive(Serialize, Deserialize)]
+struct Record {
+    /// The goal's key and whether its results are provisional, unless this is a lot.
+    lemma: Option<(GoalKey, bool)>,
+    outputs: Vec<Output>,
+    links: Option<Box<Links>>,
+}
+
 impl Default for Lemmas {
     fn default() -> Lemmas {
         let (logs, index, open_bytes, disk_bytes, lookups) = Default::default();
@@ -66,13 +78,7 @@ impl Lemmas {
     }
 
     pub fn get(&self, job: JobId, key: GoalKey) -> Option<Lemma> {
-        let (place, log) = (self.index.get(job, key, &self.parts)?, &self.logs[&job]);
-        let start = place as u32 as usize;
-        let (lemma, _) = match log.pages.get((place >> 32) as usize) {
-            Some(&(page, _)) => self.parts.consult(page).decode_at(start),
-            None => codec::decode_first(&log.open_page[start..]).expect("it was encoded here"),
-        };
-        Some(lemma)
+        self.spell_out(job, self.record(job, self.index.get(job, key, &self.parts)?))
     }
 
     /// Has `read` go through the job's lemmas from number `from` to the end of that one's page.
@@ -86,28 +92,29 @@ impl Lemmas {
         let at = log.pages.partition_point(|&(_, end)| end <= from);
         let first = log.pages[..at].last().map_or(0, |&(_, end)| end);
         let page = log.pages.get(at).map(|&(id, _)| self.parts.consult(id).read_all());
-        let lemmas = codec::decode_each(page.as_deref().unwrap_or(&log.open_page));
-        read(&mut lemmas.skip((from - first) as usize).map(|it| it.expect("it was encoded here")))
+        let records = codec::decode_each(page.as_deref().unwrap_or(&log.open_page));
+        let records = records.map(|it| it.expect("it was encoded here"));
+        let lemmas = records.filter(|it: &Record| it.lemma.is_some()).skip((from - first) as usize);
+        read(&mut lemmas.filter_map(|record| self.spell_out(job, record)))
     }
 
-    /// Adds a goal that has just finished, and has no lemma.
+    /// Adds a goal that has just finished, and has no lemma. Its results are small afterwards.
     pub(super) fn add(
         &mut self,
         job: JobId,
         key: GoalKey,
-        (results, is_provisional): (Results, bool),
+        (results, is_provisional): (&mut Gathered, bool),
         ledger: &mut Ledger,
     ) {
-        let (log, (results, tables)) = (self.logs.entry(job).or_default(), results.into_parts());
-        let start = log.open_page.len();
-        self.index.put(job, key, (log.pages.len() as u64) << 32 | start as u64);
-        codec::append(&mut log.open_page, &Lemma { key, results, is_provisional });
-        log.disk_bytes += INDEX_BYTES;
-        self.open_bytes.change(job, start, log.open_page.len());
+        if results.is_large() {
+            let bytes = results.bytes();
+            let places = vec![self.append(job, None, std::mem::take(results), ledger)];
+            *results = Gathered::new(Results::default(), Some(Links { places, bytes }.into()));
+        }
+        let place = self.append(job, Some((key, is_provisional)), results.copy(ledger), ledger);
+        self.index.put(job, key, place);
+        self.logs.get_mut(&job).expect("it was just used").disk_bytes += INDEX_BYTES;
         self.disk_bytes += INDEX_BYTES;
-        // One share of each table is enough.
-        let spare = tables.into_iter().flat_map(|share| log.tables.insert(share.account(), share));
-        spare.for_each(|share| ledger.give_back(share));
     }
 
     /// A goal's results with shares of their own, and whether they are provisional, if it has finished.
@@ -116,13 +123,76 @@ impl Lemmas {
         job: JobId,
         key: GoalKey,
         ledger: &mut Ledger,
-    ) -> Option<(Results, bool)> {
-        self.lookups += u64::from(self.parts.blobs.bytes() > 0);
-        let Lemma { results, is_provisional, .. } = self.get(job, key)?;
-        let tables = results.iter().flat_map(|output| &output.tables);
+    ) -> Option<(Gathered, bool)> {
+        self.count_lookups(1);
+        let Record { lemma, outputs, links } =
+            self.record(job, self.index.get(job, key, &self.parts)?);
+        let (_, is_provisional) = lemma.expect("the index leads to no lot");
+        Some((Gathered::new(self.with_shares(job, outputs, ledger), links), is_provisional))
+    }
+
+    /// The results as a task needs them.
+    pub(super) fn fetch(&mut self, job: JobId, results: Gathered, ledger: &mut Ledger) -> Results {
+        let ((mut results, links), mut outputs) = (results.into_parts(), Vec::new());
+        self.count_lookups(self.follow(job, links, &mut outputs));
+        results.append(self.with_shares(job, outputs, ledger));
+        results
+    }
+
+    /// Gives the place of the new record.
+    fn append(
+        &mut self,
+        job: JobId,
+        lemma: Option<(GoalKey, bool)>,
+        results: Gathered,
+        ledger: &mut Ledger,
+    ) -> u64 {
+        let (log, (own, links)) = (self.logs.entry(job).or_default(), results.into_parts());
+        let (start, (outputs, tables)) = (log.open_page.len(), own.into_parts());
+        codec::append(&mut log.open_page, &Record { lemma, outputs, links });
+        self.open_bytes.change(job, start, log.open_page.len());
+        // One share of each table is enough.
+        let spare = tables.into_iter().flat_map(|share| log.tables.insert(share.account(), share));
+        spare.for_each(|share| ledger.give_back(share));
+        (log.pages.len() as u64) << 32 | start as u64
+    }
+
+    fn record(&self, job: JobId, place: u64) -> Record {
+        let (log, start) = (&self.logs[&job], place as u32 as usize);
+        let (record, _) = match log.pages.get((place >> 32) as usize) {
+            Some(&(page, _)) => self.parts.consult(page).decode_at(start),
+            None => codec::decode_first(&log.open_page[start..]).expect("it was encoded here"),
+        };
+        record
+    }
+
+    fn spell_out(&self, job: JobId, Record { lemma, mut outputs, links }: Record) -> Option<Lemma> {
+        let (key, is_provisional) = lemma?;
+        self.follow(job, links, &mut outputs);
+        Some(Lemma { key, results: outputs, is_provisional })
+    }
+
+    /// Adds the results of these lots to `all`, and says how many it has read. They may nest very deep.
+    fn follow(&self, job: JobId, links: Option<Box<Links>>, all: &mut Vec<Output>) -> u64 {
+        let (mut places, mut read) = (links.map_or(Vec::new(), |links| links.places), 0);
+        while let Some(place) = places.pop() {
+            let Record { outputs, links, .. } = self.record(job, place);
+            all.extend(outputs);
+            places.extend(links.into_iter().flat_map(|links| links.places));
+            read += 1;
+        }
+        read
+    }
+
+    fn with_shares(&mut self, job: JobId, outputs: Vec<Output>, ledger: &mut Ledger) -> Results {
+        let tables = outputs.iter().flat_map(|output| &output.tables);
         let mut split = |table| ledger.split(self.share_of(job, table).expect("it was kept"));
         let tables = tables.map(|&table| split(table)).collect();
-        Some((Results::new(results, tables), is_provisional))
+        Results::new(outputs, tables)
+    }
+
+    fn count_lookups(&mut self, count: u64) {
+        self.lookups += count * u64::from(self.parts.blobs.bytes() > 0);
     }
 
     /// How many lookups there have ever been that might have read the disk.
@@ -198,7 +268,6 @@ impl Lemmas {
 #[test]
 fn lemmas_are_found_and_listed_wherever_they_are_and_leave_nothing_behind() {
     use allback_protocol::BankId;
-    use allback_protocol::task::Output;
 
     const COUNT: u64 = 20_000;
     let (mut lemmas, mut ledger) = (Lemmas::default(), Ledger::new(BankId::FIRST, 64));
@@ -209,7 +278,7 @@ fn lemmas_are_found_and_listed_wherever_they_are_and_leave_nothing_behind() {
     for n in 0..COUNT {
         let output = |payload| Output { tables: Default::default(), payload, bound: None };
         let results = Results::new(payloads(n).into_iter().map(output).collect(), Vec::new());
-        lemmas.add(job(n), key(n), (results, n % 5 == 0), &mut ledger);
+        lemmas.add(job(n), key(n), (&mut Gathered::new(results, None), n % 5 == 0), &mut ledger);
         lemmas.tidy(&rules);
         assert!(lemmas.open_bytes.total() < 2 * 50 * INDEX_BYTES);
     }
@@ -229,7 +298,6 @@ fn lemmas_are_found_and_listed_wherever_they_are_and_leave_nothing_behind() {
 #[test]
 fn very_many_small_jobs_keep_their_lemmas_in_few_blobs() {
     use allback_protocol::BankId;
-    use allback_protocol::task::Output;
 
     const JOBS: u64 = 3000;
     let (mut lemmas, mut ledger) = (Lemmas::default(), Ledger::new(BankId::FIRST, 64));
@@ -238,7 +306,8 @@ fn very_many_small_jobs_keep_their_lemmas_in_few_blobs() {
     let payload = |n: u64| format!("{n:500}").into_bytes();
     for n in 0..JOBS {
         let output = Output { tables: Default::default(), payload: payload(n), bound: None };
-        lemmas.add(job(n), key(n), (Results::new(vec![output], Vec::new()), false), &mut ledger);
+        let mut results = Gathered::new(Results::new(vec![output], Vec::new()), None);
+        lemmas.add(job(n), key(n), (&mut results, false), &mut ledger);
         lemmas.tidy(&rules);
     }
     let blobs = lemmas.blobs().all();
@@ -253,4 +322,46 @@ fn very_many_small_jobs_keep_their_lemmas_in_few_blobs() {
         _ = restored.forget(job(n));
     }
     assert_eq!((restored.remembered(), restored.blobs().bytes()), (0, 0));
+}
+
+#[test]
+fn results_that_pass_up_a_line_are_written_once_and_read_whole() {
+    use allback_protocol::BankId;
+
+    const GOALS: u32 = 2000;
+    let (mut lemmas, mut ledger) = (Lemmas::default(), Ledger::new(BankId::FIRST, 64));
+    let rules = Rules { run_keys: 50, ..Rules::default() };
+    let (job, key) = (JobId::new(BankId::FIRST, 1 << 20), |n: u32| GoalKey::of(&n.to_le_bytes()));
+    // Each goal adds a result with a table of its own to those of the one before.
+    let (mut below, mut tables) = (Gathered::default(), Vec::new());
+    for n in 0..GOALS {
+        let share = ledger.open();
+        tables.push(share.account());
+        let payload = vec![0; n as usize % 700];
+        let output =
+            Output { tables: [share.account()].into_iter().collect(), payload, bound: None };
+        below.append(Gathered::new(Results::new(vec![output], vec![share]), None));
+        lemmas.add(job, key(n), (&mut below, false), &mut ledger);
+        lemmas.tidy(&rules);
+    }
+    assert!(lemmas.disk_bytes < 3 * below.bytes());
+    below.discard(&mut ledger);
+    for n in (0..GOALS).step_by(97) {
+        let (found, _) = lemmas.look_up(job, key(n), &mut ledger).unwrap();
+        let (bytes, results) = (found.bytes(), lemmas.fetch(job, found, &mut ledger));
+        assert_eq!(results.bytes(), bytes);
+        let (outputs, shares) = results.into_parts();
+        let tables_of = |all: &[Output]| Vec::from_iter(all.iter().map(|it| it.tables[0]));
+        let mut order = tables_of(&outputs);
+        assert!(shares.iter().map(Share::account).eq(order.iter().copied()));
+        let listed = lemmas.read(job, n.into(), |rest| rest.next());
+        for lemma in [lemmas.get(job, key(n)).unwrap(), listed.unwrap()] {
+            assert_eq!((lemma.key, &tables_of(&lemma.results)), (key(n), &order));
+        }
+        order.sort_unstable();
+        assert_eq!(order, tables[..=n as usize]);
+        shares.into_iter().for_each(|share| ledger.give_back(share));
+    }
+    lemmas.forget(job).for_each(|share| ledger.give_back(share));
+    assert_eq!(ledger.settle().len(), GOALS as usize);
 }

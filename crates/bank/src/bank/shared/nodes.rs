@@ -11,7 +11,7 @@ use allback_protocol::scope::{Closing, Role};
 use serde::{Deserialize, Serialize};
 
 use super::arena::{Arena, Key};
-use crate::bank::results::Results;
+use crate::bank::gathered::Gathered;
 use crate::bank::task::Task;
 
 const PREFETCHED_EDGES: usize = 256;
@@ -33,7 +33,7 @@ pub(super) struct WaitNode {
     /// A scope's continuation, or a goal's own task while that is in no queue.
     pub task: Option<Box<Task>>,
     pub open_parts: u32,
-    pub results: Results,
+    pub results: Gathered,
     pub closing: Closing,
     /// Whether a premise has failed, so that it ends without results.
     pub is_refuted: bool,
@@ -126,7 +126,7 @@ impl WaitNode {
     }
 
     /// A copy of its results, and whether they are provisional.
-    pub fn outcome(&mut self, ledger: &mut Ledger) -> (Results, bool) {
+    pub fn outcome(&mut self, ledger: &mut Ledger) -> (Gathered, bool) {
         (self.results.copy(ledger), self.closing.is_provisional)
     }
 
