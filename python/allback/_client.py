@@ -98,6 +98,9 @@ class Client(Tables):
         first = self._call(task, args, kwargs)
         return Job(self._native, self._native.submit(name, first, False), name)
 
+    # Gains: finished goals can be read after the job (not measured). Off in `submit`, since they
+    # stay on the first bank's disks: 4.2 GB for 100 million. Use it if you will read them. See
+    # journal/lemmas.md.
     def submit_keeping_lemmas(
         self, name: str, task: Task[P], /, *args: P.args, **kwargs: P.kwargs
     ) -> Job:

@@ -42,6 +42,9 @@ pub struct Options {
     /// The most table bytes to save on disk [default: until the disk is nearly full]
     #[arg(long, env = "ALLBACK_DISK_BUDGET", value_name = "SIZE", value_parser = parse_size)]
     pub disk_budget: Option<u64>,
+    // Gains: another process maps a table without a second copy in memory. That was not measured.
+    // Off, since anonymous memory needs no descriptors. Turn it on where tasks run in other
+    // processes, as the workers of provers do. See journal/provers.md.
     /// Whether even small copies are files that other processes can map: see
     /// [`Mapped::path`](crate::Mapped::path). Each then takes a file descriptor. Linux only.
     #[arg(skip)]

@@ -13,6 +13,8 @@ pub struct Chain {
     /// How many hops it has
     #[arg(long, default_value_t = 50_000, value_parser = clap::value_parser!(u32).range(1..1 << 31))]
     pub depth: u32,
+    // Gains: 50,000 hops in 0.1 to 0.3 s, where a hop to another node took 1.4 ms. Off, since those
+    // hops are what `chain` measures. Turn it on to time one worker. See journal/baseline.md.
     /// Do not send each hop to another node
     #[arg(long)]
     pub local: bool,

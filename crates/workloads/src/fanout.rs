@@ -12,6 +12,8 @@ pub struct Fanout {
     /// How many tasks the first one spawns
     #[arg(long, default_value_t = 1_000_000, value_parser = clap::value_parser!(u64).range(1..))]
     pub tasks: u64,
+    // It gains nothing, and is off since plain spawns are the usual case. Turn it on to load the
+    // banks with every child. See journal/baseline.md for the plain case.
     /// Give each a placement key, so that all of them pass through a bank
     #[arg(long)]
     pub keyed: bool,

@@ -21,6 +21,8 @@ pub struct Line {
     /// The size of each table, or MIN..MAX
     #[arg(long, value_name = "BYTES", default_value = "1KB")]
     pub table_bytes: ByteRange,
+    // It gains nothing, and is off since a line of plain tables is the usual case. Turn it on to
+    // measure saves: about 6.3 ms a hop. See journal/cost-of-fixes.md.
     /// Have each table contain the one before, so that all must be saved
     #[arg(long)]
     pub nested: bool,

@@ -46,6 +46,8 @@ pub struct Positions {
     #[arg(long, default_value_t = 10)]
     #[arg(value_parser = clap::value_parser!(u8).range(..PUBLISHED.len() as i64))]
     ply: u8,
+    // It gains only a figure to compare with: 3.9 to 4.0 million positions a second. Off, since it
+    // counts everything again. Turn it on for the ratio. See journal/goals.md.
     /// Afterwards, count them with a hash set on one thread, and report the ratio
     #[arg(long)]
     plain: bool,

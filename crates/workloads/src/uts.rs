@@ -15,6 +15,8 @@ pub struct Uts {
     /// The tree to count
     #[arg(long, value_enum, ignore_case = true, default_value = "T1")]
     tree: Tree,
+    // It gains only a figure to compare with: rayon took about 92 ns a node. Off, since it counts
+    // the tree again. Turn it on for the ratio. See journal/tiny-tasks.md.
     /// Afterwards, count it with plain rayon on the same cores, and report the ratio
     #[arg(long)]
     rayon: bool,

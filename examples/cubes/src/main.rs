@@ -27,6 +27,10 @@ enum Command {
         /// Split a cube that takes more conflicts than this
         #[arg(long, default_value_t = 10_000, value_parser = value_parser!(i32).range(1..))]
         conflicts: i32,
+        // Gains: one more slot for cubes: 4.3 s against 4.6 to 4.8 for van der Waerden on 8
+        // workers. Off, since splitting can be hopeless: an adder that takes 0.5 s with the race
+        // was unfinished after 40 s. Turn it on if you know that your formulas split well. See
+        // journal/cube-and-conquer.md.
         /// Do not race one solver on the whole formula against the cubes
         #[arg(long)]
         cubes_only: bool,

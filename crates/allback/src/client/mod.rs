@@ -93,6 +93,10 @@ impl Client {
         self.submit_task(name, task, false)
     }
 
+    // Gains: finished goals can be read after the job, even a cancelled one. What that saves a
+    // later job was not measured. Off in `submit`, since they stay on the first bank's disks until
+    // the job is deleted: 4.2 GB for 100 million small ones. Use it if a client will read them. See
+    // journal/lemmas.md.
     /// Like [`Client::submit`], but each [shared goal](crate::Context::wait_for) that finishes is kept
     /// as a [lemma](Job::lemmas) until the job is deleted, however the job ends.
     pub fn submit_keeping_lemmas<T: Task>(&self, name: &str, task: &T) -> Result<Job, Error> {

@@ -109,6 +109,10 @@ impl Worker {
         self
     }
 
+    // Gains: a thread's own variables outlast idle times. That gain was not measured, and `search`
+    // runs equally fast either way. Off, since kept threads hold the memory of the busiest moment,
+    // while a worker that ends them stayed at 38 to 40 MB. Turn it on if a thread owns something
+    // costly, as the workers of provers and Python do. See journal/flat-memory.md.
     /// Keeps idle threads, for tasks that leave something costly in a thread-local variable.
     /// Otherwise a thread ends after a few seconds without work, and gives its memory back.
     pub fn keep_threads(mut self) -> Self {

@@ -43,6 +43,9 @@ pub struct Args {
     dir: Option<PathBuf>,
     #[command(flatten)]
     local: local::Options,
+    // Gains: the processor time of TLS. That was not measured alone; with hashing it was under a
+    // tenth on a fleet. Off, so that figures are those of a cluster as it is deployed. Turn it on
+    // to see what TLS costs. See journal/renting.md.
     /// Use plain text instead of TLS
     #[arg(long)]
     no_tls: bool,

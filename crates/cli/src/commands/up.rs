@@ -21,9 +21,16 @@ pub struct Args {
     /// The cluster's folder. If it holds a cluster, that one resumes
     #[arg(long, env = "ALLBACK_DIR")]
     dir: PathBuf,
+    // Gains: other users of the machine can neither submit nor read. What it costs a local cluster
+    // was not measured. Off, since a cluster on loopback then needs no credentials; one that runs
+    // its callers' code gets them anyway. Turn it on if the machine is shared. See
+    // journal/bugs/local-cluster-without-credentials.md.
     /// Make credentials in the folder, and use TLS
     #[arg(long, env = "ALLBACK_TLS")]
     tls: bool,
+    // Gains: nodes are held only while tasks wait. That was not measured on a real site's queue.
+    // Off, since it needs Slurm, and all table bytes then pass through this machine. Turn it on at
+    // a login node. See journal/slurm.md.
     /// Run the tasks on Slurm's nodes, which are asked for while tasks wait. It implies --tls
     #[arg(long, env = "ALLBACK_SLURM")]
     slurm: bool,

@@ -27,13 +27,24 @@ pub struct Args {
     /// Run the tasks of this Python file or module. It may be repeated
     #[arg(long, value_name = "MODULE", conflicts_with = "prover")]
     python: Vec<OsString>,
+    // Gains: an edited program runs without being copied to machines or restarting workers. The
+    // time that this saves was not measured. Off, since whoever may submit then runs any code here,
+    // and a shipped Python task costs 31 µs against 4. Turn it on if you trust all who have a
+    // client's credentials. See journal/shipping.md.
     /// Also run the programs that come with jobs. Whoever may submit can then run any code here
     #[arg(long, env = "ALLBACK_ALLOW_PROGRAMS")]
     allow_programs: bool,
+    // Gains: saved tables stay readable when every worker that runs tasks has left. No gain in
+    // speed was measured, and `chain` showed no cost. Off, since such a worker's cores do no tasks.
+    // Turn it on for the machines that stay, where the others come and go. See journal/slurm.md.
     /// Run no tasks, and only keep saved copies of tables, for workers that come and go
     #[arg(long, env = "ALLBACK_TABLES_ONLY", requires = "dir")]
     #[arg(conflicts_with_all = ["python", "prover"])]
     tables_only: bool,
+    // Gains: a prover that grows is replaced, and its task charged, before the kernel kills the
+    // worker. That was not measured. Off, since no one size fits all provers, and three charges
+    // fail a job. Set it if a prover can outgrow its part of the machine. See
+    // journal/time-limits.md.
     /// Kill a prover that has more memory than this, such as 4GiB, together with what it has started
     #[arg(long, env = "ALLBACK_PROVER_MEMORY", value_name = "SIZE")]
     prover_memory: Option<bytesize::ByteSize>,

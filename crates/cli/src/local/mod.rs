@@ -46,6 +46,9 @@ pub struct Options {
     /// The most that they together cache on disk [default: until it is nearly full]
     #[arg(long, env = "ALLBACK_CACHE_DISK_BUDGET", value_name = "SIZE")]
     pub cache_disk_budget: Option<ByteSize>,
+    // Gains: an edited program runs without a restart of the cluster (not measured). Off, since
+    // whoever may submit then runs any code as you, and a shipped Python task costs 31 µs against
+    // 4. Turn it on while you develop your tasks. See journal/shipping.md.
     /// Have the workers run the programs that come with jobs
     #[arg(long, env = "ALLBACK_ALLOW_PROGRAMS")]
     pub allow_programs: bool,

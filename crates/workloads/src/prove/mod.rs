@@ -25,9 +25,13 @@ pub struct Prove {
     /// How long a goal sleeps. With 0 there is no ideal to compare with
     #[arg(long, default_value_t = 5.0)]
     task_ms: f64,
+    // Gains: 2.1 to 4.8 s against 14 to 28 s on 32 workers. Off, since scopes alone are what it is
+    // compared with. Turn it on to measure shared goals. See journal/lemmas.md.
     /// Expand each goal once, and share its proof
     #[arg(long)]
     shared: bool,
+    // It gains nothing, and is off since a search then never ends early. Turn it on to measure
+    // goals a second. See journal/lemmas.md.
     /// Plant no proof of the first goal
     #[arg(long)]
     no_proof: bool,

@@ -35,6 +35,10 @@ pub struct Search {
     /// How many spawns in 100 are keyed to another node
     #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u8).range(..=100))]
     pub keyed_percent: u8,
+    // These four gain no speed. They are off so that the plain `search` measures the runtime alone.
+    // Turn on `needle` to check that a deep result arrives, `blocking` or `spin` to load threads or
+    // cores as provers do, and `shuffle` to hide the chains from the scheduler. See
+    // journal/slice.md, journal/threads.md and journal/chains.md.
     /// Hide a proof in one of the deepest tasks
     #[arg(long)]
     pub needle: bool,
