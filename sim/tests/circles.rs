@@ -159,7 +159,7 @@ fn a_bank_frees_nothing_by_itself_while_another_still_trades_with_the_one_that_i
 #[test]
 fn every_promise_holds_through_outages_and_other_faults() {
     let cores = std::thread::available_parallelism().map_or(1, usize::from).min(16);
-    let (report, failures) = run_seeds(0..15 * cores as u64, cores, 5, outage);
+    let (report, failures) = run_seeds(0..120 * cores as u64, cores, 5, outage);
     assert!(failures.is_empty(), "replay with `allback-sim --outages --seed N`: {failures:#?}");
     assert!(report.frees > report.seeds, "{report:#?}");
 }
