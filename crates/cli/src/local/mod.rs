@@ -156,24 +156,33 @@ impl Cluster {
         fs::create_dir_all(self.dir.join("logs"))?;
         self.launch(Role::Bank)?;
         let client = self.connect()?;
-        let removals = client.membership()?.removals;
-        let stays = |node: &&Node| !removals.contains_key(&BankId(node.bank as u16));
-        let replicas = self.nodes.iter().filter(|node| node.role == Role::Bank).filter(stays);
-        self.wait_until(&client, "replicas vote", replicas.count(), |bank| {
-            bank.replicas.iter().filter(|replica| replica.voter && replica.healthy).count()
-        })?;
+        // A lost bank may be written off while this waits for it.
+        let banks = self.count(Role::Bank) / self.join.len();
+        let staying = || {
+            let removals = client.membership()?.removals;
+            Ok((0..banks).filter(|&bank| !removals.contains_key(&BankId(bank as u16))).count())
+        };
+        self.wait_until(
+            &client,
+            "replicas vote",
+            || Ok(staying()? * self.join.len()),
+            |bank| bank.replicas.iter().filter(|replica| replica.voter && replica.healthy).count(),
+        )?;
         self.launch(Role::Worker)?;
-        self.wait_until(&client, "workers have joined", self.count(Role::Worker), |bank| {
-            // After a restart, the identities of the old processes linger until they are fenced.
-            let pids = bank.workers.iter().map(|worker| worker.pid);
-            pids.filter(|&pid| self.processes.includes(pid)).collect::<HashSet<_>>().len()
-        })?;
+        self.wait_until(
+            &client,
+            "workers have joined",
+            || Ok(self.count(Role::Worker)),
+            |bank| {
+                // After a restart, the identities of the old processes linger until they are fenced.
+                let pids = bank.workers.iter().map(|worker| worker.pid);
+                pids.filter(|&pid| self.processes.includes(pid)).collect::<HashSet<_>>().len()
+            },
+        )?;
         // Or else a bank that failed at once would leave the others waiting for it. Banks that were
         // added by hand may be down, and must not keep this cluster from starting.
-        let banks = self.count(Role::Bank) / self.join.len();
         if client.status()?.unreachable.iter().all(|bank| usize::from(bank.0) < banks) {
-            let staying = (0..banks).filter(|&bank| !removals.contains_key(&BankId(bank as u16)));
-            self.wait_until(&client, "banks trade", staying.count(), |bank| bank.trades.into())?;
+            self.wait_until(&client, "banks trade", staying, |bank| bank.trades.into())?;
         }
         Ok(client)
     }
@@ -257,12 +266,13 @@ impl Cluster {
         &self,
         client: &Client,
         what: &str,
-        goal: usize,
+        goal: impl Fn() -> Result<usize>,
         count: impl Fn(&BankStatus) -> usize,
     ) -> Result<()> {
         let (began, mut last_note) = (Instant::now(), Instant::now());
         loop {
             self.processes.check(Duration::MAX)?;
+            let goal = goal()?;
             let so_far: usize = client.status()?.banks.iter().map(&count).sum();
             if so_far >= goal {
                 return Ok(());

@@ -105,6 +105,21 @@ fn a_lost_bank_is_written_off_and_only_what_depended_on_it_fails() {
 }
 
 #[test]
+fn a_cluster_that_waits_for_a_lost_bank_starts_once_that_is_written_off() {
+    let turn = Turn::take();
+    let Up { process, dir, join } = Up::new(&turn, "--banks 2 --workers 1");
+    signal(process.pid(), libc::SIGTERM);
+    process.finish();
+    (0..3).for_each(|seat| std::fs::remove_dir_all(dir.join(format!("bank-1-{seat}"))).unwrap());
+    _ = std::fs::remove_file(dir.join("cluster.json"));
+
+    let _up = Process::start(allback("up --dir").arg(&dir));
+    eventually("the bank is missed", || connect(&join).status().unwrap().unreachable.len() == 1);
+    assert_eq!(run(&mut allback(&format!("write-off bank 1 --join {join}"))).code, Some(0));
+    within(60, "the cluster is ready", || dir.join("cluster.json").exists());
+}
+
+#[test]
 fn a_task_waits_for_lost_disks_until_they_are_written_off() {
     let turn = Turn::take();
     let up = Up::with_test_tasks(&turn, "--banks 1 --workers 3");
