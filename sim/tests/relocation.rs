@@ -50,3 +50,17 @@ fn a_worker_whose_tasks_are_long_moves_without_losing_one() {
 fn workers_whose_operator_named_their_bank_stay() {
     assert_eq!(join_late(vec![Some(0); 4], ms(200), 20), 0);
 }
+
+#[test]
+fn nobody_is_sent_away_while_the_first_bank_is_down() {
+    let (banks, workers) = (vec![1; 3], vec![None; 8]);
+    let mut world = World::new(Shape { banks, first_banks: 2, workers, ..Shape::default() });
+    world.run(ms(30_000));
+    world.inject(Fault::Start(world.replicas(2).start));
+    world.run(ms(3000));
+    assert_eq!([1, 2].map(|bank| world.identities(bank)), [Some(4), Some(0)]);
+    world.inject(Fault::Pause(world.replicas(0).start));
+    world.run(ms(30_000));
+    assert_eq!(world.identities(1), Some(4));
+    world.settle();
+}

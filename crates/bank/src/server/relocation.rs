@@ -30,7 +30,8 @@ impl Leader {
         let fit = bank.directory.ids().filter(|&id| is_heard(id) && bank.removal(id).is_none());
         let counts: BTreeMap<_, _> =
             fit.filter_map(|id| Some((id, self.feeds.workers(id)?))).collect();
-        if self.doubts() || next_move(&counts).is_none() {
+        // Only the first bank can tell a worker where its new bank is.
+        if self.doubts() || !is_heard(BankId::FIRST) || next_move(&counts).is_none() {
             self.relocate_at = None;
             return;
         }
