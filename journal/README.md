@@ -192,6 +192,12 @@ Each says what happened, what found it, and what fixed it.
 - [A watcher stalled a bank, or filled its memory](bugs/watcher-stalled-a-bank.md).
 - [A client kept a table from being freed, or a bank from retiring](bugs/client-blocked-a-free.md).
 - [A stranger at one replica's address failed clients and starting workers](bugs/stranger-at-one-address.md).
+- [`up` went on waiting for a bank that had been written off](bugs/up-waited-for-a-bank-that-was-written-off.md).
+- [One address in `--join` that had passed to another bank shut callers out](bugs/address-of-another-bank.md).
+- [While the first bank was down, healthy workers were sent away and arrived nowhere](bugs/evened-out-into-nothing.md).
+- [A worker that restarted in place needed the first bank](bugs/restart-needed-the-first-bank.md).
+- [Workers and clients never learnt that the first bank had moved](bugs/first-bank-moved.md).
+- [One `unpin` deleted a pin that was made after it](bugs/unpin-applied-twice.md).
 - [Idle connections shut the status page](bugs/idle-connections-shut-the-page.md).
 - [Other users' files in shared folders misled a worker](bugs/shared-folders.md).
 - [Names and logs could forge lines on an operator's terminal](bugs/terminal-escapes.md).

@@ -117,7 +117,7 @@ impl<'a> Intruder<'a> {
     fn try_messages(&self) -> Result<()> {
         let nobody = Credential { role: Role::Watcher, fingerprint: 0 };
         let order = Request::Remove(Order::Revoke(nobody));
-        let unpin = Request::Unpin { name: "the intruder's".into() };
+        let unpin = Request::Unpin { name: "the intruder's".into(), made_by: u64::MAX };
         for role in [Role::Operator, Role::Client, Role::Worker] {
             let mut link = self.admitted(&self.folder(role), joining(0))?;
             let replies =

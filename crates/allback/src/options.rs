@@ -26,6 +26,12 @@ pub struct ClientOptions {
 }
 
 impl ClientOptions {
+    /// The addresses of `join`, and those that have been learnt since.
+    pub(crate) fn join_with(&self, learnt: Vec<String>) -> Vec<String> {
+        let new = learnt.into_iter().filter(|address| !self.join.contains(address));
+        self.join.iter().cloned().chain(new).collect()
+    }
+
     /// Reads the credentials: those that are named, or else those that this user's `allback up` has made.
     pub(crate) fn security(&self, roles: &[Role]) -> Result<Security, NetError> {
         let dir = self.credentials.clone().or_else(|| allback_net::find_credentials(&self.join));

@@ -194,6 +194,8 @@ pub enum Request {
         /// The pin's name.
         #[serde(deserialize_with = "codec::name")]
         name: String,
+        /// The bank's position when the call began. A later pin stays, so a repeat can do no harm.
+        made_by: u64,
     },
     /// Keeps a handle to a pinned table.
     KeepPinned {

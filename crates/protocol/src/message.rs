@@ -194,6 +194,8 @@ pub enum FromBank<'a> {
     Throttled(Vec<JobId>),
     /// All the credentials that are revoked. It follows each welcome, and again whenever it grows.
     Revoked(Vec<Credential>),
+    /// Where the first bank's replicas are. It follows each welcome, and again whenever they move.
+    FirstBank(Vec<Address>),
 }
 
 /// Who is calling, and whom they expect.
@@ -421,6 +423,8 @@ pub enum Query {
     },
     /// The lemma of this key, as a page of one or none.
     Lemma(JobId, GoalKey),
+    /// How many log entries the bank has applied.
+    Position,
 }
 
 /// The answer to a [`Query`].
@@ -448,4 +452,6 @@ pub enum Answer {
     Explanation(Explanation),
     /// Lemmas, in the order in which they finished.
     Lemmas(Vec<Lemma>),
+    /// How many log entries the bank has applied.
+    Position(u64),
 }

@@ -76,6 +76,11 @@ impl<T> Reader<T> {
         self.dialer.learn(addresses);
     }
 
+    /// Every replica known.
+    pub fn replicas(&self) -> Vec<Address> {
+        self.dialer.addresses()
+    }
+
     /// Takes what happened on a link, and gives the answer in it, if any.
     pub fn handle_link(&mut self, event: &LinkEvent, now: Time) -> Option<(T, Answer)> {
         let link = event.link();

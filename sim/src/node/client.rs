@@ -212,7 +212,7 @@ impl Identity {
     }
 
     async fn unpin(&self, name: String) {
-        self.request(Request::Unpin { name }, &[]).await;
+        self.request(Request::Unpin { name, made_by: u64::MAX }, &[]).await;
         self.shared.checker().referenced_until(self.shared.now());
     }
 

@@ -16,6 +16,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use allback_net::Security;
 use allback_protocol::commit::{Refusal, Request};
 use allback_protocol::credential::Role;
+use allback_protocol::link::Address;
 use allback_protocol::message::{Answer, Query};
 use allback_protocol::status::JobStatus;
 use allback_protocol::task::Kind;
@@ -54,6 +55,13 @@ struct ClientState {
     background: Background,
 }
 
+impl ClientState {
+    /// Where the first bank was said to be, and where it has moved since.
+    fn first_bank_addresses(&self) -> Vec<Address> {
+        self.options.join_with(self.first_bank.replicas())
+    }
+}
+
 impl Client {
     /// Connects, or says why it cannot.
     pub fn connect(options: ClientOptions) -> Result<Client, Error> {
@@ -81,7 +89,8 @@ impl Client {
     /// A new client, for whatever cluster is at the same addresses now. It is the way on after
     /// [`Error::TurnedAway`], which is all that a client gets from a cluster that has been restored.
     pub fn reconnect(&self) -> Result<Client, Error> {
-        Client::connect(self.0.options.clone())
+        let options = self.0.options.clone();
+        Client::connect(ClientOptions { join: self.0.first_bank_addresses(), ..options })
     }
 
     /// Starts a job with `task` as its first task. When this returns, the job is saved.
@@ -214,7 +223,11 @@ impl Client {
     /// Forgets a pin, if it exists. The table is freed once nothing else refers to it.
     pub fn unpin(&self, name: &str) -> Result<(), Error> {
         check_name(name)?;
-        self.request(Request::Unpin { name: name.into() }, Handles::new()).map(drop)
+        // After a fence the request is repeated, and must then spare what others have pinned since.
+        let Answer::Position(made_by) = self.ask(Query::Position)? else {
+            return Err(Error::Protocol);
+        };
+        self.request(Request::Unpin { name: name.into(), made_by }, Handles::new()).map(drop)
     }
 
     /// The table that is pinned under `name`.

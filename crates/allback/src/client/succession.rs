@@ -30,7 +30,7 @@ impl Succession {
         let options = TableOptions { memory_budget: 16 << 30, ..TableOptions::default() };
         let mut node =
             client.background.run(Node::start(options, client.security.clone(), Role::Client))?;
-        let (join, cluster) = (client.options.join.clone(), client.cluster);
+        let (join, cluster) = (client.first_bank_addresses(), client.cluster);
         let mut post =
             Post { cluster, bank: BankId::FIRST, replicas: join.clone(), first_bank: join };
 

@@ -34,6 +34,7 @@ pub(crate) struct Queries {
 struct BankNews {
     wait: Option<Wait>,
     estrangement: Option<String>,
+    replicas: Vec<Address>,
 }
 
 enum Instruction {
@@ -134,6 +135,11 @@ impl Queries {
         self.news.borrow().wait.clone()
     }
 
+    /// Where the bank's replicas are by now.
+    pub fn replicas(&self) -> Vec<Address> {
+        self.news.borrow().replicas.clone()
+    }
+
     /// Like [`Queries::ask`], but it gives up if the bank is no longer the one that it was.
     pub async fn try_ask(&self, query: Query) -> Result<Answer, Error> {
         tokio::select! {
@@ -179,16 +185,18 @@ async fn serve(
     has_others: bool,
 ) {
     let (born, mut greeter) = (Instant::now(), None::<oneshot::Sender<_>>);
-    let (mut revoked, mut hearsay, mut has_heard) = (None, None, false);
+    let (mut revoked, mut hearsay, mut stranger, mut has_heard) = (None, None, None, false);
     loop {
         let now = born.elapsed();
         reader.withdraw(oneshot::Sender::is_closed, now);
         reader.handle_timeout(now);
         let estrangement = revoked.clone().or(reader.estrangement().map(Into::into));
-        let news = BankNews { wait: reader.wait(now), estrangement };
-        if *report.borrow() != news {
+        let news = BankNews { wait: reader.wait(now), estrangement, replicas: reader.replicas() };
+        if report.borrow().wait != news.wait {
             let is_telling = |wait: &&Wait| !matches!(wait.need, Need::AnyReplica(_));
             news.wait.iter().filter(is_telling).for_each(|wait| tracing::warn!("{wait}"));
+        }
+        if *report.borrow() != news {
             report.send_replace(news);
         }
         std::iter::from_fn(|| reader.poll_link()).for_each(|command| hub.execute(command));
@@ -214,12 +222,18 @@ async fn serve(
         // Anybody may listen at a replica's address, and say anything in a handshake. So that ends a
         // greeting only once no other address has led to a replica.
         let mut refusal = hub.take_refusal();
+        let mut turned_away = reader.take_turned_away().map(Error::TurnedAway);
         if greeter.is_some() {
+            // The same goes for an address that has passed to another bank, which refuses faster
+            // than the right one welcomes.
+            stranger = turned_away.take_if(|_| has_others).or(stranger.take());
+            let is_late = reader.cluster().is_none() && born.elapsed() >= REFUSALS;
+            turned_away = turned_away.or(stranger.take_if(|_| is_late));
             let is_hearsay = |it: &mut NetError| has_others && it.is_said_by_peer();
             hearsay = refusal.take_if(is_hearsay).or(hearsay.take());
             refusal = refusal.or(hearsay.take_if(|_| !has_heard && born.elapsed() >= REFUSALS));
         }
-        let refusal = refusal.map(Error::from).or(reader.take_turned_away().map(Error::TurnedAway));
+        let refusal = refusal.map(Error::from).or(turned_away);
         if let Some(error @ Error::Net(NetError::Revoked)) = &refusal {
             revoked = Some(error.to_string());
         }

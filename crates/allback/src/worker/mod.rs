@@ -36,7 +36,7 @@ use std::time::Duration;
 
 use allback_net::Security;
 use allback_protocol::message::{Answer, Query};
-use allback_protocol::{BankId, credential};
+use allback_protocol::{BankId, ClusterId, credential};
 use allback_store::Role;
 use clap::Parser;
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -53,10 +53,12 @@ pub use self::putting::PendingTable;
 use self::reporter::Reporter;
 use self::restart::Lookout;
 use crate::node::{Identity, Node, Post, Queries};
-use crate::{Error, Task, TaskError, WorkerFlags, WorkerOptions};
+use crate::{ClientOptions, Error, Task, TaskError, WorkerFlags, WorkerOptions};
 
 /// A bank that does not hear the goodbye in this time will fence the worker instead.
 const GOODBYE: Duration = Duration::from_secs(2);
+/// A worker that has left its bank only to even them out goes back if it finds no other in this time.
+const RELOCATION: Duration = Duration::from_secs(2);
 
 /// Runs tasks for a cluster. It is given only those whose type it knows, in the same shape and
 /// [version](Task::VERSION). The rest wait for a worker that matches.
@@ -172,9 +174,13 @@ impl Worker {
         security.await_revocations();
         let mut node = Node::start(options.tables.clone(), security.clone(), Role::Disk).await?;
         node.host = options.host_label.clone().unwrap_or(node.host);
-        let mut post = tokio::select! {
-            post = find_post(&node, &options, options.bank.map(BankId), &security) => post?,
-            () = signals.next() => return Ok(()),
+        let own_bank = options.bank.map(BankId);
+        let mut post = match restart::former_post() {
+            Some(post) => post,
+            None => tokio::select! {
+                post = find_post(&node, &options.cluster, None, own_bank, &security) => post?,
+                () = signals.next() => return Ok(()),
+            },
         };
         let cores = options
             .cores
@@ -214,8 +220,9 @@ impl Worker {
             if is_stopping || result.is_err() {
                 return result;
             }
+            post.replicas = identity.with(|state, _| state.worker.replicas());
             if is_restarting {
-                return Err(restart::replace_process(restart).into());
+                return Err(restart::replace_process(restart, &post).into());
             }
             lookout.note_ended(&identity);
             let (is_moving, to) =
@@ -227,10 +234,15 @@ impl Worker {
                         tracing::info!("joining anew: a bank is removed, or a credential revoked")
                     }
                 }
-                post = tokio::select! {
-                    post = find_post(&node, &options, to.or(options.bank.map(BankId)), &security) => post?,
+                let known =
+                    ClientOptions { join: post.first_bank.clone(), ..options.cluster.clone() };
+                tokio::select! {
+                    new = find_post(&node, &known, Some(post.cluster), to.or(own_bank), &security) => post = new?,
+                    () = tokio::time::sleep(RELOCATION), if !is_moving => {
+                        tracing::warn!("staying at bank {}: the first bank does not answer", post.bank)
+                    }
                     () = signals.next() => return Ok(()),
-                };
+                }
                 continue;
             }
             // It has no id if a duplicate's hello overtook the answer to its own.
@@ -243,12 +255,13 @@ impl Worker {
 /// Asks the first bank who is revoked, and which bank to join.
 async fn find_post(
     node: &Node,
-    options: &WorkerOptions,
+    options: &ClientOptions,
+    cluster: Option<ClusterId>,
     wish: Option<BankId>,
     security: &Security,
 ) -> Result<Post, Error> {
     let (queries, cluster) =
-        Queries::connect(&options.cluster, node.store.cluster(), security, false).await?;
+        Queries::connect(options, cluster.or(node.store.cluster()), security, false).await?;
     if security.has_credentials() {
         let Answer::Membership(membership) = queries.ask(Query::Membership).await else {
             return Err(Error::Protocol);
@@ -272,7 +285,7 @@ async fn find_post(
         cluster,
         bank: bank.id,
         replicas: bank.replicas,
-        first_bank: options.cluster.join.clone(),
+        first_bank: options.join_with(queries.replicas()),
     })
 }
 

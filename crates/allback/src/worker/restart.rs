@@ -12,7 +12,7 @@ use std::{env, fs, io};
 
 use super::handlers::Handlers;
 use crate::WorkerOptions;
-use crate::node::Identity;
+use crate::node::{Identity, Post};
 
 /// How often to look for runs that are stuck.
 const INTERVAL: Duration = Duration::from_millis(250);
@@ -76,8 +76,18 @@ pub(super) fn restore_name() {
     }
 }
 
+/// Where a process that has restarted belongs. It need not ask the first bank, which may be down.
+const POST: &str = "ALLBACK_RESTARTED_AT";
+
+/// Where this process was before it restarted. Its children inherit the variable, but not its id.
+pub(super) fn former_post() -> Option<Post> {
+    let (pid, post): (u32, Post) = serde_json::from_str(&env::var(POST).ok()?).ok()?;
+    (pid == std::process::id()).then_some(post)
+}
+
 /// Ends what the tasks have started, and becomes `command`. Returns only if it cannot.
-pub(super) fn replace_process(mut command: Command) -> io::Error {
+pub(super) fn replace_process(mut command: Command, post: &Post) -> io::Error {
+    command.env(POST, serde_json::json!([std::process::id(), post]).to_string());
     // SAFETY: none of these calls touches memory.
     unsafe {
         // Nobody listens any more, and whoever wants the worker to end must not be ignored.

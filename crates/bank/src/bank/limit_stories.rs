@@ -324,3 +324,17 @@ fn a_commit_that_is_too_large_fences_its_worker_and_says_why() {
     story.apply(Command::Oversized { worker: story.worker, bytes: 42 << 20 });
     assert!(story.bank.events.fences[0].reason.contains("44040192 bytes, which is over the limit"));
 }
+
+#[test]
+fn an_unpin_that_is_repeated_spares_a_pin_that_was_made_since() {
+    let mut story = Story::new(Rules::default());
+    let table = story.open_tables(1)[0];
+    let pin = Request::Pin { name: "model".into(), table, extent: Default::default() };
+    story.ask([pin.clone()]);
+    let unpin = Request::Unpin { name: "model".into(), made_by: story.bank.position };
+    let mut pins_after = |request: &Request| {
+        story.ask([request.clone()]);
+        story.bank.pins.iter().len()
+    };
+    assert_eq!([&unpin, &pin, &unpin].map(&mut pins_after), [0, 1, 1]);
+}

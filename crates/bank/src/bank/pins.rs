@@ -11,12 +11,21 @@ use serde::{Deserialize, Serialize};
 use super::events::Stamp;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Pins(BTreeMap<String, (Share, Extent, Stamp)>);
+pub(crate) struct Pins(BTreeMap<String, Pin>);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Pin {
+    pub share: Share,
+    pub extent: Extent,
+    pub since: Stamp,
+    /// That of the entry which made it.
+    pub position: u64,
+}
 
 impl Pins {
     /// In order of their names, each with when it was made.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = (&str, &Share, Stamp)> {
-        self.0.iter().map(|(name, (share, _, since))| (&name[..], share, *since))
+        self.0.iter().map(|(name, pin)| (&name[..], &pin.share, pin.since))
     }
 
     pub(super) fn admit(&self, name: &str) -> Result<(), Refusal> {
@@ -24,18 +33,20 @@ impl Pins {
         has_room.then_some(()).ok_or(Refusal::OverLimit(Limit::Pins))
     }
 
-    pub(super) fn pin(&mut self, name: String, table: (Share, Extent, Stamp), ledger: &mut Ledger) {
-        self.unpin(&name, ledger);
-        self.0.insert(name, table);
+    pub(super) fn pin(&mut self, name: String, pin: Pin, ledger: &mut Ledger) {
+        self.0.insert(name, pin).into_iter().for_each(|old| ledger.give_back(old.share));
     }
 
-    pub(super) fn unpin(&mut self, name: &str, ledger: &mut Ledger) {
-        self.0.remove(name).into_iter().for_each(|(share, ..)| ledger.give_back(share));
+    /// Forgets a pin, unless it was made after position `made_by`.
+    pub(super) fn unpin(&mut self, name: &str, made_by: u64, ledger: &mut Ledger) {
+        if self.0.get(name).is_some_and(|pin| pin.position <= made_by) {
+            self.0.remove(name).into_iter().for_each(|pin| ledger.give_back(pin.share));
+        }
     }
 
     /// Another share of the table that has this name.
     pub(super) fn split(&mut self, name: &str, ledger: &mut Ledger) -> Option<(Share, Extent)> {
-        self.0.get_mut(name).map(|(share, extent, _)| (ledger.split(share), *extent))
+        self.0.get_mut(name).map(|pin| (ledger.split(&mut pin.share), pin.extent))
     }
 }
 
@@ -46,10 +57,11 @@ fn a_table_is_let_go_when_its_name_is_given_to_another() {
     let [old, new] = [(); 2].map(|()| {
         let share = ledger.open();
         let table = share.account();
-        pins.pin("name".into(), (share, Extent::default(), Stamp::default()), &mut ledger);
+        let (extent, since, position) = Default::default();
+        pins.pin("name".into(), Pin { share, extent, since, position }, &mut ledger);
         table
     });
     assert_eq!(Vec::from_iter(ledger.settle()), [old]);
-    pins.unpin("name", &mut ledger);
+    pins.unpin("name", 0, &mut ledger);
     assert_eq!(Vec::from_iter(ledger.settle()), [new]);
 }

@@ -12,6 +12,7 @@ use allback_protocol::{BankId, JobId, TableId, WorkerId};
 use super::Bank;
 use super::identities::Identity;
 use super::jobs::FirstTask;
+use super::pins::Pin;
 use super::remote_call::Purpose;
 use super::task::Task;
 
@@ -87,11 +88,12 @@ impl Bank {
             Request::Pin { name, table, extent } => {
                 self.pins.admit(&name)?;
                 let share = self.split_handle(worker, table)?;
-                self.pins.pin(name, (share, extent, self.events.now()), &mut self.ledger);
+                let pin = Pin { share, extent, since: self.events.now(), position: self.position };
+                self.pins.pin(name, pin, &mut self.ledger);
                 Ok(Reply::Ok)
             }
-            Request::Unpin { name } => {
-                self.pins.unpin(&name, &mut self.ledger);
+            Request::Unpin { name, made_by } => {
+                self.pins.unpin(&name, made_by, &mut self.ledger);
                 Ok(Reply::Ok)
             }
             Request::KeepPinned { name } => {

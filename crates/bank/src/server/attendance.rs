@@ -52,6 +52,8 @@ pub(super) struct WorkerLink {
     pub stuck: u32,
     /// How many revoked credentials it has been told of.
     pub revoked: Option<usize>,
+    /// The version of the first bank's addresses that it has been told.
+    pub first_bank: Option<u64>,
 }
 
 impl Attendance {

@@ -119,6 +119,7 @@ impl Leader {
             &Query::CanRun(kind) => Answer::CanRun(
                 bank.identities.live.values().any(|it| it.profile.types.contains(kind)),
             ),
+            Query::Position => Answer::Position(bank.position),
             Query::Directory => Answer::Banks(bank.directory.infos()),
             Query::Membership => Answer::Membership(bank.directory.membership().clone()),
             Query::Status => Answer::Status(Box::new(self.status(state)), waits::of(self, state)),

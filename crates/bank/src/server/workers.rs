@@ -9,7 +9,7 @@ use allback_protocol::message::{FromBank, ToBank};
 use allback_protocol::pace::Pace;
 use allback_protocol::tables::{Copies, ToCatalog};
 use allback_protocol::task::Label;
-use allback_protocol::{AccountId, WorkerId};
+use allback_protocol::{AccountId, BankId, WorkerId};
 use allback_sched::tuning::{COMMIT_COST, DELIVERY_BURST, MAX_COMMIT_INTERVAL};
 
 use super::ServerState;
@@ -47,6 +47,7 @@ impl Leader {
             follower: follows.then(Follower::default),
             stuck: 0,
             revoked: None,
+            first_bank: None,
         };
         let held = identity.tasks.accounts_among(state.bank.cancelled.accounts());
         line.watcher.tell(&mut state.links, link, held);
@@ -218,11 +219,18 @@ impl Leader {
         // Deliveries that no receipt carries are paced too, since each costs a packet and wakes a worker.
         let pace = (COMMIT_COST * workers).min(MAX_COMMIT_INTERVAL);
         let (pace_us, interval) = (pace.as_micros() as u32, pace / 2);
+        let first_bank = bank.directory.get(BankId::FIRST).map(|route| &route.info);
         self.deliveries_due = Time::MAX;
         self.workers.retain(|&worker, attendance| {
             let identity = bank.identities.live.get(&worker);
             match (identity, &mut attendance.line) {
                 (Some(identity), Some(line)) => {
+                    // This comes before any order to move, for which it needs the first bank.
+                    if let Some(info) = first_bank
+                        && line.first_bank.replace(info.version) != Some(info.version)
+                    {
+                        links.send(line.link, &FromBank::FirstBank(info.replicas.clone()));
+                    }
                     let revoked = bank.revoked();
                     if line.revoked.replace(revoked.len()) != Some(revoked.len()) {
                         links.send(line.link, &FromBank::Revoked(Vec::from_iter(revoked.clone())));

@@ -1,6 +1,6 @@
 //! Banks whose replicas are started and stopped one by one, as on separate machines.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -151,6 +151,45 @@ fn one_command_has_a_spare_take_over_from_a_disk_that_is_gone() {
 }
 
 #[test]
+fn workers_and_clients_find_a_first_bank_that_has_moved_when_they_next_need_it() {
+    let turn = Turn::take();
+    let addresses = [(); 2].map(|()| [(); 3].map(|()| free_address()).to_vec());
+    let mut site = Site::with_flags(&turn, addresses.to_vec(), "--replace-after-ms 1000");
+    let client = connect(&site.join());
+    let _worker = Process::start(&mut site.command("worker --bank 1"));
+    let bank = |id| client.status().unwrap().banks.into_iter().find(|it| it.id.0 == id);
+    eventually("the worker has joined", || bank(1).is_some_and(|it| it.workers.len() == 1));
+    let healthy = |are_voters_only: bool| {
+        let replicas = bank(0).into_iter().flat_map(|it| it.replicas);
+        let healthy = replicas.filter(|it| it.healthy && (it.voter || !are_voters_only));
+        BTreeSet::from_iter(healthy.map(|it| it.address))
+    };
+
+    for seat in 0..3 {
+        site.addresses[0].push(free_address());
+        site.run(0, seat + 3);
+        eventually("the spare is there", || healthy(false).len() == 4);
+        site.stop(0, seat);
+        let seats = BTreeSet::from_iter(site.addresses[0][seat + 1..].to_vec());
+        eventually("it has the seat", || healthy(true) == seats);
+    }
+
+    client.reconnect().unwrap().submit_json("new", "unknown", "0").unwrap();
+    client.submit_json("old", "unknown", "0").unwrap();
+    assert_eq!(site.ask("retire 1").code, Some(0));
+    within(30, "the worker has moved", || bank(0).is_some_and(|it| it.workers.len() == 1));
+}
+
+#[test]
+fn an_address_that_has_passed_to_another_bank_shuts_nobody_out() {
+    let turn = Turn::take();
+    let site = Site::start(&turn, 2);
+    let other = site.addresses[1].join(",");
+    (0..20).for_each(|_| drop(connect(&format!("{other},{}", site.join()))));
+    run(&mut allback(&format!("status --join {other}"))).assert_error("this is bank 1, not bank 0");
+}
+
+#[test]
 fn a_monitor_that_is_left_running_does_not_halt_banks_that_were_copied_back() {
     let turn = Turn::take();
     let mut site = Site::start(&turn, 2);
@@ -287,6 +326,8 @@ pub struct Site<'a> {
     running: BTreeMap<(usize, usize), Process>,
     /// Names the folder that has all the data folders.
     pub generation: u32,
+    /// Given to each replica that starts.
+    flags: &'static str,
 }
 
 impl<'a> Site<'a> {
@@ -295,8 +336,12 @@ impl<'a> Site<'a> {
     }
 
     fn at(turn: &'a Turn, addresses: Vec<Vec<String>>) -> Site<'a> {
+        Site::with_flags(turn, addresses, "")
+    }
+
+    fn with_flags(turn: &'a Turn, addresses: Vec<Vec<String>>, flags: &'static str) -> Site<'a> {
         let banks = addresses.len();
-        let mut site = Site { turn, addresses, running: BTreeMap::new(), generation: 0 };
+        let mut site = Site { turn, addresses, running: BTreeMap::new(), generation: 0, flags };
         for bank in 0..banks {
             let peers = site.addresses[bank].join(",");
             let mut create = allback(&format!("bank create --bank {bank} --peers {peers} --dir"));
@@ -323,8 +368,9 @@ impl<'a> Site<'a> {
     pub fn run(&mut self, bank: usize, seat: usize) {
         let (address, peers) = (&self.addresses[bank][seat], self.addresses[bank].join(","));
         let mut command = allback(&format!(
-            "bank --bank {bank} --listen {address} --peers {peers} --join {} --dir",
-            self.join()
+            "bank --bank {bank} --listen {address} --peers {peers} --join {} {} --dir",
+            self.join(),
+            self.flags
         ));
         self.running.insert((bank, seat), Process::start(command.arg(self.dir(bank, seat))));
     }

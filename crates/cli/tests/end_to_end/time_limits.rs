@@ -22,6 +22,8 @@ pub enum Timed {
     Do(Do),
     UntilCancelled,
     Forever,
+    /// Never returns, and is replaced by a task that waits at this gate.
+    Overrun(Gate),
     /// Waits without a thread, for ever.
     Pending,
     /// Starts a process, and leaves its id in this file.
@@ -56,6 +58,10 @@ impl Task for Timed {
             Timed::Forever => loop {
                 std::thread::park();
             },
+            Timed::Overrun(gate) => {
+                cx.limit(Duration::from_millis(50), &Do::Wait(gate))?;
+                Timed::Forever.run(cx)?;
+            }
             Timed::Pending => cx.after(std::future::pending(), |(), _| Ok(()))?,
             Timed::Launch(file) => {
                 fs::write(file, Command::new("sleep").arg("600").spawn()?.id().to_string())?
@@ -144,6 +150,26 @@ fn a_task_that_never_returns_restarts_a_worker_that_has_no_supervisor() {
     assert_eq!(outcome(&client, "last", Timed::Effects), ONLY_OWN);
     assert!(rejoinings(&client, worker.pid()) >= 3);
     assert_eq!(name(), first_name);
+}
+
+#[test]
+fn a_worker_that_restarts_while_the_first_bank_is_down_goes_back_to_its_own() {
+    let turn = Turn::take();
+    let (up, gate) = (Up::new(&turn, "--workers 1 --banks 2"), Gate::new(&turn, "gate"));
+    let _worker = Process::start(lone_worker(&up).env("ALLBACK_BANK", "1"));
+    let last = Gate::new(&turn, "last");
+    let steps = vec![Timed::Do(Do::Wait(gate.clone())), Timed::Overrun(last.clone())];
+    let job = up.client().submit("overrun", &Timed::Within(u64::MAX, steps)).unwrap();
+    gate.first_arrival();
+
+    let first = up.processes().into_iter().filter(|it| it["role"] == "bank" && it["bank"] == 0);
+    let first = Vec::from_iter(first.map(|it| it["pid"].as_u64().unwrap() as u32));
+    first.iter().for_each(|&pid| signal(pid, libc::SIGSTOP));
+    gate.open();
+    within(30, "the next task runs", || !last.arrived().is_empty());
+    last.open();
+    first.iter().for_each(|&pid| signal(pid, libc::SIGCONT));
+    done(&job);
 }
 
 #[test]

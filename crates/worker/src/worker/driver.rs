@@ -99,6 +99,9 @@ impl Worker {
             Some(FromBank::Revoked(credentials)) => {
                 self.events.push_back(Event::Revoked(credentials));
             }
+            Some(FromBank::FirstBank(replicas)) => {
+                self.events.push_back(Event::FirstBank(replicas))
+            }
             Some(FromBank::Move) => self.lifecycle.move_out(Stage::Draining),
             Some(FromBank::MoveTo(bank)) => self.lifecycle.relocate(bank, now),
             Some(FromBank::Fenced) => {

@@ -122,6 +122,8 @@ pub enum Event {
     TurnedAway(String),
     /// All the credentials that are revoked.
     Revoked(Vec<Credential>),
+    /// Where the first bank's replicas are.
+    FirstBank(Vec<Address>),
 }
 
 /// How a flush or a request went.
