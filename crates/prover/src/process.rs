@@ -23,7 +23,7 @@ use allback::{Context, Lent, MAX_PAYLOAD_BYTES, Mapped, TableRef, TableWriter};
 use rustix::event::epoll;
 use rustix::net::{RecvFlags, recv};
 
-use crate::leash::Leash;
+use crate::leash::{Groups, Leash};
 use crate::message::{self, Problem, Types};
 use crate::pipeline::{self, Channel, Stages};
 use crate::stderr::Stderr;
@@ -62,6 +62,7 @@ pub(crate) struct Process {
     /// had read everything; pipes do neither.
     socket: BufReader<UnixStream>,
     _leash: Leash,
+    groups: Groups,
     /// Has an event whenever the prover has read or written something.
     stirrings: OwnedFd,
     /// Whether it has been sent the first byte of its next task.
@@ -114,6 +115,7 @@ impl Process {
             task.is_some_and(|(cx, _)| cx.is_cancelled())
         })?;
         process.types = message::parse_greeting(&line).map_err(|problem| breach(&line, problem))?;
+        process.groups.follow(process.child.id());
         Ok(process)
     }
 
@@ -305,6 +307,7 @@ impl Process {
             child,
             socket,
             _leash: leash,
+            groups: Groups::default(),
             stirrings,
             is_prompted: false,
             silent_until: began,
@@ -348,6 +351,7 @@ impl Process {
             return Ok(());
         }
         self.looked_at = Instant::now();
+        self.groups.follow(self.child.id());
         if is_cancelled() {
             return Err(allback::Error::Cancelled.into());
         }
@@ -384,12 +388,15 @@ impl Process {
         Error::Ended { status, last_words, was_idle, was_killed }
     }
 
-    /// Ends its group, and says how the prover itself ended.
+    /// Ends its groups, and says how the prover itself ended.
     fn kill(&mut self) -> io::Result<ExitStatus> {
         if !std::mem::replace(&mut self.is_reaped, true) {
+            // While it lives, since its orphans could not be found.
+            self.groups.follow(self.child.id());
             // SAFETY: killpg touches no memory. The prover is not reaped, so the id is still its own.
             unsafe { libc::killpg(self.child.id() as i32, libc::SIGKILL) };
             let _ = self.child.kill();
+            self.groups = Groups::default();
         }
         self.child.wait()
     }

@@ -3,7 +3,7 @@ notes=$1
 [ -e "$notes/broken" ] && exit 1
 echo allback 1 ring crash crash-once chatter err hang leave orphan pid@2$(cat "$notes/revision" 2>/dev/null) put scribble stray flush spawn-stranger \
     either gather win tally nest unended spawn-older upgrade killed excerpt put-large slow greedy \
-    ask room rings haggle doomed finally afterthought dawdle models envelope opened pair stumble plod
+    ask room rings haggle doomed finally afterthought dawdle models envelope opened pair stumble plod hang-apart map-many
 while read -r _ type tables _ arguments; do
     case $type in
     crash) echo "add lost 1" && echo "about to crash" >&2 && kill -SEGV $$ ;;
@@ -31,6 +31,17 @@ while read -r _ type tables _ arguments; do
     chatter) echo "c solving" ;;
     err) echo "error : no proof of $arguments" && continue ;;
     hang) sleep 600 & echo "$$ $!" >"$notes/new" && mv "$notes/new" "$notes/hanging" && wait ;;
+    hang-apart)
+        # The worker looks for new groups now and then, as it hears or says something.
+        setsid sleep 600 &
+        sleep 0.5 && echo where && read -r _ && echo "$$ $!" >"$notes/new" && mv "$notes/new" "$notes/hanging" && wait
+        ;;
+    map-many)
+        for n in $(seq "$arguments"); do
+            printf 'put 6\n%5d\n' "$n" && read -r _ table && echo "map $table" && read -r _ _ _ path && paths="${paths-} $path"
+        done
+        for path in $paths; do read -r n <"$path" && echo "add sum $n"; done
+        ;;
     leave) [ "$arguments" = 0 ] || echo "spawn leave : $((arguments - 1))" && echo done && exit ;;
     orphan) sleep 600 & exit 7 ;;
     pid) echo "emit : $$" ;;

@@ -429,3 +429,20 @@ fn an_event_loop_behind_a_filter_gets_no_second_task() {
     let up = up(&turn, "--workers 1 --banks 1 --slots 1", &words);
     assert_eq!(done(&submit(&up.client(), "root", "0")).counters.get("leaves"), Some(&1));
 }
+
+#[test]
+fn what_a_prover_starts_in_another_group_ends_with_it() {
+    let turn = Turn::take();
+    let (up, client) = awkward(&turn);
+    let job = submit(&client, "hang-apart", "0");
+    let pids = hanging(&turn);
+    job.cancel().unwrap();
+    within(5, "they are gone after a cancel", || pids.iter().copied().all(is_gone));
+
+    fs::remove_file(turn.path("hanging")).unwrap();
+    submit(&client, "hang-apart", "0");
+    let pids = hanging(&turn);
+    fs::write(turn.path("broken"), "").unwrap();
+    signal(up.pids("worker")[0], libc::SIGKILL);
+    within(5, "they are gone with their worker", || pids.iter().copied().all(is_gone));
+}
