@@ -40,6 +40,8 @@ if TYPE_CHECKING:
 # The program's own, which goes with it. A task may move to another.
 FOLDER = os.getcwd()
 MAX_OPEN_SCOPES = 100
+# Python keeps a file open for each mapping, so a table of up to this size is read instead.
+COPIED_BYTES = 1 << 16
 
 
 def main(modules: list[str]) -> None:
@@ -237,7 +239,7 @@ class Conversation:
 
     def __init__(self, worker: Worker | None) -> None:
         self._to = worker
-        self._mapped: dict[int, mmap.mmap] = {}
+        self._mapped: dict[int, mmap.mmap | bytes] = {}
         # A thread that outlives its task must not get a line in after `done`.
         self._lock = threading.RLock()
 
@@ -321,11 +323,12 @@ class Conversation:
         with self._lock:
             if table.number not in self._mapped:
                 _, length, path = self.ask(f"map {table.number}")
-                if length == "0":
-                    return memoryview(b"")
                 with open(path, "rb") as file:
-                    pages = mmap.mmap(file.fileno(), int(length), prot=mmap.PROT_READ)
-                self._mapped[table.number] = pages
+                    self._mapped[table.number] = (
+                        file.read()
+                        if int(length) <= COPIED_BYTES
+                        else mmap.mmap(file.fileno(), int(length), prot=mmap.PROT_READ)
+                    )
             return memoryview(self._mapped[table.number])
 
     def read(self, table: TableRef, start: int, stop: int) -> bytes:

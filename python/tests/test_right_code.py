@@ -431,3 +431,10 @@ def test_a_module_in_a_folder_that_a_task_adds_to_the_path_runs_as_it_is_now():
         for n in 2, 1000, 3:
             put({"lib/inner.py": f"N = {n}"})
             assert client(cluster, "import work; print(*client.run(work.solve).results)") == str(n)
+
+
+def test_a_shipped_task_maps_more_small_tables_than_it_may_open_files(bare):
+    limit = "import resource; resource.setrlimit(resource.RLIMIT_NOFILE, (50, 50))"
+    views = "[cx.map(cx.put(b'%d' % n)) for n in range(100)]"
+    put({"work.py": task(f"{limit}; return sum(map(int, map(bytes, {views})))")})
+    assert client(bare, "import work; print(*client.run(work.solve).results)") == "4950"

@@ -1,15 +1,16 @@
 //! One run of a task: the prover speaks, and the worker does as it says.
 
 use std::ffi::OsStr;
-use std::fs::File;
-use std::io::{self, Write};
-use std::os::fd::AsRawFd;
+use std::fs::{self, Permissions};
 use std::os::unix::ffi::OsStrExt;
-use std::path::PathBuf;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::{env, io};
 
 use allback::{Context, DynamicTask, Mapped, Prioritized, TableBytes, TableRef};
 use ciborium::Value;
 use serde::{Deserialize, Deserializer, Serialize, de};
+use tempfile::TempDir;
 
 use crate::message::{self, Child, Given, Message};
 use crate::process::{Process, breach};
@@ -71,7 +72,7 @@ fn converse(
     let words = format!("{} {} : ", task.name, task.tables.len());
     process.give_task(&[words.as_bytes(), &task.arguments], &|| cx.is_cancelled())?;
     let tables = task.tables.iter().cloned().chain(process.kept.drain(..)).collect();
-    Conversation { process, program, tables, mapped: Vec::new(), copies: Vec::new() }.obey(cx, 0)
+    Conversation { process, program, tables, mapped: Vec::new(), copies: None }.obey(cx, 0)
 }
 
 struct Conversation<'a> {
@@ -81,8 +82,9 @@ struct Conversation<'a> {
     tables: Vec<TableRef>,
     /// A table's file lasts for as long as it is mapped.
     mapped: Vec<Mapped>,
-    /// Files that stand in for small tables, on a worker that does not keep those as files.
-    copies: Vec<File>,
+    /// Has files that stand in for the small tables which the worker does not keep as files. They have
+    /// names, since there may be more of them than it can keep open.
+    copies: Option<TempDir>,
 }
 
 /// A result.
@@ -207,10 +209,15 @@ impl Conversation<'_> {
         let bytes = cx.map_here(table)?;
         let path = match bytes.path() {
             Some(path) => path,
-            None => self.copy(&bytes).map_err(|cause| {
-                cx.excuse();
-                Error::Unpack { folder: std::env::temp_dir(), cause }
-            })?,
+            None => {
+                // A program's folder is removed even if this worker is killed.
+                let folder =
+                    self.program.map_or_else(env::temp_dir, |_| self.process.folder.clone());
+                self.copy(&bytes, &folder).map_err(|cause| {
+                    cx.excuse();
+                    Error::Unpack { folder, cause }
+                })?
+            }
         };
         let lent = &mut self.process.lent;
         let new = bytes.lent().filter(|new| lent.iter().all(|old| old.inode != new.inode));
@@ -220,12 +227,17 @@ impl Conversation<'_> {
         self.answer(cx, &[words.as_bytes(), path.as_os_str().as_bytes()])
     }
 
-    fn copy(&mut self, bytes: &[u8]) -> io::Result<PathBuf> {
-        let mut file = tempfile::tempfile()?;
-        file.write_all(bytes)?;
-        let path = format!("/proc/{}/fd/{}", std::process::id(), file.as_raw_fd());
-        self.copies.push(file);
-        Ok(path.into())
+    fn copy(&mut self, bytes: &[u8], folder: &Path) -> io::Result<PathBuf> {
+        let copies = match &self.copies {
+            Some(copies) => copies,
+            None => {
+                let mut private = tempfile::Builder::new();
+                private.prefix(".allback-tables-").permissions(Permissions::from_mode(0o700));
+                self.copies.insert(private.tempdir_in(folder)?)
+            }
+        };
+        let path = copies.path().join(self.mapped.len().to_string());
+        fs::write(&path, bytes).map(|()| path)
     }
 
     fn put(

@@ -446,3 +446,13 @@ fn what_a_prover_starts_in_another_group_ends_with_it() {
     signal(up.pids("worker")[0], libc::SIGKILL);
     within(5, "they are gone with their worker", || pids.iter().copied().all(is_gone));
 }
+
+#[test]
+fn a_prover_maps_more_small_tables_than_its_worker_may_open_files() {
+    let turn = Turn::take();
+    let limited = format!("ulimit -n 200 && exec '{ALLBACK}' worker -- sh '{AWKWARD}' /nowhere");
+    let up = Up::with_program(&turn, "--workers 1 --banks 1 --slots 1", &["sh", "-c", &limited]);
+    let job = submit(&up.client(), "map-many", "300");
+    let status = job.wait_timeout(Duration::from_secs(60)).unwrap();
+    assert_eq!(status.counters.get("sum"), Some(&(300 * 301 / 2)), "{status:?}");
+}
