@@ -168,6 +168,7 @@ Each says what happened, what found it, and what fixed it.
 - [A task's own processes hung its job](bugs/forked-children-of-a-task.md).
 - [Python's `job.wait(1)` blocked while the first bank was away](bugs/wait-ignored-its-timeout.md).
 - [A caught panic in a scope swallowed other jobs' tasks](bugs/caught-panic-in-scope.md).
+- [A resumed Slurm cluster did not find its allocations](bugs/slurm-folder-spelling.md).
 - [Tasks and results arrived as other values](bugs/misread-values.md).
 - [A counter wrapped in silence](bugs/counter-overflow.md).
 - [A prover's late line was credited to its next task](bugs/prover-late-line.md).

@@ -29,11 +29,11 @@ pub struct TimeLimit {
 impl Queue {
     /// Writes the batch script, and has Slurm say whether it would take it.
     pub fn open(dir: &Path, script: &str) -> Result<Queue> {
-        let name = format!("allback:{}", dir.display());
-        let queue = Queue { name, script: dir.join("allocation.sh"), logs: dir.join("logs") };
-        std::fs::create_dir_all(&queue.logs)
-            .and_then(|()| std::fs::write(&queue.script, script))
+        let (path, logs) = (dir.join("allocation.sh"), dir.join("logs"));
+        std::fs::create_dir_all(&logs)
+            .and_then(|()| std::fs::write(&path, script))
             .with_context(|| format!("cannot write to {}", dir.display()))?;
+        let queue = Queue { name: name_for(dir)?, script: path, logs };
         queue.sbatch("--test-only").context("Slurm would not take an allocation")?;
         Ok(queue)
     }
@@ -82,6 +82,12 @@ impl Queue {
     }
 }
 
+/// The same however the folder is spelled, or a resumed cluster would not find its allocations.
+fn name_for(dir: &Path) -> Result<String> {
+    let dir = dir.canonicalize().with_context(|| format!("cannot find {}", dir.display()))?;
+    Ok(format!("allback:{}", dir.display()))
+}
+
 fn run(command: &mut Command) -> Result<String> {
     // A user's defaults for these two could hide allocations from us.
     let filters = std::env::vars_os().map(|(name, _)| name).filter(|name| {
@@ -115,4 +121,15 @@ fn times_are_read_as_squeue_writes_them() {
         read.map(|it| Some(it?.as_secs())),
         [Some(59), Some(3600), Some(172_801), None, None]
     );
+}
+
+#[test]
+fn a_folder_has_one_name_however_it_is_spelled() {
+    let top = tempfile::tempdir().unwrap();
+    std::fs::create_dir(top.path().join("cluster")).unwrap();
+    std::os::unix::fs::symlink("cluster", top.path().join("link")).unwrap();
+    let name = |spelling| name_for(&top.path().join(spelling)).unwrap();
+    for spelling in ["cluster/", "link", "cluster/../cluster"] {
+        assert_eq!(name(spelling), name("cluster"));
+    }
 }
