@@ -18,5 +18,5 @@ Puts could still [hold room while they waited](puts-held-room.md).
 **Cost.** Bytes that are saved, and wait for `finish_put`, no longer count against the memory budget. A task that can never fit, but is within the sum of both budgets, is told so only once it has a machine's cache to itself.
 
 **A prover that mapped more small tables than its worker may open files** still ran again for ever, as the author of that fix saw by reading: the worker kept a file open for each, and so did Python.
-Those beyond the cache's own now have names in a folder that goes with the task, and Python reads a table of up to 64 KiB instead of mapping it. A worker that is killed leaves the folder of an installed prover behind.
+Once half of the descriptors are in use, they now have names in a folder that goes with the task, and Python reads a table of up to 64 KiB instead of mapping it. A worker that is killed leaves the folder of an installed prover behind.
 The tests are `provers::a_prover_maps_more_small_tables…` and `test_a_shipped_task_maps_more_small_tables…`.

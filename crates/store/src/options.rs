@@ -46,7 +46,8 @@ pub struct Options {
     // Off, since anonymous memory needs no descriptors. Turn it on where tasks run in other
     // processes, as the workers of provers do. See journal/provers.md.
     /// Whether even small copies are files that other processes can map: see
-    /// [`Mapped::path`](crate::Mapped::path). Each then takes a file descriptor. Linux only.
+    /// [`Mapped::path`](crate::Mapped::path). Each then takes a file descriptor, until half of
+    /// those are in use. Linux only.
     #[arg(skip)]
     pub as_files: bool,
 }

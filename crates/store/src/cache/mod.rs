@@ -64,6 +64,8 @@ pub(crate) struct Cache {
     /// Each call that is making a file there has a clone.
     making: Arc<()>,
     as_files: bool,
+    /// With so many files open, a small copy is none after all.
+    spare_descriptors: u64,
     /// How many small copies it keeps, unless they are in use.
     max_small_copies: usize,
     /// What tells this cache from others of the same cluster. A client shares with nobody.
@@ -207,6 +209,7 @@ impl Cache {
             overflow,
             making: Arc::default(),
             as_files: options.as_files,
+            spare_descriptors: descriptors / 2,
             max_small_copies: MAX_SMALL_COPIES.min(max_files),
             name: (role == Role::Disk).then(|| options.cache_name.clone().unwrap_or_default()),
             index: OnceLock::new(),
@@ -302,8 +305,12 @@ impl Cache {
     }
 
     fn fill_small(&self, table: TableId, len: u64) -> io::Result<Filler> {
-        let backing =
-            if self.as_files { Backing::sealed(table, len) } else { Backing::private(len) };
+        // A file gets the lowest descriptor that is free, so that tells how many are open.
+        let is_spare = |it: &Backing| {
+            it.file().is_some_and(|file| (file.as_raw_fd() as u64) < self.spare_descriptors)
+        };
+        let file = self.as_files.then(|| Backing::sealed(table, len).ok().filter(is_spare));
+        let backing = file.flatten().map_or_else(|| Backing::private(len), Ok);
         let charge = Charge::Small(Counted::new(&self.small_bytes, len));
         Ok(Filler::new(table, backing?, None, charge))
     }
