@@ -123,7 +123,7 @@ pub enum Error {
     /// It had more memory than so many bytes, and was killed.
     #[error("the prover went over the limit of {} MiB of memory", .0 >> 20)]
     OutOfMemory(u64),
-    /// What was to be shipped is a key, or a local cluster's own folder.
+    /// What was to be shipped is a key, an archive with one, or a local cluster's own folder.
     #[error("{} holds a cluster's secrets, and cannot be shipped", .0.display())]
     Secret(PathBuf),
     /// Its program was replaced while the worker ran.
