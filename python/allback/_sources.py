@@ -21,13 +21,13 @@ import time
 import traceback
 from collections.abc import Callable, Iterable
 from contextlib import suppress
-from importlib.machinery import SourceFileLoader
+from importlib.machinery import ExtensionFileLoader, ModuleSpec, SourceFileLoader
 from itertools import dropwhile
 from pathlib import Path
 from types import CodeType, ModuleType
 from typing import Any, TypeVar
 
-from . import _modules
+from . import _early, _modules
 from .errors import AllbackError
 
 T = TypeVar("T")
@@ -38,6 +38,10 @@ OWN = Path(__file__).absolute().parent
 # Stands for a module that is imported by a name which the code computes.
 COMPUTED = "?"
 DEFINES_A_TASK = re.compile(rb"^[ \t]*@(allback\.)?task\b", re.MULTILINE)
+WRITES_A_FILE = re.compile(
+    rb"""\bopen\(.*["'][rbt]*[wax+][bt+]*["']|\.write_(text|bytes)\b|\.py["']"""
+    rb"|\b(shutil|subprocess|os\.(open|rename|replace|system|popen|link|symlink))\b"
+)
 STARTS_A_PROCESS = {"subprocess.Popen", "os.system", "os.fork", "os.forkpty", "os.posix_spawn"}
 
 # How often a module has been found with other code. Workers that imported it may have the old.
@@ -62,7 +66,8 @@ _has_children = False
 _first_folders: set[Path] | None = None
 _look_at = 0.0
 # In a client: the user's files as they were loaded, each with the load that it is of.
-_loaded: dict[Path, tuple[object, bytes]] = {}
+# There is no text of one that may have been edited before this package was imported.
+_loaded: dict[Path, tuple[object, bytes | None]] = {}
 
 
 class Source:
@@ -71,12 +76,14 @@ class Source:
     def __init__(self, path: Path, module: str, load: object, text: bytes) -> None:
         self.path, self.module, self.load, self.text = path, module, load, text
         self.digest = hashlib.blake2b(text).digest()
-        self.is_package = path.name == "__init__.py"
+        self.is_package = path.name.startswith("__init__.")
+        self.is_compiled = path.suffix == ".so"
 
     @property
     def name(self) -> str:
         """Where it lies in a program's folder."""
-        return self.module.replace(".", "/") + ("/__init__.py" if self.is_package else ".py")
+        ending = "".join(self.path.suffixes) if self.is_compiled else ".py"
+        return self.module.replace(".", "/") + ("/__init__" if self.is_package else "") + ending
 
     @functools.cached_property
     def is_installed(self) -> bool:
@@ -105,7 +112,7 @@ class Source:
     def _names(self) -> set[str]:
         names = [self._package]
         with suppress(SyntaxError, ValueError, RecursionError):
-            for node in ast.walk(ast.parse(self.text)):
+            for node in ast.walk(ast.parse(b"" if self.is_compiled else self.text)):
                 with suppress(ImportError):
                     names += self._imported_by(node)
         return with_parents(names)
@@ -136,9 +143,11 @@ def of(module: str, *, is_new: bool = False) -> Source | None:
     spec = getattr(loaded, "__spec__", None)
     file = getattr(loaded, "__file__", None) if loaded else getattr(_find(module), "origin", None)
     # A script's name need not end in `.py`.
-    if not file or file.endswith((".so", ".pyc")):
+    if not file or file.endswith(".pyc"):
         return None
     path = Path(file).absolute()
+    if path.suffix == ".so" and _is_installed(module, path):
+        return None
     known = _read.get(path)
     # One that is not loaded is whatever its file says now. So is one that `%autoreload` may patch.
     is_as_loaded = bool(loaded) and "IPython.extensions.autoreload" not in sys.modules
@@ -188,24 +197,31 @@ def note_loads() -> None:
 
     # Not for good: the program may yet change them.
     installed = _installed_folders.__wrapped__()
-    from_disk = SourceFileLoader.get_code
+    from_disk, start_extension = SourceFileLoader.get_code, ExtensionFileLoader.exec_module
 
-    def note(module: object, file: str) -> None:
-        if type(module) is ModuleType and not file.startswith(installed):
+    def note(module: object, file: str, *, is_early: bool = False) -> None:
+        if type(module) is ModuleType and not file.startswith((*installed, f"{OWN}{os.sep}")):
             with suppress(OSError):
                 path = Path(file).absolute()
-                _loaded[path] = _load_of(module), path.read_bytes()
+                text = path.read_bytes()
+                is_in_doubt = is_early and _early.is_in_doubt(file, text)
+                _loaded[path] = _load_of(module), None if is_in_doubt else text
 
     def get_code(loader: SourceFileLoader, name: str) -> CodeType | None:
         code = from_disk(loader, name)
         note(sys.modules.get(name), os.fspath(loader.path))
         return code
 
+    def exec_module(loader: ExtensionFileLoader, module: ModuleType) -> None:
+        note(module, loader.path)
+        start_extension(loader, module)
+
     for module in list(sys.modules.values()):
         # A lazy module would be imported for any of its attributes.
         file = vars(module).get("__file__") if type(module) is ModuleType else None
-        if isinstance(file, str) and file.endswith(".py"):
-            note(module, file)
+        if isinstance(file, str) and file.endswith((".py", ".so")):
+            note(module, file, is_early=True)
+    ExtensionFileLoader.exec_module = exec_module  # type: ignore[assignment, method-assign]
     SourceFileLoader.get_code = get_code  # type: ignore[assignment, method-assign]
 
 
@@ -220,7 +236,7 @@ def pin(texts: dict[Path, bytes]) -> None:
     _texts.update(texts)
     # It may import, and so must not be called for the first time during an import.
     _installed_folders()
-    from_disk = SourceFileLoader.get_code
+    from_disk, open_extension = SourceFileLoader.get_code, ExtensionFileLoader.create_module
 
     def get_code(loader: SourceFileLoader, name: str) -> CodeType | None:
         path = Path(loader.path).absolute()
@@ -236,6 +252,24 @@ def pin(texts: dict[Path, bytes]) -> None:
             return from_disk(loader, name)
         return loader.source_to_code(_pinned_text(path), loader.path)
 
+    def create_module(loader: ExtensionFileLoader, spec: ModuleSpec) -> ModuleType:
+        path = Path(loader.path).absolute()
+        if _is_installed(spec.name, path):
+            return open_extension(loader, spec)
+        if not _modules.is_loading and _text_for_task(path) is not None:
+            rewritten[spec.name] = hashlib.blake2b(path.read_bytes(), digest_size=8).hexdigest()
+        elif (text := _pinned_text(path)) != path.read_bytes():
+            # It stays open, since the linker knows a library by its path.
+            copy = os.memfd_create(path.name)
+            with open(copy, "wb", closefd=False) as file:
+                file.write(text)
+            spec = ModuleSpec(spec.name, loader, origin=f"/proc/self/fd/{copy}")
+        _imported[path] = os.stat(path).st_ctime_ns
+        module = open_extension(loader, spec)
+        module.__file__ = loader.path
+        return module
+
+    ExtensionFileLoader.create_module = create_module  # type: ignore[assignment, method-assign]
     SourceFileLoader.get_code = get_code  # type: ignore[assignment, method-assign]
 
 
@@ -295,7 +329,7 @@ def _watch_unimported() -> None:
             _has_children = True
         elif event == "os.rename" or (event == "open" and args[2] & (os.O_WRONLY | os.O_RDWR)):
             file = args[event == "os.rename"]
-            if not isinstance(file, int) and (file := os.fsdecode(file)).endswith(".py"):
+            if not isinstance(file, int) and (file := os.fsdecode(file)).endswith((".py", ".so")):
                 written.add(os.path.realpath(file))
 
     sys.addaudithook(hook)
@@ -342,8 +376,16 @@ def _load_of(module: ModuleType) -> object:
 
 
 def _loaded_text(path: Path, load: object) -> bytes:
-    noted, text = _loaded.pop(path, (None, b""))
-    return text if noted is load else path.read_bytes()
+    noted, text = _loaded.get(path, (None, b""))
+    if noted is not load:
+        return path.read_bytes()
+    if text is None:
+        raise AllbackError(
+            f"{path} was imported before `import allback`, and has changed since this process "
+            "began, so it is unclear which text is meant. Import allback first, or reload that"
+        )
+    del _loaded[path]
+    return text
 
 
 def _text_for_task(path: Path) -> bytes | None:
@@ -355,10 +397,11 @@ def _text_for_task(path: Path) -> bytes | None:
         return None
     if path in _imported or os.path.realpath(path) in (_written or ()):
         return text
-    # Code that has the file's name may have written it on another worker.
+    # Code that has the file's name, or that writes any file, may have written it on another worker.
     named = re.compile(rb"""["'/]%b["']""" % re.escape(os.fsencode(path.name)))
-    own = (text for it, text in list(_texts.items()) if not _is_installed("", it))
-    if _has_children or any(map(named.search, own)):
+    files = [(it, text) for it, text in list(_texts.items()) if it in _read or it in _imported]
+    own = (text for it, text in files if it.suffix != ".so" and not _is_installed("", it))
+    if _has_children or any(named.search(it) or WRITES_A_FILE.search(it) for it in own):
         raise AllbackError(
             f"{path} has changed since this worker started, and it is unclear whether by an edit or "
             "by a task. Import it at a module's top, or give each text that tasks write its own name"
